@@ -1,0 +1,103 @@
+//! Identifiers. None is ever reused.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+macro_rules! identifier {
+    ($(#[$doc:meta])* $name:ident($inner:ty)) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        pub struct $name(pub $inner);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                self.0.fmt(f)
+            }
+        }
+    };
+}
+
+identifier! {
+    /// A cell: a set of nodes with its own controllers and store.
+    CellId(u16)
+}
+identifier! {
+    /// Drawn at random when a cell's store is first used, to tell it from an empty or foreign one.
+    StoreId(u64)
+}
+identifier! {
+    /// A node within its cell. Numbered densely from zero.
+    NodeId(u32)
+}
+identifier! {
+    /// Drawn at random when a node formats its directories.
+    DiskId(u64)
+}
+identifier! {
+    /// Drawn at random each time a node starts.
+    Incarnation(u64)
+}
+identifier! {
+    /// One copy or stripe piece on one node. A rebuilt piece gets a new identifier.
+    PieceId(u64)
+}
+identifier! {
+    /// One run of one gateway, which holds a single lease for all its volumes in a cell.
+    SessionId(u64)
+}
+identifier! {
+    /// Rises each time a volume is given to an owner.
+    Epoch(u64)
+}
+identifier! {
+    /// Rises each time a controller becomes the active one.
+    Term(u64)
+}
+identifier! {
+    /// Orders a volume's client connections by age, across gateways.
+    Ticket(u64)
+}
+identifier! {
+    /// An extent within its volume. The log runs through its extents in rising order.
+    ExtentNumber(u64)
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct VolumeId {
+    pub cell: CellId,
+    pub serial: u32,
+}
+
+impl fmt::Display for VolumeId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}.{}", self.cell, self.serial)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ExtentId {
+    pub volume: VolumeId,
+    pub number: ExtentNumber,
+}
+
+impl fmt::Display for ExtentId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}.{}", self.volume, self.number)
+    }
+}
+
+/// How far a cell's metadata had come. Whoever has seen a stamp refuses a store that is behind it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamp {
+    pub store: StoreId,
+    /// The number of batches committed.
+    pub revision: u64,
+}
+
+impl Stamp {
+    /// Whether this is the same store as `seen`, and no older.
+    pub fn follows(self, seen: Stamp) -> bool {
+        self.store == seen.store && self.revision >= seen.revision
+    }
+}

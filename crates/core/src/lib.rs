@@ -1,0 +1,22 @@
+//! The words that every other crate uses. No I/O, no time, no randomness.
+
+mod heat;
+mod ids;
+mod labels;
+mod layout;
+mod policy;
+pub mod size;
+pub mod slot;
+mod stripe;
+
+pub use heat::Heat;
+pub use ids::*;
+pub use labels::{Distance, Labels};
+pub use layout::{Layout, LayoutError, Piece};
+pub use policy::{Policy, PolicyError, Scheme};
+pub use stripe::{Codec, Geometry, PieceRun, Row, Stripe};
+
+/// The checksum of everything that Weir stores or sends: CRC-32C.
+pub fn checksum(bytes: &[u8]) -> u32 {
+    crc_fast::crc32_iscsi(bytes)
+}

@@ -1,0 +1,133 @@
+//! How a volume asks to be protected, and how one extent is.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Geometry, Stripe};
+
+/// New data gets `copies` copies. Once it is write-cold it becomes a `stripe`, if there is one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(try_from = "(u8, Option<Stripe>)", into = "(u8, Option<Stripe>)")]
+pub struct Policy {
+    copies: u8,
+    stripe: Option<Stripe>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum PolicyError {
+    #[error("a volume has 2 or 3 copies, not {0}")]
+    Copies(u8),
+    #[error("a stripe is written like 4+2, with 2 to 16 data and 1 to 4 parity pieces, not '{0}'")]
+    Stripe(String),
+    #[error("{copies} copies survive {} failures, but a {stripe} stripe survives only {}", copies - 1, stripe.parity())]
+    WeakStripe { copies: u8, stripe: Stripe },
+}
+
+impl Policy {
+    pub const COPIES: [u8; 2] = [2, 3];
+
+    pub fn new(copies: u8, stripe: Option<Stripe>) -> Result<Self, PolicyError> {
+        match stripe {
+            _ if !Self::COPIES.contains(&copies) => Err(PolicyError::Copies(copies)),
+            Some(stripe) if stripe.parity() < usize::from(copies) - 1 => {
+                Err(PolicyError::WeakStripe { copies, stripe })
+            }
+            _ => Ok(Self { copies, stripe }),
+        }
+    }
+
+    /// 2 copies then 4+1, or 3 copies then 4+2.
+    pub fn with_usual_stripe(copies: u8) -> Result<Self, PolicyError> {
+        Self::new(copies, None)?;
+        Self::new(copies, Some(Stripe::new(4, copies - 1)?))
+    }
+
+    pub fn copies(self) -> u8 {
+        self.copies
+    }
+
+    pub fn stripe(self) -> Option<Stripe> {
+        self.stripe
+    }
+}
+
+impl TryFrom<(u8, Option<Stripe>)> for Policy {
+    type Error = PolicyError;
+
+    fn try_from((copies, stripe): (u8, Option<Stripe>)) -> Result<Self, PolicyError> {
+        Self::new(copies, stripe)
+    }
+}
+
+impl From<Policy> for (u8, Option<Stripe>) {
+    fn from(policy: Policy) -> Self {
+        (policy.copies, policy.stripe)
+    }
+}
+
+impl fmt::Display for Policy {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} copies", self.copies)?;
+        self.stripe.map_or(Ok(()), |stripe| write!(f, ", then {stripe}"))
+    }
+}
+
+/// The form that one extent has now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Scheme {
+    Copies(u8),
+    Stripe(Stripe),
+}
+
+impl Scheme {
+    /// The number of pieces.
+    pub fn width(self) -> usize {
+        match self {
+            Scheme::Copies(copies) => copies.into(),
+            Scheme::Stripe(stripe) => stripe.width(),
+        }
+    }
+
+    /// The number of pieces that it takes to have all the data.
+    pub fn data_pieces(self) -> usize {
+        match self {
+            Scheme::Copies(_) => 1,
+            Scheme::Stripe(stripe) => stripe.data(),
+        }
+    }
+
+    /// The length of every piece of an extent that has `slots` slots.
+    pub fn piece_slots(self, slots: u32) -> u32 {
+        match self {
+            Scheme::Copies(_) => slots,
+            Scheme::Stripe(stripe) => Geometry::new(stripe, slots).piece_slots(),
+        }
+    }
+
+    /// Raw bytes for each byte of data.
+    pub fn expansion(self) -> f64 {
+        self.width() as f64 / self.data_pieces() as f64
+    }
+}
+
+/// `3` or `4+2`, as in status and plans.
+impl fmt::Display for Scheme {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Scheme::Copies(copies) => copies.fmt(f),
+            Scheme::Stripe(stripe) => stripe.fmt(f),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stripe_weaker_than_the_copies_is_refused_with_the_reason() {
+        let refusal = Policy::new(3, Some("4+1".parse().unwrap())).unwrap_err();
+        assert_eq!(refusal.to_string(), "3 copies survive 2 failures, but a 4+1 stripe survives only 1");
+    }
+}

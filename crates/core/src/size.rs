@@ -1,0 +1,64 @@
+//! Sizes as people write them.
+
+use std::fmt;
+use std::str::FromStr;
+
+pub const KIB: u64 = 1 << 10;
+pub const MIB: u64 = 1 << 20;
+pub const GIB: u64 = 1 << 30;
+pub const TIB: u64 = 1 << 40;
+
+const BINARY: [(&str, u64); 5] = [("PiB", 1 << 50), ("TiB", TIB), ("GiB", GIB), ("MiB", MIB), ("KiB", KIB)];
+const DECIMAL: [&str; 6] = ["B", "kB", "MB", "GB", "TB", "PB"];
+
+/// A number of bytes that parses from `4096`, `64MiB` or `1.5TB`, and prints in binary units.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Size(pub u64);
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("'{0}' is not a size: write plain bytes, or like 64MiB or 4TB")]
+pub struct BadSize(String);
+
+impl FromStr for Size {
+    type Err = BadSize;
+
+    fn from_str(text: &str) -> Result<Self, BadSize> {
+        let parse = || {
+            let (number, unit) = text.split_at(text.find(char::is_alphabetic).unwrap_or(text.len()));
+            let mut units = BINARY.into_iter().chain(DECIMAL.into_iter().zip((0..).map(|n| 1000u64.pow(n))));
+            let unit = if unit.is_empty() { 1 } else { units.find(|u| u.0.eq_ignore_ascii_case(unit))?.1 };
+            match number.trim().parse::<u64>() {
+                Ok(whole) => whole.checked_mul(unit),
+                Err(_) => {
+                    let bytes = number.trim().parse::<f64>().ok()? * unit as f64;
+                    (unit > 1 && (0.0..u64::MAX as f64).contains(&bytes)).then_some(bytes.round() as u64)
+                }
+            }
+        };
+        parse().map(Size).ok_or_else(|| BadSize(text.into()))
+    }
+}
+
+impl fmt::Display for Size {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&match BINARY.into_iter().find(|&(_, unit)| self.0 >= unit) {
+            Some((name, unit)) => format!("{:.1} {name}", self.0 as f64 / unit as f64),
+            None => format!("{} B", self.0),
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn sizes_parse_in_both_kinds_of_unit_and_nonsense_does_not() {
+        assert_eq!("64MiB".parse(), Ok(Size(64 << 20)));
+        assert_eq!("1.5TB".parse(), Ok(Size(1_500_000_000_000)));
+        assert_eq!("4096".parse(), Ok(Size(4096)));
+        for bad in ["", "MiB", "-1GB", "1.5", "3 parsecs", "99999999PiB"] {
+            assert!(bad.parse::<Size>().is_err(), "{bad}");
+        }
+    }
+}

@@ -1,0 +1,79 @@
+//! The slot: the one unit that extents and pieces are made of.
+//!
+//! ```text
+//! 0            4096        4108       4112
+//! | block      | tag       | CRC-32C  |
+//! |<------- body --------->|
+//! ```
+//!
+//! The tag says what the block is. Only gateways read it. Parity covers the whole body, so a decoded slot
+//! describes itself as well as the original did.
+
+use bytes::{BufMut, BytesMut};
+
+use crate::checksum;
+
+pub const BLOCK_BYTES: usize = 4096;
+pub const TAG_BYTES: usize = 12;
+pub const BODY_BYTES: usize = BLOCK_BYTES + TAG_BYTES;
+pub const SLOT_BYTES: usize = BODY_BYTES + 4;
+
+/// An extent never has more: 1 GiB of blocks.
+pub const MAX_EXTENT_SLOTS: u32 = 1 << 18;
+
+/// The space that `slots` slots take, on a node and in every account of capacity.
+pub const fn bytes_of(slots: u32) -> u64 {
+    slots as u64 * SLOT_BYTES as u64
+}
+
+/// Appends one slot. A short `block` is padded with zeros.
+pub fn push(slots: &mut BytesMut, block: &[u8], tag: [u8; TAG_BYTES]) {
+    let start = slots.len();
+    slots.put_slice(block);
+    slots.put_bytes(0, BLOCK_BYTES - block.len());
+    slots.put_slice(&tag);
+    slots.put_u32_le(checksum(&slots[start..]));
+}
+
+/// Sets the checksum of one slot whose body has been filled in.
+pub fn finish(slot: &mut [u8]) {
+    let (body, sum) = slot.split_at_mut(BODY_BYTES);
+    sum.copy_from_slice(&checksum(body).to_le_bytes());
+}
+
+pub fn is_intact(slot: &[u8]) -> bool {
+    slot.len() == SLOT_BYTES && slot[BODY_BYTES..] == checksum(&slot[..BODY_BYTES]).to_le_bytes()
+}
+
+/// The index of the first slot that is cut short or fails its checksum.
+pub fn first_damaged(slots: &[u8]) -> Option<usize> {
+    slots.chunks(SLOT_BYTES).position(|slot| !is_intact(slot))
+}
+
+pub fn count(slots: &[u8]) -> u32 {
+    (slots.len() / SLOT_BYTES) as u32
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn any_flipped_byte_or_missing_tail_is_noticed() {
+        let mut slots = BytesMut::new();
+        push(&mut slots, b"first", [1; TAG_BYTES]);
+        push(&mut slots, b"second", [2; TAG_BYTES]);
+        assert_eq!(first_damaged(&slots), None);
+        assert_eq!(first_damaged(&slots[..slots.len() - 1]), Some(1));
+        for at in 0..slots.len() {
+            slots[at] ^= 1;
+            assert_eq!(first_damaged(&slots), Some(at / SLOT_BYTES));
+            slots[at] ^= 1;
+        }
+    }
+
+    #[test]
+    fn a_hole_in_a_file_is_not_a_slot() {
+        assert!(!is_intact(&[0; SLOT_BYTES]));
+    }
+}

@@ -1,0 +1,174 @@
+//! Stripes, and where each slot of an extent lies in one.
+//!
+//! An extent is cut into rows, and each row into one unit for every data piece. All rows but the last
+//! have units of [`Geometry::UNIT_SLOTS`], so that a stripe can be written a row at a time before its length
+//! is known. The last row has the smallest unit that holds the rest, and is padded with zeros.
+
+use std::fmt;
+use std::ops::Range;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::PolicyError;
+
+/// The arithmetic that makes parity. Part of the stored format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Codec {
+    /// Systematic Reed-Solomon over GF(2^8), as pinned by the golden vectors in `weir-erasure`.
+    ReedSolomon8,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(try_from = "(Codec, u8, u8)", into = "(Codec, u8, u8)")]
+pub struct Stripe {
+    codec: Codec,
+    data: u8,
+    parity: u8,
+}
+
+impl Stripe {
+    pub fn new(data: u8, parity: u8) -> Result<Self, PolicyError> {
+        Self::try_from((Codec::ReedSolomon8, data, parity))
+    }
+
+    pub fn codec(self) -> Codec {
+        self.codec
+    }
+
+    pub fn data(self) -> usize {
+        self.data.into()
+    }
+
+    pub fn parity(self) -> usize {
+        self.parity.into()
+    }
+
+    pub fn width(self) -> usize {
+        self.data() + self.parity()
+    }
+}
+
+impl TryFrom<(Codec, u8, u8)> for Stripe {
+    type Error = PolicyError;
+
+    fn try_from((codec, data, parity): (Codec, u8, u8)) -> Result<Self, PolicyError> {
+        if (2..=16).contains(&data) && (1..=4).contains(&parity) {
+            Ok(Self { codec, data, parity })
+        } else {
+            Err(PolicyError::Stripe(format!("{data}+{parity}")))
+        }
+    }
+}
+
+impl From<Stripe> for (Codec, u8, u8) {
+    fn from(stripe: Stripe) -> Self {
+        (stripe.codec, stripe.data, stripe.parity)
+    }
+}
+
+impl FromStr for Stripe {
+    type Err = PolicyError;
+
+    fn from_str(text: &str) -> Result<Self, PolicyError> {
+        let parts = text.split_once('+').and_then(|(k, m)| Some((k.parse().ok()?, m.parse().ok()?)));
+        let (data, parity) = parts.ok_or_else(|| PolicyError::Stripe(text.into()))?;
+        Self::new(data, parity)
+    }
+}
+
+impl fmt::Display for Stripe {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}+{}", self.data, self.parity)
+    }
+}
+
+/// A stripe of a known length.
+#[derive(Clone, Copy, Debug)]
+pub struct Geometry {
+    data: u32,
+    slots: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Row {
+    /// The slots of the extent in this row, without the padding.
+    pub extent_slots: Range<u32>,
+    /// Where the row lies in every piece.
+    pub piece_slots: Range<u32>,
+}
+
+/// Consecutive slots of an extent that are also consecutive in one piece.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PieceRun {
+    pub piece: usize,
+    pub at: u32,
+    pub count: u32,
+}
+
+impl Geometry {
+    pub const UNIT_SLOTS: u32 = 256;
+
+    pub fn new(stripe: Stripe, slots: u32) -> Self {
+        Self { data: stripe.data.into(), slots }
+    }
+
+    pub fn piece_slots(self) -> u32 {
+        self.slots.div_ceil(self.data)
+    }
+
+    pub fn rows(self) -> impl Iterator<Item = Row> {
+        (0..self.slots.div_ceil(self.data * Self::UNIT_SLOTS)).map(move |index| self.row(index))
+    }
+
+    fn row(self, index: u32) -> Row {
+        let first = index * self.data * Self::UNIT_SLOTS;
+        let count = (self.slots - first).min(self.data * Self::UNIT_SLOTS);
+        let at = index * Self::UNIT_SLOTS;
+        Row { extent_slots: first..first + count, piece_slots: at..at + count.div_ceil(self.data) }
+    }
+
+    /// The longest run that starts at `slot`, which must be in the extent.
+    pub fn run_from(self, slot: u32) -> PieceRun {
+        assert!(slot < self.slots, "slot {slot} is beyond an extent of {}", self.slots);
+        let row = self.row(slot / (self.data * Self::UNIT_SLOTS));
+        let (unit, within) = (row.piece_slots.len() as u32, slot - row.extent_slots.start);
+        PieceRun {
+            piece: (within / unit) as usize,
+            at: row.piece_slots.start + within % unit,
+            count: (unit - within % unit).min(self.slots - slot),
+        }
+    }
+
+    /// The slot of the extent that lies `at` in a piece. None for parity and padding.
+    pub fn extent_slot(self, piece: usize, at: u32) -> Option<u32> {
+        if piece >= self.data as usize || at >= self.piece_slots() {
+            return None;
+        }
+        let row = self.row(at / Self::UNIT_SLOTS);
+        let unit = row.piece_slots.len() as u32;
+        let slot = row.extent_slots.start + piece as u32 * unit + (at - row.piece_slots.start);
+        row.extent_slots.contains(&slot).then_some(slot)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_slot_has_one_place_and_is_found_there_again() {
+        for (data, slots) in [(4, 1), (4, 5), (4, 1024), (4, 1025), (3, 2000), (16, 4097)] {
+            let geometry = Geometry::new(Stripe::new(data, 2).unwrap(), slots);
+            assert_eq!(geometry.rows().last().unwrap().piece_slots.end, geometry.piece_slots());
+            for slot in 0..slots {
+                let run = geometry.run_from(slot);
+                assert_eq!(geometry.extent_slot(run.piece, run.at), Some(slot));
+                assert_eq!(
+                    geometry.extent_slot(run.piece, run.at + run.count - 1),
+                    Some(slot + run.count - 1)
+                );
+            }
+        }
+    }
+}
