@@ -1,0 +1,92 @@
+//! Everything that a role needs from its machine: clock, randomness, tasks, network and disk.
+//!
+//! `weir-linux` provides the real thing and `weir-world` a simulated one. A role runs on one thread and
+//! reaches the outside only through here, which is what lets a seed replay a whole cluster.
+
+mod alarms;
+pub mod disk;
+mod inbox;
+pub mod net;
+mod outbox;
+mod signal;
+mod time;
+
+use std::ops::Deref;
+use std::rc::Rc;
+use std::task::Waker;
+use std::time::Duration;
+
+pub use alarms::{AlarmId, Alarms};
+use futures::FutureExt;
+use futures::future::{AbortHandle, LocalBoxFuture, abortable};
+pub use inbox::Inbox;
+pub use outbox::Outbox;
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+pub use signal::Signal;
+pub use time::{Instant, Sleep, TimedOut};
+
+pub trait Platform: net::Network {
+    fn now(&self) -> Instant;
+    fn set_alarm(&self, at: Instant, waker: Waker) -> AlarmId;
+    fn cancel_alarm(&self, alarm: AlarmId);
+    fn random(&self) -> u64;
+    fn spawn_boxed(&self, task: LocalBoxFuture<'static, ()>);
+
+    /// Whether to do now some optional work that is not due yet, such as a checkpoint. Only the simulator
+    /// ever says yes, to reach rare orderings.
+    fn nudge(&self) -> bool {
+        false
+    }
+}
+
+/// A cheap handle to the platform.
+#[derive(Clone)]
+pub struct Host(Rc<dyn Platform>);
+
+/// Stops its task when dropped.
+#[must_use]
+pub struct Task(AbortHandle);
+
+impl Drop for Task {
+    fn drop(&mut self) {
+        self.0.abort();
+    }
+}
+
+impl Host {
+    pub fn new(platform: Rc<dyn Platform>) -> Self {
+        Self(platform)
+    }
+
+    /// Runs `task` to its end, or to the end of the process.
+    pub fn spawn(&self, task: impl Future<Output = ()> + 'static) {
+        self.spawn_boxed(Box::pin(task));
+    }
+
+    pub fn spawn_scoped(&self, task: impl Future<Output = ()> + 'static) -> Task {
+        let (task, handle) = abortable(task);
+        self.spawn(task.map(drop));
+        Task(handle)
+    }
+
+    pub fn rng(&self) -> SmallRng {
+        SmallRng::seed_from_u64(self.random())
+    }
+
+    pub fn sleep(&self, duration: Duration) -> Sleep {
+        self.sleep_until(self.now() + duration)
+    }
+
+    pub fn sleep_until(&self, at: Instant) -> Sleep {
+        Sleep::new(self.clone(), at)
+    }
+}
+
+impl Deref for Host {
+    type Target = dyn Platform;
+
+    fn deref(&self) -> &Self::Target {
+        &*self.0
+    }
+}

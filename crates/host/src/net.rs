@@ -1,0 +1,38 @@
+//! Byte streams between processes.
+
+use std::io::{self, IoSlice};
+use std::rc::Rc;
+use std::task::{Context, Poll};
+
+use bytes::BytesMut;
+use futures::future::LocalBoxFuture;
+
+/// An address is `HOST:PORT`, or the path of a Unix socket if it has a slash in it.
+pub trait Network {
+    fn connect(&self, address: &str) -> LocalBoxFuture<'static, io::Result<Rc<dyn Stream>>>;
+    fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>>;
+}
+
+pub trait Listener {
+    fn accept(&self) -> LocalBoxFuture<'_, io::Result<Rc<dyn Stream>>>;
+}
+
+/// A connection, for one reading task and one writing task. Dropping it closes it.
+pub trait Stream {
+    /// Appends what has arrived and returns how much: zero at the end of the stream. Room for at least
+    /// `wanted_bytes` is reserved only once there is something to read, so an idle stream needs no buffer.
+    fn poll_read(
+        &self,
+        cx: &mut Context<'_>,
+        into: &mut BytesMut,
+        wanted_bytes: usize,
+    ) -> Poll<io::Result<usize>>;
+
+    fn poll_write(&self, cx: &mut Context<'_>, parts: &[IoSlice<'_>]) -> Poll<io::Result<usize>>;
+
+    /// Whether the peer is known to have hung up, even if some of what it sent is still unread.
+    fn peer_has_closed(&self) -> bool;
+
+    /// Ends both directions, and wakes the reader and the writer. What was written is still delivered.
+    fn close(&self);
+}

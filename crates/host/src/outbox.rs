@@ -1,0 +1,129 @@
+//! The writing half of a connection.
+//!
+//! Sending only queues. The writer runs after the tasks that were already ready, so all that they send
+//! leaves in one system call.
+
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::io::{self, IoSlice};
+use std::task::{Context, Poll, ready};
+
+use bytes::{Buf, Bytes, BytesMut};
+use smallvec::SmallVec;
+
+use crate::Signal;
+use crate::net::Stream;
+
+/// Linux takes no more in one call.
+const MAX_PARTS: usize = 1024;
+const SMALL_BUFFER_BYTES: usize = 512;
+
+#[derive(Default)]
+pub struct Outbox {
+    parts: RefCell<VecDeque<Bytes>>,
+    /// Small items gather here, and follow everything in `parts`.
+    tail: RefCell<BytesMut>,
+    queued_bytes: Cell<usize>,
+    closed: Cell<bool>,
+    filled: Signal,
+    drained: Signal,
+}
+
+impl Outbox {
+    /// Queues whatever `write` appends to the buffer: headers and other small items.
+    pub fn put(&self, write: impl FnOnce(&mut BytesMut)) {
+        if self.closed.get() {
+            return;
+        }
+        let mut tail = self.tail.borrow_mut();
+        if tail.capacity() == 0 {
+            tail.reserve(SMALL_BUFFER_BYTES);
+        }
+        let before = tail.len();
+        write(&mut tail);
+        self.grew(tail.len() - before);
+    }
+
+    /// Queues data without copying it.
+    pub fn push(&self, data: Bytes) {
+        if !self.closed.get() && !data.is_empty() {
+            self.end_tail();
+            self.grew(data.len());
+            self.parts.borrow_mut().push_back(data);
+        }
+    }
+
+    pub fn queued_bytes(&self) -> usize {
+        self.queued_bytes.get()
+    }
+
+    /// Waits until no more than `bytes` are queued. This is how senders keep the queue bounded.
+    pub async fn drained_to(&self, bytes: usize) {
+        self.drained.until(|| self.queued_bytes.get() <= bytes).await;
+    }
+
+    /// Drops what is queued, and all that is sent from now on.
+    pub fn close(&self) {
+        self.closed.set(true);
+        self.parts.take();
+        self.tail.take();
+        self.queued_bytes.set(0);
+        self.filled.raise();
+        self.drained.raise();
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.closed.get()
+    }
+
+    /// Writes to `stream` until it fails or the outbox is closed. Afterwards the outbox is closed.
+    pub async fn pump(&self, stream: &dyn Stream) -> io::Result<()> {
+        let ended = poll_fn(|cx| {
+            while self.queued_bytes.get() > 0 {
+                ready!(self.poll_write_some(cx, stream))?;
+            }
+            if self.closed.get() {
+                return Poll::Ready(Ok(()));
+            }
+            self.filled.register(cx);
+            Poll::Pending
+        })
+        .await;
+        self.close();
+        ended
+    }
+
+    fn poll_write_some(&self, cx: &mut Context<'_>, stream: &dyn Stream) -> Poll<io::Result<()>> {
+        self.end_tail();
+        let mut parts = self.parts.borrow_mut();
+        let slices: SmallVec<[_; 32]> = parts.iter().take(MAX_PARTS).map(|part| IoSlice::new(part)).collect();
+        let Poll::Ready(written) = stream.poll_write(cx, &slices) else {
+            self.filled.register(cx); // to hear of a close
+            return Poll::Pending;
+        };
+        drop(slices);
+        let mut written = written?;
+        self.queued_bytes.set(self.queued_bytes.get() - written);
+        while let Some(part) = parts.pop_front_if(|part| part.len() <= written) {
+            written -= part.len();
+        }
+        if let Some(part) = parts.front_mut() {
+            part.advance(written);
+        }
+        self.drained.raise();
+        Poll::Ready(Ok(()))
+    }
+
+    fn end_tail(&self) {
+        let mut tail = self.tail.borrow_mut();
+        if !tail.is_empty() {
+            self.parts.borrow_mut().push_back(tail.split().freeze());
+        }
+    }
+
+    fn grew(&self, bytes: usize) {
+        self.queued_bytes.set(self.queued_bytes.get() + bytes);
+        self.filled.raise();
+    }
+}

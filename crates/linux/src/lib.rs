@@ -1,0 +1,54 @@
+//! The real host: one thread that runs tokio, with timers as fine as flash needs.
+
+mod clock;
+mod socket;
+
+use std::cell::RefCell;
+use std::io;
+use std::rc::Rc;
+use std::task::Waker;
+
+use futures::future::LocalBoxFuture;
+use rand::rngs::SmallRng;
+use rand::{RngCore, SeedableRng};
+use weir_host::{AlarmId, Host, Instant, Platform};
+
+use crate::clock::Clock;
+
+/// Runs `main` and the tasks that it spawns on this thread, until `main` returns.
+pub fn run<T>(main: impl AsyncFnOnce(Host) -> T) -> io::Result<T> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    tokio::task::LocalSet::new().block_on(&runtime, async {
+        let linux = Rc::new(Linux { clock: Clock::new()?, rng: RefCell::new(SmallRng::from_os_rng()) });
+        let host = Host::new(linux.clone());
+        host.spawn(async move { linux.clock.ring_alarms().await });
+        Ok(main(host).await)
+    })
+}
+
+struct Linux {
+    clock: Clock,
+    rng: RefCell<SmallRng>,
+}
+
+impl Platform for Linux {
+    fn now(&self) -> Instant {
+        clock::now()
+    }
+
+    fn set_alarm(&self, at: Instant, waker: Waker) -> AlarmId {
+        self.clock.set(at, waker)
+    }
+
+    fn cancel_alarm(&self, alarm: AlarmId) {
+        self.clock.cancel(alarm);
+    }
+
+    fn random(&self) -> u64 {
+        self.rng.borrow_mut().next_u64()
+    }
+
+    fn spawn_boxed(&self, task: LocalBoxFuture<'static, ()>) {
+        tokio::task::spawn_local(task);
+    }
+}
