@@ -1,0 +1,377 @@
+//! What a controller answers for gateways and nodes.
+//!
+//! Callers repeat a call until it is answered, so every call is safe to repeat, and an old repeat may arrive
+//! late. No call is held for as long as a second. All that a reply reveals is durable.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use weir_core::{
+    CellId, DiskId, Epoch, ExtentId, ExtentNumber, Incarnation, Labels, Layout, NodeId, PieceId, Policy,
+    SessionId, Stamp, Term, Ticket, VolumeId,
+};
+
+use crate::status::{Counters, NodeLoad, NodeState};
+
+crate::service! {
+    ControlCall {
+        300: Heartbeat => Answer<Result<Welcome, Refusal>>,
+        310: Join => Answer<Result<SessionId, Refusal>>,
+        311: Renew => Answer<Result<Renewal, Refusal>>,
+        312: Lookup => Answer<Option<(VolumeInfo, Ticket)>>,
+        313: ListNames => Answer<Vec<String>>,
+        320: Claim => Answer<Result<Claimed, Refusal>>,
+        321: Release => Answer<()>,
+        330: Open => Answer<Result<Opened, Refusal>>,
+        331: Seal => Answer<Result<(), Refusal>>,
+        332: Commit => Answer<Result<(), Refusal>>,
+        333: Describe => Answer<Option<Extent>>,
+    }
+}
+
+pub type Answer<T> = Result<T, NotActive>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("this controller is not the active one")]
+pub struct NotActive;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    #[error("the controller's store is empty, foreign or older than one that the caller has seen")]
+    StaleStore,
+    #[error("the session has ended")]
+    SessionEnded,
+    /// The epoch is not the volume's, or the volume has been deleted.
+    #[error("the caller does not own the volume")]
+    NotOwner,
+    #[error("{0}")]
+    Invalid(String),
+}
+
+/// Counted by a gateway from when it sent the renewal. It outlasts a controller failover.
+pub const LEASE: Duration = Duration::from_secs(6);
+/// What a controller adds to [`LEASE`], for clocks that run at different speeds.
+pub const LEASE_MARGIN: Duration = Duration::from_millis(400);
+/// How often nodes send heartbeats, and the longest that a controller holds a renewal that has no news.
+pub const PULSE: Duration = Duration::from_millis(400);
+
+/// The same throughout a cell.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Settings {
+    pub encode_after: Duration,
+    pub heat_half_life: Duration,
+    pub max_extent_slots: u32,
+}
+
+// Nodes
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Heartbeat {
+    pub profile: NodeProfile,
+    pub disk: DiskId,
+    pub incarnation: Incarnation,
+    /// None on a fresh disk.
+    pub seen: Option<Stamp>,
+    /// Since this incarnation started.
+    pub counters: Counters,
+    pub load: NodeLoad,
+    /// Pieces known to be damaged. Listed until they are deleted, as many as fit.
+    pub damaged: Vec<PieceId>,
+    /// Set while the node can store nothing: a sync has failed, or the real disk is full.
+    pub trouble: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeProfile {
+    pub name: String,
+    pub address: String,
+    pub labels: Labels,
+    /// The slow tier's cap.
+    pub capacity_bytes: u64,
+    /// The part of it that pieces may fill.
+    pub usable_bytes: u64,
+    pub flash_bytes: u64,
+    pub spindles: u32,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Welcome {
+    pub stamp: Stamp,
+    pub settings: Settings,
+    /// This incarnation's inventory has been compared with the store, so it may now say what it lacks.
+    pub reconciled: bool,
+}
+
+// Sessions
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Join {
+    pub name: String,
+    /// Where other gateways forward to.
+    pub address: String,
+    pub seen: Option<Stamp>,
+}
+
+/// Renews the lease. It is held until there is news, or for one [`PULSE`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Renew {
+    pub session: SessionId,
+    pub seen: Option<Stamp>,
+    /// From the last renewal. It confirms that renewal's news, which is otherwise sent again.
+    pub cursor: Option<Cursor>,
+    /// Since this session began.
+    pub counters: Counters,
+    /// The volumes whose figure has changed.
+    pub garbage: Vec<(VolumeId, Garbage)>,
+    /// Extents that have lost so much that they will be cleaned rather than encoded.
+    pub dying: Vec<ExtentId>,
+    /// What the gateway is waiting for rather than risk a wrong answer, in plain words.
+    pub waits: Vec<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cursor {
+    pub term: Term,
+    pub news: u64,
+    pub nodes: u64,
+}
+
+/// Raw bytes in a volume's sealed extents that cleaning would give back.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Garbage(pub u64);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Renewal {
+    pub cell: CellId,
+    pub stamp: Stamp,
+    pub cursor: Cursor,
+    pub settings: Settings,
+    pub space: Space,
+    /// Every node, if any has changed since the caller's cursor.
+    pub nodes: Option<Vec<NodeView>>,
+    pub news: Vec<News>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeView {
+    pub id: NodeId,
+    pub name: String,
+    pub address: String,
+    pub labels: Labels,
+    pub state: NodeState,
+    pub incarnation: Incarnation,
+    /// The operator has given it up, with everything on it.
+    pub forgotten: bool,
+}
+
+/// How much room the cell has.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Space {
+    /// For volumes with 2 and with 3 copies.
+    pub intake: [Intake; 2],
+    /// The raw garbage that a volume in use may keep for each raw byte that is live. More makes cleaning cheaper.
+    pub garbage_allowance: f32,
+    /// Writers are waiting, or nearly: give back whatever can be given back, now.
+    pub pressed: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Intake {
+    Everything,
+    /// New blocks get ENOSPC, except in an extent that was opened for them.
+    Overwrites,
+    /// Headroom is short, and cleaning or encoding will soon restore it. Writes wait, even for open extents.
+    Paused,
+    /// Headroom cannot be met. Every write gets ENOSPC.
+    Nothing,
+}
+
+/// A hint. None is needed for a right answer, and a failover may lose any.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum News {
+    /// An extent of a volume that the session owns has been repaired or encoded.
+    Moved(VolumeId, Extent),
+    /// Another gateway wants the volume: stop serving it, and [`Release`] this epoch.
+    HandOver(VolumeId, Epoch),
+    /// The volume has no owner, and has open extents or garbage: [`Claim`] it.
+    Adopt(VolumeInfo),
+    Deleted(VolumeId),
+}
+
+// Volumes
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VolumeInfo {
+    pub id: VolumeId,
+    pub name: String,
+    pub size_bytes: u64,
+    pub policy: Policy,
+    pub shared: bool,
+}
+
+/// Made for each client connection. Its ticket is higher than any given before, by any controller.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Lookup {
+    pub name: String,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ListNames;
+
+/// Asks for a volume, or who has it. A volume whose owner's lease has run out goes to the caller, and that
+/// ends the owner's session.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Claim {
+    pub session: SessionId,
+    pub volume: VolumeId,
+    /// The epoch under which the caller believes that it owns the volume already.
+    pub held: Option<Epoch>,
+    /// The connection that is about to make its first write, unless the volume is shared. A live owner is
+    /// then told to hand over. Without a ticket it is left alone.
+    pub writer: Option<Ticket>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Claimed {
+    /// Under a new epoch. Extents that the cleaner had not sealed are gone.
+    Granted(Attachment),
+    /// The epoch that the caller holds is still good.
+    Kept,
+    Elsewhere {
+        address: String,
+        epoch: Epoch,
+    },
+    /// A hand-over or a lease is being waited for. Ask again.
+    Wait,
+    /// A newer connection has written through another gateway, so this one must be closed.
+    Superseded,
+    NoSuchVolume,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Attachment {
+    pub epoch: Epoch,
+    /// As last committed. Empty for a new volume.
+    pub checkpoint: Vec<u8>,
+    pub extents: Vec<Extent>,
+    /// Higher than that of any extent that the volume has ever had, and at least 1.
+    pub next_extent: ExtentNumber,
+}
+
+/// The caller has stopped serving the volume. It may leave open extents.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Release {
+    pub volume: VolumeId,
+    pub epoch: Epoch,
+}
+
+// Extents
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Extent {
+    pub number: ExtentNumber,
+    pub origin: Origin,
+    pub state: ExtentState,
+    /// Rises with each change of layout.
+    pub version: u32,
+    pub layout: Layout,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Origin {
+    /// Appended to, and replayed after a crash.
+    Log,
+    /// Written in one go, and never replayed.
+    Cleaner,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ExtentState {
+    Open {
+        capacity_slots: u32,
+        /// Of each node of the layout, when the extent was placed.
+        incarnations: Vec<Incarnation>,
+    },
+    Sealed {
+        slots: u32,
+    },
+}
+
+/// Places a new extent. A repeat returns the same one. Any other number that is not above all earlier ones
+/// gets [`Opened::Wait`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Open {
+    pub volume: VolumeId,
+    pub epoch: Epoch,
+    pub number: ExtentNumber,
+    pub purpose: Purpose,
+    /// A wish. The extent may be smaller when room is short.
+    pub slots: u32,
+    /// Nodes that have been slow for the caller. They are used only if there is no other way.
+    pub avoid: Vec<NodeId>,
+    pub garbage: Garbage,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Purpose {
+    /// The log has client writes to take.
+    Writes,
+    /// The log has trims, a checkpoint or unacknowledged records to take. It gets the best grade that there
+    /// is room for, and at worst a small extent out of the last reserve.
+    Upkeep,
+    /// The cleaner's output, out of the last reserve. If `cold`, a stripe where the policy and the cell allow.
+    Cleaning { cold: bool },
+}
+
+/// What a log extent may take. Each grade includes those before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Grade {
+    Upkeep,
+    Overwrites,
+    NewBlocks,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Opened {
+    Extent {
+        extent: Extent,
+        grade: Grade,
+        space: Space,
+    },
+    /// There is no room just now.
+    Wait {
+        space: Space,
+    },
+}
+
+/// Fixes the lengths of open extents. One sealed at zero is deleted. Extents that are not open are skipped.
+///
+/// The controller then seals the pieces on their nodes, and repairs any that turn out to be short.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Seal {
+    pub volume: VolumeId,
+    pub epoch: Epoch,
+    pub lengths: Vec<(ExtentNumber, u32)>,
+    pub garbage: Garbage,
+}
+
+/// Records a checkpoint, and deletes the sealed extents that it no longer needs, in one step.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Commit {
+    pub volume: VolumeId,
+    pub epoch: Epoch,
+    /// Rises within an epoch. A commit that is not above the last one is answered and ignored.
+    pub serial: u64,
+    /// Opaque, and small.
+    pub checkpoint: Vec<u8>,
+    pub delete: Vec<ExtentNumber>,
+    /// What is left after the deletions.
+    pub garbage: Garbage,
+    /// The size of the blocks that the volume holds, for people.
+    pub stored_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Describe {
+    pub extent: ExtentId,
+}

@@ -1,0 +1,266 @@
+//! What a node answers. It knows pieces, which are arrays of slots, and nothing of volumes.
+//!
+//! A slot that a node returns is the slot that it was given, or there is an error. Payloads are whole slots.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use weir_core::{DiskId, Heat, Incarnation, PieceId, Scheme, Stamp};
+
+crate::service! {
+    NodeCall {
+        100: Append => Result<(), NodeError>,
+        101: Put => Result<(), NodeError>,
+        102: Read => Result<(), NodeError>,
+        103: Fence => Result<Fenced, NodeError>,
+        104: Mend => Result<(), NodeError>,
+        105: Probe => Result<(), NodeError>,
+        110: Warm => (),
+        111: Cool => (),
+        112: TakeHeat => Vec<(u32, Heat)>,
+        120: Inventory => Result<Holdings, NodeError>,
+        121: Settle => Result<Vec<PieceId>, NodeError>,
+        122: Build => Result<(), JobError>,
+        123: Scrub => Result<Scrubbed, NodeError>,
+        124: CheckParity => Result<Vec<PieceId>, JobError>,
+        125: Limp => (),
+    }
+}
+
+/// No call reads or writes more.
+pub const MAX_CALL_SLOTS: u32 = 1024;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum NodeError {
+    #[error("the piece is not here")]
+    Absent,
+    #[error("the node has not been reconciled with the controller yet")]
+    Unknown,
+    #[error("the piece has only {slots} slots")]
+    Short { slots: u32 },
+    #[error("slot {at} of the piece is damaged")]
+    Damaged { at: u32 },
+    #[error("the piece takes no more appends")]
+    Closed,
+    #[error("the node is out of space")]
+    Full,
+    #[error("the node's queue is full")]
+    Busy,
+    #[error("the node's disk has failed")]
+    DiskFailed,
+    #[error("the controller's store is foreign, or older than one that this node has seen")]
+    StaleStore,
+    #[error("the call is malformed")]
+    Invalid,
+}
+
+/// Who waits behind whom at a disk, most urgent first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Class {
+    Client,
+    Drain,
+    Repair,
+    /// Cleaning and encoding.
+    Upkeep,
+    Scrub,
+}
+
+/// Adds slots to an open copy, through the journal. The reply means that they, and all before them in the
+/// piece, are durable. The append `at` 0 creates the piece. One that does not continue the piece, or is for
+/// another incarnation or a fenced, sealed or deleted piece, gets [`NodeError::Closed`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Append {
+    pub piece: PieceId,
+    /// The node's, when the extent was opened.
+    pub incarnation: Incarnation,
+    pub capacity_slots: u32,
+    pub at: u32,
+    /// How many slots of the extent are known to be durable on every copy.
+    pub acknowledged_slots: u32,
+    /// One for each slot, or empty. A warm slot keeps its place on flash, outside the promotion budget.
+    pub heat: Vec<Heat>,
+}
+
+/// Writes part of a piece that is made in one go, straight to the slow tier. Parts come in order, and the
+/// one `at` 0 creates the piece. The reply to the `last` means that the piece is durable and sealed at that
+/// length. An unfinished piece does not survive a restart.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Put {
+    pub piece: PieceId,
+    pub capacity_slots: u32,
+    pub at: u32,
+    pub last: bool,
+    pub class: Class,
+    /// As in [`Append`].
+    pub heat: Vec<Heat>,
+}
+
+/// Flash is looked in first, even for a piece that is not here: see [`Warm`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Read {
+    pub piece: PieceId,
+    pub at: u32,
+    pub count: u32,
+    pub class: Class,
+    /// Without one, the read promotes nothing.
+    pub granule: Option<Granule>,
+}
+
+/// The slots that share a read's heat and are promoted with it: its live logical neighbours in this piece.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Granule {
+    pub heat: Heat,
+    pub first: u32,
+    /// Bit `i` stands for slot `first + i`. The slots that are read count too, listed or not.
+    pub members: u32,
+}
+
+/// Stops appends to a copy for good, even if it does not exist yet, and waits for those under way.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Fence {
+    pub piece: PieceId,
+    /// As in [`Append`].
+    pub incarnation: Incarnation,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Fenced {
+    /// The durable length. Zero if the piece is not here.
+    pub slots: u32,
+    /// The highest that an append has named since the node started.
+    pub acknowledged_slots: u32,
+    /// The node has been up since the extent was opened and has lost nothing, so it remembers every append
+    /// that it acknowledged. Anything else may be short without knowing it.
+    pub witness: bool,
+}
+
+/// Extends a fenced copy, or creates a missing one, with slots from a longer copy. Slots that it has already
+/// are skipped. The reply means that they are durable.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Mend {
+    pub piece: PieceId,
+    pub capacity_slots: u32,
+    pub at: u32,
+}
+
+/// Waits as a small append would, and stores nothing.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Probe;
+
+/// Offers decoded slots of a piece that is out of reach, for this node's flash to stand in for it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Warm {
+    pub piece: PieceId,
+    pub at: u32,
+    pub heat: Heat,
+}
+
+/// These slots are dead, and give up their room on flash.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Cool {
+    pub slots: Vec<(PieceId, u32)>,
+}
+
+/// Lists the slots of a piece that are on this node's flash, for the piece that will replace it. They become
+/// the first to be evicted.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct TakeHeat {
+    pub piece: PieceId,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Inventory {
+    pub stamp: Stamp,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Holdings {
+    pub disk: DiskId,
+    pub incarnation: Incarnation,
+    pub pieces: Vec<Holding>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Holding {
+    pub piece: PieceId,
+    /// The durable length.
+    pub slots: u32,
+    /// What it takes up, which is more than its length until it is sealed.
+    pub reserved_slots: u32,
+    pub damaged: bool,
+}
+
+/// Seals copies at their final lengths, giving back the rest, and deletes pieces. The reply lists the pieces
+/// to seal that are absent, short or damaged.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Settle {
+    pub stamp: Stamp,
+    pub seal: Vec<(PieceId, u32)>,
+    pub delete: Vec<PieceId>,
+}
+
+/// A sealed extent, for a job to read.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Source {
+    pub scheme: Scheme,
+    pub slots: u32,
+    /// In layout order. No address means that the node is not worth asking.
+    pub pieces: Vec<(PieceId, Option<String>)>,
+}
+
+/// Makes pieces of `scheme` from an extent: a repair if the scheme is the same, and otherwise an encoding.
+/// The reply means that they are durable and have been checked. The job ends if its caller goes away.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Build {
+    pub source: Source,
+    pub scheme: Scheme,
+    pub targets: Vec<Target>,
+    pub class: Class,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Target {
+    /// Its place in the new layout.
+    pub index: u8,
+    pub piece: PieceId,
+    pub address: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum JobError {
+    #[error("too few pieces could supply slot {at}")]
+    Unreadable { at: u32 },
+    #[error("piece {piece} could not be written: {why}")]
+    Unwritable { piece: PieceId, why: String },
+    #[error("the pieces do not agree with each other")]
+    Inconsistent,
+    #[error(transparent)]
+    Node(#[from] NodeError),
+}
+
+/// Verifies pieces in order of identifier, starting after `after`, until about `budget_bytes` have been read.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Scrub {
+    pub after: Option<PieceId>,
+    pub budget_bytes: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Scrubbed {
+    /// Where to go on from. None at the end of the pass.
+    pub resume_after: Option<PieceId>,
+    pub read_bytes: u64,
+    pub damaged: Vec<PieceId>,
+}
+
+/// Checks a stripe's parity against its data. The reply lists the parity pieces that are wrong.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CheckParity {
+    pub source: Source,
+}
+
+/// Adds latency to every access to the stand-in disks.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Limp {
+    pub added_latency: Duration,
+}

@@ -1,0 +1,134 @@
+//! The frame. Integers are little-endian.
+//!
+//! ```text
+//! 0        4         5      6        8      16              20              24
+//! | CRC-32C | version | kind | method | call | message bytes | payload bytes | message | payload |
+//! ```
+//!
+//! The message is in postcard's format. The checksum covers the rest of the header and the message. A payload
+//! is made of slots, which carry their own.
+
+use std::io;
+
+use bytes::{Buf, BufMut, Bytes, BytesMut};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use weir_core::checksum;
+use weir_host::{Inbox, Outbox};
+
+pub const VERSION: u8 = 1;
+pub const HEADER_BYTES: usize = 24;
+pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
+pub const MAX_PAYLOAD_BYTES: usize = 40 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    Call = 1,
+    Reply = 2,
+    /// Asks for a `Pong`, to tell a slow call from a dead connection.
+    Ping = 3,
+    Pong = 4,
+    /// The last frame on a connection. Its message is a string that says what was wrong.
+    Rejection = 5,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum FrameError {
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error("the peer speaks protocol version {0}, or is not Weir; this is version {VERSION}")]
+    Version(u8),
+    #[error("a frame is of unknown kind {0}")]
+    UnknownKind(u8),
+    #[error("a frame of {0} bytes is too large")]
+    TooLarge(u64),
+    #[error("a frame fails its checksum")]
+    Checksum,
+    #[error("method {0} is not served here")]
+    UnknownMethod(u16),
+    #[error("a message is malformed: {0}")]
+    Malformed(#[from] postcard::Error),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Head {
+    pub kind: Kind,
+    pub method: u16,
+    pub call: u64,
+}
+
+impl Head {
+    pub fn bare(kind: Kind) -> Self {
+        Self { kind, method: 0, call: 0 }
+    }
+}
+
+pub struct Frame {
+    pub head: Head,
+    pub message: Bytes,
+    pub payload: Bytes,
+}
+
+pub fn decode<T: DeserializeOwned>(message: &[u8]) -> Result<T, FrameError> {
+    Ok(postcard::from_bytes(message)?)
+}
+
+pub fn send(outbox: &Outbox, head: Head, message: &impl Serialize, payload: Bytes) {
+    outbox.put(|out| {
+        let start = out.len();
+        out.put_u32_le(0);
+        out.put_slice(&[VERSION, head.kind as u8]);
+        out.put_u16_le(head.method);
+        out.put_u64_le(head.call);
+        out.put_u32_le(0);
+        out.put_u32_le(payload.len() as u32);
+        postcard::to_io(message, (&mut *out).writer()).expect("messages are plain data");
+        let frame = &mut out[start..];
+        let message_bytes = (frame.len() - HEADER_BYTES) as u32;
+        frame[16..20].copy_from_slice(&message_bytes.to_le_bytes());
+        let sum = checksum(&frame[4..]);
+        frame[..4].copy_from_slice(&sum.to_le_bytes());
+    });
+    outbox.push(payload);
+}
+
+pub enum Parsed {
+    Frame(Frame),
+    NeedsBytes(usize),
+}
+
+/// Takes one frame off the front of `buffer`, if all of it is there.
+pub fn parse(buffer: &mut BytesMut) -> Result<Parsed, FrameError> {
+    let Some(mut header) = buffer.get(..HEADER_BYTES) else { return Ok(Parsed::NeedsBytes(HEADER_BYTES)) };
+    let (sum, version, kind) = (header.get_u32_le(), header.get_u8(), header.get_u8());
+    let (method, call) = (header.get_u16_le(), header.get_u64_le());
+    let (message_bytes, payload_bytes) = (header.get_u32_le() as usize, header.get_u32_le() as usize);
+    if version != VERSION {
+        return Err(FrameError::Version(version));
+    }
+    let kinds = [Kind::Call, Kind::Reply, Kind::Ping, Kind::Pong, Kind::Rejection];
+    let kind = kinds.into_iter().find(|&known| known as u8 == kind).ok_or(FrameError::UnknownKind(kind))?;
+    let frame_bytes = HEADER_BYTES + message_bytes + payload_bytes;
+    if message_bytes > MAX_MESSAGE_BYTES || payload_bytes > MAX_PAYLOAD_BYTES {
+        return Err(FrameError::TooLarge(frame_bytes as u64));
+    }
+    if buffer.len() < frame_bytes {
+        return Ok(Parsed::NeedsBytes(frame_bytes));
+    }
+    if checksum(&buffer[4..HEADER_BYTES + message_bytes]) != sum {
+        return Err(FrameError::Checksum);
+    }
+    buffer.advance(HEADER_BYTES);
+    let message = buffer.split_to(message_bytes).freeze();
+    let payload = if payload_bytes == 0 { Bytes::new() } else { buffer.split_to(payload_bytes).freeze() };
+    Ok(Parsed::Frame(Frame { head: Head { kind, method, call }, message, payload }))
+}
+
+pub async fn receive(inbox: &mut Inbox) -> Result<Frame, FrameError> {
+    loop {
+        match parse(&mut inbox.buffer)? {
+            Parsed::Frame(frame) => return Ok(frame),
+            Parsed::NeedsBytes(bytes) => inbox.fill(bytes).await?,
+        }
+    }
+}

@@ -1,0 +1,129 @@
+//! A cell's status. Field names are those of `weir status --json`.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use weir_core::Term;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Status {
+    pub active_controller: String,
+    pub term: Term,
+    /// By number of copies: new user data that will really be accepted from now on.
+    pub free_bytes: BTreeMap<String, u64>,
+    /// By number of copies: where the raw space goes.
+    pub space: BTreeMap<String, SpaceReport>,
+    /// Data in extents that lack their full count of good pieces on nodes that are up.
+    pub degraded_bytes: u64,
+    /// If nothing else fails, nothing is degraded by then.
+    pub redundancy_bound_seconds: u64,
+    /// Since `degraded_bytes` was last zero.
+    pub repaired_bytes: u64,
+    pub scrub: ScrubReport,
+    pub counters: Counters,
+    pub volumes: u64,
+    pub extents: u64,
+    pub gateways: Vec<String>,
+    pub nodes: Vec<NodeReport>,
+    /// What is wrong or being waited for, and what would help, in plain words.
+    pub warnings: Vec<String>,
+}
+
+/// Raw bytes. They add up to the capacity of the nodes that are members.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct SpaceReport {
+    /// Live data with its copies and parity, and open extents.
+    pub stored_bytes: u64,
+    pub garbage_bytes: u64,
+    /// The first copy of new data: `free_bytes`.
+    pub writable_bytes: u64,
+    /// Its other copies.
+    pub redundancy_bytes: u64,
+    pub headroom_bytes: u64,
+    pub stranded_bytes: u64,
+    /// The nodes' own metadata, and room for cleaning and checkpoints.
+    pub reserve_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct ScrubReport {
+    /// The number of the last pass that finished under this controller.
+    pub finished_pass: u64,
+    pub checked_bytes: u64,
+    pub total_bytes: u64,
+    pub damaged_pieces: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum NodeState {
+    Up,
+    Suspect,
+    Lost,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeReport {
+    pub name: String,
+    pub domain: String,
+    pub state: NodeState,
+    pub draining: bool,
+    pub capacity_bytes: u64,
+    /// Slow-tier space that is taken or reserved.
+    pub used_bytes: u64,
+    /// The part of it in stripes.
+    pub striped_bytes: u64,
+    pub flash_bytes: u64,
+    pub load: NodeLoad,
+}
+
+/// Over the last few seconds. Shares are from 0 to 1.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct NodeLoad {
+    pub reads_per_second: f32,
+    pub flash_hit_ratio: f32,
+    pub promoted_bytes_per_second: f32,
+    pub flash_busy_share: f32,
+    pub spindle_busy_share: f32,
+    /// Promoted data on flash now.
+    pub cached_bytes: u64,
+    /// Data in the journal that has not reached the slow tier.
+    pub undrained_bytes: u64,
+}
+
+macro_rules! counters {
+    ($($name:ident),* $(,)?) => {
+        /// Totals that only rise. Each process fills in its own, and the controller adds them up.
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+        pub struct Counters {
+            $(pub $name: u64,)*
+        }
+
+        impl Counters {
+            pub fn plus(self, other: Counters) -> Counters {
+                Counters { $($name: self.$name.saturating_add(other.$name),)* }
+            }
+
+            pub fn since(self, earlier: Counters) -> Counters {
+                Counters { $($name: self.$name.saturating_sub(earlier.$name),)* }
+            }
+        }
+    };
+}
+
+counters! {
+    client_reads,
+    client_writes,
+    client_read_bytes,
+    client_written_bytes,
+    cleaned_bytes,
+    decoded_reads,
+    slow_written_bytes,
+    flash_written_bytes,
+    promoted_bytes,
+    flash_hits,
+    flash_misses,
+    extents_opened,
+    extents_encoded,
+    pieces_rebuilt,
+}
