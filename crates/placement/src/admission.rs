@@ -1,0 +1,165 @@
+//! The one test that every new placement passes, and the choice among those that do.
+
+use rand::Rng;
+use rand::seq::SliceRandom;
+use serde::{Deserialize, Serialize};
+use weir_core::size::Size;
+use weir_core::{NodeId, Scheme};
+
+use crate::draw::Candidates;
+use crate::headroom::{Headroom, WhatIf};
+use crate::{Ledger, Nodes, Standing};
+
+/// After this many draws that would waste space, the freest domains are taken.
+const MAX_DRAWS: usize = 8;
+
+/// Spindles cap a domain's share of writes until less than one part in this many of the capacity is usable.
+const AMPLE_ONE_IN: i128 = 50;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mode {
+    /// Afterwards, any one domain can still be lost and rebuilt.
+    KeepHeadroom,
+    /// Distinct domains and physical room only. For upkeep once a loss has already broken the headroom, when
+    /// refusing a checkpoint or the cleaner would only keep it broken.
+    RoomOnly,
+}
+
+/// An extent that wants homes.
+#[derive(Clone, Copy, Debug)]
+pub struct Request<'a> {
+    pub scheme: Scheme,
+    pub piece_bytes: u64,
+    /// These nodes are never chosen.
+    pub avoid: &'a [NodeId],
+    pub mode: Mode,
+}
+
+impl Request<'_> {
+    /// Avoids nothing, and keeps the headroom.
+    pub fn new(scheme: Scheme, piece_bytes: u64) -> Self {
+        Self { scheme, piece_bytes, avoid: &[], mode: Mode::KeepHeadroom }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    /// Only more nodes help.
+    #[error("{needed} failure domains are needed, and the cluster has {members}")]
+    TooFewDomains { needed: usize, members: usize },
+    /// There are enough members, but some are paused or avoided. Worth waiting for.
+    #[error("{needed} failure domains are needed, and only {available} take new data just now")]
+    TooFewAvailable { needed: usize, available: usize },
+    #[error("{needed} failure domains with room are needed, and only {with_room} have any")]
+    NoRoom { needed: usize, with_room: usize },
+    #[error("there would be {} too little room to rebuild after a failure", Size(*short_bytes))]
+    NoHeadroom { short_bytes: u64 },
+}
+
+impl Ledger {
+    /// Chooses homes for a new extent, in random order. Changes nothing: follow it with [`Self::add`].
+    pub fn place(&self, request: Request, rng: &mut impl Rng) -> Result<Nodes, Refusal> {
+        self.choose(request, None, rng)
+    }
+
+    /// Chooses homes for a stripe that will replace the copies on `old_nodes`, which are in the ledger.
+    ///
+    /// Headroom holds while the new pieces are loose bytes, after the switch when the old ones are, and so
+    /// also once those are deleted. To keep later admissions from using the room that the switch needs,
+    /// [`Self::add`] the stripe at once instead of counting it as loose.
+    pub fn place_replacing(
+        &self,
+        request: Request,
+        old_nodes: &[NodeId],
+        old_piece_bytes: u64,
+        rng: &mut impl Rng,
+    ) -> Result<Nodes, Refusal> {
+        self.choose(request, Some((old_nodes, old_piece_bytes)), rng)
+    }
+
+    /// Whether a new extent may go on exactly these nodes.
+    pub fn admit(&self, nodes: &[NodeId], piece_bytes: u64, mode: Mode) -> Result<(), Refusal> {
+        self.admit_change(WhatIf { taking: nodes, piece_bytes, ..WhatIf::default() }, mode)
+    }
+
+    fn admit_change(&self, change: WhatIf, mode: Mode) -> Result<(), Refusal> {
+        let WhatIf { taking, piece_bytes, .. } = change;
+        let needed = taking.len();
+        let count = |bytes| (0..needed).filter(|&at| self.can_take(taking[at], bytes, &taking[..at])).count();
+        match (count(0), count(piece_bytes)) {
+            (available, _) if available < needed => {
+                return Err(Refusal::TooFewAvailable { needed, available });
+            }
+            (_, with_room) if with_room < needed => return Err(Refusal::NoRoom { needed, with_room }),
+            _ if mode == Mode::RoomOnly => return Ok(()),
+            _ => {}
+        }
+        let before_switch = change.retired.map(|_| WhatIf { loose: true, retired: None, ..change });
+        let stages = before_switch.into_iter().chain([change]);
+        match stages.map(|stage| Headroom::new(self, stage).deficit_bytes()).max() {
+            Some(short_bytes @ 1..) => Err(Refusal::NoHeadroom { short_bytes }),
+            _ => Ok(()),
+        }
+    }
+
+    fn choose(
+        &self,
+        request: Request,
+        retired: Option<(&[NodeId], u64)>,
+        rng: &mut impl Rng,
+    ) -> Result<Nodes, Refusal> {
+        let Request { scheme, piece_bytes, mode, .. } = request;
+        let width = scheme.width();
+        let candidates = Candidates::new(self, request);
+        self.check_domains(request, candidates.len())?;
+
+        let base = WhatIf { piece_bytes, retired, ..WhatIf::default() };
+        let level_after = |taking: &[NodeId]| Headroom::new(self, WhatIf { taking, ..base }).level(width);
+        let admit = |taking: &[NodeId]| self.admit_change(WhatIf { taking, ..base }, mode);
+
+        let freest = candidates.freest();
+        let level_to_match = level_after(&freest);
+        let capacity: i128 = self.members().map(|(_, account)| i128::from(account.capacity_bytes)).sum();
+        let shares = candidates.shares(level_to_match * width as i128 * AMPLE_ONE_IN > capacity);
+
+        let mut wasteful = Vec::new();
+        let mut draws = (0..MAX_DRAWS).map_while(|_| candidates.draw(&shares, rng));
+        let drawn = draws.find(|nodes| {
+            if level_after(nodes) < level_to_match {
+                wasteful.push(nodes.clone());
+                return false;
+            }
+            admit(nodes).is_ok()
+        });
+        let mut nodes = match drawn.map_or_else(|| admit(&freest).map(|()| freest), Ok) {
+            Ok(nodes) => nodes,
+            // At the very brim, the freest domains may be just those that too many extents already share.
+            Err(refusal) => wasteful.into_iter().find(|nodes| admit(nodes).is_ok()).ok_or(refusal)?,
+        };
+        nodes.shuffle(rng);
+        Ok(nodes)
+    }
+
+    /// Tells apart the reasons for having too few domains to choose from.
+    fn check_domains(&self, request: Request, with_room: usize) -> Result<(), Refusal> {
+        let width = request.scheme.width();
+        let needed = width + usize::from(request.mode == Mode::KeepHeadroom);
+        if with_room >= needed {
+            return Ok(());
+        }
+        let available = self.sum_by_domain(|node, account| {
+            u64::from(account.standing == Standing::Accepting && !request.avoid.contains(&node))
+        });
+        let members = available.iter().flatten().count();
+        let available = available.iter().flatten().filter(|&&nodes| nodes > 0).count();
+        if members < needed {
+            Err(Refusal::TooFewDomains { needed, members })
+        } else if available < width {
+            Err(Refusal::TooFewAvailable { needed: width, available })
+        } else if with_room < width {
+            Err(Refusal::NoRoom { needed: width, with_room })
+        } else {
+            Ok(())
+        }
+    }
+}

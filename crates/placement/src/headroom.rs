@@ -1,0 +1,211 @@
+//! Hall's condition: can every single failure domain be lost and rebuilt?
+//!
+//! A lost piece cannot go to a domain that holds one of its siblings. So for a set Z of domains,
+//!
+//! ```text
+//! slack(Z) = room outside Z - D(Z) - debt
+//! ```
+//!
+//! and every loss is repairable exactly when no slack is negative. A node's room is its free space less one
+//! largest piece, which is what it takes to turn a split assignment into whole pieces. The debt is what still
+//! lies on nodes that are gone: wherever such a piece lands, it lowers a slack by at most its size.
+
+use std::cmp::Reverse;
+
+use smallvec::SmallVec;
+use weir_core::NodeId;
+
+use crate::Ledger;
+use crate::ledger::demand::{Domain, DomainSet, add_to_row, covers};
+
+/// A search that has read this many rows settles for lower bounds. That is safe, and takes stripes far
+/// wider than 4+2 on a nearly full cluster.
+const MAX_ROWS_PER_SEARCH: usize = 2048;
+
+/// A change to imagine, without making it.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct WhatIf<'a> {
+    /// Each of these nodes is given `piece_bytes`.
+    pub taking: &'a [NodeId],
+    pub piece_bytes: u64,
+    /// Whether those pieces are only loose bytes so far.
+    pub loose: bool,
+    /// An extent, as nodes and piece bytes, whose pieces have become loose bytes.
+    pub retired: Option<(&'a [NodeId], u64)>,
+    /// Members that are gone.
+    pub without: &'a [NodeId],
+}
+
+/// The slacks of a ledger, as it is or as it would be.
+pub(crate) struct Headroom<'a> {
+    ledger: &'a Ledger,
+    /// The domains that have members, freest first.
+    order: Vec<Domain>,
+    /// The room of the first so many domains in `order`.
+    room_before: Vec<i128>,
+    debt: i128,
+    widest: usize,
+    demand_changes: SmallVec<[(DomainSet, i64); 2]>,
+}
+
+impl<'a> Headroom<'a> {
+    pub fn now(ledger: &'a Ledger) -> Self {
+        Self::new(ledger, WhatIf::default())
+    }
+
+    pub fn new(ledger: &'a Ledger, change: WhatIf) -> Self {
+        let held_back = ledger.held_back_bytes().max(change.piece_bytes);
+        let mut rooms = vec![None; ledger.domain_count()];
+        let mut debt = 0;
+        for (node, account) in ledger.nodes() {
+            if account.is_member() && !change.without.contains(&node) {
+                let taken = if change.taking.contains(&node) { change.piece_bytes } else { 0 };
+                let room = account.free_bytes().saturating_sub(taken).saturating_sub(held_back);
+                *rooms[account.domain].get_or_insert(0) += i128::from(room);
+            } else {
+                debt += i128::from(account.piece_bytes);
+            }
+        }
+        let mut rooms: Vec<_> =
+            rooms.into_iter().enumerate().filter_map(|(domain, room)| Some((domain, room?))).collect();
+        rooms.sort_unstable_by_key(|&(domain, room)| (Reverse(room), domain));
+        let mut room_before = Vec::with_capacity(rooms.len() + 1);
+        room_before.push(0);
+        for (index, (_, room)) in rooms.iter().enumerate() {
+            room_before.push(room_before[index] + room);
+        }
+
+        let mut demand_changes = SmallVec::new();
+        if !change.loose {
+            demand_changes.push((ledger.domains_of(change.taking), change.piece_bytes.cast_signed()));
+        }
+        if let Some((nodes, piece_bytes)) = change.retired {
+            demand_changes.push((ledger.domains_of(nodes), -piece_bytes.cast_signed()));
+        }
+        let order = rooms.into_iter().map(|(domain, _)| domain).collect();
+        let widest = ledger.widest().max(change.taking.len());
+        Self { ledger, order, room_before, debt, widest, demand_changes }
+    }
+
+    /// By how much the worst slack is negative.
+    pub fn deficit_bytes(&self) -> u64 {
+        clamp(-self.minimum(Goal::Slack, self.widest, 0).min(-self.debt_without_members()))
+    }
+
+    /// Exact when negative. Otherwise a lower bound, no less than half the truth.
+    pub fn least_slack(&self) -> i128 {
+        self.minimum(Goal::Slack, self.widest.max(1), self.total_room())
+    }
+
+    /// A ceiling on the piece bytes of new extents of `width`: each lowers slack(Z) by `width - |Z| + 1`
+    /// pieces at least, wherever it goes.
+    pub fn level(&self, width: usize) -> i128 {
+        self.minimum(Goal::Level, width, self.total_room())
+    }
+
+    fn total_room(&self) -> i128 {
+        self.room_before[self.order.len()] - self.debt
+    }
+
+    /// With no members there is no set to find fault with, and still no home for anything.
+    fn debt_without_members(&self) -> i128 {
+        if self.order.is_empty() { self.debt } else { 0 }
+    }
+
+    fn minimum(&self, goal: Goal, depth: usize, at_most: i128) -> i128 {
+        let rows_left = MAX_ROWS_PER_SEARCH;
+        let mut search = Search { headroom: self, goal, depth, found: at_most, skipped: at_most, rows_left };
+        if depth > 0 {
+            search.extend(&DomainSet::new(), 0, self.total_room());
+        }
+        search.found.min(search.skipped)
+    }
+
+    /// The room of `count` domains from position `first`.
+    fn room(&self, first: usize, count: usize) -> i128 {
+        self.room_before[first + count] - self.room_before[first]
+    }
+
+    fn demand_row(&self, set: &DomainSet) -> Vec<u64> {
+        let mut row = self.ledger.demand_row(set);
+        for (extent, bytes) in self.demand_changes.iter().filter(|(extent, _)| covers(extent, set)) {
+            add_to_row(&mut row, extent, *bytes);
+        }
+        row
+    }
+}
+
+pub(crate) fn clamp(bytes: i128) -> u64 {
+    bytes.clamp(0, u64::MAX.into()) as u64
+}
+
+#[derive(Clone, Copy)]
+enum Goal {
+    Slack,
+    Level,
+}
+
+/// Branch and bound over sets of up to `depth` domains.
+///
+/// A set grows only by domains that are less free than its last, and D only shrinks as it grows. So its own
+/// D and the next few rooms bound all its extensions. For single domains that is the fast path: when space is
+/// ample, the search ends after one pass over them.
+struct Search<'a> {
+    headroom: &'a Headroom<'a>,
+    goal: Goal,
+    depth: usize,
+    /// The least score of any set seen.
+    found: i128,
+    /// The least bound of any branch left unexplored.
+    skipped: i128,
+    rows_left: usize,
+}
+
+impl Search<'_> {
+    /// Scores every set made of `set` and domains from position `first` on.
+    fn extend(&mut self, set: &DomainSet, first: usize, outside: i128) {
+        let headroom = self.headroom;
+        let row = headroom.demand_row(set);
+        let size = set.len() + 1;
+        let positions = first..headroom.order.len();
+        let slack_with = |at: usize| outside - headroom.room(at, 1) - i128::from(row[headroom.order[at]]);
+
+        // Siblings first: the lower `found` is, the more of the descent is cut.
+        for at in positions.clone() {
+            self.found = self.lower(self.found, slack_with(at), size);
+        }
+        for at in positions.clone() {
+            let more = (self.depth - size).min(positions.end - at - 1);
+            let slack = slack_with(at);
+            let bound = (1..=more).fold(self.found, |bound, added| {
+                self.lower(bound, slack - headroom.room(at + 1, added), size + added)
+            });
+            if bound >= self.good_enough() || self.rows_left == 0 {
+                self.skipped = self.skipped.min(bound);
+                continue;
+            }
+            self.rows_left -= 1;
+            let mut larger = set.clone();
+            larger.push(headroom.order[at]);
+            larger.sort_unstable();
+            self.extend(&larger, at + 1, outside - headroom.room(at, 1));
+        }
+    }
+
+    /// The lesser of `score`, and the score of a set of `size` domains with `slack`.
+    fn lower(&self, score: i128, slack: i128, size: usize) -> i128 {
+        let pieces = match self.goal {
+            Goal::Slack => 1,
+            Goal::Level => (self.depth - size + 1) as i128,
+        };
+        if slack < score * pieces { slack.div_euclid(pieces) } else { score }
+    }
+
+    /// Among equal nodes a great many sets nearly tie for least slack, and nobody needs to know which wins.
+    fn good_enough(&self) -> i128 {
+        match self.goal {
+            Goal::Slack => self.found.min((self.found + 1) / 2),
+            Goal::Level => self.found,
+        }
+    }
+}

@@ -1,0 +1,305 @@
+//! The account of what every node holds.
+//!
+//! Extents have no identity here. Those on the same nodes are summed, so a small cluster's ledger stays
+//! small however many extents it has.
+
+pub(crate) mod demand;
+
+use std::collections::BTreeMap;
+use std::collections::hash_map::Entry;
+
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use weir_core::NodeId;
+
+use demand::{Demand, Domain, DomainSet};
+
+/// The homes of one extent's pieces.
+pub type Nodes = SmallVec<[NodeId; 6]>;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Standing {
+    /// A member that takes new pieces.
+    Accepting,
+    /// Suspect or in maintenance: its room counts, but it is given nothing.
+    Paused,
+    /// Lost or draining: its room does not count, and whatever it holds is owed a new home.
+    #[default]
+    Gone,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeSpec {
+    /// What pieces may take: the node's own metadata is already taken off.
+    pub capacity_bytes: u64,
+    /// Nodes with the same label fail together.
+    pub domain: String,
+    pub spindles: u32,
+    pub standing: Standing,
+}
+
+/// The domain of nodes that hold pieces but were never described. It has no members.
+const UNKNOWN_DOMAIN: Domain = 0;
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Account {
+    pub capacity_bytes: u64,
+    pub domain: Domain,
+    pub spindles: u32,
+    pub standing: Standing,
+    pub piece_bytes: u64,
+    pub loose_bytes: u64,
+}
+
+impl Account {
+    pub fn is_member(&self) -> bool {
+        self.standing != Standing::Gone
+    }
+
+    pub fn free_bytes(&self) -> u64 {
+        self.capacity_bytes.saturating_sub(self.piece_bytes + self.loose_bytes)
+    }
+}
+
+/// All the extents that are on one set of nodes.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Group {
+    pub extents: u64,
+    pub piece_bytes: u64,
+}
+
+#[derive(Clone, Debug)]
+pub struct Ledger {
+    /// Indexed by node.
+    pub(crate) accounts: Vec<Account>,
+    /// Keyed by sorted nodes.
+    pub(crate) groups: FxHashMap<Nodes, Group>,
+    domains: BTreeMap<String, Domain>,
+    demand: Demand,
+    largest_piece_bytes: u64,
+    piece_sizes: Tally<u64>,
+    widths: Tally<usize>,
+}
+
+impl Ledger {
+    /// An empty ledger. See [`Self::set_largest_piece`].
+    pub fn new(largest_piece_bytes: u64) -> Self {
+        let mut demand = Demand::default();
+        demand.grow_to(UNKNOWN_DOMAIN + 1);
+        Self {
+            accounts: Vec::new(),
+            groups: FxHashMap::default(),
+            domains: BTreeMap::new(),
+            demand,
+            largest_piece_bytes,
+            piece_sizes: Tally::default(),
+            widths: Tally::default(),
+        }
+    }
+
+    /// Pieces cannot be split, so every node holds back room for one of the largest. Saying how large they
+    /// will be keeps free space from dropping when the first arrives. Larger pieces are still handled.
+    pub fn set_largest_piece(&mut self, bytes: u64) {
+        self.largest_piece_bytes = bytes;
+    }
+
+    /// Adds a node or describes it anew. What it holds stays.
+    pub fn set_node(&mut self, node: NodeId, spec: NodeSpec) {
+        let next = self.domain_count();
+        let domain = *self.domains.entry(spec.domain).or_insert(next);
+        if domain == next {
+            self.demand.grow_to(next + 1);
+        }
+        let account = self.account_mut(node);
+        let moves_pieces = account.domain != domain && account.piece_bytes > 0;
+        account.capacity_bytes = spec.capacity_bytes;
+        account.domain = domain;
+        account.spindles = spec.spindles.max(1);
+        account.standing = spec.standing;
+        if moves_pieces {
+            self.recount_demand();
+        }
+    }
+
+    pub fn set_standing(&mut self, node: NodeId, standing: Standing) {
+        self.account_mut(node).standing = standing;
+    }
+
+    /// Counts an extent with one piece on each of `nodes`, in any order. Checks nothing: it records a fact.
+    pub fn add(&mut self, nodes: impl IntoIterator<Item = NodeId>, piece_bytes: u64) {
+        let nodes = sorted(nodes);
+        self.piece_sizes.insert(piece_bytes);
+        self.widths.insert(nodes.len());
+        self.add_group(nodes, Group { extents: 1, piece_bytes });
+    }
+
+    /// Undoes an [`Self::add`] with the same arguments.
+    pub fn remove(&mut self, nodes: impl IntoIterator<Item = NodeId>, piece_bytes: u64) {
+        let nodes = sorted(nodes);
+        self.piece_sizes.remove(piece_bytes);
+        self.widths.remove(nodes.len());
+        self.remove_group(nodes, Group { extents: 1, piece_bytes });
+    }
+
+    /// Counts bytes that take room but need no rebuild: a piece awaiting deletion, or one being written.
+    pub fn add_loose(&mut self, node: NodeId, bytes: u64) {
+        self.account_mut(node).loose_bytes += bytes;
+    }
+
+    pub fn remove_loose(&mut self, node: NodeId, bytes: u64) {
+        let loose = &mut self.account_mut(node).loose_bytes;
+        *loose = loose.checked_sub(bytes).expect("only loose bytes that were added are removed");
+    }
+
+    /// Pieces and loose bytes together.
+    pub fn used_bytes(&self, node: NodeId) -> u64 {
+        self.account(node).map_or(0, |account| account.piece_bytes + account.loose_bytes)
+    }
+
+    /// Whether `node` could be given a piece of an extent whose other pieces are on `siblings`.
+    pub fn can_take(&self, node: NodeId, piece_bytes: u64, siblings: &[NodeId]) -> bool {
+        self.account(node).is_some_and(|account| {
+            account.standing == Standing::Accepting
+                && account.free_bytes() >= piece_bytes
+                && siblings.iter().all(|&sibling| self.domain_of(sibling) != account.domain)
+        })
+    }
+
+    /// The capacity of each failure domain that has members.
+    pub fn domain_capacities(&self) -> Vec<u64> {
+        self.sum_by_domain(|_, account| account.capacity_bytes).into_iter().flatten().collect()
+    }
+
+    /// Sums over the members of each domain. A domain without members has `None`.
+    pub(crate) fn sum_by_domain(&self, bytes: impl Fn(NodeId, &Account) -> u64) -> Vec<Option<u64>> {
+        let mut sums = vec![None; self.domain_count()];
+        for (node, account) in self.members() {
+            let sum: &mut u64 = sums[account.domain].get_or_insert(0);
+            *sum = sum.saturating_add(bytes(node, account));
+        }
+        sums
+    }
+
+    pub(crate) fn nodes(&self) -> impl Iterator<Item = (NodeId, &Account)> {
+        (0..).map(NodeId).zip(&self.accounts)
+    }
+
+    pub(crate) fn members(&self) -> impl Iterator<Item = (NodeId, &Account)> {
+        self.nodes().filter(|(_, account)| account.is_member())
+    }
+
+    pub(crate) fn account(&self, node: NodeId) -> Option<&Account> {
+        self.accounts.get(node.0 as usize)
+    }
+
+    pub(crate) fn domain_count(&self) -> usize {
+        self.domains.len() + 1
+    }
+
+    pub(crate) fn domain_of(&self, node: NodeId) -> Domain {
+        self.account(node).map_or(UNKNOWN_DOMAIN, |account| account.domain)
+    }
+
+    pub(crate) fn domains_of(&self, nodes: &[NodeId]) -> DomainSet {
+        let mut set: DomainSet = nodes.iter().map(|&node| self.domain_of(node)).collect();
+        set.sort_unstable();
+        set.dedup();
+        set
+    }
+
+    /// What each node holds back.
+    pub(crate) fn held_back_bytes(&self) -> u64 {
+        self.piece_sizes.max().max(self.largest_piece_bytes)
+    }
+
+    pub(crate) fn widest(&self) -> usize {
+        self.widths.max()
+    }
+
+    /// D(`set` + d) for every domain d.
+    pub(crate) fn demand_row(&self, set: &DomainSet) -> Vec<u64> {
+        let holds = |nodes: &Nodes, domain| nodes.iter().any(|&node| self.domain_of(node) == domain);
+        let groups = self.groups.iter().filter(|(nodes, _)| set.iter().all(|&domain| holds(nodes, domain)));
+        self.demand.row(set, groups.map(|(nodes, group)| (self.domains_of(nodes), group.piece_bytes)))
+    }
+
+    /// Moves one of the extents on `from` to as many other nodes.
+    pub(crate) fn rehome(&mut self, from: Nodes, to: Nodes, piece_bytes: u64) {
+        let extent = Group { extents: 1, piece_bytes };
+        self.remove_group(sorted(from), extent);
+        self.add_group(sorted(to), extent);
+    }
+
+    fn add_group(&mut self, nodes: Nodes, added: Group) {
+        for &node in &nodes {
+            self.account_mut(node).piece_bytes += added.piece_bytes;
+        }
+        self.demand.apply(&self.domains_of(&nodes), added.piece_bytes.cast_signed());
+        let group = self.groups.entry(nodes).or_default();
+        group.extents += added.extents;
+        group.piece_bytes += added.piece_bytes;
+    }
+
+    fn remove_group(&mut self, nodes: Nodes, removed: Group) {
+        let Entry::Occupied(mut entry) = self.groups.entry(nodes.clone()) else {
+            panic!("no extent was added on nodes {nodes:?}");
+        };
+        let group = entry.get_mut();
+        assert!(group.piece_bytes >= removed.piece_bytes, "no extent that large was added on {nodes:?}");
+        group.extents -= removed.extents;
+        group.piece_bytes -= removed.piece_bytes;
+        if group.extents == 0 {
+            assert_eq!(entry.remove().piece_bytes, 0, "extents on {nodes:?} were removed at other sizes");
+        }
+        for &node in &nodes {
+            self.account_mut(node).piece_bytes -= removed.piece_bytes;
+        }
+        self.demand.apply(&self.domains_of(&nodes), -removed.piece_bytes.cast_signed());
+    }
+
+    fn recount_demand(&mut self) {
+        let mut demand = Demand::default();
+        demand.grow_to(self.domain_count());
+        for (nodes, group) in &self.groups {
+            demand.apply(&self.domains_of(nodes), group.piece_bytes.cast_signed());
+        }
+        self.demand = demand;
+    }
+
+    fn account_mut(&mut self, node: NodeId) -> &mut Account {
+        let index = node.0 as usize;
+        if index >= self.accounts.len() {
+            self.accounts.resize_with(index + 1, Account::default);
+        }
+        &mut self.accounts[index]
+    }
+}
+
+fn sorted(nodes: impl IntoIterator<Item = NodeId>) -> Nodes {
+    let mut nodes: Nodes = nodes.into_iter().collect();
+    nodes.sort_unstable();
+    nodes
+}
+
+/// A multiset that knows its largest member.
+#[derive(Clone, Debug, Default)]
+struct Tally<T>(BTreeMap<T, u64>);
+
+impl<T: Copy + Default + Ord> Tally<T> {
+    fn insert(&mut self, value: T) {
+        *self.0.entry(value).or_default() += 1;
+    }
+
+    fn remove(&mut self, value: T) {
+        let count = self.0.get_mut(&value).expect("an extent is removed as it was added");
+        *count -= 1;
+        if *count == 0 {
+            self.0.remove(&value);
+        }
+    }
+
+    fn max(&self) -> T {
+        self.0.last_key_value().map_or_else(T::default, |(&value, _)| value)
+    }
+}

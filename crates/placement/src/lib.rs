@@ -1,0 +1,31 @@
+//! Where pieces go, and how much room is really left. Pure mathematics: no I/O, no time.
+//!
+//! An extent is `width` equal pieces on distinct failure domains. The [`Ledger`] counts them, and admits a
+//! new one only if any single domain could still be lost and rebuilt. The controller uses it like this:
+//!
+//! - [`Ledger::set_node`] whenever a node joins or changes its [`Standing`], then
+//!   [`Ledger::set_largest_piece`] from the new [`Ledger::reserves`].
+//! - To open an extent, compare [`Ledger::free_bytes`] with the [`Reserves`], [`Ledger::place`] it and
+//!   [`Ledger::add`] it at its full size. A seal is a [`Ledger::remove`] and a smaller `add`.
+//! - To encode, ask [`Ledger::stripe_gain`], then [`Ledger::place_replacing`].
+//! - After a loss or for a drain, [`Ledger::plan_repair`], and promise [`RepairModel::promise`].
+//!
+//! Sizes are bytes as stored, slot overhead included, unless they are called user bytes.
+
+mod admission;
+mod bound;
+mod draw;
+mod headroom;
+mod ledger;
+mod plan;
+mod repair;
+mod reserves;
+mod space;
+
+pub use admission::{Mode, Refusal, Request};
+pub use bound::{NoGain, bound_bytes, bound_without_headroom_bytes, stripe_gain};
+pub use ledger::{Ledger, NodeSpec, Nodes, Standing};
+pub use plan::{Plan, SchemePlan};
+pub use repair::{Damage, Lost, RepairModel, RepairPlan, Survivor};
+pub use reserves::Reserves;
+pub use space::Breakdown;

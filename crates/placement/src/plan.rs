@@ -1,0 +1,165 @@
+//! What a set of nodes could hold, for someone who has not bought them yet.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use weir_core::size::Size;
+use weir_core::{NodeId, Policy, Scheme};
+
+use crate::bound::water_level;
+use crate::{Breakdown, Ledger, Lost, NodeSpec, RepairModel, Standing, Survivor, bound_bytes};
+
+/// About one part in this many of a node's slow tier goes to its own metadata.
+const METADATA_ONE_IN: u64 = 100;
+const BYTES_PER_SPINDLE: u64 = 4_000_000_000_000;
+
+/// The maps are keyed by scheme: `2`, `3`, `4+1` and `4+2`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Plan {
+    pub nodes: usize,
+    pub domains: usize,
+    pub raw_bytes: u64,
+    pub largest_extent_bytes: u64,
+    /// The water-filling bound, with headroom.
+    pub bound_bytes: BTreeMap<String, u64>,
+    /// User bytes, after metadata, checksums and reserves.
+    pub usable_bytes: BTreeMap<String, u64>,
+    pub schemes: BTreeMap<String, SchemePlan>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SchemePlan {
+    /// Where the space goes, once the nodes have taken their metadata.
+    pub space: Breakdown,
+    /// Why space is stranded, or why the scheme holds nothing.
+    pub stranded_because: Option<String>,
+    /// For a stripe, why data would stay as copies.
+    pub not_encoded_because: Option<String>,
+    /// The promise for rebuilding the largest domain of a full cluster, after its loss is declared.
+    pub worst_rebuild_seconds: u64,
+}
+
+impl Plan {
+    /// For nodes that are each their own failure domain, with a spindle for every 4 TB.
+    pub fn for_sizes(node_bytes: &[u64], model: &RepairModel) -> Self {
+        let spec = |(index, &capacity_bytes): (usize, &u64)| NodeSpec {
+            capacity_bytes,
+            domain: index.to_string(),
+            spindles: (capacity_bytes / BYTES_PER_SPINDLE).max(1) as u32,
+            standing: Standing::Accepting,
+        };
+        Self::new(&node_bytes.iter().enumerate().map(spec).collect::<Vec<_>>(), model)
+    }
+
+    /// Here a node's capacity is its whole slow tier, metadata included. Nodes that are gone are left out.
+    pub fn new(nodes: &[NodeSpec], model: &RepairModel) -> Self {
+        let (mut raw, mut net) = (Ledger::new(0), Ledger::new(0));
+        for (node, spec) in (0..).map(NodeId).zip(nodes) {
+            let capacity_bytes = spec.capacity_bytes - spec.capacity_bytes / METADATA_ONE_IN;
+            raw.set_node(node, spec.clone());
+            net.set_node(node, NodeSpec { capacity_bytes, ..spec.clone() });
+        }
+        let largest_extent_bytes = net.reserves().largest_extent_bytes();
+        net.set_largest_piece(largest_extent_bytes);
+
+        let capacities = raw.domain_capacities();
+        let mut plan = Self {
+            nodes: raw.members().count(),
+            domains: capacities.len(),
+            raw_bytes: capacities.iter().copied().fold(0, u64::saturating_add),
+            largest_extent_bytes,
+            bound_bytes: BTreeMap::new(),
+            usable_bytes: BTreeMap::new(),
+            schemes: BTreeMap::new(),
+        };
+        for copies in Policy::COPIES {
+            let stripe = Policy::with_usual_stripe(copies).ok().and_then(Policy::stripe);
+            for scheme in [Scheme::Copies(copies)].into_iter().chain(stripe.map(Scheme::Stripe)) {
+                let details = SchemePlan::new(&net, scheme, copies, model);
+                plan.bound_bytes.insert(scheme.to_string(), bound_bytes(&capacities, scheme));
+                plan.usable_bytes.insert(scheme.to_string(), details.space.usable_bytes);
+                plan.schemes.insert(scheme.to_string(), details);
+            }
+        }
+        plan
+    }
+}
+
+impl SchemePlan {
+    fn new(ledger: &Ledger, scheme: Scheme, copies: u8, model: &RepairModel) -> Self {
+        let not_encoded_because = match scheme {
+            Scheme::Copies(_) => None,
+            Scheme::Stripe(stripe) => ledger.stripe_gain(stripe, copies).err().map(|why| why.to_string()),
+        };
+        Self {
+            space: ledger.breakdown(scheme),
+            stranded_because: why_stranded(&ledger.domain_capacities(), scheme.width()),
+            not_encoded_because,
+            worst_rebuild_seconds: worst_rebuild_seconds(ledger, scheme, model),
+        }
+    }
+}
+
+fn why_stranded(capacities: &[u64], width: usize) -> Option<String> {
+    if capacities.len() <= width {
+        let (needed, domains) = (width + 1, capacities.len());
+        return Some(format!(
+            "{width} pieces and room to rebuild one need {needed} failure domains, not {domains}"
+        ));
+    }
+    let level = water_level(capacities, 0, width);
+    let too_large = capacities.iter().filter(|&&capacity| capacity > level).count();
+    (too_large > 0).then(|| {
+        format!(
+            "a failure domain holds only one piece of an extent, and the others are full before the largest \
+             {too_large} can hold more than {} each; more nodes, or larger ones in place of the small, would help",
+            Size(level)
+        )
+    })
+}
+
+fn worst_rebuild_seconds(ledger: &Ledger, scheme: Scheme, model: &RepairModel) -> u64 {
+    let capacities = ledger.sum_by_domain(|_, account| account.capacity_bytes);
+    let Some(largest) = (0..capacities.len()).max_by_key(|&domain| capacities[domain]) else { return 0 };
+    let level = water_level(&ledger.domain_capacities(), 1, scheme.width());
+    let bytes = capacities[largest].unwrap_or(0).min(level);
+    let pieces = bytes.div_ceil(ledger.held_back_bytes() / scheme.data_pieces() as u64);
+
+    // On a full cluster the lost bytes must go where the room is: under the water level.
+    let others = || ledger.members().map(|(_, account)| account).filter(|account| account.domain != largest);
+    let under_water: f64 = others().map(|account| account.capacity_bytes.min(level) as f64).sum();
+    let survivors: Vec<_> = others()
+        .map(|account| {
+            let part = account.capacity_bytes.min(level) as f64 / under_water.max(1.0);
+            let (forced_bytes, forced_pieces) = ((bytes as f64 * part) as u64, (pieces as f64 * part) as u64);
+            Survivor { spindles: account.spindles, forced_bytes, forced_pieces }
+        })
+        .collect();
+    model.promise(&[Lost { scheme, bytes, pieces }], &survivors).as_secs()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TB: u64 = 1_000_000_000_000;
+
+    #[test]
+    fn a_plan_says_what_each_scheme_holds_and_why_not_more() {
+        let plan = Plan::for_sizes(&[48, 48, 4, 4, 4, 4].map(|size| size * TB), &RepairModel::default());
+        assert_eq!(plan.bound_bytes.values().map(|bytes| bytes / TB).collect::<Vec<_>>(), [16, 8, 16, 0]);
+        assert!((14_600..15_000).contains(&(plan.usable_bytes["2"] / 1_000_000_000)));
+        assert!(plan.schemes["3"].space.stranded_bytes > 60 * TB);
+        assert!(plan.schemes["3"].worst_rebuild_seconds > 0);
+        assert!(plan.schemes["4+1"].not_encoded_because.is_some());
+        assert!(plan.schemes["4+2"].stranded_because.as_ref().unwrap().contains("7 failure domains"));
+    }
+
+    #[test]
+    fn any_sizes_at_all_get_a_plan() {
+        for sizes in [&[][..], &[0], &[1, 2, 3, 4], &[u64::MAX; 9]] {
+            let plan = Plan::for_sizes(sizes, &RepairModel::default());
+            assert!(plan.usable_bytes["2"] <= plan.bound_bytes["2"]);
+        }
+    }
+}

@@ -1,0 +1,214 @@
+//! Assigns lost pieces to nodes: greedily while that works, and by augmenting paths where it does not.
+//!
+//! When a piece fits nowhere, pieces assigned earlier are pushed on towards a domain that has room for any
+//! piece. If no such domain can be reached, then all that can be reached are full to within one largest piece,
+//! with pieces that could go nowhere else. That is a violation of Hall's condition, so while the headroom
+//! holds, the search succeeds, whatever the mix of sizes.
+
+use std::collections::VecDeque;
+
+use weir_core::NodeId;
+
+use super::Damage;
+use crate::bound::water_level;
+use crate::draw::cap_by_spindles;
+use crate::ledger::demand::{Domain, DomainSet};
+use crate::{Ledger, Nodes, Standing};
+
+pub(super) fn assign(ledger: &Ledger, damage: &[Damage]) -> Vec<Nodes> {
+    let mut assignment = Assignment::new(ledger, damage);
+    for (extent, Damage { missing, .. }) in damage.iter().enumerate() {
+        for _ in 0..*missing {
+            if !assignment.home_one_piece(extent) {
+                break;
+            }
+        }
+    }
+    assignment.homes
+}
+
+struct Target {
+    node: NodeId,
+    domain: Domain,
+    free_bytes: u64,
+    given_bytes: u64,
+    /// Its part of the work, relative to the others.
+    share: f64,
+}
+
+#[derive(Clone, Default)]
+struct Bin {
+    /// Positions in `targets`.
+    targets: Vec<usize>,
+    /// The extents that have been given a piece here.
+    extents: Vec<usize>,
+    /// For each domain, how many of those pieces may not move there.
+    barred: Vec<isize>,
+    /// Where the last look for a movable piece ended.
+    cursor: usize,
+    /// Room that new extents could never use, because they would find no siblings elsewhere.
+    surplus_bytes: u64,
+    /// No path leads from here to room.
+    exhausted: bool,
+}
+
+struct Assignment<'a> {
+    ledger: &'a Ledger,
+    damage: &'a [Damage],
+    largest_piece_bytes: u64,
+    held_back_bytes: u64,
+    targets: Vec<Target>,
+    /// Indexed by domain.
+    bins: Vec<Bin>,
+    homes: Vec<Nodes>,
+}
+
+impl<'a> Assignment<'a> {
+    fn new(ledger: &'a Ledger, damage: &'a [Damage]) -> Self {
+        let accepting: Vec<_> =
+            ledger.members().filter(|(_, account)| account.standing == Standing::Accepting).collect();
+        let mut shares: Vec<u64> = accepting.iter().map(|(_, account)| account.free_bytes()).collect();
+        cap_by_spindles(&mut shares, accepting.iter().map(|(_, account)| account.spindles.into()));
+
+        let domains = ledger.domain_count();
+        let mut bins = vec![Bin { barred: vec![0; domains], ..Bin::default() }; domains];
+        let mut targets = Vec::new();
+        for ((node, account), share) in accepting.into_iter().zip(shares) {
+            bins[account.domain].targets.push(targets.len());
+            let (domain, free_bytes) = (account.domain, account.free_bytes());
+            targets.push(Target { node, domain, free_bytes, given_bytes: 0, share: share.max(1) as f64 });
+        }
+
+        // One domain above the water level is the headroom itself, and filling it is no cheaper than filling
+        // any other. With two or more, the room above the level is stranded, and repair should use it first.
+        let frees = ledger.sum_by_domain(|_, account| account.free_bytes());
+        let frees: Vec<u64> = frees.into_iter().map(|free| free.unwrap_or(0)).collect();
+        let widest = damage.iter().map(|extent| extent.siblings.len() + extent.missing).max().unwrap_or(1);
+        let level = water_level(&frees, 1, widest);
+        if frees.iter().filter(|&&free| free > level).count() > 1 {
+            bins.iter_mut().zip(frees).for_each(|(bin, free)| bin.surplus_bytes = free.saturating_sub(level));
+        }
+
+        Self {
+            ledger,
+            damage,
+            largest_piece_bytes: damage.iter().map(|extent| extent.piece_bytes).max().unwrap_or(0),
+            held_back_bytes: ledger.held_back_bytes(),
+            targets,
+            bins,
+            homes: vec![Nodes::new(); damage.len()],
+        }
+    }
+
+    fn home_one_piece(&mut self, extent: usize) -> bool {
+        // Each push takes a piece further from the domains we want room in, so pushes are bounded. Two lost
+        // pieces of one extent can upset that order, hence the explicit limit.
+        for _ in 0..=self.damage.len() * self.bins.len() {
+            let taken = self.domains_taken(extent);
+            if let Some(target) = self.best_target(self.damage[extent].piece_bytes, &taken) {
+                self.give(extent, target);
+                return true;
+            }
+            let Some((from, to)) = self.last_step_towards_room(&taken) else { break };
+            self.push(from, to);
+        }
+        false
+    }
+
+    fn domains_taken(&self, extent: usize) -> DomainSet {
+        let nodes = self.damage[extent].siblings.iter().chain(&self.homes[extent]);
+        nodes.map(|&node| self.ledger.domain_of(node)).collect()
+    }
+
+    /// Stranded room first and held-back room last. Otherwise, whoever is furthest behind its share.
+    fn best_target(&self, piece_bytes: u64, taken: &[Domain]) -> Option<usize> {
+        let cost = |target: &Target| {
+            let uses_held_back = target.free_bytes - piece_bytes < self.held_back_bytes;
+            let uses_good_room = self.bins[target.domain].surplus_bytes < piece_bytes;
+            // Non-negative floats order as their bits do.
+            let load = ((target.given_bytes + piece_bytes) as f64 / target.share).to_bits();
+            (uses_held_back, uses_good_room, load)
+        };
+        let fits = |target: &Target| target.free_bytes >= piece_bytes && !taken.contains(&target.domain);
+        let able = self.targets.iter().enumerate().filter(|(_, target)| fits(target));
+        able.min_by_key(|(_, target)| cost(target)).map(|(index, _)| index)
+    }
+
+    /// Searches breadth first from the domains outside `taken`, along moves that some assigned piece could
+    /// make. Returns the move that reaches a target with room for any piece.
+    fn last_step_towards_room(&mut self, taken: &[Domain]) -> Option<(Domain, usize)> {
+        let usable =
+            |domain: &Domain| !self.bins[*domain].exhausted && !self.bins[*domain].targets.is_empty();
+        let (mut unseen, mut seen): (Vec<_>, Vec<_>) =
+            (0..self.bins.len()).filter(usable).partition(|domain| taken.contains(domain));
+        let mut queue = VecDeque::from(seen.clone());
+        while let Some(from) = queue.pop_front() {
+            let bin = &self.bins[from];
+            for to in unseen.extract_if(.., |to| bin.barred[*to] < bin.extents.len() as isize) {
+                let freest = self.bins[to].targets.iter().max_by_key(|&&at| self.targets[at].free_bytes);
+                if let Some(&at) =
+                    freest.filter(|&&at| self.targets[at].free_bytes >= self.largest_piece_bytes)
+                {
+                    return Some((from, at));
+                }
+                seen.push(to);
+                queue.push_back(to);
+            }
+        }
+        seen.into_iter().for_each(|domain| self.bins[domain].exhausted = true);
+        None
+    }
+
+    /// Moves one piece out of the domain `from`, to a target where the search saw that one may go.
+    fn push(&mut self, from: Domain, target: usize) {
+        let to = self.targets[target].domain;
+        let bin = &self.bins[from];
+        let mut positions = (0..bin.extents.len()).map(|step| (bin.cursor + step) % bin.extents.len());
+        let position = positions.find(|&at| !self.domains_taken(bin.extents[at]).contains(&to));
+        let position = position.expect("fewer pieces are barred than are here");
+        self.bins[from].cursor = position;
+        let extent = self.bins[from].extents.swap_remove(position);
+        self.take_back(extent, from);
+        self.give(extent, target);
+    }
+
+    fn give(&mut self, extent: usize, target: usize) {
+        let piece_bytes = self.damage[extent].piece_bytes;
+        let target = &mut self.targets[target];
+        target.free_bytes -= piece_bytes;
+        target.given_bytes += piece_bytes;
+        let node = target.node;
+        let bin = &mut self.bins[target.domain];
+        bin.surplus_bytes = bin.surplus_bytes.saturating_sub(piece_bytes);
+        bin.extents.push(extent);
+        self.edit_homes(extent, |homes| homes.push(node));
+    }
+
+    fn take_back(&mut self, extent: usize, domain: Domain) {
+        let piece_bytes = self.damage[extent].piece_bytes;
+        let holder =
+            self.bins[domain].targets.iter().find(|&&at| self.homes[extent].contains(&self.targets[at].node));
+        let target = &mut self.targets[*holder.expect("the extent has a piece in this domain")];
+        target.free_bytes += piece_bytes;
+        target.given_bytes -= piece_bytes;
+        let node = target.node;
+        self.edit_homes(extent, |homes| homes.retain(|home| *home != node));
+    }
+
+    /// Keeps `barred` true for all of the extent's new pieces, since each bars the others from its domain.
+    fn edit_homes(&mut self, extent: usize, edit: impl FnOnce(&mut Nodes)) {
+        self.count_barred(extent, -1);
+        edit(&mut self.homes[extent]);
+        self.count_barred(extent, 1);
+    }
+
+    fn count_barred(&mut self, extent: usize, change: isize) {
+        let mut taken = self.domains_taken(extent);
+        taken.sort_unstable();
+        taken.dedup();
+        for &home in &self.homes[extent] {
+            let barred = &mut self.bins[self.ledger.domain_of(home)].barred;
+            taken.iter().for_each(|&domain| barred[domain] += change);
+        }
+    }
+}

@@ -1,0 +1,57 @@
+//! Could the cluster do without a node?
+
+use weir_core::NodeId;
+
+use super::Damage;
+use crate::headroom::{Headroom, WhatIf};
+use crate::{Ledger, Nodes, Refusal, Standing};
+
+impl Ledger {
+    /// Whether the other members could take all that `node` holds, and keep their headroom.
+    pub fn can_drain(&self, node: NodeId) -> Result<(), Refusal> {
+        let staying: Vec<_> =
+            self.members().map(|(member, _)| member).filter(|&member| member != node).collect();
+        let (members, needed) = (self.domains_of(&staying).len(), self.widest() + 1);
+        if members < needed {
+            return Err(Refusal::TooFewDomains { needed, members });
+        }
+        // This assumes the worst home for every piece. Only if it fails is the drain rehearsed, on a copy.
+        if Headroom::new(self, WhatIf { without: &[node], ..WhatIf::default() }).deficit_bytes() == 0 {
+            return Ok(());
+        }
+        let mut rehearsal = self.clone();
+        staying.into_iter().for_each(|member| rehearsal.set_standing(member, Standing::Accepting));
+        rehearsal.set_standing(node, Standing::Gone);
+        match rehearsal.rebuild_everything().max(rehearsal.deficit_bytes()) {
+            0 => Ok(()),
+            short_bytes => Err(Refusal::NoHeadroom { short_bytes }),
+        }
+    }
+
+    /// Moves all pieces off the nodes that are gone, and returns the bytes that found no home.
+    fn rebuild_everything(&mut self) -> u64 {
+        let mut old_homes = Vec::new();
+        let mut damage = Vec::new();
+        for (nodes, group) in &self.groups {
+            let siblings: Nodes = nodes.iter().copied().filter(|&node| self.is_member(node)).collect();
+            let missing = nodes.len() - siblings.len();
+            // The ledger knows only the sum of a group's sizes, so its extents stand in at their average.
+            for index in (0..group.extents).take_while(|_| missing > 0) {
+                let piece_bytes = (group.piece_bytes + index) / group.extents;
+                old_homes.push(nodes.clone());
+                damage.push(Damage { piece_bytes, siblings: siblings.clone(), missing });
+            }
+        }
+        let plan = self.plan_repair(&damage);
+        let mut stranded_bytes = 0;
+        for ((old, extent), mut new) in old_homes.into_iter().zip(damage).zip(plan.targets) {
+            if new.len() < extent.missing {
+                stranded_bytes += extent.piece_bytes;
+            } else {
+                new.extend(extent.siblings);
+                self.rehome(old, new, extent.piece_bytes);
+            }
+        }
+        stranded_bytes
+    }
+}

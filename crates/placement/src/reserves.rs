@@ -1,0 +1,79 @@
+//! Sizes that follow from the sizes of the nodes: the largest extent, and what is kept back for upkeep.
+
+use weir_core::Scheme;
+use weir_core::size::MIB;
+use weir_core::slot::{self, BLOCK_BYTES, MAX_EXTENT_SLOTS, SLOT_BYTES};
+
+use crate::bound_bytes;
+
+/// Every node holds back one largest extent, which then costs under 1% of the smallest.
+const EXTENTS_ON_SMALLEST_NODE: u64 = 128;
+const MIN_EXTENT_SLOTS: u64 = MIB / BLOCK_BYTES as u64;
+
+/// Two levels to compare with [`Ledger::free_bytes`](crate::Ledger::free_bytes) for the same scheme.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Reserves {
+    domain_capacities: Vec<u64>,
+    largest_extent_slots: u32,
+}
+
+impl Reserves {
+    pub fn new(domain_capacities: Vec<u64>, smallest_node_bytes: u64) -> Self {
+        let slots = smallest_node_bytes / EXTENTS_ON_SMALLEST_NODE / SLOT_BYTES as u64;
+        let largest_extent_slots = slots.clamp(MIN_EXTENT_SLOTS, MAX_EXTENT_SLOTS.into()) as u32;
+        Self { domain_capacities, largest_extent_slots }
+    }
+
+    pub fn largest_extent_slots(&self) -> u32 {
+        self.largest_extent_slots
+    }
+
+    pub fn largest_extent_bytes(&self) -> u64 {
+        slot::bytes_of(self.largest_extent_slots)
+    }
+
+    /// Below this, writes to new blocks are refused. It is the cleaner's over-provisioning.
+    pub fn growth_bytes(&self, scheme: Scheme) -> u64 {
+        self.level(scheme, 6, 12)
+    }
+
+    /// Below this, overwrites wait, and only cleaning, encoding, checkpoints and trims may draw.
+    pub fn upkeep_bytes(&self, scheme: Scheme) -> u64 {
+        self.level(scheme, 2, 4)
+    }
+
+    /// The new user data that will be accepted, given the ledger's `free_bytes`: the figure to report.
+    pub fn user_bytes(&self, scheme: Scheme, free_bytes: u64) -> u64 {
+        free_bytes.saturating_sub(self.growth_bytes(scheme)) / SLOT_BYTES as u64 * BLOCK_BYTES as u64
+    }
+
+    /// A share of the bound, or some extents if that is more. Even a toy cluster keeps half for its users.
+    fn level(&self, scheme: Scheme, percent: u64, extents: u64) -> u64 {
+        let share = bound_bytes(&self.domain_capacities, scheme) / 100 * percent;
+        (extents * self.largest_extent_bytes()).clamp(share, share * 8)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use weir_core::size::TIB;
+
+    use super::*;
+
+    #[test]
+    fn extents_follow_the_smallest_node_between_a_mebibyte_and_a_gibibyte() {
+        let slots = |smallest| Reserves::new(vec![], smallest).largest_extent_slots();
+        assert_eq!([slots(MIB), slots(257 * MIB), slots(4 * TIB)], [256, 512, MAX_EXTENT_SLOTS]);
+    }
+
+    #[test]
+    fn growth_stops_before_overwrites_do_and_leaves_users_most_of_any_cluster() {
+        for node_bytes in [MIB, 16 * MIB, 243 * MIB, 48 * TIB] {
+            let reserves = Reserves::new(vec![node_bytes; 4], node_bytes);
+            let scheme = Scheme::Copies(3);
+            assert!(0 < reserves.upkeep_bytes(scheme));
+            assert!(reserves.upkeep_bytes(scheme) < reserves.growth_bytes(scheme));
+            assert!(reserves.growth_bytes(scheme) < node_bytes / 2);
+        }
+    }
+}

@@ -1,0 +1,93 @@
+//! How much can really be written, and where the rest of the free space goes.
+
+use serde::{Deserialize, Serialize};
+use weir_core::{Scheme, Stripe};
+
+use crate::bound::water_level;
+use crate::headroom::{Headroom, WhatIf, clamp};
+use crate::{Ledger, NoGain, Reserves, stripe_gain};
+
+/// The members' raw free space, if all of it were offered to one scheme. The parts add up to `raw_bytes`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Breakdown {
+    pub raw_bytes: u64,
+    /// User bytes that will be accepted.
+    pub usable_bytes: u64,
+    /// Their further copies or parity, and the checksums of all.
+    pub redundancy_bytes: u64,
+    /// Kept for overwrites and upkeep.
+    pub reserve_bytes: u64,
+    /// Kept to rebuild any one domain.
+    pub headroom_bytes: u64,
+    /// On domains so much freer than the rest that pieces there would find no siblings.
+    pub stranded_bytes: u64,
+}
+
+impl Ledger {
+    /// A proven ceiling on the data that new extents of `scheme` can hold, which [`Self::place`] reaches.
+    /// Reserves are not taken off: see [`Reserves::user_bytes`].
+    pub fn free_bytes(&self, scheme: Scheme) -> u64 {
+        let headroom = Headroom::now(self);
+        // The level looks only at sets as wide as the scheme. Wider extents may be short of room already.
+        if self.widest() > scheme.width() && headroom.deficit_bytes() > 0 {
+            return 0;
+        }
+        clamp(headroom.level(scheme.width()) * scheme.data_pieces() as i128)
+    }
+
+    /// How much room is missing for the worst rebuild. Zero while headroom holds.
+    ///
+    /// Pieces on nodes that are gone count as if they were rebuilt in the worst places.
+    pub fn deficit_bytes(&self) -> u64 {
+        Headroom::now(self).deficit_bytes()
+    }
+
+    /// What the tightest rebuild would leave over: minus the deficit, or else between half of that and all.
+    pub fn least_slack_bytes(&self) -> i64 {
+        Headroom::now(self).least_slack().clamp(i64::MIN.into(), i64::MAX.into()) as i64
+    }
+
+    /// Whether headroom is sure to hold again once the largest domain has been lost and rebuilt. If not, that
+    /// loss may stop writes, though it loses no data.
+    pub fn keeps_headroom_after_largest_loss(&self) -> bool {
+        let capacities = self.sum_by_domain(|_, account| account.capacity_bytes);
+        let largest = (0..capacities.len()).max_by_key(|&domain| capacities[domain]);
+        let members = self.members().filter(|(_, account)| Some(account.domain) == largest);
+        let without: Vec<_> = members.map(|(node, _)| node).collect();
+        Headroom::new(self, WhatIf { without: &without, ..WhatIf::default() }).deficit_bytes() == 0
+    }
+
+    /// The reserves for the present members.
+    pub fn reserves(&self) -> Reserves {
+        let smallest = self.members().map(|(_, account)| account.capacity_bytes).min();
+        Reserves::new(self.domain_capacities(), smallest.unwrap_or(0))
+    }
+
+    /// How many more bytes the present members hold as stripes than as copies.
+    pub fn stripe_gain(&self, stripe: Stripe, copies: u8) -> Result<u64, NoGain> {
+        stripe_gain(&self.domain_capacities(), stripe, copies)
+    }
+
+    pub fn breakdown(&self, scheme: Scheme) -> Breakdown {
+        let frees: Vec<u64> =
+            self.sum_by_domain(|_, account| account.free_bytes()).into_iter().flatten().collect();
+        let raw_bytes = frees.iter().copied().fold(0, u64::saturating_add);
+        let width = scheme.width();
+        let reachable = water_level(&frees, 0, width).saturating_mul(width as u64).min(raw_bytes);
+        let raw =
+            |data: u64| (data / scheme.data_pieces() as u64).saturating_mul(width as u64).min(reachable);
+
+        let reserves = self.reserves();
+        let free_bytes = self.free_bytes(scheme);
+        let offered = raw(free_bytes.saturating_sub(reserves.growth_bytes(scheme)));
+        let usable_bytes = reserves.user_bytes(scheme, free_bytes).min(offered);
+        Breakdown {
+            raw_bytes,
+            usable_bytes,
+            redundancy_bytes: offered - usable_bytes,
+            reserve_bytes: raw(free_bytes) - offered,
+            headroom_bytes: reachable - raw(free_bytes),
+            stranded_bytes: raw_bytes - reachable,
+        }
+    }
+}
