@@ -1,0 +1,11 @@
+//! Reed-Solomon over slots. Pure: no I/O, no threads, no state.
+//!
+//! Parity covers the body of each slot, and every slot made here gets a checksum of its own, so a node keeps
+//! and scrubs parity exactly as it does data.
+
+mod interpolate;
+mod rebuild;
+mod row;
+
+pub use rebuild::{RebuildError, rebuild};
+pub use row::{cut_row, data_units};
