@@ -1,0 +1,153 @@
+//! Taking replies in. A structured one may come in several chunks, in any order.
+
+use bytes::{Buf, Bytes};
+use weir_host::Inbox;
+
+use super::{ClientError, Span};
+use crate::Errno;
+use crate::protocol::{Fields, MAX_PAYLOAD_BYTES, allocation, chunk, magic};
+
+/// All of a simple reply's header, and all but the length of a chunk's.
+const COMMON_HEADER_BYTES: usize = 16;
+const OFFSET_BYTES: usize = size_of::<u64>();
+
+pub const UNASKED: ClientError = ClientError::Protocol("a reply to nothing that was asked");
+const MALFORMED: ClientError = ClientError::Protocol("a malformed reply");
+const MISPLACED: ClientError = ClientError::Protocol("a read's reply does not match its range");
+
+/// A simple reply counts as a last chunk.
+pub struct Chunk {
+    pub cookie: u64,
+    pub is_last: bool,
+    pub content: Content,
+}
+
+pub enum Content {
+    Nothing,
+    Whole(Bytes),
+    Data { offset: u64, data: Bytes },
+    Hole { offset: u64, bytes: u32 },
+    Spans(Vec<Span>),
+    Error(Errno, String),
+}
+
+impl Chunk {
+    /// A simple reply does not say how much data follows it, so `bytes_to_read` must, given its cookie.
+    pub async fn receive(
+        inbox: &mut Inbox,
+        bytes_to_read: impl Fn(u64) -> Option<u32>,
+    ) -> Result<Self, ClientError> {
+        let mut header = inbox.take(COMMON_HEADER_BYTES).await?;
+        match header.get_u32() {
+            magic::SIMPLE_REPLY => {
+                let (errno, cookie) = (header.get_u32(), header.get_u64());
+                let content = match (errno, bytes_to_read(cookie).ok_or(UNASKED)?) {
+                    (0, 0) => Content::Nothing,
+                    (0, bytes) => Content::Whole(inbox.take(bytes as usize).await?.freeze()),
+                    _ => Content::Error(Errno::from_wire(errno), String::new()),
+                };
+                Ok(Self { cookie, is_last: true, content })
+            }
+            magic::STRUCTURED_REPLY => {
+                let (flags, kind, cookie) = (header.get_u16(), header.get_u16(), header.get_u64());
+                let length = inbox.take(size_of::<u32>()).await?.get_u32() as usize;
+                if length > OFFSET_BYTES + MAX_PAYLOAD_BYTES as usize {
+                    return Err(MALFORMED);
+                }
+                let content = Content::decode(kind, &inbox.take(length).await?.freeze()).ok_or(MALFORMED)?;
+                Ok(Self { cookie, is_last: flags & chunk::DONE != 0, content })
+            }
+            _ => Err(MALFORMED),
+        }
+    }
+}
+
+impl Content {
+    fn decode(kind: u16, body: &Bytes) -> Option<Self> {
+        let mut fields = Fields(body);
+        Some(match kind {
+            chunk::NONE => Content::Nothing,
+            chunk::DATA => Content::Data { offset: fields.u64()?, data: body.slice(OFFSET_BYTES..) },
+            chunk::HOLE => Content::Hole { offset: fields.u64()?, bytes: fields.u32()? },
+            chunk::BLOCK_STATUS => {
+                let (_context, mut spans) = (fields.u32()?, Vec::new());
+                while !fields.is_empty() {
+                    spans.push(Span {
+                        bytes: fields.u32()?,
+                        allocated: fields.u32()? & allocation::HOLE == 0,
+                    });
+                }
+                Content::Spans(spans)
+            }
+            _ if kind & chunk::ERROR_BIT != 0 => {
+                let (errno, length) = (Errno::from_wire(fields.u32()?), fields.u16()?);
+                Content::Error(errno, String::from_utf8_lossy(fields.bytes(length.into())?).into())
+            }
+            _ => return None,
+        })
+    }
+}
+
+/// What has come so far for one request.
+pub struct Reply {
+    offset: u64,
+    bytes_to_read: u32,
+    missing_bytes: u32,
+    parts: Vec<(u64, Bytes)>,
+    spans: Vec<Span>,
+    error: Option<ClientError>,
+}
+
+impl Reply {
+    pub fn expecting(offset: u64, bytes_to_read: u32) -> Self {
+        let (parts, spans) = (Vec::new(), Vec::new());
+        Self { offset, bytes_to_read, missing_bytes: bytes_to_read, parts, spans, error: None }
+    }
+
+    pub fn bytes_to_read(&self) -> u32 {
+        self.bytes_to_read
+    }
+
+    pub fn add(&mut self, content: Content) -> Result<(), ClientError> {
+        match content {
+            Content::Nothing => {}
+            Content::Whole(data) => self.add_part(self.offset, data.len() as u32, || data)?,
+            Content::Data { offset, data } => self.add_part(offset, data.len() as u32, || data)?,
+            Content::Hole { offset, bytes } => {
+                self.add_part(offset, bytes, || vec![0; bytes as usize].into())?
+            }
+            Content::Spans(spans) => self.spans = spans,
+            Content::Error(errno, reason) => self.error = Some(ClientError::Failed { errno, reason }),
+        }
+        Ok(())
+    }
+
+    /// A hole's zeros are made only once its length is known to be reasonable.
+    fn add_part(&mut self, offset: u64, bytes: u32, data: impl FnOnce() -> Bytes) -> Result<(), ClientError> {
+        self.missing_bytes = self.missing_bytes.checked_sub(bytes).filter(|_| bytes > 0).ok_or(MISPLACED)?;
+        self.parts.push((offset, data()));
+        Ok(())
+    }
+
+    pub fn outcome(mut self) -> Result<Self, ClientError> {
+        self.error.take().map_or(Ok(self), Err)
+    }
+
+    pub fn into_data(mut self) -> Result<Bytes, ClientError> {
+        self.parts.sort_by_key(|&(offset, _)| offset);
+        let end = self.parts.iter().try_fold(self.offset, |expected, (offset, data)| {
+            offset.checked_add(data.len() as u64).filter(|_| *offset == expected)
+        });
+        if end.is_none() || self.missing_bytes > 0 {
+            return Err(MISPLACED);
+        }
+        Ok(match self.parts.as_mut_slice() {
+            [(_, whole)] => std::mem::take(whole),
+            parts => parts.iter().map(|(_, data)| &data[..]).collect::<Vec<_>>().concat().into(),
+        })
+    }
+
+    pub fn into_spans(self) -> Vec<Span> {
+        self.spans
+    }
+}

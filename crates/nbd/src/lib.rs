@@ -1,0 +1,16 @@
+//! The Network Block Device protocol, both ends.
+//!
+//! A server calls [`negotiate`], and then runs its own loop around the [`Dialect`] that comes of it, which
+//! does no I/O. The [`Client`] is for the simulator and the benchmark.
+
+mod client;
+mod errno;
+mod protocol;
+mod server;
+
+pub use client::{Client, ClientError, Span};
+pub use errno::Errno;
+pub use protocol::MAX_PAYLOAD_BYTES;
+pub use server::{
+    Catalog, Command, Dialect, HandshakeError, Parsed, ProtocolError, Request, Session, negotiate,
+};

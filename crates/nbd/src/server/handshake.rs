@@ -1,0 +1,251 @@
+//! The fixed newstyle handshake, from the greeting to the choice of an export.
+//!
+//! It is bounded in the size and number of options. The caller bounds its time.
+
+use std::future::poll_fn;
+use std::io::{self, IoSlice};
+use std::rc::Rc;
+
+use bytes::{Buf, BufMut, BytesMut};
+use weir_host::Inbox;
+use weir_host::net::Stream;
+
+use super::Dialect;
+use super::options::{Ask, Refusal};
+use crate::protocol::{
+    MAX_OPTION_BYTES, MAX_PAYLOAD_BYTES, allocation, clipped, export_flag, handshake_flag, info, magic,
+    option, option_reply,
+};
+
+const MAX_OPTIONS: usize = 32;
+/// A client that lists the exports goes on to ask about each.
+const MAX_OPTIONS_PER_LISTED_EXPORT: usize = 8;
+const OPTION_HEADER_BYTES: usize = 16;
+/// Clients that predate `NO_ZEROES` expect these after the export's flags.
+const PADDING_BYTES: usize = 124;
+/// Any alignment works, and whole blocks work best.
+const BLOCK_SIZES: [u32; 3] = [1, 4096, MAX_PAYLOAD_BYTES];
+
+/// The exports that one client may see.
+#[expect(async_fn_in_trait, reason = "servers run on one thread, so no future need be `Send`")]
+pub trait Catalog {
+    type Export;
+
+    async fn names(&self) -> Vec<String>;
+
+    /// An export and its size in bytes. Clients also call for this when they only want to look.
+    async fn find(&self, name: &str) -> Option<(Self::Export, u64)>;
+}
+
+/// A connection that is ready for requests, some of which may be in the inbox already.
+pub struct Session<E> {
+    pub export: E,
+    /// To be used from here on, in place of the stream that the handshake began on.
+    pub stream: Rc<dyn Stream>,
+    pub inbox: Inbox,
+    pub dialect: Dialect,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum HandshakeError {
+    /// Not a fault: this is how a listing ends.
+    #[error("the client left without choosing an export")]
+    Left,
+    #[error("the client does not speak fixed newstyle NBD")]
+    NotNbd,
+    #[error("the client sent an option of {0} bytes, and the limit is {MAX_OPTION_BYTES}")]
+    OptionTooLong(usize),
+    #[error("the client sent too many options")]
+    TooManyOptions,
+    #[error("the client was refused: {0}")]
+    Refused(String),
+    #[error(transparent)]
+    Io(io::Error),
+}
+
+impl From<io::Error> for HandshakeError {
+    fn from(error: io::Error) -> Self {
+        if error.kind() == io::ErrorKind::UnexpectedEof { Self::Left } else { Self::Io(error) }
+    }
+}
+
+/// Greets a new client, and answers it until it has chosen an export. All is written when this returns.
+pub async fn negotiate<C: Catalog>(
+    stream: Rc<dyn Stream>,
+    catalog: &C,
+) -> Result<Session<C::Export>, HandshakeError> {
+    let mut inbox = Inbox::new(stream.clone());
+    let wants_padding = greet(&*stream, &mut inbox).await?;
+    let mut terms = Terms { catalog, wants_padding, structured_replies: false, status_of: None, listed: 0 };
+    let mut options = 0;
+    while options < MAX_OPTIONS + terms.listed * MAX_OPTIONS_PER_LISTED_EXPORT {
+        options += 1;
+        let mut header = inbox.take(OPTION_HEADER_BYTES).await?;
+        if header.get_u64() != magic::OPTION {
+            return Err(HandshakeError::NotNbd);
+        }
+        let mut answer = Answer { option: header.get_u32(), bytes: BytesMut::new() };
+        let length = header.get_u32() as usize;
+        let step = if length > MAX_OPTION_BYTES {
+            let error = HandshakeError::OptionTooLong(length);
+            answer.put(option_reply::TOO_BIG, &[error.to_string().as_bytes()]);
+            Step::End(error)
+        } else {
+            terms.consider(&inbox.take(length).await?, &mut answer).await
+        };
+        let sent = send(&*stream, &answer.bytes).await;
+        match step {
+            Step::Continue => sent?,
+            Step::Transmit(export, dialect) => {
+                sent?;
+                return Ok(Session { export, stream, inbox, dialect });
+            }
+            Step::End(error) => return Err(error),
+        }
+    }
+    Err(HandshakeError::TooManyOptions)
+}
+
+/// Returns whether the client wants padding.
+async fn greet(stream: &dyn Stream, inbox: &mut Inbox) -> Result<bool, HandshakeError> {
+    let offered = handshake_flag::FIXED_NEWSTYLE | handshake_flag::NO_ZEROES;
+    let mut greeting = BytesMut::new();
+    greeting.put_u64(magic::GREETING);
+    greeting.put_u64(magic::OPTION);
+    greeting.put_u16(offered);
+    send(stream, &greeting).await?;
+    let taken = inbox.take(size_of::<u32>()).await?.get_u32();
+    if taken & !u32::from(offered) != 0 {
+        return Err(HandshakeError::NotNbd);
+    }
+    Ok(taken & u32::from(handshake_flag::NO_ZEROES) == 0)
+}
+
+async fn send(stream: &dyn Stream, mut bytes: &[u8]) -> io::Result<()> {
+    while !bytes.is_empty() {
+        let written = poll_fn(|cx| stream.poll_write(cx, &[IoSlice::new(bytes)])).await?;
+        bytes.advance(written);
+    }
+    Ok(())
+}
+
+/// What to do once an answer is sent. This is where a change of stream, as for TLS, belongs.
+enum Step<E> {
+    Continue,
+    Transmit(E, Dialect),
+    End(HandshakeError),
+}
+
+/// The replies to one option.
+struct Answer {
+    option: u32,
+    bytes: BytesMut,
+}
+
+impl Answer {
+    fn put(&mut self, kind: u32, fields: &[&[u8]]) {
+        self.bytes.put_u64(magic::OPTION_REPLY);
+        self.bytes.put_u32(self.option);
+        self.bytes.put_u32(kind);
+        self.bytes.put_u32(fields.iter().map(|field| field.len() as u32).sum());
+        fields.iter().for_each(|field| self.bytes.put_slice(field));
+    }
+
+    fn put_info(&mut self, kind: u16, body: &[u8]) {
+        self.put(option_reply::INFO, &[&kind.to_be_bytes(), body]);
+    }
+}
+
+/// What has been agreed so far.
+struct Terms<'a, C> {
+    catalog: &'a C,
+    wants_padding: bool,
+    structured_replies: bool,
+    /// The export for which block status was selected. It does not carry over to another.
+    status_of: Option<String>,
+    listed: usize,
+}
+
+impl<C: Catalog> Terms<'_, C> {
+    async fn consider(&mut self, body: &[u8], answer: &mut Answer) -> Step<C::Export> {
+        if answer.option == option::SET_META_CONTEXT {
+            // Even a selection that fails replaces the last.
+            self.status_of = None;
+        }
+        match self.grant(body, answer).await {
+            Ok(step) => step,
+            Err(refusal) if answer.option == option::EXPORT_NAME => {
+                Step::End(HandshakeError::Refused(refusal.reason))
+            }
+            Err(refusal) => {
+                answer.put(refusal.kind, &[clipped(&refusal.reason)]);
+                Step::Continue
+            }
+        }
+    }
+
+    async fn grant(&mut self, body: &[u8], answer: &mut Answer) -> Result<Step<C::Export>, Refusal> {
+        let mut step = Step::Continue;
+        match Ask::parse(answer.option, body)? {
+            Ask::ExportName(name) => {
+                let (export, dialect) = self.find(name).await?;
+                answer.bytes.put_slice(&size_and_flags(dialect));
+                answer.bytes.put_bytes(0, if self.wants_padding { PADDING_BYTES } else { 0 });
+                return Ok(Step::Transmit(export, dialect));
+            }
+            Ask::Abort => step = Step::End(HandshakeError::Left),
+            Ask::List => {
+                let names = self.catalog.names().await;
+                self.listed = names.len();
+                for name in names {
+                    answer.put(option_reply::SERVER, &[&(name.len() as u32).to_be_bytes(), name.as_bytes()]);
+                }
+            }
+            Ask::StartTls => return Err(Refusal::new(option_reply::POLICY, "this server offers no TLS")),
+            Ask::Info { export: name, wants_name, go } => {
+                let (export, dialect) = self.find(name).await?;
+                answer.put_info(info::EXPORT, &size_and_flags(dialect));
+                answer.put_info(info::BLOCK_SIZE, BLOCK_SIZES.map(u32::to_be_bytes).as_flattened());
+                if wants_name {
+                    answer.put_info(info::NAME, name.as_bytes());
+                }
+                if go {
+                    step = Step::Transmit(export, dialect);
+                }
+            }
+            Ask::StructuredReplies => self.structured_replies = true,
+            Ask::Contexts { select: true, .. } if !self.structured_replies => {
+                return Err(Refusal::new(option_reply::INVALID, "ask for structured replies first"));
+            }
+            Ask::Contexts { matches_allocation: false, .. } => {}
+            Ask::Contexts { export, select, .. } => {
+                let id = if select { allocation::CONTEXT_ID } else { 0 };
+                answer.put(option_reply::META_CONTEXT, &[&id.to_be_bytes(), allocation::NAME.as_bytes()]);
+                if select {
+                    self.status_of = Some(export.into());
+                }
+            }
+        }
+        answer.put(option_reply::ACK, &[]);
+        Ok(step)
+    }
+
+    async fn find(&self, name: &str) -> Result<(C::Export, Dialect), Refusal> {
+        let (export, size_bytes) = self.catalog.find(name).await.ok_or_else(|| {
+            let reason = match name {
+                "" => "name a volume, as in nbd://ADDRESS/NAME".into(),
+                _ => format!("there is no volume named {name:?}"),
+            };
+            Refusal { kind: option_reply::UNKNOWN, reason }
+        })?;
+        let block_status = self.status_of.as_deref() == Some(name);
+        Ok((export, Dialect { size_bytes, structured_replies: self.structured_replies, block_status }))
+    }
+}
+
+fn size_and_flags(dialect: Dialect) -> Vec<u8> {
+    use export_flag::*;
+    let always = HAS_FLAGS | FLUSH | FUA | TRIM | WRITE_ZEROES | MULTI_CONN | CACHE | FAST_ZERO;
+    let flags = always | if dialect.structured_replies { DONT_FRAGMENT } else { 0 };
+    [&dialect.size_bytes.to_be_bytes()[..], &flags.to_be_bytes()].concat()
+}

@@ -1,0 +1,18 @@
+//! The server's end: a handshake, then requests and replies.
+
+mod handshake;
+mod options;
+mod reply;
+mod request;
+
+pub use handshake::{Catalog, HandshakeError, Session, negotiate};
+pub use request::{Command, Parsed, ProtocolError, Request};
+
+/// What a handshake settled. It parses that connection's requests and words its replies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Dialect {
+    pub size_bytes: u64,
+    pub structured_replies: bool,
+    /// Whether the client chose `base:allocation`, which it can only do with structured replies.
+    pub block_status: bool,
+}

@@ -1,0 +1,84 @@
+//! What a client can ask during the handshake.
+
+use crate::protocol::{Fields, MAX_STRING_BYTES, allocation, info, option, option_reply};
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Ask<'a> {
+    /// The old way to choose an export, which allows no refusal but hanging up.
+    ExportName(&'a str),
+    Abort,
+    List,
+    StartTls,
+    /// Describe an export, and with `go`, choose it.
+    Info {
+        export: &'a str,
+        wants_name: bool,
+        go: bool,
+    },
+    StructuredReplies,
+    /// Name the matching contexts, and with `select`, choose them.
+    Contexts {
+        export: &'a str,
+        matches_allocation: bool,
+        select: bool,
+    },
+}
+
+/// An error reply, after which the client may ask something else.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Refusal {
+    pub kind: u32,
+    pub reason: String,
+}
+
+impl Refusal {
+    pub fn new(kind: u32, reason: impl Into<String>) -> Self {
+        Self { kind, reason: reason.into() }
+    }
+}
+
+impl<'a> Ask<'a> {
+    pub fn parse(number: u32, body: &'a [u8]) -> Result<Self, Refusal> {
+        let mut fields = Fields(body);
+        let ask = match number {
+            option::EXPORT_NAME => fields
+                .bytes(body.len().min(MAX_STRING_BYTES))
+                .and_then(|name| str::from_utf8(name).ok())
+                .map(Ask::ExportName),
+            option::ABORT => return Ok(Ask::Abort),
+            option::LIST => Some(Ask::List),
+            option::STARTTLS => Some(Ask::StartTls),
+            option::INFO | option::GO => Self::info(&mut fields, number == option::GO),
+            option::STRUCTURED_REPLY => Some(Ask::StructuredReplies),
+            option::LIST_META_CONTEXT => Self::contexts(&mut fields, false),
+            option::SET_META_CONTEXT => Self::contexts(&mut fields, true),
+            _ => {
+                let reason = format!("option {number} is not supported");
+                return Err(Refusal::new(option_reply::UNSUPPORTED, reason));
+            }
+        };
+        ask.filter(|_| fields.is_empty())
+            .ok_or_else(|| Refusal::new(option_reply::INVALID, format!("option {number} is malformed")))
+    }
+
+    fn info(fields: &mut Fields<'a>, go: bool) -> Option<Self> {
+        let export = fields.string()?;
+        let mut wants_name = false;
+        for _ in 0..fields.u16()? {
+            wants_name |= fields.u16()? == info::NAME;
+        }
+        Some(Ask::Info { export, wants_name, go })
+    }
+
+    fn contexts(fields: &mut Fields<'a>, select: bool) -> Option<Self> {
+        let export = fields.string()?;
+        let queries = fields.u32()?;
+        // Wildcards count only in a listing.
+        let mut matches_allocation = !select && queries == 0;
+        for _ in 0..queries {
+            let query = fields.string()?;
+            matches_allocation |= query == allocation::NAME || (!select && query == allocation::NAMESPACE);
+        }
+        Some(Ask::Contexts { export, matches_allocation, select })
+    }
+}

@@ -1,0 +1,87 @@
+//! Wording replies. Each is queued whole, so replies never interleave and no read is fragmented.
+
+use bytes::{BufMut, Bytes, BytesMut};
+use weir_host::Outbox;
+
+use super::Dialect;
+use crate::Errno;
+use crate::protocol::{allocation, chunk, clipped, magic};
+
+/// A status reply may stop short of the request, and the client then asks for the rest.
+const MAX_SPANS: usize = 1 << 16;
+
+impl Dialect {
+    /// Success, for all but reads and block status.
+    pub fn reply_done(self, outbox: &Outbox, cookie: u64) {
+        outbox.put(|out| put_simple(out, cookie, 0));
+    }
+
+    /// Answers a read. Together the parts are exactly the bytes that it asked for.
+    pub fn reply_data(self, outbox: &Outbox, cookie: u64, offset: u64, parts: &[Bytes]) {
+        outbox.put(|out| {
+            if self.structured_replies {
+                let bytes = parts.iter().map(Bytes::len).sum::<usize>();
+                put_only_chunk(out, cookie, chunk::DATA, size_of::<u64>() + bytes);
+                out.put_u64(offset);
+            } else {
+                put_simple(out, cookie, 0);
+            }
+        });
+        parts.iter().for_each(|part| outbox.push(part.clone()));
+    }
+
+    /// Answers block status with the length of each span from the request's offset on, and whether it is
+    /// allocated. There is at least one, and for `only_one` no more. Like neighbours are joined here.
+    pub fn reply_status(self, outbox: &Outbox, cookie: u64, spans: impl Iterator<Item = (u32, bool)>) {
+        let mut joined: Vec<(u32, bool)> = Vec::new();
+        for (bytes, allocated) in spans.filter(|&(bytes, _)| bytes > 0) {
+            if let Some(last) = joined.last_mut().filter(|last| last.1 == allocated)
+                && let Some(sum) = last.0.checked_add(bytes)
+            {
+                last.0 = sum;
+            } else if joined.len() < MAX_SPANS {
+                joined.push((bytes, allocated));
+            } else {
+                break;
+            }
+        }
+        assert!(!joined.is_empty(), "a status reply describes something");
+        outbox.put(|out| {
+            put_only_chunk(out, cookie, chunk::BLOCK_STATUS, size_of::<u32>() * (1 + 2 * joined.len()));
+            out.put_u32(allocation::CONTEXT_ID);
+            for (bytes, allocated) in joined {
+                out.put_u32(bytes);
+                out.put_u32(if allocated { 0 } else { allocation::HOLE | allocation::ZERO });
+            }
+        });
+    }
+
+    /// Only a client that takes structured replies gets the reason.
+    pub fn reply_error(self, outbox: &Outbox, cookie: u64, errno: Errno, reason: &str) {
+        outbox.put(|out| {
+            if self.structured_replies {
+                let reason = clipped(reason);
+                put_only_chunk(out, cookie, chunk::ERROR, size_of::<u32>() + size_of::<u16>() + reason.len());
+                out.put_u32(errno as u32);
+                out.put_u16(reason.len() as u16);
+                out.put_slice(reason);
+            } else {
+                put_simple(out, cookie, errno as u32);
+            }
+        });
+    }
+}
+
+fn put_simple(out: &mut BytesMut, cookie: u64, errno: u32) {
+    out.put_u32(magic::SIMPLE_REPLY);
+    out.put_u32(errno);
+    out.put_u64(cookie);
+}
+
+fn put_only_chunk(out: &mut BytesMut, cookie: u64, kind: u16, body_bytes: usize) {
+    out.put_u32(magic::STRUCTURED_REPLY);
+    out.put_u16(chunk::DONE);
+    out.put_u16(kind);
+    out.put_u64(cookie);
+    out.put_u32(body_bytes as u32);
+}

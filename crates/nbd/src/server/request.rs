@@ -1,0 +1,129 @@
+//! Parsing and checking requests.
+
+use bytes::{Buf, Bytes, BytesMut};
+
+use super::Dialect;
+use crate::Errno;
+use crate::protocol::{MAX_PAYLOAD_BYTES, command, command_flag, magic};
+
+const HEADER_BYTES: usize = 28;
+/// To refuse a write we must first take in its data. Beyond this we hang up instead.
+const MAX_REFUSED_BYTES: u32 = MAX_PAYLOAD_BYTES + (1 << 20);
+
+/// Except in a flush, where both are zero, `offset` and `bytes` are a range within the export, and not empty.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Request {
+    pub cookie: u64,
+    pub offset: u64,
+    pub bytes: u32,
+    pub command: Command,
+}
+
+/// FUA is accepted and not passed on: every write is durable before it is answered.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Command {
+    Read,
+    Write(Bytes),
+    Flush,
+    Trim,
+    Zero { keep_allocated: bool },
+    Status { only_one: bool },
+    Cache,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Parsed {
+    /// Nothing was consumed. Try again when the buffer holds this many bytes in all.
+    NeedsBytes(usize),
+    Request(Request),
+    /// To be answered with this error. Only the request's cookie can be trusted.
+    Invalid(Request, Errno, &'static str),
+    /// The client will send no more, and is still owed its outstanding replies.
+    Disconnect,
+}
+
+/// The connection cannot go on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ProtocolError {
+    #[error("a request began with {0:#010x}, which is not NBD")]
+    BadMagic(u32),
+    #[error("a write of {0} bytes is far over the limit of {MAX_PAYLOAD_BYTES}")]
+    WriteTooLong(u32),
+}
+
+impl Dialect {
+    /// Takes one request off the front of `buffer`, if all of it is there.
+    pub fn parse(self, buffer: &mut BytesMut) -> Result<Parsed, ProtocolError> {
+        let Some(mut header) = buffer.get(..HEADER_BYTES) else {
+            return Ok(Parsed::NeedsBytes(HEADER_BYTES));
+        };
+        let (opening, flags, kind) = (header.get_u32(), header.get_u16(), header.get_u16());
+        let (cookie, offset, bytes) = (header.get_u64(), header.get_u64(), header.get_u32());
+        if opening != magic::REQUEST {
+            return Err(ProtocolError::BadMagic(opening));
+        }
+        if kind == command::WRITE {
+            if bytes > MAX_REFUSED_BYTES {
+                return Err(ProtocolError::WriteTooLong(bytes));
+            }
+            if buffer.len() < HEADER_BYTES + bytes as usize {
+                return Ok(Parsed::NeedsBytes(HEADER_BYTES + bytes as usize));
+            }
+        }
+        buffer.advance(HEADER_BYTES);
+
+        let request = |command| Request { cookie, offset, bytes, command };
+        let request = request(match kind {
+            command::READ => Command::Read,
+            command::WRITE => Command::Write(buffer.split_to(bytes as usize).freeze()),
+            command::DISCONNECT => return Ok(Parsed::Disconnect),
+            command::FLUSH => Command::Flush,
+            command::TRIM => Command::Trim,
+            command::CACHE => Command::Cache,
+            command::WRITE_ZEROES => Command::Zero { keep_allocated: flags & command_flag::NO_HOLE != 0 },
+            command::BLOCK_STATUS => Command::Status { only_one: flags & command_flag::ONLY_ONE != 0 },
+            _ => return Ok(Parsed::Invalid(request(Command::Flush), Errno::Invalid, "unknown command")),
+        });
+        Ok(match self.objection(&request, flags) {
+            None => Parsed::Request(request),
+            Some((errno, reason)) => Parsed::Invalid(request, errno, reason),
+        })
+    }
+
+    fn objection(self, request: &Request, flags: u16) -> Option<(Errno, &'static str)> {
+        const PAST_THE_END: &str = "the request reaches past the end of the volume";
+        let Request { offset, bytes, ref command, .. } = *request;
+        let fits = offset.checked_add(bytes.into()).is_some_and(|end| end <= self.size_bytes);
+        Some(match command {
+            _ if flags & !self.flags_allowed_on(command) != 0 => {
+                (Errno::Invalid, "the request has a flag that its command does not take")
+            }
+            Command::Flush if offset == 0 && bytes == 0 => return None,
+            Command::Flush => (Errno::Invalid, "a flush takes no offset or length"),
+            _ if bytes == 0 => (Errno::Invalid, "the request has no length"),
+            Command::Read | Command::Write(_) if bytes > MAX_PAYLOAD_BYTES => {
+                let errno = if self.structured_replies { Errno::Overflow } else { Errno::Invalid };
+                (errno, "reads and writes are limited to 32 MiB")
+            }
+            Command::Write(_) | Command::Zero { .. } if !fits => (Errno::NoSpace, PAST_THE_END),
+            _ if !fits => (Errno::Invalid, PAST_THE_END),
+            Command::Status { .. } if !self.block_status => {
+                (Errno::Invalid, "block status was not negotiated")
+            }
+            Command::Zero { keep_allocated: true } if flags & command_flag::FAST_ZERO != 0 => {
+                (Errno::NotSupported, "zeros that stay allocated are no faster than a write")
+            }
+            _ => return None,
+        })
+    }
+
+    fn flags_allowed_on(self, command: &Command) -> u16 {
+        command_flag::FUA
+            | match command {
+                Command::Read if self.structured_replies => command_flag::DONT_FRAGMENT,
+                Command::Zero { .. } => command_flag::NO_HOLE | command_flag::FAST_ZERO,
+                Command::Status { .. } => command_flag::ONLY_ONE,
+                _ => 0,
+            }
+    }
+}
