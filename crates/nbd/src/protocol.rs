@@ -144,5 +144,5 @@ impl<'a> Fields<'a> {
 
 /// As much of `message` as the protocol lets us send.
 pub fn clipped(message: &str) -> &[u8] {
-    message[..message.floor_char_boundary(MAX_STRING_BYTES)].as_bytes()
+    &message.as_bytes()[..message.floor_char_boundary(MAX_STRING_BYTES)]
 }
