@@ -1,0 +1,6 @@
+//! The ledger against a naive model, on random shapes and histories.
+
+mod admission;
+mod fill;
+mod model;
+mod repair;
