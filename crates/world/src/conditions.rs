@@ -1,0 +1,56 @@
+//! How rough the world is.
+
+use std::time::Duration;
+
+/// Rates are probabilities, from 0 to 1.
+#[derive(Clone, Debug)]
+pub struct Conditions {
+    /// One way.
+    pub network_latency: Latency,
+    /// Of each read, write, discard and sync.
+    pub disk_latency: Latency,
+    /// How much one direction of a connection holds before its writer must wait.
+    pub socket_buffer_bytes: usize,
+    /// How often a socket reads or writes less than it could.
+    pub short_io_rate: f64,
+    /// How often a task runs before others of its process that were ready earlier.
+    pub overtake_rate: f64,
+    /// How often [`weir_host::Platform::nudge`] says yes.
+    pub nudge_rate: f64,
+    /// Bounds the drift of the clocks of processes that start from now on.
+    pub max_drift_ppm: i32,
+}
+
+impl Default for Conditions {
+    fn default() -> Self {
+        Self {
+            network_latency: Latency::between(Duration::from_micros(20), Duration::from_micros(200)),
+            disk_latency: Latency::between(Duration::from_micros(5), Duration::from_micros(100)),
+            socket_buffer_bytes: 256 << 10,
+            short_io_rate: 0.05,
+            overtake_rate: 0.0,
+            nudge_rate: 0.0,
+            max_drift_ppm: 200,
+        }
+    }
+}
+
+/// Uniform between two bounds, with a spike now and then.
+#[derive(Clone, Copy, Debug)]
+pub struct Latency {
+    pub least: Duration,
+    pub most: Duration,
+    pub spike_rate: f64,
+    /// A spike adds up to this much.
+    pub spike: Duration,
+}
+
+impl Latency {
+    pub const fn between(least: Duration, most: Duration) -> Self {
+        Self { least, most, spike_rate: 0.0, spike: Duration::ZERO }
+    }
+
+    pub const fn with_spikes(self, spike_rate: f64, spike: Duration) -> Self {
+        Self { spike_rate, spike, ..self }
+    }
+}

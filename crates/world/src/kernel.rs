@@ -1,0 +1,299 @@
+//! The executor, true time and chance.
+//!
+//! Tasks of one process run in the order in which they became ready, as they do on a real host. Which process
+//! runs next is random. Time moves only when no task is ready, straight to the next alarm or event.
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, VecDeque};
+use std::hash::{Hash, Hasher};
+use std::pin::Pin;
+use std::rc::Rc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex};
+use std::task::{Context, Poll, Wake, Waker};
+use std::time::Duration;
+
+use futures::future::LocalBoxFuture;
+use rand::distr::uniform::{SampleRange, SampleUniform};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use rustc_hash::{FxHashMap, FxHasher};
+use weir_host::{Alarms, Instant};
+
+use crate::{Conditions, Latency};
+
+/// After this many polls in a row a little time passes, so that a task that keeps yielding starves no timer.
+const POLLS_PER_TICK: u32 = 10_000;
+const TICK: Duration = Duration::from_millis(1);
+
+type TaskId = u64;
+type Event = Box<dyn FnOnce()>;
+
+pub struct Kernel {
+    pub conditions: RefCell<Conditions>,
+    pub alarms: RefCell<Alarms>,
+    now: Cell<Instant>,
+    rng: RefCell<SmallRng>,
+    digest: RefCell<FxHasher>,
+    serial: Cell<u64>,
+    events: RefCell<BTreeMap<(Instant, u64), Event>>,
+    tasks: RefCell<FxHashMap<TaskId, Task>>,
+    woken: Arc<Mutex<Vec<TaskId>>>,
+    /// Every group that is running and has a task ready, once.
+    runnable: RefCell<Vec<Rc<Group>>>,
+    polling: RefCell<Option<Rc<Group>>>,
+    ended: Cell<bool>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Life {
+    Running,
+    Paused,
+    Crashed,
+    LostPower,
+}
+
+/// The tasks of one process.
+pub struct Group {
+    pub name: Rc<str>,
+    pub life: Cell<Life>,
+    ready: RefCell<VecDeque<TaskId>>,
+    is_listed: Cell<bool>,
+}
+
+impl Group {
+    pub fn new(name: &str) -> Self {
+        Self {
+            name: name.into(),
+            life: Cell::new(Life::Running),
+            ready: RefCell::default(),
+            is_listed: Cell::new(false),
+        }
+    }
+
+    pub fn is_alive(&self) -> bool {
+        matches!(self.life.get(), Life::Running | Life::Paused)
+    }
+}
+
+struct Task {
+    group: Rc<Group>,
+    bell: Arc<Bell>,
+    /// Absent while it is being polled.
+    future: Option<LocalBoxFuture<'static, ()>>,
+}
+
+struct Bell {
+    task: TaskId,
+    rung: AtomicBool,
+    woken: Arc<Mutex<Vec<TaskId>>>,
+}
+
+impl Wake for Bell {
+    fn wake(self: Arc<Self>) {
+        self.wake_by_ref();
+    }
+
+    fn wake_by_ref(self: &Arc<Self>) {
+        if !self.rung.swap(true, Relaxed) {
+            self.woken.lock().expect("nothing panics under this lock").push(self.task);
+        }
+    }
+}
+
+impl Kernel {
+    pub fn new(seed: u64) -> Self {
+        Self {
+            conditions: RefCell::default(),
+            alarms: RefCell::default(),
+            now: Cell::default(),
+            rng: RefCell::new(SmallRng::seed_from_u64(seed)),
+            digest: RefCell::default(),
+            serial: Cell::default(),
+            events: RefCell::default(),
+            tasks: RefCell::default(),
+            woken: Arc::default(),
+            runnable: RefCell::default(),
+            polling: RefCell::default(),
+            ended: Cell::default(),
+        }
+    }
+
+    pub fn now(&self) -> Instant {
+        self.now.get()
+    }
+
+    pub fn pick<T: SampleUniform>(&self, range: impl SampleRange<T>) -> T {
+        self.rng.borrow_mut().random_range(range)
+    }
+
+    pub fn chance(&self, rate: f64) -> bool {
+        rate > 0.0 && self.rng.borrow_mut().random_bool(rate)
+    }
+
+    pub fn delay(&self, latency: Latency) -> Duration {
+        let spike = if self.chance(latency.spike_rate) { latency.spike } else { Duration::ZERO };
+        Duration::from_nanos(
+            self.pick(latency.least.as_nanos() as u64..=(latency.most + spike).as_nanos() as u64),
+        )
+    }
+
+    pub fn record(&self, happening: impl Hash) {
+        happening.hash(&mut *self.digest.borrow_mut());
+    }
+
+    pub fn digest(&self) -> u64 {
+        self.digest.borrow().finish()
+    }
+
+    pub fn polling(&self) -> Option<Rc<str>> {
+        self.polling.borrow().as_ref().map(|group| group.name.clone())
+    }
+
+    pub fn schedule(&self, at: Instant, event: impl FnOnce() + 'static) {
+        if !self.ended.get() {
+            self.events.borrow_mut().insert((at, self.next_serial()), Box::new(event));
+        }
+    }
+
+    pub fn spawn(&self, group: &Rc<Group>, future: LocalBoxFuture<'static, ()>) {
+        if group.is_alive() && !self.ended.get() {
+            let bell = self.bell();
+            bell.wake_by_ref();
+            self.tasks
+                .borrow_mut()
+                .insert(bell.task, Task { group: group.clone(), bell, future: Some(future) });
+        }
+    }
+
+    pub fn set_life(&self, group: &Rc<Group>, life: Life) {
+        group.life.set(life);
+        self.runnable.borrow_mut().retain(|listed| !Rc::ptr_eq(listed, group));
+        group.is_listed.set(false);
+        self.list_if_runnable(group);
+        if !group.is_alive() {
+            let doomed: BTreeMap<_, _> =
+                self.tasks.borrow_mut().extract_if(|_, task| Rc::ptr_eq(&task.group, group)).collect();
+            drop(doomed);
+        }
+    }
+
+    /// Drops every task and event, which between them hold the world together.
+    pub fn shut_down(&self) {
+        self.ended.set(true);
+        drop(self.tasks.take());
+        drop(self.events.take());
+    }
+
+    /// Runs until `work` is done or `deadline` has come.
+    pub fn run<T>(&self, deadline: Instant, mut work: Pin<&mut impl Future<Output = T>>) -> Option<T> {
+        let bell = self.bell();
+        let waker = Waker::from(bell.clone());
+        waker.wake_by_ref();
+        loop {
+            let mut is_busy = true;
+            for _ in 0..POLLS_PER_TICK {
+                if bell.rung.swap(false, Relaxed)
+                    && let Poll::Ready(done) = work.as_mut().poll(&mut Context::from_waker(&waker))
+                {
+                    return Some(done);
+                }
+                is_busy = self.poll_one() || bell.rung.load(Relaxed);
+                if !is_busy {
+                    break;
+                }
+            }
+            let next = if is_busy { Some(self.now() + TICK) } else { self.next_due() };
+            match next.filter(|&next| next <= deadline) {
+                Some(next) => self.advance_to(next),
+                None => {
+                    self.now.set(deadline);
+                    return None;
+                }
+            }
+        }
+    }
+
+    fn next_due(&self) -> Option<Instant> {
+        let event = self.events.borrow().first_key_value().map(|((at, _), _)| *at);
+        event.into_iter().chain(self.alarms.borrow().earliest()).min()
+    }
+
+    fn advance_to(&self, time: Instant) {
+        let now = time.max(self.now());
+        self.now.set(now);
+        let due_event = || {
+            self.events
+                .borrow_mut()
+                .first_entry()
+                .filter(|first| first.key().0 <= now)
+                .map(|first| first.remove())
+        };
+        while let Some(event) = due_event() {
+            event();
+        }
+        let due_alarm = || self.alarms.borrow_mut().pop_due(now);
+        while let Some(waker) = due_alarm() {
+            waker.wake();
+        }
+    }
+
+    /// Returns whether any task was ready.
+    fn poll_one(&self) -> bool {
+        let Some((group, id)) = self.next_ready() else { return false };
+        let taken = self.tasks.borrow_mut().get_mut(&id).and_then(|task| {
+            task.bell.rung.store(false, Relaxed);
+            Some((task.future.take()?, Waker::from(task.bell.clone())))
+        });
+        let Some((mut future, waker)) = taken else { return true };
+        self.record((self.now(), id));
+        self.polling.replace(Some(group));
+        let is_done = future.as_mut().poll(&mut Context::from_waker(&waker)).is_ready();
+        self.polling.take();
+        let mut tasks = self.tasks.borrow_mut();
+        if is_done {
+            tasks.remove(&id);
+        } else if let Some(task) = tasks.get_mut(&id) {
+            task.future = Some(future);
+        }
+        true
+    }
+
+    fn next_ready(&self) -> Option<(Rc<Group>, TaskId)> {
+        for id in self.woken.lock().expect("nothing panics under this lock").drain(..) {
+            if let Some(task) = self.tasks.borrow().get(&id) {
+                task.group.ready.borrow_mut().push_back(id);
+                self.list_if_runnable(&task.group);
+            }
+        }
+        let count = self.runnable.borrow().len();
+        let chosen = (count > 0).then(|| self.pick(0..count))?;
+        let group = self.runnable.borrow_mut().swap_remove(chosen);
+        let mut ready = group.ready.borrow_mut();
+        let overtakes = ready.len() > 1 && self.chance(self.conditions.borrow().overtake_rate);
+        let place = if overtakes { self.pick(1..ready.len()) } else { 0 };
+        let id = ready.remove(place).expect("a listed group has a task ready");
+        drop(ready);
+        group.is_listed.set(false);
+        self.list_if_runnable(&group);
+        Some((group, id))
+    }
+
+    fn list_if_runnable(&self, group: &Rc<Group>) {
+        if group.life.get() == Life::Running
+            && !group.ready.borrow().is_empty()
+            && !group.is_listed.replace(true)
+        {
+            self.runnable.borrow_mut().push(group.clone());
+        }
+    }
+
+    fn bell(&self) -> Arc<Bell> {
+        Arc::new(Bell { task: self.next_serial(), rung: AtomicBool::new(false), woken: self.woken.clone() })
+    }
+
+    fn next_serial(&self) -> u64 {
+        self.serial.replace(self.serial.get() + 1)
+    }
+}

@@ -1,0 +1,142 @@
+//! A simulated world of processes, sockets and disks. It runs on one thread in virtual time, and one seed
+//! decides all that is left to chance, so a run can be replayed.
+//!
+//! ```
+//! use std::time::Duration;
+//!
+//! use weir_world::World;
+//!
+//! let world = World::new(7);
+//! let (disk, node) = (world.disk(), world.start("node"));
+//! let file = node.mount(&disk).open("journal").unwrap();
+//! world.block_on(file.write_and_sync(0, vec!["kept".into()])).unwrap();
+//! node.lose_power();
+//! world.run_for(Duration::from_secs(3600));
+//!
+//! let file = world.start("node").mount(&disk).open("journal").unwrap();
+//! assert_eq!(world.block_on(file.read(0, 4)).unwrap(), "kept");
+//! ```
+//!
+//! Set `WEIR_LOG=debug` to see what the processes log, in virtual time.
+
+mod clock;
+mod conditions;
+mod disk;
+mod kernel;
+mod net;
+mod process;
+mod trace;
+
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::Duration;
+
+pub use clock::Clock;
+pub use conditions::{Conditions, Latency};
+pub use disk::{Disk, DiskFaults, DiskImage};
+pub use process::Process;
+use weir_host::{Host, Instant};
+
+use crate::kernel::Kernel;
+use crate::net::Net;
+
+/// A test that has waited this long in virtual time is stuck.
+const PATIENCE: Duration = Duration::from_secs(24 * 3600);
+
+/// Dropping the world ends every process in it.
+pub struct World {
+    kernel: Rc<Kernel>,
+    net: Rc<Net>,
+    observer: Process,
+}
+
+impl World {
+    pub fn new(seed: u64) -> Self {
+        let kernel = Rc::new(Kernel::new(seed));
+        trace::follow(&kernel);
+        let net = Rc::new(Net::new(kernel.clone()));
+        let observer = Process::start(&kernel, &net, "test", Clock::default());
+        Self { kernel, net, observer }
+    }
+
+    /// The host of the test itself: a process named `test`, whose clock tells the true time.
+    pub fn host(&self) -> Host {
+        self.observer.host()
+    }
+
+    /// Starts a process on the machine of that name, with a clock that has a random offset and drift.
+    pub fn start(&self, name: &str) -> Process {
+        self.start_with_clock(name, Clock::random(&self.kernel))
+    }
+
+    pub fn start_with_clock(&self, name: &str, clock: Clock) -> Process {
+        Process::start(&self.kernel, &self.net, name, clock)
+    }
+
+    /// A new, empty disk. It outlives the processes that mount it.
+    pub fn disk(&self) -> Disk {
+        Disk::new(self.kernel.clone())
+    }
+
+    pub fn adjust(&self, change: impl FnOnce(&mut Conditions)) {
+        change(&mut self.kernel.conditions.borrow_mut());
+    }
+
+    /// Runs the world until `work` is done. Panics if it never will be.
+    #[track_caller]
+    pub fn block_on<T>(&self, work: impl Future<Output = T>) -> T {
+        self.try_block_on(PATIENCE, work).expect("stuck: nothing is left to happen, or a day has passed")
+    }
+
+    /// Runs the world until `work` is done, or until `limit` has passed.
+    pub fn try_block_on<T>(&self, limit: Duration, work: impl Future<Output = T>) -> Option<T> {
+        self.kernel.run(self.kernel.now() + limit, pin!(work))
+    }
+
+    pub fn run_for(&self, duration: Duration) {
+        self.try_block_on(duration, std::future::pending::<()>());
+    }
+
+    /// The true time since the world began.
+    pub fn elapsed(&self) -> Duration {
+        self.kernel.now() - Instant(0)
+    }
+
+    /// A hash of all that has happened: each poll and its time, and each byte sent.
+    pub fn digest(&self) -> u64 {
+        self.kernel.digest()
+    }
+
+    /// Holds up all traffic between two machines until it is healed.
+    pub fn partition(&self, one: &str, other: &str) {
+        self.partition_one_way(one, other);
+        self.partition_one_way(other, one);
+    }
+
+    pub fn partition_one_way(&self, from: &str, to: &str) {
+        self.net.cut(Some(from), Some(to));
+    }
+
+    /// Partitions a machine from all others.
+    pub fn isolate(&self, name: &str) {
+        self.net.cut(Some(name), None);
+        self.net.cut(None, Some(name));
+    }
+
+    /// Ends all partitions. What they held up arrives a little later.
+    pub fn heal(&self) {
+        self.net.heal();
+    }
+
+    /// Resets every connection of a machine, losing some of what was on its way.
+    pub fn reset_connections(&self, name: &str) {
+        self.net.reset_connections(name);
+    }
+}
+
+impl Drop for World {
+    fn drop(&mut self) {
+        self.kernel.shut_down();
+        self.net.shut_down();
+    }
+}

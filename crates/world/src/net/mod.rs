@@ -1,0 +1,171 @@
+//! Addresses, partitions and the making of connections.
+
+mod socket;
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::io;
+use std::rc::{Rc, Weak};
+use std::time::Duration;
+
+use futures::channel::oneshot;
+use futures::future::LocalBoxFuture;
+use weir_host::Signal;
+use weir_host::net::{Listener, Stream};
+
+use self::socket::{Connection, Side};
+use crate::Latency;
+use crate::kernel::{Group, Kernel};
+
+/// How long a sender takes to try again once a path has opened.
+const RETRANSMISSION: Latency = Latency::between(Duration::ZERO, Duration::from_millis(200));
+
+/// A machine, or any machine.
+type Among = Option<Rc<str>>;
+
+pub struct Net {
+    kernel: Rc<Kernel>,
+    ports: RefCell<BTreeMap<String, Port>>,
+    cuts: RefCell<Vec<(Among, Among)>>,
+    powered_off: RefCell<BTreeSet<String>>,
+    /// Deliveries to try again when a partition heals or a machine starts.
+    held_up: RefCell<Vec<Box<dyn FnOnce()>>>,
+    connections: RefCell<Vec<Weak<Connection>>>,
+}
+
+/// Outlasts its listener, to remember which machine has the address.
+struct Port {
+    owner: Rc<Group>,
+    backlog: Weak<Backlog>,
+}
+
+#[derive(Default)]
+struct Backlog {
+    streams: RefCell<VecDeque<Rc<dyn Stream>>>,
+    grew: Signal,
+}
+
+struct Listening(Rc<Backlog>);
+
+impl Listener for Listening {
+    fn accept(&self) -> LocalBoxFuture<'_, io::Result<Rc<dyn Stream>>> {
+        Box::pin(self.0.grew.until_some(|| self.0.streams.borrow_mut().pop_front().map(Ok)))
+    }
+}
+
+impl Net {
+    pub fn new(kernel: Rc<Kernel>) -> Self {
+        Self {
+            kernel,
+            ports: RefCell::default(),
+            cuts: RefCell::default(),
+            powered_off: RefCell::default(),
+            held_up: RefCell::default(),
+            connections: RefCell::default(),
+        }
+    }
+
+    pub fn listen(&self, owner: &Rc<Group>, address: &str) -> io::Result<Box<dyn Listener>> {
+        if self.listening_at(address).is_some() {
+            return Err(io::ErrorKind::AddrInUse.into());
+        }
+        let backlog = Rc::new(Backlog::default());
+        self.ports
+            .borrow_mut()
+            .insert(address.into(), Port { owner: owner.clone(), backlog: Rc::downgrade(&backlog) });
+        Ok(Box::new(Listening(backlog)))
+    }
+
+    /// Waits for as long as the other machine cannot be reached.
+    pub async fn connect(self: Rc<Self>, caller: Rc<Group>, address: String) -> io::Result<Rc<dyn Stream>> {
+        let callee = match self.ports.borrow().get(&address) {
+            Some(port) => port.owner.name.clone(),
+            None => address.split(':').next().unwrap_or_default().into(),
+        };
+        self.travel(&caller.name, &callee).await;
+        self.travel(&callee, &caller.name).await;
+        let (owner, backlog) = self.listening_at(&address).ok_or(io::ErrorKind::ConnectionRefused)?;
+        let connection = Connection::new(self.clone(), caller, owner);
+        let mut connections = self.connections.borrow_mut();
+        if connections.len() == connections.capacity() {
+            connections.retain(|old| old.strong_count() > 0);
+        }
+        connections.push(Rc::downgrade(&connection));
+        backlog.streams.borrow_mut().push_back(connection.socket(Side::Callee));
+        backlog.grew.raise();
+        Ok(connection.socket(Side::Caller))
+    }
+
+    pub fn cut(&self, from: Option<&str>, to: Option<&str>) {
+        tracing::info!("cutting {} -> {}", from.unwrap_or("*"), to.unwrap_or("*"));
+        self.cuts.borrow_mut().push((from.map(Rc::from), to.map(Rc::from)));
+    }
+
+    pub fn heal(&self) {
+        tracing::info!("healing the network");
+        self.cuts.take();
+        self.retransmit();
+    }
+
+    pub fn power_off(&self, machine: &str) {
+        self.powered_off.borrow_mut().insert(machine.into());
+    }
+
+    pub fn power_on(&self, machine: &str) {
+        if self.powered_off.borrow_mut().remove(machine) {
+            self.retransmit();
+        }
+    }
+
+    pub fn reset_connections(&self, machine: &str) {
+        tracing::info!("resetting the connections of {machine}");
+        self.open_connections().iter().for_each(|connection| connection.reset_if_on(machine));
+    }
+
+    /// Closes the sockets of a dead process, which a test or a cycle of references may still be holding.
+    pub fn close_all_of(&self, dead: &Rc<Group>) {
+        self.open_connections().iter().for_each(|connection| connection.close_ends_of(dead));
+    }
+
+    pub fn shut_down(&self) {
+        drop(self.held_up.take());
+    }
+
+    fn open_connections(&self) -> Vec<Rc<Connection>> {
+        self.connections.borrow().iter().filter_map(Weak::upgrade).collect()
+    }
+
+    fn listening_at(&self, address: &str) -> Option<(Rc<Group>, Rc<Backlog>)> {
+        let ports = self.ports.borrow();
+        let port = ports.get(address).filter(|port| port.owner.is_alive())?;
+        Some((port.owner.clone(), port.backlog.upgrade()?))
+    }
+
+    fn latency(&self) -> Duration {
+        self.kernel.delay(self.kernel.conditions.borrow().network_latency)
+    }
+
+    fn is_blocked(&self, from: &str, to: &str) -> bool {
+        let covers = |among: &Among, machine: &str| among.as_deref().is_none_or(|name| name == machine);
+        let is_cut = self.cuts.borrow().iter().any(|cut| covers(&cut.0, from) && covers(&cut.1, to));
+        (is_cut && from != to) || self.powered_off.borrow().contains(to)
+    }
+
+    /// Lasts as long as one packet takes to get through.
+    async fn travel(&self, from: &str, to: &str) {
+        let (arrive, arrived) = oneshot::channel::<()>();
+        self.kernel.schedule(self.kernel.now() + self.latency(), move || drop(arrive));
+        let _ = arrived.await;
+        while self.is_blocked(from, to) {
+            let (retry, retried) = oneshot::channel::<()>();
+            self.held_up.borrow_mut().push(Box::new(move || drop(retry)));
+            let _ = retried.await;
+        }
+    }
+
+    fn retransmit(&self) {
+        for retry in self.held_up.take() {
+            self.kernel.schedule(self.kernel.now() + self.kernel.delay(RETRANSMISSION), retry);
+        }
+    }
+}

@@ -1,0 +1,130 @@
+//! One life of one process, and the ways in which it can end.
+
+use std::cell::RefCell;
+use std::io;
+use std::rc::Rc;
+use std::task::Waker;
+
+use futures::future::LocalBoxFuture;
+use weir_host::disk::Directory;
+use weir_host::net::{Listener, Network, Stream};
+use weir_host::{AlarmId, Host, Instant, Platform};
+
+use crate::kernel::{Group, Kernel, Life};
+use crate::net::Net;
+use crate::{Clock, Disk};
+
+/// A handle to a process. The process runs on when it is dropped. To restart one, start another of its name.
+#[derive(Clone)]
+pub struct Process(Rc<Simulated>);
+
+struct Simulated {
+    kernel: Rc<Kernel>,
+    net: Rc<Net>,
+    group: Rc<Group>,
+    clock: Clock,
+    disks: RefCell<Vec<Disk>>,
+}
+
+impl Process {
+    pub(crate) fn start(kernel: &Rc<Kernel>, net: &Rc<Net>, name: &str, clock: Clock) -> Self {
+        net.power_on(name);
+        let group = Rc::new(Group::new(name));
+        Self(Rc::new(Simulated {
+            kernel: kernel.clone(),
+            net: net.clone(),
+            group,
+            clock,
+            disks: RefCell::default(),
+        }))
+    }
+
+    pub fn name(&self) -> &str {
+        &self.0.group.name
+    }
+
+    pub fn host(&self) -> Host {
+        Host::new(self.0.clone())
+    }
+
+    pub fn spawn(&self, task: impl Future<Output = ()> + 'static) {
+        self.0.spawn_boxed(Box::pin(task));
+    }
+
+    pub fn mount(&self, disk: &Disk) -> Rc<dyn Directory> {
+        self.0.disks.borrow_mut().push(disk.clone());
+        disk.mounted_by(self.0.group.clone())
+    }
+
+    pub fn is_alive(&self) -> bool {
+        self.0.group.is_alive()
+    }
+
+    /// As `SIGSTOP`: its clock runs on, and its sockets accept and buffer.
+    pub fn pause(&self) {
+        self.become_if_alive(Life::Paused);
+    }
+
+    pub fn resume(&self) {
+        self.become_if_alive(Life::Running);
+    }
+
+    /// As `SIGKILL`: peers hear of it, and unsynced writes stay in the page cache.
+    pub fn crash(&self) {
+        self.become_if_alive(Life::Crashed);
+    }
+
+    /// Peers hear nothing until the machine starts again. Unsynced writes are lost, kept or torn, even if the
+    /// process had crashed already.
+    pub fn lose_power(&self) {
+        self.0.net.power_off(self.name());
+        self.become_if_alive(Life::LostPower);
+        self.0.disks.borrow().iter().for_each(Disk::lose_power);
+    }
+
+    fn become_if_alive(&self, life: Life) {
+        if self.is_alive() {
+            tracing::info!("{} is now {life:?}", self.name());
+            self.0.kernel.set_life(&self.0.group, life);
+            if !self.is_alive() {
+                self.0.net.close_all_of(&self.0.group);
+            }
+        }
+    }
+}
+
+impl Platform for Simulated {
+    fn now(&self) -> Instant {
+        self.clock.reading_at(self.kernel.now())
+    }
+
+    fn set_alarm(&self, at: Instant, waker: Waker) -> AlarmId {
+        self.kernel.alarms.borrow_mut().set(self.clock.true_time_of(at), waker)
+    }
+
+    fn cancel_alarm(&self, alarm: AlarmId) {
+        self.kernel.alarms.borrow_mut().cancel(alarm);
+    }
+
+    fn random(&self) -> u64 {
+        self.kernel.pick(0..=u64::MAX)
+    }
+
+    fn spawn_boxed(&self, task: LocalBoxFuture<'static, ()>) {
+        self.kernel.spawn(&self.group, task);
+    }
+
+    fn nudge(&self) -> bool {
+        self.kernel.chance(self.kernel.conditions.borrow().nudge_rate)
+    }
+}
+
+impl Network for Simulated {
+    fn connect(&self, address: &str) -> LocalBoxFuture<'static, io::Result<Rc<dyn Stream>>> {
+        Box::pin(self.net.clone().connect(self.group.clone(), address.into()))
+    }
+
+    fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {
+        self.net.listen(&self.group, address)
+    }
+}
