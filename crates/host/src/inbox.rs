@@ -25,16 +25,22 @@ impl Inbox {
     /// Waits until the buffer has at least `bytes`, which the caller has bounded. Safe to cancel.
     pub async fn fill(&mut self, bytes: usize) -> io::Result<()> {
         while self.buffer.len() < bytes {
-            if self.buffer.is_empty() {
-                // Thousands of connections sit idle, and should hold no memory while they do.
-                self.buffer = BytesMut::new();
-            }
-            let missing = bytes - self.buffer.len();
-            let has_room = self.buffer.capacity() >= bytes;
-            let wanted = if has_room { missing } else { missing + READ_AHEAD_BYTES };
-            if poll_fn(|cx| self.stream.poll_read(cx, &mut self.buffer, wanted)).await? == 0 {
-                return Err(io::ErrorKind::UnexpectedEof.into());
-            }
+            self.fill_towards(bytes).await?;
+        }
+        Ok(())
+    }
+
+    /// One step of [`Inbox::fill`]: waits for any more bytes at all.
+    pub async fn fill_towards(&mut self, bytes: usize) -> io::Result<()> {
+        if self.buffer.is_empty() {
+            // Thousands of connections sit idle, and should hold no memory while they do.
+            self.buffer = BytesMut::new();
+        }
+        let missing = bytes.saturating_sub(self.buffer.len());
+        let has_room = self.buffer.capacity() >= bytes;
+        let wanted = if has_room { missing } else { missing + READ_AHEAD_BYTES };
+        if poll_fn(|cx| self.stream.poll_read(cx, &mut self.buffer, wanted)).await? == 0 {
+            return Err(io::ErrorKind::UnexpectedEof.into());
         }
         Ok(())
     }

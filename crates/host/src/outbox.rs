@@ -26,6 +26,8 @@ pub struct Outbox {
     tail: RefCell<BytesMut>,
     queued_bytes: Cell<usize>,
     closed: Cell<bool>,
+    is_blocked: Cell<bool>,
+    times_unblocked: Cell<u64>,
     filled: Signal,
     drained: Signal,
 }
@@ -56,6 +58,11 @@ impl Outbox {
 
     pub fn queued_bytes(&self) -> usize {
         self.queued_bytes.get()
+    }
+
+    /// How often a full stream has made room again. While this rises, the peer is reading.
+    pub fn times_unblocked(&self) -> u64 {
+        self.times_unblocked.get()
     }
 
     /// Waits until no more than `bytes` are queued. This is how senders keep the queue bounded.
@@ -99,11 +106,13 @@ impl Outbox {
         let mut parts = self.parts.borrow_mut();
         let slices: SmallVec<[_; 32]> = parts.iter().take(MAX_PARTS).map(|part| IoSlice::new(part)).collect();
         let Poll::Ready(written) = stream.poll_write(cx, &slices) else {
+            self.is_blocked.set(true);
             self.filled.register(cx); // to hear of a close
             return Poll::Pending;
         };
         drop(slices);
         let mut written = written?;
+        self.times_unblocked.set(self.times_unblocked.get() + u64::from(self.is_blocked.take()));
         self.queued_bytes.set(self.queued_bytes.get() - written);
         while let Some(part) = parts.pop_front_if(|part| part.len() <= written) {
             written -= part.len();

@@ -13,7 +13,7 @@ use rustc_hash::FxHashMap;
 use weir_host::{Host, Inbox, Outbox, Signal, Task};
 
 use super::Call;
-use super::frame::{self, Frame, FrameError, Head, Kind};
+use super::frame::{self, Frame, FrameError, Head, Kind, Parsed};
 
 const PING_AFTER: Duration = Duration::from_secs(1);
 /// A peer that leaves this many pings unanswered is given up on.
@@ -55,7 +55,7 @@ struct Connection {
     /// Whether something was sent and nothing has been heard since.
     awaiting: Cell<bool>,
     sent: Signal,
-    frames_heard: Cell<u64>,
+    times_heard: Cell<u64>,
     failure: RefCell<Option<LinkError>>,
 }
 
@@ -144,12 +144,11 @@ impl Drop for Driver {
 impl Connection {
     async fn take_replies(&self, mut inbox: Inbox) -> LinkError {
         loop {
-            let Frame { head, message, payload } = match frame::receive(&mut inbox).await {
+            let Frame { head, message, payload } = match self.receive(&mut inbox).await {
                 Ok(frame) => frame,
                 Err(error) => return error.into(),
             };
             self.awaiting.set(false);
-            self.frames_heard.set(self.frames_heard.get() + 1);
             if head.kind == Kind::Rejection {
                 return LinkError::Rejected(frame::decode::<String>(&message).unwrap_or_default().into());
             }
@@ -163,15 +162,27 @@ impl Connection {
         }
     }
 
+    /// Counts each part of a frame as a sign of life, since a large one may take long to arrive.
+    async fn receive(&self, inbox: &mut Inbox) -> Result<Frame, FrameError> {
+        loop {
+            match frame::parse(&mut inbox.buffer)? {
+                Parsed::Frame(frame) => return Ok(frame),
+                Parsed::NeedsBytes(bytes) => inbox.fill_towards(bytes).await?,
+            }
+            self.times_heard.set(self.times_heard.get() + 1);
+        }
+    }
+
     /// Returns once the peer has been silent for too long. An idle link costs nothing.
     async fn watch(&self, host: &Host) -> LinkError {
         let expects_more = || self.awaiting.get() || !self.calls.borrow().is_empty();
+        let signs_of_life = || self.times_heard.get() + self.outbox.times_unblocked();
         let mut pings = 0;
         while pings <= MAX_PINGS {
             self.sent.until(expects_more).await;
-            let heard = self.frames_heard.get();
+            let before = signs_of_life();
             host.sleep(PING_AFTER).await;
-            pings = if self.frames_heard.get() == heard { pings + 1 } else { 0 };
+            pings = if signs_of_life() == before { pings + 1 } else { 0 };
             if pings > 0 {
                 frame::send(&self.outbox, Head::bare(Kind::Ping), &(), Bytes::new());
             }
