@@ -162,6 +162,8 @@ pub struct NodeView {
     pub incarnation: Incarnation,
     /// The operator has given it up, with everything on it.
     pub forgotten: bool,
+    /// It is being emptied. Only sealed extents can move, so seal the open ones that it has a piece of.
+    pub draining: bool,
 }
 
 /// How much room the cell has.
@@ -196,6 +198,9 @@ pub enum News {
     /// The volume has no owner, and has open extents or garbage: [`Claim`] it.
     Adopt(VolumeInfo),
     Deleted(VolumeId),
+    /// An open extent has a piece that is damaged or out of reach, and cannot be repaired until it is sealed.
+    /// An owner that has never heard of it seals it at zero.
+    Close(ExtentId),
 }
 
 // Volumes
