@@ -1,0 +1,85 @@
+//! What a controller is told when it starts.
+
+use std::str::FromStr;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use weir_core::CellId;
+use weir_wire::control::NodeProfile;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub name: String,
+    pub listen: String,
+    /// Where the cell's other controllers reach this one.
+    pub advertise: String,
+    pub cell: CellId,
+    /// How long a node may be away before its pieces are rebuilt.
+    pub rebuild_after: Duration,
+    /// How long an extent stays replicated after its last write.
+    pub encode_after: Duration,
+    pub failure_domain: FailureDomain,
+    /// By default, it follows from the size of the smallest node.
+    pub max_extent_slots: Option<u32>,
+    /// By default, it follows from the size of flash.
+    pub heat_half_life: Option<Duration>,
+}
+
+impl Config {
+    /// The defaults, for a controller that listens on `address` and is reached there.
+    pub fn new(name: &str, address: &str) -> Self {
+        Self {
+            name: name.into(),
+            listen: address.into(),
+            advertise: address.into(),
+            cell: CellId(0),
+            rebuild_after: Duration::from_secs(600),
+            encode_after: Duration::from_secs(600),
+            failure_domain: FailureDomain::Node,
+            max_extent_slots: None,
+            heat_half_life: None,
+        }
+    }
+}
+
+/// What no two pieces of an extent may share.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum FailureDomain {
+    #[default]
+    Node,
+    Machine,
+    Rack,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a failure domain is node, machine or rack, not '{0}'")]
+pub struct UnknownFailureDomain(String);
+
+impl FailureDomain {
+    /// The name of the node's domain. None if it lacks the label.
+    pub fn of(self, node: &NodeProfile) -> Option<&str> {
+        match self {
+            FailureDomain::Node => Some(&node.name),
+            FailureDomain::Machine => node.labels.machine.as_deref(),
+            FailureDomain::Rack => node.labels.rack.as_deref(),
+        }
+    }
+
+    pub fn name(self) -> &'static str {
+        match self {
+            FailureDomain::Node => "node",
+            FailureDomain::Machine => "machine",
+            FailureDomain::Rack => "rack",
+        }
+    }
+}
+
+impl FromStr for FailureDomain {
+    type Err = UnknownFailureDomain;
+
+    fn from_str(text: &str) -> Result<Self, UnknownFailureDomain> {
+        let levels = [FailureDomain::Node, FailureDomain::Machine, FailureDomain::Rack];
+        levels.into_iter().find(|level| level.name() == text).ok_or_else(|| UnknownFailureDomain(text.into()))
+    }
+}
