@@ -1,6 +1,7 @@
 //! The real host: one thread that runs tokio, with timers as fine as flash needs.
 
 mod clock;
+mod disk;
 mod socket;
 
 use std::cell::RefCell;
@@ -14,6 +15,7 @@ use rand::{RngCore, SeedableRng};
 use weir_host::{AlarmId, Host, Instant, Platform};
 
 use crate::clock::Clock;
+pub use crate::disk::directory;
 
 /// Runs `main` and the tasks that it spawns on this thread, until `main` returns.
 pub fn run<T>(main: impl AsyncFnOnce(Host) -> T) -> io::Result<T> {

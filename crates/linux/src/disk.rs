@@ -1,0 +1,186 @@
+//! Real files.
+//!
+//! Handing work to another thread costs more than most reads and writes, so whatever memory can serve is done
+//! on the spot. Syncs, reads that must wait for the device and large writes go to tokio's blocking pool,
+//! whose threads start on demand and end when idle.
+
+use std::fs::{self, OpenOptions};
+use std::io::{self, IoSlice, IoSliceMut};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::rc::Rc;
+use std::sync::Arc;
+
+use bytes::{Bytes, BytesMut};
+use futures::future::LocalBoxFuture;
+use rustix::fs::{Advice, FallocateFlags};
+use rustix::io::{Errno, ReadWriteFlags};
+use smallvec::SmallVec;
+use weir_host::disk::{Directory, File};
+
+/// A larger write would hold up the event loop for longer than a hand-off takes.
+const MAX_INLINE_WRITE_BYTES: usize = 256 << 10;
+/// Linux takes no more in one call.
+const MAX_PARTS: usize = 1024;
+
+/// The directory at `path`, which is made when its first file is opened.
+pub fn directory(path: impl AsRef<Path>) -> Rc<dyn Directory> {
+    Rc::new(RealDirectory(path.as_ref().into()))
+}
+
+struct RealDirectory(PathBuf);
+
+impl Directory for RealDirectory {
+    fn open(&self, name: &str) -> io::Result<Rc<dyn File>> {
+        let path = self.0.join(name);
+        match open_durably(&path) {
+            Ok(file) => Ok(Rc::new(file)),
+            Err(error) => Err(io::Error::new(error.kind(), format!("{}: {error}", path.display()))),
+        }
+    }
+}
+
+fn open_durably(path: &Path) -> io::Result<RealFile> {
+    let path = std::path::absolute(path)?;
+    let missing = path.ancestors().take_while(|step| !step.exists()).count();
+    if let Some(parent) = path.parent() {
+        fs::create_dir_all(parent)?;
+    }
+    let file = OpenOptions::new().read(true).write(true).create(true).truncate(false).open(&path)?;
+    for parent in path.ancestors().skip(1).take(missing) {
+        fs::File::open(parent)?.sync_all()?;
+    }
+    // Callers ask for exactly what they need, and reading ahead into holes fills memory with zeros.
+    rustix::fs::fadvise(&file, 0, None, Advice::Random)?;
+    let in_memory = rustix::fs::fstatfs(&file)?.f_type == libc::TMPFS_MAGIC;
+    Ok(RealFile { file: Arc::new(file), in_memory })
+}
+
+struct RealFile {
+    file: Arc<fs::File>,
+    /// On tmpfs nothing waits for a device, and there is nothing to sync.
+    in_memory: bool,
+}
+
+impl RealFile {
+    async fn may_block<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&fs::File) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        if self.in_memory {
+            return work(&self.file);
+        }
+        let file = self.file.clone();
+        tokio::task::spawn_blocking(move || work(&file)).await?
+    }
+}
+
+impl File for RealFile {
+    fn read(&self, offset: u64, bytes: usize) -> LocalBoxFuture<'_, io::Result<BytesMut>> {
+        Box::pin(async move {
+            let mut buffer = BytesMut::zeroed(bytes);
+            let cached = if self.in_memory { 0 } else { read_cached(&self.file, offset, &mut buffer) };
+            if cached == bytes {
+                return Ok(buffer);
+            }
+            self.may_block(move |file| {
+                read_to_end(file, offset + cached as u64, &mut buffer[cached..])?;
+                Ok(buffer)
+            })
+            .await
+        })
+    }
+
+    fn write(&self, offset: u64, parts: Vec<Bytes>) -> LocalBoxFuture<'_, io::Result<()>> {
+        Box::pin(async move {
+            if parts.iter().map(Bytes::len).sum::<usize>() <= MAX_INLINE_WRITE_BYTES {
+                return write_all(&self.file, offset, &parts);
+            }
+            self.may_block(move |file| write_all(file, offset, &parts)).await
+        })
+    }
+
+    fn sync(&self) -> LocalBoxFuture<'_, io::Result<()>> {
+        self.write_and_sync(0, Vec::new())
+    }
+
+    fn write_and_sync(&self, offset: u64, parts: Vec<Bytes>) -> LocalBoxFuture<'_, io::Result<()>> {
+        let in_memory = self.in_memory;
+        Box::pin(self.may_block(move |file| {
+            write_all(file, offset, &parts)?;
+            if in_memory { Ok(()) } else { sync(file) }
+        }))
+    }
+
+    fn discard(&self, offset: u64, bytes: u64) -> LocalBoxFuture<'_, io::Result<()>> {
+        let punch = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        Box::pin(self.may_block(move |file| Ok(rustix::fs::fallocate(file, punch, offset, bytes)?)))
+    }
+}
+
+/// Reads as much as the page cache holds. An error is left for the blocking read to meet again.
+fn read_cached(file: &fs::File, offset: u64, into: &mut [u8]) -> usize {
+    rustix::io::preadv2(file, &mut [IoSliceMut::new(into)], offset, ReadWriteFlags::NOWAIT).unwrap_or(0)
+}
+
+/// Leaves alone the part of `into` that lies beyond the end of the file.
+fn read_to_end(file: &fs::File, offset: u64, into: &mut [u8]) -> io::Result<()> {
+    let mut filled = 0;
+    while filled < into.len() {
+        match file.read_at(&mut into[filled..], offset + filled as u64) {
+            Ok(0) => break,
+            Ok(bytes) => filled += bytes,
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(())
+}
+
+fn write_all(file: &fs::File, mut offset: u64, parts: &[Bytes]) -> io::Result<()> {
+    let mut slices: SmallVec<[_; 8]> =
+        parts.iter().filter(|part| !part.is_empty()).map(|part| IoSlice::new(part)).collect();
+    let mut rest = &mut slices[..];
+    while !rest.is_empty() {
+        match rustix::io::pwritev(file, &rest[..rest.len().min(MAX_PARTS)], offset) {
+            Ok(0) => return Err(io::ErrorKind::WriteZero.into()),
+            Ok(bytes) => {
+                offset += bytes as u64;
+                IoSlice::advance_slices(&mut rest, bytes);
+            }
+            Err(Errno::INTR) => {}
+            Err(error) => return Err(error.into()),
+        }
+    }
+    Ok(())
+}
+
+fn sync(file: &fs::File) -> io::Result<()> {
+    file.sync_data().inspect_err(|_| {
+        // Linux marks the pages that it failed to write as clean. Recovery must see the device, not them.
+        let _ = rustix::fs::fadvise(file, 0, None, Advice::DontNeed);
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn parts_land_in_order_and_holes_read_as_zeros() {
+        for root in [std::env::temp_dir(), "/dev/shm".into()] {
+            let scratch = tempfile::tempdir_in(root).unwrap();
+            let story = async |_| {
+                let file = directory(scratch.path().join("made/on/demand")).open("file").unwrap();
+                let parts: Vec<_> = (0..3000).map(|part| Bytes::from(vec![part as u8; 100])).collect();
+                file.write_and_sync(8192, parts.clone()).await.unwrap();
+
+                let whole = [vec![0; 8192], parts.concat(), vec![0; 50]].concat();
+                assert_eq!(file.read(0, whole.len()).await.unwrap(), whole);
+                file.discard(8192, 4096).await.unwrap();
+                assert_eq!(file.read(8192, 4096).await.unwrap(), vec![0; 4096]);
+            };
+            crate::run(story).unwrap();
+        }
+    }
+}
