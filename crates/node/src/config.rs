@@ -1,0 +1,47 @@
+//! What a node is told when it starts.
+
+use std::io;
+
+use weir_core::Labels;
+use weir_core::slot::SLOT_BYTES;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub name: String,
+    pub listen: String,
+    /// The address at which others reach this node.
+    pub advertise: String,
+    pub controllers: Vec<String>,
+    pub labels: Labels,
+    /// The slow tier's cap.
+    pub capacity_bytes: u64,
+    pub flash_bytes: u64,
+    pub spindles: u32,
+    pub flash_iops: u64,
+    /// In bytes a second.
+    pub flash_bandwidth: u64,
+    /// Whether the directories are as slow as the disks that they stand in for.
+    pub throttle: bool,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    #[error("{0}")]
+    Config(String),
+    #[error("cannot listen on {address}: {error}")]
+    Listen { address: String, error: io::Error },
+    #[error("cannot open the node's files: {0}")]
+    Files(#[from] io::Error),
+    #[error(
+        "the directories were formatted with {capacity_bytes} bytes on {spindles} spindles and {flash_bytes} \
+         bytes of flash: start the node with those sizes, or drain it and empty them"
+    )]
+    Resized { capacity_bytes: u64, flash_bytes: u64, spindles: u32 },
+}
+
+/// The part of a slow tier that pieces may fill: a whole number of slots. The rest is for the spindles'
+/// labels and the file system's own blocks.
+pub fn usable_bytes(capacity_bytes: u64) -> u64 {
+    let usable = capacity_bytes.saturating_sub(capacity_bytes / 1024 + (64 << 10));
+    usable - usable % SLOT_BYTES as u64
+}
