@@ -55,6 +55,10 @@ identifier! {
     Term(u64)
 }
 identifier! {
+    /// Drawn at random for each term. A store that was rolled back repeats terms, but never this.
+    ReignId(u64)
+}
+identifier! {
     /// Orders a volume's client connections by age, across gateways.
     Ticket(u64)
 }
@@ -93,10 +97,15 @@ pub struct Stamp {
     pub store: StoreId,
     /// The number of batches committed.
     pub revision: u64,
+    /// The reign that committed the last of them.
+    pub reign: ReignId,
 }
 
 impl Stamp {
     /// Whether this is the same store as `seen`, and no older.
+    ///
+    /// A store that was rolled back passes once it has committed enough. Only a controller can tell, from
+    /// the reigns that its store records, so it asks `Leadership::follows` instead.
     pub fn follows(self, seen: Stamp) -> bool {
         self.store == seen.store && self.revision >= seen.revision
     }
