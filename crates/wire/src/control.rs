@@ -16,6 +16,7 @@ use crate::status::{Counters, NodeLoad, NodeState};
 crate::service! {
     ControlCall {
         300: Heartbeat => Answer<Result<Welcome, Refusal>>,
+        301: Ping => Answer<()>,
         310: Join => Answer<Result<SessionId, Refusal>>,
         311: Renew => Answer<Result<Renewal, Refusal>>,
         312: Lookup => Answer<Option<(VolumeInfo, Ticket)>>,
@@ -62,6 +63,10 @@ pub struct Settings {
     pub heat_half_life: Duration,
     pub max_extent_slots: u32,
 }
+
+/// From a controller that stands by. Answered at once, and with `Ok` only by the active one.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Ping;
 
 // Nodes
 
