@@ -1,0 +1,136 @@
+//! Copying the state out of a store while it is in use, and putting it into another.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use weir_core::{ReignId, Stamp, Term};
+use weir_host::Host;
+
+use crate::history::codec::{self, Blob};
+use crate::history::snapshot::Writer;
+use crate::history::{Damage, Follower, HEAD, Head, LINEAGE, Lineage, ReadError, Reader};
+use crate::history::{TURN, Turn, TurnError};
+use crate::store::{Patient, Store, StoreError, Transaction};
+
+const FILE: &str = "the backup";
+/// The least that a restore moves the revision ahead, should the clock be wrong.
+const MIN_REVISION_LEAP: u64 = 1 << 40;
+const MIN_TERM_LEAP: u64 = 1 << 16;
+
+pub type Records = BTreeMap<Vec<u8>, Vec<u8>>;
+
+impl Follower for Records {
+    fn reset(&mut self) {
+        self.clear();
+    }
+
+    fn apply(&mut self, key: &[u8], value: Option<&[u8]>) {
+        match value {
+            Some(value) => self.insert(key.into(), value.into()),
+            None => self.remove(key),
+        };
+    }
+}
+
+/// The whole state as of one batch.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Backup {
+    pub stamp: Stamp,
+    pub term: Term,
+    pub records: Records,
+}
+
+impl Backup {
+    /// The contents of a backup file, with a version and a checksum.
+    pub fn to_bytes(&self) -> Bytes {
+        let records: Vec<_> = self.records.iter().map(|(key, value)| (Blob(key), Blob(value))).collect();
+        codec::seal(&(self.stamp, self.term, records))
+    }
+
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, Damage> {
+        let (stamp, term, records): (_, _, Vec<(&[u8], &[u8])>) = codec::open(FILE, bytes)?;
+        let records = records.into_iter().map(|(key, value)| (key.into(), value.into())).collect();
+        Ok(Self { stamp, term, records })
+    }
+}
+
+/// Holds at least all that was durable when it was called. None if the store has never been used.
+pub async fn backup(host: &Host, store: Rc<dyn Store>) -> Result<Option<Backup>, ReadError> {
+    let mut records = Records::new();
+    let head = Reader::new(&Patient::new(host, store)).catch_up(&mut records).await?;
+    Ok(head.map(|head| Backup { stamp: head.stamp, term: head.term, records }))
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Overwrite {
+    Never,
+    /// Destroys what the store holds, and deposes its leader.
+    Anything,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RestoreError {
+    #[error("the store is not empty")]
+    NotEmpty,
+    #[error("someone else changed the store during the restore")]
+    Disturbed,
+    #[error(transparent)]
+    Failed(#[from] ReadError),
+}
+
+impl From<StoreError> for RestoreError {
+    fn from(error: StoreError) -> Self {
+        Self::Failed(error.into())
+    }
+}
+
+impl From<TurnError> for RestoreError {
+    fn from(error: TurnError) -> Self {
+        match error {
+            TurnError::Lost => Self::Disturbed,
+            TurnError::Failed(error) => Self::Failed(error),
+        }
+    }
+}
+
+/// Makes `backup`, as changed by `edit`, the state of `store`, and returns its new stamp. Controllers wait
+/// until it is complete. One that was interrupted is run again with [`Overwrite::Anything`].
+///
+/// Peers accept the result whatever they have seen, so `edit` must move the controller's own counters past
+/// any that were issued since the backup. The revision and the term leap to `unix_time`, in microseconds and
+/// in seconds: neither rises that fast in use, so even a second restore of the same backup is ahead.
+pub async fn restore(
+    host: &Host,
+    store: Rc<dyn Store>,
+    mut backup: Backup,
+    overwrite: Overwrite,
+    unix_time: Duration,
+    edit: impl FnOnce(&mut Records),
+) -> Result<Stamp, RestoreError> {
+    edit(&mut backup.records);
+    let revision = backup.stamp.revision.saturating_add(MIN_REVISION_LEAP).max(unix_time.as_micros() as u64);
+    let term = Term(backup.term.0.saturating_add(MIN_TERM_LEAP).max(unix_time.as_secs()));
+    let stamp = Stamp { revision, reign: ReignId(host.random()), ..backup.stamp };
+
+    let store = Patient::new(host, store);
+    let old_turn = store.get(TURN).await?;
+    if overwrite == Overwrite::Never && (old_turn.is_some() || store.get(HEAD).await?.is_some()) {
+        return Err(RestoreError::NotEmpty);
+    }
+    let mut turn = Turn::new(&store, stamp.reign);
+    let wipe = Transaction::default().delete(String::new()..TURN.into());
+    if !store.swap(TURN, old_turn, turn.value(), wipe).await? {
+        return Err(RestoreError::Disturbed);
+    }
+
+    let mut writer = Writer::new(&mut turn, stamp);
+    for (key, value) in &backup.records {
+        writer.push(key, value).await?;
+    }
+    let head = codec::seal(&Head { stamp, term, leader: None, pulse: 0, served: 0 });
+    let lineage = codec::seal(&Lineage::restored_at(stamp));
+    writer.finish(Transaction::default().put(HEAD, head).put(LINEAGE, lineage)).await?;
+    Ok(stamp)
+}

@@ -1,0 +1,166 @@
+//! Standing by, and taking over.
+
+mod vigil;
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use weir_core::{ReignId, Stamp, StoreId, Term};
+use weir_host::{Host, Task};
+use weir_wire::control::{NotActive, Ping};
+use weir_wire::rpc::{Link, LinkError};
+
+use self::vigil::{Echo, Vigil};
+use crate::history::snapshot::Manifest;
+use crate::history::{self, Damage, Follower, HEAD, Head, LINEAGE, Lineage, ReadError, Reader};
+use crate::history::{SNAPSHOT, TURN, Turn, codec, log};
+use crate::leadership::{Inheritance, Leadership};
+use crate::store::{Patient, Store};
+
+/// How often a standby reads the head and pings the leader.
+const POLL: Duration = Duration::from_millis(100);
+const PAUSE_AFTER_TROUBLE: Duration = Duration::from_secs(1);
+
+/// One controller's place among those that share a store.
+pub struct Replica {
+    store: Patient,
+    address: String,
+    /// The times that it has led since it last heard from another leader.
+    lone_reigns: Cell<u32>,
+    trouble: RefCell<Option<ReadError>>,
+}
+
+/// What a standby knows of one reign.
+struct Watch {
+    reign: ReignId,
+    vigil: Vigil,
+    echo: Rc<Cell<Option<Echo>>>,
+    _pings: Task,
+}
+
+impl Replica {
+    /// `own_address` is where the other controllers ping this one. No two may give the same.
+    pub fn new(host: &Host, store: Rc<dyn Store>, own_address: impl Into<String>) -> Self {
+        let store = Patient::new(host, store);
+        Self { store, address: own_address.into(), lone_reigns: Cell::new(0), trouble: RefCell::new(None) }
+    }
+
+    /// Resets `follower` and keeps it up to date until this controller leads, however long that takes. It
+    /// then holds all that was ever committed. A store that is damaged is never led: see [`Self::trouble`].
+    pub async fn campaign(&self, follower: &mut impl Follower) -> Leadership {
+        let (mut reader, mut watch) = (Reader::new(&self.store), None);
+        loop {
+            let round = self.round(&mut reader, &mut watch, follower).await;
+            let earlier = self.trouble.replace(round.as_ref().err().cloned());
+            match round {
+                Ok(Some(leadership)) => return leadership,
+                Ok(None) => self.store.host.sleep(POLL).await,
+                Err(error) => {
+                    if earlier.as_ref() != Some(&error) {
+                        tracing::error!(%error, "cannot follow the metadata store");
+                    }
+                    self.store.host.sleep(PAUSE_AFTER_TROUBLE).await;
+                }
+            }
+        }
+    }
+
+    /// Why the campaign is getting nowhere, if it is.
+    pub fn trouble(&self) -> Option<ReadError> {
+        self.trouble.borrow().clone()
+    }
+
+    async fn round(
+        &self,
+        reader: &mut Reader,
+        watch: &mut Option<Watch>,
+        follower: &mut impl Follower,
+    ) -> Result<Option<Leadership>, ReadError> {
+        let head = reader.catch_up(follower).await?;
+        match head.as_ref().map_or(Some("the store is new"), |head| self.reason_to_succeed(head, watch)) {
+            Some(reason) => self.take_over(head, reader, reason).await,
+            None => Ok(None),
+        }
+    }
+
+    fn reason_to_succeed(&self, head: &Head, watch: &mut Option<Watch>) -> Option<&'static str> {
+        let host = &self.store.host;
+        let Some(leader) = &head.leader else { return Some("the store has been restored") };
+        if *leader == self.address || !self.store.is_shared() {
+            return Some("the last leader was this controller");
+        }
+        watch.take_if(|watch| watch.reign != head.stamp.reign);
+        let watch = watch.get_or_insert_with(|| {
+            let echo = Rc::default();
+            let _pings = host.spawn_scoped(ping(host.clone(), Link::new(host, leader), Rc::clone(&echo)));
+            Watch {
+                reign: head.stamp.reign,
+                vigil: Vigil::new(host.now(), self.lone_reigns.get()),
+                echo,
+                _pings,
+            }
+        });
+        let echo = watch.echo.take();
+        if echo == Some(Echo::Active) {
+            self.lone_reigns.set(0);
+        }
+        watch.vigil.observe(host.now(), head, echo)
+    }
+
+    /// Succeeds only if the head is still `old`, so the follower has missed nothing.
+    async fn take_over(
+        &self,
+        old: Option<Head>,
+        reader: &Reader,
+        reason: &str,
+    ) -> Result<Option<Leadership>, ReadError> {
+        let (store, host) = (&self.store, &self.store.host);
+        let (from, term, mut lineage, snapshot) = match &old {
+            Some(old) => {
+                let lineage = history::read(store, LINEAGE).await?;
+                let lineage = lineage.ok_or_else(|| Damage::Missing(LINEAGE.into()))?;
+                (old.stamp, old.term, lineage, Manifest::read(store).await?)
+            }
+            None => {
+                let origin = Stamp { store: StoreId(host.random()), revision: 0, reign: ReignId(0) };
+                (origin, Term(0), Lineage::default(), Manifest::empty(origin))
+            }
+        };
+        let stamp = Stamp { revision: from.revision + 1, reign: ReignId(host.random()), ..from };
+        let leader = Some(self.address.clone());
+        let head = Head { stamp, term: Term(term.0 + 1), leader, pulse: 0, served: 0 };
+        let turn = Turn::new(store, stamp.reign);
+        lineage.begin(stamp);
+
+        let (_, entry) = log::entry(from, stamp, &[]).next().expect("an empty batch has one part");
+        let entry = entry.delete(log::leftovers(stamp.revision));
+        let entry = entry.put(LINEAGE, codec::seal(&lineage)).put(TURN, turn.value());
+        let manifest = codec::seal(&snapshot);
+        let entry = match old {
+            // The old leader may be finishing a snapshot, which does not move the head.
+            Some(_) => entry.when(SNAPSHOT, Some(manifest)),
+            None => entry.when(TURN, None).put(SNAPSHOT, manifest),
+        };
+        if !store.swap(HEAD, old.as_ref().map(codec::seal), codec::seal(&head), entry).await? {
+            return Ok(None);
+        }
+        tracing::info!(term = %head.term, revision = stamp.revision, "leading, because {reason}");
+        self.lone_reigns.set(self.lone_reigns.get().saturating_add(1));
+        let log_weight = reader.log_weight(&snapshot);
+        Ok(Some(Leadership::begin(store, Inheritance { head, lineage, turn, snapshot, log_weight })))
+    }
+}
+
+async fn ping(host: Host, link: Link, echo: Rc<Cell<Option<Echo>>>) {
+    loop {
+        match link.call(&Ping).await {
+            Ok(Ok(())) => echo.set(Some(Echo::Active)),
+            Ok(Err(NotActive)) => echo.set(Some(Echo::NotActive)),
+            Err(LinkError::Unreachable(_)) => echo.set(Some(Echo::Refused)),
+            // Only the next connection will tell.
+            Err(_) => {}
+        }
+        host.sleep(POLL).await;
+    }
+}

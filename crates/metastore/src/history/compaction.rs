@@ -1,0 +1,90 @@
+//! Folding the log into a new snapshot, and deleting what that replaces.
+//!
+//! The old snapshot and the log are read back from the store and merged, a chunk at a time. The controller's
+//! own state is not involved, so nothing has to stand still, and only the log's changes are held in memory.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use weir_core::Stamp;
+
+use super::log::{self, Cursor};
+use super::snapshot::{self, Manifest, Writer};
+use super::{Turn, TurnError};
+use crate::store::{Patient, Transaction};
+
+const MIN_LOG_WEIGHT: u64 = 4 << 20;
+/// A cold start reads up to a quarter more than the snapshot, and each change is written about five times.
+const SNAPSHOT_TO_LOG: u64 = 4;
+/// Standbys that are a moment behind finish with the old entries in this time, and need not start over.
+const LINGER: Duration = Duration::from_secs(1);
+/// etcd commits nothing else while it deletes a range.
+const ENTRIES_PER_DELETE: u64 = 500;
+
+pub fn is_due(snapshot: &Manifest, log_weight: u64) -> bool {
+    log_weight >= MIN_LOG_WEIGHT.max(snapshot.size_bytes() / SNAPSHOT_TO_LOG)
+}
+
+/// Replaces the snapshot `old` by one at `target`, which is later and has been committed.
+pub async fn compact(
+    store: &Patient,
+    turn: &mut Turn,
+    old: Manifest,
+    target: Stamp,
+) -> Result<Manifest, TurnError> {
+    let base = old.stamp.revision;
+    // Clears what an interrupted run left. And since this step comes after `target`, a store that was rolled
+    // back either still has `target` or fails the next step.
+    let strays = Transaction::default().delete(snapshot::keys(0..base));
+    turn.commit(strays.delete(snapshot::keys(base + 1..u64::MAX))).await?;
+
+    let new = merge(store, turn, old, target).await?;
+
+    store.host.sleep(LINGER).await;
+    turn.commit(Transaction::default().delete(snapshot::keys(0..target.revision))).await?;
+    let (mut start, mut end) = (0, base);
+    while end <= target.revision {
+        end = (end + ENTRIES_PER_DELETE).min(target.revision + 1);
+        turn.commit(Transaction::default().delete(log::keys(start..end))).await?;
+        start = end;
+    }
+    Ok(new)
+}
+
+async fn merge(
+    store: &Patient,
+    turn: &mut Turn,
+    old: Manifest,
+    target: Stamp,
+) -> Result<Manifest, TurnError> {
+    let mut changes = BTreeMap::<Box<[u8]>, Option<Box<[u8]>>>::new();
+    let mut cursor = Cursor { stamp: old.stamp, weight: 0 };
+    cursor
+        .replay(store, target, |(key, value)| drop(changes.insert(key.into(), value.map(Box::from))))
+        .await?;
+
+    let mut changes = changes.into_iter().peekable();
+    let mut writer = Writer::new(turn, target);
+    old.scan(store, 1, async |records| {
+        for &(key, value) in records {
+            let mut kept = true;
+            while let Some((changed, value)) = changes.next_if(|(changed, _)| **changed <= *key) {
+                kept = *changed != *key;
+                if let Some(value) = value {
+                    writer.push(&changed, &value).await?;
+                }
+            }
+            if kept {
+                writer.push(key, value).await?;
+            }
+        }
+        Ok::<_, TurnError>(())
+    })
+    .await?;
+    for (key, value) in changes {
+        if let Some(value) = value {
+            writer.push(&key, &value).await?;
+        }
+    }
+    writer.finish(Transaction::default()).await
+}

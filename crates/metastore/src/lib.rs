@@ -1,0 +1,18 @@
+//! The controller's leadership and durable state, on a [`Store`] that others keep consistent.
+//!
+//! The state is a map from keys to values, which the controller holds in memory. The store holds its
+//! history: a snapshot, a log of the batches since, and a **head** that names the last batch and the
+//! leader. Every commit and every takeover is a compare-and-swap of the head, so safety never depends on
+//! time. Clocks decide only when a standby tries.
+
+mod backup;
+mod election;
+mod history;
+mod leadership;
+pub mod store;
+
+pub use backup::{Backup, Overwrite, Records, RestoreError, backup, restore};
+pub use election::Replica;
+pub use history::{Damage, Follower, ReadError};
+pub use leadership::{Deposed, Leadership};
+pub use store::{MemoryStore, Store, StoreError};

@@ -1,0 +1,77 @@
+//! Asking a store again until it answers, and settling transactions whose outcome is unknown.
+
+use std::ops::Range;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use weir_host::Host;
+
+use super::{Reply, Store, StoreError, Transaction};
+
+/// Several etcd elections. Every lease has run out by then, so a leader that gives up loses little.
+const PATIENCE: Duration = Duration::from_secs(15);
+const FIRST_PAUSE: Duration = Duration::from_millis(2);
+const LONGEST_PAUSE: Duration = Duration::from_millis(100);
+
+#[derive(Clone)]
+pub struct Patient {
+    pub host: Host,
+    store: Rc<dyn Store>,
+}
+
+impl Patient {
+    pub fn new(host: &Host, store: Rc<dyn Store>) -> Self {
+        Self { host: host.clone(), store }
+    }
+
+    pub fn is_shared(&self) -> bool {
+        self.store.is_shared()
+    }
+
+    pub async fn get(&self, key: &str) -> Result<Option<Bytes>, StoreError> {
+        self.persist(|| self.store.get(key)).await
+    }
+
+    /// After a failure it asks for less, in case the reply was too large to arrive in time.
+    pub async fn range(
+        &self,
+        keys: &Range<String>,
+        limit: usize,
+    ) -> Result<Vec<(String, Bytes)>, StoreError> {
+        let mut limits = std::iter::successors(Some(limit), |limit| Some(limit.div_ceil(4)));
+        self.persist(|| self.store.range(keys, limits.next().unwrap_or(1))).await
+    }
+
+    /// Changes `key` from one value to another, along with `rest`. False if someone else has changed it, in
+    /// which case our change may or may not have come before theirs.
+    ///
+    /// The key must never hold the same value twice. A repeat or a straggler then does nothing, and finding
+    /// `to` there proves that one of our attempts took effect.
+    pub async fn swap(
+        &self,
+        key: &str,
+        from: Option<Bytes>,
+        to: Bytes,
+        rest: Transaction,
+    ) -> Result<bool, StoreError> {
+        let transaction = rest.when(key, from).put(key, to.clone());
+        Ok(self.persist(|| self.store.commit(&transaction)).await? || self.get(key).await? == Some(to))
+    }
+
+    async fn persist<'a, T>(&self, mut attempt: impl FnMut() -> Reply<'a, T>) -> Result<T, StoreError> {
+        let give_up_at = self.host.now() + PATIENCE;
+        let mut pause = FIRST_PAUSE;
+        loop {
+            match attempt().await {
+                // Never on the first failure: it may be this process that was held up.
+                Err(error) if pause == FIRST_PAUSE || self.host.now() < give_up_at => {
+                    tracing::debug!(%error, "asking again");
+                }
+                outcome => return outcome,
+            }
+            self.host.sleep(pause).await;
+            pause = LONGEST_PAUSE.min(pause * 2);
+        }
+    }
+}
