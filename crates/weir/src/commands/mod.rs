@@ -1,0 +1,7 @@
+//! The operator's commands. Each prints text for a person, or JSON.
+
+pub mod extents;
+pub mod node;
+pub mod scrub;
+pub mod status;
+pub mod volume;

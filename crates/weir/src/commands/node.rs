@@ -1,0 +1,90 @@
+//! `weir node throttle`, `drain` and `forget`.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use serde_json::json;
+use weir_core::size::Size;
+use weir_wire::admin::{DrainNode, ForgetNode, ThrottleNode};
+use weir_wire::status::{NodeReport, NodeState, Status};
+
+use crate::client::Client;
+use crate::terminal::{Consent, Output, Progress};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Make a node's stand-in disks limp
+    Throttle {
+        name: String,
+        /// Added to every disk request, like 50ms. 0ms ends it
+        #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+        add_latency: Duration,
+    },
+    /// Move everything off a node, with no dip in redundancy
+    Drain {
+        name: String,
+        /// Return only when the node is empty. The move goes on if this command is interrupted
+        #[arg(long)]
+        wait: bool,
+    },
+    /// Give a node up for good, with everything on it
+    Forget {
+        name: String,
+        #[command(flatten)]
+        consent: Consent,
+    },
+}
+
+impl Command {
+    pub async fn run(self, client: &Client, output: Output) -> Result<()> {
+        match self {
+            Self::Throttle { name, add_latency } => {
+                client.order(&ThrottleNode { name: name.clone(), added_latency: add_latency }).await?;
+                let result = json!({ "name": name, "added_latency_seconds": add_latency.as_secs_f64() });
+                output.show(&result, || match add_latency {
+                    Duration::ZERO => format!("{name} no longer limps."),
+                    added => format!("Each disk request of {name} now takes {added:?} more."),
+                })
+            }
+            Self::Drain { name, wait } => {
+                client.order(&DrainNode { name: name.clone() }).await?;
+                if wait {
+                    until_empty(client, &name).await?;
+                }
+                output.show(&json!({ "name": name, "drained": wait }), || match wait {
+                    true => format!("{name} holds nothing now. Stop it, then run `weir node forget {name}`."),
+                    false => format!("Draining {name}. `weir status` shows how far."),
+                })
+            }
+            Self::Forget { name, consent } => {
+                let held = Size(find(&client.status().await?, &name)?.used_bytes);
+                consent.obtain(&format!("give up {name} for good, with the {held} on it"))?;
+                client.order(&ForgetNode { name: name.clone() }).await?;
+                output.show(&json!({ "name": name, "forgotten": true }), || format!("Forgot {name}."))
+            }
+        }
+    }
+}
+
+async fn until_empty(client: &Client, name: &str) -> Result<()> {
+    let progress = Progress::new(format!("Draining {name}"));
+    let mut total_bytes = 0;
+    loop {
+        let status = client.next_status().await?;
+        let node = find(&status, name)?;
+        ensure!(node.draining, "{name} is no longer being drained");
+        if node.used_bytes == 0 {
+            return Ok(());
+        }
+        ensure!(
+            node.state != NodeState::Lost,
+            "{name} was lost while draining: its pieces are being rebuilt"
+        );
+        total_bytes = node.used_bytes.max(total_bytes);
+        progress.set(total_bytes - node.used_bytes, total_bytes);
+    }
+}
+
+fn find<'a>(status: &'a Status, name: &str) -> Result<&'a NodeReport> {
+    status.nodes.iter().find(|node| node.name == name).with_context(|| format!("there is no node '{name}'"))
+}

@@ -1,0 +1,125 @@
+//! `weir status`: first what needs attention, then where the space goes, then the nodes.
+
+mod nodes;
+mod space;
+
+use anyhow::Result;
+use weir_core::size::Size;
+use weir_wire::status::{NodeState, Status};
+
+use crate::client::Client;
+use crate::terminal::phrase::{count, percent, share, within};
+use crate::terminal::{BAD, BOLD, DIM, GOOD, Output, WARY, paint};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// List every node, however many there are
+    #[arg(long)]
+    all_nodes: bool,
+}
+
+impl Args {
+    pub async fn run(self, client: &Client, output: Output) -> Result<()> {
+        let status = client.status().await?;
+        output.show(&status, || render(&status, self.all_nodes))
+    }
+}
+
+fn render(status: &Status, all_nodes: bool) -> String {
+    let sections = [summary(status), space::render(status), nodes::render(&status.nodes, all_nodes)];
+    sections.into_iter().filter(|section| !section.is_empty()).collect::<Vec<_>>().join("\n")
+}
+
+fn summary(status: &Status) -> String {
+    let up = status.nodes.iter().filter(|node| node.state == NodeState::Up).count();
+    let verdict = if status.degraded_bytes > 0 {
+        paint(BAD.bold(), "Degraded")
+    } else if up < status.nodes.len() || !status.warnings.is_empty() {
+        paint(WARY.bold(), "Needs attention")
+    } else {
+        paint(GOOD.bold(), "Healthy")
+    };
+    let facts = [
+        format!("{up} of {} up", count(status.nodes.len(), "node")),
+        count(status.gateways.len(), "gateway"),
+        format!("{} in {}", count(status.volumes, "volume"), count(status.extents, "extent")),
+        format!("controller {}", status.active_controller),
+    ];
+    let mut text = format!("{verdict}  {}\n", facts.join(&paint(DIM, " · ")));
+    if status.degraded_bytes > 0 {
+        let whole = status.repaired_bytes.saturating_add(status.degraded_bytes);
+        text += &format!(
+            "\n{}  {} lacks its full redundancy; {} ({}) has been repaired.\n        \
+             If nothing else fails, all is whole within {}.\n",
+            paint(BOLD, "Repair"),
+            Size(status.degraded_bytes),
+            Size(status.repaired_bytes),
+            percent(share(status.repaired_bytes, whole)),
+            within(status.redundancy_bound_seconds),
+        );
+    }
+    let scrub = status.scrub;
+    if scrub.checked_bytes > 0 && scrub.checked_bytes < scrub.total_bytes {
+        text += &format!(
+            "\n{}   {} of {} checked; {} found.\n",
+            paint(BOLD, "Scrub"),
+            Size(scrub.checked_bytes),
+            Size(scrub.total_bytes),
+            count(scrub.damaged_pieces, "damaged piece"),
+        );
+    }
+    if !status.warnings.is_empty() {
+        text.push('\n');
+        text.extend(status.warnings.iter().map(|warning| format!("{} {warning}\n", paint(WARY.bold(), "!"))));
+    }
+    text
+}
+
+#[cfg(test)]
+mod tests {
+    use weir_core::size::TIB;
+    use weir_wire::status::{NodeLoad, NodeReport, SpaceReport};
+
+    use super::*;
+
+    fn cluster(nodes: u64) -> Status {
+        let node = |index: u64| NodeReport {
+            name: format!("n{index}"),
+            domain: format!("n{index}"),
+            state: if index == 5 { NodeState::Lost } else { NodeState::Up },
+            draining: false,
+            capacity_bytes: (4 + index % 50) * TIB,
+            used_bytes: 3 * TIB,
+            striped_bytes: TIB,
+            flash_bytes: TIB / 5,
+            load: NodeLoad { reads_per_second: 900.0, flash_hit_ratio: 0.98, ..NodeLoad::default() },
+        };
+        let space = SpaceReport { stored_bytes: 24 * TIB, writable_bytes: 9 * TIB, ..SpaceReport::default() };
+        Status {
+            nodes: (0..nodes).map(node).collect(),
+            space: [("2".into(), space), ("3".into(), space)].into(),
+            degraded_bytes: 3 * TIB,
+            repaired_bytes: TIB,
+            redundancy_bound_seconds: 2881,
+            ..Status::default()
+        }
+    }
+
+    fn plain(status: &Status) -> String {
+        anstream::adapter::strip_str(&render(status, false)).to_string()
+    }
+
+    #[test]
+    fn a_repair_is_shown_with_its_progress_and_a_bound_that_is_not_rounded_down() {
+        let text = plain(&cluster(8));
+        assert!(text.starts_with("Degraded  7 of 8 nodes up"), "{text}");
+        assert!(text.contains("1.0 TiB (25%) has been repaired") && text.contains("within 49m."), "{text}");
+    }
+
+    #[test]
+    fn a_thousand_nodes_fit_on_a_screen_and_the_lost_one_is_named() {
+        let text = plain(&cluster(1000));
+        assert!(text.lines().count() < 50 && text.lines().all(|line| line.chars().count() <= 120), "{text}");
+        assert!(text.lines().any(|line| line.starts_with("n5 ") && line.contains("lost")), "{text}");
+    }
+}

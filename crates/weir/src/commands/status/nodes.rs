@@ -1,0 +1,114 @@
+//! The nodes, as vessels of unequal length. A large cluster is shown by size, with its ailing nodes by name.
+
+use std::cmp::Reverse;
+
+use weir_core::size::Size;
+use weir_wire::status::{NodeLoad, NodeReport, NodeState};
+
+use crate::terminal::phrase::{count, percent, share};
+use crate::terminal::{BAD, DIM, GOOD, Table, WARY, WATER, paint};
+
+const MAX_LISTED: usize = 24;
+const MAX_GROUPS: usize = 10;
+const MAX_AILING: usize = 10;
+const BAR_CELLS: f64 = 20.0;
+
+pub fn render(nodes: &[NodeReport], list_all: bool) -> String {
+    let Some(largest_bytes) = nodes.iter().map(|node| node.capacity_bytes).max() else {
+        return "No node has joined yet.\n".into();
+    };
+    let mut table = Table::new([
+        "node",
+        "state",
+        "█ copies ▓ stripes",
+        ">size",
+        ">used",
+        ">reads/s",
+        ">hits",
+        ">promoted/s",
+        ">cached",
+        ">flash",
+        ">spindles",
+    ]);
+    let mut footnote = "flash, spindles: the share of the time that they are busy".to_owned();
+    let mut add = |name: String, nodes: &[&NodeReport]| table.row(row(name, nodes, largest_bytes));
+    if list_all || nodes.len() <= MAX_LISTED {
+        nodes.iter().for_each(|node| add(name(node), &[node]));
+    } else {
+        let (mut sound, ailing): (Vec<_>, Vec<_>) =
+            nodes.iter().partition(|node| node.state == NodeState::Up && !node.draining);
+        ailing.iter().take(MAX_AILING).for_each(|node| add(name(node), &[node]));
+        sound.sort_by_key(|node| Reverse(node.capacity_bytes));
+        groups(&sound).into_iter().for_each(|group| add(count(group.len(), "node"), group));
+        if ailing.len() > MAX_AILING {
+            footnote += &format!("\n{} more are suspect, lost or draining", ailing.len() - MAX_AILING);
+        }
+        footnote += "\nA group shows its average node. --all-nodes lists each.";
+    }
+    format!("{table}{}\n", paint(DIM, footnote))
+}
+
+/// By size, or by rank if there are too many sizes.
+fn groups<'a>(largest_first: &'a [&'a NodeReport]) -> Vec<&'a [&'a NodeReport]> {
+    let alike: Vec<_> = largest_first.chunk_by(|a, b| a.capacity_bytes == b.capacity_bytes).collect();
+    if alike.len() <= MAX_GROUPS {
+        return alike;
+    }
+    largest_first.chunks(largest_first.len().div_ceil(MAX_GROUPS)).collect()
+}
+
+fn name(node: &NodeReport) -> String {
+    if node.domain == node.name {
+        return node.name.clone();
+    }
+    format!("{} {}", node.name, paint(DIM, &node.domain))
+}
+
+/// The average of `nodes`, which are all in one state.
+fn row(name: String, nodes: &[&NodeReport], largest_bytes: u64) -> Vec<String> {
+    let mean =
+        |of: &dyn Fn(&NodeReport) -> f64| nodes.iter().map(|n| of(n)).sum::<f64>() / nodes.len() as f64;
+    let bytes = |of: fn(&NodeReport) -> u64| mean(&|node| of(node) as f64) as u64;
+    let load = |of: fn(&NodeLoad) -> f32| mean(&|node| of(&node.load).into());
+
+    let (capacity, used) = (bytes(|node| node.capacity_bytes), bytes(|node| node.used_bytes));
+    let mut cells = vec![
+        name,
+        state(nodes[0]),
+        vessel(capacity, used, bytes(|node| node.striped_bytes), largest_bytes),
+        Size(capacity).to_string(),
+        percent(share(used, capacity)),
+    ];
+    if nodes[0].state == NodeState::Up {
+        let reads = load(|load| load.reads_per_second);
+        let hits = load(|load| load.reads_per_second * load.flash_hit_ratio);
+        cells.extend([
+            format!("{reads:.0}"),
+            if reads >= 0.5 { format!("{:.1}%", 100.0 * hits / reads) } else { "-".into() },
+            Size(load(|load| load.promoted_bytes_per_second) as u64).to_string(),
+            Size(bytes(|node| node.load.cached_bytes)).to_string(),
+            percent(load(|load| load.flash_busy_share)),
+            percent(load(|load| load.spindle_busy_share)),
+        ]);
+    }
+    cells
+}
+
+fn state(node: &NodeReport) -> String {
+    match node.state {
+        NodeState::Up if node.draining && node.used_bytes == 0 => paint(WARY, "drained"),
+        NodeState::Up if node.draining => paint(WARY, "draining"),
+        NodeState::Up => paint(GOOD, "up"),
+        NodeState::Suspect => paint(WARY, "suspect"),
+        NodeState::Lost => paint(BAD, "lost"),
+    }
+}
+
+/// All vessels are drawn to one scale, so that skew can be seen.
+fn vessel(capacity_bytes: u64, used_bytes: u64, striped_bytes: u64, largest_bytes: u64) -> String {
+    let cells = |bytes| (share(bytes, largest_bytes) * BAR_CELLS).round() as usize;
+    let length = cells(capacity_bytes).max(1);
+    let used = cells(used_bytes).min(length);
+    let striped = cells(striped_bytes).min(used);
+    paint(WATER, "█".repeat(used - striped) + &"▓".repeat(striped)) + &paint(DIM, "░".repeat(length - used))
+}

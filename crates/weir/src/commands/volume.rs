@@ -1,0 +1,198 @@
+//! `weir volume`.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Context, Result, bail};
+use serde::Serialize;
+use serde_json::json;
+use weir_core::size::Size;
+use weir_core::{Policy, PolicyError};
+use weir_wire::admin::{CreateVolumes, DeleteVolumes, ListVolumes, VolumeReport};
+
+use crate::client::Client;
+use crate::terminal::phrase::{count, some_of};
+use crate::terminal::{BOLD, Consent, DIM, Output, Table, paint};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Create thin volumes: all of them, or none
+    Create(Create),
+    /// List the volumes
+    List,
+    /// Show one volume
+    Show { name: String },
+    /// Delete volumes and their data: all of them, or none
+    Delete {
+        #[arg(required = true, value_name = "NAME")]
+        names: Vec<String>,
+        #[command(flatten)]
+        consent: Consent,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct Create {
+    #[arg(required = true, value_name = "NAME")]
+    names: Vec<String>,
+    /// Plain bytes, or like 64MiB or 4TB
+    #[arg(long)]
+    size: Size,
+    /// How many copies new data gets
+    #[arg(long, default_value_t = 3, value_name = "2|3")]
+    copies: u8,
+    /// What write-cold data becomes [default: 4+2 after 3 copies, 4+1 after 2]
+    #[arg(long, value_name = "4+2|4+1|none")]
+    stripe: Option<String>,
+    /// Let clients write through several gateways at once
+    #[arg(long)]
+    shared: bool,
+}
+
+impl Command {
+    pub async fn run(self, client: &Client, output: Output) -> Result<()> {
+        match self {
+            Self::Create(create) => create.run(client, output).await,
+            Self::List => {
+                let volumes = list(client).await?;
+                output.show(&volumes, || table(&volumes))
+            }
+            Self::Show { name } => {
+                let found = list(client).await?.into_iter().find(|volume| volume.name == name);
+                let volume = found.with_context(|| format!("there is no volume '{name}'"))?;
+                output.show(&volume, || details(&volume, &client.nbd_addresses()))
+            }
+            Self::Delete { names, consent } => {
+                delete(client, &names, &consent).await?;
+                output.show(&json!({ "deleted": names }), || format!("Deleted {}.", some_of(&names)))
+            }
+        }
+    }
+}
+
+impl Create {
+    fn policy(&self) -> Result<Policy, PolicyError> {
+        match self.stripe.as_deref() {
+            None => Policy::with_usual_stripe(self.copies),
+            Some("none") => Policy::new(self.copies, None),
+            Some(stripe) => Policy::new(self.copies, Some(stripe.parse()?)),
+        }
+    }
+
+    async fn run(self, client: &Client, output: Output) -> Result<()> {
+        let call = CreateVolumes {
+            request: client.host().random(),
+            policy: self.policy()?,
+            names: self.names,
+            size_bytes: self.size.0,
+            shared: self.shared,
+        };
+        client.order(&call).await?;
+        output.show(&json!({ "created": call.names }), || {
+            let created = format!("Created {}: {}, {}.", some_of(&call.names), self.size, call.policy);
+            match (&call.names[..], client.nbd_addresses().first()) {
+                ([name], Some(address)) => format!("{created}\nnbd://{address}/{name}"),
+                _ => created,
+            }
+        })
+    }
+}
+
+#[derive(Serialize)]
+struct Volume {
+    name: String,
+    id: String,
+    size_bytes: u64,
+    #[serde(skip)]
+    policy: Policy,
+    copies: u8,
+    stripe: Option<String>,
+    shared: bool,
+    owner: Option<String>,
+    stored_bytes: u64,
+    raw_bytes: u64,
+    garbage_bytes: u64,
+    extents: u64,
+    striped_extents: u64,
+}
+
+impl From<VolumeReport> for Volume {
+    fn from(report: VolumeReport) -> Self {
+        Self {
+            name: report.info.name,
+            id: report.info.id.to_string(),
+            size_bytes: report.info.size_bytes,
+            policy: report.info.policy,
+            copies: report.info.policy.copies(),
+            stripe: report.info.policy.stripe().map(|stripe| stripe.to_string()),
+            shared: report.info.shared,
+            owner: report.owner,
+            stored_bytes: report.stored_bytes,
+            raw_bytes: report.raw_bytes,
+            garbage_bytes: report.garbage_bytes,
+            extents: report.extents,
+            striped_extents: report.striped_extents,
+        }
+    }
+}
+
+async fn list(client: &Client) -> Result<Vec<Volume>> {
+    Ok(client.ask(&ListVolumes).await?.into_iter().map(Volume::from).collect())
+}
+
+async fn delete(client: &Client, names: &[String], consent: &Consent) -> Result<()> {
+    let existing = async || anyhow::Ok(BTreeSet::from_iter(list(client).await?.into_iter().map(|v| v.name)));
+    let before = existing().await?;
+    if let Some(name) = names.iter().find(|&name| !before.contains(name)) {
+        bail!("there is no volume '{name}'");
+    }
+    let what = format!("{} ({})", count(names.len(), "volume"), some_of(names));
+    consent.obtain(&format!("delete {what} with all the data"))?;
+    if let Err(refusal) = client.ask(&DeleteVolumes { names: names.to_vec() }).await? {
+        // A call that was repeated across a failover finds its own work done.
+        let after = existing().await?;
+        if names.iter().any(|name| after.contains(name)) {
+            bail!(refusal);
+        }
+    }
+    Ok(())
+}
+
+fn table(volumes: &[Volume]) -> String {
+    if volumes.is_empty() {
+        return "There are no volumes. Make one with `weir volume create NAME --size 10GiB`.".into();
+    }
+    let mut table = Table::new(["volume", ">size", ">stored", ">raw", "policy", "owner"]);
+    for volume in volumes {
+        table.row([
+            volume.name.clone(),
+            Size(volume.size_bytes).to_string(),
+            Size(volume.stored_bytes).to_string(),
+            Size(volume.raw_bytes).to_string(),
+            protection(volume),
+            volume.owner.clone().unwrap_or_else(|| "-".into()),
+        ]);
+    }
+    table.to_string()
+}
+
+fn details(volume: &Volume, nbd_addresses: &[String]) -> String {
+    let raw = format!("{}, of which {} is garbage", Size(volume.raw_bytes), Size(volume.garbage_bytes));
+    let facts = [
+        ("size", Size(volume.size_bytes).to_string()),
+        ("policy", protection(volume)),
+        ("owner", volume.owner.clone().unwrap_or_else(|| "none".into())),
+        ("stored", format!("{}, as of the last checkpoint", Size(volume.stored_bytes))),
+        ("raw space", raw),
+        ("extents", format!("{}, of which {} in stripes", volume.extents, volume.striped_extents)),
+    ];
+    let exports = nbd_addresses.iter().map(|address| ("export", format!("nbd://{address}/{}", volume.name)));
+    let lines = facts
+        .into_iter()
+        .chain(exports)
+        .map(|(fact, value)| format!("\n  {}{value}", paint(DIM, format_args!("{fact:11}"))));
+    format!("{} ({}){}", paint(BOLD, &volume.name), volume.id, lines.collect::<String>())
+}
+
+fn protection(volume: &Volume) -> String {
+    format!("{}{}", volume.policy, if volume.shared { ", shared" } else { "" })
+}

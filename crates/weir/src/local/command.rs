@@ -1,0 +1,107 @@
+//! The command line of each member: just what an operator would type to start it by hand.
+
+use std::ffi::OsStr;
+use std::process::Command;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use weir_core::Labels;
+
+use super::manifest::Manifest;
+use super::member::{Member, Role};
+use super::spec::FailureDomain;
+
+pub fn of(member: Member, manifest: &Manifest) -> Result<Command> {
+    let weir = || std::env::current_exe().context("cannot find the weir binary");
+    let mut line = Line(Command::new(if member.role == Role::Etcd { "etcd".into() } else { weir()? }));
+    match member.role {
+        Role::Etcd => line.etcd(member, manifest),
+        Role::Controller => line.controller(member, manifest),
+        Role::Node => line.node(member, manifest),
+        Role::Gateway => line.gateway(member, manifest),
+    }
+    Ok(line.0)
+}
+
+struct Line(Command);
+
+impl Line {
+    fn etcd(&mut self, member: Member, manifest: &Manifest) {
+        let client_url = format!("http://{}", manifest.addresses(member).listen);
+        let peer_url = |member| manifest.addresses(member).second.map(|peer| format!("http://{peer}"));
+        let members = manifest.spec.members_of(Role::Etcd);
+        let peers: Vec<_> = members.filter_map(|peer| Some(format!("{peer}={}", peer_url(peer)?))).collect();
+        // etcd refuses to start if its environment repeats one of its flags.
+        self.0.env_clear().envs(std::env::var_os("PATH").map(|path| ("PATH", path)));
+        self.flag("name", member.to_string());
+        self.flags("data-dir", manifest.directory(member));
+        self.flag("listen-client-urls", &client_url);
+        self.flag("advertise-client-urls", &client_url);
+        self.flags("listen-peer-urls", peer_url(member));
+        self.flags("initial-advertise-peer-urls", peer_url(member));
+        self.flag("initial-cluster", peers.join(","));
+        self.0.args(ETCD_TUNING);
+    }
+
+    fn controller(&mut self, member: Member, manifest: &Manifest) {
+        let spec = &manifest.spec;
+        let text = |duration: Duration| humantime::format_duration(duration).to_string();
+        self.role("controller", member, manifest);
+        self.flags("dir", manifest.directory(member));
+        let etcd = spec.members_of(Role::Etcd);
+        self.flags("etcd", etcd.map(|etcd| format!("http://{}", manifest.addresses(etcd).listen)));
+        self.flags("rebuild-after", spec.rebuild_after.map(text));
+        self.flags("encode-after", spec.encode_after.map(text));
+        let domain = match spec.failure_domain {
+            FailureDomain::Node => "node",
+            FailureDomain::Machine => "machine",
+            FailureDomain::Rack => "rack",
+        };
+        self.flag("failure-domain", domain);
+    }
+
+    fn node(&mut self, member: Member, manifest: &Manifest) {
+        let node = manifest.spec.nodes().nth(member.index).expect("members come from the spec");
+        self.role("node", member, manifest);
+        self.joining(node.labels(), manifest);
+        self.flags("dir", manifest.directory(member));
+        self.flag("capacity", node.capacity.0.to_string());
+        self.flag("flash", node.flash.0.to_string());
+        self.flags("spindles", node.spindles.map(|spindles| spindles.to_string()));
+        self.flags("flash-iops", node.flash_iops.map(|iops| iops.to_string()));
+        self.flags("flash-bandwidth", node.flash_bandwidth.map(|bytes| bytes.0.to_string()));
+        self.0.args(manifest.spec.throttle.then_some("--throttle"));
+    }
+
+    fn gateway(&mut self, member: Member, manifest: &Manifest) {
+        let gateway = manifest.spec.gateways().nth(member.index).expect("members come from the spec");
+        self.role("gateway", member, manifest);
+        self.joining(gateway.labels(), manifest);
+        self.flags("nbd", manifest.nbd(member).map(|address| address.to_string()));
+        self.flags("nbd", manifest.nbd_socket(member));
+    }
+
+    fn role(&mut self, subcommand: &str, member: Member, manifest: &Manifest) {
+        self.0.arg(subcommand);
+        self.flag("name", member.to_string());
+        self.flag("listen", manifest.addresses(member).listen.to_string());
+    }
+
+    fn joining(&mut self, labels: Labels, manifest: &Manifest) {
+        self.flag("controllers", manifest.controller_addresses().join(","));
+        self.flags("machine", labels.machine);
+        self.flags("rack", labels.rack);
+    }
+
+    fn flag(&mut self, name: &str, value: impl AsRef<OsStr>) {
+        self.0.arg(format!("--{name}")).arg(value);
+    }
+
+    fn flags(&mut self, name: &str, values: impl IntoIterator<Item: AsRef<OsStr>>) {
+        values.into_iter().for_each(|value| self.flag(name, value));
+    }
+}
+
+/// Elections that fit well inside a gateway's lease, and a member that returns does not force one.
+const ETCD_TUNING: [&str; 4] =
+    ["--heartbeat-interval=50", "--election-timeout=500", "--pre-vote", "--logger=zap"];

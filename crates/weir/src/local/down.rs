@@ -1,0 +1,72 @@
+//! `weir down`.
+
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use rustix::process::Signal;
+use serde_json::json;
+use weir_host::Host;
+
+use super::manifest::Manifest;
+use super::member::{Member, Role};
+use super::process::Life;
+use super::roster::Roster;
+use crate::terminal::Output;
+use crate::terminal::phrase::some_of;
+
+/// Longer than a gateway takes to hand its volumes back.
+const GRACE: Duration = Duration::from_secs(3);
+/// A killed process lingers only while the kernel finishes its disk requests.
+const LINGERING: Duration = Duration::from_secs(40);
+const POLL: Duration = Duration::from_millis(5);
+
+pub async fn down(host: &Host, root: &Path, output: Output) -> Result<()> {
+    let manifest = Manifest::load(root)?;
+    let roster = Roster::lock(root)?;
+    let running = manifest.spec.members().filter(|&member| roster.life(member) != Life::Gone);
+    let running: Vec<_> = running.collect();
+    stop(host, &roster, &running).await?;
+    roster.save(&manifest)?;
+    let names: Vec<_> = running.iter().map(Member::to_string).collect();
+    output.show(&json!({ "stopped": names }), || match names.len() {
+        0 => "Nothing was running.".into(),
+        _ => format!("Stopped. The data is still in {}.", root.display()),
+    })
+}
+
+/// Gateways go first, while they can still hand their volumes back. Controllers go before nodes, so that they
+/// do not take the shutdown for a failure.
+pub(super) async fn stop(host: &Host, roster: &Roster, members: &[Member]) -> Result<()> {
+    let signal = |members: &[Member], signal| {
+        members.iter().filter_map(|&member| roster.process(member)).try_for_each(|found| found.signal(signal))
+    };
+    for role in [Role::Gateway, Role::Controller, Role::Node, Role::Etcd] {
+        let stage: Vec<_> = members.iter().copied().filter(|member| member.role == role).collect();
+        // Asked politely, etcd spends seconds passing its leadership to members that are stopping too.
+        signal(&stage, if role == Role::Etcd { Signal::KILL } else { Signal::TERM })?;
+        signal(&stage, Signal::CONT)?;
+        signal(&survivors(host, roster, &stage, GRACE).await, Signal::KILL)?;
+    }
+    until_gone(host, roster, members).await
+}
+
+/// For members that have been killed.
+pub(super) async fn until_gone(host: &Host, roster: &Roster, members: &[Member]) -> Result<()> {
+    let stuck = survivors(host, roster, members, LINGERING).await;
+    let names: Vec<_> = stuck.iter().map(Member::to_string).collect();
+    ensure!(names.is_empty(), "{} will not end, though killed: is a disk stuck?", some_of(&names));
+    Ok(())
+}
+
+async fn survivors(host: &Host, roster: &Roster, members: &[Member], patience: Duration) -> Vec<Member> {
+    let deadline = host.now() + patience;
+    let mut left = members.to_vec();
+    loop {
+        left.retain(|&member| roster.life(member) != Life::Gone);
+        if left.is_empty() || host.now() > deadline {
+            return left;
+        }
+        host.sleep(POLL).await;
+    }
+}

@@ -1,0 +1,134 @@
+//! `cluster.json`: all that it takes to start a local cluster again. It is durable before anything starts.
+
+use std::collections::BTreeMap;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+
+use super::addresses::{Allocator, loopback_address};
+use super::member::{Member, Role};
+use super::spec::{Metadata, Spec};
+use crate::files;
+
+const FILE: &str = "cluster.json";
+const VERSION: u32 = 1;
+/// The kernel's limit on the path of a Unix socket.
+const MAX_SOCKET_PATH_BYTES: usize = 107;
+
+#[derive(Serialize, Deserialize)]
+pub struct Manifest {
+    #[serde(skip)]
+    root: PathBuf,
+    version: u32,
+    ip: Ipv4Addr,
+    pub(super) spec: Spec,
+    addresses: BTreeMap<String, Addresses>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Addresses {
+    /// For the rest of the cluster.
+    pub listen: SocketAddr,
+    /// NBD for a gateway, and its peers for an etcd member.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub second: Option<SocketAddr>,
+}
+
+impl Manifest {
+    pub(super) fn exists(root: &Path) -> bool {
+        root.join(FILE).exists()
+    }
+
+    pub fn load(root: &Path) -> Result<Self> {
+        ensure!(
+            Self::exists(root),
+            "there is no cluster in {}: make one with `weir up --spec FILE`",
+            root.display()
+        );
+        let path = root.join(FILE);
+        let read = || {
+            let manifest: Self = serde_json::from_slice(&std::fs::read(&path)?)?;
+            ensure!(manifest.version == VERSION, "it is from another version of Weir");
+            let listed = |member: Member| manifest.addresses.contains_key(&member.to_string());
+            ensure!(manifest.spec.members().all(listed), "a process has no address");
+            Ok(Self { root: root.into(), ..manifest })
+        };
+        read().with_context(|| format!("cannot read {}", path.display()))
+    }
+
+    pub(super) fn create(root: &Path, spec: Spec, random: u64) -> Result<Self> {
+        let ip = loopback_address(random);
+        Self { root: root.into(), version: VERSION, ip, spec, addresses: BTreeMap::new() }.allocate_and_save()
+    }
+
+    /// Every process keeps its addresses.
+    pub(super) fn revise(self, spec: Spec) -> Result<Self> {
+        spec.check_succeeds(&self.spec)?;
+        Self { spec, ..self }.allocate_and_save()
+    }
+
+    fn allocate_and_save(mut self) -> Result<Self> {
+        let taken = self.addresses.values().flat_map(|old| [Some(old.listen), old.second]).flatten();
+        let mut allocator = Allocator::new(self.ip, taken);
+        for member in self.spec.members() {
+            if self.addresses.contains_key(&member.to_string()) {
+                continue;
+            }
+            let listen = allocator.internal()?;
+            let second = match member.role {
+                Role::Etcd => Some(allocator.internal()?),
+                Role::Gateway => {
+                    Some(allocator.nbd(self.spec.gateways().nth(member.index).and_then(|g| g.prefer_nbd))?)
+                }
+                Role::Controller | Role::Node => None,
+            };
+            self.addresses.insert(member.to_string(), Addresses { listen, second });
+        }
+        files::replace(&self.root.join(FILE), &serde_json::to_vec_pretty(&self)?)?;
+        Ok(self)
+    }
+
+    pub(super) fn root(&self) -> &Path {
+        &self.root
+    }
+
+    pub(super) fn addresses(&self, member: Member) -> Addresses {
+        self.addresses[&member.to_string()]
+    }
+
+    pub fn controller_addresses(&self) -> Vec<String> {
+        self.spec
+            .members_of(Role::Controller)
+            .map(|member| self.addresses(member).listen.to_string())
+            .collect()
+    }
+
+    pub fn nbd_addresses(&self) -> Vec<String> {
+        let gateways = self.spec.members_of(Role::Gateway);
+        gateways.filter_map(|member| Some(self.nbd(member)?.to_string())).collect()
+    }
+
+    pub(super) fn nbd(&self, member: Member) -> Option<SocketAddr> {
+        self.addresses(member).second.filter(|_| member.role == Role::Gateway)
+    }
+
+    /// A cluster whose directory is too deep does without.
+    pub(super) fn nbd_socket(&self, member: Member) -> Option<PathBuf> {
+        let path = self.root.join(format!("run/{member}.sock"));
+        (member.role == Role::Gateway && path.as_os_str().len() <= MAX_SOCKET_PATH_BYTES).then_some(path)
+    }
+
+    /// Where the process keeps its data, if it has any.
+    pub(super) fn directory(&self, member: Member) -> Option<PathBuf> {
+        match (member.role, self.spec.metadata) {
+            (Role::Gateway, _) | (Role::Controller, Metadata::Etcd) => None,
+            _ => Some(self.root.join(member.to_string())),
+        }
+    }
+
+    pub(super) fn log(&self, member: Member) -> PathBuf {
+        self.root.join(format!("logs/{member}.log"))
+    }
+}

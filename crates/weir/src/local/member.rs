@@ -1,0 +1,37 @@
+//! The names of a local cluster's processes.
+
+use std::fmt;
+
+use serde::Serialize;
+
+/// In the order in which they are started: each needs only those before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    Etcd,
+    Controller,
+    Node,
+    Gateway,
+}
+
+impl Role {
+    pub const ALL: [Role; 4] = [Role::Etcd, Role::Controller, Role::Node, Role::Gateway];
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Member {
+    pub role: Role,
+    pub index: usize,
+}
+
+impl fmt::Display for Member {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let initial = match self.role {
+            Role::Etcd => 'e',
+            Role::Controller => 'c',
+            Role::Node => 'n',
+            Role::Gateway => 'g',
+        };
+        write!(f, "{initial}{}", self.index)
+    }
+}

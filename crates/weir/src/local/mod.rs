@@ -1,0 +1,23 @@
+//! A whole cluster on one machine. The launcher only starts and stops the roles: it never stays to watch.
+//!
+//! ```text
+//! cluster.json     the spec and every address
+//! processes.json   who runs as which process
+//! n0/ c0/ e0/ ...  what each process stores
+//! logs/n0.log ...
+//! run/             the gateways' Unix sockets, and the lock that one `up` or `down` holds at a time
+//! ```
+
+mod addresses;
+mod command;
+mod down;
+mod manifest;
+mod member;
+mod process;
+mod roster;
+mod spec;
+mod up;
+
+pub use down::down;
+pub use manifest::Manifest;
+pub use up::Up;

@@ -1,0 +1,98 @@
+//! `processes.json`: which process each member last ran as.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+
+use super::manifest::Manifest;
+use super::member::{Member, Role};
+use super::process::{Life, Process};
+use crate::files;
+
+const FILE: &str = "processes.json";
+
+/// Holds the cluster's lock, so that no two commands start or stop processes at once.
+pub struct Roster {
+    processes: BTreeMap<String, Process>,
+    _lock: File,
+}
+
+#[derive(Serialize)]
+pub struct Entry<'a> {
+    name: String,
+    role: Role,
+    /// Missing for a member that has never been started.
+    #[serde(flatten)]
+    process: Option<&'a Process>,
+    running: bool,
+    address: SocketAddr,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    dir: Option<PathBuf>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    nbd: Option<SocketAddr>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    nbd_socket: Option<PathBuf>,
+    log: PathBuf,
+}
+
+#[derive(Deserialize)]
+struct StoredEntry {
+    name: String,
+    #[serde(flatten)]
+    process: Option<Process>,
+}
+
+impl Roster {
+    /// Waits for any other command that is at work on the cluster.
+    pub fn lock(root: &Path) -> Result<Self> {
+        files::create_directory(&root.join("run"))?;
+        let lock = File::create(root.join("run/lock"))
+            .and_then(|file| file.lock().map(|()| file))
+            .with_context(|| format!("cannot lock {}", root.display()))?;
+        let path = root.join(FILE);
+        let entries: Vec<StoredEntry> = match std::fs::read(&path) {
+            Err(missing) if missing.kind() == io::ErrorKind::NotFound => Vec::new(),
+            read => read
+                .and_then(|bytes| Ok(serde_json::from_slice(&bytes)?))
+                .with_context(|| format!("cannot read {}", path.display()))?,
+        };
+        let processes = entries.into_iter().filter_map(|entry| Some((entry.name, entry.process?))).collect();
+        Ok(Self { processes, _lock: lock })
+    }
+
+    pub fn process(&self, member: Member) -> Option<&Process> {
+        self.processes.get(&member.to_string())
+    }
+
+    pub fn life(&self, member: Member) -> Life {
+        self.process(member).map_or(Life::Gone, Process::life)
+    }
+
+    pub fn record(&mut self, member: Member, process: Process) {
+        self.processes.insert(member.to_string(), process);
+    }
+
+    pub fn entries(&self, manifest: &Manifest) -> Vec<Entry<'_>> {
+        let entry = |member: Member| Entry {
+            name: member.to_string(),
+            role: member.role,
+            process: self.process(member),
+            running: self.life(member) == Life::Alive,
+            address: manifest.addresses(member).listen,
+            dir: manifest.directory(member),
+            nbd: manifest.nbd(member),
+            nbd_socket: manifest.nbd_socket(member),
+            log: manifest.log(member),
+        };
+        manifest.spec.members().map(entry).collect()
+    }
+
+    pub fn save(&self, manifest: &Manifest) -> Result<()> {
+        files::replace(&manifest.root().join(FILE), &serde_json::to_vec_pretty(&self.entries(manifest))?)
+    }
+}

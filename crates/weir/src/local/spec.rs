@@ -1,0 +1,281 @@
+//! The TOML file that describes a local cluster.
+
+use std::fmt;
+use std::net::SocketAddr;
+use std::num::{NonZeroU32, NonZeroU64};
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use serde::de::value::SeqAccessDeserializer;
+use serde::de::{self, Deserializer, SeqAccess, Visitor};
+use serde::{Deserialize, Serialize};
+use weir_core::Labels;
+use weir_core::size::Size;
+
+use super::member::{Member, Role};
+
+/// Well within the ports that one address has below the ephemeral range.
+const MAX_NODES: usize = 4096;
+const MAX_GATEWAYS: usize = 1024;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct Spec {
+    /// A number, or groups with labels.
+    #[serde(deserialize_with = "gateway_groups")]
+    gateways: Vec<GatewayGroup>,
+    pub metadata: Metadata,
+    cells: u16,
+    pub failure_domain: FailureDomain,
+    #[serde(with = "humantime_serde")]
+    pub rebuild_after: Option<Duration>,
+    #[serde(with = "humantime_serde")]
+    pub encode_after: Option<Duration>,
+    pub throttle: bool,
+    nodes: Vec<NodeGroup>,
+}
+
+impl Default for Spec {
+    fn default() -> Self {
+        Self {
+            gateways: vec![GatewayGroup::default()],
+            metadata: Metadata::Embedded,
+            cells: 1,
+            failure_domain: FailureDomain::Node,
+            rebuild_after: None,
+            encode_after: None,
+            throttle: true,
+            nodes: Vec::new(),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Metadata {
+    Embedded,
+    Etcd,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum FailureDomain {
+    Node,
+    Machine,
+    Rack,
+}
+
+/// What is left out gets the default of `weir node`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeGroup {
+    #[serde(default = "one")]
+    count: u16,
+    pub capacity: Bytes,
+    pub flash: Bytes,
+    pub spindles: Option<NonZeroU32>,
+    pub flash_iops: Option<NonZeroU64>,
+    pub flash_bandwidth: Option<Bytes>,
+    machine: Option<String>,
+    rack: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct GatewayGroup {
+    count: u16,
+    /// Where to serve NBD, if that address is free when the gateway is first started.
+    pub prefer_nbd: Option<SocketAddr>,
+    machine: Option<String>,
+    rack: Option<String>,
+}
+
+impl Default for GatewayGroup {
+    fn default() -> Self {
+        Self { count: 1, prefer_nbd: None, machine: None, rack: None }
+    }
+}
+
+fn one() -> u16 {
+    1
+}
+
+impl NodeGroup {
+    pub fn labels(&self) -> Labels {
+        Labels { machine: self.machine.clone(), rack: self.rack.clone() }
+    }
+}
+
+impl GatewayGroup {
+    pub fn labels(&self) -> Labels {
+        Labels { machine: self.machine.clone(), rack: self.rack.clone() }
+    }
+}
+
+impl Spec {
+    pub fn read(path: &Path) -> Result<Self> {
+        let text =
+            std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+        Self::parse(&text).with_context(|| path.display().to_string())
+    }
+
+    fn parse(text: &str) -> Result<Self> {
+        let spec: Self = toml::from_str(text).map_err(|error| {
+            let before = text.bytes().take(error.span().map_or(0, |span| span.start));
+            anyhow!("line {}: {}", 1 + before.filter(|&byte| byte == b'\n').count(), error.message())
+        })?;
+        spec.check()?;
+        Ok(spec)
+    }
+
+    fn check(&self) -> Result<()> {
+        ensure!(self.cells == 1, "cells = {}, but this version of Weir runs a single cell", self.cells);
+        let (nodes, gateways) = (self.count(Role::Node), self.count(Role::Gateway));
+        ensure!(nodes > 0, "there are no nodes: add a [[nodes]] table with a capacity and flash");
+        ensure!(nodes <= MAX_NODES, "{nodes} nodes are too many for one machine: at most {MAX_NODES}");
+        ensure!((1..=MAX_GATEWAYS).contains(&gateways), "there must be 1 to {MAX_GATEWAYS} gateways");
+        for (index, node) in self.nodes().enumerate() {
+            let (kind, labelled) = match self.failure_domain {
+                FailureDomain::Node => break,
+                FailureDomain::Machine => ("machine", node.machine.is_some()),
+                FailureDomain::Rack => ("rack", node.rack.is_some()),
+            };
+            ensure!(labelled, "failure_domain is \"{kind}\", but n{index} has no {kind}");
+        }
+        Ok(())
+    }
+
+    /// A cluster that holds data may gain nodes and gateways, and change its timings. The rest is fixed.
+    pub fn check_succeeds(&self, old: &Spec) -> Result<()> {
+        ensure!(self.metadata == old.metadata, "an existing cluster cannot change its metadata store");
+        ensure!(
+            self.failure_domain == old.failure_domain,
+            "an existing cluster cannot change failure_domain"
+        );
+        ensure!(
+            Role::ALL.into_iter().all(|role| self.count(role) >= old.count(role)),
+            "the spec leaves out nodes or gateways that the cluster has"
+        );
+        let fixed = |node: &NodeGroup| (node.capacity, node.flash, node.spindles, node.labels());
+        match self.nodes().zip(old.nodes()).position(|(new, old)| fixed(new) != fixed(old)) {
+            Some(index) => {
+                Err(anyhow!("n{index} exists with other disks or labels: add new nodes at the end"))
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// One item for each node.
+    pub fn nodes(&self) -> impl Iterator<Item = &NodeGroup> {
+        self.nodes.iter().flat_map(|group| std::iter::repeat_n(group, group.count.into()))
+    }
+
+    /// One item for each gateway.
+    pub fn gateways(&self) -> impl Iterator<Item = &GatewayGroup> {
+        self.gateways.iter().flat_map(|group| std::iter::repeat_n(group, group.count.into()))
+    }
+
+    pub fn count(&self, role: Role) -> usize {
+        match (role, self.metadata) {
+            (Role::Etcd, Metadata::Embedded) => 0,
+            (Role::Controller, Metadata::Embedded) => 1,
+            (Role::Etcd | Role::Controller, Metadata::Etcd) => 3,
+            (Role::Node, _) => self.nodes().count(),
+            (Role::Gateway, _) => self.gateways().count(),
+        }
+    }
+
+    pub fn members_of(&self, role: Role) -> impl Iterator<Item = Member> + use<> {
+        (0..self.count(role)).map(move |index| Member { role, index })
+    }
+
+    pub fn members(&self) -> impl Iterator<Item = Member> {
+        Role::ALL.into_iter().flat_map(|role| self.members_of(role))
+    }
+}
+
+/// More than zero. Written as a number, or like `"64MiB"`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Bytes(pub u64);
+
+impl<'de> Deserialize<'de> for Bytes {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        #[derive(Deserialize)]
+        #[serde(untagged, expecting = "expected a size: plain bytes, or like \"64MiB\" or \"4TB\"")]
+        enum Written {
+            Number(u64),
+            Text(String),
+        }
+        let bytes = match Written::deserialize(deserializer)? {
+            Written::Number(bytes) => bytes,
+            Written::Text(text) => text.parse::<Size>().map_err(de::Error::custom)?.0,
+        };
+        if bytes == 0 { Err(de::Error::custom("this size cannot be zero")) } else { Ok(Self(bytes)) }
+    }
+}
+
+/// By hand, because an untagged enum would hide what is wrong inside a group.
+fn gateway_groups<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<GatewayGroup>, D::Error> {
+    struct Groups;
+
+    impl<'de> Visitor<'de> for Groups {
+        type Value = Vec<GatewayGroup>;
+
+        fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+            f.write_str("a number of gateways, or [[gateways]] tables")
+        }
+
+        fn visit_i64<E: de::Error>(self, count: i64) -> Result<Self::Value, E> {
+            let count =
+                count.try_into().map_err(|_| E::invalid_value(de::Unexpected::Signed(count), &self))?;
+            Ok(vec![GatewayGroup { count, ..GatewayGroup::default() }])
+        }
+
+        fn visit_seq<A: SeqAccess<'de>>(self, groups: A) -> Result<Self::Value, A::Error> {
+            Vec::deserialize(SeqAccessDeserializer::new(groups))
+        }
+    }
+
+    deserializer.deserialize_any(Groups)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NODES: &str = "[[nodes]]\ncount = 3\ncapacity = \"64MiB\"\nflash = 8388608\n";
+
+    #[test]
+    fn each_mistake_is_named_with_its_line() {
+        for (head, complaint) in [
+            ("\ngateway = 2", "line 2: unknown field `gateway`"),
+            ("gateways = -1", "line 1: invalid value: integer `-1`"),
+            ("[[gateways]]\nrak = \"a\"", "line 2: unknown field `rak`"),
+            ("metadata = \"zookeeper\"", "line 1: unknown variant `zookeeper`"),
+            ("rebuild_after = \"soon\"", "line 1: invalid value: string \"soon\", expected a duration"),
+            ("[[nodes]]\nflash = 1\ncapacity = \"big\"", "line 3: 'big' is not a size"),
+            ("[[nodes]]\nflash = 1", "line 1: missing field `capacity`"),
+            ("cells = 8", "cells = 8, but"),
+            ("failure_domain = \"rack\"", "failure_domain is \"rack\", but n0 has no rack"),
+        ] {
+            let error = Spec::parse(&format!("{head}\n{NODES}")).unwrap_err().to_string();
+            assert!(error.starts_with(complaint), "{error}");
+        }
+    }
+
+    #[test]
+    fn a_cluster_may_grow_but_not_shrink_or_swap_its_disks() {
+        let old = Spec::parse(NODES).unwrap();
+        let succeeds = |text: &str| Spec::parse(text).unwrap().check_succeeds(&old).is_ok();
+        assert!(succeeds(&format!("gateways = 2\n{NODES}{}", NODES.replace("64MiB", "1GiB"))));
+        assert!(!succeeds(&NODES.replace("count = 3", "count = 2")));
+        assert!(!succeeds(&NODES.replace("64MiB", "1GiB")));
+    }
+
+    #[test]
+    fn a_spec_is_the_same_after_being_stored() {
+        let spec = Spec::parse(&format!("gateways = 2\nencode_after = \"10s\"\n{NODES}")).unwrap();
+        assert_eq!(serde_json::from_value::<Spec>(serde_json::to_value(&spec).unwrap()).unwrap(), spec);
+    }
+}

@@ -1,0 +1,110 @@
+//! The one binary. It reads configuration and connects parts.
+//!
+//! [`roles`] runs a node, gateway or controller. [`local`] launches a whole cluster of those on one machine.
+//! [`commands`] are what an operator asks of a running cluster.
+
+mod client;
+mod commands;
+mod files;
+mod local;
+mod signals;
+mod terminal;
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::error::ErrorKind;
+use clap::{CommandFactory, Parser, Subcommand};
+use weir_host::Host;
+
+use crate::client::{Client, Target};
+use crate::terminal::Output;
+
+/// A block store for VM disks on nodes of unequal size.
+#[derive(Parser)]
+#[command(name = "weir", version)]
+struct Cli {
+    /// A local cluster's directory, or controllers' addresses with commas between them
+    #[arg(long, global = true, env = "WEIR_CLUSTER", value_name = "DIR|ADDRESSES", display_order = 100)]
+    cluster: Option<String>,
+
+    /// Print JSON instead of text. A role writes its log as JSON
+    #[arg(long, global = true, display_order = 101)]
+    json: bool,
+
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Start each process of a local cluster that is not running
+    Up(local::Up),
+    /// Stop a local cluster, and keep its data
+    Down,
+    /// Show free space, redundancy, nodes and warnings
+    Status(commands::status::Args),
+    /// Create, list, show and delete volumes
+    #[command(subcommand)]
+    Volume(commands::volume::Command),
+    /// List every extent and the nodes that hold it
+    Extents,
+    /// Check every stored piece now, and mend what is damaged
+    Scrub(commands::scrub::Args),
+    /// Run a storage node, or act on one
+    #[command(subcommand)]
+    Node(commands::node::Command),
+    /// Print a completion script for a shell
+    Completions { shell: clap_complete::Shell },
+}
+
+fn main() -> ExitCode {
+    let cli = match Cli::try_parse() {
+        Ok(cli) => cli,
+        Err(help) if !help.use_stderr() => help.exit(),
+        Err(help) if help.kind() == ErrorKind::DisplayHelpOnMissingArgumentOrSubcommand => help.exit(),
+        Err(misuse) => {
+            let text = misuse.to_string();
+            let complaint = text.split("\n\n").next().unwrap_or_default().trim_start_matches("error: ");
+            terminal::complain(&format!("{complaint} (see --help)"));
+            return ExitCode::from(2);
+        }
+    };
+    match weir_linux::run(async |host| run(host, cli).await).map_err(Into::into).flatten() {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            terminal::complain(&format!("{error:#}"));
+            ExitCode::FAILURE
+        }
+    }
+}
+
+async fn run(host: Host, cli: Cli) -> Result<()> {
+    let output = Output { json: cli.json };
+    let target = || Target::parse(cli.cluster.as_deref());
+    let client = || Client::reaching(&host, target()?);
+    match cli.command {
+        Command::Up(up) => up.run(&host, &target()?.directory()?, output).await,
+        Command::Down => local::down(&host, &target()?.directory()?, output).await,
+        Command::Status(args) => args.run(&client()?, output).await,
+        Command::Volume(command) => command.run(&client()?, output).await,
+        Command::Extents => commands::extents::run(&client()?, output).await,
+        Command::Scrub(args) => args.run(&client()?, output).await,
+        Command::Node(command) => command.run(&client()?, output).await,
+        Command::Completions { shell } => {
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Cli::command(), "weir", &mut script);
+            terminal::print(&String::from_utf8(script)?)
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_flags_do_not_contradict_each_other() {
+        Cli::command().debug_assert();
+    }
+}

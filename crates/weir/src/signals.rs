@@ -1,0 +1,16 @@
+//! Being asked to stop.
+
+use std::task::Poll;
+
+use anyhow::{Context, Result};
+use tokio::signal::unix::{SignalKind, signal};
+
+/// Resolves on Ctrl-C or SIGTERM. From this call on, neither kills the process.
+pub fn stop_request() -> Result<impl Future<Output = ()>> {
+    let listen = |kind| signal(kind).context("cannot listen for signals");
+    let mut signals = [listen(SignalKind::interrupt())?, listen(SignalKind::terminate())?];
+    Ok(std::future::poll_fn(move |cx| {
+        let asked = signals.iter_mut().any(|signal| signal.poll_recv(cx).is_ready());
+        if asked { Poll::Ready(()) } else { Poll::Pending }
+    }))
+}

@@ -1,0 +1,34 @@
+//! Figures in words.
+
+use std::fmt::Display;
+use std::time::Duration;
+
+/// `1 node`, `8 nodes`.
+pub fn count<N: Display>(number: N, noun: &str) -> String {
+    let number = number.to_string();
+    format!("{number} {noun}{}", if number == "1" { "" } else { "s" })
+}
+
+/// `a, b, c and 997 more`.
+pub fn some_of(names: &[impl AsRef<str>]) -> String {
+    const SHOWN: usize = 5;
+    let shown = names.iter().take(SHOWN).map(AsRef::as_ref).collect::<Vec<_>>().join(", ");
+    match names.len().saturating_sub(SHOWN) {
+        0 => shown,
+        more => format!("{shown} and {more} more"),
+    }
+}
+
+pub fn share(part: u64, whole: u64) -> f64 {
+    part as f64 / whole.max(1) as f64
+}
+
+pub fn percent(share: f64) -> String {
+    format!("{:.0}%", share * 100.0)
+}
+
+/// Rounded up, since it is used for promises.
+pub fn within(seconds: u64) -> String {
+    let rounded = if seconds > 600 { seconds.div_ceil(60).saturating_mul(60) } else { seconds };
+    humantime::format_duration(Duration::from_secs(rounded)).to_string()
+}

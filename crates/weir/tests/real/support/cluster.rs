@@ -1,0 +1,93 @@
+//! A local cluster in a temporary directory, driven through the `weir` command.
+
+use std::fs;
+use std::path::PathBuf;
+use std::process::Command;
+
+use serde_json::Value;
+use tempfile::TempDir;
+
+use super::{succeed, weir};
+
+/// A spec with unthrottled nodes of these sizes. `settings` are its first lines, such as `gateways = 2`.
+pub fn spec(settings: &str, node_mib: &[u64]) -> String {
+    let node = |mib: &u64| format!("[[nodes]]\ncapacity = \"{mib}MiB\"\nflash = \"{}MiB\"\n", mib / 16 + 4);
+    format!("throttle = false\n{settings}\n{}", node_mib.iter().map(node).collect::<String>())
+}
+
+/// Stopped and removed when dropped. A failing test first prints the ends of the logs.
+pub struct Cluster {
+    home: TempDir,
+}
+
+impl Cluster {
+    #[track_caller]
+    pub fn start(spec: &str) -> Self {
+        let cluster = Self::unstarted(spec);
+        succeed(cluster.command("up --detach --spec").arg(cluster.path("spec.toml")));
+        cluster
+    }
+
+    /// Only writes `spec.toml`.
+    pub fn unstarted(spec: &str) -> Self {
+        let cluster = Self { home: TempDir::with_prefix("weir-test-").unwrap() };
+        fs::write(cluster.path("spec.toml"), spec).unwrap();
+        cluster
+    }
+
+    /// A place for a test's own files. The cluster's are under `cluster/`.
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.home.path().join(name)
+    }
+
+    /// `weir` with the words of `line`, aimed at this cluster.
+    pub fn command(&self, line: &str) -> Command {
+        let mut command = weir();
+        command.env("WEIR_CLUSTER", self.path("cluster")).args(line.split_whitespace());
+        command
+    }
+
+    #[track_caller]
+    pub fn run(&self, line: &str) -> String {
+        succeed(&mut self.command(line))
+    }
+
+    #[track_caller]
+    pub fn json(&self, line: &str) -> Value {
+        serde_json::from_str(&self.run(&format!("{line} --json"))).unwrap()
+    }
+
+    /// A process's entry in `processes.json`: its `pid`, `address`, `dir`, `nbd`, `nbd_socket` and `log`.
+    pub fn process(&self, name: &str) -> Value {
+        let listed = fs::read(self.path("cluster/processes.json")).unwrap();
+        let listed: Vec<Value> = serde_json::from_slice(&listed).unwrap();
+        listed.into_iter().find(|process| process["name"] == name).unwrap()
+    }
+
+    /// Like `nbd://127.9.9.9:10809/disk`.
+    pub fn uri(&self, gateway: &str, volume: &str) -> String {
+        format!("nbd://{}/{volume}", self.process(gateway)["nbd"].as_str().unwrap())
+    }
+
+    fn print_logs(&self) {
+        for entry in fs::read_dir(self.path("cluster/logs")).into_iter().flatten().flatten() {
+            let log = fs::read_to_string(entry.path()).unwrap_or_default();
+            let lines: Vec<_> = log.lines().collect();
+            eprintln!(
+                "--- {}\n{}",
+                entry.path().display(),
+                lines[lines.len().saturating_sub(20)..].join("\n")
+            );
+        }
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            self.print_logs();
+        }
+        // It fails only if the test never made the cluster.
+        let _ = self.command("down").output();
+    }
+}

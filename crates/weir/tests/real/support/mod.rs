@@ -1,0 +1,53 @@
+//! What the tests share.
+
+mod cluster;
+
+use std::process::{Command, Output};
+use std::time::{Duration, Instant};
+
+pub use cluster::{Cluster, spec};
+
+/// Tests assert behaviour, never speed, so this is only there to turn a hang into a failure.
+const PATIENCE: Duration = Duration::from_secs(120);
+
+pub fn weir() -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_weir"));
+    command.env_remove("WEIR_CLUSTER");
+    command
+}
+
+/// Runs a command that must succeed, and returns what it printed.
+#[track_caller]
+pub fn succeed(command: &mut Command) -> String {
+    let Output { status, stdout, stderr } = finish(command);
+    let (stdout, stderr) = (String::from_utf8_lossy(&stdout), String::from_utf8_lossy(&stderr));
+    assert!(status.success(), "{command:?}: {status}\n{stdout}\n{stderr}");
+    stdout.into()
+}
+
+/// Runs a `weir` command that must fail with one line, and returns the line.
+#[track_caller]
+pub fn refuse(command: &mut Command) -> String {
+    let Output { status, stderr, .. } = finish(command);
+    let stderr = String::from_utf8_lossy(&stderr);
+    assert!(matches!(status.code(), Some(1 | 2)), "{command:?}: {status}\n{stderr}");
+    assert_eq!(stderr.lines().count(), 1, "{command:?}: {stderr}");
+    stderr.trim_end().into()
+}
+
+#[track_caller]
+fn finish(command: &mut Command) -> Output {
+    match command.output() {
+        Ok(output) => output,
+        Err(error) => panic!("{command:?}: {error} (scripts/install-tools installs what the tests need)"),
+    }
+}
+
+#[track_caller]
+pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
+    let deadline = Instant::now() + PATIENCE;
+    while !holds() {
+        assert!(Instant::now() < deadline, "gave up waiting until {what}");
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}
