@@ -1,0 +1,93 @@
+//! Making new pieces of an extent, a row at a time: the next rows are read and coded while one is written.
+
+use std::ops::Range;
+use std::pin::pin;
+
+use bytes::Bytes;
+use futures::future::{try_join, try_join_all};
+use futures::{StreamExt, TryStreamExt, stream};
+use weir_core::{Geometry, Row, Scheme, Stripe};
+use weir_wire::node::{Build, JobError, Put};
+
+use crate::heat::Warmth;
+use crate::pace::Pace;
+use crate::source::Reader;
+use crate::{Shared, target};
+
+/// With a second read waiting, a source's disk goes from one to the next without a seek.
+const ROWS_AHEAD: usize = 2;
+
+/// One row of the new pieces: a unit for each target.
+struct Units {
+    piece_slots: Range<u32>,
+    units: Vec<Bytes>,
+}
+
+pub async fn run(shared: &Shared, build: &Build) -> Result<(), JobError> {
+    let reader = Reader::new(shared, &build.source, build.class);
+    let made = stream::iter(rows(build)).map(|row| make(&shared.pace, build, &reader, row));
+    let mut made = pin!(made.buffered(ROWS_AHEAD));
+    let mut next = made.try_next().await?;
+    // Not sooner: a job that cannot read should leave the old pieces' flash alone.
+    let warmth = Warmth::take(shared, build, &reader).await;
+    while let Some(row) = next {
+        ((), next) = try_join(write(shared, build, &warmth, row), made.try_next()).await?;
+    }
+    Ok(())
+}
+
+fn rows(build: &Build) -> Vec<Row> {
+    let (slots, unit) = (build.source.slots, Geometry::UNIT_SLOTS);
+    match build.scheme {
+        Scheme::Stripe(stripe) => Geometry::new(stripe, slots).rows().collect(),
+        Scheme::Copies(_) => (0..slots)
+            .step_by(unit as usize)
+            .map(|at| at..slots.min(at + unit))
+            .map(|range| Row { extent_slots: range.clone(), piece_slots: range })
+            .collect(),
+    }
+}
+
+async fn make(pace: &Pace, build: &Build, reader: &Reader<'_>, row: Row) -> Result<Units, JobError> {
+    let wanted: Vec<usize> = build.targets.iter().map(|target| target.index.into()).collect();
+    let units = match build.scheme {
+        Scheme::Copies(_) => vec![reader.extent(row.extent_slots).await?; wanted.len()],
+        same if same == build.source.scheme => reader.pieces(&wanted, row.piece_slots.clone()).await?,
+        Scheme::Stripe(stripe) => {
+            let all = encode(pace, stripe, reader.extent(row.extent_slots).await?).await?;
+            wanted.iter().map(|&piece| all[piece].1.clone()).collect()
+        }
+    };
+    Ok(Units { piece_slots: row.piece_slots, units })
+}
+
+/// The copies are deleted on the strength of this, so each parity unit must first give some data back.
+async fn encode(pace: &Pace, stripe: Stripe, row: Bytes) -> Result<Vec<(usize, Bytes)>, JobError> {
+    let mut units: Vec<_> = weir_erasure::data_units(stripe, row).into_iter().enumerate().collect();
+    for piece in stripe.data()..stripe.width() {
+        let mut have = units[..stripe.data()].to_vec();
+        let parity = (piece, pace.rebuild(stripe, &have, piece).await?);
+        let left_out = std::mem::replace(&mut have[piece % stripe.data()], parity.clone());
+        if !pace.agrees(stripe, &have, &left_out).await? {
+            return Err(JobError::Inconsistent);
+        }
+        units.push(parity);
+    }
+    Ok(units)
+}
+
+async fn write(shared: &Shared, build: &Build, warmth: &Warmth, row: Units) -> Result<(), JobError> {
+    let capacity_slots = build.scheme.piece_slots(build.source.slots);
+    let puts = build.targets.iter().zip(row.units).map(|(target, unit)| {
+        let put = Put {
+            piece: target.piece,
+            capacity_slots,
+            at: row.piece_slots.start,
+            last: row.piece_slots.end == capacity_slots,
+            class: build.class,
+            heat: warmth.of(target.index.into(), row.piece_slots.clone()),
+        };
+        target::put(shared, target, put, unit)
+    });
+    try_join_all(puts).await.map(drop)
+}

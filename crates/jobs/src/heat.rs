@@ -1,0 +1,89 @@
+//! Heat follows the data: what was on flash under the old pieces goes to flash under the new ones.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use futures::future::join_all;
+use weir_core::{Geometry, Heat, Scheme};
+use weir_wire::node::{Build, TakeHeat};
+
+use crate::Shared;
+use crate::source::Reader;
+
+/// Heat only saves time, so it is not waited for long, and a failure to get it is ignored.
+const LIMIT: Duration = Duration::from_millis(500);
+const SLOTS_PER_TURN: usize = 1024;
+
+/// For each place in the new layout, the heat of its slots as far as the last warm one. Copies share the first.
+pub struct Warmth {
+    scheme: Scheme,
+    pieces: Vec<Vec<Heat>>,
+}
+
+impl Warmth {
+    pub async fn take(shared: &Shared, build: &Build, reader: &Reader<'_>) -> Self {
+        let ask = async |(node, piece): (usize, usize)| {
+            let link = shared.links.to(reader.prompt_address(node)?);
+            let call = link.call(&TakeHeat { piece: build.source.pieces[piece].0 });
+            Some((piece, shared.host.timeout(LIMIT, call).await.ok()?.ok()?))
+        };
+        let mut warmth = Self { scheme: build.scheme, pieces: vec![Vec::new(); build.scheme.data_pieces()] };
+        for (piece, warm) in join_all(questions(build).into_iter().map(ask)).await.into_iter().flatten() {
+            for slice in warm.chunks(SLOTS_PER_TURN) {
+                shared.pace.turn().await;
+                for &(at, heat) in slice {
+                    if let Some((piece, at)) = new_place(build, piece, at) {
+                        warmth.raise(piece, at as usize, heat);
+                    }
+                }
+            }
+        }
+        warmth
+    }
+
+    /// As a `Put` carries it: one for each slot, or nothing if all are cold.
+    pub fn of(&self, piece: usize, range: Range<u32>) -> Vec<Heat> {
+        let piece = if matches!(self.scheme, Scheme::Copies(_)) { 0 } else { piece };
+        let known = self.pieces.get(piece).map_or(&[][..], Vec::as_slice);
+        let heat = range.map(|at| known.get(at as usize).copied().unwrap_or(Heat::COLD));
+        if heat.clone().all(|heat| heat == Heat::COLD) { Vec::new() } else { heat.collect() }
+    }
+
+    fn raise(&mut self, piece: usize, at: usize, heat: Heat) {
+        let known = &mut self.pieces[piece];
+        known.resize(known.len().max(at + 1), Heat::COLD);
+        known[at] = known[at].max(heat);
+    }
+}
+
+/// Whose node to ask about which piece, both by place in the old layout. Only pieces that are going away are
+/// asked about, since the asking marks their slots for eviction.
+fn questions(build: &Build) -> Vec<(usize, usize)> {
+    let old = build.source.scheme;
+    let replaced = build.targets.iter().map(|target| usize::from(target.index));
+    match old {
+        _ if old != build.scheme => (0..old.width()).map(|piece| (piece, piece)).collect(),
+        Scheme::Copies(_) => replaced.map(|piece| (piece, piece)).collect(),
+        // Any sibling's flash may be standing in for a data piece that is out of reach.
+        Scheme::Stripe(stripe) => replaced
+            .filter(|&piece| piece < stripe.data())
+            .flat_map(|piece| (0..stripe.width()).map(move |node| (node, piece)))
+            .collect(),
+    }
+}
+
+/// Where a slot of an old piece lies in the new layout. None for parity, padding and nonsense.
+fn new_place(build: &Build, piece: usize, at: u32) -> Option<(usize, u32)> {
+    let slots = build.source.slots;
+    let slot = match build.source.scheme {
+        Scheme::Copies(_) => Some(at).filter(|&at| at < slots)?,
+        Scheme::Stripe(stripe) => Geometry::new(stripe, slots).extent_slot(piece, at)?,
+    };
+    Some(match build.scheme {
+        Scheme::Copies(_) => (0, slot),
+        Scheme::Stripe(stripe) => {
+            let run = Geometry::new(stripe, slots).run_from(slot);
+            (run.piece, run.at)
+        }
+    })
+}

@@ -1,0 +1,64 @@
+//! What a node runs for the controller: building pieces, which is both repair and encoding, and checking parity.
+//!
+//! A job reaches every node, its own too, by ordinary calls, and keeps nothing durable. It works through an
+//! extent a row at a time, so its memory does not grow with the extent. Dropping its future ends it, and what
+//! it had written is unreferenced, for the controller to delete.
+
+mod build;
+mod check_parity;
+mod heat;
+mod links;
+mod pace;
+mod source;
+mod target;
+mod validate;
+
+use std::rc::Rc;
+
+use tokio::sync::Semaphore;
+use weir_core::PieceId;
+use weir_host::Host;
+use weir_wire::node::{Build, CheckParity, JobError, NodeError};
+
+use crate::links::Links;
+use crate::pace::Pace;
+
+/// A job holds a few rows in memory. Beyond this many, the controller is told that the node is busy.
+const MAX_JOBS: usize = 64;
+
+/// A cheap handle to what the jobs of one node share.
+#[derive(Clone)]
+pub struct Jobs(Rc<Shared>);
+
+struct Shared {
+    host: Host,
+    links: Links,
+    pace: Pace,
+    places: Semaphore,
+}
+
+impl Jobs {
+    pub fn new(host: &Host) -> Self {
+        Self(Rc::new(Shared {
+            host: host.clone(),
+            links: Links::new(host),
+            pace: Pace::new(host),
+            places: Semaphore::new(MAX_JOBS),
+        }))
+    }
+
+    /// Returns once every target is durable.
+    pub async fn build(&self, build: &Build) -> Result<(), JobError> {
+        validate::build(build)?;
+        let _place = self.0.places.try_acquire().map_err(|_| NodeError::Busy)?;
+        build::run(&self.0, build).await
+    }
+
+    /// Lists the parity pieces that are wrong. It takes every slot of every piece: with one out of reach the
+    /// result is [`JobError::Unreadable`], which here does not mean that data is lost.
+    pub async fn check_parity(&self, check: &CheckParity) -> Result<Vec<PieceId>, JobError> {
+        let stripe = validate::check_parity(check)?;
+        let _place = self.0.places.try_acquire().map_err(|_| NodeError::Busy)?;
+        check_parity::run(&self.0, stripe, &check.source).await
+    }
+}

@@ -1,0 +1,81 @@
+//! What a job has learnt about the pieces that it reads, and which of them it therefore asks next.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use weir_core::Scheme;
+
+/// A piece is given up after this many busy or late answers in a row.
+const MAX_STRIKES: u32 = 8;
+
+/// Why a read brought nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Setback {
+    Damaged {
+        at: u32,
+    },
+    Short {
+        slots: u32,
+    },
+    /// Busy or late: worth asking again, but only if no other will do.
+    Slow,
+    Gone,
+}
+
+#[derive(Clone, Debug)]
+pub struct Standing {
+    /// It has nothing from here on.
+    end: u32,
+    damaged: BTreeSet<u32>,
+    pub strikes: u32,
+}
+
+impl Standing {
+    pub fn new(is_worth_asking: bool) -> Self {
+        Self { end: if is_worth_asking { u32::MAX } else { 0 }, damaged: BTreeSet::new(), strikes: 0 }
+    }
+
+    /// Every setback rules something out, even one that makes no sense, and that is what ends a job's retries.
+    pub fn learn(&mut self, asked: &Range<u32>, setback: Setback) {
+        match setback {
+            Setback::Damaged { at } if asked.contains(&at) => drop(self.damaged.insert(at)),
+            Setback::Short { slots } if slots < asked.end => self.end = self.end.min(slots),
+            Setback::Slow if self.strikes < MAX_STRIKES => self.strikes += 1,
+            _ => self.end = 0,
+        }
+    }
+
+    /// How far into `range` one read could get.
+    pub fn reach(&self, range: &Range<u32>) -> u32 {
+        self.damaged.range(range.clone()).next().map_or(range.end, |&at| at).min(self.end)
+    }
+}
+
+/// A piece that can supply the next slot, as far as is known.
+#[derive(Clone, Copy, Debug)]
+pub struct Offer {
+    pub piece: usize,
+    pub strikes: u32,
+    pub reach: u32,
+    /// It has been read already.
+    pub in_hand: bool,
+}
+
+/// The pieces that `wanted` can be had from: themselves if they are healthy, else the best to decode.
+/// Of equal offers the first is taken.
+pub fn any_way(scheme: Scheme, wanted: &[usize], mut offers: Vec<Offer>) -> Option<Vec<Offer>> {
+    let themselves = as_stored(wanted, &offers).filter(|_| matches!(scheme, Scheme::Stripe(_)));
+    let are_healthy = themselves.as_ref().is_some_and(|own| own.iter().all(|offer| offer.strikes == 0));
+    if are_healthy || offers.len() < scheme.data_pieces() {
+        return themselves;
+    }
+    // The longest reach first, so that damage costs a few large reads and not a seek for every slot.
+    offers.sort_by_key(|offer| (offer.strikes, Reverse(offer.reach), !offer.in_hand));
+    offers.truncate(scheme.data_pieces());
+    Some(offers)
+}
+
+pub fn as_stored(wanted: &[usize], offers: &[Offer]) -> Option<Vec<Offer>> {
+    wanted.iter().map(|&piece| offers.iter().find(|offer| offer.piece == piece).copied()).collect()
+}

@@ -1,0 +1,33 @@
+//! Writing one part of a new piece.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use weir_wire::node::{JobError, NodeError, Put, Target};
+
+use crate::Shared;
+
+/// For a node that answers pings while its disk hangs. A frozen one breaks its link much sooner.
+const LIMIT: Duration = Duration::from_secs(30);
+/// Doubles with every refusal.
+const BACKOFF: Duration = Duration::from_millis(20);
+const MAX_REFUSALS: u32 = 8;
+
+/// Only a refusal is tried again. After any other failure, nobody knows what the piece holds.
+pub async fn put(shared: &Shared, target: &Target, put: Put, slots: Bytes) -> Result<(), JobError> {
+    let link = shared.links.to(&target.address);
+    let mut refusals = 0;
+    let why = loop {
+        match shared.host.timeout(LIMIT, link.call_with(&put, slots.clone())).await {
+            Ok(Ok((Ok(()), _))) => return Ok(()),
+            Ok(Ok((Err(NodeError::Busy), _))) if refusals < MAX_REFUSALS => {
+                shared.host.sleep(BACKOFF * (1 << refusals)).await;
+                refusals += 1;
+            }
+            Ok(Ok((Err(error), _))) => break error.to_string(),
+            Ok(Err(error)) => break error.to_string(),
+            Err(error) => break error.to_string(),
+        }
+    };
+    Err(JobError::Unwritable { piece: target.piece, why })
+}

@@ -1,0 +1,38 @@
+//! Requests come off a socket. What passes here can be indexed and allocated for without further checks.
+
+use std::collections::BTreeSet;
+
+use weir_core::slot::MAX_EXTENT_SLOTS;
+use weir_core::{Scheme, Stripe};
+use weir_wire::node::{Build, CheckParity, NodeError, Source};
+
+pub fn build(build: &Build) -> Result<(), NodeError> {
+    let Build { source, scheme, targets, .. } = build;
+    let indexes = targets.iter().map(|target| usize::from(target.index));
+    let pieces = source.pieces.iter().map(|&(piece, _)| piece).chain(targets.iter().map(|new| new.piece));
+    let valid = is_sound(source)
+        && !targets.is_empty()
+        && indexes.clone().all(|index| index < scheme.width())
+        && are_distinct(indexes)
+        // A target under a source's identifier would overwrite it.
+        && are_distinct(pieces);
+    if valid { Ok(()) } else { Err(NodeError::Invalid) }
+}
+
+pub fn check_parity(check: &CheckParity) -> Result<Stripe, NodeError> {
+    match check.source.scheme {
+        Scheme::Stripe(stripe) if is_sound(&check.source) => Ok(stripe),
+        _ => Err(NodeError::Invalid),
+    }
+}
+
+fn is_sound(source: &Source) -> bool {
+    (1..=MAX_EXTENT_SLOTS).contains(&source.slots)
+        && !source.pieces.is_empty()
+        && source.pieces.len() == source.scheme.width()
+}
+
+fn are_distinct<T: Ord>(mut items: impl Iterator<Item = T>) -> bool {
+    let mut seen = BTreeSet::new();
+    items.all(|item| seen.insert(item))
+}

@@ -1,0 +1,142 @@
+//! One extent on fake nodes. Old piece `i` is on node `i`, and new piece `i` goes to node `NEW + i`.
+
+use std::cell::{RefCell, RefMut};
+use std::rc::Rc;
+
+use bytes::{Bytes, BytesMut};
+use weir_core::slot::{self, BLOCK_BYTES, SLOT_BYTES, TAG_BYTES};
+use weir_core::{Geometry, Heat, PieceId, Scheme};
+use weir_jobs::Jobs;
+use weir_wire::node::{Build, CheckParity, Class, JobError, Source, Target};
+use weir_world::{Process, World};
+
+use crate::fake_node::FakeNode;
+
+pub const NEW: usize = 20;
+
+pub struct Cluster {
+    pub source: Source,
+    pub jobs: Jobs,
+    extent: Bytes,
+    nodes: Vec<(Process, Rc<RefCell<FakeNode>>)>,
+    pub world: World,
+}
+
+pub fn scheme(text: &str) -> Scheme {
+    text.parse().map_or_else(|_| Scheme::Stripe(text.parse().unwrap()), Scheme::Copies)
+}
+
+pub fn id(node: usize) -> PieceId {
+    PieceId(node as u64)
+}
+
+fn address(node: usize) -> String {
+    format!("node{node}:1")
+}
+
+impl Cluster {
+    pub fn holding(stored_as: &str, slots: u32) -> Self {
+        Self::from_seed(1, stored_as, slots)
+    }
+
+    pub fn from_seed(seed: u64, stored_as: &str, slots: u32) -> Self {
+        let (world, scheme) = (World::new(seed), scheme(stored_as));
+        let start = |index| {
+            let process = world.start(&format!("node{index}"));
+            let node = FakeNode::start(&process.host(), &address(index));
+            (process, node)
+        };
+        let mut extent = BytesMut::new();
+        for at in 0..slots {
+            slot::push(&mut extent, &at.to_le_bytes().repeat(BLOCK_BYTES / 4), [at as u8; TAG_BYTES]);
+        }
+        let pieces = (0..scheme.width()).map(|index| (id(index), Some(address(index)))).collect();
+        let cluster = Self {
+            source: Source { scheme, slots, pieces },
+            jobs: Jobs::new(&world.host()),
+            extent: extent.freeze(),
+            nodes: (0..2 * NEW).map(start).collect(),
+            world,
+        };
+        for (index, piece) in cluster.pieces_as(scheme).into_iter().enumerate() {
+            cluster.node(index).pieces.insert(id(index), piece);
+        }
+        cluster
+    }
+
+    fn pieces_as(&self, scheme: Scheme) -> Vec<Vec<u8>> {
+        let Scheme::Stripe(stripe) = scheme else { return vec![self.extent.to_vec(); scheme.width()] };
+        let mut pieces = vec![Vec::new(); stripe.width()];
+        for row in self.extent.chunks(stripe.data() * Geometry::UNIT_SLOTS as usize * SLOT_BYTES) {
+            for (piece, unit) in
+                pieces.iter_mut().zip(weir_erasure::cut_row(stripe, self.extent.slice_ref(row)))
+            {
+                piece.extend_from_slice(&unit);
+            }
+        }
+        pieces
+    }
+
+    pub fn node(&self, index: usize) -> RefMut<'_, FakeNode> {
+        self.nodes[index].1.borrow_mut()
+    }
+
+    pub fn process(&self, index: usize) -> &Process {
+        &self.nodes[index].0
+    }
+
+    pub fn piece(&self, index: usize) -> RefMut<'_, Vec<u8>> {
+        RefMut::map(self.node(index), |node| node.pieces.get_mut(&id(index)).unwrap())
+    }
+
+    pub fn lose(&mut self, index: usize) {
+        self.source.pieces[index].1 = None;
+    }
+
+    pub fn damage(&self, index: usize, at: u32) {
+        self.piece(index)[at as usize * SLOT_BYTES] ^= 1;
+    }
+
+    /// Damage that no checksum shows.
+    pub fn falsify(&self, index: usize, at: u32) {
+        self.damage(index, at);
+        slot::finish(&mut self.piece(index)[at as usize * SLOT_BYTES..][..SLOT_BYTES]);
+    }
+
+    pub fn reads(&self) -> Vec<usize> {
+        (0..self.source.pieces.len()).map(|index| self.node(index).reads).collect()
+    }
+
+    pub fn new_heat(&self, index: usize) -> Vec<(u32, Heat)> {
+        self.node(NEW + index).heat[&id(NEW + index)].clone()
+    }
+
+    pub fn request(&self, scheme: Scheme, indexes: impl IntoIterator<Item = usize>) -> Build {
+        let target =
+            |index| Target { index: index as u8, piece: id(NEW + index), address: address(NEW + index) };
+        let targets = indexes.into_iter().map(target).collect();
+        Build { source: self.source.clone(), scheme, targets, class: Class::Repair }
+    }
+
+    /// Whenever the job claims success, every new piece is compared with what it should be.
+    pub fn build(&self, build: &Build) -> Result<(), JobError> {
+        self.world.block_on(self.jobs.build(build))?;
+        let expected = self.pieces_as(build.scheme);
+        for index in build.targets.iter().map(|target| usize::from(target.index)) {
+            assert!(*self.piece(NEW + index) == expected[index], "new piece {index} is wrong");
+        }
+        Ok(())
+    }
+
+    pub fn repair(&self, indexes: &[usize]) -> Result<(), JobError> {
+        self.build(&self.request(self.source.scheme, indexes.iter().copied()))
+    }
+
+    pub fn encode(&self, to: &str) -> Result<(), JobError> {
+        self.build(&self.request(scheme(to), 0..scheme(to).width()))
+    }
+
+    pub fn check_parity(&self) -> Result<Vec<PieceId>, JobError> {
+        self.world.block_on(self.jobs.check_parity(&CheckParity { source: self.source.clone() }))
+    }
+}

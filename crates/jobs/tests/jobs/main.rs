@@ -1,0 +1,8 @@
+//! Jobs against fake nodes, in the simulated world.
+
+mod building;
+mod cluster;
+mod fake_node;
+mod faults;
+mod heat;
+mod parity;
