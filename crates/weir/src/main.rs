@@ -7,12 +7,13 @@ mod client;
 mod commands;
 mod files;
 mod local;
+mod roles;
 mod signals;
 mod terminal;
 
 use std::process::ExitCode;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::error::ErrorKind;
 use clap::{CommandFactory, Parser, Subcommand};
 use weir_host::Host;
@@ -52,8 +53,15 @@ enum Command {
     /// Check every stored piece now, and mend what is damaged
     Scrub(commands::scrub::Args),
     /// Run a storage node, or act on one
-    #[command(subcommand)]
-    Node(commands::node::Command),
+    #[command(subcommand_negates_reqs = true, arg_required_else_help = true)]
+    Node {
+        #[command(subcommand)]
+        action: Option<commands::node::Command>,
+        #[command(flatten)]
+        role: Option<roles::Node>,
+    },
+    /// Show what a set of nodes could hold. Needs no cluster
+    Plan(commands::plan::Args),
     /// Print a completion script for a shell
     Completions { shell: clap_complete::Shell },
 }
@@ -90,7 +98,9 @@ async fn run(host: Host, cli: Cli) -> Result<()> {
         Command::Volume(command) => command.run(&client()?, output).await,
         Command::Extents => commands::extents::run(&client()?, output).await,
         Command::Scrub(args) => args.run(&client()?, output).await,
-        Command::Node(command) => command.run(&client()?, output).await,
+        Command::Node { action: Some(action), .. } => action.run(&client()?, output).await,
+        Command::Node { role, .. } => role.context("a node needs --dir")?.run(host, output).await,
+        Command::Plan(args) => args.run(output),
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Cli::command(), "weir", &mut script);

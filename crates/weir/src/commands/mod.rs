@@ -2,6 +2,7 @@
 
 pub mod extents;
 pub mod node;
+pub mod plan;
 pub mod scrub;
 pub mod status;
 pub mod volume;

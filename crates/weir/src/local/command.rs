@@ -9,7 +9,6 @@ use weir_core::Labels;
 
 use super::manifest::Manifest;
 use super::member::{Member, Role};
-use super::spec::FailureDomain;
 
 pub fn of(member: Member, manifest: &Manifest) -> Result<Command> {
     let weir = || std::env::current_exe().context("cannot find the weir binary");
@@ -52,12 +51,7 @@ impl Line {
         self.flags("etcd", etcd.map(|etcd| format!("http://{}", manifest.addresses(etcd).listen)));
         self.flags("rebuild-after", spec.rebuild_after.map(text));
         self.flags("encode-after", spec.encode_after.map(text));
-        let domain = match spec.failure_domain {
-            FailureDomain::Node => "node",
-            FailureDomain::Machine => "machine",
-            FailureDomain::Rack => "rack",
-        };
-        self.flag("failure-domain", domain);
+        self.flag("failure-domain", spec.failure_domain.name());
     }
 
     fn node(&mut self, member: Member, manifest: &Manifest) {

@@ -10,6 +10,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use serde::de::value::SeqAccessDeserializer;
 use serde::de::{self, Deserializer, SeqAccess, Visitor};
 use serde::{Deserialize, Serialize};
+use weir_controller::FailureDomain;
 use weir_core::Labels;
 use weir_core::size::Size;
 
@@ -56,14 +57,6 @@ impl Default for Spec {
 pub enum Metadata {
     Embedded,
     Etcd,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum FailureDomain {
-    Node,
-    Machine,
-    Rack,
 }
 
 /// What is left out gets the default of `weir node`.

@@ -1,0 +1,82 @@
+//! The three roles, each from its flags. A role runs until it is stopped, and logs to standard error.
+
+mod node;
+
+use std::io::IsTerminal;
+use std::net::SocketAddr;
+
+use anyhow::{Context, Result, ensure};
+pub use node::Node;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::prelude::*;
+use weir_core::Labels;
+
+use crate::terminal::Output;
+
+/// The flags of every role.
+#[derive(clap::Args)]
+struct Identity {
+    /// Unique in the cluster, and the same after a restart
+    #[arg(long)]
+    name: String,
+    /// Where to listen for the rest of the cluster
+    #[arg(long, value_name = "HOST:PORT")]
+    listen: String,
+    /// Where the rest of the cluster reaches this process [default: --listen]
+    #[arg(long, value_name = "HOST:PORT")]
+    advertise: Option<String>,
+}
+
+impl Identity {
+    fn advertised(&self) -> Result<String> {
+        let address = self.advertise.as_ref().unwrap_or(&self.listen);
+        let vague = address.parse().is_ok_and(|at: SocketAddr| at.ip().is_unspecified() || at.port() == 0);
+        ensure!(!vague, "others cannot connect to {address}: give --advertise");
+        Ok(address.clone())
+    }
+}
+
+/// The flags of nodes and gateways.
+#[derive(clap::Args)]
+struct Membership {
+    /// Every controller of the cell
+    #[arg(long, required = true, value_delimiter = ',', value_name = "HOST:PORT,...")]
+    controllers: Vec<String>,
+    /// The machine that this runs on, for failure domains and for reading from the nearest copy
+    #[arg(long)]
+    machine: Option<String>,
+    /// The rack that the machine is in
+    #[arg(long)]
+    rack: Option<String>,
+}
+
+impl Membership {
+    fn labels(&self) -> Labels {
+        Labels { machine: self.machine.clone(), rack: self.rack.clone() }
+    }
+}
+
+fn begin(role: &str, identity: &Identity, output: Output) -> Result<()> {
+    start_logging(output)?;
+    // The usual soft limit is 1,024 files, and a gateway has a connection for each VM and node.
+    let files = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: files, maximum: files })
+        .context("cannot raise the limit on open files")?;
+    let (name, listen, version) = (&identity.name, &identity.listen, env!("CARGO_PKG_VERSION"));
+    tracing::info!(role, name, listen, version, pid = std::process::id(), "starting");
+    Ok(())
+}
+
+/// `WEIR_LOG` chooses what is logged, like `info,weir_gateway=debug`.
+fn start_logging(output: Output) -> Result<()> {
+    let wanted = std::env::var("WEIR_LOG").unwrap_or_else(|_| "info".into());
+    let filter: Targets = wanted.parse().context("WEIR_LOG")?;
+    // A log that cannot be written, say on a full disk, must not take the role down.
+    let lines = tracing_subscriber::fmt::layer().with_writer(std::io::stderr).log_internal_errors(false);
+    let lines = match output.json {
+        true => lines.json().flatten_event(true).boxed(),
+        false => lines.with_ansi(std::io::stderr().is_terminal()).boxed(),
+    };
+    Ok(tracing_subscriber::registry().with(lines).with(filter).try_init()?)
+}

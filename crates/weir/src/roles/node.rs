@@ -1,0 +1,78 @@
+//! `weir node`. Everything that it has acknowledged is on disk, so any signal may simply end it.
+
+use std::fs::{File, TryLockError};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail};
+use weir_core::size::Size;
+use weir_host::Host;
+use weir_node::Config;
+
+use super::{Identity, Membership};
+use crate::files;
+use crate::terminal::Output;
+
+const BYTES_PER_SPINDLE: u64 = 4_000_000_000_000;
+
+#[derive(clap::Args)]
+#[group(id = "role", args = ["dir"])]
+pub struct Node {
+    #[command(flatten)]
+    identity: Identity,
+    #[command(flatten)]
+    membership: Membership,
+    /// Holds slow/ and flash/, and in them all that the node stores
+    #[arg(long)]
+    dir: PathBuf,
+    /// The cap of slow/
+    #[arg(long, value_name = "SIZE")]
+    capacity: Size,
+    /// The cap of flash/
+    #[arg(long, value_name = "SIZE")]
+    flash: Size,
+    /// How many disks the slow tier has [default: one for each 4TB]
+    #[arg(long)]
+    spindles: Option<u32>,
+    /// Requests a second that the flash can take
+    #[arg(long, default_value_t = 80_000)]
+    flash_iops: u64,
+    /// Bytes a second that the flash can take
+    #[arg(long, default_value = "500MB", value_name = "SIZE")]
+    flash_bandwidth: Size,
+    /// Make the directories as slow as the disks that they stand in for
+    #[arg(long)]
+    throttle: bool,
+}
+
+impl Node {
+    pub async fn run(self, host: Host, output: Output) -> Result<()> {
+        super::begin("node", &self.identity, output)?;
+        let usual_spindles = (self.capacity.0 / BYTES_PER_SPINDLE).max(1) as u32;
+        let config = Config {
+            advertise: self.identity.advertised()?,
+            name: self.identity.name,
+            listen: self.identity.listen,
+            labels: self.membership.labels(),
+            controllers: self.membership.controllers,
+            capacity_bytes: self.capacity.0,
+            flash_bytes: self.flash.0,
+            spindles: self.spindles.unwrap_or(usual_spindles),
+            flash_iops: self.flash_iops,
+            flash_bandwidth: self.flash_bandwidth.0,
+            throttle: self.throttle,
+        };
+        let _claim = claim(&std::path::absolute(&self.dir)?)?;
+        let [slow, flash] = ["slow", "flash"].map(|tier| weir_linux::directory(self.dir.join(tier)));
+        match weir_node::run(host, config, slow, flash).await? {}
+    }
+}
+
+/// Two nodes on one directory would overwrite each other's pieces.
+fn claim(directory: &Path) -> Result<File> {
+    files::create_directory(directory)?;
+    let handle = File::open(directory).with_context(|| format!("cannot open {}", directory.display()))?;
+    match handle.try_lock() {
+        Err(TryLockError::WouldBlock) => bail!("another node is using {}", directory.display()),
+        locked => locked.map(|()| handle).with_context(|| format!("cannot lock {}", directory.display())),
+    }
+}
