@@ -1,0 +1,81 @@
+//! Load over NBD, with every read checked against the writes that were acknowledged.
+//!
+//! The load is divided into **lanes**. A lane is one connection and a range of one volume that no other lane
+//! touches, so it keeps the history of its blocks alone, and threads share nothing but counters.
+
+mod args;
+mod history;
+mod lane;
+mod pattern;
+mod progress;
+mod report;
+mod route;
+mod target;
+mod worker;
+mod workload;
+
+use std::{io, thread};
+
+pub use args::Args;
+pub use report::{Faults, Report, Summary};
+use weir_core::size::Size;
+use weir_nbd::ClientError;
+
+use crate::progress::Progress;
+use crate::report::Tally;
+
+#[derive(Debug, thiserror::Error)]
+pub enum BenchError {
+    #[error("'{0}' is not a volume's name, nbd://HOST[:PORT]/NAME or nbd+unix:///NAME?socket=PATH")]
+    BadTarget(String),
+    #[error("{0} is listed twice: for more connections to one volume, use --connections")]
+    Repeated(String),
+    #[error("no gateway is known for {0}: give its NBD URI, or --via")]
+    NoGateway(String),
+    #[error("{volume}: {error}")]
+    Volume { volume: String, error: ClientError },
+    #[error("{0} holds data, which the benchmark would destroy: use an empty volume, or pass --overwrite")]
+    HoldsData(String),
+    #[error("{volume} leaves each connection {room}, too little for a request of {request}")]
+    TooSmall { volume: String, room: Size, request: Size },
+    #[error("{count} blocks were read back wrong; the first: {first}")]
+    WrongReads { count: u64, first: String },
+    #[error("{count} requests failed; the first: {first}")]
+    FailedRequests { count: u64, first: String },
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+/// Measures and prints the report. It is an error if any request failed or any read was wrong.
+///
+/// Volumes that are given by name are spread over the NBD addresses in `gateways`.
+pub fn run(args: &Args, gateways: &[String]) -> Result<(), BenchError> {
+    use io::Write;
+
+    let report = measure(args, gateways)?;
+    if args.json {
+        writeln!(io::stdout(), "{}", serde_json::to_string_pretty(&report).map_err(io::Error::from)?)?;
+    } else {
+        write!(io::stdout(), "{report}")?;
+    }
+    report.verdict()
+}
+
+/// Shows progress if stderr is a terminal.
+pub fn measure(args: &Args, gateways: &[String]) -> Result<Report, BenchError> {
+    let plans = lane::plan(args, &target::resolve(args, gateways)?);
+    let threads = args.threads().min(plans.len());
+    let progress = &Progress::new(threads);
+    let tally = thread::scope(|scope| {
+        let start = |thread| {
+            let plans: Vec<_> = plans.iter().skip(thread).step_by(threads).cloned().collect();
+            scope.spawn(move || worker::run(args, plans, progress))
+        };
+        let workers: Vec<_> = (0..threads).map(start).collect();
+        progress.show(args, || workers.iter().all(|worker| worker.is_finished()));
+        workers.into_iter().try_fold(Tally::default(), |sum, worker| {
+            worker.join().expect("a worker does not panic").map(|tally| sum.plus(tally))
+        })
+    })?;
+    Ok(tally.into_report(args))
+}

@@ -1,0 +1,115 @@
+//! A connection that is made again when it breaks, through the volume's addresses in turn.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use tokio::sync::Mutex;
+use weir_host::Host;
+use weir_nbd::{Client, ClientError};
+
+use crate::Args;
+use crate::target::Target;
+
+const PAUSE_BETWEEN_ATTEMPTS: Duration = Duration::from_millis(50);
+
+pub struct Route {
+    dialler: Dialler,
+    give_up_after: Duration,
+    client: RefCell<Rc<Client>>,
+    /// Held by the one request that reconnects, while the others wait.
+    turn: Mutex<()>,
+    reconnections: Cell<u64>,
+}
+
+struct Dialler {
+    host: Host,
+    target: Target,
+    timeout: Duration,
+    attempts: Cell<usize>,
+}
+
+impl Dialler {
+    async fn dial_next(&self) -> Result<Client, ClientError> {
+        let Target { addresses, export, .. } = &self.target;
+        let address = &addresses[self.attempts.replace(self.attempts.get() + 1) % addresses.len()];
+        match self.host.timeout(self.timeout, Client::connect(&self.host, address, export)).await {
+            Ok(Err(ClientError::Disconnected(why))) => {
+                Err(ClientError::Disconnected(format!("{address}: {why}")))
+            }
+            Ok(outcome) => outcome,
+            Err(silent) => Err(ClientError::Disconnected(format!("{address}: {silent}"))),
+        }
+    }
+}
+
+impl Route {
+    /// Tries each address once, so that a mistyped one is reported at once.
+    pub async fn open(host: &Host, args: &Args, target: &Target) -> Result<Self, ClientError> {
+        let dialler = Dialler {
+            host: host.clone(),
+            target: target.clone(),
+            timeout: args.timeout,
+            attempts: Cell::new(0),
+        };
+        let mut client = dialler.dial_next().await;
+        while matches!(client, Err(ClientError::Disconnected(_)))
+            && dialler.attempts.get() < target.addresses.len()
+        {
+            client = dialler.dial_next().await;
+        }
+        Ok(Self {
+            dialler,
+            give_up_after: args.give_up_after,
+            client: RefCell::new(Rc::new(client?)),
+            turn: Mutex::new(()),
+            reconnections: Cell::new(0),
+        })
+    }
+
+    pub fn size_bytes(&self) -> u64 {
+        self.client.borrow().size_bytes()
+    }
+
+    pub fn reconnections(&self) -> u64 {
+        self.reconnections.get()
+    }
+
+    /// Sends a request until some server answers it, as QEMU does.
+    pub async fn send<T, F>(&self, request: impl Fn(&Client) -> F) -> Result<T, ClientError>
+    where
+        F: Future<Output = Result<T, ClientError>>,
+    {
+        let Dialler { host, timeout, .. } = &self.dialler;
+        let deadline = host.now() + self.give_up_after;
+        loop {
+            let client = self.client.borrow().clone();
+            let broke = match host.timeout(*timeout, request(&client)).await {
+                Ok(Err(broke @ ClientError::Disconnected(_))) => broke,
+                Ok(answer) => return answer,
+                Err(silent) => ClientError::Disconnected(silent.to_string()),
+            };
+            client.close();
+            let _turn = self.turn.lock().await;
+            let mut last_error = broke;
+            loop {
+                if host.now() >= deadline {
+                    return Err(last_error);
+                }
+                if !self.client.borrow().is_closed() {
+                    break;
+                }
+                match self.dialler.dial_next().await {
+                    Ok(client) => {
+                        self.client.replace(Rc::new(client));
+                        self.reconnections.update(|count| count + 1);
+                    }
+                    Err(error) => {
+                        last_error = error;
+                        host.sleep(PAUSE_BETWEEN_ATTEMPTS).await;
+                    }
+                }
+            }
+        }
+    }
+}

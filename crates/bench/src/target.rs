@@ -1,0 +1,77 @@
+//! From the volumes on the command line to exports and addresses.
+
+use std::collections::BTreeSet;
+
+use crate::{Args, BenchError};
+
+const DEFAULT_PORT: u16 = 10809;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Target {
+    /// As the user wrote it.
+    pub label: String,
+    pub export: String,
+    /// In the order in which to try them. There is at least one.
+    pub addresses: Vec<String>,
+}
+
+pub fn resolve(args: &Args, gateways: &[String]) -> Result<Vec<Target>, BenchError> {
+    let mut seen = BTreeSet::new();
+    let resolve_one = |(position, label): (usize, &String)| {
+        let (export, addresses, place) = if label.contains("://") {
+            let (address, export) = parse_uri(label).ok_or_else(|| BenchError::BadTarget(label.clone()))?;
+            (export, [std::slice::from_ref(&address), &args.via].concat(), Some(address))
+        } else {
+            let mut addresses = [gateways, &args.via].concat();
+            let first = position.checked_rem(addresses.len()).ok_or(BenchError::NoGateway(label.clone()))?;
+            addresses.rotate_left(first);
+            (label.as_str(), addresses, None)
+        };
+        // Two histories of the same blocks would each find the other's writes wrong.
+        if !seen.insert((export.to_owned(), place)) {
+            return Err(BenchError::Repeated(label.clone()));
+        }
+        Ok(Target { label: label.clone(), export: export.into(), addresses })
+    };
+    args.volumes.iter().enumerate().map(resolve_one).collect()
+}
+
+/// The address and the export's name.
+fn parse_uri(uri: &str) -> Option<(String, &str)> {
+    let (scheme, rest) = uri.split_once("://")?;
+    let (rest, query) = rest.split_once('?').unwrap_or((rest, ""));
+    let (host, export) = rest.split_once('/').unwrap_or((rest, ""));
+    let address = match scheme {
+        "nbd" if host.is_empty() || !query.is_empty() => return None,
+        "nbd" if host.contains(':') && !host.ends_with(']') => host.into(),
+        "nbd" => format!("{host}:{DEFAULT_PORT}"),
+        "nbd+unix" if host.is_empty() => match query.strip_prefix("socket=")? {
+            // A slash is what marks an address as a path.
+            path if path.contains('/') => path.into(),
+            file => format!("./{file}"),
+        },
+        _ => return None,
+    };
+    Some((address, export))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn uris_parse_as_other_clients_write_them() {
+        for (uri, address, export) in [
+            ("nbd://gateway:7000/vm", "gateway:7000", "vm"),
+            ("nbd://gateway/vm", "gateway:10809", "vm"),
+            ("nbd://[::1]", "[::1]:10809", ""),
+            ("nbd+unix:///vm?socket=/run/weir.sock", "/run/weir.sock", "vm"),
+            ("nbd+unix://?socket=here", "./here", ""),
+        ] {
+            assert_eq!(parse_uri(uri), Some((address.into(), export)));
+        }
+        for bad in ["http://gateway/vm", "nbd:///vm", "nbd+unix:///vm", "nbd://gateway/vm?tls=on"] {
+            assert_eq!(parse_uri(bad), None, "{bad}");
+        }
+    }
+}
