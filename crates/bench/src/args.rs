@@ -20,9 +20,6 @@ pub struct Args {
     /// Go ahead even if a volume holds data. THAT DATA IS DESTROYED
     #[arg(long)]
     pub overwrite: bool,
-    /// Print the report as JSON
-    #[arg(long)]
-    pub json: bool,
 
     /// Requests a second in all, arriving at random whether or not earlier ones are answered, and timed from
     /// when they were due [default: as fast as --depth allows]

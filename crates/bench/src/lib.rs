@@ -46,23 +46,11 @@ pub enum BenchError {
     Io(#[from] io::Error),
 }
 
-/// Measures and prints the report. It is an error if any request failed or any read was wrong.
+/// Blocks until the run is over, and shows its progress if stderr is a terminal. Failed requests and wrong reads
+/// do not end it: see [`Report::verdict`].
 ///
 /// Volumes that are given by name are spread over the NBD addresses in `gateways`.
-pub fn run(args: &Args, gateways: &[String]) -> Result<(), BenchError> {
-    use io::Write;
-
-    let report = measure(args, gateways)?;
-    if args.json {
-        writeln!(io::stdout(), "{}", serde_json::to_string_pretty(&report).map_err(io::Error::from)?)?;
-    } else {
-        write!(io::stdout(), "{report}")?;
-    }
-    report.verdict()
-}
-
-/// Shows progress if stderr is a terminal.
-pub fn measure(args: &Args, gateways: &[String]) -> Result<Report, BenchError> {
+pub fn run(args: &Args, gateways: &[String]) -> Result<Report, BenchError> {
     let plans = lane::plan(args, &target::resolve(args, gateways)?);
     let threads = args.threads().min(plans.len());
     let progress = &Progress::new(threads);

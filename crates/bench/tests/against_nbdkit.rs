@@ -56,7 +56,7 @@ fn bench(line: &str) -> Result<Report, BenchError> {
         args: Args,
     }
     let line = format!("bench --warm-up 0s --duration 300ms {line}");
-    weir_bench::measure(&Line::parse_from(line.split(' ')).args, &[])
+    weir_bench::run(&Line::parse_from(line.split(' ')).args, &[])
 }
 
 #[test]

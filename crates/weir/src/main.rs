@@ -62,6 +62,8 @@ enum Command {
     },
     /// Show what a set of nodes could hold. Needs no cluster
     Plan(commands::plan::Args),
+    /// Measure volumes under load, checking every read. It overwrites them
+    Bench(weir_bench::Args),
     /// Print a completion script for a shell
     Completions { shell: clap_complete::Shell },
 }
@@ -101,6 +103,7 @@ async fn run(host: Host, cli: Cli) -> Result<()> {
         Command::Node { action: Some(action), .. } => action.run(&client()?, output).await,
         Command::Node { role, .. } => role.context("a node needs --dir")?.run(host, output).await,
         Command::Plan(args) => args.run(output),
+        Command::Bench(args) => commands::bench::run(&args, client, output),
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Cli::command(), "weir", &mut script);
