@@ -14,6 +14,7 @@ mod target;
 mod worker;
 mod workload;
 
+use std::sync::atomic::AtomicBool;
 use std::{io, thread};
 
 pub use args::Args;
@@ -51,13 +52,18 @@ pub enum BenchError {
 ///
 /// Volumes that are given by name are spread over the NBD addresses in `gateways`.
 pub fn run(args: &Args, gateways: &[String]) -> Result<Report, BenchError> {
+    run_until(args, gateways, &AtomicBool::new(false))
+}
+
+/// Setting `enough` ends the load before its time. The phases around it are still done in full.
+pub fn run_until(args: &Args, gateways: &[String], enough: &AtomicBool) -> Result<Report, BenchError> {
     let plans = lane::plan(args, &target::resolve(args, gateways)?);
     let threads = args.threads().min(plans.len());
     let progress = &Progress::new(threads);
     let tally = thread::scope(|scope| {
         let start = |thread| {
             let plans: Vec<_> = plans.iter().skip(thread).step_by(threads).cloned().collect();
-            scope.spawn(move || worker::run(args, plans, progress))
+            scope.spawn(move || worker::run(args, plans, progress, enough))
         };
         let workers: Vec<_> = (0..threads).map(start).collect();
         progress.show(args, || workers.iter().all(|worker| worker.is_finished()));

@@ -2,6 +2,8 @@
 
 use std::cell::RefCell;
 use std::iter;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::try_join_all;
@@ -27,9 +29,14 @@ const CATCHING_UP: Duration = Duration::from_secs(2);
 const LOOK_FOR_OTHERS_EVERY: Duration = Duration::from_millis(2);
 
 /// A worker that stops because another has failed leaves it to that one to say why.
-pub fn run(args: &Args, plans: Vec<Plan>, progress: &Progress) -> Result<Tally, BenchError> {
+pub fn run(
+    args: &Args,
+    plans: Vec<Plan>,
+    progress: &Progress,
+    enough: &AtomicBool,
+) -> Result<Tally, BenchError> {
     let outcome = weir_linux::run(async |host| {
-        let worker = Worker { host, args, progress, tally: RefCell::default() };
+        let worker = Worker { host, args, progress, enough, tally: RefCell::default() };
         worker.run(plans).await?;
         Ok(worker.tally.take())
     });
@@ -40,6 +47,7 @@ struct Worker<'a> {
     host: Host,
     args: &'a Args,
     progress: &'a Progress,
+    enough: &'a AtomicBool,
     tally: RefCell<Tally>,
 }
 
@@ -61,7 +69,9 @@ impl Worker<'_> {
         if self.all_reach(Phase::Loading).await {
             let measured_from = self.host.now() + self.args.warm_up;
             try_join_all(lanes.iter().map(|lane| self.load(lane, measured_from))).await?;
-            self.tally.borrow_mut().elapsed = (self.host.now() - measured_from).max(self.args.duration);
+            let at_least =
+                if self.enough.load(Relaxed) { Duration::from_millis(1) } else { self.args.duration };
+            self.tally.borrow_mut().elapsed = (self.host.now() - measured_from).max(at_least);
         }
         if self.args.read_back && self.all_reach(Phase::ReadingBack).await {
             self.sweep(&lanes, Kind::Read).await?;
@@ -106,7 +116,8 @@ impl Worker<'_> {
                 Some(rate) => due + random_gap(&mut workload.rng, rate),
                 None => self.host.now(),
             };
-            (due < end && !self.progress.is_abandoned()).then(|| (due, workload.draw()))
+            let is_over = due >= end || self.enough.load(Relaxed) || self.progress.is_abandoned();
+            (!is_over).then(|| (due, workload.draw()))
         });
         stream::iter(arrivals)
             .then(async |(due, request)| {
