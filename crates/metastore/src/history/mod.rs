@@ -34,8 +34,9 @@ pub const SNAPSHOT: &str = "snapshot";
 /// Sorts after every other key.
 pub const TURN: &str = "turn";
 
-/// The most that one value carries. etcd takes 1.5 MiB, but small commits queue behind large ones.
-const SLICE_BYTES: usize = 256 << 10;
+/// The most that one value carries. etcd takes 1.5 MiB, but small commits queue behind large ones. It is
+/// just under a power of two, to which redb rounds values up.
+const SLICE_BYTES: usize = 255 << 10;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Head {

@@ -40,7 +40,9 @@ impl Reader {
             // Trimming and rollbacks look like damage to a reader that began before them. It is real only
             // if it is found afresh, under a snapshot that is still in force.
             self.cursor = None;
-            if from_scratch && Manifest::read(&self.store).await.ok() == self.origin {
+            if from_scratch
+                && (self.origin.is_none() || Some(Manifest::read(&self.store).await?) == self.origin)
+            {
                 return outcome;
             }
         }
