@@ -1,0 +1,8 @@
+//! The real stores under a controller. They are apart from `weir-metastore` so that the simulator links
+//! neither.
+
+mod embedded;
+mod etcd;
+
+pub use embedded::{EmbeddedStore, OpenError};
+pub use etcd::{BadEndpoints, ETCD_FLAGS, EtcdStore};
