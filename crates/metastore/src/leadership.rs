@@ -1,7 +1,8 @@
 //! One reign: committing batches, confirming that it goes on, and keeping the log short.
 //!
-//! Three tasks share the work, so that none waits for another. Whichever finds the store changed by someone
-//! else, or gives up on reaching it, ends the reign for good.
+//! The head is changed in **rounds**, one at a time. A round commits whatever was queued when it began, and
+//! proves to all who asked before then that the reign goes on. Snapshots are written alongside. Finding the
+//! store changed by someone else, or giving up on reaching it, ends the reign for good.
 
 use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
@@ -36,7 +37,7 @@ pub struct Leadership(Rc<Tenure>);
 
 struct Tenure {
     reign: Rc<Reign>,
-    _tasks: [Task; 3],
+    _tasks: [Task; 2],
 }
 
 /// What a takeover hands to the reign that it begins.
@@ -57,20 +58,19 @@ struct Reign {
 
     /// The changes that will make up the next batch.
     queue: RefCell<Vec<u8>>,
-    queued: Signal,
-    /// The revision of the last batch that was taken from the queue.
-    sent: Cell<u64>,
-    committed: Cell<Stamp>,
-    swapping_since: Cell<Option<Instant>>,
-    swapped: Signal,
-    log_weight: Cell<u64>,
-    served: Cell<u64>,
+    /// Whether anyone waits for the next round.
+    wanted: Cell<bool>,
+    want: Signal,
+    rounds_begun: Cell<u64>,
+    rounds_done: Cell<u64>,
+    /// The round that commits the latest write.
+    writing_round: Cell<u64>,
+    /// When the request that is on its way to the store was first sent.
+    waiting_since: Cell<Option<Instant>>,
+    progress: Signal,
 
-    checks_wanted: Cell<u64>,
-    check_wanted: Signal,
-    checks_begun: Cell<u64>,
-    checks_passed: Cell<u64>,
-    check_passed: Signal,
+    committed: Cell<Stamp>,
+    log_weight: Cell<u64>,
 }
 
 impl Leadership {
@@ -83,22 +83,18 @@ impl Leadership {
             over: Cell::new(false),
             ended: Signal::default(),
             queue: RefCell::default(),
-            queued: Signal::default(),
-            sent: Cell::new(head.stamp.revision),
+            wanted: Cell::new(false),
+            want: Signal::default(),
+            rounds_begun: Cell::new(0),
+            rounds_done: Cell::new(0),
+            writing_round: Cell::new(0),
+            waiting_since: Cell::new(None),
+            progress: Signal::default(),
             committed: Cell::new(head.stamp),
-            swapping_since: Cell::new(None),
-            swapped: Signal::default(),
             log_weight: Cell::new(log_weight),
-            served: Cell::new(0),
-            checks_wanted: Cell::new(0),
-            check_wanted: Signal::default(),
-            checks_begun: Cell::new(0),
-            checks_passed: Cell::new(0),
-            check_passed: Signal::default(),
         });
         let _tasks = [
-            reign.spawn(async |reign| reign.commit_batches(head).await),
-            reign.spawn(Reign::check_head),
+            reign.spawn(async |reign| reign.run_rounds(head).await),
             reign.spawn(async move |reign| reign.compact_log(turn, snapshot).await),
         ];
         Self(Rc::new(Tenure { reign, _tasks }))
@@ -127,7 +123,7 @@ impl Leadership {
         }
         if !reign.over.get() {
             codec::push_change(&mut reign.queue.borrow_mut(), (key, value));
-            reign.queued.raise();
+            reign.writing_round.set(reign.ask_for_round());
         }
     }
 
@@ -136,22 +132,12 @@ impl Leadership {
     /// Even with nothing queued, it waits while the store is out of reach. Peers then look for another
     /// controller, instead of staying with one that cannot learn that it was replaced.
     pub fn durable(&self) -> impl Future<Output = Result<(), Deposed>> + use<> {
-        let reign = self.0.reign.clone();
-        let revision = reign.sent.get() + u64::from(!reign.queue.borrow().is_empty());
-        async move {
-            let in_touch = |since| reign.store.host.now() - since < OUT_OF_TOUCH;
-            let done = || reign.committed.get().revision >= revision;
-            reign.wait(&reign.swapped, || done() && reign.swapping_since.get().is_none_or(in_touch)).await
-        }
+        self.0.reign.clone().wait_for(self.0.reign.writing_round.get())
     }
 
-    /// Proves that this controller still led at some moment after the call. Callers share reads of the store.
+    /// Proves that this controller still led at some moment after the call. It implies [`Self::durable`].
     pub fn confirm(&self) -> impl Future<Output = Result<(), Deposed>> + use<> {
-        let reign = self.0.reign.clone();
-        let check = reign.checks_begun.get() + 1;
-        reign.checks_wanted.set(check);
-        reign.check_wanted.raise();
-        async move { reign.wait(&reign.check_passed, || reign.checks_passed.get() >= check).await }
+        self.0.reign.clone().wait_for(self.0.reign.ask_for_round())
     }
 
     /// Waits until the reign is known to be over.
@@ -185,62 +171,66 @@ impl Reign {
         if !self.over.replace(true) {
             tracing::warn!(term = %self.term, "no longer leading: {why}");
             self.queue.take();
-            [&self.ended, &self.swapped, &self.check_passed].into_iter().for_each(Signal::raise);
+            self.ended.raise();
+            self.progress.raise();
         }
     }
 
-    async fn wait(&self, signal: &Signal, holds: impl Fn() -> bool) -> Result<(), Deposed> {
-        signal.until(|| self.over.get() || holds()).await;
+    fn ask_for_round(&self) -> u64 {
+        self.wanted.set(true);
+        self.want.raise();
+        self.rounds_begun.get() + 1
+    }
+
+    async fn wait_for(self: Rc<Self>, round: u64) -> Result<(), Deposed> {
+        let in_touch = |since| self.store.host.now() - since < OUT_OF_TOUCH;
+        let done = || self.rounds_done.get() >= round && self.waiting_since.get().is_none_or(in_touch);
+        self.progress.until(|| self.over.get() || done()).await;
         if self.over.get() { Err(Deposed) } else { Ok(()) }
     }
 
-    /// One batch is on its way at a time. Whatever is written meanwhile shares the next.
-    async fn commit_batches(&self, mut head: Head) -> Result<Infallible, TurnError> {
+    async fn run_rounds(&self, mut head: Head) -> Result<Infallible, TurnError> {
         loop {
-            let queued = self.queued.until(|| !self.queue.borrow().is_empty());
-            if !self.store.is_shared() {
-                queued.await;
-            } else if self.store.host.timeout(PULSE, queued).await.is_err() {
-                self.swap_head(&mut head, self.committed.get(), Transaction::default()).await?;
-                continue;
+            let wanted = self.want.until(|| self.wanted.get());
+            if self.store.is_shared() {
+                let _pulse_anyway = self.store.host.timeout(PULSE, wanted).await;
+            } else {
+                wanted.await;
             }
-            let batch = self.queue.take();
-            let next = Stamp { revision: head.stamp.revision + 1, ..head.stamp };
-            self.sent.set(next.revision);
-            self.served.set(self.served.get() + 1);
-            for (stamp, part) in log::entry(head.stamp, next, &batch) {
-                self.swap_head(&mut head, stamp, part).await?;
-            }
-            self.log_weight.set(self.log_weight.get() + log::weight(&batch));
-        }
-    }
-
-    async fn swap_head(&self, head: &mut Head, stamp: Stamp, rest: Transaction) -> Result<(), TurnError> {
-        let from = codec::seal(head);
-        (head.stamp, head.pulse, head.served) = (stamp, head.pulse + 1, self.served.get());
-        self.swapping_since.set(Some(self.store.host.now()));
-        if !self.store.swap(HEAD, Some(from), codec::seal(head), rest).await.map_err(ReadError::from)? {
-            return Err(TurnError::Lost);
-        }
-        self.swapping_since.set(None);
-        self.committed.set(stamp);
-        self.swapped.raise();
-        Ok(())
-    }
-
-    async fn check_head(&self) -> Result<Infallible, TurnError> {
-        loop {
-            self.check_wanted.until(|| self.checks_wanted.get() > self.checks_begun.get()).await;
-            self.checks_begun.set(self.checks_wanted.get());
-            let known = self.committed.get();
-            let head: Option<Head> = history::read(&self.store, HEAD).await?;
-            if !head.is_some_and(|head| head.stamp.reign == known.reign && head.stamp.follows(known)) {
+            self.rounds_begun.set(self.rounds_begun.get() + 1);
+            let (batch, served) = (self.queue.take(), head.served + u64::from(self.wanted.take()));
+            if !batch.is_empty() {
+                let next = Stamp { revision: head.stamp.revision + 1, ..head.stamp };
+                for (stamp, part) in log::entry(head.stamp, next, &batch) {
+                    head = self.swap_head(head, stamp, served, part).await?;
+                }
+                self.committed.set(next);
+                self.log_weight.set(self.log_weight.get() + log::weight(&batch));
+            } else if self.store.is_shared() {
+                // A read should do, but etcd has served stale ones after a member was paused. A write goes
+                // through its log.
+                head = self.swap_head(head, self.committed.get(), served, Transaction::default()).await?;
+            } else if history::read(&self.store, HEAD).await?.as_ref() != Some(&head) {
                 return Err(TurnError::Lost);
             }
-            self.served.set(self.served.get() + 1);
-            self.checks_passed.set(self.checks_begun.get());
-            self.check_passed.raise();
+            self.rounds_done.set(self.rounds_begun.get());
+            self.progress.raise();
         }
+    }
+
+    async fn swap_head(
+        &self,
+        old: Head,
+        stamp: Stamp,
+        served: u64,
+        rest: Transaction,
+    ) -> Result<Head, TurnError> {
+        let from = codec::seal(&old);
+        let new = Head { stamp, pulse: old.pulse + 1, served, ..old };
+        self.waiting_since.set(Some(self.store.host.now()));
+        let swapped = self.store.swap(HEAD, Some(from), codec::seal(&new), rest).await;
+        self.waiting_since.set(None);
+        if swapped.map_err(ReadError::from)? { Ok(new) } else { Err(TurnError::Lost) }
     }
 
     async fn compact_log(&self, mut turn: Turn, mut snapshot: Manifest) -> Result<Infallible, TurnError> {

@@ -131,6 +131,7 @@ impl Replica {
         let leader = Some(self.address.clone());
         let head = Head { stamp, term: Term(term.0 + 1), leader, pulse: 0, served: 0 };
         let turn = Turn::new(store, stamp.reign);
+        let inherited = codec::seal(&lineage);
         lineage.begin(stamp);
 
         let (_, entry) = log::entry(from, stamp, &[]).next().expect("an empty batch has one part");
@@ -138,8 +139,8 @@ impl Replica {
         let entry = entry.put(LINEAGE, codec::seal(&lineage)).put(TURN, turn.value());
         let manifest = codec::seal(&snapshot);
         let entry = match old {
-            // The old leader may be finishing a snapshot, which does not move the head.
-            Some(_) => entry.when(SNAPSHOT, Some(manifest)),
+            // These were read apart from the head, and the old leader may be finishing a snapshot.
+            Some(_) => entry.when(SNAPSHOT, Some(manifest)).when(LINEAGE, Some(inherited)),
             None => entry.when(TURN, None).put(SNAPSHOT, manifest),
         };
         if !store.swap(HEAD, old.as_ref().map(codec::seal), codec::seal(&head), entry).await? {
