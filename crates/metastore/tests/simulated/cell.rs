@@ -1,0 +1,142 @@
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use weir_host::{Host, Signal};
+use weir_metastore::{Follower, Leadership, MemoryStore, Records, Replica, backup};
+use weir_wire::control::{ControlCall, NotActive};
+use weir_wire::rpc::serve;
+use weir_world::{Process, World};
+
+pub const SECOND: Duration = Duration::from_secs(1);
+
+pub struct Cell {
+    pub store: MemoryStore,
+    pub controllers: Vec<Controller>,
+    pub world: World,
+}
+
+pub struct Controller {
+    pub process: Process,
+    pub replica: Rc<Replica>,
+    pub mind: Rc<Mind>,
+}
+
+#[derive(Default)]
+pub struct Mind {
+    pub records: RefCell<Records>,
+    pub resets: RefCell<u32>,
+    /// How long it stays inactive after it has won.
+    pub loading: RefCell<Duration>,
+    pub leadership: RefCell<Option<Leadership>>,
+    pub activated: Signal,
+}
+
+impl Follower for &Mind {
+    fn reset(&mut self) {
+        *self.resets.borrow_mut() += 1;
+        self.records.borrow_mut().reset();
+    }
+
+    fn apply(&mut self, key: &[u8], value: Option<&[u8]>) {
+        self.records.borrow_mut().apply(key, value);
+    }
+}
+
+impl Controller {
+    fn start(world: &World, store: &MemoryStore, index: usize) -> Self {
+        let process = world.start(&format!("c{index}"));
+        let (host, address) = (process.host(), format!("c{index}:1"));
+        let replica = Rc::new(Replica::new(&host, store.connect(&host, process.name()), &address));
+        let mind = Rc::new(Mind::default());
+        let asked = mind.clone();
+        process.spawn(serve(host.clone(), host.listen(&address).unwrap(), move |call, _| {
+            if let ControlCall::Ping(_, responder) = call {
+                responder.reply(asked.leadership.borrow().as_ref().map(drop).ok_or(NotActive));
+            }
+        }));
+        process.spawn(Self::run(host, replica.clone(), mind.clone()));
+        Self { process, replica, mind }
+    }
+
+    async fn run(host: Host, replica: Rc<Replica>, mind: Rc<Mind>) {
+        loop {
+            let leadership = replica.campaign(&mut &*mind).await;
+            host.sleep(mind.loading.take()).await;
+            mind.leadership.replace(Some(leadership.clone()));
+            mind.activated.raise();
+            leadership.deposed().await;
+            mind.leadership.take();
+        }
+    }
+
+    /// What it believes, rightly or not.
+    pub fn leadership(&self) -> Option<Leadership> {
+        self.mind.leadership.borrow().clone().filter(|_| self.process.is_alive())
+    }
+}
+
+impl Cell {
+    /// `c0` leads, and the others have seen it do so.
+    pub fn new(seed: u64, controllers: usize) -> Self {
+        let mut cell =
+            Self { world: World::new(seed), store: MemoryStore::default(), controllers: Vec::new() };
+        for index in 0..controllers {
+            cell.controllers.push(Controller::start(&cell.world, &cell.store, index));
+            cell.world.run_for(SECOND / 2);
+        }
+        cell
+    }
+
+    pub fn restart(&mut self, index: usize) {
+        self.controllers[index].process.crash();
+        self.controllers[index] = Controller::start(&self.world, &self.store, index);
+    }
+
+    /// Of those that believe they lead, the one with the highest term.
+    pub fn leader(&self) -> Option<(usize, Leadership)> {
+        let believers = self.controllers.iter().enumerate();
+        let believers = believers.filter_map(|(index, controller)| Some((index, controller.leadership()?)));
+        believers.max_by_key(|(_, leadership)| leadership.term())
+    }
+
+    pub fn leadership(&self) -> Leadership {
+        self.leader().expect("someone leads").1
+    }
+
+    /// Who leads, and in which term.
+    pub fn reign(&self) -> Option<(usize, u64)> {
+        self.leader().map(|(index, leadership)| (index, leadership.term().0))
+    }
+
+    pub fn commit(&self, key: &str, value: &str) {
+        let leadership = self.leadership();
+        leadership.write(key.as_bytes(), Some(value.as_bytes()));
+        self.world.block_on(leadership.durable()).unwrap();
+    }
+
+    /// As a cell with gateways runs: they keep asking the latest leader to renew their leases.
+    pub fn run_in_demand(&self, duration: Duration) {
+        for _ in 0..duration.as_millis() / 400 {
+            drop(self.leader().map(|(_, leadership)| leadership.confirm()));
+            self.world.run_for(Duration::from_millis(400));
+        }
+    }
+
+    pub fn stored(&self) -> Records {
+        let host = self.world.host();
+        self.world.block_on(backup(&host, self.store.connect(&host, "test"))).unwrap().unwrap().records
+    }
+
+    /// Runs until the log has been folded into a snapshot and trimmed.
+    pub fn compact(&self) {
+        self.world.adjust(|conditions| conditions.nudge_rate = 1.0);
+        self.world.run_for(3 * SECOND);
+        self.world.adjust(|conditions| conditions.nudge_rate = 0.0);
+        assert!(!self.store.image().keys().any(|key| key.starts_with("log/")));
+    }
+}
+
+pub fn records<const N: usize>(pairs: [(&str, &str); N]) -> Records {
+    pairs.map(|(key, value)| (key.into(), value.into())).into()
+}
