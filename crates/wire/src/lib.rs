@@ -9,3 +9,29 @@ pub mod rpc;
 pub mod status;
 
 pub use controllers::{Controllers, Unreachable};
+
+/// Shows `visitor` every call of every service.
+pub fn visit_calls(visitor: &mut impl rpc::Visitor) {
+    node::NodeCall::visit(visitor);
+    forward::GatewayCall::visit(visitor);
+    control::ControlCall::visit(visitor);
+    admin::AdminCall::visit(visitor);
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use crate::rpc::{Call, Visitor};
+
+    #[test]
+    fn no_two_calls_share_a_method_number() {
+        struct Taken(BTreeSet<u16>);
+        impl Visitor for Taken {
+            fn call<C: Call>(&mut self) {
+                assert!(self.0.insert(C::METHOD), "method {} is taken twice", C::METHOD);
+            }
+        }
+        super::visit_calls(&mut Taken(BTreeSet::new()));
+    }
+}

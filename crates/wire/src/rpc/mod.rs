@@ -18,6 +18,11 @@ pub trait Call: Serialize + DeserializeOwned + 'static {
     type Reply: Serialize + DeserializeOwned + 'static;
 }
 
+/// Is shown each call of a service, by that service's `visit`, so that tests and fuzzers miss none.
+pub trait Visitor {
+    fn call<C: Call>(&mut self);
+}
+
 /// Numbers a service's calls, gives each its reply type, and defines the enum that a server matches on.
 #[macro_export]
 macro_rules! service {
@@ -30,6 +35,12 @@ macro_rules! service {
         $(#[$doc])*
         pub enum $service {
             $($call($call, $crate::rpc::Responder<$call>),)*
+        }
+
+        impl $service {
+            pub fn visit(visitor: &mut impl $crate::rpc::Visitor) {
+                $(visitor.call::<$call>();)*
+            }
         }
 
         impl $crate::rpc::Service for $service {
