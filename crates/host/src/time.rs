@@ -84,14 +84,20 @@ pub struct TimedOut;
 const OVERSLEPT: Duration = Duration::from_millis(5);
 
 impl Host {
-    /// Gives `work` a `limit`. If this process was itself held up when the limit passed, the answer may be
-    /// waiting unread, so `work` gets a moment more: a peer is not blamed for our own pause.
+    /// If this process was itself held up when `deadline` passed, an answer may be waiting unread. Returns a
+    /// later deadline in that case, so that a peer is not blamed for our own pause.
+    pub fn grace_after(&self, deadline: Instant) -> Option<Instant> {
+        let now = self.now();
+        (now - deadline > OVERSLEPT).then(|| now + 2 * OVERSLEPT)
+    }
+
+    /// Gives `work` a `limit`, and [grace](Self::grace_after) once.
     pub async fn timeout<T>(&self, limit: Duration, work: impl Future<Output = T>) -> Result<T, TimedOut> {
         let expiry = async {
             let deadline = self.now() + limit;
             self.sleep_until(deadline).await;
-            if self.now() - deadline > OVERSLEPT {
-                self.sleep(2 * OVERSLEPT).await;
+            if let Some(later) = self.grace_after(deadline) {
+                self.sleep_until(later).await;
             }
         };
         match select(pin!(work), pin!(expiry)).await {

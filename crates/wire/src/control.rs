@@ -239,6 +239,8 @@ pub struct Claim {
     /// The connection that is about to make its first write, unless the volume is shared. A live owner is
     /// then told to hand over. Without a ticket it is left alone.
     pub writer: Option<Ticket>,
+    /// As in [`Renew`]: a store that has been rolled back must not hand out an old checkpoint.
+    pub seen: Option<Stamp>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

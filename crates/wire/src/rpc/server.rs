@@ -43,6 +43,10 @@ impl Replier {
     pub fn responder<C>(&self) -> Responder<C> {
         Responder(self.clone(), PhantomData)
     }
+
+    pub fn caller_is_gone(&self) -> bool {
+        self.outbox.is_closed()
+    }
 }
 
 /// Dropping it sends nothing, and leaves the caller waiting.
@@ -63,7 +67,11 @@ impl<C: Call> Responder<C> {
     }
 
     pub fn caller_is_gone(&self) -> bool {
-        self.0.outbox.is_closed()
+        self.0.caller_is_gone()
+    }
+
+    pub fn replier(&self) -> Replier {
+        self.0.clone()
     }
 }
 
