@@ -1,0 +1,81 @@
+//! This gateway's standing in a cell: its lease, and what it has heard of the nodes and their space.
+
+mod node;
+mod nodes;
+mod renewal;
+
+use std::cell;
+use std::time::Duration;
+
+pub use node::Node;
+pub use nodes::Nodes;
+pub use renewal::keep_lease;
+use weir_core::{SessionId, Stamp};
+use weir_host::{Host, Instant, Signal};
+use weir_wire::Controllers;
+use weir_wire::control::{Intake, Settings, Space};
+
+use crate::Config;
+
+pub struct Cell {
+    host: Host,
+    pub controllers: Controllers,
+    pub nodes: Nodes,
+    lease: cell::Cell<Option<Lease>>,
+    /// Raised when the lease is renewed, and when a volume that depends on it closes.
+    pub lease_changed: Signal,
+    seen: cell::Cell<Option<Stamp>>,
+    settings: cell::Cell<Settings>,
+    space: cell::Cell<Space>,
+}
+
+#[derive(Clone, Copy)]
+struct Lease {
+    session: SessionId,
+    until: Instant,
+}
+
+impl Cell {
+    pub fn new(host: &Host, config: &Config) -> Self {
+        // No volume is claimed before the first renewal replaces these.
+        let settings =
+            Settings { encode_after: Duration::MAX, heat_half_life: Duration::MAX, max_extent_slots: 0 };
+        let space = Space { intake: [Intake::Paused; 2], garbage_allowance: 1.0, pressed: false };
+        Self {
+            host: host.clone(),
+            controllers: Controllers::new(host, &config.controllers),
+            nodes: Nodes::new(host, config.labels.clone()),
+            lease: cell::Cell::new(None),
+            lease_changed: Signal::default(),
+            seen: cell::Cell::new(None),
+            settings: settings.into(),
+            space: space.into(),
+        }
+    }
+
+    /// The session whose lease holds at this instant.
+    pub fn leased_session(&self) -> Option<SessionId> {
+        self.lease.get().filter(|lease| self.host.now() < lease.until).map(|lease| lease.session)
+    }
+
+    /// The session that has not ended as far as we know, though its lease may have run out.
+    pub fn session(&self) -> Option<SessionId> {
+        self.lease.get().map(|lease| lease.session)
+    }
+
+    pub fn seen(&self) -> Option<Stamp> {
+        self.seen.get()
+    }
+
+    pub fn settings(&self) -> Settings {
+        self.settings.get()
+    }
+
+    pub fn space(&self) -> Space {
+        self.space.get()
+    }
+
+    pub fn hear_of(&self, space: Space) {
+        self.space.set(space);
+    }
+}

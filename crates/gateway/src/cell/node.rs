@@ -1,0 +1,202 @@
+//! One node as this gateway sees it.
+//!
+//! The controller takes a second or more to suspect a node, so each gateway has its own opinion too. A node
+//! that is late is doubted and probed. If it fails the probe it is shunned until it has passed a few.
+
+use std::cell::{Cell, RefCell};
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::{Either, select};
+use weir_core::{Distance, Incarnation, Labels, NodeId, PieceId};
+use weir_host::{Host, Instant, Signal};
+use weir_wire::control::NodeView;
+use weir_wire::node::{Cool, Probe};
+use weir_wire::rpc::{Call, Link, Pending};
+use weir_wire::status::NodeState;
+
+use super::nodes::Timing;
+
+const PROBE_INTERVAL: Duration = Duration::from_millis(100);
+const PROBES_TO_RETURN: u32 = 3;
+/// A node that has just passed a probe is not probed again for this long.
+const TRUSTED_FOR: Duration = Duration::from_millis(20);
+const MAX_COOLED_SLOTS: usize = 64;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Opinion {
+    Trusted { since: Instant },
+    Doubted,
+    Shunned,
+}
+
+struct Links {
+    urgent: Link,
+    /// For cleaning, so that a client's request never queues behind its megabytes.
+    bulk: Link,
+}
+
+pub struct Node {
+    pub id: NodeId,
+    host: Host,
+    view: RefCell<Option<NodeView>>,
+    distance: Cell<Distance>,
+    links: RefCell<Links>,
+    opinion: Cell<Opinion>,
+    fell: Signal,
+    timing: Rc<Timing>,
+    cooled: RefCell<Vec<(PieceId, u32)>>,
+}
+
+impl Links {
+    fn new(host: &Host, address: &str) -> Self {
+        Self { urgent: Link::new(host, address), bulk: Link::new(host, address) }
+    }
+}
+
+impl Node {
+    pub(super) fn new(host: &Host, id: NodeId, timing: Rc<Timing>) -> Self {
+        Self {
+            id,
+            host: host.clone(),
+            view: RefCell::new(None),
+            distance: Cell::new(Distance::Far),
+            links: RefCell::new(Links::new(host, "")),
+            opinion: Cell::new(Opinion::Trusted { since: Instant::default() }),
+            fell: Signal::default(),
+            timing,
+            cooled: RefCell::default(),
+        }
+    }
+
+    pub(super) fn update(&self, view: NodeView, here: &Labels) {
+        if self.links.borrow().urgent.address() != view.address {
+            self.links.replace(Links::new(&self.host, &view.address));
+        }
+        self.distance.set(here.distance_to(&view.labels));
+        self.view.replace(Some(view));
+    }
+
+    fn viewed(&self, holds: impl FnOnce(&NodeView) -> bool) -> bool {
+        self.view.borrow().as_ref().is_some_and(holds)
+    }
+
+    pub fn name(&self) -> String {
+        self.view.borrow().as_ref().map_or_else(|| format!("node {}", self.id), |view| view.name.clone())
+    }
+
+    pub fn is_up(&self) -> bool {
+        self.viewed(|view| view.state == NodeState::Up)
+    }
+
+    pub fn is_forgotten(&self) -> bool {
+        self.viewed(|view| view.forgotten)
+    }
+
+    pub fn takes_appends_as(&self, incarnation: Incarnation) -> bool {
+        self.viewed(|view| view.state == NodeState::Up && !view.draining && view.incarnation == incarnation)
+    }
+
+    pub fn is_shunned(&self) -> bool {
+        self.opinion.get() == Opinion::Shunned
+    }
+
+    /// Whether reads should start elsewhere.
+    pub fn is_out(&self) -> bool {
+        self.is_shunned() || !self.is_up()
+    }
+
+    pub fn distance(&self) -> Distance {
+        self.distance.get()
+    }
+
+    /// Readers prefer the least.
+    pub fn rank(&self) -> (bool, Distance) {
+        (self.is_out(), self.distance())
+    }
+
+    pub fn call<C: Call>(&self, call: &C, payload: Bytes) -> Pending<C> {
+        self.links.borrow().urgent.call_with(call, payload)
+    }
+
+    pub fn call_in_bulk<C: Call>(&self, call: &C, payload: Bytes) -> Pending<C> {
+        self.links.borrow().bulk.call_with(call, payload)
+    }
+
+    /// Waits for `answer` as long as the node passes its probes. A busy disk is no reason to give up.
+    pub async fn while_responsive<T>(self: &Rc<Self>, answer: impl Future<Output = T>) -> Option<T> {
+        let watch = async {
+            self.host.sleep(self.timing.patience()).await;
+            self.found_unresponsive().await;
+        };
+        match select(pin!(answer), pin!(watch)).await {
+            Either::Left((answer, _)) => Some(answer),
+            Either::Right(_) => None,
+        }
+    }
+
+    /// Resolves once the node has failed a probe. Call it when an answer is late already.
+    pub async fn found_unresponsive(self: &Rc<Self>) {
+        loop {
+            self.doubt();
+            if self.host.timeout(PROBE_INTERVAL, self.fell.until(|| self.is_shunned())).await.is_ok() {
+                return;
+            }
+        }
+    }
+
+    pub fn doubt(self: &Rc<Self>) {
+        if matches!(self.opinion.get(), Opinion::Trusted { since } if self.host.now() - since > TRUSTED_FOR) {
+            self.opinion.set(Opinion::Doubted);
+            self.host.spawn(self.clone().probe_until_trusted());
+        }
+    }
+
+    pub fn lost_contact(self: &Rc<Self>) {
+        if matches!(self.opinion.get(), Opinion::Trusted { .. }) {
+            self.host.spawn(self.clone().probe_until_trusted());
+        }
+        self.shun();
+    }
+
+    fn shun(&self) {
+        if self.opinion.replace(Opinion::Shunned) != Opinion::Shunned {
+            tracing::info!(node = self.name(), "shunning a node that does not answer in time");
+            self.fell.raise();
+        }
+    }
+
+    async fn probe_until_trusted(self: Rc<Self>) {
+        let mut passed = 0;
+        loop {
+            let probe = self.host.timeout(self.timing.patience(), self.call(&Probe, Bytes::new()));
+            if matches!(probe.await, Ok(Ok((Ok(()), _)))) {
+                passed += 1;
+            } else {
+                passed = 0;
+                self.shun();
+            }
+            if !self.is_shunned() || passed == PROBES_TO_RETURN {
+                return self.opinion.set(Opinion::Trusted { since: self.host.now() });
+            }
+            self.host.sleep(if self.is_up() { PROBE_INTERVAL } else { 5 * PROBE_INTERVAL }).await;
+        }
+    }
+
+    /// Tells the node, soon, that a slot which may be on its flash is dead.
+    pub fn cool(&self, piece: PieceId, at: u32) {
+        self.cooled.borrow_mut().push((piece, at));
+        if self.cooled.borrow().len() >= MAX_COOLED_SLOTS {
+            self.send_cooled();
+        }
+    }
+
+    pub(super) fn send_cooled(&self) {
+        let slots = self.cooled.take();
+        if !slots.is_empty() && !self.is_out() {
+            drop(self.call(&Cool { slots }, Bytes::new()));
+        }
+    }
+}

@@ -1,0 +1,97 @@
+//! Keeping the lease. Each renewal also carries our report to the controller, and its news to us.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use weir_core::SessionId;
+use weir_wire::control::{Cursor, Join, LEASE, News, PULSE, Refusal, Renew, Renewal};
+
+use super::Lease;
+use crate::Gateway;
+
+/// Beyond the time for which a controller may hold a renewal.
+const ANSWER_WITHIN: Duration = Duration::from_millis(700);
+const RETRY: Duration = Duration::from_millis(30);
+const RETRY_WHEN_REFUSED: Duration = Duration::from_secs(1);
+const MAX_WAITS_REPORTED: usize = 8;
+
+pub async fn keep_lease(gateway: Rc<Gateway>) {
+    let (cell, config) = (&gateway.cell, &gateway.shared.config);
+    loop {
+        let join = Join { name: config.name.clone(), address: config.advertised.clone(), seen: cell.seen() };
+        match cell.controllers.call(&join).await {
+            Ok(session) => {
+                renew_until_ended(&gateway, session).await;
+                tracing::warn!(%session, "the session has ended, and with it the ownership of every volume");
+                cell.lease.set(None);
+                gateway.routes.all().iter().for_each(|route| route.depose());
+            }
+            Err(refusal) => wait_after(&gateway, refusal).await,
+        }
+    }
+}
+
+async fn renew_until_ended(gateway: &Rc<Gateway>, session: SessionId) {
+    let (cell, host) = (&gateway.cell, &gateway.shared.host);
+    let counted_before = *gateway.shared.counters.borrow();
+    let (mut cursor, mut report_all) = (None::<Cursor>, true);
+    loop {
+        let counters = gateway.shared.counters.borrow().since(counted_before);
+        let (garbage, dying, waits) = Default::default();
+        let mut renew = Renew { session, seen: cell.seen(), cursor, counters, garbage, dying, waits };
+        gateway.routes.owned().iter().for_each(|volume| volume.report(&mut renew, report_all));
+        renew.waits.truncate(MAX_WAITS_REPORTED);
+
+        // The controller's count starts when this arrives, which is later.
+        let sent_at = host.now();
+        report_all = true;
+        match cell.controllers.try_once(&renew, PULSE + ANSWER_WITHIN).await {
+            Ok(Ok(renewal)) => {
+                report_all = cursor.is_none_or(|old| old.term != renewal.cursor.term);
+                cursor = Some(renewal.cursor);
+                cell.lease.set(Some(Lease { session, until: sent_at + LEASE }));
+                cell.lease_changed.raise();
+                take_in(gateway, renewal);
+            }
+            Ok(Err(Refusal::SessionEnded)) => return,
+            Ok(Err(refusal)) => wait_after(gateway, refusal).await,
+            Err(_) => host.sleep(RETRY).await,
+        }
+    }
+}
+
+async fn wait_after(gateway: &Gateway, refusal: Refusal) {
+    tracing::warn!(%refusal, "no lease");
+    gateway.shared.host.sleep(RETRY_WHEN_REFUSED).await;
+}
+
+fn take_in(gateway: &Rc<Gateway>, renewal: Renewal) {
+    let (cell, routes, host) = (&gateway.cell, &gateway.routes, &gateway.shared.host);
+    cell.seen.set(Some(renewal.stamp));
+    cell.settings.set(renewal.settings);
+    cell.hear_of(renewal.space);
+    if let Some(views) = renewal.nodes {
+        let fallen = cell.nodes.update(views);
+        if !fallen.is_empty() {
+            host.spawn(crate::read::rewarm(routes.owned(), fallen));
+        }
+    }
+    for news in renewal.news {
+        match news {
+            News::Moved(id, extent) => {
+                routes.owner_of(id).into_iter().for_each(|volume| volume.extents.update(&extent))
+            }
+            News::Close(extent) => {
+                if let Some(volume) = routes.owner_of(extent.volume) {
+                    host.spawn(async move { volume.close_extent(extent.number).await });
+                }
+            }
+            News::HandOver(id, epoch) => host.spawn(crate::front::hand_over(gateway.clone(), id, epoch)),
+            News::Adopt(info) => {
+                let route = routes.to(gateway, info);
+                host.spawn(async move { route.adopt().await });
+            }
+            News::Deleted(id) => routes.remove(id),
+        }
+    }
+}

@@ -1,0 +1,47 @@
+//! How much clients may have in flight. Beyond it their connections are not read, and TCP holds them back.
+
+use std::cell::Cell;
+
+use weir_host::Signal;
+
+const MAX_REQUESTS_PER_CONNECTION: u32 = 128;
+const MAX_BYTES_PER_CONNECTION: u64 = 64 << 20;
+const MAX_BYTES: u64 = 256 << 20;
+/// A connection may always have this much, so that busy ones cannot shut out a quiet one.
+const ASSURED_BYTES: u64 = 64 << 10;
+
+/// Of one connection, or of all.
+#[derive(Default)]
+pub struct Budget {
+    requests: Cell<u32>,
+    bytes: Cell<u64>,
+    pub eased: Signal,
+}
+
+impl Budget {
+    pub fn is_idle(&self) -> bool {
+        self.requests.get() == 0
+    }
+
+    /// Whether this connection's own share has room.
+    pub fn admits(&self, bytes: u64) -> bool {
+        self.requests.get() < MAX_REQUESTS_PER_CONNECTION
+            && self.bytes.get() + bytes <= MAX_BYTES_PER_CONNECTION
+    }
+
+    /// Whether the gateway has room for more from `connection`.
+    pub fn admits_from(&self, connection: &Budget, bytes: u64) -> bool {
+        self.bytes.get() < MAX_BYTES || connection.bytes.get() + bytes <= ASSURED_BYTES
+    }
+
+    pub fn take(&self, bytes: u64) {
+        self.requests.set(self.requests.get() + 1);
+        self.bytes.set(self.bytes.get() + bytes);
+    }
+
+    pub fn give_back(&self, bytes: u64) {
+        self.requests.set(self.requests.get() - 1);
+        self.bytes.set(self.bytes.get() - bytes);
+        self.eased.raise();
+    }
+}

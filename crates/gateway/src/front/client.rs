@@ -1,0 +1,75 @@
+//! One client connection, as the rest of the gateway sees it.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use weir_core::{Epoch, Ticket};
+use weir_host::net::Stream;
+use weir_host::{Outbox, Signal};
+use weir_nbd::Dialect;
+
+use super::Budget;
+use crate::volume::Caller;
+
+/// More than the socket buffers at both ends can hold.
+const SOCKET_BUFFER_BYTES: u64 = 16 << 20;
+
+pub struct Client {
+    pub stream: Rc<dyn Stream>,
+    pub outbox: Outbox,
+    pub dialect: Dialect,
+    pub budget: Budget,
+    pub ticket: Ticket,
+    /// The epoch under which the controller has let this connection write.
+    pub writes_under: Cell<Option<Epoch>>,
+    /// It has said goodbye, so what it sent before is still wanted even if it has closed its end.
+    pub is_departing: Cell<bool>,
+    /// Set while requests may be lying unread because we held back, with the bytes read since.
+    backlog: Cell<Option<u64>>,
+    caught_up: Signal,
+}
+
+impl Client {
+    pub fn new(stream: Rc<dyn Stream>, dialect: Dialect, ticket: Ticket) -> Self {
+        let (outbox, budget, writes_under, is_departing, backlog, caught_up) = Default::default();
+        Self { stream, outbox, dialect, budget, ticket, writes_under, is_departing, backlog, caught_up }
+    }
+
+    /// Ends the connection. Nothing that it has queued is applied or answered.
+    pub fn close(&self) {
+        self.outbox.close();
+        self.stream.close();
+        self.budget.eased.raise();
+        self.caught_up.raise();
+    }
+
+    pub fn note_held_back(&self) {
+        self.backlog.set(self.backlog.get().or(Some(0)));
+    }
+
+    pub fn note_read(&self, bytes: u64) {
+        self.backlog.set(self.backlog.get().map(|read| read + bytes));
+        self.caught_up.raise();
+    }
+
+    pub fn note_nothing_to_read(&self) {
+        self.backlog.set(None);
+        self.caught_up.raise();
+    }
+
+    /// Waits until all that the client had sent by now has been taken in, or dropped.
+    ///
+    /// A client that gives up on a connection which we were not reading leaves its hang-up stuck behind its
+    /// writes. They must get their place in the log before any from the connection that replaces it.
+    pub async fn backlog_taken_in(&self) {
+        let Some(before) = self.backlog.get() else { return };
+        let is_through = |read: u64| read < before || read - before > SOCKET_BUFFER_BYTES;
+        self.caught_up.until(|| self.has_hung_up() || self.backlog.get().is_none_or(is_through)).await;
+    }
+}
+
+impl Caller for Client {
+    fn has_hung_up(&self) -> bool {
+        self.outbox.is_closed() || (!self.is_departing.get() && self.stream.peer_has_closed())
+    }
+}

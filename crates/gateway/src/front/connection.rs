@@ -1,0 +1,183 @@
+//! NBD connections: the handshake, and then a task for each request.
+
+use std::future::poll_fn;
+use std::io;
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use weir_core::Ticket;
+use weir_host::Inbox;
+use weir_host::net::{Listener, Stream};
+use weir_nbd::{Catalog, Command, Errno, Parsed, Session};
+use weir_wire::control::{ListNames, Lookup, VolumeInfo};
+use weir_wire::forward::Operation;
+
+use super::client::Client;
+use super::route::Route;
+use crate::Gateway;
+use crate::volume::{IoError, Reply, Request};
+
+/// Long enough to outlast the absence of a controller, since it takes one to find a volume.
+const HANDSHAKE_WITHIN: Duration = Duration::from_secs(60);
+const ACCEPT_RETRY: Duration = Duration::from_millis(100);
+/// No more requests are taken from a client that has left this much of its replies unread.
+const MAX_UNREAD_BYTES: usize = 8 << 20;
+
+pub async fn serve_clients(gateway: Rc<Gateway>, listener: Box<dyn Listener>) {
+    let host = &gateway.shared.host;
+    loop {
+        match listener.accept().await {
+            Ok(stream) => host.spawn(serve_client(gateway.clone(), stream)),
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a client");
+                host.sleep(ACCEPT_RETRY).await;
+            }
+        }
+    }
+}
+
+impl Catalog for Gateway {
+    type Export = (VolumeInfo, Ticket);
+
+    async fn names(&self) -> Vec<String> {
+        self.cell.controllers.call(&ListNames).await
+    }
+
+    async fn find(&self, name: &str) -> Option<(Self::Export, u64)> {
+        let (info, ticket) = self.cell.controllers.call(&Lookup { name: name.into() }).await?;
+        let size_bytes = info.size_bytes;
+        Some(((info, ticket), size_bytes))
+    }
+}
+
+async fn serve_client(gateway: Rc<Gateway>, stream: Rc<dyn Stream>) {
+    let host = &gateway.shared.host;
+    let handshake = Box::pin(host.timeout(HANDSHAKE_WITHIN, weir_nbd::negotiate(stream, &*gateway)));
+    let Session { export: (info, ticket), stream, inbox, dialect } = match handshake.await {
+        Ok(Ok(session)) => session,
+        Ok(Err(error)) => return tracing::debug!(%error, "a handshake ended without an export"),
+        Err(_) => return tracing::info!("a client did not finish its handshake"),
+    };
+    let client = Rc::new(Client::new(stream, dialect, ticket));
+    let route = gateway.routes.to(&gateway, info);
+    let writer = client.clone();
+    host.spawn(async move {
+        let _ = writer.outbox.pump(&*writer.stream).await;
+        writer.close();
+    });
+
+    Box::pin(route.welcome(&client)).await;
+    match take_requests(&gateway, &route, &client, inbox).await {
+        Ok(()) => {
+            client.budget.eased.until(|| client.budget.is_idle() || client.outbox.is_closed()).await;
+            client.outbox.drained_to(0).await;
+        }
+        Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+            tracing::warn!(%error, "dropping a client")
+        }
+        Err(_) => {}
+    }
+    client.close();
+    route.see_off(&client);
+}
+
+/// Returns `Ok` when the client says goodbye.
+async fn take_requests(
+    gateway: &Rc<Gateway>,
+    route: &Rc<Route>,
+    client: &Rc<Client>,
+    mut inbox: Inbox,
+) -> io::Result<()> {
+    while !client.outbox.is_closed() {
+        match client
+            .dialect
+            .parse(&mut inbox.buffer)
+            .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?
+        {
+            Parsed::NeedsBytes(bytes) => {
+                let mut fill = pin!(inbox.fill(bytes));
+                poll_fn(|cx| {
+                    let filled = fill.as_mut().poll(cx);
+                    if filled.is_pending() {
+                        client.note_nothing_to_read();
+                    }
+                    filled
+                })
+                .await?;
+            }
+            Parsed::Request(request) => {
+                let bytes = if matches!(request.command, Command::Read | Command::Write(_)) {
+                    request.bytes.into()
+                } else {
+                    0
+                };
+                wait_for_room(gateway, client, bytes).await;
+                client.note_read(bytes);
+                client.budget.take(bytes);
+                gateway.budget.take(bytes);
+                let (owner, route, client) = (gateway.clone(), route.clone(), client.clone());
+                gateway.shared.host.spawn(async move {
+                    answer(&route, &client, request).await;
+                    client.budget.give_back(bytes);
+                    owner.budget.give_back(bytes);
+                });
+            }
+            Parsed::Invalid(request, errno, why) => {
+                wait_for_room(gateway, client, 0).await;
+                client.dialect.reply_error(&client.outbox, request.cookie, errno, why);
+            }
+            Parsed::Disconnect => {
+                client.is_departing.set(true);
+                return Ok(());
+            }
+        }
+    }
+    Err(io::ErrorKind::ConnectionAborted.into())
+}
+
+async fn wait_for_room(gateway: &Gateway, client: &Client, bytes: u64) {
+    let has_own_room = || client.budget.admits(bytes) || client.outbox.is_closed();
+    let gateway_has_room = || gateway.budget.admits_from(&client.budget, bytes) || client.outbox.is_closed();
+    if !(has_own_room() && gateway_has_room() && client.outbox.queued_bytes() <= MAX_UNREAD_BYTES) {
+        client.note_held_back();
+        client.outbox.drained_to(MAX_UNREAD_BYTES).await;
+        client.budget.eased.until(has_own_room).await;
+        gateway.budget.eased.until(gateway_has_room).await;
+    }
+}
+
+async fn answer(route: &Route, client: &Rc<Client>, request: weir_nbd::Request) {
+    let (dialect, outbox) = (client.dialect, &client.outbox);
+    let weir_nbd::Request { cookie, offset, bytes, command } = request;
+    let most_spans = if matches!(command, Command::Status { only_one: true }) { 1 } else { usize::MAX };
+    let (operation, data) = match command {
+        // Every write that has been answered is durable already.
+        Command::Flush | Command::Cache => return dialect.reply_done(outbox, cookie),
+        Command::Read => (Operation::Read, Bytes::new()),
+        Command::Write(data) => (Operation::Write, data),
+        Command::Trim | Command::Zero { keep_allocated: false } => (Operation::Trim, Bytes::new()),
+        Command::Zero { keep_allocated: true } => (Operation::Zero, Bytes::new()),
+        Command::Status { .. } => (Operation::Survey, Bytes::new()),
+    };
+    match route.execute(client, &Request { operation, offset, bytes, data }).await {
+        Ok(Reply::Done) => dialect.reply_done(outbox, cookie),
+        Ok(Reply::Data(parts)) => dialect.reply_data(outbox, cookie, offset, &parts),
+        Ok(Reply::Spans(spans)) => {
+            dialect.reply_status(
+                outbox,
+                cookie,
+                spans.iter().take(most_spans).map(|span| (span.bytes, span.allocated)),
+            );
+        }
+        Err(error @ IoError::NoSpace) => {
+            dialect.reply_error(outbox, cookie, Errno::NoSpace, &error.to_string())
+        }
+        Err(error @ IoError::Unreadable) => {
+            dialect.reply_error(outbox, cookie, Errno::Io, &error.to_string())
+        }
+        // An error would reach the guest. A broken connection makes the client connect and send it again.
+        Err(IoError::Closed) => client.close(),
+    }
+}

@@ -1,0 +1,114 @@
+//! Requests that one gateway passes to another, at both ends.
+
+use std::rc::Rc;
+
+use bytes::{BufMut, Bytes, BytesMut};
+use weir_core::{Epoch, VolumeId, checksum};
+use weir_host::net::Listener;
+use weir_wire::forward::{Forward, ForwardError, GatewayCall, Operation, Span};
+use weir_wire::rpc::{self, Link, LinkError, Replier, Responder};
+
+use crate::Gateway;
+use crate::volume::{Caller, IoError, Parts, Reply, Request};
+
+/// Why there is no answer.
+pub enum Undelivered {
+    /// Nothing was done.
+    Certainly,
+    Perhaps,
+}
+
+pub async fn forward(
+    link: &Link,
+    volume: VolumeId,
+    epoch: Epoch,
+    request: &Request,
+) -> Result<Result<Reply, IoError>, Undelivered> {
+    let Request { operation, offset, bytes, .. } = *request;
+    let call = Forward { volume, epoch, operation, offset, bytes };
+    match link.call_with(&call, with_checksum(std::slice::from_ref(&request.data))).await {
+        Ok((Ok(spans), payload)) => Ok(Ok(match operation {
+            Operation::Read => {
+                Reply::Data(Parts::from_iter([verified(payload, bytes).ok_or(Undelivered::Perhaps)?]))
+            }
+            Operation::Survey => Reply::Spans(spans),
+            Operation::Write | Operation::Trim | Operation::Zero => Reply::Done,
+        })),
+        Ok((Err(ForwardError::NoSpace), _)) => Ok(Err(IoError::NoSpace)),
+        Ok((Err(ForwardError::Unreadable), _)) => Ok(Err(IoError::Unreadable)),
+        Ok((Err(ForwardError::NotOwner | ForwardError::Invalid), _)) | Err(LinkError::Unreachable(_)) => {
+            Err(Undelivered::Certainly)
+        }
+        Ok((Err(ForwardError::Interrupted), _)) | Err(_) => Err(Undelivered::Perhaps),
+    }
+}
+
+pub async fn serve_peers(gateway: Rc<Gateway>, listener: Box<dyn Listener>) {
+    let host = gateway.shared.host.clone();
+    let handle = move |GatewayCall::Forward(call, responder), payload| {
+        let owner = gateway.clone();
+        gateway.shared.host.spawn(async move {
+            let caller = Rc::new(Responder::replier(&responder));
+            let answer = answer(&owner, call, payload, caller).await;
+            match answer {
+                Ok((spans, payload)) => responder.reply_with(Ok(spans), payload),
+                Err(error) => responder.reply(Err(error)),
+            }
+        });
+    };
+    rpc::serve(host, listener, handle).await;
+}
+
+impl Caller for Replier {
+    fn has_hung_up(&self) -> bool {
+        self.caller_is_gone()
+    }
+}
+
+async fn answer(
+    gateway: &Gateway,
+    call: Forward,
+    payload: Bytes,
+    caller: Rc<dyn Caller>,
+) -> Result<(Vec<Span>, Bytes), ForwardError> {
+    let Forward { operation, offset, bytes, .. } = call;
+    let route = gateway.routes.get(call.volume).ok_or(ForwardError::NotOwner)?;
+    let volume = route
+        .owned()
+        .filter(|volume| volume.epoch == call.epoch && volume.takes_requests())
+        .ok_or(ForwardError::NotOwner)?;
+    if !volume.info.shared && !route.has_clients() {
+        // The reader has moved, so its volume follows it, and its hot set after that.
+        route.hand_over(call.epoch).await;
+        return Err(ForwardError::NotOwner);
+    }
+    let is_within =
+        bytes > 0 && offset.checked_add(bytes.into()).is_some_and(|end| end <= volume.info.size_bytes);
+    let is_allowed = match operation {
+        Operation::Read => bytes <= weir_nbd::MAX_PAYLOAD_BYTES,
+        Operation::Survey => true,
+        Operation::Write | Operation::Trim | Operation::Zero => volume.info.shared,
+    };
+    let data = verified(payload, if operation == Operation::Write { bytes } else { 0 });
+    let data = data.filter(|_| is_within && is_allowed).ok_or(ForwardError::Invalid)?;
+    match volume.execute(&Request { operation, offset, bytes, data }, caller).await {
+        Ok(Reply::Done) => Ok(Default::default()),
+        Ok(Reply::Data(parts)) => Ok((Vec::new(), with_checksum(&parts))),
+        Ok(Reply::Spans(spans)) => Ok((spans, Bytes::new())),
+        Err(IoError::Closed) => Err(ForwardError::Interrupted),
+        Err(IoError::NoSpace) => Err(ForwardError::NoSpace),
+        Err(IoError::Unreadable) => Err(ForwardError::Unreadable),
+    }
+}
+
+fn with_checksum(parts: &[Bytes]) -> Bytes {
+    let mut payload = BytesMut::with_capacity(parts.iter().map(Bytes::len).sum::<usize>() + 4);
+    parts.iter().for_each(|part| payload.put_slice(part));
+    payload.put_u32_le(checksum(&payload));
+    payload.freeze()
+}
+
+fn verified(payload: Bytes, bytes: u32) -> Option<Bytes> {
+    let (data, sum) = payload.split_last_chunk()?;
+    (data.len() == bytes as usize && *sum == checksum(data).to_le_bytes()).then(|| payload.slice_ref(data))
+}

@@ -1,0 +1,69 @@
+//! The way in: client connections, and the route from each to its volume's owner, here or elsewhere.
+
+mod budget;
+mod client;
+mod connection;
+mod forwarding;
+mod route;
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+pub use budget::Budget;
+pub use connection::serve_clients;
+pub use forwarding::serve_peers;
+use route::Route;
+use weir_core::{Epoch, VolumeId};
+use weir_wire::control::{Release, VolumeInfo};
+use weir_wire::rpc::Link;
+
+use crate::Gateway;
+use crate::volume::Volume;
+
+#[derive(Default)]
+pub struct Routes {
+    routes: RefCell<BTreeMap<VolumeId, Rc<Route>>>,
+    /// To other gateways, by address.
+    peers: RefCell<BTreeMap<String, Rc<Link>>>,
+}
+
+impl Routes {
+    pub fn to(&self, gateway: &Rc<Gateway>, info: VolumeInfo) -> Rc<Route> {
+        self.routes.borrow_mut().entry(info.id).or_insert_with(|| Rc::new(Route::new(gateway, info))).clone()
+    }
+
+    fn get(&self, id: VolumeId) -> Option<Rc<Route>> {
+        self.routes.borrow().get(&id).cloned()
+    }
+
+    pub fn all(&self) -> Vec<Rc<Route>> {
+        self.routes.borrow().values().cloned().collect()
+    }
+
+    pub fn owned(&self) -> Vec<Rc<Volume>> {
+        self.routes.borrow().values().filter_map(|route| route.owned()).collect()
+    }
+
+    pub fn owner_of(&self, id: VolumeId) -> Option<Rc<Volume>> {
+        self.get(id)?.owned()
+    }
+
+    /// The volume has been deleted.
+    pub fn remove(&self, id: VolumeId) {
+        let route = self.routes.borrow_mut().remove(&id);
+        route.inspect(|route| route.shut());
+    }
+
+    fn peer(&self, gateway: &Gateway, address: String) -> Rc<Link> {
+        let connect = |address: &String| Rc::new(Link::new(&gateway.shared.host, address));
+        self.peers.borrow_mut().entry(address).or_insert_with_key(connect).clone()
+    }
+}
+
+pub async fn hand_over(gateway: Rc<Gateway>, volume: VolumeId, epoch: Epoch) {
+    match gateway.routes.get(volume) {
+        Some(route) => route.hand_over(epoch).await,
+        None => gateway.cell.controllers.call(&Release { volume, epoch }).await,
+    }
+}

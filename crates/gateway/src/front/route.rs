@@ -1,0 +1,239 @@
+//! Who serves a volume's requests: this gateway, or its owner elsewhere.
+//!
+//! A connection's first write is cleared with the controller, which moves the ownership here, or says that a
+//! newer connection has written elsewhere. Reads, and a shared volume's writes, go to whoever the owner is.
+
+use std::cell::{Cell, RefCell};
+use std::rc::{Rc, Weak};
+use std::time::Duration;
+
+use weir_core::{Epoch, Ticket};
+use weir_host::Instant;
+use weir_wire::control::{Claim, Claimed, Release, VolumeInfo};
+use weir_wire::forward::Operation;
+use weir_wire::rpc::Link;
+
+use super::client::Client;
+use super::forwarding::{self, Undelivered};
+use crate::Gateway;
+use crate::volume::{Caller, IoError, Reply, Request, Volume};
+
+/// After being told to wait, however many requests are waiting.
+const BETWEEN_CLAIMS: Duration = Duration::from_millis(20);
+const FIRST_RETRY: Duration = Duration::from_millis(2);
+const LONGEST_RETRY: Duration = Duration::from_millis(200);
+
+#[derive(Clone)]
+enum Owner {
+    Unknown,
+    Here(Rc<Volume>),
+    Elsewhere(Rc<Link>, Epoch),
+}
+
+pub struct Route {
+    gateway: Weak<Gateway>,
+    info: VolumeInfo,
+    owner: RefCell<Owner>,
+    /// Held for each claim and release, so that we never give up an epoch that we are about to hear of.
+    turn: tokio::sync::Mutex<()>,
+    ask_again_at: Cell<Instant>,
+    clients: RefCell<Vec<Rc<Client>>>,
+    is_shut: Cell<bool>,
+}
+
+impl Route {
+    pub fn new(gateway: &Rc<Gateway>, info: VolumeInfo) -> Self {
+        let (turn, ask_again_at, clients, is_shut) = Default::default();
+        Self {
+            gateway: Rc::downgrade(gateway),
+            info,
+            owner: RefCell::new(Owner::Unknown),
+            turn,
+            ask_again_at,
+            clients,
+            is_shut,
+        }
+    }
+
+    fn gateway(&self) -> Result<Rc<Gateway>, IoError> {
+        self.gateway.upgrade().filter(|_| !self.is_shut.get()).ok_or(IoError::Closed)
+    }
+
+    pub fn owned(&self) -> Option<Rc<Volume>> {
+        match &*self.owner.borrow() {
+            Owner::Here(volume) if !volume.is_closed() => Some(volume.clone()),
+            _ => None,
+        }
+    }
+
+    pub(super) fn has_clients(&self) -> bool {
+        !self.clients.borrow().is_empty()
+    }
+
+    pub(super) async fn welcome(&self, client: &Rc<Client>) {
+        let older = self.clients.borrow().clone();
+        self.clients.borrow_mut().push(client.clone());
+        for older in older {
+            older.backlog_taken_in().await;
+        }
+    }
+
+    pub(super) fn see_off(&self, client: &Rc<Client>) {
+        self.clients.borrow_mut().retain(|other| !Rc::ptr_eq(other, client));
+    }
+
+    pub(super) async fn execute(&self, client: &Rc<Client>, request: &Request) -> Result<Reply, IoError> {
+        let writes = !matches!(request.operation, Operation::Read | Operation::Survey);
+        let needs_ticket = writes && !self.info.shared;
+        let mut pause = FIRST_RETRY;
+        loop {
+            let owner = match self.usable_owner(client, needs_ticket) {
+                Owner::Unknown => Box::pin(self.find_owner(client, needs_ticket)).await?,
+                usable => usable,
+            };
+            match owner {
+                Owner::Here(volume) => match volume.execute(request, client.clone()).await {
+                    Err(IoError::Closed) if !writes => {}
+                    outcome => return outcome,
+                },
+                Owner::Elsewhere(link, epoch) if !(writes && client.has_hung_up()) => {
+                    match Box::pin(forwarding::forward(&link, self.info.id, epoch, request)).await {
+                        Ok(outcome) => return outcome,
+                        // Sent again, it might be applied twice, with another client's write in between.
+                        Err(Undelivered::Perhaps) if writes => return Err(IoError::Closed),
+                        Err(_) => self.forget_owner(epoch),
+                    }
+                }
+                Owner::Elsewhere(..) | Owner::Unknown => {}
+            }
+            if client.has_hung_up() {
+                return Err(IoError::Closed);
+            }
+            self.gateway()?.shared.host.sleep(pause).await;
+            pause = (2 * pause).min(LONGEST_RETRY);
+        }
+    }
+
+    fn usable_owner(&self, client: &Client, needs_ticket: bool) -> Owner {
+        match &*self.owner.borrow() {
+            Owner::Here(volume) if !volume.takes_requests() => Owner::Unknown,
+            Owner::Here(volume) if needs_ticket && client.writes_under.get() != Some(volume.epoch) => {
+                Owner::Unknown
+            }
+            Owner::Elsewhere(..) if needs_ticket => Owner::Unknown,
+            usable => usable.clone(),
+        }
+    }
+
+    fn forget_owner(&self, failed: Epoch) {
+        let is_current = matches!(*self.owner.borrow(), Owner::Elsewhere(_, epoch) if epoch == failed);
+        if is_current {
+            self.owner.replace(Owner::Unknown);
+        }
+    }
+
+    /// Asks the controller once, unless another request has just done so.
+    async fn find_owner(&self, client: &Client, needs_ticket: bool) -> Result<Owner, IoError> {
+        let _turn = self.turn.lock().await;
+        let gateway = self.gateway()?;
+        let may_ask = gateway.shared.host.now() >= self.ask_again_at.get() && !client.has_hung_up();
+        if may_ask && matches!(self.usable_owner(client, needs_ticket), Owner::Unknown) {
+            if !self.claim(needs_ticket.then_some(client.ticket)).await? {
+                self.ask_again_at.set(gateway.shared.host.now() + BETWEEN_CLAIMS);
+            } else if needs_ticket {
+                client.writes_under.set(self.owned().map(|volume| volume.epoch));
+            }
+        }
+        Ok(self.usable_owner(client, needs_ticket))
+    }
+
+    /// Returns whether the controller has named an owner. The caller has the turn.
+    async fn claim(&self, writer: Option<Ticket>) -> Result<bool, IoError> {
+        let gateway = self.gateway()?;
+        let cell = &gateway.cell;
+        let session = cell.lease_changed.until_some(|| cell.leased_session()).await;
+        let held = self.owned().map(|volume| volume.epoch);
+        let claim = Claim { session, volume: self.info.id, held, writer, seen: cell.seen() };
+        let claimed = cell.controllers.call(&claim).await;
+        self.gateway()?;
+        let owner = match claimed {
+            _ if cell.session() != Some(session) => return Ok(false),
+            Ok(Claimed::Wait) | Err(_) => return Ok(false),
+            Ok(Claimed::Kept) => return Ok(true),
+            Ok(Claimed::Superseded) => return Err(IoError::Closed),
+            Ok(Claimed::NoSuchVolume) => {
+                gateway.routes.remove(self.info.id);
+                return Err(IoError::Closed);
+            }
+            Ok(Claimed::Elsewhere { address, epoch }) => {
+                Owner::Elsewhere(gateway.routes.peer(&gateway, address), epoch)
+            }
+            Ok(Claimed::Granted(attachment)) => Owner::Here(Volume::attach(
+                gateway.shared.clone(),
+                cell.clone(),
+                self.info.clone(),
+                session,
+                attachment,
+            )),
+        };
+        if let Owner::Here(old) = self.owner.replace(owner) {
+            old.close();
+        }
+        Ok(true)
+    }
+
+    /// Takes on a volume that nobody owns, to repair and clean it.
+    pub async fn adopt(&self) {
+        if let Ok(_turn) = self.turn.try_lock()
+            && self.owned().is_none()
+        {
+            let _ = self.claim(None).await;
+        }
+    }
+
+    /// Gives up `epoch`, and any earlier one that we hold.
+    pub async fn hand_over(&self, epoch: Epoch) {
+        let _turn = self.turn.lock().await;
+        let Some(gateway) = self.gateway.upgrade() else { return };
+        match self.owned() {
+            Some(volume) if volume.epoch > epoch => return,
+            Some(volume) => {
+                self.clients
+                    .borrow()
+                    .iter()
+                    .filter(|client| client.writes_under.get().is_some())
+                    .for_each(|client| client.close());
+                volume.leave().await;
+                self.owner.replace(Owner::Unknown);
+            }
+            None => {}
+        }
+        gateway.cell.controllers.call(&Release { volume: self.info.id, epoch }).await;
+    }
+
+    /// The gateway is stopping.
+    pub async fn leave(&self) {
+        self.is_shut.set(true);
+        self.close_clients();
+        if let Some(volume) = self.owned() {
+            self.hand_over(volume.epoch).await;
+        }
+    }
+
+    /// The session has ended. What our clients had queued may have been overtaken elsewhere.
+    pub fn depose(&self) {
+        if let Owner::Here(volume) = self.owner.replace(Owner::Unknown) {
+            volume.close();
+        }
+        self.close_clients();
+    }
+
+    pub(super) fn shut(&self) {
+        self.is_shut.set(true);
+        self.depose();
+    }
+
+    fn close_clients(&self) {
+        self.clients.borrow().iter().for_each(|client| client.close());
+    }
+}

@@ -1,0 +1,36 @@
+//! The one slow clock of a gateway, so that an idle volume needs no timer of its own.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use crate::Gateway;
+use crate::map::PAGE_MEMORY_BYTES;
+use crate::volume::Volume;
+
+const TICK: Duration = Duration::from_millis(250);
+
+pub async fn keep_house(gateway: Rc<Gateway>) {
+    let (shared, mut hand) = (&gateway.shared, 0);
+    loop {
+        shared.host.sleep(TICK).await;
+        shared.heat.borrow_mut().age(TICK.div_duration_f64(gateway.cell.settings().heat_half_life));
+        gateway.cell.nodes.send_cooled();
+        let volumes = gateway.routes.owned();
+        volumes.iter().for_each(|volume| volume.tick());
+        shrink_maps(&volumes, shared.config.map_cache_bytes / PAGE_MEMORY_BYTES, &mut hand);
+    }
+}
+
+/// A clock sweep over the volumes. The first turn forgets what was used, and the second evicts.
+fn shrink_maps(volumes: &[Rc<Volume>], most_pages: u64, hand: &mut usize) {
+    let mut pages: usize = volumes.iter().map(|volume| volume.map.borrow().pages_in_memory()).sum();
+    for _ in 0..2 * volumes.len() {
+        if pages as u64 <= most_pages {
+            return;
+        }
+        *hand = (*hand + 1) % volumes.len();
+        pages -= volumes[*hand].evict_unused_pages();
+    }
+    // What is left has changed, and can go only once it is stored.
+    volumes.iter().for_each(|volume| volume.upkeep.ask_for_checkpoint());
+}

@@ -1,0 +1,117 @@
+//! The gateway: it speaks NBD, and owns the volumes that are attached through it. It keeps nothing durable.
+//!
+//! | Folder | Holds |
+//! |---|---|
+//! | `front` | Client connections, and finding or becoming each volume's owner |
+//! | `volume` | One owned volume: attaching, writing, its extents |
+//! | `log` | Records, and getting them onto every copy |
+//! | `map` | Where each block lives |
+//! | `read` | Reading from the nearest piece, or around it; heat; read-ahead |
+//! | `upkeep` | Checkpoints and cleaning |
+//! | `cell` | The lease, and what is known of the nodes and their space |
+
+mod cell;
+mod front;
+mod housekeeping;
+mod log;
+mod map;
+mod read;
+mod upkeep;
+mod volume;
+
+use std::cell::RefCell;
+use std::io;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::join_all;
+pub use log::end as log_end;
+pub use map::{Root, Summary, page as map_page};
+use tokio::sync::Semaphore;
+use weir_core::Labels;
+use weir_host::Host;
+use weir_wire::status::Counters;
+
+use crate::cell::Cell;
+use crate::front::{Budget, Routes};
+use crate::read::Sketch;
+
+/// How long a gateway that is told to stop spends on handing its volumes back.
+const FAREWELL: Duration = Duration::from_millis(1800);
+/// Volumes cleaned at once. Each holds a few rows in memory.
+const MAX_CLEANERS: usize = 16;
+/// The heat sketch is sized like the map cache, since both grow with the working set.
+const MAP_BYTES_PER_SKETCH_BYTE: u64 = 16;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub name: String,
+    /// TCP addresses and Unix socket paths for clients.
+    pub nbd: Vec<String>,
+    /// For other gateways.
+    pub listen: String,
+    pub advertised: String,
+    pub controllers: Vec<String>,
+    pub labels: Labels,
+    /// For the pages of all block maps together.
+    pub map_cache_bytes: u64,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    #[error("cannot listen on {address}: {source}")]
+    Listen { address: String, source: io::Error },
+    #[error("a gateway needs the address of a controller")]
+    NoController,
+}
+
+/// What all of a gateway's volumes share.
+struct Shared {
+    host: Host,
+    config: Config,
+    counters: RefCell<Counters>,
+    heat: RefCell<Sketch>,
+    cleaners: Semaphore,
+}
+
+struct Gateway {
+    shared: Rc<Shared>,
+    cell: Rc<Cell>,
+    routes: Routes,
+    budget: Budget,
+}
+
+/// Serves until `shutdown`, and then hands its volumes back so that nobody has to wait out its lease.
+pub async fn run(host: Host, config: Config, shutdown: impl Future<Output = ()>) -> Result<(), StartError> {
+    if config.controllers.is_empty() {
+        return Err(StartError::NoController);
+    }
+    let listen = |address: &String| {
+        host.listen(address).map_err(|source| StartError::Listen { address: address.clone(), source })
+    };
+    let peers = listen(&config.listen)?;
+    let clients = config.nbd.iter().map(listen).collect::<Result<Vec<_>, _>>()?;
+
+    let shared = Rc::new(Shared {
+        host: host.clone(),
+        counters: RefCell::default(),
+        heat: RefCell::new(Sketch::new(config.map_cache_bytes / MAP_BYTES_PER_SKETCH_BYTE)),
+        cleaners: Semaphore::new(MAX_CLEANERS),
+        config,
+    });
+    let cell = Rc::new(Cell::new(&host, &shared.config));
+    let gateway = Rc::new(Gateway { shared, cell, routes: Routes::default(), budget: Budget::default() });
+
+    let _lease = host.spawn_scoped(cell::keep_lease(gateway.clone()));
+    let _housekeeping = host.spawn_scoped(housekeeping::keep_house(gateway.clone()));
+    let _peers = host.spawn_scoped(front::serve_peers(gateway.clone(), peers));
+    let accepting: Vec<_> = clients
+        .into_iter()
+        .map(|listener| host.spawn_scoped(front::serve_clients(gateway.clone(), listener)))
+        .collect();
+    shutdown.await;
+
+    drop(accepting);
+    let _ = host.timeout(FAREWELL, join_all(gateway.routes.all().iter().map(|route| route.leave()))).await;
+    Ok(())
+}

@@ -1,0 +1,54 @@
+//! Where an extent ends, when its writer has gone without sealing it.
+//!
+//! The end must not be before the last acknowledged slot. A witness has every such slot, and knows that it
+//! does. Any other copy may have been wiped, rolled back or damaged, and then looks merely short.
+
+use weir_wire::node::Fenced;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Answer {
+    Fenced(Fenced),
+    /// The operator has given the node up.
+    WrittenOff,
+    Silent,
+}
+
+impl Answer {
+    pub fn fenced(&self) -> Option<Fenced> {
+        if let Answer::Fenced(fenced) = self { Some(*fenced) } else { None }
+    }
+}
+
+/// Takes one answer for each copy. None means that they do not settle it yet.
+pub fn find_end(answers: &[Answer]) -> Option<u32> {
+    let copies = || answers.iter().filter_map(Answer::fenced);
+    // What the shortest witness lacks was never acknowledged, and now that it is fenced never will be.
+    let shortest_witness = copies().filter(|copy| copy.witness).map(|copy| copy.slots).min();
+    let longest = || copies().map(|copy| copy.slots).max().unwrap_or(0);
+    shortest_witness.or_else(|| (!answers.contains(&Answer::Silent)).then(longest))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn copy(slots: u32, witness: bool) -> Answer {
+        Answer::Fenced(Fenced { slots, acknowledged_slots: 0, witness })
+    }
+
+    #[test]
+    fn one_witness_is_enough() {
+        assert_eq!(find_end(&[Answer::Silent, copy(2, false), copy(9, true)]), Some(9));
+    }
+
+    #[test]
+    fn a_rolled_back_copy_does_not_shorten_the_log() {
+        assert_eq!(find_end(&[copy(0, false), copy(9, false), copy(4, false)]), Some(9));
+    }
+
+    #[test]
+    fn without_a_witness_a_silent_copy_is_waited_for_until_it_is_written_off() {
+        assert_eq!(find_end(&[copy(4, false), Answer::Silent]), None);
+        assert_eq!(find_end(&[copy(4, false), Answer::WrittenOff]), Some(4));
+    }
+}

@@ -1,0 +1,126 @@
+//! A volume's log: what its records are, how they get onto nodes, and where it ends after a crash.
+//!
+//! A record is acknowledged once it, and all before it, is durable on every copy. It enters the map at that
+//! moment, so the map always equals a replay of a prefix of the log.
+
+pub mod end;
+mod pace;
+mod queue;
+mod record;
+mod sealer;
+mod tail;
+mod writer;
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+
+use bytes::Bytes;
+pub use queue::Need;
+use queue::{Entry, Queue, Submission};
+pub use record::{MAX_TRIM_BLOCKS, Record};
+pub use sealer::keep_sealing;
+use weir_core::{ExtentNumber, Heat, slot};
+use weir_host::Signal;
+pub use writer::keep_writing;
+
+use crate::map::Location;
+use crate::volume::{Caller, IoError};
+
+/// No more is sent and unacknowledged at once.
+pub const WINDOW_SLOTS: u32 = 4096;
+
+/// The log as the rest of a volume sees it. The writer's task has the open extents.
+pub struct Log {
+    /// None once the volume has closed.
+    queue: RefCell<Option<Queue>>,
+    /// Every record before this is in the map, and none after it.
+    applied: Cell<Location>,
+    unacknowledged_slots: Cell<u32>,
+    open_extents: Cell<usize>,
+    /// The open extents should be sealed as soon as nothing is in flight.
+    wants_rest: Cell<bool>,
+    /// Open extents that should take no more, busy or not.
+    to_close: RefCell<Vec<ExtentNumber>>,
+    to_seal: RefCell<Vec<(ExtentNumber, u32)>>,
+    for_writer: Signal,
+    for_sealer: Signal,
+    sealed: Signal,
+}
+
+impl Log {
+    pub fn new() -> Self {
+        Self {
+            queue: RefCell::new(Some(Queue::default())),
+            applied: Cell::new(Location::ORIGIN),
+            unacknowledged_slots: Cell::new(0),
+            open_extents: Cell::new(0),
+            wants_rest: Cell::new(false),
+            to_close: RefCell::default(),
+            to_seal: RefCell::default(),
+            for_writer: Signal::default(),
+            for_sealer: Signal::default(),
+            sealed: Signal::default(),
+        }
+    }
+
+    /// Returns once the records are durable and in the map, whose leaves the caller holds until then. Without
+    /// a `caller` the records are the gateway's own, and their locations are returned.
+    pub async fn append(
+        &self,
+        slots: Bytes,
+        heat: Vec<Heat>,
+        need: Need,
+        caller: Option<Rc<dyn Caller>>,
+    ) -> Result<Vec<Location>, IoError> {
+        let submission = Submission::new(caller, slot::count(&slots));
+        if !slots.is_empty() {
+            let entry = Entry { slots, heat, need, submission: submission.clone(), was_sent: false };
+            self.queue.borrow_mut().as_mut().ok_or(IoError::Closed)?.push(entry);
+            self.for_writer.raise();
+        }
+        submission.outcome().await
+    }
+
+    pub fn applied(&self) -> Location {
+        self.applied.get()
+    }
+
+    /// Declares that no record will ever again be put in an extent below `next`.
+    pub fn skip_to(&self, next: ExtentNumber) {
+        self.applied.set(self.applied.get().max(Location::new(next, 0)));
+    }
+
+    /// Whether every record that was submitted is in the map or has failed.
+    pub fn is_quiet(&self) -> bool {
+        self.unacknowledged_slots.get() == 0 && self.queue.borrow().as_ref().is_none_or(Queue::is_empty)
+    }
+
+    pub fn has_open_extents(&self) -> bool {
+        self.open_extents.get() > 0
+    }
+
+    /// Has the writer look again at the cell's space and nodes.
+    pub fn stir(&self) {
+        self.for_writer.raise();
+    }
+
+    /// Has the open extents sealed. None is opened until the next record.
+    pub fn rest(&self) {
+        self.wants_rest.set(true);
+        self.stir();
+    }
+
+    pub fn move_on_from(&self, extent: ExtentNumber) {
+        self.to_close.borrow_mut().push(extent);
+        self.stir();
+    }
+
+    pub async fn all_sealed(&self) {
+        self.sealed.until(|| !self.has_open_extents() && self.to_seal.borrow().is_empty()).await;
+    }
+
+    /// Fails all that is queued, and all that comes later.
+    pub fn close(&self) {
+        self.queue.take();
+    }
+}

@@ -1,0 +1,42 @@
+//! How fast a volume writes, and so how large its extents should be and when to open the next.
+
+use std::time::Duration;
+
+use weir_host::Instant;
+
+/// The rate is an average over about this long.
+const MEMORY: Duration = Duration::from_secs(2);
+/// An extent should last about this long.
+const LIFETIME: Duration = Duration::from_secs(10);
+/// Room for this long is opened ahead of need, which also rides out a controller's failover.
+const LEAD: Duration = Duration::from_secs(3);
+const MIN_SLOTS: u32 = 64;
+
+#[derive(Default)]
+pub struct Pace {
+    recent_slots: f32,
+    as_of: Instant,
+}
+
+impl Pace {
+    pub fn note(&mut self, now: Instant, slots: u32) {
+        self.recent_slots = self.decayed(now) + slots as f32;
+        self.as_of = now;
+    }
+
+    pub fn extent_slots(&self, now: Instant, most: u32) -> u32 {
+        self.slots_in(now, LIFETIME).max(MIN_SLOTS).min(most)
+    }
+
+    pub fn wants_more_than(&self, now: Instant, room_slots: u32, most: u32) -> bool {
+        room_slots < self.slots_in(now, LEAD).min(most)
+    }
+
+    fn slots_in(&self, now: Instant, period: Duration) -> u32 {
+        (self.decayed(now) * period.div_duration_f32(MEMORY)) as u32
+    }
+
+    fn decayed(&self, now: Instant) -> f32 {
+        self.recent_slots * (-(now - self.as_of).div_duration_f32(MEMORY)).exp()
+    }
+}

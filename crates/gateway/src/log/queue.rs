@@ -1,0 +1,155 @@
+//! Records that wait for the log, and which of them may go next.
+
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
+use std::rc::Rc;
+
+use bytes::Bytes;
+use weir_core::Heat;
+use weir_core::slot::{self, SLOT_BYTES};
+use weir_host::Signal;
+use weir_wire::control::{Grade, Intake};
+
+use crate::map::Location;
+use crate::volume::{Caller, IoError};
+
+/// What a run of records asks of the cell's space.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Need {
+    /// Trims, checkpoints, and whatever has been in the log once. Never refused, and never behind a write.
+    Upkeep,
+    Overwrite,
+    NewBlocks,
+}
+
+/// One call's records, however the log splits them up.
+pub struct Submission {
+    /// Its records are dropped if it hangs up before they are sent.
+    pub caller: Option<Rc<dyn Caller>>,
+    unsettled_slots: Cell<u32>,
+    failure: Cell<Option<IoError>>,
+    /// Where the slots went. Kept only for the gateway's own records.
+    locations: RefCell<Vec<Location>>,
+    settled: Signal,
+}
+
+impl Submission {
+    pub fn new(caller: Option<Rc<dyn Caller>>, slots: u32) -> Rc<Self> {
+        let (failure, locations, settled) = Default::default();
+        Rc::new(Self { caller, unsettled_slots: Cell::new(slots), failure, locations, settled })
+    }
+
+    /// Waits until none of its slots is in the log's hands, even if some have failed.
+    pub async fn outcome(&self) -> Result<Vec<Location>, IoError> {
+        self.settled.until(|| self.unsettled_slots.get() == 0).await;
+        self.failure.get().map_or_else(|| Ok(self.locations.take()), Err)
+    }
+}
+
+/// Consecutive slots of a submission. Dropping it unsettled fails the submission.
+pub struct Entry {
+    pub slots: Bytes,
+    /// One for each slot, or empty.
+    pub heat: Vec<Heat>,
+    pub need: Need,
+    pub submission: Rc<Submission>,
+    /// Whether it has been in the log. It may then be replayed, so it must not be dropped or overtaken.
+    pub was_sent: bool,
+}
+
+impl Entry {
+    pub fn count(&self) -> u32 {
+        slot::count(&self.slots)
+    }
+
+    fn split_to(&mut self, count: u32) -> Entry {
+        let heat = self.heat.drain(..self.heat.len().min(count as usize)).collect();
+        let slots = self.slots.split_to(count as usize * SLOT_BYTES);
+        Entry { slots, heat, submission: self.submission.clone(), ..*self }
+    }
+
+    pub fn settle(&mut self, outcome: Result<Location, IoError>) {
+        let (submission, count) = (&self.submission, self.count());
+        match outcome {
+            Ok(_) if submission.caller.is_some() => {}
+            Ok(first) => submission.locations.borrow_mut().extend((0..count).map(|slot| first.plus(slot))),
+            Err(error) => submission.failure.set(submission.failure.get().or(Some(error))),
+        }
+        self.slots.clear();
+        submission.unsettled_slots.set(submission.unsettled_slots.get() - count);
+        submission.settled.raise();
+    }
+
+    fn is_abandoned(&self) -> bool {
+        !self.was_sent && self.submission.caller.as_ref().is_some_and(|caller| caller.has_hung_up())
+    }
+}
+
+impl Drop for Entry {
+    fn drop(&mut self) {
+        if !self.slots.is_empty() {
+            self.settle(Err(IoError::Closed));
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Queue {
+    upkeep: VecDeque<Entry>,
+    writes: VecDeque<Entry>,
+}
+
+/// The extent that the next slots would go to.
+#[derive(Clone, Copy)]
+pub struct Room {
+    pub grade: Grade,
+    pub slots: u32,
+}
+
+impl Queue {
+    pub fn push(&mut self, entry: Entry) {
+        if entry.need == Need::Upkeep { &mut self.upkeep } else { &mut self.writes }.push_back(entry);
+    }
+
+    /// Takes back entries that were sent and not acknowledged. They go first, in the same order.
+    pub fn put_back(&mut self, entries: impl DoubleEndedIterator<Item = Entry>) {
+        entries.rev().for_each(|entry| self.upkeep.push_front(entry));
+    }
+
+    pub fn upkeep_slots(&self) -> u32 {
+        self.upkeep.iter().map(Entry::count).sum()
+    }
+
+    pub fn write_slots(&self) -> u32 {
+        self.writes.iter().map(Entry::count).sum()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.upkeep.is_empty() && self.writes.is_empty()
+    }
+
+    /// The next slots that may go into `room`. On the way it fails what never may.
+    pub fn next(&mut self, room: Option<Room>, intake: Intake) -> Option<Entry> {
+        while self.upkeep.pop_front_if(|entry| entry.is_abandoned()).is_some() {}
+        while let Some(write) = self.writes.front_mut() {
+            let has_grant = room.is_some_and(|room| room.grade == Grade::NewBlocks);
+            match intake {
+                _ if write.is_abandoned() => {}
+                Intake::Nothing => write.settle(Err(IoError::NoSpace)),
+                Intake::Overwrites if write.need == Need::NewBlocks && !has_grant => {
+                    write.settle(Err(IoError::NoSpace))
+                }
+                _ => break,
+            }
+            self.writes.pop_front();
+        }
+        let room = room.filter(|room| room.slots > 0)?;
+        let takes_writes = room.grade > Grade::Upkeep && intake != Intake::Paused;
+        let lane = if takes_writes && self.upkeep.is_empty() { &mut self.writes } else { &mut self.upkeep };
+        let front = lane.front_mut()?;
+        let mut entry =
+            if front.count() > room.slots { front.split_to(room.slots) } else { lane.pop_front()? };
+        entry.was_sent = true;
+        Some(entry)
+    }
+}

@@ -1,0 +1,150 @@
+//! An extent that the log has open, and the appends on their way to it.
+
+use std::rc::Rc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use futures::FutureExt;
+use smallvec::SmallVec;
+use weir_core::{ExtentNumber, Incarnation, NodeId, PieceId};
+use weir_host::Instant;
+use weir_wire::control::{ExtentState, Grade};
+use weir_wire::node::Append;
+use weir_wire::rpc::Pending;
+
+use super::queue::Entry;
+use crate::cell::{Node, Nodes};
+use crate::map::Location;
+use crate::volume::Placed;
+
+/// The controller may have placed an extent by newer knowledge than our view of the nodes has.
+const VIEW_LAG: Duration = Duration::from_secs(1);
+
+struct Copy {
+    piece: PieceId,
+    node: Rc<Node>,
+    incarnation: Incarnation,
+    /// We asked to avoid this node, and there was no other.
+    unavoidable: bool,
+}
+
+pub struct Tail {
+    pub number: ExtentNumber,
+    pub grade: Grade,
+    pub acknowledged: u32,
+    sent: u32,
+    capacity: u32,
+    closed: bool,
+    opened_at: Instant,
+    copies: SmallVec<[Copy; 3]>,
+}
+
+impl Tail {
+    pub fn new(placed: &Placed, nodes: &Nodes, now: Instant) -> Self {
+        let (capacity, incarnations) = match &placed.extent.state {
+            ExtentState::Open { capacity_slots, incarnations } => (*capacity_slots, &incarnations[..]),
+            ExtentState::Sealed { .. } => (0, &[][..]),
+        };
+        let copies =
+            placed.extent.layout.pieces().iter().zip(incarnations).map(|(piece, &incarnation)| Copy {
+                piece: piece.id,
+                node: nodes.get(piece.node),
+                incarnation,
+                unavoidable: placed.avoided.contains(&piece.node),
+            });
+        let (number, grade, copies) = (placed.extent.number, placed.grade, copies.collect());
+        Self { number, grade, acknowledged: 0, sent: 0, capacity, closed: false, opened_at: now, copies }
+    }
+
+    pub fn room(&self) -> u32 {
+        if self.closed { 0 } else { self.capacity - self.sent }
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.room() == 0 && self.acknowledged == self.sent
+    }
+
+    pub fn close(&mut self) {
+        self.closed = true;
+    }
+
+    /// Gives up on what is in flight, and on the extent if there was any.
+    pub fn abandon_flights(&mut self) {
+        self.closed |= self.sent > self.acknowledged;
+        self.sent = self.acknowledged;
+    }
+
+    pub fn uses(&self, node: NodeId) -> bool {
+        self.copies.iter().any(|copy| copy.node.id == node)
+    }
+
+    /// Whether the log would do better in another extent.
+    pub fn is_ailing(&self, now: Instant) -> bool {
+        let view_is_newer = now - self.opened_at > VIEW_LAG;
+        self.copies.iter().any(|copy| {
+            (copy.node.is_shunned() && !copy.unavoidable)
+                || (view_is_newer && !copy.node.takes_appends_as(copy.incarnation))
+        })
+    }
+
+    pub fn send(&mut self, entry: Entry, now: Instant) -> Flight {
+        // Only the copy that this gateway will read from is told what is hot.
+        let reader =
+            self.copies.iter().enumerate().min_by_key(|(_, copy)| copy.node.rank()).map(|(at, _)| at);
+        let append = |(index, copy): (usize, &Copy)| {
+            let call = Append {
+                piece: copy.piece,
+                incarnation: copy.incarnation,
+                capacity_slots: self.capacity,
+                at: self.sent,
+                acknowledged_slots: self.acknowledged,
+                heat: if Some(index) == reader { entry.heat.clone() } else { Vec::new() },
+            };
+            (copy.node.clone(), copy.node.call(&call, entry.slots.clone()))
+        };
+        let unanswered = self.copies.iter().enumerate().map(append).collect();
+        let at = Location::new(self.number, self.sent);
+        self.sent += entry.count();
+        Flight { entry, at, sent_at: now, unanswered, any_answered: false }
+    }
+}
+
+/// One append to every copy.
+pub struct Flight {
+    pub entry: Entry,
+    pub at: Location,
+    pub sent_at: Instant,
+    pub any_answered: bool,
+    unanswered: SmallVec<[(Rc<Node>, Pending<Append>); 3]>,
+}
+
+impl Flight {
+    /// Ready when every copy has it, or one has refused.
+    pub fn poll(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), Rc<Node>>> {
+        let mut refused = None;
+        self.unanswered.retain(|(node, pending)| {
+            match pending.poll_unpin(cx) {
+                Poll::Pending => return true,
+                Poll::Ready(Ok((Ok(()), _))) => self.any_answered = true,
+                Poll::Ready(Ok((Err(error), _))) => {
+                    tracing::debug!(node = %node.id, at = ?self.at, %error, "an append was refused");
+                    refused = Some(node.clone());
+                }
+                Poll::Ready(Err(_)) => {
+                    node.lost_contact();
+                    refused = Some(node.clone());
+                }
+            }
+            false
+        });
+        match refused {
+            Some(node) => Poll::Ready(Err(node)),
+            None if self.unanswered.is_empty() => Poll::Ready(Ok(())),
+            None => Poll::Pending,
+        }
+    }
+
+    pub fn laggards(&self) -> Vec<Rc<Node>> {
+        self.unanswered.iter().map(|(node, _)| node.clone()).collect()
+    }
+}

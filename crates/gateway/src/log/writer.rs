@@ -1,0 +1,235 @@
+//! The task that turns queued records into acknowledged ones.
+//!
+//! It never waits for a node to recover. When a copy is late or refuses, every extent with unacknowledged
+//! records is ended at its acknowledged length, and those records go first into the next.
+
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::rc::Rc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::LocalBoxFuture;
+use weir_core::{ExtentNumber, NodeId};
+use weir_host::{Instant, Sleep};
+use weir_wire::control::{Grade, Intake, Purpose};
+
+use super::WINDOW_SLOTS;
+use super::pace::Pace;
+use super::queue::{Queue, Room};
+use super::tail::{Flight, Tail};
+use crate::cell::Node;
+use crate::volume::{IoError, Placed, Volume};
+
+const MAX_APPEND_SLOTS: u32 = 256;
+const RETRY_WHEN_FULL: Duration = Duration::from_millis(5);
+const MAX_RETRY_WHEN_FULL: Duration = Duration::from_millis(80);
+/// Patience doubles with each extent in a row that takes nothing, up to this many times.
+const MAX_DOUBLINGS: u32 = 5;
+/// When no copy has answered, the fault is more likely ours than theirs.
+const PATIENCE_WITH_ALL: u32 = 3;
+
+pub async fn keep_writing(volume: Rc<Volume>) -> Result<(), IoError> {
+    let mut writer = Writer {
+        tails: VecDeque::new(),
+        flights: VecDeque::new(),
+        opening: None,
+        pace: Pace::default(),
+        progressed_at: Instant::default(),
+        setbacks: 0,
+        refusals: 0,
+        blamed: Vec::new(),
+        alarm: None,
+        volume,
+    };
+    poll_fn(|cx| writer.poll(cx)).await
+}
+
+struct Writer {
+    volume: Rc<Volume>,
+    /// In log order: those that wait for acknowledgements, the one being filled, and a spare.
+    tails: VecDeque<Tail>,
+    flights: VecDeque<Flight>,
+    opening: Option<LocalBoxFuture<'static, Result<Option<Placed>, IoError>>>,
+    pace: Pace,
+    progressed_at: Instant,
+    /// Failures since the last acknowledgement.
+    setbacks: u32,
+    /// Openings in a row for which there was no room.
+    refusals: u32,
+    /// The nodes behind the last failure.
+    blamed: Vec<NodeId>,
+    alarm: Option<(Instant, Sleep)>,
+}
+
+impl Writer {
+    fn poll(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), IoError>> {
+        let volume = self.volume.clone();
+        volume.log.for_writer.register(cx);
+        loop {
+            let now = volume.host().now();
+            self.take_opened(cx, now)?;
+            let mut queue = volume.log.queue.borrow_mut();
+            let queue = queue.as_mut().ok_or(IoError::Closed)?;
+            self.take_answers(cx, queue, now);
+            let sent = self.send(queue, now);
+            self.retire_finished(queue);
+            if !(self.open_if_needed(queue, now) || sent || self.is_overdue(cx, queue)) {
+                return Poll::Pending;
+            }
+        }
+    }
+
+    fn take_opened(&mut self, cx: &mut Context<'_>, now: Instant) -> Result<(), IoError> {
+        let Some(Poll::Ready(opened)) = self.opening.as_mut().map(|opening| opening.poll_unpin(cx)) else {
+            return Ok(());
+        };
+        self.opening = None;
+        let Some(placed) = opened? else {
+            self.refusals += 1;
+            return Ok(());
+        };
+        self.refusals = 0;
+        // An extent that takes only upkeep must not keep writes from one that takes them too.
+        self.tails.iter_mut().filter(|tail| tail.grade == Grade::Upkeep).for_each(Tail::close);
+        self.tails.push_back(Tail::new(&placed, &self.volume.cell.nodes, now));
+        Ok(())
+    }
+
+    fn take_answers(&mut self, cx: &mut Context<'_>, queue: &mut Queue, now: Instant) {
+        while let Some(Poll::Ready(answer)) = self.flights.front_mut().map(|flight| flight.poll(cx)) {
+            if let Err(node) = answer {
+                return self.abandon_flights(queue, &[node]);
+            }
+            let Flight { mut entry, at, sent_at, .. } =
+                self.flights.pop_front().expect("it has just answered");
+            let tail = self.tails.iter_mut().find(|tail| tail.number == at.extent());
+            tail.expect("an extent stays open while it has flights").acknowledged += entry.count();
+
+            let (volume, log) = (&self.volume, &self.volume.log);
+            volume.apply(&entry.slots, at, &entry.heat);
+            log.applied.set(at.plus(entry.count()));
+            log.unacknowledged_slots.set(log.unacknowledged_slots.get() - entry.count());
+            volume.cell.nodes.note_append(now - sent_at.max(self.progressed_at));
+            (self.progressed_at, self.setbacks) = (now, 0);
+            self.blamed.clear();
+            entry.settle(Ok(at));
+        }
+    }
+
+    fn abandon_flights(&mut self, queue: &mut Queue, culprits: &[Rc<Node>]) {
+        self.setbacks += 1;
+        self.blamed = culprits.iter().map(|node| node.id).collect();
+        tracing::debug!(volume = %self.volume.info.id, blamed = ?self.blamed, "moving the log to another extent");
+        for tail in &mut self.tails {
+            tail.abandon_flights();
+            if self.blamed.iter().any(|&node| tail.uses(node)) {
+                tail.close();
+            }
+        }
+        queue.put_back(self.flights.drain(..).map(|flight| flight.entry));
+        self.volume.log.unacknowledged_slots.set(0);
+    }
+
+    fn send(&mut self, queue: &mut Queue, now: Instant) -> bool {
+        let (log, intake) = (&self.volume.log, self.volume.intake());
+        let unwanted = log.to_close.take();
+        self.tails
+            .iter_mut()
+            .filter(|tail| tail.is_ailing(now) || unwanted.contains(&tail.number))
+            .for_each(Tail::close);
+        let before = self.flights.len();
+        loop {
+            let tail = self.tails.iter_mut().find(|tail| tail.room() > 0);
+            let window_is_open = log.unacknowledged_slots.get() + MAX_APPEND_SLOTS <= WINDOW_SLOTS;
+            let most = if window_is_open { MAX_APPEND_SLOTS } else { 0 };
+            let room = tail.as_ref().map(|tail| Room { grade: tail.grade, slots: tail.room().min(most) });
+            let (Some(entry), Some(tail)) = (queue.next(room, intake), tail) else {
+                return self.flights.len() > before;
+            };
+            self.pace.note(now, entry.count());
+            log.unacknowledged_slots.set(log.unacknowledged_slots.get() + entry.count());
+            self.flights.push_back(tail.send(entry, now));
+        }
+    }
+
+    fn retire_finished(&mut self, queue: &Queue) {
+        let log = &self.volume.log;
+        if log.wants_rest.get() && queue.is_empty() && self.flights.is_empty() {
+            self.tails.iter_mut().for_each(Tail::close);
+            self.pace = Pace::default();
+            log.wants_rest.set(self.opening.is_some());
+        }
+        while let Some(tail) = self.tails.pop_front_if(|tail| tail.is_finished()) {
+            log.skip_to(ExtentNumber(tail.number.0 + 1));
+            log.to_seal.borrow_mut().push((tail.number, tail.acknowledged));
+            log.for_sealer.raise();
+        }
+        // A spare that has gone bad must not wait behind an extent that is filling slowly.
+        while let Some(spare) = self.tails.pop_back_if(|tail| tail.is_finished() && tail.acknowledged == 0) {
+            log.to_seal.borrow_mut().push((spare.number, 0));
+            log.for_sealer.raise();
+        }
+        log.open_extents.set(self.tails.len() + usize::from(self.opening.is_some()));
+        log.sealed.raise();
+    }
+
+    fn open_if_needed(&mut self, queue: &Queue, now: Instant) -> bool {
+        if self.opening.is_some() {
+            return false;
+        }
+        let volume = self.volume.clone();
+        let room = |least| self.tails.iter().filter(|tail| tail.grade >= least).map(Tail::room).sum::<u32>();
+        let (most, intake) = (volume.max_extent_slots(), volume.intake());
+        let takes_writes = matches!(intake, Intake::Everything | Intake::Overwrites);
+        let (upkeep, writes) = (queue.upkeep_slots(), if takes_writes { queue.write_slots() } else { 0 });
+        let ahead_of_need = takes_writes
+            && !self.flights.is_empty()
+            && !volume.cell.space().pressed
+            && self.pace.wants_more_than(now, room(Grade::Overwrites), most);
+        let purpose = match () {
+            _ if upkeep > 0 && room(Grade::Upkeep) == 0 => Purpose::Upkeep,
+            _ if (writes > 0 && room(Grade::Overwrites) == 0) || ahead_of_need => Purpose::Writes,
+            _ => return false,
+        };
+        let slots = self.pace.extent_slots(now, most).max((upkeep + writes).min(most));
+        let delay = match self.refusals.max(self.setbacks.saturating_sub(1)) {
+            0 => Duration::ZERO,
+            tries => (RETRY_WHEN_FULL * (1 << (tries - 1).min(MAX_DOUBLINGS))).min(MAX_RETRY_WHEN_FULL),
+        };
+        let blamed = self.blamed.clone();
+        self.opening = Some(Box::pin(async move {
+            volume.host().sleep(delay).await;
+            volume.open(purpose, slots, blamed).await
+        }));
+        true
+    }
+
+    /// Gives up on the oldest flight if it is late, and otherwise sees to it that we are woken when it will be.
+    fn is_overdue(&mut self, cx: &mut Context<'_>, queue: &mut Queue) -> bool {
+        let Some(oldest) = self.flights.front() else {
+            self.alarm = None;
+            return false;
+        };
+        let patience = self.volume.cell.nodes.patience() * (1 << self.setbacks.min(MAX_DOUBLINGS));
+        let patience = if oldest.any_answered { patience } else { patience * PATIENCE_WITH_ALL };
+        let due = oldest.sent_at.max(self.progressed_at) + patience;
+        let host = self.volume.host();
+        // An alarm that is early is left alone: it costs less to look again than to move it for each append.
+        if self.alarm.as_ref().is_none_or(|(at, _)| *at > due.max(host.now() + patience / 2)) {
+            self.alarm = Some((due, host.sleep_until(due)));
+        }
+        let Some((rang_for, _)) = self.alarm.take_if(|(_, alarm)| alarm.poll_unpin(cx).is_ready()) else {
+            return false;
+        };
+        if let Some(grace) = host.grace_after(rang_for) {
+            self.alarm = Some((grace, host.sleep_until(grace)));
+        } else if rang_for >= due {
+            let laggards = oldest.laggards();
+            laggards.iter().for_each(Node::doubt);
+            self.abandon_flights(queue, &laggards);
+        }
+        true
+    }
+}

@@ -1,0 +1,44 @@
+//! Keeping leaves in memory for a change that is on its way.
+
+use std::cell::RefCell;
+use std::collections::hash_map::Entry;
+use std::ops::Range;
+use std::rc::Rc;
+
+use rustc_hash::FxHashMap;
+
+#[derive(Clone, Default)]
+pub(super) struct Holds(Rc<RefCell<FxHashMap<u64, u32>>>);
+
+/// While it lasts, these leaves are not evicted. They need not be loaded yet, or exist.
+#[must_use]
+pub struct Hold {
+    holds: Holds,
+    leaves: Range<u64>,
+}
+
+impl Holds {
+    pub fn hold(&self, leaves: Range<u64>) -> Hold {
+        let mut counts = self.0.borrow_mut();
+        leaves.clone().for_each(|leaf| *counts.entry(leaf).or_default() += 1);
+        Hold { holds: self.clone(), leaves }
+    }
+
+    pub fn leaves(&self) -> Vec<u64> {
+        self.0.borrow().keys().copied().collect()
+    }
+}
+
+impl Drop for Hold {
+    fn drop(&mut self) {
+        let mut counts = self.holds.0.borrow_mut();
+        for leaf in self.leaves.clone() {
+            if let Entry::Occupied(mut count) = counts.entry(leaf) {
+                *count.get_mut() -= 1;
+                if *count.get() == 0 {
+                    count.remove();
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,45 @@
+//! A slot of a volume's extent.
+
+use std::fmt;
+use std::num::NonZeroU64;
+
+use serde::{Deserialize, Serialize};
+use weir_core::ExtentNumber;
+
+const SLOT_BITS: u32 = 20;
+
+/// Ordered as the log is. Extent numbers start at 1, so an `Option` of this is still eight bytes.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Location(NonZeroU64);
+
+impl Location {
+    /// Before all that a log can hold.
+    pub const ORIGIN: Location = Location(NonZeroU64::new(1 << SLOT_BITS).unwrap());
+
+    pub fn new(extent: ExtentNumber, slot: u32) -> Self {
+        Self::checked(extent, slot).expect("extent numbers and lengths are checked on arrival")
+    }
+
+    pub fn checked(extent: ExtentNumber, slot: u32) -> Option<Self> {
+        let fits = (1..1 << (64 - SLOT_BITS)).contains(&extent.0) && slot < 1 << SLOT_BITS;
+        NonZeroU64::new(extent.0 << SLOT_BITS | u64::from(slot)).filter(|_| fits).map(Self)
+    }
+
+    pub fn extent(self) -> ExtentNumber {
+        ExtentNumber(self.0.get() >> SLOT_BITS)
+    }
+
+    pub fn slot(self) -> u32 {
+        self.0.get() as u32 % (1 << SLOT_BITS)
+    }
+
+    pub fn plus(self, slots: u32) -> Self {
+        Self(self.0.saturating_add(slots.into()))
+    }
+}
+
+impl fmt::Debug for Location {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}:{}", self.extent(), self.slot())
+    }
+}

@@ -1,0 +1,253 @@
+//! The block map: where each block of a volume lives. It does no I/O, and says which page it is missing.
+//!
+//! It is a copy-on-write tree of fixed shape: a [`Summary`] that is always in memory, index pages, and leaves.
+//!
+//! Invariants:
+//! - A page that is not in memory is as its parent's entry has it. Changed pages stay until they are stored.
+//! - A leaf in memory has its index page in memory.
+//! - Usage counts exactly what the tree refers to, so an extent with none is not needed by it.
+
+mod holds;
+mod location;
+pub mod page;
+mod summary;
+#[cfg(test)]
+mod tests;
+
+use std::cell::Cell;
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+pub use holds::Hold;
+use holds::Holds;
+pub use location::Location;
+use page::{Entries, FANOUT, StoredPage};
+pub use page::{Malformed, PageKey};
+use rustc_hash::{FxHashMap, FxHashSet};
+pub use summary::{Root, Summary, Usage};
+use weir_core::slot::BLOCK_BYTES;
+
+/// What a page in memory costs.
+pub const PAGE_MEMORY_BYTES: u64 = size_of::<Entries>() as u64 + 64;
+
+#[derive(Default)]
+pub struct BlockMap {
+    summary: Summary,
+    pages: FxHashMap<PageKey, Page>,
+    changed: BTreeSet<PageKey>,
+    holds: Holds,
+}
+
+struct Page {
+    entries: Box<Entries>,
+    /// The size of the version that the parent refers to.
+    stored_bytes: u32,
+    recently_used: Cell<bool>,
+}
+
+/// A page that must be read and [installed](BlockMap::install) first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Missing {
+    pub key: PageKey,
+    pub location: Location,
+}
+
+/// The cleaner's copy of a block.
+#[derive(Clone, Copy, Debug)]
+pub struct Move {
+    pub block: u64,
+    pub from: Location,
+    pub to: Location,
+}
+
+/// A checkpoint under way. The map goes on changing, and this stays as it was when the checkpoint began.
+pub struct Snapshot {
+    pub summary: Summary,
+    holds: Vec<Hold>,
+}
+
+/// A page to store. One that has become empty has no bytes.
+pub struct Change {
+    pub key: PageKey,
+    pub encoded: Option<Vec<u8>>,
+}
+
+pub fn leaves_of(blocks: &Range<u64>) -> Range<u64> {
+    blocks.start / FANOUT..blocks.end.div_ceil(FANOUT)
+}
+
+impl BlockMap {
+    pub fn new(summary: Summary) -> Self {
+        Self { summary, ..Self::default() }
+    }
+
+    pub fn summary(&self) -> &Summary {
+        &self.summary
+    }
+
+    pub fn pages_in_memory(&self) -> usize {
+        self.pages.len()
+    }
+
+    pub fn changed_pages(&self) -> usize {
+        self.changed.len()
+    }
+
+    pub fn hold(&self, leaves: Range<u64>) -> Hold {
+        self.holds.hold(leaves)
+    }
+
+    /// None if there is nothing under the page.
+    pub fn page(&self, key: PageKey) -> Result<Option<&Entries>, Missing> {
+        if let Some(page) = self.pages.get(&key) {
+            page.recently_used.set(true);
+            return Ok(Some(&page.entries));
+        }
+        if let Some(location) = self.stored_at(key)? { Err(Missing { key, location }) } else { Ok(None) }
+    }
+
+    pub fn stored_at(&self, key: PageKey) -> Result<Option<Location>, Missing> {
+        Ok(match key {
+            PageKey::Index(index) => self.summary.directory.get(&index).copied(),
+            PageKey::Leaf(leaf) => {
+                self.page(PageKey::Index(leaf / FANOUT))?.and_then(|page| page[within(leaf)])
+            }
+        })
+    }
+
+    pub fn locate(&self, block: u64) -> Result<Option<Location>, Missing> {
+        Ok(self.page(PageKey::Leaf(block / FANOUT))?.and_then(|leaf| leaf[within(block)]))
+    }
+
+    pub fn leaves_in_memory(&self) -> Vec<u64> {
+        self.pages
+            .keys()
+            .filter_map(|key| if let PageKey::Leaf(leaf) = key { Some(*leaf) } else { None })
+            .collect()
+    }
+
+    /// Takes in a page that was read from `location`, unless the map has moved on since.
+    pub fn install(&mut self, page: &StoredPage, location: Location) -> Result<(), Malformed> {
+        if self.page(page.key).err() == Some(Missing { key: page.key, location }) {
+            let (entries, stored_bytes) = (page.entries()?, page.stored_bytes);
+            self.pages.insert(page.key, Page { entries, stored_bytes, recently_used: Cell::new(true) });
+        }
+        Ok(())
+    }
+
+    /// Returns where the block was. Its leaf must be held and loaded.
+    pub fn set(&mut self, block: u64, location: Option<Location>) -> Option<Location> {
+        let old = self.locate(block).expect("a leaf is held and loaded before it is changed");
+        if old != location {
+            self.change(PageKey::Leaf(block / FANOUT)).entries[within(block)] = location;
+        }
+        if let Some(old) = old {
+            self.summary.usage.lose(old, BLOCK_BYTES as u32);
+            self.summary.stored_blocks = self.summary.stored_blocks.saturating_sub(1);
+        }
+        if let Some(new) = location {
+            self.summary.usage.gain(new, BLOCK_BYTES as u32);
+            self.summary.stored_blocks = self.summary.stored_blocks.saturating_add(1);
+        }
+        old
+    }
+
+    /// Points the map at the cleaner's copy, unless the guest has rewritten or trimmed the block since.
+    pub fn adopt(&mut self, moved: Move) -> bool {
+        // The copy holds the bytes that the cleaner read. After a rewrite, it would bring them back.
+        let current = self.locate(moved.block) == Ok(Some(moved.from));
+        if current {
+            self.set(moved.block, Some(moved.to));
+        }
+        current
+    }
+
+    /// Has the next checkpoint store a page again, if the version at `location` is still the current one.
+    pub fn evacuate(&mut self, key: PageKey, location: Location) -> Result<(), Missing> {
+        if self.stored_at(key)? == Some(location) {
+            self.page(key)?;
+            self.change(key);
+        }
+        Ok(())
+    }
+
+    /// The page must be in memory, or have nothing under it.
+    fn change(&mut self, key: PageKey) -> &mut Page {
+        if self.changed.insert(key)
+            && let PageKey::Leaf(leaf) = key
+        {
+            self.pages.entry(PageKey::Index(leaf / FANOUT)).or_insert_with(Page::empty);
+        }
+        self.pages.entry(key).or_insert_with(Page::empty)
+    }
+
+    /// Begins a checkpoint with the changed leaves. Store them and report each as [`Self::stored`], then do the
+    /// same with [`Self::changed_indexes`]. The snapshot's summary then describes the stored tree.
+    pub fn snapshot(&mut self) -> (Snapshot, Vec<Change>) {
+        let changes = self.take_changes(|key| matches!(key, PageKey::Leaf(_)));
+        let leaves =
+            changes.iter().map(|Change { key: PageKey::Leaf(n) | PageKey::Index(n), .. }| *n..*n + 1);
+        (
+            Snapshot { summary: self.summary.clone(), holds: leaves.map(|leaf| self.hold(leaf)).collect() },
+            changes,
+        )
+    }
+
+    pub fn changed_indexes(&mut self, snapshot: &mut Snapshot) -> Vec<Change> {
+        let changes = self.take_changes(|key| matches!(key, PageKey::Index(_)));
+        for Change { key: PageKey::Leaf(n) | PageKey::Index(n), .. } in &changes {
+            snapshot.holds.push(self.hold(n * FANOUT..n * FANOUT + 1));
+        }
+        changes
+    }
+
+    fn take_changes(&mut self, wanted: impl Fn(&PageKey) -> bool) -> Vec<Change> {
+        let keys = self.changed.extract_if(.., wanted);
+        keys.map(|key| Change { key, encoded: page::encode(key, &self.pages[&key].entries) }).collect()
+    }
+
+    pub fn stored(&mut self, snapshot: &mut Snapshot, change: &Change, location: Option<Location>) {
+        let new_bytes = change.encoded.as_ref().map_or(0, |bytes| bytes.len() as u32);
+        let old = self.stored_at(change.key).expect("the snapshot holds the page, and so its parent");
+        let page = self.pages.get_mut(&change.key).expect("the snapshot holds the page");
+        let old_bytes = std::mem::replace(&mut page.stored_bytes, new_bytes);
+        for summary in [&mut self.summary, &mut snapshot.summary] {
+            old.inspect(|&old| summary.usage.lose(old, old_bytes));
+            location.inspect(|&new| summary.usage.gain(new, new_bytes));
+            match (change.key, location) {
+                (PageKey::Index(index), Some(new)) => drop(summary.directory.insert(index, new)),
+                (PageKey::Index(index), None) => drop(summary.directory.remove(&index)),
+                (PageKey::Leaf(_), _) => {}
+            }
+        }
+        if let PageKey::Leaf(leaf) = change.key {
+            self.change(PageKey::Index(leaf / FANOUT)).entries[within(leaf)] = location;
+        }
+    }
+
+    /// Drops the pages that can be read again and were not used since the last call. Returns how many.
+    pub fn evict_unused(&mut self) -> usize {
+        let before = self.pages.len();
+        let mut needed: FxHashSet<PageKey> = self.holds.leaves().into_iter().map(PageKey::Leaf).collect();
+        needed.extend(&self.changed);
+        needed.extend(self.pages.iter().filter(|(_, page)| page.recently_used.take()).map(|(key, _)| *key));
+        let parent = |key: &PageKey| {
+            if let PageKey::Leaf(leaf) = key { Some(PageKey::Index(leaf / FANOUT)) } else { None }
+        };
+        let parents: Vec<PageKey> = needed.iter().filter_map(parent).collect();
+        needed.extend(parents);
+        self.pages.retain(|key, _| needed.contains(key));
+        self.pages.shrink_to(2 * self.pages.len());
+        before - self.pages.len()
+    }
+}
+
+impl Page {
+    fn empty() -> Self {
+        Self { entries: Box::new([None; FANOUT as usize]), stored_bytes: 0, recently_used: Cell::new(true) }
+    }
+}
+
+fn within(number: u64) -> usize {
+    (number % FANOUT) as usize
+}

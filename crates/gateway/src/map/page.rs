@@ -1,0 +1,118 @@
+//! Map pages, in memory and as they are stored.
+//!
+//! A stored page is a list of runs, so it takes about ten bytes for a mebibyte that was written in order and
+//! about 1.3 KiB for one that is wholly fragmented. As many as fit share a slot. Each names itself, so a
+//! parent needs only the slot's location.
+
+use serde::{Deserialize, Serialize};
+use weir_core::ExtentNumber;
+use weir_core::slot::BLOCK_BYTES;
+
+use super::Location;
+
+/// Few enough that the worst page fits in a slot.
+pub const FANOUT: u64 = 256;
+
+pub type Entries = [Option<Location>; FANOUT as usize];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum PageKey {
+    /// Locates blocks.
+    Leaf(u64),
+    /// Locates leaves.
+    Index(u64),
+}
+
+impl PageKey {
+    /// Neighbouring blocks tend to lie in consecutive slots, and neighbouring leaves in the same one.
+    fn stride(self) -> u32 {
+        matches!(self, PageKey::Leaf(_)).into()
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Run {
+    /// Empty entries since the last run.
+    gap: u8,
+    more: u8,
+    extent_change: i64,
+    slot: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a stored part of the block map is malformed")]
+pub struct Malformed;
+
+/// None for a page with nothing in it, which is not stored.
+pub fn encode(key: PageKey, entries: &Entries) -> Option<Vec<u8>> {
+    let mut runs: Vec<Run> = Vec::new();
+    let mut last: Option<(usize, Location)> = None;
+    for (index, location) in entries.iter().enumerate().filter_map(|(index, entry)| Some((index, (*entry)?)))
+    {
+        match (runs.last_mut(), last) {
+            (Some(run), Some((at, before))) if at + 1 == index && before.plus(key.stride()) == location => {
+                run.more += 1;
+            }
+            _ => runs.push(Run {
+                gap: (index - last.map_or(0, |(at, _)| at + 1)) as u8,
+                more: 0,
+                extent_change: location.extent().0 as i64
+                    - last.map_or(0, |(_, before)| before.extent().0 as i64),
+                slot: location.slot(),
+            }),
+        }
+        last = Some((index, location));
+    }
+    last.map(|_| postcard::to_stdvec(&(key, runs)).expect("plain data"))
+}
+
+/// A page as found in a slot.
+pub struct StoredPage {
+    pub key: PageKey,
+    pub stored_bytes: u32,
+    runs: Vec<Run>,
+}
+
+impl StoredPage {
+    pub fn entries(&self) -> Result<Box<Entries>, Malformed> {
+        let mut entries = Box::new([None; FANOUT as usize]);
+        let (mut index, mut extent) = (0, 0u64);
+        for run in &self.runs {
+            index += usize::from(run.gap);
+            extent = extent.checked_add_signed(run.extent_change).ok_or(Malformed)?;
+            let first = Location::checked(ExtentNumber(extent), run.slot).ok_or(Malformed)?;
+            for step in 0..=u32::from(run.more) {
+                *entries.get_mut(index).ok_or(Malformed)? = Some(first.plus(step * self.key.stride()));
+                index += 1;
+            }
+        }
+        Ok(entries)
+    }
+}
+
+/// Packs encoded pages into blocks, each a count and then that many pages. Also returns each page's block.
+pub fn pack<'a>(pages: impl IntoIterator<Item = &'a [u8]>) -> (Vec<Vec<u8>>, Vec<usize>) {
+    let mut blocks: Vec<Vec<u8>> = Vec::new();
+    let mut homes = Vec::new();
+    for page in pages {
+        if blocks.last().is_none_or(|block| block[0] == u8::MAX || block.len() + page.len() > BLOCK_BYTES) {
+            blocks.push(vec![0]);
+        }
+        let home = blocks.len() - 1;
+        blocks[home][0] += 1;
+        blocks[home].extend_from_slice(page);
+        homes.push(home);
+    }
+    (blocks, homes)
+}
+
+pub fn unpack(block: &[u8]) -> Result<Vec<StoredPage>, Malformed> {
+    let (&count, mut rest) = block.split_first().ok_or(Malformed)?;
+    let take = |_| {
+        let ((key, runs), after) = postcard::take_from_bytes(rest).map_err(|_| Malformed)?;
+        let stored_bytes = (rest.len() - after.len()) as u32;
+        rest = after;
+        Ok(StoredPage { key, stored_bytes, runs })
+    };
+    (0..count).map(take).collect()
+}

@@ -1,0 +1,124 @@
+use std::collections::BTreeMap;
+
+use proptest::prelude::*;
+use weir_core::ExtentNumber;
+
+use super::*;
+
+/// A map with a pretend log under it.
+#[derive(Default)]
+struct Backed {
+    map: BlockMap,
+    blocks: BTreeMap<Location, Vec<u8>>,
+    appended: u32,
+}
+
+impl Backed {
+    fn next_location(&mut self) -> Location {
+        self.appended += 1;
+        Location::new(ExtentNumber(1 + u64::from(self.appended / 16)), self.appended % 16)
+    }
+
+    fn locate(&mut self, block: u64) -> Option<Location> {
+        loop {
+            let Missing { location, .. } = match self.map.locate(block) {
+                Ok(found) => return found,
+                Err(missing) => missing,
+            };
+            for page in page::unpack(&self.blocks[&location]).unwrap() {
+                self.map.install(&page, location).unwrap();
+            }
+        }
+    }
+
+    fn set(&mut self, block: u64, mapped: bool) -> Option<Location> {
+        self.locate(block);
+        let location = mapped.then(|| self.next_location());
+        self.map.set(block, location);
+        location
+    }
+
+    fn store(&mut self, snapshot: &mut Snapshot, changes: Vec<Change>) {
+        for change in changes {
+            let location = change.encoded.as_deref().map(|encoded| {
+                let location = self.next_location();
+                self.blocks.insert(location, page::pack([encoded]).0.remove(0));
+                location
+            });
+            self.map.stored(snapshot, &change, location);
+        }
+    }
+
+    fn checkpoint_around(&mut self, meanwhile: impl FnOnce(&mut Self)) -> Summary {
+        let (mut snapshot, leaves) = self.map.snapshot();
+        meanwhile(self);
+        self.store(&mut snapshot, leaves);
+        let indexes = self.map.changed_indexes(&mut snapshot);
+        self.forget();
+        self.store(&mut snapshot, indexes);
+        Summary::decode(&snapshot.summary.encode()).unwrap()
+    }
+
+    fn forget(&mut self) {
+        self.map.evict_unused();
+        self.map.evict_unused();
+    }
+}
+
+fn changes() -> impl Strategy<Value = Vec<(u64, bool)>> {
+    let block = (0..3u64, 0..3u64, 0..6u64).prop_map(|(index, leaf, block)| index << 16 | leaf << 8 | block);
+    prop::collection::vec((block, prop::bool::weighted(0.7)), 0..40)
+}
+
+proptest! {
+    #[test]
+    fn a_checkpoint_holds_the_map_as_it_was_when_it_began(rounds in prop::collection::vec((changes(), changes()), 1..5)) {
+        let (mut backed, mut model) = (Backed::default(), BTreeMap::new());
+        for (before, during) in rounds {
+            model.extend(before.iter().map(|&(block, mapped)| (block, backed.set(block, mapped))));
+            let expected = model.clone();
+            let summary = backed.checkpoint_around(|backed| {
+                model.extend(during.iter().map(|&(block, mapped)| (block, backed.set(block, mapped))));
+                backed.forget();
+            });
+            let mut reopened = Backed { map: BlockMap::new(summary), blocks: backed.blocks.clone(), appended: 1 << 20 };
+            for (&block, &location) in &expected {
+                prop_assert_eq!(reopened.locate(block), location);
+                reopened.set(block, false);
+            }
+            prop_assert_eq!(reopened.checkpoint_around(|_| {}), Summary::default(), "usage has leaked");
+        }
+        backed.forget();
+        for (block, location) in model {
+            prop_assert_eq!(backed.locate(block), location);
+        }
+    }
+}
+
+#[test]
+fn a_moved_block_is_not_adopted_after_a_rewrite() {
+    let mut backed = Backed::default();
+    let from = backed.set(7, true).unwrap();
+    let rewritten = backed.set(7, true);
+    let to = backed.next_location();
+    assert!(!backed.map.adopt(Move { block: 7, from, to }));
+    assert_eq!(backed.locate(7), rewritten);
+}
+
+#[test]
+fn the_worst_page_fits_in_a_slot() {
+    let far = |index: usize| {
+        Location::new(ExtentNumber(if index.is_multiple_of(2) { 1 } else { (1 << 44) - 1 }), 1 << 18)
+    };
+    let entries: Entries = std::array::from_fn(|index| Some(far(index)));
+    let encoded = page::encode(PageKey::Leaf(u64::MAX), &entries).unwrap();
+    assert!(encoded.len() < BLOCK_BYTES);
+    assert_eq!(*page::unpack(&page::pack([&encoded[..]]).0[0]).unwrap()[0].entries().unwrap(), entries);
+}
+
+#[test]
+fn pages_of_the_first_format_are_still_read() {
+    let entries = page::unpack(&[1, 0, 9, 2, 3, 1, 10, 7, 0, 0, 1, 0]).unwrap()[0].entries().unwrap();
+    let at = |extent, slot| Some(Location::new(ExtentNumber(extent), slot));
+    assert_eq!(entries[2..7], [None, at(5, 7), at(5, 8), at(4, 0), None]);
+}

@@ -1,0 +1,204 @@
+//! Getting slots from the one piece that a healthy read touches.
+
+use std::ops::Range;
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use weir_core::slot::{self, SLOT_BYTES};
+use weir_core::{ExtentNumber, Geometry, Heat, PieceId, Scheme};
+use weir_wire::node::{Class, Granule, NodeError, Read};
+
+use super::Retry;
+use crate::cell::{Node, Nodes};
+use crate::map::Location;
+use crate::volume::{IoError, Known, Volume};
+
+/// Two seeks of the slowest kind.
+const LATE_AFTER: Duration = Duration::from_millis(30);
+/// Long reads are cut up at multiples of this, which a full row of a stripe is too.
+const SLICE_SLOTS: u32 = Geometry::UNIT_SLOTS;
+/// How far a granule's members may lie to either side of the slot that is read.
+const REACH: u32 = u32::BITS / 2;
+
+/// Ordered by how much hope there is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Failure {
+    /// Every piece that was asked said that it does not have the slots.
+    Gone,
+    Damaged,
+    /// Some piece that may have them did not answer.
+    OutOfReach,
+}
+
+#[derive(Clone, Copy)]
+pub struct Want {
+    pub class: Class,
+    /// A cold read promotes nothing.
+    pub heat: Heat,
+    /// Bit [`REACH`] is the first slot that is read.
+    neighbours: u32,
+}
+
+impl Want {
+    pub fn plain(class: Class) -> Self {
+        Self { class, heat: Heat::COLD, neighbours: 0 }
+    }
+
+    pub fn map_page(heat: Heat, class: Class) -> Self {
+        Self { heat, ..Self::plain(class) }
+    }
+
+    pub(super) fn add_neighbour(&mut self, first: Location, other: Location) {
+        let bit = (other.slot() + REACH).checked_sub(first.slot());
+        self.neighbours |= bit.and_then(|bit| 1u32.checked_shl(bit)).unwrap_or(0);
+    }
+}
+
+/// A read of one piece.
+#[derive(Clone)]
+pub(super) struct Errand {
+    /// The piece's place in the layout.
+    pub index: usize,
+    pub node: Rc<Node>,
+    pub read: Read,
+}
+
+impl Errand {
+    /// It is sent at once.
+    pub fn run(&self) -> impl Future<Output = Result<Bytes, Failure>> + use<> {
+        let (node, read) = (self.node.clone(), self.read);
+        let call = if read.class == Class::Client { Node::call } else { Node::call_in_bulk };
+        let pending = call(&node, &read, Bytes::new());
+        async move {
+            match pending.await {
+                Ok((Ok(()), slots)) if are_intact(&slots, read.count) => Ok(slots),
+                Ok((Err(NodeError::Absent | NodeError::Short { .. }), _)) => Err(Failure::Gone),
+                Ok((Err(NodeError::Damaged { .. }), _)) => Err(Failure::Damaged),
+                Ok(_) => Err(Failure::OutOfReach),
+                Err(_) if node.is_forgotten() => Err(Failure::Gone),
+                Err(_) => {
+                    node.lost_contact();
+                    Err(Failure::OutOfReach)
+                }
+            }
+        }
+    }
+}
+
+pub fn are_intact(slots: &[u8], count: u32) -> bool {
+    slots.len() == count as usize * SLOT_BYTES && slot::first_damaged(slots).is_none()
+}
+
+pub fn slices_of(extent: ExtentNumber, slots: Range<u32>) -> impl Iterator<Item = (Location, u32)> {
+    slots
+        .clone()
+        .step_by(SLICE_SLOTS as usize)
+        .map(move |at| (Location::new(extent, at), SLICE_SLOTS.min(slots.end - at)))
+}
+
+/// The piece that this gateway reads a slot from, where the slot is in it, and the slots of the extent that
+/// lie in order around it there.
+struct Home {
+    index: usize,
+    piece: PieceId,
+    node: Rc<Node>,
+    at: u32,
+    in_order: Range<u32>,
+}
+
+fn home_of(known: &Known, slot: u32, nodes: &Nodes) -> Option<Home> {
+    let pieces = known.layout.pieces();
+    let (index, at, in_order) = match known.layout.scheme() {
+        _ if slot >= known.slots => return None,
+        Scheme::Copies(_) => (
+            (0..pieces.len()).min_by_key(|&index| nodes.get(pieces[index].node).rank())?,
+            slot,
+            0..known.slots,
+        ),
+        Scheme::Stripe(stripe) => {
+            let run = Geometry::new(stripe, known.slots).run_from(slot);
+            (run.piece, run.at, slot - run.at % Geometry::UNIT_SLOTS..slot + run.count)
+        }
+    };
+    Some(Home { index, piece: pieces[index].id, node: nodes.get(pieces[index].node), at, in_order })
+}
+
+impl Volume {
+    /// One attempt, by every way that there is. The slots have been checked.
+    pub async fn fetch(&self, first: Location, count: u32, want: Want) -> Result<Bytes, Failure> {
+        let errand = self.errand(first, count, want)?;
+        if errand.read.count < count {
+            return Box::pin(self.fetch_in_two(first, errand.read.count, count, want)).await;
+        }
+        self.cell.nodes.note_read();
+        let outcome = if errand.node.is_out() {
+            Box::pin(self.read_around(first, &errand)).await
+        } else {
+            let mut direct = pin!(errand.run());
+            match self.host().timeout(LATE_AFTER, &mut direct).await {
+                Ok(Ok(slots)) => return Ok(slots),
+                Ok(Err(failure)) => {
+                    Box::pin(self.read_instead(first, &errand)).await.map_err(|other| other.max(failure))
+                }
+                Err(_) => Box::pin(self.read_late(first, &errand, direct)).await,
+            }
+        };
+        match outcome {
+            // Each piece may be damaged or short in a different place.
+            Err(Failure::Damaged) if count > 1 => {
+                Box::pin(self.fetch_in_two(first, count / 2, count, want)).await
+            }
+            outcome => outcome,
+        }
+    }
+
+    async fn fetch_in_two(
+        &self,
+        first: Location,
+        cut: u32,
+        count: u32,
+        want: Want,
+    ) -> Result<Bytes, Failure> {
+        let rest = Want { neighbours: want.neighbours.checked_shr(cut).unwrap_or(0), ..want };
+        let halves = [self.fetch(first, cut, want), self.fetch(first.plus(cut), count - cut, rest)];
+        Ok(try_join_all(halves).await?.concat().into())
+    }
+
+    /// For slots that stay where they are, such as those being replayed.
+    pub async fn fetch_surely(&self, first: Location, count: u32, class: Class) -> Result<Bytes, IoError> {
+        let mut retry = Retry::default();
+        loop {
+            match self.fetch(first, count, Want::plain(class)).await {
+                Ok(slots) => return Ok(slots),
+                Err(failure) => retry.after(self, first, failure).await?,
+            }
+        }
+    }
+
+    /// It may be for fewer slots than were wanted, where they go on in another piece.
+    fn errand(&self, first: Location, count: u32, want: Want) -> Result<Errand, Failure> {
+        let known = self.extents.get(first.extent()).ok_or(Failure::Gone)?;
+        let Home { index, piece, node, at, in_order } =
+            home_of(&known, first.slot(), &self.cell.nodes).ok_or(Failure::Gone)?;
+        let granule = (want.heat > Heat::COLD).then(|| {
+            let (before, after) =
+                ((first.slot() - in_order.start).min(REACH), (in_order.end - first.slot()).min(REACH));
+            let members = (want.neighbours >> (REACH - before)) & (u32::MAX >> (u32::BITS - before - after));
+            Granule { heat: want.heat, first: at - before, members }
+        });
+        let count = count.min(in_order.end - first.slot());
+        Ok(Errand { index, node, read: Read { piece, at, count, class: want.class, granule } })
+    }
+
+    /// Frees the flash that a dead slot may have.
+    pub fn cool(&self, dead: Location) {
+        let home =
+            self.extents.get(dead.extent()).and_then(|known| home_of(&known, dead.slot(), &self.cell.nodes));
+        if let Some(home) = home {
+            home.node.cool(home.piece, home.at);
+        }
+    }
+}

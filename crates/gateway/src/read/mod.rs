@@ -1,0 +1,172 @@
+//! Reading: from blocks to runs of slots, from runs to pieces, and around pieces that fail.
+
+mod ahead;
+mod detour;
+mod fetch;
+mod heat;
+mod retry;
+mod rewarm;
+
+use std::ops::Range;
+use std::rc::Rc;
+
+pub use ahead::ReadAhead;
+use bytes::Bytes;
+use fetch::Failure;
+pub use fetch::{Want, are_intact, slices_of};
+use futures::{StreamExt, TryStreamExt, stream};
+use heat::GRANULE_BLOCKS;
+pub use heat::Sketch;
+pub use retry::Retry;
+pub use rewarm::rewarm;
+use smallvec::SmallVec;
+use weir_core::slot::{BLOCK_BYTES, SLOT_BYTES};
+use weir_wire::forward::Span;
+use weir_wire::node::Class;
+
+use crate::log::Record;
+use crate::map::{Location, PageKey, page};
+use crate::volume::{IoError, Parts, Volume};
+
+const BLOCK: u64 = BLOCK_BYTES as u64;
+const MAX_RUN_BLOCKS: u32 = 256;
+const RUNS_AT_ONCE: usize = 64;
+const MAX_SPANS: usize = 4096;
+
+pub static ZEROS: [u8; MAX_RUN_BLOCKS as usize * BLOCK_BYTES] = [0; _];
+
+/// The blocks that a range of bytes touches.
+pub fn blocks_of(bytes: &Range<u64>) -> Range<u64> {
+    bytes.start / BLOCK..bytes.end.div_ceil(BLOCK)
+}
+
+/// Consecutive blocks that are in consecutive slots, or are all holes.
+#[derive(Clone, Copy)]
+struct Run {
+    block: u64,
+    count: u32,
+    location: Option<Location>,
+}
+
+impl Run {
+    fn blocks(&self) -> Range<u64> {
+        self.block..self.block + u64::from(self.count)
+    }
+}
+
+impl Volume {
+    pub async fn read(self: &Rc<Self>, range: Range<u64>) -> Result<Parts, IoError> {
+        let blocks = blocks_of(&range);
+        // A sweep says nothing about what will be read again, so it must not push other data off flash.
+        let is_sweep = self.follow_sweeps(&blocks);
+        if !is_sweep {
+            self.shared.heat.borrow_mut().count_read(self.info.id, &blocks);
+        }
+        let parts = self.read_range(range.clone(), !is_sweep).await?;
+        let mut counters = self.shared.counters.borrow_mut();
+        counters.client_reads += 1;
+        counters.client_read_bytes += range.end - range.start;
+        Ok(parts)
+    }
+
+    pub async fn read_range(&self, range: Range<u64>, may_promote: bool) -> Result<Parts, IoError> {
+        if range.is_empty() {
+            return Ok(Parts::new());
+        }
+        let (blocks, mut retry) = (blocks_of(&range), Retry::default());
+        let mut parts = loop {
+            // The map is asked afresh: the blocks may have been cleaned or rewritten, and their extent deleted.
+            let runs = self.runs_of(blocks.clone()).await?;
+            match self.read_runs(&runs, may_promote).await {
+                Ok(parts) => break parts,
+                Err((at, failure)) => Box::pin(retry.after(self, at, failure)).await?,
+            }
+        };
+        let last = parts.last_mut().expect("at least one block");
+        last.truncate(last.len() - (blocks.end * BLOCK - range.end) as usize);
+        bytes::Buf::advance(&mut parts[0], (range.start % BLOCK) as usize);
+        Ok(parts)
+    }
+
+    async fn read_runs(&self, runs: &[Run], may_promote: bool) -> Result<Parts, (Location, Failure)> {
+        if let [only] = *runs {
+            return self.read_run(only, may_promote).await;
+        }
+        let reads = stream::iter(runs).map(|&run| self.read_run(run, may_promote)).buffered(RUNS_AT_ONCE);
+        Box::pin(reads.try_concat()).await
+    }
+
+    async fn runs_of(&self, blocks: Range<u64>) -> Result<SmallVec<[Run; 2]>, IoError> {
+        let mut runs: SmallVec<[Run; 2]> = SmallVec::new();
+        for block in blocks {
+            let location = self.locate(block).await?;
+            match runs.last_mut() {
+                Some(run)
+                    if run.count < MAX_RUN_BLOCKS
+                        && run.location.map(|at| at.plus(run.count)) == location =>
+                {
+                    run.count += 1;
+                }
+                _ => runs.push(Run { block, count: 1, location }),
+            }
+        }
+        Ok(runs)
+    }
+
+    async fn read_run(&self, run: Run, may_promote: bool) -> Result<Parts, (Location, Failure)> {
+        let Some(first) = run.location else {
+            return Ok(Parts::from_iter([Bytes::from_static(&ZEROS[..run.count as usize * BLOCK_BYTES])]));
+        };
+        let want =
+            if may_promote { self.want_granule_of(run.block, first) } else { Want::plain(Class::Client) };
+        let fetched = match self.read_ahead.take(first, run.count) {
+            Some(early) => Box::pin(early).await,
+            None => self.fetch(first, run.count, want).await,
+        };
+        fetched.and_then(|slots| self.blocks_in(&slots, run)).map_err(|failure| (first, failure))
+    }
+
+    /// The last line of defence: each slot must say that it is the block that was wanted.
+    fn blocks_in(&self, slots: &Bytes, run: Run) -> Result<Parts, Failure> {
+        let block_in = |(block, slot): (u64, &[u8])| {
+            if Record::of(slot, self.info.id) != Some(Record::Block(block)) {
+                tracing::error!(volume = self.info.name, block, at = ?run.location, "a slot holds another block");
+                return Err(Failure::Damaged);
+            }
+            Ok(slots.slice_ref(&slot[..BLOCK_BYTES]))
+        };
+        run.blocks().zip(slots.chunks(SLOT_BYTES)).map(block_in).collect()
+    }
+
+    /// Names the block's neighbours that one seek would also bring in.
+    fn want_granule_of(&self, block: u64, at: Location) -> Want {
+        let mut want = Want::plain(Class::Client);
+        want.heat = self.shared.heat.borrow().of(self.info.id, block);
+        if let Ok(Some(leaf)) = self.map.borrow().page(PageKey::Leaf(block / page::FANOUT)) {
+            let first = (block % page::FANOUT / GRANULE_BLOCKS * GRANULE_BLOCKS) as usize;
+            let granule = leaf[first..first + GRANULE_BLOCKS as usize].iter().flatten();
+            granule
+                .filter(|other| other.extent() == at.extent())
+                .for_each(|other| want.add_neighbour(at, *other));
+        }
+        want
+    }
+
+    /// Which parts of a range are holes. It may stop short.
+    pub async fn survey(&self, range: Range<u64>) -> Result<Vec<Span>, IoError> {
+        let (mut spans, mut at) = (Vec::<Span>::new(), range.start);
+        while at < range.end && spans.len() < MAX_SPANS {
+            let block = at / BLOCK;
+            let allocated = self.locate(block).await?.is_some();
+            let is_empty_leaf = self.map.borrow().page(PageKey::Leaf(block / page::FANOUT)) == Ok(None);
+            let end = (block + 1).next_multiple_of(if is_empty_leaf { page::FANOUT } else { 1 }) * BLOCK;
+            let bytes = (end.min(range.end) - at) as u32;
+            match spans.last_mut() {
+                Some(span) if span.allocated == allocated => span.bytes += bytes,
+                _ => spans.push(Span { bytes, allocated }),
+            }
+            at += u64::from(bytes);
+        }
+        Ok(spans)
+    }
+}

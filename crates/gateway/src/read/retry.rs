@@ -1,0 +1,44 @@
+//! What to do when no piece could supply a slot: catch up with its layout, wait, or admit that it is lost.
+
+use std::time::Duration;
+
+use super::fetch::Failure;
+use crate::map::Location;
+use crate::volume::{IoError, Volume};
+
+const FIRST_PAUSE: Duration = Duration::from_millis(2);
+const LONGEST_PAUSE: Duration = Duration::from_millis(250);
+/// A controller that is away must not hold up a read that a returning node could answer.
+const REFRESH_WITHIN: Duration = Duration::from_millis(500);
+/// Data is lost when every piece of its current layout has said so this many times in a row.
+const DENIALS_FOR_LOSS: u32 = 10;
+
+#[derive(Clone, Copy, Default)]
+pub struct Retry {
+    failures: u32,
+    denials: u32,
+}
+
+impl Retry {
+    /// Returns when it is worth trying again.
+    pub async fn after(&mut self, volume: &Volume, at: Location, failure: Failure) -> Result<(), IoError> {
+        volume.check_open()?;
+        self.failures += 1;
+        // The first failure is usually a race with cleaning or encoding, of which we have heard by now.
+        if self.failures == 1 {
+            return Ok(());
+        }
+        let refreshed = volume.host().timeout(REFRESH_WITHIN, volume.refresh(at.extent())).await;
+        let is_denial = failure < Failure::OutOfReach && refreshed.is_ok();
+        self.denials = if is_denial { self.denials + 1 } else { 0 };
+        if self.denials >= DENIALS_FOR_LOSS {
+            tracing::error!(volume = volume.info.name, ?at, "no piece has the slot");
+            return Err(IoError::Unreadable);
+        }
+        if self.failures > DENIALS_FOR_LOSS {
+            volume.say_waiting("has reads waiting for nodes that are out of reach: start them again".into());
+        }
+        volume.host().sleep((FIRST_PAUSE * (1 << (self.failures - 2).min(8))).min(LONGEST_PAUSE)).await;
+        volume.check_open()
+    }
+}

@@ -1,0 +1,85 @@
+//! Bringing a fallen node's hot blocks back to flash before their readers miss them.
+
+use std::cmp::Reverse;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use weir_core::{Geometry, Heat, NodeId, Scheme};
+
+use super::heat::GRANULE_BLOCKS;
+use crate::map::{Location, PageKey, page};
+use crate::volume::Volume;
+
+/// A granule that was read once or twice is not worth a seek on speculation.
+const WORTH_A_READ: Heat = Heat(3);
+const MAX_READS: usize = 1 << 20;
+const READS_AT_ONCE: usize = 8;
+const LEAVES_BETWEEN_PAUSES: usize = 64;
+const PAUSE: Duration = Duration::from_micros(200);
+
+/// Reads the hottest first. The read itself promotes, on whichever node now serves the block.
+pub async fn rewarm(volumes: Vec<Rc<Volume>>, fallen: Vec<NodeId>) {
+    let mut hot = Vec::new();
+    let leaves = volumes.iter().flat_map(|volume| {
+        volume.map.borrow().leaves_in_memory().into_iter().map(move |leaf| (volume, leaf))
+    });
+    for (seen, (volume, leaf)) in leaves.enumerate() {
+        if hot.len() < MAX_READS {
+            hot.extend(
+                volume.hot_blocks_on(&fallen, leaf).into_iter().map(|(heat, block)| (heat, volume, block)),
+            );
+        }
+        if seen.is_multiple_of(LEAVES_BETWEEN_PAUSES) {
+            volume.host().sleep(PAUSE).await;
+        }
+    }
+    hot.sort_by_key(|&(heat, ..)| Reverse(heat));
+    let read = async |(_, volume, block): (Heat, &Rc<Volume>, u64)| {
+        let found = volume.map.borrow().locate(block);
+        if let (Ok(Some(at)), false) = (found, volume.is_closed()) {
+            let _ = volume.fetch(at, 1, volume.want_granule_of(block, at)).await;
+        }
+    };
+    stream::iter(hot).for_each_concurrent(READS_AT_ONCE, read).await;
+}
+
+impl Volume {
+    /// One block for each stretch of a hot granule that was being read from one of `nodes`.
+    fn hot_blocks_on(&self, nodes: &[NodeId], leaf: u64) -> Vec<(Heat, u64)> {
+        let (map, mut hot) = (self.map.borrow(), Vec::new());
+        let Ok(Some(entries)) = map.page(PageKey::Leaf(leaf)) else { return hot };
+        for (first, granule) in (leaf * page::FANOUT..)
+            .step_by(GRANULE_BLOCKS as usize)
+            .zip(entries.chunks(GRANULE_BLOCKS as usize))
+        {
+            let heat = self.shared.heat.borrow().of(self.info.id, first);
+            let mut last_extent = None;
+            for (block, at) in (first..)
+                .zip(granule)
+                .filter(|_| heat >= WORTH_A_READ)
+                .filter_map(|(block, at)| Some((block, (*at)?)))
+            {
+                if self.usual_node(at).is_some_and(|node| nodes.contains(&node))
+                    && last_extent.replace(at.extent()) != Some(at.extent())
+                {
+                    hot.push((heat, block));
+                }
+            }
+        }
+        hot
+    }
+
+    /// The node that a slot is read from when all is well.
+    fn usual_node(&self, at: Location) -> Option<NodeId> {
+        let known = self.extents.get(at.extent()).filter(|known| at.slot() < known.slots)?;
+        match known.layout.scheme() {
+            Scheme::Copies(_) => {
+                known.layout.nodes().min_by_key(|&node| self.cell.nodes.get(node).distance())
+            }
+            Scheme::Stripe(stripe) => {
+                known.layout.nodes().nth(Geometry::new(stripe, known.slots).run_from(at.slot()).piece)
+            }
+        }
+    }
+}

@@ -1,0 +1,90 @@
+//! Storing the map in the log, and deleting the extents that it has outgrown.
+//!
+//! Until the commit, the last checkpoint is the one that counts, and all that it needs is still there.
+
+use bytes::BytesMut;
+use weir_core::slot::{BLOCK_BYTES, SLOT_BYTES};
+use weir_core::{ExtentNumber, Heat};
+use weir_wire::control::{Commit, Origin};
+
+use crate::log::{Need, Record};
+use crate::map::{Change, Location, Root, Snapshot, Usage, page};
+use crate::volume::{IoError, Stage, Volume};
+
+impl Volume {
+    /// If this is cancelled, the volume must be closed: its map takes pages for stored that are not.
+    pub async fn checkpoint(&self) -> Result<(), IoError> {
+        let upkeep = &self.upkeep;
+        let _alone = upkeep.checkpointing.lock().await;
+        self.check_open()?;
+        let replay_from = self.log.applied();
+        let (mut snapshot, leaves) = self.map.borrow_mut().snapshot();
+        let settled = self.settled_before(replay_from);
+        upkeep.unsaved_records.set(0);
+
+        self.store(&mut snapshot, leaves).await?;
+        let indexes = self.map.borrow_mut().changed_indexes(&mut snapshot);
+        self.store(&mut snapshot, indexes).await?;
+        let summary = self
+            .append_own(Record::Summary, snapshot.summary.encode().chunks(BLOCK_BYTES), Heat::COLD)
+            .await?;
+
+        let delete = unused(settled, &snapshot.summary.usage);
+        // A read that still wants one of these fails, and asks the map again.
+        delete.iter().for_each(|&number| self.extents.remove(number));
+        upkeep.summary_slots.set(summary.len() as u32);
+        self.take_census();
+        upkeep.checkpoints.set(upkeep.checkpoints.get() + 1);
+        upkeep.checkpointed_at.set(self.host().now());
+        self.change(&Commit {
+            volume: self.info.id,
+            epoch: self.epoch,
+            serial: upkeep.checkpoints.get(),
+            checkpoint: Root::V1 { replay_from, summary }.encode(),
+            delete,
+            garbage: upkeep.garbage(),
+            stored_bytes: snapshot.summary.stored_blocks.saturating_mul(BLOCK_BYTES as u64),
+        })
+        .await
+    }
+
+    /// The extents whose usage can only fall from now on, and that a replay from `replay_from` will not read. One
+    /// after it may look unused and hold nothing but trims, or the summary itself.
+    fn settled_before(&self, replay_from: Location) -> Vec<ExtentNumber> {
+        let extents = self.extents.all();
+        let settled = extents.iter().filter(|(_, known)| known.stage == Stage::Settled);
+        settled
+            .filter(|(number, known)| known.origin == Origin::Cleaner || **number < replay_from.extent())
+            .map(|(&number, _)| number)
+            .collect()
+    }
+
+    async fn store(&self, snapshot: &mut Snapshot, changes: Vec<Change>) -> Result<(), IoError> {
+        let (blocks, homes) = page::pack(changes.iter().filter_map(|change| change.encoded.as_deref()));
+        let locations =
+            self.append_own(Record::Pages, blocks.iter().map(Vec::as_slice), self.page_heat()).await?;
+        let mut homes = homes.into_iter().map(|home| locations[home]);
+        for change in &changes {
+            let location = change.encoded.as_ref().and_then(|_| homes.next());
+            self.map.borrow_mut().stored(snapshot, change, location);
+        }
+        Ok(())
+    }
+
+    async fn append_own<'a>(
+        &self,
+        record: Record,
+        blocks: impl ExactSizeIterator<Item = &'a [u8]>,
+        heat: Heat,
+    ) -> Result<Vec<Location>, IoError> {
+        let heat = if heat == Heat::COLD { Vec::new() } else { vec![heat; blocks.len()] };
+        let mut slots = BytesMut::with_capacity(blocks.len() * SLOT_BYTES);
+        blocks.for_each(|block| record.push(&mut slots, self.info.id, block));
+        self.log.append(slots.freeze(), heat, Need::Upkeep, None).await
+    }
+}
+
+fn unused(mut extents: Vec<ExtentNumber>, usage: &Usage) -> Vec<ExtentNumber> {
+    extents.retain(|&number| usage.live_bytes(number) == 0);
+    extents
+}

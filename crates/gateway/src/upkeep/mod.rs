@@ -1,0 +1,202 @@
+//! Keeping a log short and its garbage bounded: one task for each volume, asleep unless it is stirred.
+
+mod checkpoint;
+mod cleaner;
+mod output;
+mod victims;
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::time::Duration;
+
+use victims::{Candidate, Census, Terms};
+use weir_core::{ExtentId, ExtentNumber, VolumeId};
+use weir_host::{Instant, Signal};
+use weir_wire::control::{Garbage, Renew};
+
+use crate::volume::{IoError, Stage, Volume};
+
+/// Bounds what the next owner has to replay: 64 MiB.
+const MAX_UNSAVED_RECORDS: u32 = 16384;
+/// Dead extents wait this long for company, unless the room is needed.
+const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(5);
+/// A volume is at rest once it has gone unwritten for `encode_after`, or for this long.
+const REST_AFTER: Duration = Duration::from_secs(10);
+const REST_AFTER_WHEN_PRESSED: Duration = Duration::from_millis(500);
+const ALLOWANCE_AT_REST: f64 = 0.08;
+const BETWEEN_LOOKS: Duration = Duration::from_millis(10);
+const AFTER_A_SETBACK: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+pub struct Upkeep {
+    stirred: Cell<bool>,
+    signal: Signal,
+    was_at_rest: Cell<bool>,
+    /// Garbage is waiting only for time to pass.
+    is_putting_off: Cell<bool>,
+
+    checkpointing: tokio::sync::Mutex<()>,
+    checkpoints: Cell<u64>,
+    checkpointed_at: Cell<Instant>,
+    wants_checkpoint: Cell<bool>,
+    unsaved_records: Cell<u32>,
+    summary_slots: Cell<u32>,
+
+    garbage: Cell<Garbage>,
+    reported_garbage: Cell<Garbage>,
+    dying: RefCell<BTreeSet<ExtentNumber>>,
+    unreported_dying: RefCell<Vec<ExtentNumber>>,
+    /// Extents that could not be read. The rest are cleaned first.
+    troublesome: RefCell<BTreeSet<ExtentNumber>>,
+}
+
+impl Upkeep {
+    pub fn stir(&self) {
+        self.stirred.set(true);
+        self.signal.raise();
+    }
+
+    pub fn ask_for_checkpoint(&self) {
+        self.wants_checkpoint.set(true);
+        self.stir();
+    }
+
+    pub fn note_record(&self) {
+        self.unsaved_records.set(self.unsaved_records.get().saturating_add(1));
+        if self.unsaved_records.get() == MAX_UNSAVED_RECORDS {
+            self.stir();
+        }
+    }
+
+    pub fn has_unsaved_records(&self) -> bool {
+        self.unsaved_records.get() > 0
+    }
+
+    fn tail_is_long(&self) -> bool {
+        self.unsaved_records.get() >= MAX_UNSAVED_RECORDS
+    }
+
+    pub fn garbage(&self) -> Garbage {
+        self.garbage.get()
+    }
+
+    pub fn report(&self, volume: VolumeId, renew: &mut Renew, everything: bool) {
+        if self.reported_garbage.replace(self.garbage()) != self.garbage() || everything {
+            renew.garbage.push((volume, self.garbage()));
+        }
+        let mut dying = self.unreported_dying.take();
+        if everything {
+            dying = self.dying.borrow().iter().copied().collect();
+        }
+        renew.dying.extend(dying.into_iter().map(|number| ExtentId { volume, number }));
+    }
+}
+
+pub async fn keep_up(volume: Rc<Volume>) -> Result<(), IoError> {
+    let upkeep = &volume.upkeep;
+    upkeep.checkpointed_at.set(volume.host().now());
+    loop {
+        upkeep.stirred.set(false);
+        let pause = match Box::pin(volume.take_a_step()).await? {
+            Step::Done => continue,
+            Step::Setback => AFTER_A_SETBACK,
+            Step::NothingDue => {
+                upkeep.signal.until(|| upkeep.stirred.get()).await;
+                BETWEEN_LOOKS
+            }
+        };
+        volume.host().sleep(pause).await;
+    }
+}
+
+enum Step {
+    Done,
+    Setback,
+    NothingDue,
+}
+
+impl Volume {
+    pub fn tick_upkeep(&self) {
+        let (upkeep, at_rest) = (&self.upkeep, self.is_at_rest());
+        if at_rest && self.log.has_open_extents() {
+            self.log.rest();
+        }
+        let is_over_allowance = upkeep.garbage().0 > 0 && (!at_rest || self.cell.space().pressed);
+        if upkeep.was_at_rest.replace(at_rest) != at_rest
+            || upkeep.is_putting_off.get()
+            || is_over_allowance
+            || self.host().nudge()
+        {
+            upkeep.stir();
+        }
+    }
+
+    fn is_at_rest(&self) -> bool {
+        let after = if self.cell.space().pressed { REST_AFTER_WHEN_PRESSED } else { REST_AFTER };
+        self.unwritten_for() >= after.min(self.cell.settings().encode_after)
+    }
+
+    async fn take_a_step(self: &Rc<Self>) -> Result<Step, IoError> {
+        let (upkeep, space, at_rest) = (&self.upkeep, self.cell.space(), self.is_at_rest());
+        let (mut candidates, census) = self.take_census();
+        let allowance =
+            f64::from(space.garbage_allowance).min(if at_rest { ALLOWANCE_AT_REST } else { f64::MAX });
+        let allowance = if self.host().nudge() { 0.0 } else { allowance };
+
+        candidates.retain(|extent| !upkeep.troublesome.borrow().contains(&extent.number));
+        let terms = Terms { allowance, at_rest, most_slots: self.cell.settings().max_extent_slots };
+        let victims = victims::choose(&candidates, census, terms);
+        if victims.is_empty() {
+            upkeep.troublesome.take();
+        }
+
+        let has_dead = census.dead > census.floor;
+        let room_is_needed = at_rest
+            || space.pressed
+            || census.dead + census.scattered > allowance * census.live + census.floor;
+        let has_waited = self.host().now() - upkeep.checkpointed_at.get() >= CHECKPOINT_INTERVAL;
+        upkeep.is_putting_off.set(has_dead);
+        // With little room, what is dead is given back before the cleaner asks for more.
+        let dead_goes_first =
+            has_dead && (space.pressed || (victims.is_empty() && (room_is_needed || has_waited)));
+        let was_asked =
+            (upkeep.wants_checkpoint.take() || self.host().nudge()) && self.map.borrow().changed_pages() > 0;
+        if !(dead_goes_first || was_asked || upkeep.tail_is_long()) {
+            if victims.is_empty() {
+                return Ok(Step::NothingDue);
+            }
+            if !cleaner::clean(self, &victims).await? {
+                return Ok(Step::Setback);
+            }
+        }
+        self.checkpoint().await?;
+        if self.is_at_rest() {
+            self.log.rest();
+        }
+        Ok(Step::Done)
+    }
+
+    /// Also brings up to date what the controller is told.
+    fn take_census(&self) -> (Vec<Candidate>, Census) {
+        let (now, map, upkeep) = (self.host().now(), self.map.borrow(), &self.upkeep);
+        let candidates: Vec<Candidate> = (self.extents.all().iter())
+            .filter(|(_, known)| known.stage == Stage::Settled)
+            .map(|(&number, known)| Candidate {
+                number,
+                slots: known.slots,
+                live_bytes: map.summary().usage.live_bytes(number),
+                expansion: known.layout.scheme().expansion(),
+                age: now - known.written_at,
+                awaits_encoding: self.info.policy.stripe().is_some() && !known.is_striped(),
+            })
+            .collect();
+        let census = Census::of(&candidates, self.info.policy.copies(), upkeep.summary_slots.get());
+        upkeep.garbage.set(Garbage(census.reclaimable()));
+        let dying: BTreeSet<_> =
+            candidates.iter().filter(|extent| extent.is_dying()).map(|extent| extent.number).collect();
+        upkeep.unreported_dying.borrow_mut().extend(dying.difference(&upkeep.dying.borrow()));
+        upkeep.dying.replace(dying);
+        (candidates, census)
+    }
+}

@@ -1,0 +1,178 @@
+//! Which extents to clean, and when. Pure.
+//!
+//! Everything is weighed in raw bytes, so that garbage in three copies counts double that in a 4+2 stripe.
+
+use std::time::Duration;
+
+use weir_core::ExtentNumber;
+use weir_core::slot::BLOCK_BYTES;
+
+const BLOCK: f64 = BLOCK_BYTES as f64;
+/// A round costs a checkpoint of a few slots, so less garbage than this is left alone, and never reported.
+const FLOOR_SLOTS: f64 = 16.0;
+/// A round goes on beyond need until it has this much to write, so that its output is a decent extent.
+const WORTHWHILE_SLOTS: u32 = 256;
+const MAX_VICTIMS: usize = 256;
+/// Slow writers leave a tiny extent with each write. They cost metadata, and are too small to encode.
+const TINY_SLOTS: u32 = 16;
+const MAX_TINY_EXTENTS: usize = 16;
+/// An extent that has lost this share is left to the cleaner, and not encoded.
+const DYING_SHARE: f64 = 0.3;
+/// The least share of garbage that is ever worth moving the rest for.
+const LEAST_SHARE: f64 = 0.015;
+
+/// A settled extent.
+#[derive(Clone, Copy, Debug)]
+pub struct Candidate {
+    pub number: ExtentNumber,
+    pub slots: u32,
+    pub live_bytes: u64,
+    pub expansion: f64,
+    pub age: Duration,
+    /// It is replicated, and its volume's cold data should be striped.
+    pub awaits_encoding: bool,
+}
+
+impl Candidate {
+    pub fn live_slots(&self) -> u32 {
+        (self.live_bytes.div_ceil(BLOCK_BYTES as u64)).min(self.slots.into()) as u32
+    }
+
+    fn dead_slots(&self) -> f64 {
+        (self.slots - self.live_slots()).into()
+    }
+
+    fn dead_share(&self) -> f64 {
+        self.dead_slots() / f64::from(self.slots)
+    }
+
+    fn raw_garbage(&self) -> f64 {
+        self.dead_slots() * BLOCK * self.expansion
+    }
+
+    pub fn is_dying(&self) -> bool {
+        self.awaits_encoding && self.dead_share() >= DYING_SHARE
+    }
+
+    /// Space gained for each byte moved, weighted by how long it is likely to stay gained.
+    fn merit(&self) -> f64 {
+        self.raw_garbage() / f64::from(self.live_slots()) * (self.age.as_secs_f64() + 0.01).sqrt()
+    }
+}
+
+/// Raw bytes.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Census {
+    pub live: f64,
+    /// In extents that have nothing live. A checkpoint is all that it takes to get it back.
+    pub dead: f64,
+    /// Among live slots.
+    pub scattered: f64,
+    pub floor: f64,
+}
+
+impl Census {
+    /// The slots of the last checkpoint's summary look dead, and another checkpoint would only replace them.
+    pub fn of(candidates: &[Candidate], copies: u8, summary_slots: u32) -> Self {
+        let floor = (FLOOR_SLOTS + f64::from(summary_slots)) * BLOCK * f64::from(copies);
+        let mut census = Census { floor, ..Census::default() };
+        for extent in candidates {
+            census.live += f64::from(extent.live_slots()) * BLOCK * extent.expansion;
+            *if extent.live_bytes == 0 { &mut census.dead } else { &mut census.scattered } +=
+                extent.raw_garbage();
+        }
+        census
+    }
+
+    pub fn reclaimable(&self) -> u64 {
+        (self.dead + self.scattered - self.floor) as u64
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Terms {
+    /// Garbage for each live byte.
+    pub allowance: f64,
+    /// Nothing is being written, so nothing more will die by waiting.
+    pub at_rest: bool,
+    pub most_slots: u32,
+}
+
+/// The victims of one round, best first. Empty if no cleaning is due.
+pub fn choose(candidates: &[Candidate], census: Census, terms: Terms) -> Vec<Candidate> {
+    let holding = || candidates.iter().copied().filter(|extent| extent.live_bytes > 0);
+    let excess = census.dead + census.scattered - terms.allowance * census.live - census.floor;
+    if excess - census.dead > 0.0 {
+        // Some extent has at least the average share, so this always leaves one.
+        let least = (terms.allowance / (1.0 + terms.allowance) / 2.0).max(LEAST_SHARE);
+        let victims =
+            best_first(holding().filter(|extent| extent.dead_share() >= least), excess - census.dead, terms);
+        return if_worth_a_round(victims);
+    }
+    let stranded = if_worth_a_round(best_first(
+        holding().filter(|extent| terms.at_rest && extent.is_dying()),
+        f64::MAX,
+        terms,
+    ));
+    let tiny = || holding().filter(|extent| extent.slots < TINY_SLOTS);
+    if stranded.is_empty() && tiny().count() > MAX_TINY_EXTENTS {
+        best_first(tiny(), f64::MAX, terms)
+    } else {
+        stranded
+    }
+}
+
+fn best_first(eligible: impl Iterator<Item = Candidate>, mut excess: f64, terms: Terms) -> Vec<Candidate> {
+    let mut ranked: Vec<Candidate> = eligible.collect();
+    ranked.sort_by(|a, b| b.merit().total_cmp(&a.merit()));
+    let (mut victims, mut slots) = (Vec::new(), 0);
+    for extent in ranked.into_iter().take(MAX_VICTIMS) {
+        let has_enough = excess <= 0.0 && slots >= WORTHWHILE_SLOTS;
+        if has_enough || (slots > 0 && slots + extent.live_slots() > terms.most_slots) {
+            break;
+        }
+        (slots, excess) = (slots + extent.live_slots(), excess - extent.raw_garbage());
+        victims.push(extent);
+    }
+    victims
+}
+
+fn if_worth_a_round(victims: Vec<Candidate>) -> Vec<Candidate> {
+    if victims.iter().map(Candidate::dead_slots).sum::<f64>() >= FLOOR_SLOTS / 2.0 {
+        victims
+    } else {
+        Vec::new()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn chosen(extents: &[(u64, u64)], allowance: f64) -> Vec<u64> {
+        let extent = |(number, &(live_slots, age))| Candidate {
+            number: ExtentNumber(number),
+            slots: 256,
+            live_bytes: live_slots * BLOCK_BYTES as u64,
+            expansion: 3.0,
+            age: Duration::from_secs(age),
+            awaits_encoding: false,
+        };
+        let candidates: Vec<_> = (0..).zip(extents).map(extent).collect();
+        let terms = Terms { allowance, at_rest: false, most_slots: 256 };
+        choose(&candidates, Census::of(&candidates, 3, 0), terms)
+            .iter()
+            .map(|victim| victim.number.0)
+            .collect()
+    }
+
+    #[test]
+    fn garbage_within_the_allowance_is_left_to_grow() {
+        assert_eq!(chosen(&[(128, 1), (256, 1), (0, 1)], 0.5), []);
+    }
+
+    #[test]
+    fn an_old_extent_goes_before_a_young_one_that_is_a_little_emptier() {
+        assert_eq!(chosen(&[(100, 1), (250, 100), (130, 100)], 0.1), [2, 0]);
+    }
+}

@@ -1,0 +1,108 @@
+//! Becoming able to serve a volume: end its open extents, read its checkpoint, and replay the log after it.
+
+use std::rc::Rc;
+
+use bytes::{Bytes, BytesMut};
+use futures::future::join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use weir_core::slot::{BLOCK_BYTES, SLOT_BYTES};
+use weir_wire::control::{Attachment, ExtentState, Origin};
+use weir_wire::node::Class;
+
+use super::takeover::{Ended, end_extent};
+use super::{IoError, Phase, Volume};
+use crate::log::{self, Need, Record};
+use crate::map::{BlockMap, Location, Root, Summary};
+use crate::read::slices_of;
+use crate::upkeep;
+
+const READS_AT_ONCE: usize = 16;
+
+pub async fn attach(volume: Rc<Volume>, attachment: Attachment) -> Result<(), IoError> {
+    let recovered = recover(&volume, attachment).await;
+    if recovered == Err(IoError::Unreadable) {
+        // Attaching again would find the same. Until a node returns, waiting is all that is right.
+        for _ in 0..10 {
+            volume.say_waiting("cannot be attached: part of its log or checkpoint is on no node".into());
+            volume.host().sleep(std::time::Duration::from_secs(1)).await;
+        }
+    }
+    recovered?;
+    volume.start(upkeep::keep_up(volume.clone()));
+    volume.enter(Phase::Serving);
+    Ok(())
+}
+
+async fn recover(volume: &Rc<Volume>, attachment: Attachment) -> Result<(), IoError> {
+    let Root::V1 { replay_from, summary } =
+        Root::decode(&attachment.checkpoint).map_err(|_| IoError::Unreadable)?;
+    let open = attachment.extents.iter().filter_map(|extent| match &extent.state {
+        ExtentState::Open { incarnations, .. } => Some(end_extent(volume, extent, incarnations)),
+        ExtentState::Sealed { .. } => None,
+    });
+    let ended = join_all(open).await;
+    if !ended.is_empty() {
+        volume.seal(&ended.iter().map(|end| (end.number, end.slots)).collect::<Vec<_>>()).await?;
+        ended.iter().for_each(|end| volume.extents.settle(end.number));
+    }
+
+    if !summary.is_empty() {
+        let slots =
+            stream::iter(summary).map(|at| volume.fetch_surely(at, 1, Class::Client)).buffered(READS_AT_ONCE);
+        let blocks: Vec<Bytes> = slots.map_ok(|slot| slot.slice(..BLOCK_BYTES)).try_collect().await?;
+        let summary = Summary::decode(&blocks.concat()).map_err(|_| IoError::Unreadable)?;
+        volume.map.replace(BlockMap::new(summary));
+    }
+    let thin = replay(volume, replay_from, &ended).await?;
+
+    volume.log.skip_to(volume.extents.next_number());
+    volume.start(log::keep_writing(volume.clone()));
+    volume.start(log::keep_sealing(volume.clone()));
+    if !thin.is_empty() {
+        thicken(volume, thin).await?;
+    }
+    Ok(())
+}
+
+/// Returns the replayed slots that may lack their full count of copies.
+async fn replay(volume: &Volume, from: Location, ended: &[Ended]) -> Result<Vec<(Location, Bytes)>, IoError> {
+    let mut slices = Vec::new();
+    for (&number, known) in
+        volume.extents.all().range(from.extent()..).filter(|(_, known)| known.origin == Origin::Log)
+    {
+        slices.extend(slices_of(number, if number == from.extent() { from.slot() } else { 0 }..known.slots));
+    }
+    let read = async |(at, count)| Ok((at, volume.fetch_surely(at, count, Class::Client).await?));
+    let mut slices = stream::iter(slices).map(read).buffered(READS_AT_ONCE);
+    let mut thin = Vec::new();
+    while let Some((first, slots)) = slices.try_next().await? {
+        let records = slots.chunks(SLOT_BYTES).map(|slot| Record::of(slot, volume.info.id));
+        let records = records.collect::<Option<Vec<Record>>>().ok_or(IoError::Unreadable)?;
+        let _holds = volume.hold_each(records.iter().map(Record::blocks)).await?;
+        volume.apply(&slots, first, &[]);
+        if let Some(end) = ended.iter().find(|end| end.number == first.extent()) {
+            let each = (0..).map(|index| first.plus(index)).zip(slots.chunks(SLOT_BYTES));
+            thin.extend(
+                each.filter(|(at, _)| at.slot() >= end.thin_from)
+                    .map(|(at, slot)| (at, slots.slice_ref(slot))),
+            );
+        }
+    }
+    Ok(thin)
+}
+
+/// Gives the log's tail its full count before any of it is served, by writing again what of it is live. The
+/// checkpoint then spares the next owner from needing the old tail at all.
+async fn thicken(volume: &Rc<Volume>, thin: Vec<(Location, Bytes)>) -> Result<(), IoError> {
+    let (mut slots, mut holds) = (BytesMut::new(), Vec::new());
+    for (at, slot) in thin {
+        if let Some(Record::Block(block)) = Record::of(&slot, volume.info.id) {
+            holds.push(volume.hold(&(block..block + 1)).await?);
+            if volume.map.borrow().locate(block) == Ok(Some(at)) {
+                slots.extend_from_slice(&slot);
+            }
+        }
+    }
+    volume.log.append(slots.freeze(), Vec::new(), Need::Upkeep, None).await?;
+    volume.checkpoint().await
+}

@@ -1,0 +1,102 @@
+//! What an owner asks of the controller. Each change is conditional on its epoch, and a refusal deposes it.
+
+use std::pin::pin;
+
+use futures::future::{Either, select};
+use weir_core::slot::MAX_EXTENT_SLOTS;
+use weir_core::{ExtentId, ExtentNumber, NodeId};
+use weir_wire::control::{
+    Answer, Describe, Extent, ExtentState, Grade, Open, Opened, Origin, Purpose, Refusal, Seal,
+};
+use weir_wire::rpc::Call;
+
+use super::{IoError, Volume};
+
+/// A new extent.
+pub struct Placed {
+    pub extent: Extent,
+    pub grade: Grade,
+    /// The nodes that we asked not to have.
+    pub avoided: Vec<NodeId>,
+}
+
+impl Volume {
+    /// Waits as long as it takes for a controller, unless the volume closes.
+    async fn ask<C: Call<Reply = Answer<T>>, T>(&self, call: &C) -> Result<T, IoError> {
+        match select(pin!(self.closed()), pin!(self.cell.controllers.call(call))).await {
+            Either::Left(_) => Err(IoError::Closed),
+            Either::Right((reply, _)) => Ok(reply),
+        }
+    }
+
+    pub async fn change<C: Call<Reply = Answer<Result<T, Refusal>>>, T>(
+        &self,
+        call: &C,
+    ) -> Result<T, IoError> {
+        self.ask(call).await?.map_err(|refusal| {
+            tracing::warn!(volume = self.info.name, %refusal, "deposed");
+            self.close();
+            IoError::Closed
+        })
+    }
+
+    /// None if there is no room just now.
+    pub async fn open(
+        &self,
+        purpose: Purpose,
+        slots: u32,
+        mut avoid: Vec<NodeId>,
+    ) -> Result<Option<Placed>, IoError> {
+        let _in_turn = self.extents.opening.lock().await;
+        avoid.extend(self.cell.nodes.shunned());
+        let (volume, epoch, number) = (self.info.id, self.epoch, self.extents.take_number());
+        let open = Open { volume, epoch, number, purpose, slots, avoid, garbage: self.upkeep.garbage() };
+        match self.change(&open).await? {
+            Opened::Extent { extent, grade, space } => {
+                self.cell.hear_of(space);
+                let is_sound = matches!(&extent.state, ExtentState::Open { capacity_slots, incarnations }
+                    if *capacity_slots <= MAX_EXTENT_SLOTS && incarnations.len() == extent.layout.pieces().len());
+                if !is_sound || extent.number != number {
+                    return Ok(None);
+                }
+                self.extents.insert(&extent, self.host().now());
+                Ok(Some(Placed { extent, grade, avoided: open.avoid }))
+            }
+            Opened::Wait { space } => {
+                self.cell.hear_of(space);
+                self.upkeep.stir();
+                Ok(None)
+            }
+        }
+    }
+
+    pub async fn seal(&self, lengths: &[(ExtentNumber, u32)]) -> Result<(), IoError> {
+        let (volume, epoch, garbage) = (self.info.id, self.epoch, self.upkeep.garbage());
+        self.change(&Seal { volume, epoch, lengths: lengths.to_vec(), garbage }).await?;
+        lengths.iter().for_each(|&(number, slots)| self.extents.set_length(number, slots));
+        Ok(())
+    }
+
+    /// Has an open extent sealed, at the controller's wish.
+    pub async fn close_extent(&self, number: ExtentNumber) {
+        let _no_opening_under_way = self.extents.opening.lock().await;
+        let origin = self.extents.get(number).map(|known| known.origin);
+        match origin {
+            Some(Origin::Log) => self.log.move_on_from(number),
+            Some(Origin::Cleaner) => {}
+            // A late repeat of an opening that we had given up on.
+            None if number < self.extents.next_number() => drop(self.seal(&[(number, 0)]).await),
+            None => {}
+        }
+    }
+
+    /// Catches up with a repair or an encoding that we have had no news of.
+    pub async fn refresh(&self, number: ExtentNumber) -> Result<(), IoError> {
+        if let Some(extent) =
+            self.ask(&Describe { extent: ExtentId { volume: self.info.id, number } }).await?
+        {
+            self.extents.update(&extent);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,286 @@
+//! One volume, for as long as this gateway owns it under one epoch.
+//!
+//! Once closed it stays closed, and owning the volume again means attaching afresh. Nothing is answered
+//! without a look at the lease: sealed extents answer anyone, so only that stops a deposed owner.
+
+mod attach;
+mod control;
+mod extents;
+mod pages;
+mod range_locks;
+mod takeover;
+mod write;
+
+use std::cell::{self, RefCell};
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+pub use control::Placed;
+pub use extents::{Extents, Known, Stage};
+use range_locks::RangeLocks;
+use smallvec::SmallVec;
+use weir_core::slot::{BLOCK_BYTES, MAX_EXTENT_SLOTS};
+use weir_core::{Epoch, SessionId};
+use weir_host::{Host, Instant, Signal, Task};
+use weir_wire::control::{Attachment, Intake, Renew, VolumeInfo};
+use weir_wire::forward::{Operation, Span};
+
+use crate::Shared;
+use crate::cell::Cell;
+use crate::log::Log;
+use crate::map::BlockMap;
+use crate::read::ReadAhead;
+use crate::upkeep::Upkeep;
+
+/// A volume that nobody has used for this long gives back the memory of its map.
+const DORMANT_AFTER: Duration = Duration::from_secs(60);
+/// A hand-over waits no longer for a last checkpoint. The next owner can do without.
+const TIDY_WITHIN: Duration = Duration::from_secs(1);
+/// Extents are no larger than this share of their volume, or one rewrite of it would all be in one.
+const EXTENTS_PER_VOLUME: u64 = 4;
+const SMALLEST_EXTENT_LIMIT: u64 = 64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum IoError {
+    /// A write may or may not have happened.
+    #[error("this gateway no longer owns the volume")]
+    Closed,
+    #[error("the cluster is out of space; see `weir status`")]
+    NoSpace,
+    #[error("the data has been lost with more pieces than its policy survives")]
+    Unreadable,
+}
+
+/// Whoever waits for a write.
+pub trait Caller {
+    /// A caller that has given up may be writing elsewhere by now, so what it left must not be applied.
+    fn has_hung_up(&self) -> bool;
+}
+
+/// Within the volume, and not empty.
+#[derive(Clone)]
+pub struct Request {
+    pub operation: Operation,
+    pub offset: u64,
+    pub bytes: u32,
+    /// Of a write.
+    pub data: Bytes,
+}
+
+pub type Parts = SmallVec<[Bytes; 2]>;
+
+pub enum Reply {
+    Done,
+    Data(Parts),
+    Spans(Vec<Span>),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    Attaching,
+    Serving,
+    /// It takes no new requests, and is tidying up for the next owner.
+    Leaving,
+    Closed,
+}
+
+pub struct Volume {
+    pub shared: Rc<Shared>,
+    pub cell: Rc<Cell>,
+    pub info: VolumeInfo,
+    pub epoch: Epoch,
+    session: SessionId,
+    phase: cell::Cell<Phase>,
+    phase_changed: Signal,
+    tasks: RefCell<Vec<Task>>,
+
+    pub extents: Extents,
+    pub map: RefCell<BlockMap>,
+    pub log: Log,
+    pub upkeep: Upkeep,
+    pub read_ahead: ReadAhead,
+    loading: pages::Loading,
+    locks: RangeLocks,
+
+    used_at: cell::Cell<Instant>,
+    written_at: cell::Cell<Instant>,
+    /// What is being waited for rather than risk a wrong answer, and when that was last said.
+    waits: RefCell<BTreeMap<String, Instant>>,
+}
+
+impl Volume {
+    /// Returns at once. Requests wait until the log has been recovered.
+    pub fn attach(
+        shared: Rc<Shared>,
+        cell: Rc<Cell>,
+        info: VolumeInfo,
+        session: SessionId,
+        attachment: Attachment,
+    ) -> Rc<Self> {
+        let now = shared.host.now();
+        let volume = Rc::new(Self {
+            extents: Extents::new(&attachment, now),
+            epoch: attachment.epoch,
+            phase: Phase::Attaching.into(),
+            phase_changed: Signal::default(),
+            tasks: RefCell::default(),
+            map: RefCell::default(),
+            log: Log::new(),
+            upkeep: Upkeep::default(),
+            read_ahead: ReadAhead::default(),
+            loading: pages::Loading::default(),
+            locks: RangeLocks::default(),
+            used_at: now.into(),
+            written_at: now.into(),
+            waits: RefCell::default(),
+            shared,
+            cell,
+            info,
+            session,
+        });
+        volume.start(attach::attach(volume.clone(), attachment));
+        volume
+    }
+
+    /// Runs `task` until the volume closes. If it fails, the volume does close.
+    fn start(self: &Rc<Self>, task: impl Future<Output = Result<(), IoError>> + 'static) {
+        let volume = self.clone();
+        let task = self.host().spawn_scoped(async move {
+            if let Err(error) = task.await {
+                tracing::warn!(volume = volume.info.name, %error, "closing");
+                volume.close();
+            }
+        });
+        if !self.is_closed() {
+            self.tasks.borrow_mut().push(task);
+        }
+    }
+
+    pub fn host(&self) -> &Host {
+        &self.shared.host
+    }
+
+    fn enter(&self, phase: Phase) {
+        if !self.is_closed() {
+            self.phase.set(phase);
+            self.phase_changed.raise();
+        }
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.phase.get() == Phase::Closed
+    }
+
+    pub fn takes_requests(&self) -> bool {
+        matches!(self.phase.get(), Phase::Attaching | Phase::Serving)
+    }
+
+    pub fn check_open(&self) -> Result<(), IoError> {
+        if self.is_closed() { Err(IoError::Closed) } else { Ok(()) }
+    }
+
+    pub async fn closed(&self) {
+        self.phase_changed.until(|| self.is_closed()).await;
+    }
+
+    /// Fails every request, and stops all work.
+    pub fn close(&self) {
+        self.enter(Phase::Closed);
+        self.tasks.take();
+        self.log.close();
+        self.read_ahead.clear();
+        self.cell.lease_changed.raise();
+    }
+
+    /// Closes, after leaving as little as it can for the next owner to recover.
+    pub async fn leave(self: &Rc<Self>) {
+        if self.phase.get() == Phase::Serving {
+            self.enter(Phase::Leaving);
+            let tidy = async {
+                if self.upkeep.has_unsaved_records() {
+                    self.checkpoint().await?;
+                }
+                self.log.rest();
+                self.log.all_sealed().await;
+                Ok::<(), IoError>(())
+            };
+            let _ = self.host().timeout(TIDY_WITHIN, tidy).await;
+        }
+        self.close();
+    }
+
+    pub async fn execute(
+        self: &Rc<Self>,
+        request: &Request,
+        caller: Rc<dyn Caller>,
+    ) -> Result<Reply, IoError> {
+        self.phase_changed.until(|| self.phase.get() != Phase::Attaching).await;
+        if !self.takes_requests() {
+            return Err(IoError::Closed);
+        }
+        self.used_at.set(self.host().now());
+        let range = request.offset..request.offset + u64::from(request.bytes);
+        let outcome = match request.operation {
+            Operation::Read => self.read(range).await.map(Reply::Data),
+            Operation::Write => self.write(range, &request.data, &caller).await.map(|()| Reply::Done),
+            Operation::Survey => Box::pin(self.survey(range)).await.map(Reply::Spans),
+            Operation::Zero => Box::pin(self.write_zeros(range, &caller)).await.map(|()| Reply::Done),
+            Operation::Trim => Box::pin(self.trim(range, &caller)).await.map(|()| Reply::Done),
+        };
+        let is_settled = || self.is_closed() || self.cell.leased_session() == Some(self.session);
+        self.cell.lease_changed.until(is_settled).await;
+        self.check_open()?;
+        outcome
+    }
+
+    pub fn blocks(&self) -> u64 {
+        self.info.size_bytes / BLOCK_BYTES as u64
+    }
+
+    pub fn intake(&self) -> Intake {
+        self.cell.space().intake[usize::from(self.info.policy.copies() > 2)]
+    }
+
+    pub fn max_extent_slots(&self) -> u32 {
+        let own = (self.blocks() / EXTENTS_PER_VOLUME).clamp(SMALLEST_EXTENT_LIMIT, MAX_EXTENT_SLOTS.into());
+        self.cell.settings().max_extent_slots.min(own as u32)
+    }
+
+    pub fn unwritten_for(&self) -> Duration {
+        self.host().now() - self.written_at.get()
+    }
+
+    pub fn tick(&self) {
+        self.read_ahead.expire(self.host().now());
+        if self.phase.get() != Phase::Serving {
+            return;
+        }
+        if self.log.has_open_extents() || !self.log.is_quiet() {
+            self.log.stir();
+        }
+        self.tick_upkeep();
+        if self.host().now() - self.used_at.get() > DORMANT_AFTER && self.map.borrow().pages_in_memory() > 0 {
+            if self.map.borrow().changed_pages() > 0 {
+                self.upkeep.ask_for_checkpoint();
+            }
+            self.map.borrow_mut().evict_unused();
+        }
+    }
+
+    /// Has status show `what`, for as long as it keeps being said.
+    pub fn say_waiting(&self, what: String) {
+        self.waits.borrow_mut().insert(what, self.host().now());
+    }
+
+    /// Adds what has changed to a renewal, or everything if the last one may not have been heard.
+    pub fn report(&self, renew: &mut Renew, everything: bool) {
+        const SAID_RECENTLY: Duration = Duration::from_secs(2);
+        self.upkeep.report(self.info.id, renew, everything);
+        self.waits.borrow_mut().retain(|what, said_at| {
+            renew.waits.push(format!("volume {} {what}", self.info.name));
+            self.host().now() - *said_at < SAID_RECENTLY
+        });
+    }
+}

@@ -1,0 +1,101 @@
+//! Reading the map's pages when they are needed.
+
+use std::cell::{Cell, RefCell};
+use std::ops::Range;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use rustc_hash::FxHashSet;
+use weir_core::Heat;
+use weir_core::slot::BLOCK_BYTES;
+use weir_host::Signal;
+use weir_wire::node::Class;
+
+use super::{IoError, Volume};
+use crate::map::{Hold, Location, Missing, PageKey, leaves_of, page};
+use crate::read::{Retry, Want};
+
+const MAX_LOADS_AT_ONCE: usize = 32;
+
+#[derive(Default)]
+pub struct Loading {
+    pages: RefCell<FxHashSet<PageKey>>,
+    finished: Signal,
+    /// Whether pages have been evicted to make room, and so are likely to be read back.
+    under_pressure: Cell<bool>,
+}
+
+/// Lets others try when a load ends, however it ends.
+struct Turn<'a>(&'a Loading, PageKey);
+
+impl Drop for Turn<'_> {
+    fn drop(&mut self) {
+        self.0.pages.borrow_mut().remove(&self.1);
+        self.0.finished.raise();
+    }
+}
+
+impl Volume {
+    pub async fn locate(&self, block: u64) -> Result<Option<Location>, IoError> {
+        loop {
+            let found = self.map.borrow().locate(block);
+            match found {
+                Ok(location) => return Ok(location),
+                Err(missing) => Box::pin(self.load(missing)).await?,
+            }
+        }
+    }
+
+    /// Loads the leaves of these blocks. While the hold lasts, the map can be changed there without waiting.
+    pub async fn hold(&self, blocks: &Range<u64>) -> Result<Hold, IoError> {
+        let leaves = leaves_of(blocks);
+        let hold = self.map.borrow().hold(leaves.clone());
+        if leaves.clone().any(|leaf| self.map.borrow().page(PageKey::Leaf(leaf)).is_err()) {
+            let loads = stream::iter(leaves).map(|leaf| self.locate(leaf * page::FANOUT));
+            Box::pin(loads.buffer_unordered(MAX_LOADS_AT_ONCE).try_for_each(async |_| Ok(()))).await?;
+        }
+        Ok(hold)
+    }
+
+    pub async fn hold_each(&self, ranges: impl Iterator<Item = Range<u64>>) -> Result<Vec<Hold>, IoError> {
+        let holds = stream::iter(ranges).map(async |blocks| self.hold(&blocks).await);
+        holds.buffer_unordered(MAX_LOADS_AT_ONCE).try_collect().await
+    }
+
+    /// Returns when it is worth looking at the map again.
+    pub async fn load(&self, missing: Missing) -> Result<(), IoError> {
+        let loading = &self.loading;
+        if !loading.pages.borrow_mut().insert(missing.key) {
+            loading.finished.until(|| !loading.pages.borrow().contains(&missing.key)).await;
+            return Ok(());
+        }
+        let _turn = Turn(loading, missing.key);
+        let mut retry = Retry::default();
+        while self.map.borrow().page(missing.key).err() == Some(missing) {
+            match self.fetch(missing.location, 1, Want::map_page(self.page_heat(), Class::Client)).await {
+                Ok(slot) => {
+                    let pages = page::unpack(&slot[..BLOCK_BYTES]).map_err(|_| IoError::Unreadable)?;
+                    let page =
+                        pages.iter().find(|page| page.key == missing.key).ok_or(IoError::Unreadable)?;
+                    return self
+                        .map
+                        .borrow_mut()
+                        .install(page, missing.location)
+                        .map_err(|_| IoError::Unreadable);
+                }
+                Err(failure) => retry.after(self, missing.location, failure).await?,
+            }
+        }
+        Ok(())
+    }
+
+    /// A map that does not fit in memory belongs on flash, where it takes a few thousandths of the data's size.
+    pub fn page_heat(&self) -> Heat {
+        if self.loading.under_pressure.get() { Heat::HOTTEST } else { Heat::COLD }
+    }
+
+    pub fn evict_unused_pages(&self) -> usize {
+        let evicted = self.map.borrow_mut().evict_unused();
+        self.loading.under_pressure.set(self.loading.under_pressure.get() || evicted > 0);
+        evicted
+    }
+}

@@ -1,0 +1,129 @@
+//! Ending an extent that the last owner left open: fence its copies, find its end, and even them out.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use weir_core::{ExtentNumber, Incarnation, PieceId};
+use weir_wire::control::Extent;
+use weir_wire::node::{Class, Fence, Mend, NodeError, Read};
+
+use super::Volume;
+use crate::cell::Node;
+use crate::log::WINDOW_SLOTS;
+use crate::log::end::{Answer, find_end};
+
+const RETRY: Duration = Duration::from_millis(100);
+const MEND_SLOTS: u32 = 256;
+
+pub struct Ended {
+    pub number: ExtentNumber,
+    pub slots: u32,
+    /// Records from here on may be on fewer than all copies, and yet may never have been acknowledged.
+    pub thin_from: u32,
+}
+
+struct Copy {
+    piece: PieceId,
+    node: Rc<Node>,
+    incarnation: Incarnation,
+}
+
+pub async fn end_extent(volume: &Volume, extent: &Extent, incarnations: &[Incarnation]) -> Ended {
+    let copies: Vec<Copy> = (extent.layout.pieces().iter().zip(incarnations))
+        .map(|(piece, &incarnation)| Copy {
+            piece: piece.id,
+            node: volume.cell.nodes.get(piece.node),
+            incarnation,
+        })
+        .collect();
+    let mut answers = vec![Answer::Silent; copies.len()];
+    let end = loop {
+        let asked = copies.iter().zip(&answers).map(async |(copy, &answer)| match answer {
+            Answer::Silent => fence(volume, copy).await,
+            known => known,
+        });
+        answers = join_all(asked).await;
+        if let Some(end) = find_end(&answers) {
+            break end;
+        }
+        let silent = copies.iter().zip(&answers).filter(|(_, answer)| **answer == Answer::Silent);
+        volume.say_waiting(format!(
+            "cannot tell where its log ends without {}: start the node, or give up what it may hold with `weir node forget`",
+            silent.map(|(copy, _)| copy.node.name()).collect::<Vec<_>>().join(" and "),
+        ));
+        volume.host().sleep(RETRY).await;
+    };
+
+    let lengths: Vec<Option<u32>> = answers.iter().map(|answer| Some(answer.fenced()?.slots)).collect();
+    let (end, is_even) = even_out(&copies, lengths, end).await;
+    let acknowledged = answers.iter().filter_map(Answer::fenced).map(|copy| copy.acknowledged_slots).max();
+    let thin_from =
+        if is_even { end } else { acknowledged.unwrap_or(0).max(end.saturating_sub(WINDOW_SLOTS)) };
+    Ended { number: extent.number, slots: end, thin_from }
+}
+
+async fn fence(volume: &Volume, copy: &Copy) -> Answer {
+    if copy.node.is_forgotten() {
+        return Answer::WrittenOff;
+    }
+    let fence = copy.node.call(&Fence { piece: copy.piece, incarnation: copy.incarnation }, Bytes::new());
+    // A node that limps fails its probes, and its answer may still be the one that we cannot do without.
+    let limit = if copy.node.is_up() { Duration::from_secs(1) } else { RETRY };
+    match volume.host().timeout(limit, fence).await {
+        Ok(Ok((Ok(fenced), _))) if fenced.slots <= weir_core::slot::MAX_EXTENT_SLOTS => {
+            Answer::Fenced(fenced)
+        }
+        _ => Answer::Silent,
+    }
+}
+
+/// Brings short copies up to `end`. Returns the end of the valid log, and whether every copy now reaches it.
+/// A copy that is further behind than an unacknowledged tail can be is left to repair.
+async fn even_out(copies: &[Copy], mut lengths: Vec<Option<u32>>, end: u32) -> (u32, bool) {
+    let within_reach = |length: &u32| (end.saturating_sub(WINDOW_SLOTS)..end).contains(length);
+    let mut step = MEND_SLOTS;
+    while let Some(at) = lengths.iter().flatten().copied().filter(within_reach).min() {
+        let next_length =
+            lengths.iter().flatten().copied().filter(|&length| length > at).min().unwrap_or(end);
+        let count = step.min(next_length.min(end) - at);
+        let holders =
+            copies.iter().zip(&lengths).filter(|(_, length)| length.is_some_and(|length| length > at));
+        let slots = match read_any(holders.map(|(copy, _)| copy), at, count).await {
+            Ok(slots) => slots,
+            Err(Unread::Damaged) if count > 1 => {
+                step = count / 2;
+                continue;
+            }
+            // Every copy has answered, and each either lacks the slot or has it damaged: the longest valid log
+            // ends here. Had it been acknowledged, that would be as many faults as there are copies.
+            Err(Unread::Damaged) if !lengths.contains(&None) => return (at, false),
+            Err(_) => break,
+        };
+        for (copy, length) in copies.iter().zip(&mut lengths).filter(|(_, length)| **length == Some(at)) {
+            let mend = copy.node.call(&Mend { piece: copy.piece, capacity_slots: end, at }, slots.clone());
+            *length =
+                matches!(copy.node.while_responsive(mend).await, Some(Ok((Ok(()), _)))).then_some(at + count);
+        }
+    }
+    (end, lengths.iter().all(|length| length.is_some_and(|length| length >= end)))
+}
+
+enum Unread {
+    Damaged,
+    OutOfReach,
+}
+
+async fn read_any(copies: impl Iterator<Item = &Copy>, at: u32, count: u32) -> Result<Bytes, Unread> {
+    let mut why = Unread::Damaged;
+    for copy in copies {
+        let read = Read { piece: copy.piece, at, count, class: Class::Client, granule: None };
+        match copy.node.while_responsive(copy.node.call(&read, Bytes::new())).await {
+            Some(Ok((Ok(()), slots))) if crate::read::are_intact(&slots, count) => return Ok(slots),
+            Some(Ok((Err(NodeError::Damaged { .. }), _))) => {}
+            _ => why = Unread::OutOfReach,
+        }
+    }
+    Err(why)
+}

@@ -1,0 +1,159 @@
+//! Writes, zeros and trims: from bytes to records, and from acknowledged records to the map.
+
+use std::ops::Range;
+use std::rc::Rc;
+
+use bytes::BytesMut;
+use weir_core::Heat;
+use weir_core::slot::{BLOCK_BYTES, SLOT_BYTES};
+
+use super::{Caller, IoError, Volume};
+use crate::log::{MAX_TRIM_BLOCKS, Need, Record};
+use crate::map::{Location, PageKey, leaves_of, page};
+use crate::read::{ZEROS, blocks_of};
+
+const BLOCK: u64 = BLOCK_BYTES as u64;
+
+impl Volume {
+    pub(super) async fn write(
+        self: &Rc<Self>,
+        range: Range<u64>,
+        data: &[u8],
+        caller: &Rc<dyn Caller>,
+    ) -> Result<(), IoError> {
+        let blocks = blocks_of(&range);
+        if range.start.is_multiple_of(BLOCK) && range.end.is_multiple_of(BLOCK) {
+            let _locked = self.locks.lock(blocks.clone(), false).await;
+            self.write_blocks(blocks, data, Need::Overwrite, caller).await?;
+        } else {
+            let _locked = self.locks.lock(blocks, true).await;
+            Box::pin(self.patch(range, data, Need::Overwrite, caller)).await?;
+        }
+        let mut counters = self.shared.counters.borrow_mut();
+        counters.client_writes += 1;
+        counters.client_written_bytes += data.len() as u64;
+        Ok(())
+    }
+
+    /// Fills a write out to whole blocks with what is there now. The caller has locked them.
+    async fn patch(
+        self: &Rc<Self>,
+        range: Range<u64>,
+        data: &[u8],
+        need: Need,
+        caller: &Rc<dyn Caller>,
+    ) -> Result<(), IoError> {
+        let blocks = blocks_of(&range);
+        let before = self.read_range(blocks.start * BLOCK..range.start, false);
+        let after = self.read_range(range.end..blocks.end * BLOCK, false);
+        let (before, after) = futures::future::try_join(before, after).await?;
+        self.write_blocks(blocks, &[&before.concat(), data, &after.concat()].concat(), need, caller).await
+    }
+
+    async fn write_blocks(
+        &self,
+        blocks: Range<u64>,
+        data: &[u8],
+        mut need: Need,
+        caller: &Rc<dyn Caller>,
+    ) -> Result<(), IoError> {
+        let _hold = self.hold(&blocks).await?;
+        if need == Need::Overwrite && blocks.clone().any(|block| self.map.borrow().locate(block) == Ok(None))
+        {
+            need = Need::NewBlocks;
+        }
+        let mut slots = BytesMut::with_capacity(data.len() / BLOCK_BYTES * SLOT_BYTES);
+        for (block, data) in blocks.clone().zip(data.chunks(BLOCK_BYTES)) {
+            Record::Block(block).push(&mut slots, self.info.id, data);
+        }
+        let heat = self.shared.heat.borrow().of_each(self.info.id, blocks);
+        self.written_at.set(self.host().now());
+        self.log.append(slots.freeze(), heat, need, Some(caller.clone())).await.map(drop)
+    }
+
+    pub(super) async fn write_zeros(
+        self: &Rc<Self>,
+        range: Range<u64>,
+        caller: &Rc<dyn Caller>,
+    ) -> Result<(), IoError> {
+        for part in cut_at_multiples(range, ZEROS.len() as u64) {
+            self.write(part.clone(), &ZEROS[..(part.end - part.start) as usize], caller).await?;
+        }
+        Ok(())
+    }
+
+    pub(super) async fn trim(
+        self: &Rc<Self>,
+        range: Range<u64>,
+        caller: &Rc<dyn Caller>,
+    ) -> Result<(), IoError> {
+        let inner_start = range.start.next_multiple_of(BLOCK).min(range.end);
+        let inner_end = (range.end / BLOCK * BLOCK).max(inner_start);
+        for edge in
+            [range.start..inner_start, inner_end..range.end].into_iter().filter(|edge| !edge.is_empty())
+        {
+            let _locked = self.locks.lock(blocks_of(&edge), true).await;
+            if self.locate(edge.start / BLOCK).await?.is_some() {
+                self.patch(edge.clone(), &ZEROS[..(edge.end - edge.start) as usize], Need::Upkeep, caller)
+                    .await?;
+            }
+        }
+        for blocks in cut_at_multiples(inner_start / BLOCK..inner_end / BLOCK, MAX_TRIM_BLOCKS) {
+            let _locked = self.locks.lock(blocks.clone(), false).await;
+            let _hold = self.hold(&blocks).await?;
+            // With writes in flight it must be logged anyway: one of them may be from an abandoned connection.
+            if self.mapped_blocks(&blocks).is_empty() && self.log.is_quiet() {
+                continue;
+            }
+            let mut slot = BytesMut::with_capacity(SLOT_BYTES);
+            Record::Trim(blocks).push(&mut slot, self.info.id, &[]);
+            self.written_at.set(self.host().now());
+            self.log.append(slot.freeze(), Vec::new(), Need::Upkeep, Some(caller.clone())).await?;
+            self.upkeep.stir();
+        }
+        Ok(())
+    }
+
+    /// Their leaves must be held.
+    fn mapped_blocks(&self, blocks: &Range<u64>) -> Vec<u64> {
+        let map = self.map.borrow();
+        let leaves = leaves_of(blocks).filter(|&leaf| map.page(PageKey::Leaf(leaf)) != Ok(None));
+        let candidates = leaves.flat_map(|leaf| leaf * page::FANOUT..(leaf + 1) * page::FANOUT);
+        candidates.filter(|block| blocks.contains(block) && map.locate(*block) != Ok(None)).collect()
+    }
+
+    /// Enters acknowledged or replayed records in the map. Their leaves are held. `heat` may be empty.
+    pub fn apply(&self, slots: &[u8], first: Location, heat: &[Heat]) {
+        for (index, slot) in slots.chunks(SLOT_BYTES).enumerate() {
+            match Record::of(slot, self.info.id) {
+                Some(Record::Block(block)) => {
+                    let old = self.map.borrow_mut().set(block, Some(first.plus(index as u32)));
+                    if let Some(old) = old.filter(|_| heat.get(index).is_some_and(|&heat| heat > Heat::COLD))
+                    {
+                        self.cool(old);
+                    }
+                }
+                Some(Record::Trim(blocks)) => {
+                    for block in self.mapped_blocks(&blocks) {
+                        let old = self.map.borrow_mut().set(block, None);
+                        if let Some(old) =
+                            old.filter(|_| self.shared.heat.borrow().of(self.info.id, block) > Heat::COLD)
+                        {
+                            self.cool(old);
+                        }
+                    }
+                }
+                Some(Record::Pages | Record::Summary) | None => continue,
+            }
+            self.upkeep.note_record();
+        }
+    }
+}
+
+fn cut_at_multiples(range: Range<u64>, step: u64) -> impl Iterator<Item = Range<u64>> {
+    let parts =
+        (range.start / step..range.end.div_ceil(step)).map(move |part| part * step..(part + 1) * step);
+    parts
+        .map(move |part| part.start.max(range.start)..part.end.min(range.end))
+        .filter(|part| !part.is_empty())
+}
