@@ -60,6 +60,8 @@ enum Command {
         #[command(flatten)]
         role: Option<roles::Node>,
     },
+    /// Run a gateway, which serves volumes over NBD
+    Gateway(roles::Gateway),
     /// Show what a set of nodes could hold. Needs no cluster
     Plan(commands::plan::Args),
     /// Measure volumes under load, checking every read. It overwrites them
@@ -102,6 +104,7 @@ async fn run(host: Host, cli: Cli) -> Result<()> {
         Command::Scrub(args) => args.run(&client()?, output).await,
         Command::Node { action: Some(action), .. } => action.run(&client()?, output).await,
         Command::Node { role, .. } => role.context("a node needs --dir")?.run(host, output).await,
+        Command::Gateway(role) => role.run(host, output).await,
         Command::Plan(args) => args.run(output),
         Command::Bench(args) => commands::bench::run(&args, client, output),
         Command::Completions { shell } => {

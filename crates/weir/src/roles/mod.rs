@@ -1,11 +1,13 @@
 //! The three roles, each from its flags. A role runs until it is stopped, and logs to standard error.
 
+mod gateway;
 mod node;
 
 use std::io::IsTerminal;
 use std::net::SocketAddr;
 
 use anyhow::{Context, Result, ensure};
+pub use gateway::Gateway;
 pub use node::Node;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tracing_subscriber::filter::Targets;

@@ -1,0 +1,42 @@
+//! `weir gateway`. Asked to stop, it first hands its volumes back, so that no successor waits out its lease.
+
+use anyhow::Result;
+use weir_core::size::Size;
+use weir_gateway::Config;
+use weir_host::Host;
+
+use super::{Identity, Membership};
+use crate::signals;
+use crate::terminal::Output;
+
+#[derive(clap::Args)]
+pub struct Gateway {
+    #[command(flatten)]
+    identity: Identity,
+    #[command(flatten)]
+    membership: Membership,
+    /// Where to serve NBD: over TCP, or on a Unix socket if it has a slash in it. May be repeated
+    #[arg(long, default_value = "127.0.0.1:10809", value_name = "HOST:PORT|PATH")]
+    nbd: Vec<String>,
+    /// Memory for the block maps of all volumes together
+    #[arg(long, default_value = "256MiB", value_name = "SIZE")]
+    map_cache: Size,
+}
+
+impl Gateway {
+    pub async fn run(self, host: Host, output: Output) -> Result<()> {
+        super::begin("gateway", &self.identity, output)?;
+        let config = Config {
+            advertised: self.identity.advertised()?,
+            name: self.identity.name,
+            listen: self.identity.listen,
+            nbd: self.nbd,
+            labels: self.membership.labels(),
+            controllers: self.membership.controllers,
+            map_cache_bytes: self.map_cache.0,
+        };
+        weir_gateway::run(host, config, signals::stop_request()?).await?;
+        tracing::info!("stopped");
+        Ok(())
+    }
+}
