@@ -46,7 +46,7 @@ impl Backup {
     /// The contents of a backup file, with a version and a checksum.
     pub fn to_bytes(&self) -> Bytes {
         let records: Vec<_> = self.records.iter().map(|(key, value)| (Blob(key), Blob(value))).collect();
-        codec::seal(&(self.stamp, self.term, records))
+        codec::seal(FILE, &(self.stamp, self.term, records))
     }
 
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, Damage> {
@@ -129,8 +129,8 @@ pub async fn restore(
     for (key, value) in &backup.records {
         writer.push(key, value).await?;
     }
-    let head = codec::seal(&Head { stamp, term, leader: None, pulse: 0, served: 0 });
-    let lineage = codec::seal(&Lineage::restored_at(stamp));
+    let head = codec::seal(HEAD, &Head { stamp, term, leader: None, pulse: 0, served: 0 });
+    let lineage = codec::seal(LINEAGE, &Lineage::restored_at(stamp));
     writer.finish(Transaction::default().put(HEAD, head).put(LINEAGE, lineage)).await?;
     Ok(stamp)
 }

@@ -225,10 +225,10 @@ impl Reign {
         served: u64,
         rest: Transaction,
     ) -> Result<Head, TurnError> {
-        let from = codec::seal(&old);
+        let from = codec::seal(HEAD, &old);
         let new = Head { stamp, pulse: old.pulse + 1, served, ..old };
         self.waiting_since.set(Some(self.store.host.now()));
-        let swapped = self.store.swap(HEAD, Some(from), codec::seal(&new), rest).await;
+        let swapped = self.store.swap(HEAD, Some(from), codec::seal(HEAD, &new), rest).await;
         self.waiting_since.set(None);
         if swapped.map_err(ReadError::from)? { Ok(new) } else { Err(TurnError::Lost) }
     }

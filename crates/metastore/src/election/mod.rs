@@ -131,19 +131,20 @@ impl Replica {
         let leader = Some(self.address.clone());
         let head = Head { stamp, term: Term(term.0 + 1), leader, pulse: 0, served: 0 };
         let turn = Turn::new(store, stamp.reign);
-        let inherited = codec::seal(&lineage);
+        let inherited = codec::seal(LINEAGE, &lineage);
         lineage.begin(stamp);
 
         let (_, entry) = log::entry(from, stamp, &[]).next().expect("an empty batch has one part");
         let entry = entry.delete(log::leftovers(stamp.revision));
-        let entry = entry.put(LINEAGE, codec::seal(&lineage)).put(TURN, turn.value());
-        let manifest = codec::seal(&snapshot);
+        let entry = entry.put(LINEAGE, codec::seal(LINEAGE, &lineage)).put(TURN, turn.value());
+        let manifest = codec::seal(SNAPSHOT, &snapshot);
         let entry = match old {
             // These were read apart from the head, and the old leader may be finishing a snapshot.
             Some(_) => entry.when(SNAPSHOT, Some(manifest)).when(LINEAGE, Some(inherited)),
             None => entry.when(TURN, None).put(SNAPSHOT, manifest),
         };
-        if !store.swap(HEAD, old.as_ref().map(codec::seal), codec::seal(&head), entry).await? {
+        let seal = |head: &Head| codec::seal(HEAD, head);
+        if !store.swap(HEAD, old.as_ref().map(seal), seal(&head), entry).await? {
             return Ok(None);
         }
         tracing::info!(term = %head.term, revision = stamp.revision, "leading, because {reason}");

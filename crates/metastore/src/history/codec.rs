@@ -1,7 +1,10 @@
 //! Values, and the changes inside them.
 //!
-//! A value is `| CRC-32C of the rest, little-endian | format version | postcard |`. A change is the postcard
-//! form of a key and an optional value. Batches and snapshots are changes laid end to end.
+//! A value is `| checksum, little-endian | format version | postcard |`. The checksum is the CRC-32C of the
+//! rest, XOR that of the key: values of different kinds look alike, and must not pass under another key.
+//!
+//! A change is the postcard form of a key and an optional value. Batches and snapshots are changes laid end
+//! to end.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, Serializer};
@@ -25,22 +28,29 @@ impl Serialize for Blob<'_> {
     }
 }
 
-pub fn seal(value: &impl Serialize) -> Bytes {
+pub fn seal(key: &str, value: &impl Serialize) -> Bytes {
     let mut bytes = vec![0, 0, 0, 0, VERSION];
     append(&mut bytes, value);
     let (sum, rest) = bytes.split_at_mut(CHECKSUM_BYTES);
-    sum.copy_from_slice(&checksum(rest).to_le_bytes());
+    sum.copy_from_slice(&keyed_checksum(key, rest).to_le_bytes());
     bytes.into()
 }
 
-/// `key` is only for naming the damage.
 pub fn open<'a, T: Deserialize<'a>>(key: &str, bytes: &'a [u8]) -> Result<T, Damage> {
     let corrupt = || Damage::Corrupt(key.into());
     let (sum, rest) = bytes.split_first_chunk::<CHECKSUM_BYTES>().ok_or_else(corrupt)?;
-    match rest.split_first().filter(|_| u32::from_le_bytes(*sum) == checksum(rest)).ok_or_else(corrupt)? {
+    match rest
+        .split_first()
+        .filter(|_| u32::from_le_bytes(*sum) == keyed_checksum(key, rest))
+        .ok_or_else(corrupt)?
+    {
         (&VERSION, body) => postcard::from_bytes(body).map_err(|_| corrupt()),
         (&version, _) => Err(Damage::UnknownFormat { key: key.into(), version }),
     }
+}
+
+fn keyed_checksum(key: &str, bytes: &[u8]) -> u32 {
+    checksum(key.as_bytes()) ^ checksum(bytes)
 }
 
 pub fn push_change(changes: &mut Vec<u8>, (key, value): Change) {

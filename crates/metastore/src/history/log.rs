@@ -52,8 +52,9 @@ pub fn entry(from: Stamp, to: Stamp, changes: &[u8]) -> impl Iterator<Item = (St
     let mut slices = changes.chunks(SLICE_BYTES);
     (0..count).map(move |index| {
         let (last, changes) = (index + 1 == count, Blob(slices.next().unwrap_or_default()));
-        let part = codec::seal(&Part { stamp: to, previous: from.reign, index, last, changes });
-        (if last { to } else { from }, Transaction::default().put(key(to.revision, index), part))
+        let key = key(to.revision, index);
+        let part = codec::seal(&key, &Part { stamp: to, previous: from.reign, index, last, changes });
+        (if last { to } else { from }, Transaction::default().put(key, part))
     })
 }
 

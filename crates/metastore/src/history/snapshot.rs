@@ -103,15 +103,16 @@ impl<'a> Writer<'a> {
         if !self.unwritten.is_empty() {
             self.write_chunk(self.unwritten.len()).await?;
         }
-        self.turn.commit(rest.put(SNAPSHOT, codec::seal(&self.manifest))).await?;
+        self.turn.commit(rest.put(SNAPSHOT, codec::seal(SNAPSHOT, &self.manifest))).await?;
         Ok(self.manifest)
     }
 
     async fn write_chunk(&mut self, length: usize) -> Result<(), TurnError> {
         let Manifest { stamp, chunks: index } = self.manifest;
-        let chunk = codec::seal(&Chunk { stamp, index, records: Blob(&self.unwritten[..length]) });
+        let key = key(stamp.revision, index);
+        let chunk = codec::seal(&key, &Chunk { stamp, index, records: Blob(&self.unwritten[..length]) });
         self.unwritten.drain(..length);
         self.manifest.chunks += 1;
-        self.turn.commit(Transaction::default().put(key(stamp.revision, index), chunk)).await
+        self.turn.commit(Transaction::default().put(key, chunk)).await
     }
 }

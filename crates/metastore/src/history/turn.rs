@@ -30,7 +30,7 @@ impl Turn {
     }
 
     pub fn value(&self) -> Bytes {
-        codec::seal(&(self.reign, self.step))
+        codec::seal(TURN, &(self.reign, self.step))
     }
 
     pub async fn commit(&mut self, step: Transaction) -> Result<(), TurnError> {
