@@ -55,13 +55,19 @@ impl Reader {
         cursor.weight / since(&origin).max(1) * since(snapshot)
     }
 
+    /// Whatever is left of a history, however little, must not be written over by a new one.
+    async fn store_is_unused(&self) -> Result<bool, ReadError> {
+        Ok(self.store.get(TURN).await?.is_none()
+            && self.store.range(&(String::new()..TURN.into()), 1).await?.is_empty())
+    }
+
     async fn advance(&mut self, follower: &mut impl Follower) -> Result<Option<Head>, ReadError> {
         let cursor = match &mut self.cursor {
             Some(cursor) => cursor,
             None => {
                 follower.reset();
                 self.origin = None;
-                if self.store.get(TURN).await?.is_none() && self.store.get(HEAD).await?.is_none() {
+                if self.store_is_unused().await? {
                     return Ok(None);
                 }
                 self.store.get(HEAD).await?.ok_or(Damage::Headless)?;

@@ -142,6 +142,19 @@ fn any_value_that_is_missing_or_corrupt_is_reported_and_nobody_leads() {
 }
 
 #[test]
+fn a_store_that_has_lost_both_head_and_turn_is_not_taken_for_a_new_one() {
+    let mut cell = Cell::new(12, 1);
+    cell.commit("key", "value");
+    let mut image = cell.store.image();
+    image.retain(|key, _| key != "head" && key != "turn");
+    cell.store.replace(image.clone());
+    cell.restart(0);
+    cell.world.run_for(3 * SECOND);
+    assert_eq!(cell.controllers[0].replica.trouble(), Some(Damage::Headless.into()));
+    assert!(cell.store.image() == image);
+}
+
+#[test]
 fn peers_accept_a_restore_even_if_it_is_the_second_from_one_backup() {
     let cell = Cell::new(9, 2);
     let host = cell.world.host();
