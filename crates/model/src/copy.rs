@@ -1,0 +1,52 @@
+//! One copy: what its node holds and remembers, and what the successor has heard of it.
+
+use weir_gateway::log_end::Answer;
+use weir_wire::node::Fenced;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Copy {
+    pub slots: u8,
+    /// The appends that it has said were durable. The owner may hear of them at any later time.
+    pub confirmed: u8,
+    pub takes_appends: bool,
+    pub witness: bool,
+    pub written_off: bool,
+    /// It has lost slots or been written off, and so counts against the policy's tolerance.
+    pub failed: bool,
+    pub heard: Heard,
+}
+
+/// What the current successor knows. It may be out of date as soon as it is known.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Heard {
+    Nothing,
+    Fenced { slots: u8, witness: bool },
+    Mended,
+}
+
+impl Copy {
+    pub const NEW: Self = Self {
+        slots: 0,
+        confirmed: 0,
+        takes_appends: true,
+        witness: true,
+        written_off: false,
+        failed: false,
+        heard: Heard::Nothing,
+    };
+
+    /// The owner's next append is stored only if it continues the piece.
+    pub fn can_append(&self) -> bool {
+        self.takes_appends && self.slots == self.confirmed
+    }
+
+    pub fn answer(&self) -> Answer {
+        match self.heard {
+            Heard::Fenced { slots, witness } => {
+                Answer::Fenced(Fenced { slots: slots.into(), acknowledged_slots: 0, witness })
+            }
+            _ if self.written_off => Answer::WrittenOff,
+            _ => Answer::Silent,
+        }
+    }
+}

@@ -1,0 +1,16 @@
+//! Every interleaving of one open extent's owner, its successors and the faults of its nodes.
+//!
+//! The successor's decision is the production [`find_end`](weir_gateway::log_end::find_end). The rest follows
+//! the contracts of `Append`, `Fence`, `Mend` and `Seal` in `weir-wire`, with these simplifications:
+//!
+//! - One owner writes each slot once, so a copy is described by its length.
+//! - There are no leases. A deposed owner goes on appending and acknowledging for as long as nodes let it.
+//! - A node that has been written off may still be alive, and take the old owner's appends.
+//! - Copies are interchangeable, so states that differ only in their order are one.
+
+mod copy;
+mod promise;
+mod takeover;
+
+pub use promise::{KEEPS_ACKNOWLEDGED, NOTHING_ACKNOWLEDGED_LATER, SEALED_SLOTS_SURVIVE};
+pub use takeover::{Flaw, Takeover};

@@ -1,0 +1,206 @@
+//! The states of the extent, and the steps between them.
+
+use stateright::{Model, Property};
+use weir_gateway::log_end::{Answer, find_end};
+
+use crate::copy::{Copy, Heard};
+use crate::promise;
+
+/// Two successors are enough for one to interrupt the other.
+pub(crate) const LAST_EPOCH: u8 = 2;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Takeover {
+    pub copies: usize,
+    /// How many slots the owner has sent.
+    pub slots: u8,
+    pub flaw: Option<Flaw>,
+}
+
+/// A departure from the design, to show that the model notices.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Flaw {
+    SealAtShortestCopy,
+    AppendAfterRestart,
+    /// Only the copies that answered are brought to the end before it is sealed.
+    LeaveSilentCopiesShort,
+    /// One more than the policy tolerates.
+    EveryCopyMayFail,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct State {
+    pub(crate) copies: Vec<Copy>,
+    pub(crate) acknowledged: u8,
+    /// Zero is the owner's. The controller takes a seal only from the latest.
+    pub(crate) epoch: u8,
+    /// Where the current successor has decided that the extent ends.
+    end: Option<u8>,
+    /// The same of its predecessor, whose mends may still be on their way.
+    deposed_end: Option<u8>,
+    pub(crate) seal: Option<Seal>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Seal {
+    pub slots: u8,
+    pub acknowledged_then: u8,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Step {
+    Acknowledge,
+    OwnerSeals,
+    TakeOver,
+    FindEnd,
+    SuccessorSeals,
+    AtCopy(usize, Event),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Event {
+    Append,
+    Fence,
+    /// The answer is lost, or goes to a successor that has been deposed.
+    FenceUnanswered,
+    Mend,
+    DeposedMend,
+    Restart,
+    /// Damage; or, with a restart, a disk that was rolled back or wiped.
+    ShrinkTo(u8),
+    WriteOff,
+}
+
+impl Model for Takeover {
+    type State = State;
+    type Action = Step;
+
+    fn init_states(&self) -> Vec<State> {
+        let copies = vec![Copy::NEW; self.copies];
+        vec![State { copies, acknowledged: 0, epoch: 0, end: None, deposed_end: None, seal: None }]
+    }
+
+    /// Offers everything. [`Self::next_state`] says what is possible.
+    fn actions(&self, state: &State, steps: &mut Vec<Step>) {
+        use Event::*;
+        steps.extend([
+            Step::Acknowledge,
+            Step::OwnerSeals,
+            Step::TakeOver,
+            Step::FindEnd,
+            Step::SuccessorSeals,
+        ]);
+        for (index, copy) in state.copies.iter().enumerate() {
+            let events = [Append, Fence, FenceUnanswered, Mend, DeposedMend, Restart, WriteOff];
+            let losses = (0..copy.slots).map(ShrinkTo);
+            steps.extend(events.into_iter().chain(losses).map(|event| Step::AtCopy(index, event)));
+        }
+    }
+
+    fn next_state(&self, state: &State, step: Step) -> Option<State> {
+        let mut next = state.clone();
+        let is_open = state.seal.is_none();
+        match step {
+            Step::Acknowledge if state.copies.iter().all(|copy| copy.confirmed > state.acknowledged) => {
+                // An owner that has sealed the extent itself has given up on what was in flight.
+                next.acknowledged += u8::from(is_open || state.epoch > 0);
+            }
+            Step::OwnerSeals if is_open && state.epoch == 0 => next.seal_at(state.acknowledged),
+            Step::TakeOver if is_open && state.epoch < LAST_EPOCH => {
+                next.epoch += 1;
+                next.deposed_end = next.end.take();
+                next.forget_answers();
+            }
+            Step::FindEnd if state.is_taken_over() && state.end.is_none() => {
+                next.end = Some(self.find_end(state)?)
+            }
+            Step::SuccessorSeals if is_open && self.has_mended_enough(state) => next.seal_at(state.end?),
+            Step::AtCopy(index, event) => {
+                next.copies[index] = self.next_copy(state, state.copies[index], event)?
+            }
+            _ => return None,
+        }
+        next.copies.sort();
+        Some(next)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        promise::all()
+    }
+}
+
+impl Takeover {
+    fn next_copy(&self, state: &State, copy: Copy, event: Event) -> Option<Copy> {
+        let closed = Copy { takes_appends: false, ..copy };
+        let may_fail =
+            copy.failed || state.copies.iter().filter(|copy| copy.failed).count() < self.tolerance();
+        Some(match event {
+            Event::Append if copy.can_append() && copy.slots < self.slots => {
+                Copy { slots: copy.slots + 1, confirmed: copy.slots + 1, ..copy }
+            }
+            Event::Fence if state.is_taken_over() && copy.heard == Heard::Nothing => {
+                Copy { heard: Heard::Fenced { slots: copy.slots, witness: copy.witness }, ..closed }
+            }
+            Event::FenceUnanswered if state.epoch > 0 => closed,
+            Event::Mend if matches!(copy.heard, Heard::Fenced { .. }) => {
+                Copy { heard: Heard::Mended, ..state.mended(copy, state.end?)? }
+            }
+            Event::DeposedMend if !copy.takes_appends => state.mended(copy, state.deposed_end?)?,
+            // Fences are kept in memory, so a restart forgets them.
+            Event::Restart => {
+                Copy { witness: false, takes_appends: self.has(Flaw::AppendAfterRestart), ..copy }
+            }
+            Event::ShrinkTo(slots) if may_fail => Copy { slots, witness: false, failed: true, ..copy },
+            Event::WriteOff if may_fail => Copy { written_off: true, failed: true, ..copy },
+            _ => return None,
+        })
+    }
+
+    fn find_end(&self, state: &State) -> Option<u8> {
+        let answers: Vec<Answer> = state.copies.iter().map(Copy::answer).collect();
+        let mut end = find_end(&answers)?;
+        if self.has(Flaw::SealAtShortestCopy) {
+            end = answers.iter().filter_map(Answer::fenced).map(|copy| copy.slots).min()?;
+        }
+        Some(u8::try_from(end).expect("the end is the length of some copy"))
+    }
+
+    fn has_mended_enough(&self, state: &State) -> bool {
+        let is_excused = |copy: &Copy| {
+            copy.written_off || (copy.heard == Heard::Nothing && self.has(Flaw::LeaveSilentCopiesShort))
+        };
+        state.copies.iter().all(|copy| copy.heard == Heard::Mended || is_excused(copy))
+    }
+
+    fn tolerance(&self) -> usize {
+        if self.has(Flaw::EveryCopyMayFail) { self.copies } else { self.copies - 1 }
+    }
+
+    fn has(&self, flaw: Flaw) -> bool {
+        self.flaw == Some(flaw)
+    }
+}
+
+impl State {
+    pub(crate) fn some_copy_has(&self, slots: u8) -> bool {
+        self.copies.iter().any(|copy| copy.slots >= slots && !copy.written_off)
+    }
+
+    fn is_taken_over(&self) -> bool {
+        self.epoch > 0 && self.seal.is_none()
+    }
+
+    fn mended(&self, copy: Copy, end: u8) -> Option<Copy> {
+        self.some_copy_has(end).then_some(Copy { slots: copy.slots.max(end), ..copy })
+    }
+
+    fn seal_at(&mut self, slots: u8) {
+        self.seal = Some(Seal { slots, acknowledged_then: self.acknowledged });
+        self.end = None;
+        self.forget_answers();
+    }
+
+    fn forget_answers(&mut self) {
+        self.copies.iter_mut().for_each(|copy| copy.heard = Heard::Nothing);
+    }
+}

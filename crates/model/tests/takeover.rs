@@ -1,0 +1,53 @@
+//! Run with `--nocapture` to see the sizes of the searches, and the steps that expose each flaw.
+
+use stateright::{Checker, HasDiscoveries, Model};
+use weir_model::{Flaw, KEEPS_ACKNOWLEDGED, NOTHING_ACKNOWLEDGED_LATER, SEALED_SLOTS_SURVIVE, Takeover};
+
+const SIZES: [(usize, u8); 2] = [(2, 3), (3, 2)];
+
+fn search_all(copies: usize, slots: u8, flaw: Option<Flaw>) -> impl Checker<Takeover> {
+    let checker = Takeover { copies, slots, flaw }.checker().threads(4).spawn_bfs().join();
+    println!("{copies} copies of {slots} slots, flaw {flaw:?}: {} states", checker.unique_state_count());
+    checker
+}
+
+fn assert_breaks(flaw: Flaw, promise: &'static str) {
+    for (copies, slots) in SIZES {
+        let checker = Takeover { copies, slots, flaw: Some(flaw) }.checker();
+        let checker = checker.finish_when(HasDiscoveries::AnyOf([promise].into())).spawn_bfs().join();
+        println!("{flaw:?}, {copies} copies: {:?}", checker.assert_any_discovery(promise).into_actions());
+    }
+}
+
+#[test]
+fn no_interleaving_of_takeovers_and_tolerated_faults_breaks_a_promise() {
+    for (copies, slots) in SIZES {
+        search_all(copies, slots, None).assert_properties();
+    }
+}
+
+#[test]
+fn sealing_at_the_shortest_copy_loses_acknowledged_writes() {
+    assert_breaks(Flaw::SealAtShortestCopy, KEEPS_ACKNOWLEDGED);
+}
+
+#[test]
+fn appends_after_a_restart_let_a_deposed_owner_acknowledge_beyond_the_seal() {
+    assert_breaks(Flaw::AppendAfterRestart, NOTHING_ACKNOWLEDGED_LATER);
+}
+
+#[test]
+fn one_failure_more_than_the_policy_tolerates_loses_acknowledged_writes() {
+    assert_breaks(Flaw::EveryCopyMayFail, KEEPS_ACKNOWLEDGED);
+}
+
+/// A successor that will not wait for a silent copy must give the tail its full count somewhere else.
+#[test]
+fn leaving_a_silent_copy_short_risks_the_unacknowledged_tail_and_nothing_more() {
+    for (copies, slots) in SIZES {
+        let checker = search_all(copies, slots, Some(Flaw::LeaveSilentCopiesShort));
+        checker.assert_no_discovery(KEEPS_ACKNOWLEDGED);
+        checker.assert_no_discovery(NOTHING_ACKNOWLEDGED_LATER);
+        println!("{:?}", checker.assert_any_discovery(SEALED_SLOTS_SURVIVE).into_actions());
+    }
+}
