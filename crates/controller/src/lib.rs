@@ -1,5 +1,25 @@
 //! The controller: who is in the cell, who owns each volume, and where each extent lives.
+//!
+//! One is active, and the others stand by. All that it decides is decided by a state machine, `cell`, which does
+//! no I/O and is spread over these folders:
+//!
+//! - `records`: what is durable.
+//! - `membership`: nodes, their health, and their inventories.
+//! - `ownership`: volumes, sessions, leases and claims.
+//! - `extents`: opening, sealing and deleting, and the room that is left.
+//! - `upkeep`: repair, encoding and scrub.
+//! - `status`: what operators are told.
+//!
+//! `shell` connects it to the store and the network.
 
+mod cell;
 mod config;
+mod extents;
+mod membership;
+mod ownership;
+mod records;
+mod status;
+mod upkeep;
 
 pub use config::{Config, FailureDomain, UnknownFailureDomain};
+pub use records::{Change, RecordError, restore};

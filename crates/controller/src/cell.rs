@@ -1,0 +1,161 @@
+//! The active controller's whole state, and its clock. No I/O.
+//!
+//! The shell sets the time, makes one call, and then takes what came of it: [`Change`]s for the store and
+//! [`Chore`]s for nodes. It lets no reply or chore out before the changes so far are durable. So the state here
+//! may run ahead of the store, and is thrown away if the term ends.
+
+use std::collections::BTreeMap;
+use std::mem::take;
+use std::time::Duration;
+
+use rand::rngs::SmallRng;
+use weir_core::{NodeId, SessionId, Stamp, Term};
+use weir_host::Instant;
+use weir_placement::Ledger;
+use weir_wire::node::{Build, CheckParity, Scrub};
+use weir_wire::status::Counters;
+
+use crate::Config;
+use crate::extents::{Extents, PieceIds, Room};
+use crate::membership::{Nodes, Settlement, Trust};
+use crate::ownership::{Session, Volumes};
+use crate::records::{self, CellRecord, Change, Key, Records};
+use crate::upkeep::{Encoding, JobId, Jobs, Repairs, Scrubbing};
+
+/// How often the shell calls [`Cell::tick`].
+pub const TICK: Duration = Duration::from_millis(100);
+/// A longer gap between two events means that this process was not running, and heard nobody.
+const OWN_PAUSE: Duration = Duration::from_millis(400);
+
+/// A call to make to a node. The shell adds the stamp, and reports the outcome.
+#[derive(Clone, Debug)]
+pub enum Chore {
+    Inventory { serial: u64 },
+    Settle(Settlement),
+    Build(JobId, Build),
+    Scrub { pass: Option<u64>, call: Scrub },
+    CheckParity { pass: Option<u64>, call: CheckParity },
+}
+
+pub struct Cell {
+    pub config: Config,
+    pub term: Term,
+    pub now: Instant,
+    /// How far the store is known to have come.
+    pub stamp: Stamp,
+    pub rng: SmallRng,
+    pub record: CellRecord,
+
+    pub trust: Trust,
+    pub nodes: Nodes,
+    pub sessions: BTreeMap<SessionId, Session>,
+    pub volumes: Volumes,
+    pub extents: Extents,
+    pub piece_ids: PieceIds,
+    pub ledger: Ledger,
+    pub room: Room,
+    pub jobs: Jobs,
+    pub repairs: Repairs,
+    pub encoding: Encoding,
+    pub scrubbing: Scrubbing,
+    /// The sum of what nodes and gateways have reported, and of the controller's own.
+    pub counters: Counters,
+
+    pub changes: Vec<Change>,
+    pub chores: Vec<(NodeId, Chore)>,
+    /// A renewal or a claim that is being held may now have its answer.
+    pub stirred: bool,
+}
+
+impl Cell {
+    /// Begins a term. The records must have passed [`Records::check`].
+    pub fn new(config: Config, records: Records, term: Term, stamp: Stamp, now: Instant, mut rng: SmallRng) -> Self {
+        let is_new = records.cell.is_none();
+        let record = records.cell.unwrap_or(CellRecord { id: config.cell, ..CellRecord::default() });
+        let sessions = records.sessions.into_iter().map(|(id, record)| (id, Session::new(record, now)));
+        let mut cell = Self {
+            piece_ids: PieceIds::new(records.issued, record.piece_floor, &mut rng),
+            trust: Trust::new(stamp),
+            sessions: sessions.collect(),
+            config,
+            term,
+            now,
+            stamp,
+            rng,
+            record,
+            nodes: Nodes::default(),
+            volumes: Volumes::default(),
+            extents: Extents::default(),
+            ledger: Ledger::new(0),
+            room: Room::default(),
+            jobs: Jobs::default(),
+            repairs: Repairs::default(),
+            encoding: Encoding::default(),
+            scrubbing: Scrubbing::default(),
+            counters: Counters::default(),
+            changes: Vec::new(),
+            chores: Vec::new(),
+            stirred: false,
+        };
+        if is_new {
+            cell.save_cell();
+        }
+        records.nodes.into_values().for_each(|node| cell.inherit_node(node));
+        records.volumes.into_values().for_each(|volume| cell.add_volume(volume));
+        records.extents.into_iter().for_each(|(id, extent)| cell.add_extent(id, extent));
+        cell.measure_members();
+        cell.dispatch();
+        cell
+    }
+
+    /// Comes before every call. Nobody is blamed for a silence that was our own.
+    pub fn advance(&mut self, now: Instant, stamp: Stamp) {
+        let gap = now - self.now;
+        if gap > OWN_PAUSE {
+            self.nodes.excuse(gap);
+            self.sessions.values_mut().for_each(|session| session.excuse(gap));
+        }
+        self.now = now;
+        self.stamp = stamp;
+    }
+
+    pub fn tick(&mut self) {
+        self.watch_nodes();
+        self.watch_sessions();
+        self.offer_ownerless_volumes();
+        self.watch_repairs();
+        self.watch_room();
+        self.dispatch();
+    }
+
+    /// Starts whatever has become possible. Costs a glance at each node when nothing has.
+    pub fn dispatch(&mut self) {
+        self.plan_repairs();
+        self.judge_room();
+        self.start_inventories();
+        if self.may_change_disks() {
+            self.start_settlements();
+            self.start_repairs();
+            self.start_encodings();
+            self.start_scrubs();
+        }
+    }
+
+    /// The changes since the last time, which must be committed together.
+    pub fn take_changes(&mut self) -> Vec<Change> {
+        self.changes.extend(self.piece_ids.take_change());
+        take(&mut self.changes)
+    }
+
+    pub fn save_cell(&mut self) {
+        self.changes.push(records::put(Key::Cell, &self.record));
+    }
+
+    /// Adds what a process has counted since `last`. An old report that arrives late adds nothing.
+    pub fn add_counters(total: &mut Counters, last: &mut Counters, reported: Counters) {
+        let risen = reported.since(*last);
+        *last = last.plus(risen);
+        // The controller counts these itself, when they are committed.
+        *total = total.plus(Counters { extents_opened: 0, extents_encoded: 0, pieces_rebuilt: 0, ..risen });
+    }
+}

@@ -1,0 +1,79 @@
+//! The owner's seals and checkpoints, each conditional on its epoch.
+
+use weir_core::{ExtentId, slot};
+use weir_wire::control::{Commit, ExtentState, Refusal, Seal};
+
+use super::{is_open, piece_bytes, slots};
+use crate::cell::Cell;
+
+const MAX_CHECKPOINT_BYTES: usize = 256 << 10;
+
+impl Cell {
+    pub fn seal(&mut self, Seal { volume, epoch, lengths, garbage }: Seal) -> Result<(), Refusal> {
+        self.check_owner(volume, epoch)?;
+        let capacity_of = |cell: &Cell, number| {
+            cell.extents.all.get(&ExtentId { volume, number }).filter(|extent| is_open(extent)).map(slots)
+        };
+        let is_too_long = |&&(number, length): &&_| capacity_of(self, number).is_some_and(|most| length > most);
+        if let Some((number, length)) = lengths.iter().find(is_too_long) {
+            return Err(Refusal::Invalid(format!("extent {volume}.{number} cannot hold {length} slots")));
+        }
+        let (mut is_repeat, mut has_deleted) = (true, false);
+        for (number, length) in lengths {
+            if capacity_of(self, number).is_none() {
+                continue;
+            }
+            is_repeat = false;
+            if length == 0 {
+                self.delete_extent(ExtentId { volume, number });
+                has_deleted = true;
+            } else {
+                self.seal_extent(ExtentId { volume, number }, length);
+            }
+        }
+        if !is_repeat {
+            self.set_garbage(volume, garbage);
+        }
+        if has_deleted {
+            self.save_volume(volume);
+        }
+        self.dispatch();
+        Ok(())
+    }
+
+    fn seal_extent(&mut self, id: ExtentId, slots: u32) {
+        let mut extent = self.take_extent(id);
+        let reserved_bytes = piece_bytes(&extent);
+        extent.state = ExtentState::Sealed { slots };
+        let piece_slots = extent.layout.scheme().piece_slots(slots);
+        for piece in extent.layout.pieces() {
+            self.nodes[piece.node].inventory.note_final(piece.id);
+            self.seal_piece(piece.node, piece.id, piece_slots, reserved_bytes - slot::bytes_of(piece_slots));
+        }
+        self.put_extent(id, extent);
+    }
+
+    pub fn commit(&mut self, commit: Commit) -> Result<(), Refusal> {
+        let volume = commit.volume;
+        self.check_owner(volume, commit.epoch)?;
+        if commit.checkpoint.len() > MAX_CHECKPOINT_BYTES {
+            return Err(Refusal::Invalid(format!("a checkpoint has at most {MAX_CHECKPOINT_BYTES} bytes")));
+        }
+        let record = &mut self.volumes[volume].record;
+        if Some(commit.serial) <= record.committed {
+            return Ok(());
+        }
+        record.committed = Some(commit.serial);
+        record.checkpoint = commit.checkpoint;
+        record.stored_bytes = commit.stored_bytes;
+        for id in commit.delete.into_iter().map(|number| ExtentId { volume, number }) {
+            if self.extents.all.get(&id).is_some_and(|extent| !is_open(extent)) {
+                self.delete_extent(id);
+            }
+        }
+        self.set_garbage(volume, commit.garbage);
+        self.save_volume(volume);
+        self.dispatch();
+        Ok(())
+    }
+}

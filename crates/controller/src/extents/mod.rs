@@ -1,0 +1,136 @@
+//! The table of extents, and the accounts that follow from it.
+//!
+//! An extent enters and leaves only through [`Cell::add_extent`] and [`Cell::take_extent`], and a change is one
+//! of each. That keeps the ledger, the indexes and the queues in step with the table.
+
+mod log;
+mod open;
+mod piece_ids;
+mod room;
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+
+pub use piece_ids::PieceIds;
+pub use room::Room;
+use weir_core::{ExtentId, ExtentNumber, Scheme, VolumeId, slot};
+use weir_wire::admin::ExtentReport;
+use weir_wire::control::{Extent, ExtentState};
+
+use crate::cell::Cell;
+use crate::records::{self, Key};
+
+const LISTED_PER_PAGE: usize = 4096;
+
+#[derive(Default)]
+pub struct Extents {
+    pub all: BTreeMap<ExtentId, Extent>,
+    pub raw_bytes: u64,
+    pub open: u64,
+    pub open_raw_bytes: u64,
+}
+
+impl Extents {
+    pub fn of(&self, volume: VolumeId) -> impl Iterator<Item = (&ExtentId, &Extent)> {
+        let id = |number| ExtentId { volume, number: ExtentNumber(number) };
+        self.all.range(id(0)..=id(u64::MAX))
+    }
+
+    pub fn after(&self, last: Option<ExtentId>) -> impl Iterator<Item = (&ExtentId, &Extent)> {
+        self.all.range((last.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded))
+    }
+}
+
+/// Its length, or while it is open, its capacity.
+pub fn slots(extent: &Extent) -> u32 {
+    match extent.state {
+        ExtentState::Open { capacity_slots: slots, .. } | ExtentState::Sealed { slots } => slots,
+    }
+}
+
+pub fn is_open(extent: &Extent) -> bool {
+    matches!(extent.state, ExtentState::Open { .. })
+}
+
+pub fn piece_bytes(extent: &Extent) -> u64 {
+    slot::bytes_of(extent.layout.scheme().piece_slots(slots(extent)))
+}
+
+pub fn raw_bytes(scheme: Scheme, slots: u32) -> u64 {
+    slot::bytes_of(scheme.piece_slots(slots)) * scheme.width() as u64
+}
+
+impl Cell {
+    /// Counts an extent that is in the store already.
+    pub fn add_extent(&mut self, id: ExtentId, extent: Extent) {
+        self.ledger.add(extent.layout.nodes(), piece_bytes(&extent));
+        for piece in extent.layout.pieces() {
+            self.nodes[piece.node].pieces.insert(piece.id, id);
+        }
+        self.tally(id.volume, &extent, |total, amount| *total += amount);
+        let next = &mut self.volumes[id.volume].record.next_extent;
+        next.0 = next.0.max(id.number.0.saturating_add(1));
+        self.extents.all.insert(id, extent);
+        self.consider_for_encoding(id, self.now);
+        self.assess(id);
+    }
+
+    pub fn put_extent(&mut self, id: ExtentId, extent: Extent) {
+        self.changes.push(records::put(Key::Extent(id), &extent));
+        self.add_extent(id, extent);
+    }
+
+    /// Takes an extent out of every account, and abandons the job on it, if there is one.
+    pub fn take_extent(&mut self, id: ExtentId) -> Extent {
+        self.abandon_job_on(id);
+        self.close_wound(id);
+        self.withdraw_from_encoding(id);
+        let extent = self.extents.all.remove(&id).expect("the extent exists");
+        self.ledger.remove(extent.layout.nodes(), piece_bytes(&extent));
+        for piece in extent.layout.pieces() {
+            self.nodes[piece.node].pieces.remove(&piece.id);
+        }
+        self.tally(id.volume, &extent, |total, amount| *total -= amount);
+        extent
+    }
+
+    /// The caller saves the volume, whose next number must stay above this extent's.
+    pub fn delete_extent(&mut self, id: ExtentId) {
+        let extent = self.take_extent(id);
+        self.changes.push(records::delete(Key::Extent(id)));
+        for &piece in extent.layout.pieces() {
+            self.doom(piece, piece_bytes(&extent));
+            self.nodes[piece.node].unsettled.delete(piece.id);
+        }
+    }
+
+    pub fn list_extents(&self, after: Option<ExtentId>) -> Vec<ExtentReport> {
+        let report = |(&id, extent): (&ExtentId, &Extent)| ExtentReport {
+            id,
+            piece_bytes: piece_bytes(extent),
+            nodes: extent.layout.nodes().map(|node| self.nodes[node].name().into()).collect(),
+        };
+        self.extents.after(after).take(LISTED_PER_PAGE).map(report).collect()
+    }
+
+    fn tally(&mut self, volume: VolumeId, extent: &Extent, change: impl Fn(&mut u64, u64)) {
+        let scheme = extent.layout.scheme();
+        let raw_bytes = raw_bytes(scheme, slots(extent));
+        let volume = &mut self.volumes[volume];
+        change(&mut volume.extents, 1);
+        change(&mut volume.raw_bytes, raw_bytes);
+        change(&mut self.extents.raw_bytes, raw_bytes);
+        if is_open(extent) {
+            change(&mut volume.open_extents, 1);
+            change(&mut self.extents.open, 1);
+            change(&mut self.extents.open_raw_bytes, raw_bytes);
+        }
+        if let Scheme::Stripe(_) = scheme {
+            change(&mut volume.striped_extents, 1);
+            for node in extent.layout.nodes() {
+                change(&mut self.nodes[node].striped_bytes, piece_bytes(extent));
+            }
+        }
+        self.room.drift(raw_bytes);
+    }
+}

@@ -1,0 +1,130 @@
+//! Opening an extent: how large it may be, out of which reserve, and where it goes.
+
+use rand::seq::IndexedRandom;
+use weir_core::slot::{self, SLOT_BYTES};
+use weir_core::{ExtentId, Layout, NodeId, Piece, Policy, Scheme};
+use weir_placement::{Mode, Nodes, Request};
+use weir_wire::control::{Extent, ExtentState, Grade, Intake, Open, Opened, Origin, Purpose, Refusal};
+
+use crate::cell::Cell;
+
+/// Extents shrink with the room that is left, down to this.
+const MIN_SLOTS: u32 = 16;
+/// Out of the last reserve, a checkpoint or trim gets its wish up to this, and otherwise [`MIN_SLOTS`].
+const SMALL_WISH_SLOTS: u32 = 64;
+
+impl Cell {
+    pub fn open(&mut self, open: Open) -> Result<Opened, Refusal> {
+        self.check_owner(open.volume, open.epoch)?;
+        let id = ExtentId { volume: open.volume, number: open.number };
+        let next = open.number.0.checked_add(1).filter(|_| open.slots > 0);
+        let next = next.ok_or_else(|| Refusal::Invalid(format!("extent {id} is empty or out of range")))?;
+        let policy = self.volumes[id.volume].record.info.policy;
+        if let Some(extent) = self.extents.all.get(&id).cloned() {
+            let least = if open.purpose == Purpose::Writes { Grade::Overwrites } else { Grade::Upkeep };
+            return Ok(Opened::Extent { extent, grade: self.grade(policy).max(least), space: self.room.space });
+        }
+        let record = &mut self.volumes[id.volume].record;
+        if open.number < record.next_extent {
+            return Ok(Opened::Wait { space: self.room.space });
+        }
+        // Even if the answer is to wait: a late repeat of this call must not open an extent that nobody wants.
+        record.next_extent.0 = next;
+        self.set_garbage(id.volume, open.garbage);
+        self.judge_room();
+
+        let grade = self.grade(policy);
+        let allowed = self.allowed_slots(policy, grade, &open).filter(|_| self.stale_store().is_none());
+        let Some((scheme, slots, nodes)) = allowed.and_then(|slots| self.find_homes(policy, slots, &open)) else {
+            self.note_waiting(policy);
+            return Ok(Opened::Wait { space: self.room.space });
+        };
+        let incarnations = nodes.iter().map(|&node| self.nodes[node].record.incarnation).collect();
+        let extent = Extent {
+            number: open.number,
+            origin: if let Purpose::Cleaning { .. } = open.purpose { Origin::Cleaner } else { Origin::Log },
+            state: ExtentState::Open { capacity_slots: slots, incarnations },
+            version: 0,
+            layout: self.new_layout(scheme, &nodes),
+        };
+        self.put_extent(id, extent.clone());
+        self.counters.extents_opened += 1;
+        self.judge_room();
+        Ok(Opened::Extent { extent, grade, space: self.room.space })
+    }
+
+    /// The best that a new log extent could be.
+    fn grade(&self, policy: Policy) -> Grade {
+        let level = self.room.level(policy.copies());
+        match level.intake {
+            _ if level.free_bytes <= level.upkeep_bytes => Grade::Upkeep,
+            Intake::Everything => Grade::NewBlocks,
+            Intake::Overwrites => Grade::Overwrites,
+            Intake::Paused | Intake::Nothing => Grade::Upkeep,
+        }
+    }
+
+    fn allowed_slots(&self, policy: Policy, grade: Grade, open: &Open) -> Option<u32> {
+        let level = self.room.level(policy.copies());
+        let wish = open.slots.min(self.room.settings.max_extent_slots);
+        let part_of = |floor_bytes: u64, parts: u64| {
+            let slots = level.free_bytes.saturating_sub(floor_bytes) / parts / SLOT_BYTES as u64;
+            slots.max(MIN_SLOTS.into()).min(wish.into()) as u32
+        };
+        match (open.purpose, grade) {
+            (Purpose::Cleaning { .. }, _) if self.placement_mode(policy) == Mode::RoomOnly => Some(wish),
+            (Purpose::Cleaning { .. }, _) => {
+                (level.free_bytes > level.last_bytes()).then(|| part_of(level.last_bytes(), 2))
+            }
+            (Purpose::Writes, Grade::Upkeep) => None,
+            (Purpose::Upkeep, Grade::Upkeep) => Some(if wish <= SMALL_WISH_SLOTS { wish } else { MIN_SLOTS }),
+            // If every volume opened one now, they would take half of what is there for them.
+            _ => {
+                let writers = self.extents.open.max(self.volumes.all.len() as u64);
+                Some(part_of(level.upkeep_bytes, 2 * (writers + 1)))
+            }
+        }
+    }
+
+    /// Gives way on the nodes to avoid, then on the stripe, then on the size.
+    fn find_homes(&mut self, policy: Policy, most_slots: u32, open: &Open) -> Option<(Scheme, u32, Nodes)> {
+        let mode = if open.purpose == Purpose::Writes { Mode::KeepHeadroom } else { self.placement_mode(policy) };
+        let is_cold = open.purpose == Purpose::Cleaning { cold: true };
+        let stripe = self.stripe_for(policy, most_slots).filter(|_| is_cold);
+        let copies = Scheme::Copies(policy.copies());
+        let smaller = (most_slots > MIN_SLOTS).then_some((copies, MIN_SLOTS));
+        let choices = stripe.map(|stripe| (stripe, most_slots)).into_iter().chain([(copies, most_slots)]);
+        choices.chain(smaller).find_map(|(scheme, slots)| {
+            let piece_bytes = slot::bytes_of(scheme.piece_slots(slots));
+            let mut place = |avoid| self.ledger.place(Request { scheme, piece_bytes, avoid, mode }, &mut self.rng);
+            let placed = match place(&open.avoid) {
+                Err(_) if !open.avoid.is_empty() => place(&[]),
+                placed => placed,
+            };
+            let mut nodes = placed.ok()?;
+            if scheme == copies {
+                self.choose_first_copy(&mut nodes);
+            }
+            Some((scheme, slots, nodes))
+        })
+    }
+
+    /// Equally near readers use the first copy, so hot data should fall on nodes in proportion to their flash,
+    /// whatever share of the copies each has been given.
+    fn choose_first_copy(&mut self, nodes: &mut Nodes) {
+        let weight = |&node: &NodeId| {
+            let profile = &self.nodes[node].record.profile;
+            let placed_bytes = self.ledger.used_bytes(node) + profile.usable_bytes / 100;
+            (profile.flash_bytes + 1) as f64 / (placed_bytes + 1) as f64
+        };
+        if let Ok(&first) = nodes.choose_weighted(&mut self.rng, weight) {
+            nodes.sort_by_key(|&node| node != first);
+        }
+    }
+
+    /// Issues a piece on each of the nodes that admission has chosen.
+    pub fn new_layout(&mut self, scheme: Scheme, nodes: &[NodeId]) -> Layout {
+        let pieces: Vec<Piece> = nodes.iter().map(|&node| Piece { id: self.piece_ids.issue(), node }).collect();
+        Layout::new(scheme, pieces).expect("admission chooses distinct nodes")
+    }
+}

@@ -1,0 +1,240 @@
+//! How full the cell is, and who must therefore stop. `journal/space-accounting.md` has the reasons.
+//!
+//! ```text
+//!   free bytes
+//!     |  everything
+//!     +- growth reserve    new blocks get ENOSPC, once garbage could not lift us above this either
+//!     |  overwrites
+//!     +- upkeep reserve    client writes wait
+//!     |  cleaning and encoding
+//!     +- a quarter of it
+//!     |  checkpoints and trims
+//!     0
+//! ```
+
+use std::time::Duration;
+
+use weir_core::slot::{self, BLOCK_BYTES, MAX_EXTENT_SLOTS, SLOT_BYTES};
+use weir_core::{Policy, Scheme};
+use weir_host::Instant;
+use weir_placement::Mode;
+use weir_wire::control::{Intake, Settings, Space};
+
+use crate::cell::Cell;
+
+/// Writes wait this long before they are refused, in case the shortage is only the moment's.
+const PATIENCE: Duration = Duration::from_secs(3);
+/// And this long after the last progress, if cleaning or encoding could make it up.
+const PATIENCE_WHILE_MENDING: Duration = Duration::from_secs(60);
+/// With even the last reserve gone for this long, upkeep may dip into the headroom rather than deadlock.
+const EXHAUSTED_AFTER: Duration = Duration::from_secs(2);
+/// A writer that was told to wait is taken to be waiting for this long.
+const WAITING_FOR: Duration = Duration::from_millis(300);
+/// The share of the spare room that garbage may fill. The rest absorbs bursts.
+const GARBAGE_SHARE: f64 = 0.8;
+/// Block maps and checkpoints take this much of what is written.
+const MAP_SHARE: f64 = 0.015;
+
+/// The state of the cell for one number of copies. Bytes are those of one copy.
+#[derive(Clone, Copy, Debug)]
+pub struct Level {
+    pub free_bytes: u64,
+    pub growth_bytes: u64,
+    pub upkeep_bytes: u64,
+    pub intake: Intake,
+    /// Since when headroom has been short without getting better, and by how much.
+    shortage: Option<(Instant, u64)>,
+    exhausted_since: Option<Instant>,
+}
+
+impl Level {
+    /// Kept for checkpoints and trims, without which nothing is ever freed.
+    pub fn last_bytes(&self) -> u64 {
+        self.upkeep_bytes / 4
+    }
+
+    /// New user data that will be accepted.
+    pub fn writable_bytes(&self) -> u64 {
+        let slots = self.free_bytes.saturating_sub(self.growth_bytes) / SLOT_BYTES as u64;
+        if self.shortage.is_some() { 0 } else { (slots as f64 * (1.0 - MAP_SHARE)) as u64 * BLOCK_BYTES as u64 }
+    }
+
+    /// New blocks are about to be refused, so all that can be encoded should be.
+    pub fn is_tight(&self) -> bool {
+        self.free_bytes < self.growth_bytes + self.growth_bytes / 2
+    }
+
+    fn is_pressed(&self) -> bool {
+        self.free_bytes <= self.upkeep_bytes + (self.growth_bytes - self.upkeep_bytes) / 8
+    }
+}
+
+pub struct Room {
+    pub space: Space,
+    pub settings: Settings,
+    /// The failure domains that have members.
+    pub domains: usize,
+    pub deficit_bytes: u64,
+    /// Raw bytes that are free as soon as nodes confirm it.
+    pub unsettled_bytes: u64,
+    levels: [Level; 2],
+    /// Raw bytes that have entered or left the ledger since the levels were read from it.
+    drift_bytes: u64,
+    is_tight: bool,
+    waiting_until: Instant,
+    /// Scales the garbage allowance. It falls quickly while writers wait, and recovers slowly.
+    ease: f64,
+}
+
+impl Default for Room {
+    fn default() -> Self {
+        let intake = Intake::Paused;
+        let level =
+            Level { free_bytes: 0, growth_bytes: 0, upkeep_bytes: 0, intake, shortage: None, exhausted_since: None };
+        Self {
+            space: Space { intake: [intake; 2], garbage_allowance: 0.0, pressed: false },
+            settings: Settings { encode_after: Duration::ZERO, heat_half_life: Duration::ZERO, max_extent_slots: 1 },
+            domains: 0,
+            deficit_bytes: 0,
+            unsettled_bytes: 0,
+            levels: [level; 2],
+            drift_bytes: 0,
+            is_tight: false,
+            waiting_until: Instant::default(),
+            ease: 1.0,
+        }
+    }
+}
+
+impl Room {
+    pub fn level(&self, copies: u8) -> &Level {
+        &self.levels[usize::from(copies - Policy::COPIES[0])]
+    }
+
+    /// For any policy that a volume has.
+    pub fn is_tight(&self) -> bool {
+        self.is_tight
+    }
+
+    pub fn drift(&mut self, bytes: u64) {
+        self.drift_bytes = self.drift_bytes.saturating_add(bytes);
+    }
+}
+
+impl Cell {
+    /// Works out what follows from the members' sizes alone.
+    pub fn measure_members(&mut self) {
+        let reserves = self.ledger.reserves();
+        let max_slots = self.config.max_extent_slots.unwrap_or(reserves.largest_extent_slots());
+        self.room.settings = self.derive_settings(max_slots.clamp(1, MAX_EXTENT_SLOTS));
+        self.ledger.set_largest_piece(slot::bytes_of(self.room.settings.max_extent_slots));
+        self.room.domains = self.ledger.domain_capacities().len();
+        for (level, copies) in self.room.levels.iter_mut().zip(Policy::COPIES) {
+            level.growth_bytes = reserves.growth_bytes(Scheme::Copies(copies));
+            level.upkeep_bytes = reserves.upkeep_bytes(Scheme::Copies(copies)).min(level.growth_bytes);
+        }
+        self.room.drift(u64::MAX);
+        self.weigh_stripes();
+    }
+
+    pub fn watch_room(&mut self) {
+        let room = &mut self.room;
+        room.ease = if self.now < room.waiting_until { room.ease * 0.8 } else { (room.ease + 0.01).min(1.0) };
+        self.read_levels();
+    }
+
+    /// Asks the ledger, which searches.
+    pub fn read_levels(&mut self) {
+        let room = &mut self.room;
+        if std::mem::take(&mut room.drift_bytes) > 0 {
+            room.deficit_bytes = self.ledger.deficit_bytes();
+            for (level, copies) in room.levels.iter_mut().zip(Policy::COPIES) {
+                level.free_bytes = self.ledger.free_bytes(Scheme::Copies(copies));
+            }
+        }
+    }
+
+    /// Decides what is taken in. Far from the reserves, levels that are a tick old will do.
+    pub fn judge_room(&mut self) {
+        let in_use = self.volumes.copies_in_use().map(|copies| self.room.level(copies));
+        let margin_bytes = in_use.map(|level| level.free_bytes.saturating_sub(level.growth_bytes)).min();
+        if self.room.drift_bytes > margin_bytes.unwrap_or(0) / 4 {
+            self.read_levels();
+        }
+        for (index, copies) in Policy::COPIES.into_iter().enumerate() {
+            self.room.levels[index] = self.judge_level(copies);
+        }
+
+        let (mut pressed, mut is_tight, mut spare_bytes) = (self.now < self.room.waiting_until, false, u64::MAX);
+        for copies in self.volumes.copies_in_use() {
+            let level = self.room.level(copies);
+            pressed |= level.is_pressed();
+            is_tight |= level.is_tight();
+            let raw = |bytes: u64| bytes.saturating_mul(copies.into());
+            let reachable_bytes = raw(level.free_bytes).saturating_add(self.returning_bytes());
+            spare_bytes = spare_bytes.min(reachable_bytes.saturating_sub(raw(level.upkeep_bytes)));
+        }
+        let live_bytes = self.extents.raw_bytes.saturating_sub(self.volumes.garbage_bytes).max(1);
+        let allowance = (GARBAGE_SHARE * spare_bytes as f64 / live_bytes as f64).min(1.0) * self.room.ease;
+
+        let room = &mut self.room;
+        let intake = room.levels.map(|level| level.intake);
+        self.stirred |= (intake, pressed) != (room.space.intake, room.space.pressed);
+        room.space = Space { intake, garbage_allowance: allowance as f32, pressed };
+        room.is_tight = is_tight;
+    }
+
+    /// Raw bytes that are in use, and will be free without any data being given up or encoded.
+    fn returning_bytes(&self) -> u64 {
+        self.volumes.garbage_bytes + self.room.unsettled_bytes + self.encoding.building_bytes
+    }
+
+    fn judge_level(&self, copies: u8) -> Level {
+        let mut level = *self.room.level(copies);
+        let (now, deficit_bytes) = (self.now, self.room.deficit_bytes);
+        let is_exhausted = level.free_bytes <= level.last_bytes();
+        level.exhausted_since = is_exhausted.then(|| level.exhausted_since.unwrap_or(now));
+
+        let returning_bytes = self.returning_bytes();
+        let hoped_for_bytes = returning_bytes + self.extents.open_raw_bytes + self.encoding.gain_bytes();
+        let with = |raw_bytes: u64| level.free_bytes + raw_bytes / u64::from(copies);
+        let has_domains = self.room.domains > copies.into();
+        // If nothing could lift us out of the upkeep reserve, overwrites would wait for ever.
+        if has_domains && deficit_bytes == 0 && with(hoped_for_bytes) > level.upkeep_bytes {
+            let may_grow = with(returning_bytes) > level.growth_bytes;
+            level.intake = if may_grow { Intake::Everything } else { Intake::Overwrites };
+            level.shortage = None;
+            return level;
+        }
+
+        let (since, least_bytes) = match level.shortage {
+            Some((_, least_bytes)) if deficit_bytes < least_bytes && level.intake == Intake::Paused => {
+                (now, deficit_bytes)
+            }
+            shortage => shortage.unwrap_or((now, deficit_bytes)),
+        };
+        let is_mendable = has_domains && (1..=hoped_for_bytes).contains(&deficit_bytes);
+        let is_patient = now - since < if is_mendable { PATIENCE_WHILE_MENDING } else { PATIENCE };
+        let must_wait = is_patient || self.repairs_await_nodes() || self.stale_store().is_some();
+        level.intake = if must_wait { Intake::Paused } else { Intake::Nothing };
+        level.shortage = Some((since, least_bytes));
+        level
+    }
+
+    /// An extent could not be opened. That presses the cleaners, unless it was nodes that were lacking.
+    pub(super) fn note_waiting(&mut self, policy: Policy) {
+        if self.room.level(policy.copies()).is_tight() {
+            self.room.waiting_until = self.now + WAITING_FOR;
+            self.dispatch();
+        }
+    }
+
+    /// For upkeep. Once headroom is broken, refusing it would only keep it broken.
+    pub fn placement_mode(&self, policy: Policy) -> Mode {
+        let exhausted_since = self.room.level(policy.copies()).exhausted_since;
+        let is_broken = self.room.deficit_bytes > 0
+            || self.room.domains <= policy.copies().into()
+            || exhausted_since.is_some_and(|since| self.now - since >= EXHAUSTED_AFTER);
+        if is_broken { Mode::RoomOnly } else { Mode::KeepHeadroom }
+    }
+}

@@ -1,0 +1,82 @@
+//! Up, suspect, lost, and up again.
+
+use std::time::Duration;
+
+use weir_core::NodeId;
+use weir_wire::status::NodeState;
+
+use super::{Nodes, SUSPECT_AFTER};
+use crate::cell::Cell;
+
+/// A node must be up for this many seconds to work off one of downtime.
+const UPTIME_PER_DOWNTIME: u32 = 4;
+/// How long a process that was turned away stays in status.
+const TURNED_AWAY_SHOWN: Duration = Duration::from_secs(10);
+
+impl Nodes {
+    /// Stops every node's clock for a `pause` of the controller's own.
+    pub fn excuse(&mut self, pause: Duration) {
+        self.all.iter_mut().for_each(|node| node.last_heard += pause);
+        self.last_watched = self.last_watched.map(|at| at + pause);
+    }
+}
+
+impl Cell {
+    pub fn watch_nodes(&mut self) {
+        let now = self.now;
+        let elapsed = now - self.nodes.last_watched.replace(now).unwrap_or(now);
+        self.nodes.turned_away.retain(|_, (at, _)| now - *at < TURNED_AWAY_SHOWN);
+        // Nodes that refuse this store have not failed, and nothing may be rebuilt from it.
+        let may_give_up = self.stale_store().is_none();
+        for id in self.nodes.ids() {
+            let node = &mut self.nodes[id];
+            let silence = now - node.last_heard;
+            if silence >= SUSPECT_AFTER {
+                node.inventory.outdate();
+            }
+            match node.state {
+                NodeState::Up if silence >= SUSPECT_AFTER => {
+                    node.downtime += silence;
+                    self.set_state(id, NodeState::Suspect);
+                }
+                NodeState::Up => node.downtime = node.downtime.saturating_sub(elapsed / UPTIME_PER_DOWNTIME),
+                NodeState::Suspect => {
+                    node.downtime += elapsed;
+                    if node.downtime >= self.config.rebuild_after && may_give_up {
+                        self.set_state(id, NodeState::Lost);
+                    }
+                }
+                NodeState::Lost => {}
+            }
+        }
+    }
+
+    /// The node may have lost pieces, or can store none. It is not up again before its next inventory.
+    pub(super) fn doubt_node(&mut self, id: NodeId) {
+        self.nodes[id].inventory.outdate();
+        if self.nodes[id].is_up() {
+            self.set_state(id, NodeState::Suspect);
+        }
+    }
+
+    pub(super) fn set_state(&mut self, id: NodeId, state: NodeState) {
+        let node = &mut self.nodes[id];
+        if node.state == state {
+            return;
+        }
+        tracing::info!(node = node.name(), from = ?node.state, to = ?state, "a node's state has changed");
+        if node.is_up() {
+            node.absent_since = self.now;
+        }
+        node.state = state;
+        node.downtime = node.downtime.min(self.config.rebuild_after);
+        let lost = state == NodeState::Lost;
+        if std::mem::replace(&mut node.record.lost, lost) != lost {
+            self.save_node(id);
+        }
+        if lost {
+            self.write_off_deletions(id);
+        }
+        self.node_has_changed(id);
+    }
+}

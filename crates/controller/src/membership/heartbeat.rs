@@ -1,0 +1,149 @@
+//! Letting nodes in, and telling a restart from an impostor.
+
+use std::time::Duration;
+
+use weir_core::NodeId;
+use weir_core::size::TIB;
+use weir_wire::control::{Heartbeat, Refusal, Settings, Welcome};
+use weir_wire::status::{Counters, NodeState};
+
+use super::Flaw;
+use crate::cell::Cell;
+use crate::records::NodeRecord;
+
+/// Far more than a cell should have. It bounds what a stream of made-up names can cost.
+const MAX_NODES: usize = 2048;
+const MAX_NODE_BYTES: u64 = 4096 * TIB;
+const MAX_SPINDLES: u32 = 4096;
+const MAX_TEXT_BYTES: usize = 255;
+const REMEMBERED_INCARNATIONS: usize = 8;
+const MAX_TURNED_AWAY: usize = 32;
+
+/// Heat halves in the time that it takes to fill a node's flash at this rate.
+const HEAT_TURNOVER_BYTES_PER_SECOND: u64 = 2_000_000;
+const HEAT_HALF_LIFE_SECONDS: (u64, u64) = (10, 24 * 3600);
+
+impl Cell {
+    pub fn heartbeat(&mut self, beat: Heartbeat) -> Result<Welcome, Refusal> {
+        let known = self.nodes.named(&beat.profile.name).ok();
+        // This term's own commits must not be taken for the ones that a rolled-back store has lost.
+        let heard = known.is_some_and(|id| self.nodes[id].heard);
+        self.vouch_for_store(&beat.profile.name, beat.seen, heard)?;
+        if let Err(why) = self.check_identity(known, &beat) {
+            if self.nodes.turned_away.len() < MAX_TURNED_AWAY {
+                self.nodes.turned_away.insert(beat.profile.name, (self.now, why.clone()));
+            }
+            return Err(Refusal::Invalid(why));
+        }
+
+        let id = known.unwrap_or_else(|| self.enrol(&beat));
+        let record = &self.nodes[id].record;
+        if (record.incarnation, record.disk, &record.profile) != (beat.incarnation, beat.disk, &beat.profile) {
+            self.reincarnate(id, &beat);
+        }
+        let node = &mut self.nodes[id];
+        node.heard = true;
+        node.last_heard = self.now;
+        node.load = beat.load;
+        Self::add_counters(&mut self.counters, &mut node.counters, beat.counters);
+        let had_trouble = std::mem::replace(&mut node.trouble, beat.trouble).is_some();
+        if had_trouble != node.trouble.is_some() {
+            self.doubt_node(id);
+        }
+        for piece in beat.damaged {
+            self.mark_flawed(id, piece, Flaw::Damaged);
+        }
+        self.start_inventory(id);
+        let reconciled = self.nodes[id].inventory.compared == Some(beat.incarnation);
+        Ok(Welcome { stamp: self.stamp, settings: self.room.settings, reconciled })
+    }
+
+    fn check_identity(&self, known: Option<NodeId>, beat: &Heartbeat) -> Result<(), String> {
+        let profile = &beat.profile;
+        let labels = [&profile.labels.machine, &profile.labels.rack].into_iter().flatten();
+        let mut texts = labels.chain([&profile.name, &profile.address]);
+        if texts.any(|text| text.is_empty() || text.len() > MAX_TEXT_BYTES) {
+            return Err(format!("a node's name, address and labels have 1 to {MAX_TEXT_BYTES} bytes"));
+        }
+        let sizes = [profile.capacity_bytes, profile.flash_bytes];
+        if profile.usable_bytes > profile.capacity_bytes
+            || sizes.iter().any(|&bytes| bytes > MAX_NODE_BYTES)
+            || profile.spindles > MAX_SPINDLES
+        {
+            return Err("its sizes make no sense".into());
+        }
+        let level = self.config.failure_domain;
+        let Some(domain) = level.of(profile) else {
+            return Err(format!("failure domains are by {0} here, and it has no {0} label", level.name()));
+        };
+        let Some(node) = known.map(|id| &self.nodes[id]) else {
+            return match self.nodes.all.len() {
+                MAX_NODES.. => Err(format!("the cell has {MAX_NODES} nodes already")),
+                _ => Ok(()),
+            };
+        };
+
+        let (disk, address) = (node.record.disk, &node.record.profile.address);
+        let is_stranger = beat.disk != disk && profile.address != *address;
+        if node.answers(self.now) && (is_stranger || node.predecessors.contains(&beat.incarnation)) {
+            Err(format!("the node at {address} is running under the same name: stop one of them"))
+        } else if node.record.forgotten && beat.disk == disk {
+            Err("it has been forgotten: empty its directories for it to join again".into())
+        } else if domain != node.domain && !(node.pieces.is_empty() && node.incoming.is_empty()) {
+            Err(format!("it holds pieces as part of {} '{}': drain it first", level.name(), node.domain))
+        } else {
+            Ok(())
+        }
+    }
+
+    fn enrol(&mut self, beat: &Heartbeat) -> NodeId {
+        let record = NodeRecord {
+            profile: beat.profile.clone(),
+            disk: beat.disk,
+            incarnation: beat.incarnation,
+            lost: false,
+            draining: false,
+            forgotten: false,
+        };
+        let id = self.add_node(record, NodeState::Suspect);
+        self.save_node(id);
+        self.measure_members();
+        id
+    }
+
+    fn reincarnate(&mut self, id: NodeId, beat: &Heartbeat) {
+        let node = &mut self.nodes[id];
+        if node.record.incarnation != beat.incarnation {
+            node.predecessors.retain(|&earlier| earlier != beat.incarnation);
+            if node.predecessors.len() == REMEMBERED_INCARNATIONS {
+                node.predecessors.remove(0);
+            }
+            node.predecessors.push(node.record.incarnation);
+            node.counters = Counters::default();
+        }
+        if node.record.disk != beat.disk {
+            tracing::warn!(node = node.name(), "a node has returned empty");
+            // A new disk in a node that was retired is how that node is put back to work.
+            node.record.draining &= !node.pieces.is_empty();
+            node.record.forgotten = false;
+        }
+        node.record.profile = beat.profile.clone();
+        node.record.disk = beat.disk;
+        node.record.incarnation = beat.incarnation;
+        self.save_node(id);
+        self.doubt_node(id);
+        self.describe_node(id);
+        self.measure_members();
+    }
+
+    pub fn derive_settings(&self, max_extent_slots: u32) -> Settings {
+        let flash_bytes: u64 = self.nodes.iter().map(|(_, node)| node.record.profile.flash_bytes).sum();
+        let seconds = flash_bytes / self.nodes.all.len().max(1) as u64 / HEAT_TURNOVER_BYTES_PER_SECOND;
+        let derived = Duration::from_secs(seconds.clamp(HEAT_HALF_LIFE_SECONDS.0, HEAT_HALF_LIFE_SECONDS.1));
+        Settings {
+            encode_after: self.config.encode_after,
+            heat_half_life: self.config.heat_half_life.unwrap_or(derived),
+            max_extent_slots,
+        }
+    }
+}

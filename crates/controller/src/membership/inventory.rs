@@ -1,0 +1,149 @@
+//! Comparing what a node holds with what the records say.
+//!
+//! This happens in every term, after every restart or absence, and then ever more rarely, to catch pieces that
+//! a job of a dead controller or a deposed gateway finished late.
+
+use std::mem::replace;
+use std::time::Duration;
+
+use rustc_hash::{FxHashMap, FxHashSet};
+use weir_core::slot::{self, MAX_EXTENT_SLOTS};
+use weir_core::{Incarnation, NodeId, PieceId};
+use weir_host::Instant;
+use weir_wire::control::ExtentState;
+use weir_wire::node::{Holding, Holdings};
+use weir_wire::status::NodeState;
+
+use super::Flaw;
+use crate::cell::{Cell, Chore};
+
+const RETRY: Duration = Duration::from_millis(200);
+const FIRST_REPEAT: Duration = Duration::from_secs(10);
+const LONGEST_REPEAT: Duration = Duration::from_secs(3600);
+
+#[derive(Default)]
+pub struct Progress {
+    /// The last incarnation whose inventory was compared in this term.
+    pub compared: Option<Incarnation>,
+    /// Whether that comparison was made since the node was last in doubt.
+    current: bool,
+    serial: u64,
+    /// While one is under way: the pieces that have become final since it was asked for. It cannot judge them.
+    too_new: Option<FxHashSet<PieceId>>,
+    due: Instant,
+    interval: Duration,
+    /// Taken up by pieces that this store never issued, and so never deletes.
+    pub foreign_bytes: u64,
+}
+
+impl Progress {
+    pub fn is_current(&self) -> bool {
+        self.current
+    }
+
+    pub(super) fn outdate(&mut self) {
+        self.current = false;
+        self.too_new = None;
+        self.due = Instant::default();
+        self.interval = Duration::ZERO;
+    }
+
+    pub fn note_final(&mut self, piece: PieceId) {
+        if let Some(too_new) = &mut self.too_new {
+            too_new.insert(piece);
+        }
+    }
+
+    /// Somebody may yet write a piece there that nothing refers to.
+    pub fn expect_leak(&mut self, now: Instant) {
+        self.due = self.due.min(now + FIRST_REPEAT);
+        self.interval = Duration::ZERO;
+    }
+}
+
+impl Cell {
+    pub fn start_inventories(&mut self) {
+        self.nodes.ids().for_each(|id| self.start_inventory(id));
+    }
+
+    pub(super) fn start_inventory(&mut self, id: NodeId) {
+        let node = &self.nodes[id];
+        let is_due = node.inventory.too_new.is_none() && node.inventory.due <= self.now;
+        if is_due && node.answers(self.now) && self.stale_store().is_none() {
+            let progress = &mut self.nodes[id].inventory;
+            progress.serial += 1;
+            progress.too_new = Some(FxHashSet::default());
+            self.chores.push((id, Chore::Inventory { serial: progress.serial }));
+        }
+    }
+
+    pub fn inventory_taken(&mut self, id: NodeId, serial: u64, holdings: Option<Holdings>) {
+        let believed = self.stale_store().is_none();
+        let node = &mut self.nodes[id];
+        let Some(too_new) = node.inventory.too_new.take_if(|_| node.inventory.serial == serial) else { return };
+        let expected = (node.record.disk, node.record.incarnation);
+        let Some(holdings) = holdings.filter(|held| believed && (held.disk, held.incarnation) == expected) else {
+            node.inventory.due = self.now + RETRY;
+            return;
+        };
+        let progress = &mut node.inventory;
+        progress.compared = Some(holdings.incarnation);
+        progress.current = true;
+        progress.interval = (progress.interval * 4).clamp(FIRST_REPEAT, LONGEST_REPEAT);
+        progress.due = self.now + progress.interval;
+
+        let held: FxHashMap<PieceId, Holding> = holdings.pieces.iter().map(|held| (held.piece, *held)).collect();
+        self.judge_pieces(id, &held, &too_new);
+        if self.nodes[id].trouble.is_none() {
+            self.set_state(id, NodeState::Up);
+        }
+        self.collect_orphans(id, &holdings.pieces);
+        self.dispatch();
+    }
+
+    fn judge_pieces(&mut self, id: NodeId, held: &FxHashMap<PieceId, Holding>, too_new: &FxHashSet<PieceId>) {
+        let named: Vec<_> = self.nodes[id].pieces.iter().map(|(&piece, &extent)| (piece, extent)).collect();
+        for (piece, extent_id) in named.into_iter().filter(|(piece, _)| !too_new.contains(piece)) {
+            let extent = &self.extents.all[&extent_id];
+            let ExtentState::Sealed { slots } = extent.state else { continue };
+            let slots = extent.layout.scheme().piece_slots(slots);
+            match held.get(&piece) {
+                Some(holding) if holding.damaged => self.mark_flawed(id, piece, Flaw::Damaged),
+                Some(holding) if holding.slots >= slots => {
+                    // The seal was still waiting to be sent when an earlier term ended.
+                    let spare_slots = holding.reserved_slots.max(holding.slots).min(MAX_EXTENT_SLOTS) - slots;
+                    if spare_slots > 0 {
+                        self.seal_piece(id, piece, slots, slot::bytes_of(spare_slots));
+                    }
+                    if self.nodes[id].flaws.get(&piece) == Some(&Flaw::Missing) {
+                        self.nodes[id].flaws.remove(&piece);
+                        self.assess(extent_id);
+                    }
+                }
+                _ => self.mark_flawed(id, piece, Flaw::Missing),
+            }
+        }
+    }
+
+    /// A piece that neither a layout nor a job has will never be referred to again, however old the list is.
+    fn collect_orphans(&mut self, id: NodeId, held: &[Holding]) {
+        let mut foreign_bytes = 0;
+        for holding in held {
+            let (node, piece) = (&self.nodes[id], holding.piece);
+            if node.pieces.contains_key(&piece) || node.building.contains(&piece) || node.unsettled.is_doomed(piece) {
+                continue;
+            }
+            let bytes = slot::bytes_of(holding.reserved_slots.max(holding.slots).min(MAX_EXTENT_SLOTS));
+            if self.piece_ids.was_issued(piece) {
+                self.doom_on(id, piece, bytes);
+                self.nodes[id].unsettled.delete(piece);
+            } else {
+                foreign_bytes += bytes;
+            }
+        }
+        let before = replace(&mut self.nodes[id].inventory.foreign_bytes, foreign_bytes);
+        self.ledger.remove_loose(id, before);
+        self.ledger.add_loose(id, foreign_bytes);
+        self.room.drift(before.abs_diff(foreign_bytes));
+    }
+}

@@ -1,0 +1,45 @@
+//! The two ways in which an operator takes a node out of the cell.
+
+use weir_wire::status::NodeState;
+
+use crate::cell::Cell;
+
+impl Cell {
+    /// Its pieces are rebuilt elsewhere while they are still good, so redundancy never dips.
+    pub fn drain_node(&mut self, name: &str) -> Result<(), String> {
+        let id = self.nodes.named(name)?;
+        if self.nodes[id].record.draining {
+            return Ok(());
+        }
+        let staying = self.nodes.iter().filter(|&(other, node)| other != id && !node.is_leaving());
+        let domains = staying.map(|(_, node)| &node.domain).collect::<std::collections::BTreeSet<_>>().len();
+        if let Some(copies) = self.volumes.copies_in_use().find(|&copies| domains <= copies.into()) {
+            return Err(format!(
+                "{name} cannot be drained: {copies} copies need {} failure domains, and {domains} would be left",
+                copies + 1
+            ));
+        }
+        self.ledger.can_drain(id).map_err(|why| format!("{name} cannot be drained: {why}"))?;
+        self.nodes[id].record.draining = true;
+        self.save_node(id);
+        self.node_has_changed(id);
+        self.dispatch();
+        Ok(())
+    }
+
+    /// Gateways stop waiting for what it may have held.
+    pub fn forget_node(&mut self, name: &str) -> Result<(), String> {
+        let id = self.nodes.named(name)?;
+        let node = &mut self.nodes[id];
+        if node.is_up() && !node.pieces.is_empty() {
+            return Err(format!("{name} is up and holds data: drain it, or stop it first"));
+        }
+        node.record.forgotten = true;
+        node.inventory.outdate();
+        self.set_state(id, NodeState::Lost);
+        self.save_node(id);
+        self.describe_node(id);
+        self.dispatch();
+        Ok(())
+    }
+}

@@ -1,0 +1,142 @@
+//! Bringing disks into line with the records: sealing pieces at their final lengths, and deleting them.
+//!
+//! The room that this gives back stays in the ledger, as loose bytes, until the node has confirmed it. None of
+//! it is durable: what a term leaves undone, the next term's inventories find.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem::take;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use weir_core::{NodeId, Piece, PieceId};
+use weir_host::Instant;
+use weir_wire::status::NodeState;
+
+use super::Flaw;
+use crate::cell::{Cell, Chore};
+
+const MAX_BATCH_PIECES: usize = 4096;
+/// Each batch may cost its node a sync, so they are spaced out unless room is tight.
+const PACE: Duration = Duration::from_millis(80);
+const RETRY: Duration = Duration::from_millis(200);
+
+#[derive(Clone, Debug)]
+pub struct Settlement {
+    pub seal: Vec<(PieceId, u32)>,
+    pub delete: Vec<PieceId>,
+}
+
+/// What one node has yet to confirm.
+#[derive(Default)]
+pub struct Unsettled {
+    /// Final lengths, and the bytes beyond them.
+    seals: BTreeMap<PieceId, (u32, u64)>,
+    /// Pieces that nothing refers to, and their bytes.
+    doomed: FxHashMap<PieceId, u64>,
+    /// Those of them that nobody is reading or writing any more.
+    deletable: BTreeSet<PieceId>,
+    under_way: bool,
+    not_before: Instant,
+    paced_until: Instant,
+}
+
+impl Unsettled {
+    pub fn is_doomed(&self, piece: PieceId) -> bool {
+        self.doomed.contains_key(&piece)
+    }
+
+    pub fn delete(&mut self, piece: PieceId) {
+        if self.is_doomed(piece) {
+            self.deletable.insert(piece);
+        }
+    }
+}
+
+impl Cell {
+    pub fn seal_piece(&mut self, id: NodeId, piece: PieceId, slots: u32, spare_bytes: u64) {
+        if !self.nodes[id].unsettled.seals.contains_key(&piece) {
+            self.nodes[id].unsettled.seals.insert(piece, (slots, spare_bytes));
+            self.hold(id, spare_bytes);
+        }
+    }
+
+    /// Counts a piece that has just lost its last reference. It stays until [`Unsettled::delete`].
+    pub fn doom(&mut self, piece: Piece, bytes: u64) {
+        let node = &mut self.nodes[piece.node];
+        let is_lost = node.state == NodeState::Lost;
+        node.flaws.remove(&piece.id);
+        let spare_bytes = node.unsettled.seals.remove(&piece.id).map_or(0, |(_, spare_bytes)| spare_bytes);
+        self.give_back(piece.node, spare_bytes);
+        // If a lost node returns, its inventory will show the piece.
+        if !is_lost {
+            self.doom_on(piece.node, piece.id, bytes + spare_bytes);
+        }
+    }
+
+    pub(super) fn doom_on(&mut self, id: NodeId, piece: PieceId, bytes: u64) {
+        self.nodes[id].unsettled.doomed.insert(piece, bytes);
+        self.hold(id, bytes);
+    }
+
+    pub(super) fn write_off_deletions(&mut self, id: NodeId) {
+        let unsettled = &mut self.nodes[id].unsettled;
+        unsettled.deletable.clear();
+        let bytes = take(&mut unsettled.doomed).values().sum();
+        self.give_back(id, bytes);
+    }
+
+    pub fn start_settlements(&mut self) {
+        self.release_replaced_pieces();
+        let (now, is_tight) = (self.now, self.room.is_tight());
+        for id in self.nodes.ids() {
+            let node = &mut self.nodes[id];
+            let is_ready = node.answers(now) && node.inventory.is_current();
+            let work = &mut node.unsettled;
+            let is_idle = work.seals.is_empty() && work.deletable.is_empty();
+            let must_wait = work.under_way || now < work.not_before || (now < work.paced_until && !is_tight);
+            if is_idle || must_wait || !is_ready {
+                continue;
+            }
+            work.under_way = true;
+            work.paced_until = now + PACE;
+            let seal = work.seals.iter().take(MAX_BATCH_PIECES).map(|(&piece, &(slots, _))| (piece, slots));
+            let delete = work.deletable.iter().take(MAX_BATCH_PIECES).copied().collect();
+            self.chores.push((id, Chore::Settle(Settlement { seal: seal.collect(), delete })));
+        }
+    }
+
+    /// `flawed` is the node's answer, if there was one.
+    pub fn settled(&mut self, id: NodeId, settlement: Settlement, flawed: Option<Vec<PieceId>>) {
+        let work = &mut self.nodes[id].unsettled;
+        work.under_way = false;
+        let Some(flawed) = flawed else {
+            work.not_before = self.now + RETRY;
+            return;
+        };
+        let mut bytes = 0;
+        for (piece, _) in settlement.seal {
+            bytes += work.seals.remove(&piece).map_or(0, |(_, spare_bytes)| spare_bytes);
+        }
+        for piece in settlement.delete {
+            work.deletable.remove(&piece);
+            bytes += work.doomed.remove(&piece).unwrap_or(0);
+        }
+        self.give_back(id, bytes);
+        for piece in flawed {
+            self.mark_flawed(id, piece, Flaw::Missing);
+        }
+        self.dispatch();
+    }
+
+    fn hold(&mut self, id: NodeId, bytes: u64) {
+        self.ledger.add_loose(id, bytes);
+        self.room.unsettled_bytes += bytes;
+        self.room.drift(bytes);
+    }
+
+    fn give_back(&mut self, id: NodeId, bytes: u64) {
+        self.ledger.remove_loose(id, bytes);
+        self.room.unsettled_bytes -= bytes;
+        self.room.drift(bytes);
+    }
+}

@@ -1,0 +1,73 @@
+//! Whether this controller's own store can be believed.
+//!
+//! An empty, foreign or rolled-back store would take live pieces for rubbish. Nodes and gateways remember how
+//! far the real one had come. One such witness stops all grants, repairs and deletions, on every node. And
+//! since the first nodes to call may be those that remember least, a term changes no disk until all have spoken.
+
+use std::time::Duration;
+
+use weir_core::Stamp;
+use weir_host::Instant;
+use weir_wire::control::Refusal;
+
+use crate::cell::Cell;
+
+/// A caller that knows another store may just be in the wrong cell, so it counts only while it keeps calling.
+const FOREIGN_WITNESS_HEEDED: Duration = Duration::from_secs(10);
+const MAX_NAME_CHARS: usize = 64;
+
+pub struct Trust {
+    /// Where the store stood when this term began.
+    inherited: Stamp,
+    foreign_witness: Option<(Instant, String)>,
+    all_have_spoken: bool,
+}
+
+impl Trust {
+    pub fn new(inherited: Stamp) -> Self {
+        Self { inherited, foreign_witness: None, all_have_spoken: false }
+    }
+}
+
+impl Cell {
+    /// A controller that has been deposed is behind too. Its verdict is never committed, and the shell confirms
+    /// the term before the refusal goes out.
+    pub fn vouch_for_store(&mut self, caller: &str, seen: Option<Stamp>, has_heard_us: bool) -> Result<(), Refusal> {
+        let ours = if has_heard_us { self.stamp } else { self.trust.inherited };
+        let Some(seen) = seen.filter(|&seen| !ours.follows(seen)) else { return Ok(()) };
+        let caller: String = caller.chars().take(MAX_NAME_CHARS).collect();
+        if seen.store != ours.store {
+            self.trust.foreign_witness = Some((self.now, caller));
+        } else if self.record.rolled_back.is_none() {
+            // Recorded, because the revision will overtake what the witnesses remember.
+            self.record.rolled_back = Some(caller);
+            self.save_cell();
+        }
+        Err(Refusal::StaleStore)
+    }
+
+    /// Why the store is not believed, and what would help.
+    pub fn stale_store(&self) -> Option<String> {
+        const STOPPED: &str = "Nothing is granted, repaired or deleted.";
+        if let Some(witness) = &self.record.rolled_back {
+            return Some(format!(
+                "The metadata store is older than one that {witness} has seen. {STOPPED} \
+                 Bring back the newer store, or accept the loss by restoring a backup."
+            ));
+        }
+        let (at, witness) = self.trust.foreign_witness.as_ref()?;
+        (self.now - *at < FOREIGN_WITNESS_HEEDED).then(|| {
+            format!(
+                "The metadata store is empty, or not the one that {witness} knows. {STOPPED} \
+                 Bring back the right store or restore a backup, or stop {witness} if it belongs elsewhere."
+            )
+        })
+    }
+
+    pub fn may_change_disks(&mut self) -> bool {
+        let trust = &mut self.trust;
+        trust.all_have_spoken =
+            trust.all_have_spoken || self.nodes.iter().all(|(_, node)| node.heard || !node.is_up());
+        trust.all_have_spoken && self.stale_store().is_none()
+    }
+}

@@ -1,0 +1,75 @@
+//! Finding owners for volumes that nobody has asked for.
+//!
+//! Only an owner can seal an open extent so that it can be repaired, or clean up garbage.
+
+use std::time::Duration;
+
+use weir_core::{SessionId, VolumeId};
+use weir_host::Instant;
+use weir_wire::control::News;
+
+use super::Volumes;
+use crate::cell::Cell;
+
+/// A client that is about to come back through some gateway gets the first chance.
+const FIRST_OFFER_AFTER: Duration = Duration::from_secs(1);
+const OFFER_AGAIN_AFTER: Duration = Duration::from_secs(2);
+/// An owner may find that garbage is not worth cleaning, and let the volume go again.
+const GARBAGE_OFFER_AGAIN_AFTER: Duration = Duration::from_secs(30);
+/// After a partition, the first gateway to be back is not handed the volumes of those just behind it.
+const ADOPTER_STEADY_FOR: Duration = Duration::from_secs(2);
+const MAX_OFFERS_PER_ADOPTER_AND_TICK: usize = 32;
+
+impl Volumes {
+    pub(super) fn put_up_for_adoption(&mut self, id: VolumeId, now: Instant) {
+        self.schedule_offer(id, now + FIRST_OFFER_AFTER);
+    }
+
+    fn schedule_offer(&mut self, id: VolumeId, at: Instant) {
+        if !std::mem::replace(&mut self[id].is_on_offer, true) {
+            self.offers.insert((at, id));
+        }
+    }
+}
+
+impl Cell {
+    pub fn offer_ownerless_volumes(&mut self) {
+        let now = self.now;
+        let is_due = |volumes: &Volumes| volumes.offers.first().is_some_and(|&(at, _)| at <= now);
+        if !is_due(&self.volumes) {
+            return;
+        }
+        let steady = self.sessions.iter().filter(|(_, session)| session.steady_for(now) >= Some(ADOPTER_STEADY_FOR));
+        let adopters: Vec<SessionId> = steady.map(|(&id, _)| id).collect();
+        let mut offered = 0;
+        while offered < adopters.len() * MAX_OFFERS_PER_ADOPTER_AND_TICK && is_due(&self.volumes) {
+            let Some((_, id)) = self.volumes.offers.pop_first() else { break };
+            let is_owned = self.owner_of(id).is_some_and(|owner| now <= self.sessions[&owner].lease_end());
+            let Some(volume) = self.volumes.all.get_mut(&id) else { continue };
+            volume.is_on_offer = false;
+            if is_owned || (volume.open_extents == 0 && volume.record.garbage.0 == 0) {
+                continue;
+            }
+            self.volumes.schedule_offer(id, now + OFFER_AGAIN_AFTER);
+            if self.needs_owner(id) {
+                let volume = &mut self.volumes[id];
+                volume.last_offered = Some(now);
+                // One gateway for a while, so that a slow claim does not race another's. Then the next.
+                let turn = id.serial as u64 + now.0 / GARBAGE_OFFER_AGAIN_AFTER.as_nanos() as u64;
+                let news = News::Adopt(volume.record.info.clone());
+                self.tell(adopters[turn as usize % adopters.len()], news);
+                offered += 1;
+            }
+        }
+    }
+
+    fn needs_owner(&self, id: VolumeId) -> bool {
+        let (volume, space) = (&self.volumes[id], self.room.space);
+        let garbage_bytes = volume.record.garbage.0;
+        let live_bytes = volume.raw_bytes.saturating_sub(garbage_bytes);
+        // With no writer, garbage will not ripen, so an idle volume is allowed less than a busy one.
+        let allowed_bytes = (live_bytes as f64 * f64::from(space.garbage_allowance) / 4.0) as u64;
+        let is_rested = volume.last_offered.is_none_or(|at| self.now - at >= GARBAGE_OFFER_AGAIN_AFTER);
+        volume.open_extents > 0 || space.pressed || (garbage_bytes > allowed_bytes && is_rested)
+    }
+}

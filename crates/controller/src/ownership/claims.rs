@@ -1,0 +1,130 @@
+//! Giving a volume to a gateway, and deciding which client connections may still write to it.
+
+use std::time::Duration;
+
+use weir_core::{Epoch, SessionId, Ticket, VolumeId};
+use weir_wire::control::{
+    Attachment, Claim, Claimed, ExtentState, News, Origin, Refusal, Release, VolumeInfo,
+};
+
+use crate::cell::Cell;
+use crate::records::Writer;
+
+/// A released volume is kept this long for the writer that asked for it, or readers could take it back for ever.
+const KEPT_FOR_WRITER: Duration = Duration::from_secs(1);
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
+
+impl Writer {
+    /// The record once the connection with `ticket` writes through `session`. None if it is superseded.
+    fn joined_by(self, session: SessionId, ticket: Ticket) -> Option<Writer> {
+        let barrier = if self.session == Some(session) { self.barrier } else { self.newest };
+        (ticket > barrier).then(|| Writer { session: Some(session), newest: self.newest.max(ticket), barrier })
+    }
+}
+
+impl Cell {
+    /// The term must be confirmed before the ticket goes out, or a later one may have given higher tickets.
+    pub fn lookup(&mut self, name: &str) -> Option<(VolumeInfo, Ticket)> {
+        let info = self.volumes.named(name)?.record.info.clone();
+        self.volumes.tickets += 1;
+        Some((info, Ticket((self.term.0 << 32) + self.volumes.tickets)))
+    }
+
+    pub fn owner_of(&self, volume: VolumeId) -> Option<SessionId> {
+        self.volumes.all.get(&volume)?.record.owner.filter(|owner| self.sessions.contains_key(owner))
+    }
+
+    pub fn check_owner(&self, volume: VolumeId, epoch: Epoch) -> Result<SessionId, Refusal> {
+        self.owner_of(volume).filter(|_| self.volumes[volume].record.epoch == epoch).ok_or(Refusal::NotOwner)
+    }
+
+    pub fn claim(&mut self, claim: Claim) -> Result<Claimed, Refusal> {
+        let Claim { session, volume: id, held, .. } = claim;
+        if !self.sessions.contains_key(&session) {
+            return Err(Refusal::SessionEnded);
+        }
+        if self.stale_store().is_some() {
+            return Ok(Claimed::Wait);
+        }
+        let Some(volume) = self.volumes.all.get(&id) else { return Ok(Claimed::NoSuchVolume) };
+        let (epoch, last_writer) = (volume.record.epoch, volume.record.writer);
+        let ticket = claim.writer.filter(|_| !volume.record.info.shared);
+        let Some(writer) = ticket.map_or(Some(last_writer), |ticket| last_writer.joined_by(session, ticket))
+        else {
+            return Ok(Claimed::Superseded);
+        };
+        let is_kept_for_another = volume.wanted.is_some_and(|(by, until)| by != session && self.now < until);
+
+        match self.owner_of(id) {
+            Some(owner) if owner == session && held == Some(epoch) => {
+                if writer != last_writer {
+                    self.volumes[id].record.writer = writer;
+                    self.save_volume(id);
+                }
+                return Ok(Claimed::Kept);
+            }
+            Some(owner) if owner == session => {}
+            Some(owner) if self.now > self.sessions[&owner].lease_end() => self.end_session(owner),
+            Some(owner) if ticket.is_some() => {
+                self.ask_for_hand_over(id, owner, session);
+                return Ok(Claimed::Wait);
+            }
+            Some(owner) => {
+                return Ok(Claimed::Elsewhere { address: self.sessions[&owner].record.address.clone(), epoch });
+            }
+            None if is_kept_for_another => return Ok(Claimed::Wait),
+            None => {}
+        }
+        Ok(Claimed::Granted(self.grant(id, session, writer)))
+    }
+
+    pub fn release(&mut self, Release { volume, epoch }: Release) {
+        let Ok(owner) = self.check_owner(volume, epoch) else { return };
+        self.sessions.entry(owner).and_modify(|session| _ = session.volumes.remove(&volume));
+        self.volumes[volume].record.owner = None;
+        self.save_volume(volume);
+        self.volumes.put_up_for_adoption(volume, self.now);
+        self.stirred = true;
+    }
+
+    fn ask_for_hand_over(&mut self, id: VolumeId, owner: SessionId, successor: SessionId) {
+        let volume = &mut self.volumes[id];
+        volume.wanted = Some((successor, self.now + KEPT_FOR_WRITER));
+        if self.now >= volume.ask_again {
+            volume.ask_again = self.now + ASK_AGAIN_AFTER;
+            let epoch = volume.record.epoch;
+            self.tell(owner, News::HandOver(id, epoch));
+        }
+    }
+
+    fn grant(&mut self, id: VolumeId, session: SessionId, writer: Writer) -> Attachment {
+        // No checkpoint can refer to these, and nobody knows how much of them was written.
+        let unfinished = self.extents.of(id).filter(|(_, extent)| {
+            extent.origin == Origin::Cleaner && matches!(extent.state, ExtentState::Open { .. })
+        });
+        for extent in unfinished.map(|(&extent, _)| extent).collect::<Vec<_>>() {
+            for node in self.extents.all[&extent].layout.nodes() {
+                self.nodes[node].inventory.expect_leak(self.now);
+            }
+            self.delete_extent(extent);
+        }
+
+        self.sessions.entry(session).and_modify(|session| _ = session.volumes.insert(id));
+        let volume = &mut self.volumes[id];
+        volume.wanted = None;
+        volume.ask_again = self.now;
+        let record = &mut volume.record;
+        record.epoch.0 += 1;
+        record.owner = Some(session);
+        record.writer = writer;
+        record.committed = None;
+        let attachment = Attachment {
+            epoch: record.epoch,
+            checkpoint: record.checkpoint.clone(),
+            extents: self.extents.of(id).map(|(_, extent)| extent.clone()).collect(),
+            next_extent: record.next_extent,
+        };
+        self.save_volume(id);
+        attachment
+    }
+}

@@ -1,0 +1,11 @@
+//! Volumes, the gateways' sessions, and which of those owns which.
+
+mod adoption;
+mod claims;
+mod news;
+mod sessions;
+mod volumes;
+
+pub use news::Urgency;
+pub use sessions::Session;
+pub use volumes::Volumes;

@@ -1,0 +1,141 @@
+//! Sessions and their leases.
+//!
+//! A gateway counts its lease from when it sent a renewal. Here it runs from the renewal's arrival, or from the
+//! start of the term, and for a margin longer. So a gateway always stops serving before it can be replaced.
+//!
+//! A lease that has run out ends its session only once somebody wants one of its volumes. Until then a renewal
+//! revives it, so a gateway that was merely cut off from the controllers drops no connection.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use weir_core::{SessionId, VolumeId};
+use weir_host::Instant;
+use weir_wire::control::{Join, LEASE, LEASE_MARGIN, Refusal, Renew};
+use weir_wire::status::Counters;
+
+use super::news::Mailbox;
+use crate::cell::Cell;
+use crate::membership::SUSPECT_AFTER;
+use crate::records::{self, Key, SessionRecord};
+
+/// A session whose lease ran out this long ago is ended even though nobody has asked.
+const ABANDONED_AFTER: Duration = Duration::from_secs(600);
+const MAX_SESSIONS: usize = 16_384;
+const MAX_TEXT_BYTES: usize = 255;
+const MAX_WAITS: usize = 16;
+
+pub struct Session {
+    pub record: SessionRecord,
+    renewed: Instant,
+    /// Since when its renewals have come without a break. None before the first of this term.
+    steady_since: Option<Instant>,
+    /// Whether its volumes have been put up for adoption since it last renewed.
+    bereft: bool,
+    pub volumes: BTreeSet<VolumeId>,
+    pub mailbox: Mailbox,
+    counters: Counters,
+    pub waits: Vec<String>,
+}
+
+impl Session {
+    pub fn new(record: SessionRecord, now: Instant) -> Self {
+        Self {
+            record,
+            renewed: now,
+            steady_since: None,
+            bereft: false,
+            volumes: BTreeSet::new(),
+            mailbox: Mailbox::default(),
+            counters: Counters::default(),
+            waits: Vec::new(),
+        }
+    }
+
+    pub fn lease_end(&self) -> Instant {
+        self.renewed + LEASE + LEASE_MARGIN
+    }
+
+    /// For how long it has been renewing, if it still is.
+    pub fn steady_for(&self, now: Instant) -> Option<Duration> {
+        self.steady_since.filter(|_| now - self.renewed < SUSPECT_AFTER).map(|since| now - since)
+    }
+
+    /// A longer lease is always safe here.
+    pub fn excuse(&mut self, pause: Duration) {
+        self.renewed += pause;
+    }
+}
+
+impl Cell {
+    pub fn join(&mut self, join: Join) -> Result<SessionId, Refusal> {
+        self.vouch_for_store(&join.name, join.seen, true)?;
+        if [&join.name, &join.address].iter().any(|text| text.len() > MAX_TEXT_BYTES) {
+            return Err(Refusal::Invalid(format!("a name or address has at most {MAX_TEXT_BYTES} bytes")));
+        }
+        if self.sessions.len() >= MAX_SESSIONS {
+            return Err(Refusal::Invalid(format!("the cell has {MAX_SESSIONS} sessions already")));
+        }
+        self.record.next_session += 1;
+        self.save_cell();
+        let id = SessionId(self.record.next_session);
+        let record = SessionRecord { name: join.name, address: join.address };
+        self.changes.push(records::put(Key::Session(id), &record));
+        self.sessions.insert(id, Session::new(record, self.now));
+        Ok(id)
+    }
+
+    /// Takes a renewal's arrival. The term must be confirmed after this, and before [`Self::renewal`] goes out.
+    pub fn renew(&mut self, mut renew: Renew) -> Result<(), Refusal> {
+        let id = renew.session;
+        let name = self.sessions.get(&id).map_or("a gateway", |session| &session.record.name).to_owned();
+        self.vouch_for_store(&name, renew.seen, true)?;
+        let session = self.sessions.get_mut(&id).ok_or(Refusal::SessionEnded)?;
+        if session.steady_for(self.now).is_none() {
+            session.steady_since = Some(self.now);
+        }
+        session.renewed = session.renewed.max(self.now);
+        session.bereft = false;
+        if let Some(cursor) = renew.cursor.filter(|cursor| cursor.term == self.term) {
+            session.mailbox.confirm(cursor.news);
+        }
+        Self::add_counters(&mut self.counters, &mut session.counters, renew.counters);
+        renew.waits.truncate(MAX_WAITS);
+        session.waits = renew.waits;
+
+        for (volume, garbage) in renew.garbage {
+            if self.owner_of(volume) == Some(id) {
+                self.set_garbage(volume, garbage);
+            }
+        }
+        for extent in renew.dying {
+            if self.owner_of(extent.volume) == Some(id) {
+                self.withdraw_from_encoding(extent);
+            }
+        }
+        Ok(())
+    }
+
+    pub fn watch_sessions(&mut self) {
+        let mut abandoned = Vec::new();
+        for (&id, session) in self.sessions.iter_mut().filter(|(_, session)| self.now > session.lease_end()) {
+            if !std::mem::replace(&mut session.bereft, true) {
+                session.volumes.iter().for_each(|&volume| self.volumes.put_up_for_adoption(volume, self.now));
+            }
+            if session.volumes.is_empty() || self.now - session.lease_end() > ABANDONED_AFTER {
+                abandoned.push(id);
+            }
+        }
+        abandoned.into_iter().for_each(|id| self.end_session(id));
+    }
+
+    /// From here on no renewal of it succeeds. Its lease must have run out.
+    pub(super) fn end_session(&mut self, id: SessionId) {
+        let Some(session) = self.sessions.remove(&id) else { return };
+        assert!(self.now > session.lease_end(), "a session outlives its lease");
+        tracing::info!(gateway = session.record.name, volumes = session.volumes.len(), "a session has ended");
+        self.changes.push(records::delete(Key::Session(id)));
+        session.volumes.into_iter().for_each(|volume| self.volumes.put_up_for_adoption(volume, self.now));
+        self.stirred = true;
+    }
+}

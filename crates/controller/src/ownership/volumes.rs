@@ -1,0 +1,224 @@
+//! The catalogue of volumes.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::{Index, IndexMut};
+
+use weir_core::size::{Size, TIB};
+use weir_core::slot::BLOCK_BYTES;
+use weir_core::{Epoch, ExtentNumber, Policy, SessionId, VolumeId};
+use weir_host::Instant;
+use weir_wire::admin::{CreateVolumes, VolumeReport};
+use weir_wire::control::{Garbage, News, VolumeInfo};
+
+use crate::cell::Cell;
+use crate::records::{self, Key, VolumeRecord, Writer};
+
+const MAX_VOLUME_BYTES: u64 = 64 * TIB;
+const MAX_NAME_BYTES: usize = 128;
+const MAX_NAMES_PER_CALL: usize = 100_000;
+
+pub struct Volume {
+    /// Its garbage and next extent run ahead of the store, and are saved along with other changes.
+    pub record: VolumeRecord,
+    pub raw_bytes: u64,
+    pub extents: u64,
+    pub open_extents: u64,
+    pub striped_extents: u64,
+    /// The writer that is waiting for a hand-over, and until when it is believed to be.
+    pub(super) wanted: Option<(SessionId, Instant)>,
+    pub(super) ask_again: Instant,
+    pub(super) is_on_offer: bool,
+    pub(super) last_offered: Option<Instant>,
+}
+
+#[derive(Default)]
+pub struct Volumes {
+    pub all: BTreeMap<VolumeId, Volume>,
+    by_name: BTreeMap<String, VolumeId>,
+    /// How many volumes have each policy.
+    policies: BTreeMap<Policy, usize>,
+    /// The sum over all volumes.
+    pub garbage_bytes: u64,
+    /// Given out in this term.
+    pub(super) tickets: u64,
+    /// When to look next at each volume that may have no owner.
+    pub(super) offers: BTreeSet<(Instant, VolumeId)>,
+}
+
+impl Volumes {
+    pub fn named(&self, name: &str) -> Option<&Volume> {
+        self.by_name.get(name).map(|&id| &self[id])
+    }
+
+    pub fn names(&self) -> Vec<String> {
+        self.by_name.keys().cloned().collect()
+    }
+
+    pub fn policies(&self) -> impl Iterator<Item = Policy> {
+        self.policies.keys().copied()
+    }
+
+    pub fn copies_in_use(&self) -> impl Iterator<Item = u8> {
+        Policy::COPIES.into_iter().filter(|&copies| self.policies().any(|policy| policy.copies() == copies))
+    }
+}
+
+impl Index<VolumeId> for Volumes {
+    type Output = Volume;
+
+    fn index(&self, id: VolumeId) -> &Volume {
+        &self.all[&id]
+    }
+}
+
+impl IndexMut<VolumeId> for Volumes {
+    fn index_mut(&mut self, id: VolumeId) -> &mut Volume {
+        self.all.get_mut(&id).expect("the volume exists")
+    }
+}
+
+impl Cell {
+    pub fn create_volumes(&mut self, call: CreateVolumes) -> Result<(), String> {
+        let CreateVolumes { request, names, size_bytes, policy, shared } = call;
+        check_names(&names)?;
+        if !(1..=MAX_VOLUME_BYTES).contains(&size_bytes) || !size_bytes.is_multiple_of(BLOCK_BYTES as u64) {
+            let largest = Size(MAX_VOLUME_BYTES);
+            return Err(format!("a volume's size is a multiple of 4 KiB up to {largest}, not {size_bytes} bytes"));
+        }
+        if let Some(taken) = names.iter().find_map(|name| self.volumes.named(name)) {
+            let is_repeat = taken.record.request == request;
+            return is_repeat.then_some(()).ok_or_else(|| format!("volume '{}' exists", taken.record.info.name));
+        }
+        if let Some(why) = self.stale_store() {
+            return Err(why);
+        }
+        let (copies, domains) = (policy.copies(), self.room.domains);
+        if domains <= copies.into() {
+            return Err(format!(
+                "{copies} copies need {} failure domains, one of them to rebuild on, and there are {domains}",
+                copies + 1
+            ));
+        }
+        let first = self.record.next_volume;
+        self.record.next_volume =
+            first.checked_add(names.len() as u32).ok_or("the cell has run out of volume numbers")?;
+        self.save_cell();
+        for (name, serial) in names.into_iter().zip(first..) {
+            let id = VolumeId { cell: self.record.id, serial };
+            self.add_volume(VolumeRecord {
+                info: VolumeInfo { id, name, size_bytes, policy, shared },
+                request,
+                epoch: Epoch(0),
+                owner: None,
+                writer: Writer::default(),
+                next_extent: ExtentNumber(1),
+                committed: None,
+                checkpoint: Vec::new(),
+                garbage: Garbage(0),
+                stored_bytes: 0,
+            });
+            self.save_volume(id);
+        }
+        self.measure_members();
+        self.dispatch();
+        Ok(())
+    }
+
+    pub fn delete_volumes(&mut self, names: &[String]) -> Result<(), String> {
+        let find = |name: &String| {
+            self.volumes.by_name.get(name).copied().ok_or_else(|| format!("there is no volume '{name}'"))
+        };
+        let ids: BTreeSet<VolumeId> = names.iter().map(find).collect::<Result<_, _>>()?;
+        if let Some(why) = self.stale_store() {
+            return Err(why);
+        }
+        for id in ids {
+            let extents: Vec<_> = self.extents.of(id).map(|(&extent, _)| extent).collect();
+            extents.into_iter().for_each(|extent| self.delete_extent(extent));
+            self.set_garbage(id, Garbage(0));
+            if let Some(owner) = self.owner_of(id) {
+                self.sessions.entry(owner).and_modify(|session| _ = session.volumes.remove(&id));
+                self.tell(owner, News::Deleted(id));
+            }
+            let info = self.volumes.all.remove(&id).expect("found above").record.info;
+            self.volumes.by_name.remove(&info.name);
+            self.volumes.policies.entry(info.policy).and_modify(|count| *count -= 1);
+            self.changes.push(records::delete(Key::Volume(id)));
+        }
+        self.volumes.policies.retain(|_, count| *count > 0);
+        self.dispatch();
+        Ok(())
+    }
+
+    pub fn list_volumes(&self) -> Vec<VolumeReport> {
+        let report = |&id: &VolumeId| {
+            let volume = &self.volumes[id];
+            VolumeReport {
+                info: volume.record.info.clone(),
+                owner: self.owner_of(id).map(|owner| self.sessions[&owner].record.name.clone()),
+                stored_bytes: volume.record.stored_bytes,
+                raw_bytes: volume.raw_bytes,
+                garbage_bytes: volume.record.garbage.0,
+                extents: volume.extents,
+                striped_extents: volume.striped_extents,
+            }
+        };
+        self.volumes.by_name.values().map(report).collect()
+    }
+
+    pub fn add_volume(&mut self, record: VolumeRecord) {
+        let (id, owner) = (record.info.id, record.owner);
+        let volumes = &mut self.volumes;
+        volumes.by_name.insert(record.info.name.clone(), id);
+        *volumes.policies.entry(record.info.policy).or_default() += 1;
+        volumes.garbage_bytes += record.garbage.0;
+        let volume = Volume {
+            record,
+            raw_bytes: 0,
+            extents: 0,
+            open_extents: 0,
+            striped_extents: 0,
+            wanted: None,
+            ask_again: self.now,
+            is_on_offer: false,
+            last_offered: None,
+        };
+        volumes.all.insert(id, volume);
+        match owner.and_then(|owner| self.sessions.get_mut(&owner)) {
+            Some(session) => _ = session.volumes.insert(id),
+            None => volumes.put_up_for_adoption(id, self.now),
+        }
+    }
+
+    pub fn save_volume(&mut self, id: VolumeId) {
+        self.changes.push(records::put(Key::Volume(id), &self.volumes[id].record));
+    }
+
+    pub fn set_garbage(&mut self, id: VolumeId, garbage: Garbage) {
+        let volume = &mut self.volumes[id];
+        let garbage = Garbage(garbage.0.min(volume.raw_bytes));
+        let before = std::mem::replace(&mut volume.record.garbage, garbage);
+        self.volumes.garbage_bytes = self.volumes.garbage_bytes - before.0 + garbage.0;
+    }
+}
+
+/// A name appears in NBD addresses and on command lines, and must need no quoting in either.
+fn check_names(names: &[String]) -> Result<(), String> {
+    if !(1..=MAX_NAMES_PER_CALL).contains(&names.len()) {
+        return Err(format!("one call creates 1 to {MAX_NAMES_PER_CALL} volumes"));
+    }
+    let mut seen = BTreeSet::new();
+    for name in names {
+        let is_plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte));
+        if !is_plain || name.len() > MAX_NAME_BYTES || !name.starts_with(|c: char| c.is_ascii_alphanumeric()) {
+            return Err(format!(
+                "{name:?} is not a volume name: use up to {MAX_NAME_BYTES} letters, digits, '-', '_' and '.', \
+                 starting with a letter or digit"
+            ));
+        }
+        if !seen.insert(name) {
+            return Err(format!("volume '{name}' is named twice"));
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,50 @@
+//! The names of records, as a person who looks into the store sees them.
+
+use std::fmt;
+
+use weir_core::{CellId, ExtentId, ExtentNumber, NodeId, PieceId, SessionId, VolumeId};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Key {
+    Cell,
+    /// A run of piece identifiers, by its first.
+    Issued(PieceId),
+    Node(NodeId),
+    Session(SessionId),
+    Volume(VolumeId),
+    Extent(ExtentId),
+}
+
+impl Key {
+    pub fn parse(text: &str) -> Option<Key> {
+        let volume = |text: &str| {
+            let (cell, serial) = text.split_once('.')?;
+            Some(VolumeId { cell: CellId(cell.parse().ok()?), serial: serial.parse().ok()? })
+        };
+        Some(match text.split_once('/').unwrap_or((text, "")) {
+            ("cell", "") => Key::Cell,
+            ("p", first) => Key::Issued(PieceId(first.parse().ok()?)),
+            ("n", id) => Key::Node(NodeId(id.parse().ok()?)),
+            ("s", id) => Key::Session(SessionId(id.parse().ok()?)),
+            ("v", id) => Key::Volume(volume(id)?),
+            ("x", id) => {
+                let (owner, number) = id.rsplit_once('.')?;
+                Key::Extent(ExtentId { volume: volume(owner)?, number: ExtentNumber(number.parse().ok()?) })
+            }
+            _ => return None,
+        })
+    }
+}
+
+impl fmt::Display for Key {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Key::Cell => f.write_str("cell"),
+            Key::Issued(first) => write!(f, "p/{first}"),
+            Key::Node(id) => write!(f, "n/{id}"),
+            Key::Session(id) => write!(f, "s/{id}"),
+            Key::Volume(id) => write!(f, "v/{id}"),
+            Key::Extent(id) => write!(f, "x/{id}"),
+        }
+    }
+}

@@ -1,0 +1,156 @@
+//! All that survives a controller: one record for each node, session, volume and extent.
+//!
+//! `docs/formats/metadata.md` has the layout. Everything else is rebuilt from these and from what nodes and
+//! gateways say.
+
+mod key;
+mod restore;
+
+use std::collections::BTreeMap;
+
+pub use key::Key;
+pub use restore::restore;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use weir_core::{
+    CellId, DiskId, Epoch, ExtentId, ExtentNumber, Incarnation, NodeId, PieceId, SessionId, Ticket, VolumeId,
+};
+use weir_wire::control::{Extent, Garbage, NodeProfile, VolumeInfo};
+
+const VERSION: u8 = 1;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CellRecord {
+    pub id: CellId,
+    pub next_volume: u32,
+    pub next_session: u64,
+    /// No piece is given an identifier below this, whether or not those below it were issued.
+    pub piece_floor: PieceId,
+    /// Who has seen a later state of this store. Only a restore clears it.
+    pub rolled_back: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeRecord {
+    pub profile: NodeProfile,
+    pub disk: DiskId,
+    pub incarnation: Incarnation,
+    pub lost: bool,
+    pub draining: bool,
+    pub forgotten: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SessionRecord {
+    pub name: String,
+    pub address: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VolumeRecord {
+    pub info: VolumeInfo,
+    /// Of the call that created it.
+    pub request: u64,
+    pub epoch: Epoch,
+    /// A session that has ended owns nothing, so ending one rewrites no volume.
+    pub owner: Option<SessionId>,
+    pub writer: Writer,
+    /// Above every extent that has been deleted. Those that exist speak for themselves.
+    pub next_extent: ExtentNumber,
+    /// The serial of this epoch's last commit.
+    pub committed: Option<u64>,
+    pub checkpoint: Vec<u8>,
+    pub garbage: Garbage,
+    pub stored_bytes: u64,
+}
+
+/// Which client connections may still write to a volume.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Writer {
+    /// The gateway through which the newest connection writes.
+    pub session: Option<SessionId>,
+    pub newest: Ticket,
+    /// The newest connection that wrote through any other gateway.
+    pub barrier: Ticket,
+}
+
+/// A record to write, or with no value, to delete.
+pub type Change = (String, Option<Vec<u8>>);
+
+pub fn put(key: Key, record: &impl Serialize) -> Change {
+    let value = postcard::to_extend(record, vec![VERSION]).expect("records are plain data");
+    (key.to_string(), Some(value))
+}
+
+pub fn delete(key: Key) -> Change {
+    (key.to_string(), None)
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RecordError {
+    #[error("the store has a record '{0}' of a kind that this version does not know")]
+    UnknownKey(String),
+    #[error("record '{key}' is in format {version}, and this version reads format {VERSION}")]
+    Version { key: Key, version: u8 },
+    #[error("record '{0}' is malformed")]
+    Malformed(Key),
+    #[error("record '{0}' refers to a node or volume that the store does not have")]
+    Dangling(Key),
+}
+
+/// The store's contents, decoded. A standby keeps this up to date.
+#[derive(Clone, Debug, Default)]
+pub struct Records {
+    /// None in an empty store.
+    pub cell: Option<CellRecord>,
+    /// The first and one past the last piece identifier that each term issued.
+    pub issued: BTreeMap<PieceId, PieceId>,
+    pub nodes: BTreeMap<NodeId, NodeRecord>,
+    pub sessions: BTreeMap<SessionId, SessionRecord>,
+    pub volumes: BTreeMap<VolumeId, VolumeRecord>,
+    pub extents: BTreeMap<ExtentId, Extent>,
+}
+
+impl Records {
+    pub fn apply(&mut self, key: &str, value: Option<&[u8]>) -> Result<(), RecordError> {
+        fn set<K: Ord, V>(table: &mut BTreeMap<K, V>, id: K, record: Option<V>) {
+            match record {
+                Some(record) => table.insert(id, record),
+                None => table.remove(&id),
+            };
+        }
+        let key = Key::parse(key).ok_or_else(|| RecordError::UnknownKey(key.into()))?;
+        match key {
+            Key::Cell => self.cell = decode(key, value)?,
+            Key::Issued(first) => set(&mut self.issued, first, decode(key, value)?),
+            Key::Node(id) => set(&mut self.nodes, id, decode(key, value)?),
+            Key::Session(id) => set(&mut self.sessions, id, decode(key, value)?),
+            Key::Volume(id) => set(&mut self.volumes, id, decode(key, value)?),
+            Key::Extent(id) => set(&mut self.extents, id, decode(key, value)?),
+        }
+        Ok(())
+    }
+
+    /// Whether nodes are numbered densely, and every extent's volume and nodes exist.
+    pub fn check(&self) -> Result<(), RecordError> {
+        let is_node = |node: NodeId| (node.0 as usize) < self.nodes.len();
+        if let Some(&node) = self.nodes.keys().find(|&&node| !is_node(node)) {
+            return Err(RecordError::Dangling(Key::Node(node)));
+        }
+        let dangling = self.extents.iter().find(|(id, extent)| {
+            !self.volumes.contains_key(&id.volume) || !extent.layout.nodes().all(is_node)
+        });
+        dangling.map_or(Ok(()), |(&id, _)| Err(RecordError::Dangling(Key::Extent(id))))
+    }
+}
+
+fn decode<T: DeserializeOwned>(key: Key, value: Option<&[u8]>) -> Result<Option<T>, RecordError> {
+    match value {
+        None => Ok(None),
+        Some([VERSION, body @ ..]) => {
+            postcard::from_bytes(body).map(Some).map_err(|_| RecordError::Malformed(key))
+        }
+        Some(&[version, ..]) => Err(RecordError::Version { key, version }),
+        Some([]) => Err(RecordError::Malformed(key)),
+    }
+}

@@ -1,0 +1,79 @@
+//! The cell as an operator sees it.
+
+mod warnings;
+
+use std::collections::BTreeSet;
+
+use weir_core::{NodeId, Policy, Scheme};
+use weir_wire::status::{NodeLoad, NodeReport, NodeState, SpaceReport, Status};
+
+use crate::cell::Cell;
+use crate::membership::Node;
+
+/// Stands for a repair that cannot even start, and keeps the figure exact in JSON.
+const LONGEST_BOUND_SECONDS: u64 = u32::MAX as u64;
+
+impl Cell {
+    pub fn status(&mut self) -> Status {
+        self.read_levels();
+        self.judge_room();
+        let live = self.sessions.values().filter(|session| session.steady_for(self.now).is_some());
+        let gateways: BTreeSet<&String> = live.map(|session| &session.record.name).collect();
+        let listed = self.nodes.iter().filter(|(_, node)| !node.record.forgotten || !node.pieces.is_empty());
+        let free = |copies: u8| (copies.to_string(), self.room.level(copies).writable_bytes());
+        let bound_seconds = self.redundancy_bound().as_secs_f64().ceil() as u64;
+        Status {
+            active_controller: self.config.name.clone(),
+            term: self.term,
+            free_bytes: Policy::COPIES.map(free).into(),
+            space: Policy::COPIES.map(|copies| (copies.to_string(), self.space_report(copies))).into(),
+            degraded_bytes: self.repairs.degraded_bytes,
+            redundancy_bound_seconds: bound_seconds.min(LONGEST_BOUND_SECONDS),
+            repaired_bytes: if self.repairs.wounds.is_empty() { 0 } else { self.repairs.repaired_bytes },
+            scrub: self.scrubbing.report,
+            counters: self.counters,
+            volumes: self.volumes.all.len() as u64,
+            extents: self.extents.all.len() as u64,
+            gateways: gateways.into_iter().cloned().collect(),
+            nodes: listed.map(|(id, node)| self.node_report(id, node)).collect(),
+            warnings: self.warnings(),
+        }
+    }
+
+    fn node_report(&self, id: NodeId, node: &Node) -> NodeReport {
+        // A new term writes to the nodes that were up, but cannot vouch for them before their inventories.
+        let is_unchecked = node.is_up() && !node.inventory.is_current();
+        NodeReport {
+            name: node.name().into(),
+            domain: node.domain.clone(),
+            state: if is_unchecked { NodeState::Suspect } else { node.state },
+            draining: node.record.draining,
+            capacity_bytes: node.record.profile.capacity_bytes,
+            used_bytes: self.ledger.used_bytes(id),
+            striped_bytes: node.striped_bytes,
+            flash_bytes: node.record.profile.flash_bytes,
+            load: if node.answers(self.now) { node.load } else { NodeLoad::default() },
+        }
+    }
+
+    fn space_report(&self, copies: u8) -> SpaceReport {
+        let (mut used_bytes, mut metadata_bytes) = (0, 0);
+        for (id, node) in self.nodes.iter().filter(|(_, node)| !node.is_leaving()) {
+            let profile = &node.record.profile;
+            used_bytes += self.ledger.used_bytes(id).min(profile.usable_bytes);
+            metadata_bytes += profile.capacity_bytes - profile.usable_bytes;
+        }
+        let free = self.ledger.breakdown(Scheme::Copies(copies));
+        let writable_bytes = self.room.level(copies).writable_bytes().min(free.usable_bytes);
+        let garbage_bytes = (self.volumes.garbage_bytes + self.room.unsettled_bytes).min(used_bytes);
+        SpaceReport {
+            stored_bytes: used_bytes - garbage_bytes,
+            garbage_bytes,
+            writable_bytes,
+            redundancy_bytes: free.redundancy_bytes,
+            headroom_bytes: free.headroom_bytes,
+            stranded_bytes: free.stranded_bytes,
+            reserve_bytes: free.reserve_bytes + metadata_bytes + (free.usable_bytes - writable_bytes),
+        }
+    }
+}

@@ -1,0 +1,139 @@
+//! What is wrong or being waited for, and what would help. The gravest comes first.
+
+use std::collections::BTreeSet;
+
+use weir_core::ExtentId;
+use weir_core::size::Size;
+use weir_wire::control::Intake;
+
+use crate::cell::Cell;
+
+const MAX_NAMES: usize = 5;
+/// Of the extents that a warning is about, this many are searched for names.
+const MAX_EXAMPLES: usize = 256;
+const MAX_GATEWAY_WAITS: usize = 32;
+
+impl Cell {
+    pub(super) fn warnings(&self) -> Vec<String> {
+        let mut warnings: Vec<String> = self.stale_store().into_iter().collect();
+        self.warn_of_data(&mut warnings);
+        self.warn_of_gateways(&mut warnings);
+        self.warn_of_room(&mut warnings);
+        self.warn_of_nodes(&mut warnings);
+        for (policy, why) in &self.encoding.pointless {
+            if self.volumes.policies().any(|used| used == *policy) {
+                warnings.push(format!("Data stays as {} copies: {why}. More nodes would help.", policy.copies()));
+            }
+        }
+        warnings
+    }
+
+    fn warn_of_data(&self, warnings: &mut Vec<String>) {
+        let repairs = &self.repairs;
+        if !repairs.critical.is_empty() {
+            let pieces = repairs.critical.iter().take(MAX_EXAMPLES).flat_map(|id| self.extents.all[id].layout.pieces());
+            let absent = pieces.map(|piece| &self.nodes[piece.node]).filter(|node| !node.is_up());
+            let help = match list(absent.map(|node| node.name())) {
+                nodes if nodes.is_empty() => "Their slots that are still sound can be read".into(),
+                nodes => format!("Bring back {nodes}"),
+            };
+            warnings.push(format!(
+                "{} extents of {} have too few good pieces left to be rebuilt, so no bound holds for them. {help}.",
+                repairs.critical.len(),
+                self.volumes_of(&repairs.critical),
+            ));
+        }
+        if !repairs.stranded.is_empty() {
+            warnings.push(format!(
+                "{} extents have no node with room to be rebuilt on, so no bound holds for them. \
+                 Bring back a node, add one, or delete data.",
+                repairs.stranded.len()
+            ));
+        }
+        if let Some(until) = repairs.damped_until {
+            warnings.push(format!(
+                "Many nodes vanished at once, which is probably the network. \
+                 For {} s more, only data with no redundancy left is repaired.",
+                (until - self.now).as_secs()
+            ));
+        }
+    }
+
+    fn warn_of_gateways(&self, warnings: &mut Vec<String>) {
+        let live = || self.sessions.values().filter(|session| session.steady_for(self.now).is_some());
+        let waits = live().flat_map(|session| session.waits.iter().map(|wait| (&session.record.name, wait)));
+        warnings.extend(waits.take(MAX_GATEWAY_WAITS).map(|(gateway, wait)| format!("{gateway}: {wait}")));
+        if !self.repairs.open.is_empty() && live().next().is_none() {
+            warnings.push(format!(
+                "Open extents of {} cannot be repaired until a gateway seals them. Start a gateway.",
+                self.volumes_of(&self.repairs.open)
+            ));
+        }
+    }
+
+    fn warn_of_room(&self, warnings: &mut Vec<String>) {
+        let (domains, deficit_bytes) = (self.room.domains, self.room.deficit_bytes);
+        for copies in self.volumes.copies_in_use() {
+            let level = self.room.level(copies);
+            let shortage = || match deficit_bytes {
+                _ if domains <= copies.into() => {
+                    format!("they need {} failure domains, and there are {domains}", copies + 1)
+                }
+                0 => "there is no room left beside what a rebuild would need".into(),
+                _ => format!("there would be {} too little room to rebuild after a failure", Size(deficit_bytes)),
+            };
+            let volumes = format!("volumes with {copies} copies");
+            warnings.push(match level.intake {
+                Intake::Nothing => format!(
+                    "All writes to {volumes} are refused: {}. Bring back a node, add one, or delete data.",
+                    shortage()
+                ),
+                Intake::Paused => {
+                    format!("Writes to {volumes} wait for nodes, cleaning or encoding: {}.", shortage())
+                }
+                Intake::Overwrites => format!(
+                    "Writes to new blocks of {volumes} are refused: the rest of the space is needed to rebuild \
+                     after a failure and to clean, or has no partner on other nodes. Add nodes, or trim or delete data."
+                ),
+                Intake::Everything
+                    if domains <= usize::from(copies) + 1 || !self.ledger.keeps_headroom_after_largest_loss() =>
+                {
+                    format!(
+                        "Losing the largest failure domain would lose no data, but could stop writes to {volumes}. \
+                         Add nodes to be sure that it will not."
+                    )
+                }
+                Intake::Everything => continue,
+            });
+        }
+    }
+
+    fn warn_of_nodes(&self, warnings: &mut Vec<String>) {
+        for (name, (_, why)) in &self.nodes.turned_away {
+            warnings.push(format!("A node named {name:?} is turned away: {why}."));
+        }
+        for (_, node) in self.nodes.iter().filter(|(_, node)| node.answers(self.now)) {
+            if let Some(trouble) = &node.trouble {
+                warnings.push(format!("{} can store nothing: {trouble}.", node.name()));
+            }
+            if node.inventory.foreign_bytes > 0 {
+                warnings.push(format!(
+                    "{} holds {} that this metadata store has no record of, as after a restore. \
+                     It is never deleted. To get the room back, drain the node and empty it.",
+                    node.name(),
+                    Size(node.inventory.foreign_bytes)
+                ));
+            }
+        }
+    }
+
+    fn volumes_of(&self, extents: &BTreeSet<ExtentId>) -> String {
+        list(extents.iter().take(MAX_EXAMPLES).map(|id| self.volumes[id.volume].record.info.name.as_str()))
+    }
+}
+
+fn list<'a>(names: impl Iterator<Item = &'a str>) -> String {
+    let names: Vec<&str> = names.collect::<BTreeSet<_>>().into_iter().collect();
+    let more = if names.len() > MAX_NAMES { " and more" } else { "" };
+    names[..names.len().min(MAX_NAMES)].join(", ") + more
+}

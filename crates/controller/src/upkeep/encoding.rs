@@ -1,0 +1,189 @@
+//! Turning write-cold copies into stripes. `journal/when-data-is-cold.md` has the reasons.
+//!
+//! Extents wait in the order in which they were sealed. The ledger counts both the copies and the stripe while
+//! it is built, so headroom holds whichever of them is left in the end.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use rustc_hash::{FxHashMap, FxHashSet};
+use weir_core::{ExtentId, Layout, NodeId, Policy, Scheme, slot};
+use weir_host::Instant;
+use weir_placement::{NoGain, Request};
+
+use super::jobs::Kind;
+use crate::cell::Cell;
+use crate::extents::{is_open, piece_bytes, raw_bytes, slots};
+
+/// A smaller extent costs more in seeks and records than its stripe would save.
+const MIN_SLOTS: u32 = 16;
+const JOBS_PER_NODE: (usize, usize) = (2, 8);
+const RETRY_PLACEMENT_AFTER: Duration = Duration::from_millis(100);
+const RETRY_AFTER_BAD_TARGET: Duration = Duration::from_secs(1);
+const RETRY_AFTER_BAD_SOURCE: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+struct Queue {
+    /// By when each extent was sealed.
+    waiting: BTreeSet<(Instant, ExtentId)>,
+    /// The raw bytes that encoding all of them would free.
+    gain_bytes: u64,
+    not_before: Instant,
+}
+
+#[derive(Default)]
+pub struct Encoding {
+    queues: BTreeMap<Policy, Queue>,
+    sealed_at: FxHashMap<ExtentId, Instant>,
+    /// Extents whose turn came while they were wounded.
+    set_aside: FxHashSet<ExtentId>,
+    backing_off: BTreeSet<(Instant, ExtentId)>,
+    /// The policies in use whose stripes the present members do not suit.
+    pub pointless: BTreeMap<Policy, NoGain>,
+    /// Raw bytes of the stripes that are being built.
+    pub building_bytes: u64,
+}
+
+impl Encoding {
+    /// The raw bytes that encoding everything now would free.
+    pub fn gain_bytes(&self) -> u64 {
+        let useful = self.queues.iter().filter(|(policy, _)| !self.pointless.contains_key(policy));
+        useful.map(|(_, queue)| queue.gain_bytes).sum()
+    }
+}
+
+impl Cell {
+    pub fn weigh_stripes(&mut self) {
+        let verdict = |policy: Policy| Some((policy, self.ledger.stripe_gain(policy.stripe()?, policy.copies()).err()?));
+        self.encoding.pointless = self.volumes.policies().filter_map(verdict).collect();
+    }
+
+    /// The stripe that cold data of this length should be written as, if any.
+    pub fn stripe_for(&self, policy: Policy, slots: u32) -> Option<Scheme> {
+        let is_worthwhile = slots >= self.min_striped_slots() && gain_bytes(policy, slots) > 0;
+        let stripe = policy.stripe().filter(|_| is_worthwhile && !self.encoding.pointless.contains_key(&policy));
+        stripe.map(Scheme::Stripe)
+    }
+
+    fn min_striped_slots(&self) -> u32 {
+        self.config.max_extent_slots.map_or(MIN_SLOTS, |most| MIN_SLOTS.min(most / 2))
+    }
+
+    pub fn consider_for_encoding(&mut self, id: ExtentId, sealed_at: Instant) {
+        let Some(extent) = self.extents.all.get(&id) else { return };
+        let policy = self.volumes[id.volume].record.info.policy;
+        let is_replicated = matches!(extent.layout.scheme(), Scheme::Copies(_));
+        let gain_bytes = gain_bytes(policy, slots(extent));
+        let is_worthwhile = slots(extent) >= self.min_striped_slots() && gain_bytes > 0;
+        if is_replicated && !is_open(extent) && is_worthwhile && !self.encoding.sealed_at.contains_key(&id) {
+            self.encoding.sealed_at.insert(id, sealed_at);
+            let queue = self.encoding.queues.entry(policy).or_default();
+            queue.waiting.insert((sealed_at, id));
+            queue.gain_bytes += gain_bytes;
+        }
+    }
+
+    pub fn withdraw_from_encoding(&mut self, id: ExtentId) {
+        self.encoding.set_aside.remove(&id);
+        let Some(sealed_at) = self.encoding.sealed_at.remove(&id) else { return };
+        let policy = self.volumes[id.volume].record.info.policy;
+        let queue = self.encoding.queues.entry(policy).or_default();
+        queue.waiting.remove(&(sealed_at, id));
+        queue.gain_bytes -= gain_bytes(policy, slots(&self.extents.all[&id]));
+    }
+
+    /// The extent's wound has closed without a repair.
+    pub(super) fn resume_encoding(&mut self, id: ExtentId) {
+        if self.encoding.set_aside.remove(&id) {
+            self.consider_for_encoding(id, Instant::default());
+        }
+    }
+
+    pub(super) fn encoding_failed(&mut self, id: ExtentId, was_target: bool) {
+        let pause = if was_target { RETRY_AFTER_BAD_TARGET } else { RETRY_AFTER_BAD_SOURCE };
+        self.encoding.backing_off.insert((self.now + pause, id));
+    }
+
+    pub fn start_encodings(&mut self) {
+        while let Some(&(_, id)) = self.encoding.backing_off.first().filter(|(at, _)| *at <= self.now) {
+            self.encoding.backing_off.pop_first();
+            self.consider_for_encoding(id, Instant::default());
+        }
+        let policies: Vec<Policy> = self.encoding.queues.keys().copied().collect();
+        for policy in policies {
+            while let Some(id) = self.next_to_encode(policy) {
+                if self.repairs.wounds.contains_key(&id) || self.jobs.is_busy(id) {
+                    self.withdraw_from_encoding(id);
+                    self.encoding.set_aside.insert(id);
+                } else if !self.start_encoding(policy, id) {
+                    let retry_at = self.now + RETRY_PLACEMENT_AFTER;
+                    self.encoding.queues.entry(policy).and_modify(|queue| queue.not_before = retry_at);
+                }
+            }
+        }
+    }
+
+    /// Under pressure, age does not matter and encoding does not yield to repair.
+    fn next_to_encode(&self, policy: Policy) -> Option<ExtentId> {
+        let (queue, level) = (&self.encoding.queues[&policy], self.room.level(policy.copies()));
+        let &(sealed_at, id) = queue.waiting.first()?;
+        let is_cold = sealed_at == Instant::default() || self.now - sealed_at >= self.config.encode_after;
+        let is_due = level.is_tight() || (is_cold && self.jobs.running(Kind::Repair) == 0);
+        if !is_due || self.now < queue.not_before || self.encoding.pointless.contains_key(&policy) {
+            return None;
+        }
+        // A stripe takes room before it gives any, so the lower the level, the fewer at once.
+        let running = self.jobs.running(Kind::Encode);
+        let has_room = running == 0 || level.free_bytes > 2 * level.last_bytes() || self.room.deficit_bytes > 0;
+        let lanes = self.nodes.iter().filter(|(_, node)| node.is_up()).map(|(id, _)| self.encode_slots(id));
+        (has_room && 2 * running < lanes.sum()).then_some(id)
+    }
+
+    fn encode_slots(&self, node: NodeId) -> usize {
+        self.nodes[node].spindles().clamp(JOBS_PER_NODE.0, JOBS_PER_NODE.1)
+    }
+
+    fn start_encoding(&mut self, policy: Policy, id: ExtentId) -> bool {
+        let extent = &self.extents.all[&id];
+        let Some(scheme) = self.stripe_for(policy, slots(extent)) else { return false };
+        let old_nodes: Vec<NodeId> = extent.layout.nodes().collect();
+        let request = Request {
+            mode: self.placement_mode(policy),
+            ..Request::new(scheme, slot::bytes_of(scheme.piece_slots(slots(extent))))
+        };
+        let Ok(nodes) = self.ledger.place_replacing(request, &old_nodes, piece_bytes(extent), &mut self.rng) else {
+            return false;
+        };
+        // A node with a copy reads it locally. Failing that, a target at least writes one piece locally.
+        let idlest = |nodes: &[NodeId]| {
+            let load = |node| self.jobs.running_on(node, Kind::Encode) * 100 / self.encode_slots(node);
+            nodes.iter().copied().filter(|&node| load(node) < 100).min_by_key(|&node| load(node))
+        };
+        let Some(runner) = idlest(&old_nodes).or_else(|| idlest(&nodes)) else { return false };
+        self.withdraw_from_encoding(id);
+        let layout = self.new_layout(scheme, &nodes);
+        self.start_job(Kind::Encode, id, layout, runner);
+        self.judge_room();
+        true
+    }
+
+    pub(super) fn reserve_stripe(&mut self, layout: &Layout, piece_bytes: u64) {
+        let raw_bytes = piece_bytes * layout.pieces().len() as u64;
+        self.ledger.add(layout.nodes(), piece_bytes);
+        self.encoding.building_bytes += raw_bytes;
+        self.room.drift(raw_bytes);
+    }
+
+    pub(super) fn unreserve_stripe(&mut self, layout: &Layout, piece_bytes: u64) {
+        let raw_bytes = piece_bytes * layout.pieces().len() as u64;
+        self.ledger.remove(layout.nodes(), piece_bytes);
+        self.encoding.building_bytes -= raw_bytes;
+        self.room.drift(raw_bytes);
+    }
+}
+
+/// The raw bytes that a stripe saves over copies.
+fn gain_bytes(policy: Policy, slots: u32) -> u64 {
+    let copied_bytes = raw_bytes(Scheme::Copies(policy.copies()), slots);
+    policy.stripe().map_or(0, |stripe| copied_bytes.saturating_sub(raw_bytes(Scheme::Stripe(stripe), slots)))
+}

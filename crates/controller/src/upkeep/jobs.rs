@@ -1,0 +1,232 @@
+//! Jobs that build new pieces for an extent, and the switch to them.
+//!
+//! The order is: record the new pieces' identifiers, build them, commit the new layout, and only then delete
+//! the pieces that it replaces. A crash at any step leaves one whole layout, and orphans that inventories find.
+//!
+//! A job whose extent changes, or whose node is in doubt, is abandoned. It cannot be stopped, so its pieces are
+//! counted until it ends, and then deleted.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use weir_core::{ExtentId, Layout, NodeId, Piece, SessionId, slot};
+use weir_host::Instant;
+use weir_wire::control::{Extent, News};
+use weir_wire::node::{Build, Class, JobError, Source, Target};
+
+use crate::cell::{Cell, Chore};
+use crate::extents::{piece_bytes, slots};
+use crate::membership::Flaw;
+
+/// Replaced pieces stay for reads under way, and for the owner to take their heat. The longer time applies if
+/// the owner has not confirmed the news.
+const LINGER: (Duration, Duration) = (Duration::from_millis(200), Duration::from_secs(1));
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct JobId(u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Kind {
+    Repair,
+    Encode,
+}
+
+struct Job {
+    kind: Kind,
+    extent: ExtentId,
+    /// Of the layout that it read from.
+    version: u32,
+    runner: NodeId,
+    /// The layout to switch to, and the pieces of it that are being built.
+    layout: Layout,
+    new_pieces: Vec<Piece>,
+    piece_bytes: u64,
+}
+
+struct Replaced {
+    at: Instant,
+    /// The owner, and how far it must confirm its news to know of the switch.
+    reader: Option<(SessionId, u64)>,
+    pieces: Vec<Piece>,
+}
+
+#[derive(Default)]
+pub struct Jobs {
+    all: BTreeMap<JobId, Job>,
+    /// The jobs that have not been abandoned. An extent has one at most.
+    by_extent: FxHashMap<ExtentId, JobId>,
+    by_runner: FxHashMap<(NodeId, Kind), usize>,
+    repairing: usize,
+    serial: u64,
+    replaced: VecDeque<Replaced>,
+}
+
+impl Jobs {
+    pub fn is_busy(&self, extent: ExtentId) -> bool {
+        self.by_extent.contains_key(&extent)
+    }
+
+    pub fn running_on(&self, node: NodeId, kind: Kind) -> usize {
+        self.by_runner.get(&(node, kind)).copied().unwrap_or(0)
+    }
+
+    pub fn running(&self, kind: Kind) -> usize {
+        if kind == Kind::Repair { self.repairing } else { self.all.len() - self.repairing }
+    }
+}
+
+impl Cell {
+    /// Where a job may read an extent. Flawed pieces and doubtful nodes are offered only if they may be needed.
+    pub(super) fn source(&self, extent: &Extent) -> Source {
+        let layout = &extent.layout;
+        let good = layout.pieces().iter().filter(|&&piece| self.is_good(piece)).count();
+        let is_plenty = good > layout.scheme().data_pieces();
+        let offer = |&piece: &Piece| {
+            let is_offered = self.is_good(piece) || (!is_plenty && self.may_be_readable(piece));
+            (piece.id, is_offered.then(|| self.nodes[piece.node].record.profile.address.clone()))
+        };
+        Source { scheme: layout.scheme(), slots: slots(extent), pieces: layout.pieces().iter().map(offer).collect() }
+    }
+
+    pub(super) fn may_be_readable(&self, piece: Piece) -> bool {
+        let node = &self.nodes[piece.node];
+        (node.is_up() || node.answers(self.now)) && node.flaws.get(&piece.id) != Some(&Flaw::Wrong)
+    }
+
+    /// Has `runner` build the pieces of `layout` that the extent does not have yet.
+    pub(super) fn start_job(&mut self, kind: Kind, id: ExtentId, layout: Layout, runner: NodeId) {
+        let extent = &self.extents.all[&id];
+        let (mut targets, mut new_pieces) = (Vec::new(), Vec::new());
+        for (index, &piece) in (0..).zip(layout.pieces()) {
+            if !extent.layout.pieces().contains(&piece) {
+                let node = &mut self.nodes[piece.node];
+                node.building.insert(piece.id);
+                targets.push(Target { index, piece: piece.id, address: node.record.profile.address.clone() });
+                new_pieces.push(piece);
+            }
+        }
+        let class = if kind == Kind::Repair { Class::Repair } else { Class::Upkeep };
+        let build = Build { source: self.source(extent), scheme: layout.scheme(), targets, class };
+        let piece_bytes = slot::bytes_of(layout.scheme().piece_slots(slots(extent)));
+        let job = Job { kind, extent: id, version: extent.version, runner, layout, new_pieces, piece_bytes };
+        // A repair's homes are in the ledger since they were planned.
+        if kind == Kind::Encode {
+            self.reserve_stripe(&job.layout, piece_bytes);
+        }
+
+        let jobs = &mut self.jobs;
+        jobs.serial += 1;
+        let job_id = JobId(jobs.serial);
+        jobs.repairing += usize::from(kind == Kind::Repair);
+        *jobs.by_runner.entry((runner, kind)).or_default() += 1;
+        let other = jobs.by_extent.insert(id, job_id);
+        assert!(other.is_none(), "extent {id} has two jobs");
+        jobs.all.insert(job_id, job);
+        self.chores.push((runner, Chore::Build(job_id, build)));
+    }
+
+    /// `outcome` is the runner's answer, if there was one.
+    pub fn job_ended(&mut self, job_id: JobId, outcome: Option<Result<(), JobError>>) {
+        let job = self.jobs.all.remove(&job_id).expect("a job ends once");
+        self.jobs.repairing -= usize::from(job.kind == Kind::Repair);
+        self.jobs.by_runner.entry((job.runner, job.kind)).and_modify(|count| *count -= 1);
+        let is_wanted = self.jobs.by_extent.get(&job.extent) == Some(&job_id);
+        if is_wanted {
+            self.jobs.by_extent.remove(&job.extent);
+            self.stop_building(job.kind, &job.layout, &job.new_pieces, job.piece_bytes);
+        }
+
+        let is_unchanged = self.extents.all.get(&job.extent).is_some_and(|extent| extent.version == job.version);
+        if is_wanted && is_unchanged && outcome == Some(Ok(())) && self.stale_store().is_none() {
+            self.switch(job);
+            return self.dispatch();
+        }
+        for &piece in &job.new_pieces {
+            if is_wanted {
+                self.doom(piece, job.piece_bytes);
+            }
+            let node = &mut self.nodes[piece.node];
+            node.unsettled.delete(piece.id);
+            if outcome != Some(Ok(())) {
+                node.inventory.expect_leak(self.now);
+            }
+        }
+        if is_wanted {
+            let error = outcome.and_then(Result::err);
+            tracing::debug!(extent = %job.extent, kind = ?job.kind, ?error, "a job has failed");
+            let culprit = match error {
+                Some(JobError::Unreadable { .. } | JobError::Inconsistent) => None,
+                Some(JobError::Unwritable { piece, .. }) => {
+                    job.new_pieces.iter().find(|new| new.id == piece).map(|new| new.node)
+                }
+                Some(JobError::Node(_)) | None => Some(job.runner),
+            };
+            match job.kind {
+                Kind::Repair => self.repair_failed(job.extent, culprit),
+                Kind::Encode => self.encoding_failed(job.extent, culprit.is_some()),
+            }
+        }
+        self.dispatch();
+    }
+
+    fn switch(&mut self, job: Job) {
+        let id = job.extent;
+        let old = self.take_extent(id);
+        let new = Extent { version: old.version + 1, layout: job.layout, ..old.clone() };
+        let replaced = old.layout.pieces().iter().filter(|piece| !new.layout.pieces().contains(piece));
+        let pieces: Vec<Piece> = replaced.copied().collect();
+        pieces.iter().for_each(|&piece| self.doom(piece, piece_bytes(&old)));
+        job.new_pieces.iter().for_each(|piece| self.nodes[piece.node].inventory.note_final(piece.id));
+        match job.kind {
+            Kind::Repair => {
+                self.counters.pieces_rebuilt += job.new_pieces.len() as u64;
+                self.repairs.repaired_bytes += slot::bytes_of(slots(&new));
+            }
+            Kind::Encode => self.counters.extents_encoded += 1,
+        }
+        self.put_extent(id, new.clone());
+        self.tell_owner(id.volume, News::Moved(id.volume, new));
+        let reader = self.owner_of(id.volume).map(|owner| (owner, self.sessions[&owner].mailbox.end()));
+        self.jobs.replaced.push_back(Replaced { at: self.now, reader, pieces });
+    }
+
+    pub fn release_replaced_pieces(&mut self) {
+        while let Some(front) = self.jobs.replaced.front() {
+            let is_known = front.reader.is_none_or(|(session, end)| {
+                self.sessions.get(&session).is_none_or(|session| session.mailbox.has_confirmed(end))
+            });
+            if !self.room.space.pressed && self.now - front.at < if is_known { LINGER.0 } else { LINGER.1 } {
+                break;
+            }
+            front.pieces.iter().for_each(|piece| self.nodes[piece.node].unsettled.delete(piece.id));
+            self.jobs.replaced.pop_front();
+        }
+    }
+
+    pub fn abandon_job_on(&mut self, extent: ExtentId) {
+        let Some(job) = self.jobs.by_extent.remove(&extent).map(|job| &self.jobs.all[&job]) else { return };
+        let (kind, layout, pieces, bytes) = (job.kind, job.layout.clone(), job.new_pieces.clone(), job.piece_bytes);
+        self.stop_building(kind, &layout, &pieces, bytes);
+        pieces.into_iter().for_each(|piece| self.doom(piece, bytes));
+        if kind == Kind::Encode {
+            self.consider_for_encoding(extent, Instant::default());
+        }
+    }
+
+    /// A piece that was built before its node restarted may be gone, and no inventory would have judged it.
+    pub fn abandon_jobs_of(&mut self, node: NodeId) {
+        let involves = |job: &Job| job.runner == node || job.new_pieces.iter().any(|piece| piece.node == node);
+        let wanted = self.jobs.by_extent.iter().filter(|(_, job)| involves(&self.jobs.all[job]));
+        for extent in wanted.map(|(&extent, _)| extent).collect::<Vec<_>>() {
+            self.abandon_job_on(extent);
+        }
+    }
+
+    fn stop_building(&mut self, kind: Kind, layout: &Layout, new_pieces: &[Piece], piece_bytes: u64) {
+        new_pieces.iter().for_each(|piece| _ = self.nodes[piece.node].building.remove(&piece.id));
+        if kind == Kind::Encode {
+            self.unreserve_stripe(layout, piece_bytes);
+        }
+    }
+}

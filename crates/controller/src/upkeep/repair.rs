@@ -1,0 +1,144 @@
+//! When each planned repair runs.
+//!
+//! A repair runs on the node that receives the piece, so its data crosses the network once. Every node works
+//! through its own queue, most endangered first, with enough jobs at once to keep its spindles busy. The nodes'
+//! schedulers keep that work behind client reads.
+
+use std::time::Duration;
+
+use weir_core::{ExtentId, Layout, NodeId, Piece, Scheme};
+use weir_wire::control::News;
+use weir_wire::status::NodeState;
+
+use super::jobs::Kind;
+use super::wounds::Moves;
+use crate::cell::Cell;
+use crate::membership::Node;
+
+const JOBS_PER_SPINDLE: usize = 2;
+const JOBS_PER_NODE: (usize, usize) = (4, 32);
+const FIRST_BACKOFF: Duration = Duration::from_millis(100);
+const LONGEST_BACKOFF: Duration = Duration::from_secs(5);
+/// After this many failures that were a target's fault, the piece is planned anew.
+const FAILURES_PER_TARGET: u32 = 3;
+/// How often stranded pieces are planned again, and owners are reminded of open extents.
+const REVIEW_EVERY: Duration = Duration::from_secs(1);
+
+/// It is probably the network when this many nodes, and more than this share of them, vanish together.
+const MASS_FAILURE_NODES: usize = 3;
+const MASS_FAILURE_SHARE: f64 = 0.25;
+/// In multiples of `rebuild_after`, from when they vanished.
+const DAMPED_FOR: u32 = 6;
+
+pub(super) fn repair_slots(node: &Node) -> usize {
+    (node.spindles() * JOBS_PER_SPINDLE).clamp(JOBS_PER_NODE.0, JOBS_PER_NODE.1)
+}
+
+impl Cell {
+    pub fn watch_repairs(&mut self) {
+        self.detect_mass_failure();
+        while let Some(&(_, id)) = self.repairs.backing_off.first().filter(|(at, _)| *at <= self.now) {
+            self.repairs.backing_off.pop_first();
+            self.queue_repair(id);
+        }
+        if self.now >= self.repairs.next_review {
+            let repairs = &mut self.repairs;
+            // Planning takes time in proportion, and must not become all that the controller does.
+            repairs.next_review = self.now + REVIEW_EVERY * (1 + repairs.stranded.len() as u32 / 10_000);
+            repairs.unplanned.extend(&repairs.stranded);
+            for id in repairs.open.clone() {
+                self.tell_owner(id.volume, News::Close(id));
+            }
+        }
+    }
+
+    fn detect_mass_failure(&mut self) {
+        let window = self.config.rebuild_after.saturating_mul(DAMPED_FOR);
+        let (mut present, mut ends) = (0, Vec::new());
+        for (_, node) in self.nodes.iter().filter(|(_, node)| !node.record.forgotten && !node.record.draining) {
+            if node.is_up() || node.answers(self.now) {
+                present += 1;
+            } else if self.now < node.absent_since + window && !node.pieces.is_empty() {
+                ends.push(node.absent_since + window);
+            }
+        }
+        let share = ((present + ends.len()) as f64 * MASS_FAILURE_SHARE) as usize + 1;
+        ends.sort_unstable();
+        self.repairs.damped_until = ends.iter().rev().nth(share.max(MASS_FAILURE_NODES) - 1).copied();
+    }
+
+    /// Whether a shortage may be no more than the absence of nodes that are expected back.
+    pub fn repairs_await_nodes(&self) -> bool {
+        self.repairs.damped_until.is_some()
+            || (!self.repairs.stranded.is_empty()
+                && self.nodes.iter().any(|(_, node)| node.state == NodeState::Suspect))
+    }
+
+    pub(super) fn queue_repair(&mut self, id: ExtentId) {
+        let Some(wound) = self.repairs.wounds.get(&id) else { return };
+        if let Some(first) = wound.moves.first() {
+            self.repairs.ready.entry(first.to).or_default().insert((wound.spare, id));
+        }
+    }
+
+    pub fn start_repairs(&mut self) {
+        let most_spare = if self.repairs.damped_until.is_some() { 0 } else { i8::MAX };
+        let runners: Vec<NodeId> = self.repairs.ready.keys().copied().collect();
+        for runner in runners {
+            while self.jobs.running_on(runner, Kind::Repair) < repair_slots(&self.nodes[runner]) {
+                let queue = self.repairs.ready.entry(runner).or_default();
+                let Some(&(spare, id)) = queue.first().filter(|(spare, _)| *spare <= most_spare) else { break };
+                queue.pop_first();
+                if self.can_repair(id, spare, runner) {
+                    let layout = self.repaired_layout(id);
+                    self.start_job(Kind::Repair, id, layout, runner);
+                }
+            }
+        }
+        self.repairs.ready.retain(|_, queue| !queue.is_empty());
+    }
+
+    /// Whatever makes this false queues the extent again when it changes, or a retry is set here.
+    fn can_repair(&mut self, id: ExtentId, spare: i8, runner: NodeId) -> bool {
+        let Some(wound) = self.repairs.wounds.get(&id) else { return false };
+        let is_current = wound.spare == spare && wound.moves.first().is_some_and(|first| first.to == runner);
+        let has_targets = wound.moves.iter().all(|planned| self.nodes[planned.to].is_up());
+        if !is_current || !has_targets || self.now < wound.not_before || self.jobs.is_busy(id) {
+            return false;
+        }
+        let layout = &self.extents.all[&id].layout;
+        let readable = layout.pieces().iter().filter(|&&piece| self.may_be_readable(piece)).count();
+        let has_sources = readable >= layout.scheme().data_pieces();
+        if !has_sources {
+            self.repair_failed(id, None);
+        }
+        has_sources
+    }
+
+    /// A stripe's pieces keep their places. A new copy goes last, so that readers stay with their warm one.
+    fn repaired_layout(&mut self, id: ExtentId) -> Layout {
+        let (layout, moves) = (&self.extents.all[&id].layout, &self.repairs.wounds[&id].moves);
+        let mut replace = |&old: &Piece| match moves.iter().find(|planned| planned.piece == old) {
+            Some(planned) => Piece { id: self.piece_ids.issue(), node: planned.to },
+            None => old,
+        };
+        let mut pieces: Vec<Piece> = layout.pieces().iter().map(&mut replace).collect();
+        if let Scheme::Copies(_) = layout.scheme() {
+            pieces.sort_by_key(|piece| !layout.pieces().contains(piece));
+        }
+        Layout::new(layout.scheme(), pieces).expect("a plan keeps pieces apart")
+    }
+
+    /// `culprit` is the target to blame, unless it was the sources that failed.
+    pub(super) fn repair_failed(&mut self, id: ExtentId, culprit: Option<NodeId>) {
+        let Some(wound) = self.repairs.wounds.get_mut(&id) else { return };
+        wound.not_before = self.now + (FIRST_BACKOFF * (1 << wound.failures.min(8))).min(LONGEST_BACKOFF);
+        wound.failures = wound.failures.saturating_add(1);
+        self.repairs.backing_off.insert((wound.not_before, id));
+        if culprit.is_some() && wound.failures.is_multiple_of(FAILURES_PER_TARGET) {
+            wound.shunned = culprit;
+            self.set_moves(id, Moves::new());
+            self.assess(id);
+        }
+    }
+}

@@ -1,0 +1,228 @@
+//! Looking for rot: nodes verify their pieces' checksums, and stripes are checked for parity that disagrees.
+//!
+//! A patrol goes round for ever at a pace that covers everything in [`PATROL_PERIOD`]. Each term starts it at a
+//! random place, so frequent failovers leave no part out. A pass is asked for, and runs at full speed.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rand::Rng;
+use rand::seq::IteratorRandom;
+use weir_core::size::MIB;
+use weir_core::{ExtentId, NodeId, PieceId, Scheme};
+use weir_host::Instant;
+use weir_wire::control::Extent;
+use weir_wire::node::{CheckParity, Scrub, Scrubbed};
+use weir_wire::status::{NodeState, ScrubReport};
+
+use crate::cell::{Cell, Chore};
+use crate::extents::is_open;
+use crate::membership::Flaw;
+
+const PATROL_PERIOD: Duration = Duration::from_secs(14 * 24 * 3600);
+const PATROL_STEP_BYTES: u64 = 4 * MIB;
+const PASS_STEP_BYTES: u64 = 64 * MIB;
+const RETRY: Duration = Duration::from_millis(500);
+/// A pass goes on without a node that has failed it this often, or has been away for this long.
+const MAX_FAILURES: u32 = 10;
+const MAX_ABSENCE: Duration = Duration::from_secs(10);
+/// Bounds the search for the next stripe.
+const MAX_EXTENTS_PER_STEP: usize = 4096;
+
+/// One node's way through its pieces.
+#[derive(Default)]
+struct Walk {
+    after: Option<PieceId>,
+    under_way: bool,
+    not_before: Instant,
+    failures: u32,
+}
+
+impl Walk {
+    fn step(&mut self, now: Instant, budget_bytes: u64) -> Option<Scrub> {
+        let is_due = !self.under_way && now >= self.not_before;
+        self.under_way |= is_due;
+        is_due.then_some(Scrub { after: self.after, budget_bytes })
+    }
+}
+
+struct Pass {
+    number: u64,
+    /// Pieces from here on are newer than the pass, which would otherwise chase them for ever.
+    horizon: PieceId,
+    /// Of the nodes that have not finished.
+    walks: BTreeMap<NodeId, Walk>,
+    /// The last extent looked at for parity. None once all have been.
+    parity_after: Option<Option<ExtentId>>,
+    parity_checks: usize,
+}
+
+#[derive(Default)]
+pub struct Scrubbing {
+    pub report: ScrubReport,
+    passes: u64,
+    pass: Option<Pass>,
+    patrols: BTreeMap<NodeId, Walk>,
+    parity_after: Option<ExtentId>,
+    parity_not_before: Option<Instant>,
+    next_patrol_look: Instant,
+}
+
+impl Cell {
+    /// A pass that is under way starts again, since what it has passed may have rotted since.
+    pub fn start_scrub(&mut self) -> u64 {
+        let scrubbing = &mut self.scrubbing;
+        scrubbing.passes += 1;
+        scrubbing.pass = Some(Pass {
+            number: scrubbing.passes,
+            horizon: self.piece_ids.next(),
+            walks: self.nodes.ids().map(|id| (id, Walk::default())).collect(),
+            parity_after: Some(None),
+            parity_checks: 0,
+        });
+        let (finished_pass, total_bytes) = (scrubbing.report.finished_pass, self.extents.raw_bytes);
+        scrubbing.report = ScrubReport { finished_pass, total_bytes, ..ScrubReport::default() };
+        self.dispatch();
+        self.scrubbing.passes
+    }
+
+    pub fn start_scrubs(&mut self) {
+        if let Some(pass) = self.scrubbing.pass.take() {
+            self.scrubbing.pass = self.continue_pass(pass);
+        } else if self.now >= self.scrubbing.next_patrol_look {
+            self.scrubbing.next_patrol_look = self.now + RETRY;
+            self.patrol_pieces();
+            self.patrol_parity();
+        }
+    }
+
+    fn continue_pass(&mut self, mut pass: Pass) -> Option<Pass> {
+        let number = Some(pass.number);
+        pass.walks.retain(|&id, walk| {
+            let node = &self.nodes[id];
+            if node.is_up() {
+                let step = walk.step(self.now, PASS_STEP_BYTES);
+                self.chores.extend(step.map(|call| (id, Chore::Scrub { pass: number, call })));
+            }
+            node.is_up() || (node.state == NodeState::Suspect && self.now - node.absent_since < MAX_ABSENCE)
+        });
+
+        // Checksums first: a stripe with a damaged piece is repaired, not compared.
+        let lanes = 2 * self.nodes.iter().filter(|(_, node)| node.is_up()).count().max(1);
+        for _ in 0..MAX_EXTENTS_PER_STEP {
+            let Some(after) = pass.parity_after.filter(|_| pass.walks.is_empty() && pass.parity_checks < lanes)
+            else {
+                break;
+            };
+            let next = self.extents.after(after).next();
+            pass.parity_after = next.map(|(&id, _)| Some(id));
+            let old = next.filter(|(_, extent)| extent.layout.pieces().iter().any(|piece| piece.id < pass.horizon));
+            if let Some(chore) = old.and_then(|(&id, extent)| self.parity_check(id, extent, number)) {
+                self.chores.push(chore);
+                pass.parity_checks += 1;
+            }
+        }
+        if pass.parity_after.is_some() || pass.parity_checks > 0 {
+            return Some(pass);
+        }
+        self.scrubbing.report.finished_pass = pass.number;
+        None
+    }
+
+    fn parity_check(&self, id: ExtentId, extent: &Extent, pass: Option<u64>) -> Option<(NodeId, Chore)> {
+        let is_stripe = matches!(extent.layout.scheme(), Scheme::Stripe(_));
+        let is_whole = !is_open(extent) && !self.repairs.wounds.contains_key(&id);
+        let runner = extent.layout.nodes().last().filter(|_| is_stripe && is_whole)?;
+        Some((runner, Chore::CheckParity { pass, call: CheckParity { source: self.source(extent) } }))
+    }
+
+    fn patrol_pieces(&mut self) {
+        for id in self.nodes.ids() {
+            let node = &self.nodes[id];
+            if !node.is_up() || node.pieces.is_empty() {
+                continue;
+            }
+            let walk = self.scrubbing.patrols.entry(id).or_insert_with(|| Walk {
+                after: node.pieces.keys().copied().choose(&mut self.rng),
+                not_before: self.now + patrol_pause(PATROL_STEP_BYTES, node.record.profile.usable_bytes),
+                ..Walk::default()
+            });
+            let step = walk.step(self.now, PATROL_STEP_BYTES);
+            self.chores.extend(step.map(|call| (id, Chore::Scrub { pass: None, call })));
+        }
+    }
+
+    fn patrol_parity(&mut self) {
+        let count = self.extents.all.len();
+        let pause = PATROL_PERIOD / u32::try_from(count).unwrap_or(u32::MAX).max(1);
+        let Some(not_before) = self.scrubbing.parity_not_before else {
+            if count > 0 {
+                self.scrubbing.parity_after = self.extents.all.keys().nth(self.rng.random_range(0..count)).copied();
+                self.scrubbing.parity_not_before = Some(self.now);
+            }
+            return;
+        };
+        // The pause is worked out anew each time, since it shrinks as the cell fills.
+        for step in 1..=((self.now - not_before).as_nanos() / pause.as_nanos().max(1)).min(8) as u32 {
+            let next = self.extents.after(self.scrubbing.parity_after).next();
+            self.chores.extend(next.and_then(|(&id, extent)| self.parity_check(id, extent, None)));
+            self.scrubbing.parity_after = next.map(|(&id, _)| id);
+            self.scrubbing.parity_not_before = Some(if step == 8 { self.now } else { not_before + pause * step });
+        }
+    }
+
+    /// `outcome` is the node's answer, if there was one.
+    pub fn scrubbed(&mut self, id: NodeId, pass: Option<u64>, outcome: Option<Scrubbed>) {
+        for &piece in outcome.iter().flat_map(|scrubbed| &scrubbed.damaged) {
+            self.found_damage(id, piece, Flaw::Damaged);
+        }
+        let scrubbing = &mut self.scrubbing;
+        if pass.is_none() {
+            let walk = scrubbing.patrols.entry(id).or_default();
+            let read_bytes = outcome.as_ref().map_or(0, |scrubbed| scrubbed.read_bytes).max(PATROL_STEP_BYTES);
+            walk.not_before = self.now + patrol_pause(read_bytes, self.nodes[id].record.profile.usable_bytes);
+            walk.after = outcome.map_or(walk.after, |scrubbed| scrubbed.resume_after);
+            walk.under_way = false;
+        } else if let Some(current) = scrubbing.pass.as_mut().filter(|current| Some(current.number) == pass)
+            && let Some(walk) = current.walks.get_mut(&id)
+        {
+            walk.under_way = false;
+            let is_finished = if let Some(scrubbed) = outcome {
+                let report = &mut scrubbing.report;
+                report.checked_bytes = report.checked_bytes.saturating_add(scrubbed.read_bytes).min(report.total_bytes);
+                walk.after = scrubbed.resume_after;
+                walk.after.is_none_or(|after| after >= current.horizon)
+            } else {
+                walk.failures += 1;
+                walk.not_before = self.now + RETRY;
+                walk.failures >= MAX_FAILURES
+            };
+            if is_finished {
+                current.walks.remove(&id);
+            }
+        }
+        self.dispatch();
+    }
+
+    pub fn parity_checked(&mut self, pass: Option<u64>, wrong: &[PieceId]) {
+        for &piece in wrong {
+            if let Some(id) = self.nodes.ids().find(|&id| self.nodes[id].pieces.contains_key(&piece)) {
+                self.found_damage(id, piece, Flaw::Wrong);
+            }
+        }
+        if let Some(current) = self.scrubbing.pass.as_mut().filter(|current| Some(current.number) == pass) {
+            current.parity_checks -= 1;
+        }
+        self.dispatch();
+    }
+
+    fn found_damage(&mut self, id: NodeId, piece: PieceId, flaw: Flaw) {
+        self.scrubbing.report.damaged_pieces += 1;
+        self.mark_flawed(id, piece, flaw);
+    }
+}
+
+/// The time that `read_bytes` earn, at the pace that covers a full node in one period.
+fn patrol_pause(read_bytes: u64, node_bytes: u64) -> Duration {
+    PATROL_PERIOD.mul_f64((read_bytes as f64 / node_bytes.max(1) as f64).min(1.0))
+}

@@ -1,0 +1,233 @@
+//! The extents that lack a good piece or must give one up, and where their new pieces will go.
+//!
+//! A layout goes on naming a lost piece until its replacement is durable, so a node that returns is as good as
+//! a repair. The ledger, though, counts the extent at its planned homes from the moment of the loss. New writes
+//! then cannot take the room that repair needs, and headroom is measured against the nodes that are left.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem::take;
+
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+use weir_core::{ExtentId, NodeId, Piece, slot};
+use weir_host::Instant;
+use weir_placement::{Damage, Nodes};
+use weir_wire::control::Extent;
+
+use crate::cell::Cell;
+use crate::extents::{is_open, piece_bytes, slots};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Move {
+    pub piece: Piece,
+    /// The piece's own node, if only the piece is bad.
+    pub to: NodeId,
+}
+
+pub type Moves = SmallVec<[Move; 2]>;
+
+#[derive(Default)]
+pub struct Wound {
+    /// Zero while all pieces are good, as in a drain.
+    pub degraded_bytes: u64,
+    /// How many more good pieces it could lose. Negative if it may be unreadable already.
+    pub spare: i8,
+    pub moves: Moves,
+    pub failures: u32,
+    pub not_before: Instant,
+    /// A target on which it has failed too often, for the next plan to avoid.
+    pub shunned: Option<NodeId>,
+}
+
+#[derive(Default)]
+pub struct Repairs {
+    pub wounds: FxHashMap<ExtentId, Wound>,
+    pub degraded_bytes: u64,
+    pub repaired_bytes: u64,
+    /// The wounds that must wait for their owner's seal.
+    pub open: BTreeSet<ExtentId>,
+    /// The wounds with fewer good pieces than it takes to read them.
+    pub critical: BTreeSet<ExtentId>,
+    /// The wounds for which the last plan found too few homes.
+    pub stranded: BTreeSet<ExtentId>,
+    pub(super) unplanned: BTreeSet<ExtentId>,
+    /// For each target, most endangered first. Entries may be out of date, and are checked when they come up.
+    pub(super) ready: BTreeMap<NodeId, BTreeSet<(i8, ExtentId)>>,
+    pub(super) backing_off: BTreeSet<(Instant, ExtentId)>,
+    /// Until when only extents with no redundancy left are repaired.
+    pub damped_until: Option<Instant>,
+    pub(super) next_review: Instant,
+}
+
+impl Cell {
+    pub fn is_good(&self, piece: Piece) -> bool {
+        let node = &self.nodes[piece.node];
+        node.is_up() && !node.flaws.contains_key(&piece.id)
+    }
+
+    fn must_move(&self, piece: Piece) -> bool {
+        let node = &self.nodes[piece.node];
+        node.is_leaving() || node.flaws.contains_key(&piece.id)
+    }
+
+    /// After a change among their nodes, earlier failures say nothing about the next attempt.
+    pub fn assess_afresh(&mut self, extents: Vec<ExtentId>) {
+        for id in extents {
+            if let Some(wound) = self.repairs.wounds.get_mut(&id) {
+                (wound.failures, wound.not_before) = (0, self.now);
+            }
+            self.assess(id);
+        }
+    }
+
+    /// Brings an extent's wound, or its lack of one, up to date with its pieces.
+    pub fn assess(&mut self, id: ExtentId) {
+        let extent = &self.extents.all[&id];
+        let (scheme, pieces) = (extent.layout.scheme(), extent.layout.pieces());
+        let good = pieces.iter().filter(|&&piece| self.is_good(piece)).count();
+        let moving = pieces.iter().filter(|&&piece| self.must_move(piece)).count();
+        if good == pieces.len() && moving == 0 {
+            if self.close_wound(id) {
+                self.resume_encoding(id);
+            }
+            return;
+        }
+        let is_outdated = |planned: &Move| !self.must_move(planned.piece) || self.nodes[planned.to].is_leaving();
+        let plan_is_outdated = self.repairs.wounds.get(&id).is_some_and(|wound| wound.moves.iter().any(is_outdated));
+
+        let repairs = &mut self.repairs;
+        let degraded_bytes = if good < pieces.len() { slot::bytes_of(slots(extent)) } else { 0 };
+        if repairs.wounds.is_empty() {
+            repairs.repaired_bytes = 0;
+        }
+        let wound = repairs.wounds.entry(id).or_default();
+        repairs.degraded_bytes = repairs.degraded_bytes - wound.degraded_bytes + degraded_bytes;
+        wound.degraded_bytes = degraded_bytes;
+        wound.spare = good as i8 - scheme.data_pieces() as i8;
+        if wound.spare < 0 {
+            repairs.critical.insert(id);
+        } else {
+            repairs.critical.remove(&id);
+        }
+        if is_open(extent) {
+            repairs.open.insert(id);
+            return;
+        }
+        // All of it goes, since another move may be into the domain of a piece that now stays.
+        if plan_is_outdated {
+            self.set_moves(id, Moves::new());
+        }
+        if self.repairs.wounds[&id].moves.len() < moving {
+            self.repairs.unplanned.insert(id);
+        } else {
+            self.repairs.stranded.remove(&id);
+        }
+        self.queue_repair(id);
+    }
+
+    /// Returns whether there was one.
+    pub fn close_wound(&mut self, id: ExtentId) -> bool {
+        if !self.repairs.wounds.contains_key(&id) {
+            return false;
+        }
+        self.set_moves(id, Moves::new());
+        let repairs = &mut self.repairs;
+        repairs.degraded_bytes -= repairs.wounds.remove(&id).map_or(0, |wound| wound.degraded_bytes);
+        for set in [&mut repairs.open, &mut repairs.critical, &mut repairs.stranded, &mut repairs.unplanned] {
+            set.remove(&id);
+        }
+        true
+    }
+
+    /// Moves the extent in the ledger. A job on it is abandoned: it was for another plan, or an encoding, and
+    /// repair comes first.
+    pub(super) fn set_moves(&mut self, id: ExtentId, moves: Moves) {
+        let wound = self.repairs.wounds.get_mut(&id).expect("only a wound has moves");
+        if wound.moves == moves {
+            return;
+        }
+        let old = std::mem::replace(&mut wound.moves, moves.clone());
+        let extent = &self.extents.all[&id];
+        let bytes = piece_bytes(extent);
+        self.ledger.remove(homes(extent, &old), bytes);
+        self.ledger.add(homes(extent, &moves), bytes);
+        self.room.drift(bytes * (old.len() + moves.len()) as u64);
+        for dropped in old {
+            self.nodes[dropped.to].incoming.remove(&id);
+            if dropped.to != dropped.piece.node {
+                self.ledger.remove_loose(dropped.piece.node, bytes);
+            }
+        }
+        for planned in moves {
+            self.nodes[planned.to].incoming.insert(id);
+            if planned.to != planned.piece.node {
+                self.ledger.add_loose(planned.piece.node, bytes);
+            }
+        }
+        self.abandon_job_on(id);
+    }
+
+    /// Finds homes for all pieces that lack one, together: one at a time could strand some on a full cluster.
+    pub fn plan_repairs(&mut self) {
+        if self.repairs.unplanned.is_empty() {
+            return;
+        }
+        let mut ids: Vec<ExtentId> = take(&mut self.repairs.unplanned).into_iter().collect();
+        ids.sort_by_cached_key(|id| self.repairs.wounds[id].spare);
+        let needs: Vec<(Moves, Vec<Piece>)> = ids.iter().map(|&id| self.plan_in_place(id)).collect();
+        let damage = ids.iter().zip(&needs).map(|(id, (moves, homeless))| {
+            let extent = &self.extents.all[id];
+            let staying = extent.layout.pieces().iter().filter(|piece| !homeless.contains(piece));
+            let mut siblings: Nodes = staying.map(|&piece| home(piece, moves)).collect();
+            siblings.extend(self.repairs.wounds[id].shunned);
+            Damage { piece_bytes: piece_bytes(extent), siblings, missing: homeless.len() }
+        });
+        let plan = self.ledger.plan_repair(&damage.collect::<Vec<_>>());
+
+        for ((id, (mut moves, mut homeless)), mut targets) in ids.into_iter().zip(needs).zip(plan.targets) {
+            // A target in the domain of a lost piece replaces that very piece, which may yet come back.
+            let local_to = |homeless: &[Piece], to: NodeId| {
+                homeless.iter().position(|piece| self.nodes[piece.node].domain == self.nodes[to].domain)
+            };
+            targets.sort_by_key(|&to| local_to(&homeless, to).is_none());
+            homeless.sort_by_key(|&piece| self.is_good(piece));
+            for to in targets {
+                moves.push(Move { piece: homeless.remove(local_to(&homeless, to).unwrap_or(0)), to });
+            }
+            if homeless.is_empty() {
+                self.repairs.stranded.remove(&id);
+            } else {
+                self.repairs.stranded.insert(id);
+            }
+            self.repairs.wounds.entry(id).and_modify(|wound| wound.shunned = None);
+            self.set_moves(id, moves);
+            self.queue_repair(id);
+        }
+    }
+
+    /// A bad piece on a member is rebuilt where it is, which no admission can object to. Returns the moves so
+    /// far, and the pieces that still need a home.
+    fn plan_in_place(&self, id: ExtentId) -> (Moves, Vec<Piece>) {
+        let wound = &self.repairs.wounds[&id];
+        let (mut moves, mut homeless) = (wound.moves.clone(), Vec::new());
+        for &piece in self.extents.all[&id].layout.pieces() {
+            if !self.must_move(piece) || moves.iter().any(|planned| planned.piece == piece) {
+                continue;
+            }
+            if self.nodes[piece.node].is_leaving() || wound.shunned == Some(piece.node) {
+                homeless.push(piece);
+            } else {
+                moves.push(Move { piece, to: piece.node });
+            }
+        }
+        (moves, homeless)
+    }
+}
+
+fn home(piece: Piece, moves: &[Move]) -> NodeId {
+    moves.iter().find(|planned| planned.piece == piece).map_or(piece.node, |planned| planned.to)
+}
+
+fn homes(extent: &Extent, moves: &[Move]) -> Nodes {
+    extent.layout.pieces().iter().map(|&piece| home(piece, moves)).collect()
+}
