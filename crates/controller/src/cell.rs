@@ -17,7 +17,7 @@ use weir_wire::status::Counters;
 
 use crate::Config;
 use crate::extents::{Extents, PieceIds, Room};
-use crate::membership::{Nodes, Settlement, Trust};
+use crate::membership::{History, Nodes, Settlement, Trust};
 use crate::ownership::{Session, Volumes};
 use crate::records::{self, CellRecord, Change, Key, Records};
 use crate::upkeep::{Encoding, JobId, Jobs, Repairs, Scrubbing};
@@ -35,6 +35,13 @@ pub enum Chore {
     Build(JobId, Build),
     Scrub { pass: Option<u64>, call: Scrub },
     CheckParity { pass: Option<u64>, call: CheckParity },
+}
+
+/// What the store says at the start of a term.
+pub struct Reign {
+    pub term: Term,
+    pub stamp: Stamp,
+    pub history: History,
 }
 
 pub struct Cell {
@@ -69,13 +76,14 @@ pub struct Cell {
 
 impl Cell {
     /// Begins a term. The records must have passed [`Records::check`].
-    pub fn new(config: Config, records: Records, term: Term, stamp: Stamp, now: Instant, mut rng: SmallRng) -> Self {
+    pub fn new(config: Config, records: Records, reign: Reign, now: Instant, mut rng: SmallRng) -> Self {
+        let Reign { term, stamp, history } = reign;
         let is_new = records.cell.is_none();
         let record = records.cell.unwrap_or(CellRecord { id: config.cell, ..CellRecord::default() });
         let sessions = records.sessions.into_iter().map(|(id, record)| (id, Session::new(record, now)));
         let mut cell = Self {
             piece_ids: PieceIds::new(records.issued, record.piece_floor, &mut rng),
-            trust: Trust::new(stamp),
+            trust: Trust::new(history),
             sessions: sessions.collect(),
             config,
             term,

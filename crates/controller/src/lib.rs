@@ -18,8 +18,10 @@ mod extents;
 mod membership;
 mod ownership;
 mod records;
+mod shell;
 mod status;
 mod upkeep;
 
 pub use config::{Config, FailureDomain, UnknownFailureDomain};
-pub use records::{Change, RecordError, restore};
+pub use records::{Key, RecordError, restore};
+pub use shell::{StartError, run};

@@ -204,7 +204,6 @@ pub enum News {
     Adopt(VolumeInfo),
     Deleted(VolumeId),
     /// An open extent has a piece that is damaged or out of reach, and cannot be repaired until it is sealed.
-    /// An owner that has never heard of it seals it at zero.
     Close(ExtentId),
 }
 

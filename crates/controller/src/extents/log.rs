@@ -14,7 +14,8 @@ impl Cell {
         let capacity_of = |cell: &Cell, number| {
             cell.extents.all.get(&ExtentId { volume, number }).filter(|extent| is_open(extent)).map(slots)
         };
-        let is_too_long = |&&(number, length): &&_| capacity_of(self, number).is_some_and(|most| length > most);
+        let is_too_long =
+            |&&(number, length): &&_| capacity_of(self, number).is_some_and(|most| length > most);
         if let Some((number, length)) = lengths.iter().find(is_too_long) {
             return Err(Refusal::Invalid(format!("extent {volume}.{number} cannot hold {length} slots")));
         }

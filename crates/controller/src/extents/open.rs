@@ -22,7 +22,11 @@ impl Cell {
         let policy = self.volumes[id.volume].record.info.policy;
         if let Some(extent) = self.extents.all.get(&id).cloned() {
             let least = if open.purpose == Purpose::Writes { Grade::Overwrites } else { Grade::Upkeep };
-            return Ok(Opened::Extent { extent, grade: self.grade(policy).max(least), space: self.room.space });
+            return Ok(Opened::Extent {
+                extent,
+                grade: self.grade(policy).max(least),
+                space: self.room.space,
+            });
         }
         let record = &mut self.volumes[id.volume].record;
         if open.number < record.next_extent {
@@ -35,7 +39,8 @@ impl Cell {
 
         let grade = self.grade(policy);
         let allowed = self.allowed_slots(policy, grade, &open).filter(|_| self.stale_store().is_none());
-        let Some((scheme, slots, nodes)) = allowed.and_then(|slots| self.find_homes(policy, slots, &open)) else {
+        let Some((scheme, slots, nodes)) = allowed.and_then(|slots| self.find_homes(policy, slots, &open))
+        else {
             self.note_waiting(policy);
             return Ok(Opened::Wait { space: self.room.space });
         };
@@ -88,7 +93,8 @@ impl Cell {
 
     /// Gives way on the nodes to avoid, then on the stripe, then on the size.
     fn find_homes(&mut self, policy: Policy, most_slots: u32, open: &Open) -> Option<(Scheme, u32, Nodes)> {
-        let mode = if open.purpose == Purpose::Writes { Mode::KeepHeadroom } else { self.placement_mode(policy) };
+        let mode =
+            if open.purpose == Purpose::Writes { Mode::KeepHeadroom } else { self.placement_mode(policy) };
         let is_cold = open.purpose == Purpose::Cleaning { cold: true };
         let stripe = self.stripe_for(policy, most_slots).filter(|_| is_cold);
         let copies = Scheme::Copies(policy.copies());
@@ -96,7 +102,8 @@ impl Cell {
         let choices = stripe.map(|stripe| (stripe, most_slots)).into_iter().chain([(copies, most_slots)]);
         choices.chain(smaller).find_map(|(scheme, slots)| {
             let piece_bytes = slot::bytes_of(scheme.piece_slots(slots));
-            let mut place = |avoid| self.ledger.place(Request { scheme, piece_bytes, avoid, mode }, &mut self.rng);
+            let mut place =
+                |avoid| self.ledger.place(Request { scheme, piece_bytes, avoid, mode }, &mut self.rng);
             let placed = match place(&open.avoid) {
                 Err(_) if !open.avoid.is_empty() => place(&[]),
                 placed => placed,
@@ -124,7 +131,8 @@ impl Cell {
 
     /// Issues a piece on each of the nodes that admission has chosen.
     pub fn new_layout(&mut self, scheme: Scheme, nodes: &[NodeId]) -> Layout {
-        let pieces: Vec<Piece> = nodes.iter().map(|&node| Piece { id: self.piece_ids.issue(), node }).collect();
+        let pieces: Vec<Piece> =
+            nodes.iter().map(|&node| Piece { id: self.piece_ids.issue(), node }).collect();
         Layout::new(scheme, pieces).expect("admission chooses distinct nodes")
     }
 }

@@ -56,7 +56,11 @@ impl Level {
     /// New user data that will be accepted.
     pub fn writable_bytes(&self) -> u64 {
         let slots = self.free_bytes.saturating_sub(self.growth_bytes) / SLOT_BYTES as u64;
-        if self.shortage.is_some() { 0 } else { (slots as f64 * (1.0 - MAP_SHARE)) as u64 * BLOCK_BYTES as u64 }
+        if self.shortage.is_some() {
+            0
+        } else {
+            (slots as f64 * (1.0 - MAP_SHARE)) as u64 * BLOCK_BYTES as u64
+        }
     }
 
     /// New blocks are about to be refused, so all that can be encoded should be.
@@ -89,11 +93,21 @@ pub struct Room {
 impl Default for Room {
     fn default() -> Self {
         let intake = Intake::Paused;
-        let level =
-            Level { free_bytes: 0, growth_bytes: 0, upkeep_bytes: 0, intake, shortage: None, exhausted_since: None };
+        let level = Level {
+            free_bytes: 0,
+            growth_bytes: 0,
+            upkeep_bytes: 0,
+            intake,
+            shortage: None,
+            exhausted_since: None,
+        };
         Self {
             space: Space { intake: [intake; 2], garbage_allowance: 0.0, pressed: false },
-            settings: Settings { encode_after: Duration::ZERO, heat_half_life: Duration::ZERO, max_extent_slots: 1 },
+            settings: Settings {
+                encode_after: Duration::ZERO,
+                heat_half_life: Duration::ZERO,
+                max_extent_slots: 1,
+            },
             domains: 0,
             deficit_bytes: 0,
             unsettled_bytes: 0,
@@ -165,7 +179,8 @@ impl Cell {
             self.room.levels[index] = self.judge_level(copies);
         }
 
-        let (mut pressed, mut is_tight, mut spare_bytes) = (self.now < self.room.waiting_until, false, u64::MAX);
+        let (mut pressed, mut is_tight, mut spare_bytes) =
+            (self.now < self.room.waiting_until, false, u64::MAX);
         for copies in self.volumes.copies_in_use() {
             let level = self.room.level(copies);
             pressed |= level.is_pressed();

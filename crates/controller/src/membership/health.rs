@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use weir_core::NodeId;
+use weir_host::Instant;
 use weir_wire::status::NodeState;
 
-use super::{Nodes, SUSPECT_AFTER};
+use super::{FAILOVER_GRACE, Nodes, SUSPECT_AFTER};
 use crate::cell::Cell;
 
 /// A node must be up for this many seconds to work off one of downtime.
@@ -18,6 +19,13 @@ impl Nodes {
     pub fn excuse(&mut self, pause: Duration) {
         self.all.iter_mut().for_each(|node| node.last_heard += pause);
         self.last_watched = self.last_watched.map(|at| at + pause);
+    }
+
+    /// Its heartbeat went unanswered, so it will be trying the other controllers for a while.
+    pub fn expect_detour(&mut self, name: &str, now: Instant) {
+        if let Ok(id) = self.named(name) {
+            self[id].last_heard = self[id].last_heard.max(now + FAILOVER_GRACE);
+        }
     }
 }
 

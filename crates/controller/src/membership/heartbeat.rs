@@ -26,9 +26,7 @@ const HEAT_HALF_LIFE_SECONDS: (u64, u64) = (10, 24 * 3600);
 impl Cell {
     pub fn heartbeat(&mut self, beat: Heartbeat) -> Result<Welcome, Refusal> {
         let known = self.nodes.named(&beat.profile.name).ok();
-        // This term's own commits must not be taken for the ones that a rolled-back store has lost.
-        let heard = known.is_some_and(|id| self.nodes[id].heard);
-        self.vouch_for_store(&beat.profile.name, beat.seen, heard)?;
+        self.vouch_for_store(&beat.profile.name, beat.seen)?;
         if let Err(why) = self.check_identity(known, &beat) {
             if self.nodes.turned_away.len() < MAX_TURNED_AWAY {
                 self.nodes.turned_away.insert(beat.profile.name, (self.now, why.clone()));
@@ -38,7 +36,8 @@ impl Cell {
 
         let id = known.unwrap_or_else(|| self.enrol(&beat));
         let record = &self.nodes[id].record;
-        if (record.incarnation, record.disk, &record.profile) != (beat.incarnation, beat.disk, &beat.profile) {
+        if (record.incarnation, record.disk, &record.profile) != (beat.incarnation, beat.disk, &beat.profile)
+        {
             self.reincarnate(id, &beat);
         }
         let node = &mut self.nodes[id];

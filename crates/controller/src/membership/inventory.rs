@@ -80,9 +80,12 @@ impl Cell {
     pub fn inventory_taken(&mut self, id: NodeId, serial: u64, holdings: Option<Holdings>) {
         let believed = self.stale_store().is_none();
         let node = &mut self.nodes[id];
-        let Some(too_new) = node.inventory.too_new.take_if(|_| node.inventory.serial == serial) else { return };
+        let Some(too_new) = node.inventory.too_new.take_if(|_| node.inventory.serial == serial) else {
+            return;
+        };
         let expected = (node.record.disk, node.record.incarnation);
-        let Some(holdings) = holdings.filter(|held| believed && (held.disk, held.incarnation) == expected) else {
+        let Some(holdings) = holdings.filter(|held| believed && (held.disk, held.incarnation) == expected)
+        else {
             node.inventory.due = self.now + RETRY;
             return;
         };
@@ -92,7 +95,8 @@ impl Cell {
         progress.interval = (progress.interval * 4).clamp(FIRST_REPEAT, LONGEST_REPEAT);
         progress.due = self.now + progress.interval;
 
-        let held: FxHashMap<PieceId, Holding> = holdings.pieces.iter().map(|held| (held.piece, *held)).collect();
+        let held: FxHashMap<PieceId, Holding> =
+            holdings.pieces.iter().map(|held| (held.piece, *held)).collect();
         self.judge_pieces(id, &held, &too_new);
         if self.nodes[id].trouble.is_none() {
             self.set_state(id, NodeState::Up);
@@ -130,7 +134,10 @@ impl Cell {
         let mut foreign_bytes = 0;
         for holding in held {
             let (node, piece) = (&self.nodes[id], holding.piece);
-            if node.pieces.contains_key(&piece) || node.building.contains(&piece) || node.unsettled.is_doomed(piece) {
+            if node.pieces.contains_key(&piece)
+                || node.building.contains(&piece)
+                || node.unsettled.is_doomed(piece)
+            {
                 continue;
             }
             let bytes = slot::bytes_of(holding.reserved_slots.max(holding.slots).min(MAX_EXTENT_SLOTS));

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 pub use settle::Settlement;
-pub use trust::Trust;
+pub use trust::{History, Trust};
 use weir_core::{ExtentId, Incarnation, NodeId, PieceId};
 use weir_host::Instant;
 use weir_placement::{NodeSpec, Standing};

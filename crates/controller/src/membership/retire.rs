@@ -1,5 +1,7 @@
 //! The two ways in which an operator takes a node out of the cell.
 
+use std::collections::BTreeSet;
+
 use weir_wire::status::NodeState;
 
 use crate::cell::Cell;
@@ -12,7 +14,7 @@ impl Cell {
             return Ok(());
         }
         let staying = self.nodes.iter().filter(|&(other, node)| other != id && !node.is_leaving());
-        let domains = staying.map(|(_, node)| &node.domain).collect::<std::collections::BTreeSet<_>>().len();
+        let domains = staying.map(|(_, node)| &node.domain).collect::<BTreeSet<_>>().len();
         if let Some(copies) = self.volumes.copies_in_use().find(|&copies| domains <= copies.into()) {
             return Err(format!(
                 "{name} cannot be drained: {copies} copies need {} failure domains, and {domains} would be left",

@@ -3,6 +3,7 @@
 //! The room that this gives back stays in the ledger, as loose bytes, until the node has confirmed it. None of
 //! it is durable: what a term leaves undone, the next term's inventories find.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 use std::time::Duration;
@@ -54,8 +55,8 @@ impl Unsettled {
 
 impl Cell {
     pub fn seal_piece(&mut self, id: NodeId, piece: PieceId, slots: u32, spare_bytes: u64) {
-        if !self.nodes[id].unsettled.seals.contains_key(&piece) {
-            self.nodes[id].unsettled.seals.insert(piece, (slots, spare_bytes));
+        if let Entry::Vacant(entry) = self.nodes[id].unsettled.seals.entry(piece) {
+            entry.insert((slots, spare_bytes));
             self.hold(id, spare_bytes);
         }
     }

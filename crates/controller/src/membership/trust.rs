@@ -16,30 +16,31 @@ use crate::cell::Cell;
 const FOREIGN_WITNESS_HEEDED: Duration = Duration::from_secs(10);
 const MAX_NAME_CHARS: usize = 64;
 
+/// Says whether the store holds all that a stamp stands for.
+pub type History = Box<dyn Fn(Stamp) -> bool>;
+
 pub struct Trust {
-    /// Where the store stood when this term began.
-    inherited: Stamp,
+    history: History,
     foreign_witness: Option<(Instant, String)>,
     all_have_spoken: bool,
 }
 
 impl Trust {
-    pub fn new(inherited: Stamp) -> Self {
-        Self { inherited, foreign_witness: None, all_have_spoken: false }
+    pub fn new(history: History) -> Self {
+        Self { history, foreign_witness: None, all_have_spoken: false }
     }
 }
 
 impl Cell {
     /// A controller that has been deposed is behind too. Its verdict is never committed, and the shell confirms
     /// the term before the refusal goes out.
-    pub fn vouch_for_store(&mut self, caller: &str, seen: Option<Stamp>, has_heard_us: bool) -> Result<(), Refusal> {
-        let ours = if has_heard_us { self.stamp } else { self.trust.inherited };
-        let Some(seen) = seen.filter(|&seen| !ours.follows(seen)) else { return Ok(()) };
+    pub fn vouch_for_store(&mut self, caller: &str, seen: Option<Stamp>) -> Result<(), Refusal> {
+        let Some(seen) = seen.filter(|&seen| !(self.trust.history)(seen)) else { return Ok(()) };
         let caller: String = caller.chars().take(MAX_NAME_CHARS).collect();
-        if seen.store != ours.store {
+        if seen.store != self.stamp.store {
             self.trust.foreign_witness = Some((self.now, caller));
         } else if self.record.rolled_back.is_none() {
-            // Recorded, because the revision will overtake what the witnesses remember.
+            // Recorded, because the witness may not live to tell the next controller.
             self.record.rolled_back = Some(caller);
             self.save_cell();
         }

@@ -39,7 +39,8 @@ impl Cell {
         if !is_due(&self.volumes) {
             return;
         }
-        let steady = self.sessions.iter().filter(|(_, session)| session.steady_for(now) >= Some(ADOPTER_STEADY_FOR));
+        let steady =
+            self.sessions.iter().filter(|(_, session)| session.steady_for(now) >= Some(ADOPTER_STEADY_FOR));
         let adopters: Vec<SessionId> = steady.map(|(&id, _)| id).collect();
         let mut offered = 0;
         while offered < adopters.len() * MAX_OFFERS_PER_ADOPTER_AND_TICK && is_due(&self.volumes) {

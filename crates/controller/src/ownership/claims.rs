@@ -18,7 +18,11 @@ impl Writer {
     /// The record once the connection with `ticket` writes through `session`. None if it is superseded.
     fn joined_by(self, session: SessionId, ticket: Ticket) -> Option<Writer> {
         let barrier = if self.session == Some(session) { self.barrier } else { self.newest };
-        (ticket > barrier).then(|| Writer { session: Some(session), newest: self.newest.max(ticket), barrier })
+        (ticket > barrier).then(|| Writer {
+            session: Some(session),
+            newest: self.newest.max(ticket),
+            barrier,
+        })
     }
 }
 
@@ -70,7 +74,10 @@ impl Cell {
                 return Ok(Claimed::Wait);
             }
             Some(owner) => {
-                return Ok(Claimed::Elsewhere { address: self.sessions[&owner].record.address.clone(), epoch });
+                return Ok(Claimed::Elsewhere {
+                    address: self.sessions[&owner].record.address.clone(),
+                    epoch,
+                });
             }
             None if is_kept_for_another => return Ok(Claimed::Wait),
             None => {}

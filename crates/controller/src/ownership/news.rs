@@ -48,7 +48,9 @@ impl Mailbox {
 
 impl Cell {
     pub fn tell(&mut self, session: SessionId, news: News) {
-        let Some(mailbox) = self.sessions.get_mut(&session).map(|session| &mut session.mailbox) else { return };
+        let Some(mailbox) = self.sessions.get_mut(&session).map(|session| &mut session.mailbox) else {
+            return;
+        };
         if mailbox.queue.len() == MAX_QUEUED {
             mailbox.confirm(mailbox.first + 1);
         }
@@ -69,7 +71,9 @@ impl Cell {
     /// How soon a renewal that came with `cursor` should be answered.
     pub fn urgency(&self, session: SessionId, cursor: Option<Cursor>) -> Urgency {
         let cursor = cursor.filter(|cursor| cursor.term == self.term);
-        let (Some(session), Some(cursor)) = (self.sessions.get(&session), cursor) else { return Urgency::Now };
+        let (Some(session), Some(cursor)) = (self.sessions.get(&session), cursor) else {
+            return Urgency::Now;
+        };
         let (mailbox, space) = (&session.mailbox, self.room.space);
         if !mailbox.has_confirmed(mailbox.urgent_end) {
             Urgency::Now
@@ -88,7 +92,8 @@ impl Cell {
         let space = self.room.space;
         mailbox.told = Some((space.intake, space.pressed));
         let news: Vec<News> = mailbox.queue.iter().take(MAX_PER_RENEWAL).cloned().collect();
-        let next = Cursor { term: self.term, news: mailbox.first + news.len() as u64, nodes: self.nodes.version };
+        let next =
+            Cursor { term: self.term, news: mailbox.first + news.len() as u64, nodes: self.nodes.version };
         let knows_nodes = cursor.is_some_and(|cursor| (cursor.term, cursor.nodes) == (next.term, next.nodes));
         Ok(Renewal {
             cell: self.record.id,

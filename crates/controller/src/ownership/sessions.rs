@@ -69,7 +69,7 @@ impl Session {
 
 impl Cell {
     pub fn join(&mut self, join: Join) -> Result<SessionId, Refusal> {
-        self.vouch_for_store(&join.name, join.seen, true)?;
+        self.vouch_for_store(&join.name, join.seen)?;
         if [&join.name, &join.address].iter().any(|text| text.len() > MAX_TEXT_BYTES) {
             return Err(Refusal::Invalid(format!("a name or address has at most {MAX_TEXT_BYTES} bytes")));
         }
@@ -89,7 +89,7 @@ impl Cell {
     pub fn renew(&mut self, mut renew: Renew) -> Result<(), Refusal> {
         let id = renew.session;
         let name = self.sessions.get(&id).map_or("a gateway", |session| &session.record.name).to_owned();
-        self.vouch_for_store(&name, renew.seen, true)?;
+        self.vouch_for_store(&name, renew.seen)?;
         let session = self.sessions.get_mut(&id).ok_or(Refusal::SessionEnded)?;
         if session.steady_for(self.now).is_none() {
             session.steady_since = Some(self.now);

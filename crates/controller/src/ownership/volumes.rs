@@ -83,11 +83,15 @@ impl Cell {
         check_names(&names)?;
         if !(1..=MAX_VOLUME_BYTES).contains(&size_bytes) || !size_bytes.is_multiple_of(BLOCK_BYTES as u64) {
             let largest = Size(MAX_VOLUME_BYTES);
-            return Err(format!("a volume's size is a multiple of 4 KiB up to {largest}, not {size_bytes} bytes"));
+            return Err(format!(
+                "a volume's size is a multiple of 4 KiB up to {largest}, not {size_bytes} bytes"
+            ));
         }
         if let Some(taken) = names.iter().find_map(|name| self.volumes.named(name)) {
             let is_repeat = taken.record.request == request;
-            return is_repeat.then_some(()).ok_or_else(|| format!("volume '{}' exists", taken.record.info.name));
+            return is_repeat
+                .then_some(())
+                .ok_or_else(|| format!("volume '{}' exists", taken.record.info.name));
         }
         if let Some(why) = self.stale_store() {
             return Err(why);
@@ -210,7 +214,8 @@ fn check_names(names: &[String]) -> Result<(), String> {
     let mut seen = BTreeSet::new();
     for name in names {
         let is_plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte));
-        if !is_plain || name.len() > MAX_NAME_BYTES || !name.starts_with(|c: char| c.is_ascii_alphanumeric()) {
+        if !is_plain || name.len() > MAX_NAME_BYTES || !name.starts_with(|c: char| c.is_ascii_alphanumeric())
+        {
             return Err(format!(
                 "{name:?} is not a volume name: use up to {MAX_NAME_BYTES} letters, digits, '-', '_' and '.', \
                  starting with a letter or digit"

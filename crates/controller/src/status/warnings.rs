@@ -22,7 +22,8 @@ impl Cell {
         self.warn_of_nodes(&mut warnings);
         for (policy, why) in &self.encoding.pointless {
             if self.volumes.policies().any(|used| used == *policy) {
-                warnings.push(format!("Data stays as {} copies: {why}. More nodes would help.", policy.copies()));
+                warnings
+                    .push(format!("Data stays as {} copies: {why}. More nodes would help.", policy.copies()));
             }
         }
         warnings
@@ -31,7 +32,11 @@ impl Cell {
     fn warn_of_data(&self, warnings: &mut Vec<String>) {
         let repairs = &self.repairs;
         if !repairs.critical.is_empty() {
-            let pieces = repairs.critical.iter().take(MAX_EXAMPLES).flat_map(|id| self.extents.all[id].layout.pieces());
+            let pieces = repairs
+                .critical
+                .iter()
+                .take(MAX_EXAMPLES)
+                .flat_map(|id| self.extents.all[id].layout.pieces());
             let absent = pieces.map(|piece| &self.nodes[piece.node]).filter(|node| !node.is_up());
             let help = match list(absent.map(|node| node.name())) {
                 nodes if nodes.is_empty() => "Their slots that are still sound can be read".into(),
@@ -80,7 +85,10 @@ impl Cell {
                     format!("they need {} failure domains, and there are {domains}", copies + 1)
                 }
                 0 => "there is no room left beside what a rebuild would need".into(),
-                _ => format!("there would be {} too little room to rebuild after a failure", Size(deficit_bytes)),
+                _ => format!(
+                    "there would be {} too little room to rebuild after a failure",
+                    Size(deficit_bytes)
+                ),
             };
             let volumes = format!("volumes with {copies} copies");
             warnings.push(match level.intake {

@@ -41,7 +41,8 @@ impl Cell {
 
     fn wait_before_repair(&self) -> Duration {
         let suspects = self.nodes.iter().filter(|(_, node)| node.state == NodeState::Suspect);
-        let detection = suspects.map(|(_, node)| self.config.rebuild_after.saturating_sub(node.downtime)).max();
+        let detection =
+            suspects.map(|(_, node)| self.config.rebuild_after.saturating_sub(node.downtime)).max();
         let damping = self.repairs.damped_until.map(|until| until - self.now);
         let sealing = (!self.repairs.open.is_empty()).then_some(LEASE + LEASE_MARGIN + TAKEOVER);
         detection.max(damping).max(sealing).unwrap_or_default()
@@ -54,7 +55,9 @@ impl Cell {
         let mut lost: BTreeMap<Scheme, Work> = BTreeMap::new();
         let mut traffic: BTreeMap<NodeId, Work> = BTreeMap::new();
         let mut unplanned = Work::default();
-        for (id, wound) in self.repairs.wounds.iter().step_by(step).filter(|(_, wound)| wound.degraded_bytes > 0) {
+        for (id, wound) in
+            self.repairs.wounds.iter().step_by(step).filter(|(_, wound)| wound.degraded_bytes > 0)
+        {
             let extent = &self.extents.all[id];
             let (scheme, bytes) = (extent.layout.scheme(), piece_bytes(extent));
             let good = extent.layout.pieces().iter().filter(|&&piece| self.is_good(piece));
@@ -68,11 +71,13 @@ impl Cell {
         }
 
         let up = || self.nodes.iter().filter(|(_, node)| node.is_up() || node.answers(self.now));
-        let free = |id| self.nodes[id].record.profile.usable_bytes.saturating_sub(self.ledger.used_bytes(id)) as f64;
+        let free =
+            |id| self.nodes[id].record.profile.usable_bytes.saturating_sub(self.ledger.used_bytes(id)) as f64;
         let all_free = up().map(|(id, _)| free(id)).sum::<f64>().max(1.0);
         let survivor = |id: NodeId| {
             // Pieces that have no home yet will go where the room is.
-            let (Work(bytes, pieces), share) = (traffic.get(&id).copied().unwrap_or_default(), free(id) / all_free);
+            let (Work(bytes, pieces), share) =
+                (traffic.get(&id).copied().unwrap_or_default(), free(id) / all_free);
             Survivor {
                 spindles: self.nodes[id].spindles() as u32,
                 forced_bytes: (bytes + unplanned.0 * share) as u64,
@@ -82,7 +87,11 @@ impl Cell {
         let survivors: Vec<Survivor> = up().map(|(id, _)| survivor(id)).collect();
         let jobs: f64 = lost.values().map(|work| work.1).sum();
         let lanes: usize = up().map(|(_, node)| repair_slots(node)).sum();
-        let lost = lost.into_iter().map(|(scheme, work)| Lost { scheme, bytes: work.0 as u64, pieces: work.1 as u64 });
+        let lost = lost.into_iter().map(|(scheme, work)| Lost {
+            scheme,
+            bytes: work.0 as u64,
+            pieces: work.1 as u64,
+        });
         let overhead = JOB_OVERHEAD.mul_f64(jobs / lanes.max(1) as f64);
         RepairModel::default().promise(&lost.collect::<Vec<_>>(), &survivors).saturating_add(overhead)
     }

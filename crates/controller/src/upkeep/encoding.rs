@@ -54,14 +54,17 @@ impl Encoding {
 
 impl Cell {
     pub fn weigh_stripes(&mut self) {
-        let verdict = |policy: Policy| Some((policy, self.ledger.stripe_gain(policy.stripe()?, policy.copies()).err()?));
+        let verdict = |policy: Policy| {
+            Some((policy, self.ledger.stripe_gain(policy.stripe()?, policy.copies()).err()?))
+        };
         self.encoding.pointless = self.volumes.policies().filter_map(verdict).collect();
     }
 
     /// The stripe that cold data of this length should be written as, if any.
     pub fn stripe_for(&self, policy: Policy, slots: u32) -> Option<Scheme> {
         let is_worthwhile = slots >= self.min_striped_slots() && gain_bytes(policy, slots) > 0;
-        let stripe = policy.stripe().filter(|_| is_worthwhile && !self.encoding.pointless.contains_key(&policy));
+        let stripe =
+            policy.stripe().filter(|_| is_worthwhile && !self.encoding.pointless.contains_key(&policy));
         stripe.map(Scheme::Stripe)
     }
 
@@ -134,7 +137,8 @@ impl Cell {
         }
         // A stripe takes room before it gives any, so the lower the level, the fewer at once.
         let running = self.jobs.running(Kind::Encode);
-        let has_room = running == 0 || level.free_bytes > 2 * level.last_bytes() || self.room.deficit_bytes > 0;
+        let has_room =
+            running == 0 || level.free_bytes > 2 * level.last_bytes() || self.room.deficit_bytes > 0;
         let lanes = self.nodes.iter().filter(|(_, node)| node.is_up()).map(|(id, _)| self.encode_slots(id));
         (has_room && 2 * running < lanes.sum()).then_some(id)
     }
@@ -151,7 +155,8 @@ impl Cell {
             mode: self.placement_mode(policy),
             ..Request::new(scheme, slot::bytes_of(scheme.piece_slots(slots(extent))))
         };
-        let Ok(nodes) = self.ledger.place_replacing(request, &old_nodes, piece_bytes(extent), &mut self.rng) else {
+        let Ok(nodes) = self.ledger.place_replacing(request, &old_nodes, piece_bytes(extent), &mut self.rng)
+        else {
             return false;
         };
         // A node with a copy reads it locally. Failing that, a target at least writes one piece locally.

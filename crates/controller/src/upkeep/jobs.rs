@@ -86,7 +86,11 @@ impl Cell {
             let is_offered = self.is_good(piece) || (!is_plenty && self.may_be_readable(piece));
             (piece.id, is_offered.then(|| self.nodes[piece.node].record.profile.address.clone()))
         };
-        Source { scheme: layout.scheme(), slots: slots(extent), pieces: layout.pieces().iter().map(offer).collect() }
+        Source {
+            scheme: layout.scheme(),
+            slots: slots(extent),
+            pieces: layout.pieces().iter().map(offer).collect(),
+        }
     }
 
     pub(super) fn may_be_readable(&self, piece: Piece) -> bool {
@@ -137,7 +141,8 @@ impl Cell {
             self.stop_building(job.kind, &job.layout, &job.new_pieces, job.piece_bytes);
         }
 
-        let is_unchanged = self.extents.all.get(&job.extent).is_some_and(|extent| extent.version == job.version);
+        let is_unchanged =
+            self.extents.all.get(&job.extent).is_some_and(|extent| extent.version == job.version);
         if is_wanted && is_unchanged && outcome == Some(Ok(())) && self.stale_store().is_none() {
             self.switch(job);
             return self.dispatch();
@@ -206,7 +211,8 @@ impl Cell {
 
     pub fn abandon_job_on(&mut self, extent: ExtentId) {
         let Some(job) = self.jobs.by_extent.remove(&extent).map(|job| &self.jobs.all[&job]) else { return };
-        let (kind, layout, pieces, bytes) = (job.kind, job.layout.clone(), job.new_pieces.clone(), job.piece_bytes);
+        let (kind, layout, pieces, bytes) =
+            (job.kind, job.layout.clone(), job.new_pieces.clone(), job.piece_bytes);
         self.stop_building(kind, &layout, &pieces, bytes);
         pieces.into_iter().for_each(|piece| self.doom(piece, bytes));
         if kind == Kind::Encode {
@@ -216,7 +222,8 @@ impl Cell {
 
     /// A piece that was built before its node restarted may be gone, and no inventory would have judged it.
     pub fn abandon_jobs_of(&mut self, node: NodeId) {
-        let involves = |job: &Job| job.runner == node || job.new_pieces.iter().any(|piece| piece.node == node);
+        let involves =
+            |job: &Job| job.runner == node || job.new_pieces.iter().any(|piece| piece.node == node);
         let wanted = self.jobs.by_extent.iter().filter(|(_, job)| involves(&self.jobs.all[job]));
         for extent in wanted.map(|(&extent, _)| extent).collect::<Vec<_>>() {
             self.abandon_job_on(extent);

@@ -55,7 +55,8 @@ impl Cell {
     fn detect_mass_failure(&mut self) {
         let window = self.config.rebuild_after.saturating_mul(DAMPED_FOR);
         let (mut present, mut ends) = (0, Vec::new());
-        for (_, node) in self.nodes.iter().filter(|(_, node)| !node.record.forgotten && !node.record.draining) {
+        for (_, node) in self.nodes.iter().filter(|(_, node)| !node.record.forgotten && !node.record.draining)
+        {
             if node.is_up() || node.answers(self.now) {
                 present += 1;
             } else if self.now < node.absent_since + window && !node.pieces.is_empty() {
@@ -87,7 +88,9 @@ impl Cell {
         for runner in runners {
             while self.jobs.running_on(runner, Kind::Repair) < repair_slots(&self.nodes[runner]) {
                 let queue = self.repairs.ready.entry(runner).or_default();
-                let Some(&(spare, id)) = queue.first().filter(|(spare, _)| *spare <= most_spare) else { break };
+                let Some(&(spare, id)) = queue.first().filter(|(spare, _)| *spare <= most_spare) else {
+                    break;
+                };
                 queue.pop_first();
                 if self.can_repair(id, spare, runner) {
                     let layout = self.repaired_layout(id);

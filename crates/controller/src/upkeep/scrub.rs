@@ -110,13 +110,15 @@ impl Cell {
         // Checksums first: a stripe with a damaged piece is repaired, not compared.
         let lanes = 2 * self.nodes.iter().filter(|(_, node)| node.is_up()).count().max(1);
         for _ in 0..MAX_EXTENTS_PER_STEP {
-            let Some(after) = pass.parity_after.filter(|_| pass.walks.is_empty() && pass.parity_checks < lanes)
+            let Some(after) =
+                pass.parity_after.filter(|_| pass.walks.is_empty() && pass.parity_checks < lanes)
             else {
                 break;
             };
             let next = self.extents.after(after).next();
             pass.parity_after = next.map(|(&id, _)| Some(id));
-            let old = next.filter(|(_, extent)| extent.layout.pieces().iter().any(|piece| piece.id < pass.horizon));
+            let old =
+                next.filter(|(_, extent)| extent.layout.pieces().iter().any(|piece| piece.id < pass.horizon));
             if let Some(chore) = old.and_then(|(&id, extent)| self.parity_check(id, extent, number)) {
                 self.chores.push(chore);
                 pass.parity_checks += 1;
@@ -157,7 +159,8 @@ impl Cell {
         let pause = PATROL_PERIOD / u32::try_from(count).unwrap_or(u32::MAX).max(1);
         let Some(not_before) = self.scrubbing.parity_not_before else {
             if count > 0 {
-                self.scrubbing.parity_after = self.extents.all.keys().nth(self.rng.random_range(0..count)).copied();
+                self.scrubbing.parity_after =
+                    self.extents.all.keys().nth(self.rng.random_range(0..count)).copied();
                 self.scrubbing.parity_not_before = Some(self.now);
             }
             return;
@@ -167,7 +170,8 @@ impl Cell {
             let next = self.extents.after(self.scrubbing.parity_after).next();
             self.chores.extend(next.and_then(|(&id, extent)| self.parity_check(id, extent, None)));
             self.scrubbing.parity_after = next.map(|(&id, _)| id);
-            self.scrubbing.parity_not_before = Some(if step == 8 { self.now } else { not_before + pause * step });
+            self.scrubbing.parity_not_before =
+                Some(if step == 8 { self.now } else { not_before + pause * step });
         }
     }
 
@@ -179,7 +183,8 @@ impl Cell {
         let scrubbing = &mut self.scrubbing;
         if pass.is_none() {
             let walk = scrubbing.patrols.entry(id).or_default();
-            let read_bytes = outcome.as_ref().map_or(0, |scrubbed| scrubbed.read_bytes).max(PATROL_STEP_BYTES);
+            let read_bytes =
+                outcome.as_ref().map_or(0, |scrubbed| scrubbed.read_bytes).max(PATROL_STEP_BYTES);
             walk.not_before = self.now + patrol_pause(read_bytes, self.nodes[id].record.profile.usable_bytes);
             walk.after = outcome.map_or(walk.after, |scrubbed| scrubbed.resume_after);
             walk.under_way = false;
@@ -189,7 +194,8 @@ impl Cell {
             walk.under_way = false;
             let is_finished = if let Some(scrubbed) = outcome {
                 let report = &mut scrubbing.report;
-                report.checked_bytes = report.checked_bytes.saturating_add(scrubbed.read_bytes).min(report.total_bytes);
+                report.checked_bytes =
+                    report.checked_bytes.saturating_add(scrubbed.read_bytes).min(report.total_bytes);
                 walk.after = scrubbed.resume_after;
                 walk.after.is_none_or(|after| after >= current.horizon)
             } else {

@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 use weir_core::{ExtentId, NodeId, Piece, slot};
 use weir_host::Instant;
 use weir_placement::{Damage, Nodes};
-use weir_wire::control::Extent;
+use weir_wire::control::{Extent, ExtentState};
 
 use crate::cell::Cell;
 use crate::extents::{is_open, piece_bytes, slots};
@@ -65,6 +65,18 @@ impl Cell {
         node.is_up() && !node.flaws.contains_key(&piece.id)
     }
 
+    /// No inventory can judge an open piece, so one whose node has restarted is not counted on.
+    fn good_pieces(&self, extent: &Extent) -> usize {
+        let has_restarted = |index: usize, node: NodeId| match &extent.state {
+            ExtentState::Open { incarnations, .. } => {
+                incarnations.get(index) != Some(&self.nodes[node].record.incarnation)
+            }
+            ExtentState::Sealed { .. } => false,
+        };
+        let pieces = extent.layout.pieces().iter().enumerate();
+        pieces.filter(|&(index, &piece)| self.is_good(piece) && !has_restarted(index, piece.node)).count()
+    }
+
     fn must_move(&self, piece: Piece) -> bool {
         let node = &self.nodes[piece.node];
         node.is_leaving() || node.flaws.contains_key(&piece.id)
@@ -84,7 +96,7 @@ impl Cell {
     pub fn assess(&mut self, id: ExtentId) {
         let extent = &self.extents.all[&id];
         let (scheme, pieces) = (extent.layout.scheme(), extent.layout.pieces());
-        let good = pieces.iter().filter(|&&piece| self.is_good(piece)).count();
+        let good = self.good_pieces(extent);
         let moving = pieces.iter().filter(|&&piece| self.must_move(piece)).count();
         if good == pieces.len() && moving == 0 {
             if self.close_wound(id) {
@@ -92,8 +104,10 @@ impl Cell {
             }
             return;
         }
-        let is_outdated = |planned: &Move| !self.must_move(planned.piece) || self.nodes[planned.to].is_leaving();
-        let plan_is_outdated = self.repairs.wounds.get(&id).is_some_and(|wound| wound.moves.iter().any(is_outdated));
+        let is_outdated =
+            |planned: &Move| !self.must_move(planned.piece) || self.nodes[planned.to].is_leaving();
+        let plan_is_outdated =
+            self.repairs.wounds.get(&id).is_some_and(|wound| wound.moves.iter().any(is_outdated));
 
         let repairs = &mut self.repairs;
         let degraded_bytes = if good < pieces.len() { slot::bytes_of(slots(extent)) } else { 0 };
@@ -104,7 +118,7 @@ impl Cell {
         repairs.degraded_bytes = repairs.degraded_bytes - wound.degraded_bytes + degraded_bytes;
         wound.degraded_bytes = degraded_bytes;
         wound.spare = good as i8 - scheme.data_pieces() as i8;
-        if wound.spare < 0 {
+        if wound.spare < 0 && !is_open(extent) {
             repairs.critical.insert(id);
         } else {
             repairs.critical.remove(&id);

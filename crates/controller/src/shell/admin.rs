@@ -1,0 +1,48 @@
+//! The calls of operators. Each is confirmed, so that nobody is shown the past by a deposed controller.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use weir_wire::admin::{AdminCall, Outcome, ThrottleNode};
+use weir_wire::control::Answer;
+use weir_wire::node::Limp;
+use weir_wire::rpc::{Call, Responder};
+
+use super::Desk;
+use super::office::Office;
+use crate::cell::Cell;
+
+const THROTTLE_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub fn serve(desk: &Desk, call: AdminCall) {
+    match call {
+        AdminCall::GetStatus(_, to) => answer(desk, to, Cell::status),
+        AdminCall::ListExtents(call, to) => answer(desk, to, |cell| cell.list_extents(call.after)),
+        AdminCall::CreateVolumes(call, to) => answer(desk, to, |cell| cell.create_volumes(call)),
+        AdminCall::ListVolumes(_, to) => answer(desk, to, |cell| cell.list_volumes()),
+        AdminCall::DeleteVolumes(call, to) => answer(desk, to, |cell| cell.delete_volumes(&call.names)),
+        AdminCall::ThrottleNode(call, to) => desk.answer(to, |office| throttle(office, call)),
+        AdminCall::DrainNode(call, to) => answer(desk, to, |cell| cell.drain_node(&call.name)),
+        AdminCall::ForgetNode(call, to) => answer(desk, to, |cell| cell.forget_node(&call.name)),
+        AdminCall::StartScrub(_, to) => answer(desk, to, Cell::start_scrub),
+    }
+}
+
+fn answer<C, T: 'static>(desk: &Desk, to: Responder<C>, step: impl FnOnce(&mut Cell) -> T)
+where
+    C: Call<Reply = Answer<T>>,
+{
+    desk.answer(to, |office| office.confirmed(office.decide(step)));
+}
+
+async fn throttle(office: Rc<Office>, ThrottleNode { name, added_latency }: ThrottleNode) -> Outcome<()> {
+    let node = match office.confirmed(office.look(|cell| cell.nodes.named(&name))).await? {
+        Ok(node) => node,
+        Err(unknown) => return Ok(Err(unknown)),
+    };
+    let limping = office.with_link(node, |link| link.call(&Limp { added_latency }));
+    Ok(match office.host.timeout(THROTTLE_TIMEOUT, limping).await {
+        Ok(answer) => answer.map_err(|error| format!("{name} cannot be reached: {error}")),
+        Err(_) => Err(format!("{name} does not answer")),
+    })
+}

@@ -1,0 +1,56 @@
+//! Calls to nodes. None leaves before the changes that led to it are durable.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use weir_core::NodeId;
+use weir_core::slot::MAX_EXTENT_SLOTS;
+use weir_wire::node::{Inventory, Settle};
+use weir_wire::rpc::Call;
+
+use super::office::Office;
+use crate::cell::Chore;
+use crate::membership::Settlement;
+
+/// A link notices a dead node in seconds. The limits here are for a live one whose work is stuck.
+const LIMIT: Duration = Duration::from_secs(60);
+/// On top of that, for work on data: about a second for each mebibyte.
+const LIMIT_PER_SLOT: Duration = Duration::from_millis(4);
+
+pub async fn run(office: Rc<Office>, node: NodeId, chore: Chore) {
+    if office.durable(()).await.is_err() {
+        return;
+    }
+    let stamp = office.leadership.stamp();
+    match chore {
+        Chore::Inventory { serial } => {
+            let holdings = ask(&office, node, &Inventory { stamp }, 0).await.and_then(Result::ok);
+            office.decide(|cell| cell.inventory_taken(node, serial, holdings));
+        }
+        Chore::Settle(Settlement { seal, delete }) => {
+            let call = Settle { stamp, seal, delete };
+            let flawed = ask(&office, node, &call, 0).await.and_then(Result::ok);
+            office.decide(|cell| {
+                cell.settled(node, Settlement { seal: call.seal, delete: call.delete }, flawed)
+            });
+        }
+        Chore::Build(job, call) => {
+            let outcome = ask(&office, node, &call, call.source.slots).await;
+            office.decide(|cell| cell.job_ended(job, outcome));
+        }
+        Chore::Scrub { pass, call } => {
+            let outcome = ask(&office, node, &call, MAX_EXTENT_SLOTS).await.and_then(Result::ok);
+            office.decide(|cell| cell.scrubbed(node, pass, outcome));
+        }
+        Chore::CheckParity { pass, call } => {
+            let wrong = ask(&office, node, &call, call.source.slots).await.and_then(Result::ok);
+            office.decide(|cell| cell.parity_checked(pass, &wrong.unwrap_or_default()));
+        }
+    }
+}
+
+/// None if no answer came. The call may have taken effect all the same.
+async fn ask<C: Call>(office: &Office, node: NodeId, call: &C, slots: u32) -> Option<C::Reply> {
+    let pending = office.with_link(node, |link| link.call(call));
+    office.host.timeout(LIMIT + LIMIT_PER_SLOT * slots, pending).await.ok()?.ok()
+}

@@ -1,0 +1,117 @@
+//! The calls of nodes and gateways, and what each must wait for before it is answered.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::ready;
+use weir_wire::control::{
+    Answer, Claim, Claimed, ControlCall, Heartbeat, NotActive, PULSE, Refusal, Renew, Renewal, Welcome,
+};
+
+use super::Desk;
+use super::office::Office;
+use crate::cell::Cell;
+use crate::ownership::Urgency;
+
+/// News gathers for this long, so a gateway renews 50 times a second at most.
+const GATHER_NEWS: Duration = Duration::from_millis(20);
+/// A claim waits this long for a release. A lease that runs out meanwhile is seen when it is repeated.
+const HOLD_CLAIM: Duration = Duration::from_millis(250);
+/// A node that is kept waiting for longer would miss its next heartbeat.
+const HOLD_HEARTBEAT: Duration = Duration::from_millis(800);
+
+pub fn serve(desk: &Desk, call: ControlCall) {
+    match call {
+        ControlCall::Ping(_, to) => desk.answer(to, |_| ready(Ok(()))),
+        ControlCall::Heartbeat(call, to) => desk.answer(to, |office| heartbeat(office, call)),
+        ControlCall::Join(call, to) => desk.answer(to, |office| fallible(&office, |cell| cell.join(call))),
+        ControlCall::Renew(call, to) => desk.answer(to, |office| renew(office, call)),
+        ControlCall::Lookup(call, to) => {
+            desk.answer(to, |office| office.confirmed(office.decide(|cell| cell.lookup(&call.name))));
+        }
+        ControlCall::ListNames(_, to) => {
+            desk.answer(to, |office| office.confirmed(office.look(|cell| cell.volumes.names())));
+        }
+        ControlCall::Claim(call, to) => desk.answer(to, |office| claim(office, call)),
+        ControlCall::Release(call, to) => desk.answer(to, |office| {
+            office.decide(|cell| cell.release(call));
+            office.confirmed(())
+        }),
+        ControlCall::Open(call, to) => desk.answer(to, |office| fallible(&office, |cell| cell.open(call))),
+        // These change nothing if they are repeats, and only a confirmation then shows that the epoch is current.
+        ControlCall::Seal(call, to) => {
+            desk.answer(to, |office| office.confirmed(office.decide(|cell| cell.seal(call))));
+        }
+        ControlCall::Commit(call, to) => {
+            desk.answer(to, |office| office.confirmed(office.decide(|cell| cell.commit(call))));
+        }
+        ControlCall::Describe(call, to) => desk.answer(to, |office| {
+            office.confirmed(office.look(|cell| cell.extents.all.get(&call.extent).cloned()))
+        }),
+    }
+}
+
+/// A controller that has been deposed would refuse callers for knowing more than it does.
+fn fallible<T, F>(
+    office: &Rc<Office>,
+    step: F,
+) -> impl Future<Output = Answer<Result<T, Refusal>>> + use<T, F>
+where
+    F: FnOnce(&mut Cell) -> Result<T, Refusal>,
+{
+    match office.decide(step) {
+        reply @ Ok(_) => office.durable(reply).left_future(),
+        refusal => office.confirmed(refusal).right_future(),
+    }
+}
+
+fn heartbeat(office: Rc<Office>, beat: Heartbeat) -> impl Future<Output = Answer<Result<Welcome, Refusal>>> {
+    let name = beat.profile.name.clone();
+    let reply = fallible(&office, |cell| cell.heartbeat(beat));
+    async move {
+        let Ok(reply) = office.host.timeout(HOLD_HEARTBEAT, reply).await else {
+            office.decide(|cell| cell.nodes.expect_detour(&name, cell.now));
+            return Err(NotActive);
+        };
+        // A chore may have carried a later stamp to the node meanwhile.
+        Ok(reply?.map(|welcome| Welcome { stamp: office.leadership.stamp(), ..welcome }))
+    }
+}
+
+fn renew(office: Rc<Office>, renew: Renew) -> impl Future<Output = Answer<Result<Renewal, Refusal>>> {
+    let (session, cursor) = (renew.session, renew.cursor);
+    // A successor can only have begun after this confirmation, and waits a whole lease from then.
+    let arrival = office.confirmed(office.decide(|cell| cell.renew(renew)));
+    async move {
+        let urgency = || office.look(|cell| cell.urgency(session, cursor));
+        let (host, stirred) = (&office.host, &office.stirred);
+        let started = host.now();
+        if let Err(refusal) = arrival.await? {
+            return Ok(Err(refusal));
+        }
+        let _ = host
+            .timeout(started + GATHER_NEWS - host.now(), stirred.until(|| urgency() == Urgency::Now))
+            .await;
+        let _ =
+            host.timeout(started + PULSE - host.now(), stirred.until(|| urgency() > Urgency::Quiet)).await;
+        let reply = office.durable(office.decide(|cell| cell.renewal(session, cursor))).await?;
+        Ok(reply.map(|renewal| Renewal { stamp: office.leadership.stamp(), ..renewal }))
+    }
+}
+
+fn claim(office: Rc<Office>, claim: Claim) -> impl Future<Output = Answer<Result<Claimed, Refusal>>> {
+    let mut reply = office.decide(|cell| cell.claim(claim));
+    let waited_for = office.look(|cell| cell.owner_of(claim.volume));
+    async move {
+        let owner = || office.look(|cell| cell.owner_of(claim.volume));
+        if let Ok(Claimed::Wait) = reply {
+            let released = office.stirred.until(|| owner() != waited_for);
+            // If the volume has come to this session by another call, claiming it again would end that epoch.
+            if office.host.timeout(HOLD_CLAIM, released).await.is_ok() && owner().is_none() {
+                reply = office.decide(|cell| cell.claim(claim));
+            }
+        }
+        office.confirmed(reply).await
+    }
+}

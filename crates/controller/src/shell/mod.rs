@@ -1,0 +1,115 @@
+//! The I/O around the state machine: standing by, serving calls, writing the store and calling nodes.
+
+mod admin;
+mod chores;
+mod control;
+mod office;
+
+use std::cell::RefCell;
+use std::convert::Infallible;
+use std::io;
+use std::rc::Rc;
+
+use futures::future::Either;
+use weir_core::CellId;
+use weir_host::Host;
+use weir_metastore::{Follower, Replica, Store};
+use weir_wire::admin::AdminCall;
+use weir_wire::control::{Answer, ControlCall, NotActive};
+use weir_wire::rpc::{self, Call, Responder};
+
+use self::office::Office;
+use crate::Config;
+use crate::records::{RecordError, Records};
+
+/// Beyond this many calls waiting for the store, callers are sent away to try again.
+const MAX_CALLS_HELD: usize = 65_536;
+
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    #[error("cannot listen on {address}: {source}")]
+    Listen { address: String, source: io::Error },
+    #[error("the metadata store belongs to cell {found}, and this controller to cell {expected}")]
+    WrongCell { found: CellId, expected: CellId },
+    #[error("cannot use the metadata store: {0}")]
+    Unreadable(#[from] RecordError),
+}
+
+/// Stands by, leads when it should, and stands by again.
+pub async fn run(host: Host, config: Config, store: Rc<dyn Store>) -> Result<Infallible, StartError> {
+    let listener = host
+        .listen(&config.listen)
+        .map_err(|source| StartError::Listen { address: config.listen.clone(), source })?;
+    let desk = Rc::new(Desk { host: host.clone(), office: RefCell::new(None) });
+    let serving = desk.clone();
+    let _server = host.spawn_scoped(rpc::serve(host.clone(), listener, move |call, _payload| match call {
+        Either::<ControlCall, AdminCall>::Left(call) => control::serve(&serving, call),
+        Either::Right(call) => admin::serve(&serving, call),
+    }));
+
+    let replica = Replica::new(&host, store, &config.advertise);
+    loop {
+        let mut standby = Standby::default();
+        let leadership = replica.campaign(&mut standby).await;
+        let records = standby.into_records(config.cell)?;
+        tracing::info!(term = %leadership.term(), extents = records.extents.len(), "now the active controller");
+        let office = Office::take(&host, config.clone(), records, leadership);
+        desk.office.replace(Some(office.clone()));
+        office.hold().await;
+        desk.office.replace(None);
+    }
+}
+
+/// Decodes changes as they are committed, so that taking over needs no reading.
+#[derive(Default)]
+struct Standby {
+    records: Records,
+    trouble: Option<RecordError>,
+}
+
+impl Follower for Standby {
+    fn reset(&mut self) {
+        *self = Self::default();
+    }
+
+    fn apply(&mut self, key: &[u8], value: Option<&[u8]>) {
+        if let Err(error) = self.records.apply(key, value) {
+            self.trouble.get_or_insert(error);
+        }
+    }
+}
+
+impl Standby {
+    /// A controller that cannot read every record would take the pieces of the others for rubbish.
+    fn into_records(self, expected: CellId) -> Result<Records, StartError> {
+        self.trouble.map_or_else(|| self.records.check(), Err)?;
+        match &self.records.cell {
+            Some(cell) if cell.id != expected => Err(StartError::WrongCell { found: cell.id, expected }),
+            _ => Ok(self.records),
+        }
+    }
+}
+
+/// Where calls arrive, whether or not this controller is active.
+struct Desk {
+    host: Host,
+    office: RefCell<Option<Rc<Office>>>,
+}
+
+impl Desk {
+    /// `take` runs at once, so calls take effect in the order in which they came. What it returns may wait.
+    fn answer<C, T, F>(&self, responder: Responder<C>, take: impl FnOnce(Rc<Office>) -> F)
+    where
+        C: Call<Reply = Answer<T>>,
+        F: Future<Output = Answer<T>> + 'static,
+    {
+        // Every task that waits has one reference.
+        let office = self.office.borrow().clone().filter(|office| Rc::strong_count(office) < MAX_CALLS_HELD);
+        let Some(office) = office else { return responder.reply(Err(NotActive)) };
+        let reply = take(office.clone());
+        self.host.spawn(async move {
+            responder.reply(reply.await);
+            drop(office);
+        });
+    }
+}

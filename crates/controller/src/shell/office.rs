@@ -1,0 +1,103 @@
+//! One term of office: the state machine, and the only door to it.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::mem::take;
+use std::rc::Rc;
+
+use futures::TryFutureExt;
+use weir_core::NodeId;
+use weir_host::{Host, Signal};
+use weir_metastore::Leadership;
+use weir_wire::control::{Answer, NotActive};
+use weir_wire::rpc::Link;
+
+use super::chores;
+use crate::Config;
+use crate::cell::{Cell, Reign, TICK};
+use crate::records::Records;
+
+pub struct Office {
+    pub host: Host,
+    pub leadership: Leadership,
+    cell: RefCell<Cell>,
+    /// Raised when a call that is being held should look again.
+    pub stirred: Signal,
+    links: RefCell<BTreeMap<NodeId, Link>>,
+}
+
+impl Office {
+    pub fn take(host: &Host, config: Config, records: Records, leadership: Leadership) -> Rc<Self> {
+        let witness = leadership.clone();
+        let history = Box::new(move |seen| witness.follows(seen));
+        let reign = Reign { term: leadership.term(), stamp: leadership.stamp(), history };
+        let cell = RefCell::new(Cell::new(config, records, reign, host.now(), host.rng()));
+        Rc::new(Self {
+            host: host.clone(),
+            leadership,
+            cell,
+            stirred: Signal::default(),
+            links: RefCell::default(),
+        })
+    }
+
+    /// Keeps time until the term ends.
+    pub async fn hold(self: Rc<Self>) {
+        let office = self.clone();
+        let _clock = self.host.spawn_scoped(async move {
+            loop {
+                office.decide(Cell::tick);
+                // Also clears out the waiters that have since timed out.
+                office.stirred.raise();
+                office.host.sleep(TICK).await;
+            }
+        });
+        self.leadership.deposed().await;
+        // That fails the chores under way, and tells the nodes to end their jobs.
+        self.links.take();
+    }
+
+    /// Runs one step of the state machine, queues its changes and starts its chores. The caller must not reveal
+    /// the result before it is [`durable`](Self::durable).
+    pub fn decide<T>(self: &Rc<Self>, step: impl FnOnce(&mut Cell) -> T) -> T {
+        let mut cell = self.cell.borrow_mut();
+        cell.advance(self.host.now(), self.leadership.stamp());
+        let result = step(&mut cell);
+        for (key, value) in cell.take_changes() {
+            self.leadership.write(key.as_bytes(), value.as_deref());
+        }
+        for (node, chore) in take(&mut cell.chores) {
+            self.host.spawn(chores::run(self.clone(), node, chore));
+        }
+        if take(&mut cell.stirred) {
+            self.stirred.raise();
+        }
+        result
+    }
+
+    pub fn look<T>(&self, look: impl FnOnce(&Cell) -> T) -> T {
+        look(&self.cell.borrow())
+    }
+
+    /// Yields `reply` once all changes so far are durable.
+    pub fn durable<T>(&self, reply: T) -> impl Future<Output = Answer<T>> + use<T> {
+        self.leadership.durable().map_ok(|()| reply).map_err(|_| NotActive)
+    }
+
+    /// Also proves that no later term had begun when this was called. For replies that a later term could
+    /// have made false.
+    pub fn confirmed<T>(&self, reply: T) -> impl Future<Output = Answer<T>> + use<T> {
+        self.leadership.confirm().map_ok(|()| reply).map_err(|_| NotActive)
+    }
+
+    pub fn with_link<T>(&self, node: NodeId, call: impl FnOnce(&Link) -> T) -> T {
+        let cell = self.cell.borrow();
+        let address = &cell.nodes[node].record.profile.address;
+        let mut links = self.links.borrow_mut();
+        let link = links.entry(node).or_insert_with(|| Link::new(&self.host, address));
+        if link.address() != address {
+            *link = Link::new(&self.host, address);
+        }
+        call(link)
+    }
+}
