@@ -9,6 +9,7 @@ mod files;
 mod local;
 mod roles;
 mod signals;
+mod store;
 mod terminal;
 
 use std::process::ExitCode;
@@ -62,6 +63,11 @@ enum Command {
     },
     /// Run a gateway, which serves volumes over NBD
     Gateway(roles::Gateway),
+    /// Run a controller
+    Controller(roles::Controller),
+    /// Back up and restore the metadata
+    #[command(subcommand)]
+    Metadata(commands::metadata::Command),
     /// Show what a set of nodes could hold. Needs no cluster
     Plan(commands::plan::Args),
     /// Measure volumes under load, checking every read. It overwrites them
@@ -105,6 +111,8 @@ async fn run(host: Host, cli: Cli) -> Result<()> {
         Command::Node { action: Some(action), .. } => action.run(&client()?, output).await,
         Command::Node { role, .. } => role.context("a node needs --dir")?.run(host, output).await,
         Command::Gateway(role) => role.run(host, output).await,
+        Command::Controller(role) => role.run(host, output).await,
+        Command::Metadata(command) => command.run(&host, target(), output).await,
         Command::Plan(args) => args.run(output),
         Command::Bench(args) => commands::bench::run(&args, client, output),
         Command::Completions { shell } => {

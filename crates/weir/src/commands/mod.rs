@@ -2,6 +2,7 @@
 
 pub mod bench;
 pub mod extents;
+pub mod metadata;
 pub mod node;
 pub mod plan;
 pub mod scrub;

@@ -9,6 +9,7 @@ use weir_core::Labels;
 
 use super::manifest::Manifest;
 use super::member::{Member, Role};
+use crate::store::Location;
 
 pub fn of(member: Member, manifest: &Manifest) -> Result<Command> {
     let weir = || std::env::current_exe().context("cannot find the weir binary");
@@ -39,16 +40,17 @@ impl Line {
         self.flags("listen-peer-urls", peer_url(member));
         self.flags("initial-advertise-peer-urls", peer_url(member));
         self.flag("initial-cluster", peers.join(","));
-        self.0.args(ETCD_TUNING);
+        self.0.args(weir_stores::ETCD_FLAGS);
     }
 
     fn controller(&mut self, member: Member, manifest: &Manifest) {
         let spec = &manifest.spec;
         let text = |duration: Duration| humantime::format_duration(duration).to_string();
         self.role("controller", member, manifest);
-        self.flags("dir", manifest.directory(member));
-        let etcd = spec.members_of(Role::Etcd);
-        self.flags("etcd", etcd.map(|etcd| format!("http://{}", manifest.addresses(etcd).listen)));
+        match manifest.store() {
+            Location::Embedded(directory) => self.flag("dir", directory),
+            Location::Etcd { members, .. } => self.flag("etcd", members.join(",")),
+        }
         self.flags("rebuild-after", spec.rebuild_after.map(text));
         self.flags("encode-after", spec.encode_after.map(text));
         self.flag("failure-domain", spec.failure_domain.name());
@@ -95,7 +97,3 @@ impl Line {
         values.into_iter().for_each(|value| self.flag(name, value));
     }
 }
-
-/// Elections that fit well inside a gateway's lease, and a member that returns does not force one.
-const ETCD_TUNING: [&str; 4] =
-    ["--heartbeat-interval=50", "--election-timeout=500", "--pre-vote", "--logger=zap"];

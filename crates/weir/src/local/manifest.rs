@@ -11,6 +11,7 @@ use super::addresses::{Allocator, loopback_address};
 use super::member::{Member, Role};
 use super::spec::{Metadata, Spec};
 use crate::files;
+use crate::store::Location;
 
 const FILE: &str = "cluster.json";
 const VERSION: u32 = 1;
@@ -98,11 +99,22 @@ impl Manifest {
         self.addresses[&member.to_string()]
     }
 
+    fn addresses_of(&self, role: Role) -> Vec<String> {
+        self.spec.members_of(role).map(|member| self.addresses(member).listen.to_string()).collect()
+    }
+
     pub fn controller_addresses(&self) -> Vec<String> {
-        self.spec
-            .members_of(Role::Controller)
-            .map(|member| self.addresses(member).listen.to_string())
-            .collect()
+        self.addresses_of(Role::Controller)
+    }
+
+    pub fn store(&self) -> Location {
+        match self.directory(Member { role: Role::Controller, index: 0 }) {
+            Some(directory) => Location::Embedded(directory),
+            None => Location::Etcd {
+                members: self.addresses_of(Role::Etcd),
+                prefix: Location::USUAL_PREFIX.into(),
+            },
+        }
     }
 
     pub fn nbd_addresses(&self) -> Vec<String> {

@@ -1,5 +1,6 @@
 //! The three roles, each from its flags. A role runs until it is stopped, and logs to standard error.
 
+mod controller;
 mod gateway;
 mod node;
 
@@ -7,6 +8,7 @@ use std::io::IsTerminal;
 use std::net::SocketAddr;
 
 use anyhow::{Context, Result, ensure};
+pub use controller::Controller;
 pub use gateway::Gateway;
 pub use node::Node;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};

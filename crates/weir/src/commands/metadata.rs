@@ -1,0 +1,110 @@
+//! `weir metadata`. It goes straight to the store, so it works when no controller does.
+
+use std::path::{Path, PathBuf};
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::{Context, Result, bail};
+use serde_json::json;
+use weir_core::size::Size;
+use weir_host::Host;
+use weir_metastore::{Backup, Overwrite, RestoreError};
+
+use crate::client::Target;
+use crate::files;
+use crate::local::Manifest;
+use crate::store::{Location, StoreFlags};
+use crate::terminal::phrase::count;
+use crate::terminal::{Consent, Output};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Copy the metadata to a file. The cluster may be running
+    Backup {
+        file: PathBuf,
+        #[command(flatten)]
+        store: StoreFlags,
+    },
+    /// Put a backup into the store. All that was written since is lost: see docs/control-plane.md first
+    Restore {
+        file: PathBuf,
+        #[command(flatten)]
+        store: StoreFlags,
+        /// Replace what the store holds, instead of requiring it to be empty
+        #[arg(long)]
+        overwrite: bool,
+        #[command(flatten)]
+        consent: Consent,
+    },
+}
+
+impl Command {
+    pub async fn run(self, host: &Host, cluster: Result<Target>, output: Output) -> Result<()> {
+        match self {
+            Self::Backup { file, store } => back_up(host, &locate(store, cluster)?, &file, output).await,
+            Self::Restore { file, store, overwrite, consent } => {
+                let location = locate(store, cluster)?;
+                let backup = read(&file).with_context(|| format!("cannot read {}", file.display()))?;
+                consent.obtain(
+                    "forget all that happened since the backup, and can lose data that has been moved since",
+                )?;
+                let overwrite = if overwrite { Overwrite::Anything } else { Overwrite::Never };
+                restore(host, &location, backup, overwrite, output).await
+            }
+        }
+    }
+}
+
+fn locate(flags: StoreFlags, cluster: Result<Target>) -> Result<Location> {
+    match (flags.location(), cluster) {
+        (Some(location), _) => Ok(location),
+        (None, Ok(Target::Directory(root))) => Ok(Manifest::load(&root)?.store()),
+        (None, _) => bail!("which store? Give --etcd, --dir, or a local cluster's directory as --cluster"),
+    }
+}
+
+async fn back_up(host: &Host, location: &Location, file: &Path, output: Output) -> Result<()> {
+    let backup = weir_metastore::backup(host, location.open_to_read(host).await?).await?;
+    let backup = backup.context("the store is empty: there is nothing to back up")?;
+    let bytes = backup.to_bytes();
+    files::replace(file, &bytes)?;
+    let records = backup.records.len();
+    output.show(
+        &json!({ "records": records, "revision": backup.stamp.revision, "bytes": bytes.len() }),
+        || {
+            format!(
+                "Wrote {} to {} ({}).",
+                count(records, "record"),
+                file.display(),
+                Size(bytes.len() as u64)
+            )
+        },
+    )
+}
+
+/// The backup as it must be restored: with the controller's counters moved past all that were used since.
+fn read(file: &Path) -> Result<Backup> {
+    let mut backup = Backup::from_bytes(&std::fs::read(file)?)?;
+    weir_controller::restore(&mut backup.records)?;
+    Ok(backup)
+}
+
+async fn restore(
+    host: &Host,
+    location: &Location,
+    backup: Backup,
+    overwrite: Overwrite,
+    output: Output,
+) -> Result<()> {
+    let store = location.open(host).await?;
+    let now = UNIX_EPOCH.elapsed().unwrap_or(Duration::ZERO);
+    let records = backup.records.len();
+    let stamp = match weir_metastore::restore(host, store, backup, overwrite, now, |_| ()).await {
+        Err(RestoreError::NotEmpty) => {
+            bail!("the store is not empty: add --overwrite to replace what it holds")
+        }
+        restored => restored?,
+    };
+    output.show(&json!({ "records": records, "revision": stamp.revision }), || {
+        format!("Restored {}. The controllers can be started now.", count(records, "record"))
+    })
+}

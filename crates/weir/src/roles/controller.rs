@@ -1,0 +1,45 @@
+//! `weir controller`. All that it has revealed is in its store, so any signal may simply end it.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use weir_controller::{Config, FailureDomain};
+use weir_host::Host;
+
+use super::Identity;
+use crate::store::StoreFlags;
+use crate::terminal::Output;
+
+#[derive(clap::Args)]
+pub struct Controller {
+    #[command(flatten)]
+    identity: Identity,
+    #[command(flatten)]
+    store: StoreFlags,
+    /// How long a node may be away before its pieces are rebuilt [default: 10m]
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    rebuild_after: Option<Duration>,
+    /// How long data stays replicated after its last write [default: 10m]
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    encode_after: Option<Duration>,
+    /// What no two pieces of an extent may share
+    #[arg(long, default_value = "node", value_name = "node|machine|rack")]
+    failure_domain: FailureDomain,
+}
+
+impl Controller {
+    pub async fn run(self, host: Host, output: Output) -> Result<()> {
+        let location = self.store.location().context("a controller needs a store: give --dir or --etcd")?;
+        super::begin("controller", &self.identity, output)?;
+        let usual = Config::new(&self.identity.name, &self.identity.listen);
+        let config = Config {
+            advertise: self.identity.advertised()?,
+            rebuild_after: self.rebuild_after.unwrap_or(usual.rebuild_after),
+            encode_after: self.encode_after.unwrap_or(usual.encode_after),
+            failure_domain: self.failure_domain,
+            ..usual
+        };
+        let store = location.open(&host).await?;
+        match weir_controller::run(host, config, store).await? {}
+    }
+}

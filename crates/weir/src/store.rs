@@ -1,0 +1,59 @@
+//! Where a cell's metadata is kept.
+
+use std::path::PathBuf;
+use std::rc::Rc;
+
+use anyhow::Result;
+use weir_host::Host;
+use weir_metastore::{MemoryStore, Store};
+use weir_stores::{EmbeddedStore, EtcdStore};
+
+const EMBEDDED_FILE: &str = "metadata.redb";
+
+#[derive(clap::Args)]
+pub struct StoreFlags {
+    /// The directory of an embedded store, which is for a cluster on one machine
+    #[arg(long, conflicts_with = "etcd")]
+    dir: Option<PathBuf>,
+    /// The members of an etcd cluster
+    #[arg(long, value_delimiter = ',', value_name = "HOST:PORT,...")]
+    etcd: Vec<String>,
+    /// The part of etcd that is this cell's
+    #[arg(long, default_value = Location::USUAL_PREFIX, value_name = "PREFIX")]
+    etcd_prefix: String,
+}
+
+impl StoreFlags {
+    pub fn location(self) -> Option<Location> {
+        match self.dir {
+            Some(directory) => Some(Location::Embedded(directory)),
+            None if self.etcd.is_empty() => None,
+            None => Some(Location::Etcd { members: self.etcd, prefix: self.etcd_prefix }),
+        }
+    }
+}
+
+pub enum Location {
+    Embedded(PathBuf),
+    Etcd { members: Vec<String>, prefix: String },
+}
+
+impl Location {
+    pub const USUAL_PREFIX: &str = "weir/cell0";
+
+    /// An embedded store is created if it is missing, and only one process can have it open.
+    pub async fn open(&self, host: &Host) -> Result<Rc<dyn Store>> {
+        Ok(match self {
+            Self::Embedded(directory) => Rc::new(EmbeddedStore::open(&directory.join(EMBEDDED_FILE))?),
+            Self::Etcd { members, prefix } => Rc::new(EtcdStore::connect(host, members, prefix).await?),
+        })
+    }
+
+    /// Works beside a running controller.
+    pub async fn open_to_read(&self, host: &Host) -> Result<Rc<dyn Store>> {
+        let Self::Embedded(directory) = self else { return self.open(host).await };
+        let copy = MemoryStore::default();
+        copy.replace(EmbeddedStore::image(&directory.join(EMBEDDED_FILE))?);
+        Ok(copy.connect(host, "reader"))
+    }
+}
