@@ -1,8 +1,9 @@
 CLUSTER ?= local
 VOLUME ?= demo
+FUZZ_SECONDS ?= 60
 WEIR := target/release/weir --cluster $(CLUSTER)
 
-.PHONY: run stop test build
+.PHONY: run stop test fuzz build
 
 # Starts eight unequal nodes on this machine, with a volume. Whatever is there already is kept.
 run: build
@@ -24,11 +25,24 @@ run: build
 stop:
 	@[ ! -e $(CLUSTER)/cluster.json ] || $(WEIR) down
 
-test:
+test: fuzz/Cargo.lock
 	scripts/install-tools
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
+	cd fuzz && cargo fmt --check && cargo clippy --target-dir ../target -- -D warnings
 	cargo test --workspace --locked --no-fail-fast
+
+# Runs each target in turn. It needs a nightly toolchain.
+fuzz: fuzz/Cargo.lock
+	@cargo fuzz --version >/dev/null 2>&1 || cargo install --locked cargo-fuzz
+	for target in $$(cargo fuzz list); do \
+	  cargo +nightly fuzz run --sanitizer none $$target -- \
+	    -max_total_time=$(FUZZ_SECONDS) -timeout=10 -use_value_profile=1 || exit; \
+	done
+
+# So that what is fuzzed is what is built.
+fuzz/Cargo.lock: Cargo.lock
+	cp $< $@
 
 build:
 	@scripts/install-tools build

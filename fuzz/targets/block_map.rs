@@ -1,0 +1,25 @@
+//! A checkpoint's root, summary and pages: what decodes is stored again as the same thing, and fits its slot.
+#![no_main]
+
+use libfuzzer_sys::fuzz_target;
+use weir_core::slot::BLOCK_BYTES;
+use weir_gateway::{Root, Summary, map_page};
+
+fuzz_target!(|bytes: &[u8]| {
+    if let Ok(root) = Root::decode(bytes) {
+        assert_eq!(Root::decode(&root.encode()), Ok(root));
+    }
+    if let Ok(summary) = Summary::decode(bytes) {
+        assert_eq!(Summary::decode(&summary.encode()), Ok(summary));
+    }
+    for page in map_page::unpack(bytes).unwrap_or_default() {
+        if let Ok(entries) = page.entries()
+            && let Some(encoded) = map_page::encode(page.key, &entries)
+        {
+            let (blocks, _) = map_page::pack([&encoded[..]]);
+            assert!(blocks[0].len() <= BLOCK_BYTES);
+            let again = map_page::unpack(&blocks[0]).unwrap().remove(0);
+            assert_eq!((again.key, again.entries()), (page.key, Ok(entries)));
+        }
+    }
+});

@@ -1,0 +1,62 @@
+//! Whatever a client says, the handshake ends, and only an export that exists is opened.
+#![no_main]
+
+use std::pin::pin;
+
+use arbitrary::Arbitrary;
+use futures::future::{join3, select};
+use libfuzzer_sys::fuzz_target;
+use weir_fuzz::{ignore, say};
+use weir_nbd::{Catalog, negotiate};
+use weir_world::World;
+
+#[derive(Arbitrary, Debug)]
+enum Utterance<'a> {
+    Flags(u8),
+    Option { number: u8, body: &'a [u8] },
+    Noise(&'a [u8]),
+}
+
+struct OneDisk;
+
+impl Catalog for OneDisk {
+    type Export = String;
+
+    async fn names(&self) -> Vec<String> {
+        vec!["d".into()]
+    }
+
+    async fn find(&self, name: &str) -> Option<(String, u64)> {
+        (name == "d").then(|| (name.into(), 1 << 20))
+    }
+}
+
+fuzz_target!(|script: Vec<Utterance>| {
+    let mut bytes = Vec::new();
+    for utterance in script {
+        match utterance {
+            Utterance::Flags(flags) => bytes.extend([0, 0, 0, flags]),
+            Utterance::Option { number, body } => {
+                bytes.extend(
+                    [b"IHAVEOPT\0\0\0", &[number][..], &(body.len() as u32).to_be_bytes(), body].concat(),
+                );
+            }
+            Utterance::Noise(noise) => bytes.extend(noise),
+        }
+    }
+    // Enough to complete any option that was begun, and then to be no option.
+    bytes.resize(bytes.len() + (17 << 10), 0);
+
+    let world = World::new(0);
+    let host = world.host();
+    let listener = host.listen("test:1").unwrap();
+    let client = world.block_on(host.connect("test:1")).unwrap();
+    let server = async {
+        if let Ok(session) = negotiate(listener.accept().await.unwrap(), &OneDisk).await {
+            assert_eq!(session.export, "d");
+            assert!(session.dialect.structured_replies || !session.dialect.block_status);
+        }
+    };
+    let client = join3(say(&*client, &bytes), ignore(client.clone()), std::future::pending::<()>());
+    world.block_on(select(pin!(server), pin!(client)));
+});
