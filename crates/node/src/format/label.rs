@@ -1,0 +1,81 @@
+//! The label at the start of the journal and of each spindle. It is kept twice, in separate sectors.
+
+use bytes::{Buf, BufMut, Bytes, BytesMut};
+use weir_core::{DiskId, ReignId, Stamp, StoreId, checksum};
+
+use crate::StartError;
+
+const MAGIC: &[u8; 8] = b"WEIRNODE";
+const VERSION: u32 = 1;
+const SECTOR_BYTES: usize = 512;
+pub const LABEL_BYTES: usize = 2 * SECTOR_BYTES;
+
+/// The sizes from which every offset follows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Shape {
+    pub capacity_bytes: u64,
+    pub flash_bytes: u64,
+    pub spindles: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Label {
+    pub disk: DiskId,
+    pub shape: Shape,
+    /// None on the journal.
+    pub spindle: Option<u32>,
+    /// None on spindles.
+    pub seen: Option<Stamp>,
+}
+
+impl Label {
+    pub fn encode(&self) -> Bytes {
+        let mut sector = BytesMut::with_capacity(LABEL_BYTES);
+        sector.put_slice(MAGIC);
+        sector.put_u32_le(VERSION);
+        sector.put_u64_le(self.disk.0);
+        sector.put_u64_le(self.shape.capacity_bytes);
+        sector.put_u64_le(self.shape.flash_bytes);
+        sector.put_u32_le(self.shape.spindles);
+        sector.put_u32_le(self.spindle.unwrap_or(u32::MAX));
+        if let Some(seen) = self.seen {
+            sector.put_u8(1);
+            sector.put_u64_le(seen.store.0);
+            sector.put_u64_le(seen.revision);
+            sector.put_u64_le(seen.reign.0);
+        }
+        sector.resize(SECTOR_BYTES - 4, 0);
+        sector.put_u32_le(checksum(&sector));
+        sector.repeat(2).into()
+    }
+
+    /// The newer of the copies that are intact.
+    pub fn decode(bytes: &[u8]) -> Result<Option<Label>, StartError> {
+        let copies = bytes.chunks_exact(SECTOR_BYTES).filter_map(Self::decode_copy);
+        let copies: Vec<_> = copies.collect::<Result<_, _>>()?;
+        Ok(copies.into_iter().max_by_key(|label| label.seen.map(|seen| seen.revision)))
+    }
+
+    fn decode_copy(sector: &[u8]) -> Option<Result<Label, StartError>> {
+        let (body, mut sum) = sector.split_at(SECTOR_BYTES - 4);
+        let mut fields = body.strip_prefix(MAGIC).filter(|_| sum.get_u32_le() == checksum(body))?;
+        let version = fields.get_u32_le();
+        if version != VERSION {
+            return Some(Err(StartError::Format(version)));
+        }
+        Some(Ok(Label {
+            disk: DiskId(fields.get_u64_le()),
+            shape: Shape {
+                capacity_bytes: fields.get_u64_le(),
+                flash_bytes: fields.get_u64_le(),
+                spindles: fields.get_u32_le(),
+            },
+            spindle: Some(fields.get_u32_le()).filter(|&spindle| spindle != u32::MAX),
+            seen: (fields.get_u8() == 1).then(|| Stamp {
+                store: StoreId(fields.get_u64_le()),
+                revision: fields.get_u64_le(),
+                reign: ReignId(fields.get_u64_le()),
+            }),
+        }))
+    }
+}

@@ -1,0 +1,13 @@
+//! The bytes on a node's disks, as `docs/formats/node.md` describes them.
+
+mod binding;
+mod label;
+mod row;
+mod sizes;
+#[cfg(test)]
+mod tests;
+
+pub use binding::{Binding, CELL_BYTES};
+pub use label::{LABEL_BYTES, Label, Shape};
+pub use row::{ROW_BYTES, Row};
+pub use sizes::{PAGE_BYTES, Sizes};

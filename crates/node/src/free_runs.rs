@@ -1,0 +1,101 @@
+//! Free space as runs of units, found by place or by size. Spindles and the cache both allocate from one.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+#[derive(Default)]
+pub struct FreeRuns {
+    by_start: BTreeMap<u32, u32>,
+    by_size: BTreeSet<(u32, u32)>,
+    total: u32,
+}
+
+impl FreeRuns {
+    pub fn new(units: u32) -> Self {
+        let mut free = Self::default();
+        free.insert(0..units);
+        free
+    }
+
+    pub fn total(&self) -> u32 {
+        self.total
+    }
+
+    pub fn longest(&self) -> u32 {
+        self.by_size.last().map_or(0, |&(size, _)| size)
+    }
+
+    /// Takes `units` from the smallest run that has them, or else all of the longest run. Space that has
+    /// never been used is one long run, so it goes last, and a sparse file stays small.
+    pub fn take(&mut self, units: u32) -> Range<u32> {
+        let best = self.by_size.range((units, 0)..).next().or(self.by_size.last());
+        let taken = best.map_or(0..0, |&(size, start)| start..start + size.min(units));
+        self.claim(taken.clone());
+        taken
+    }
+
+    /// Takes exactly `run`, if all of it is free.
+    pub fn claim(&mut self, run: Range<u32>) -> bool {
+        match self.by_start.range(..=run.start).next_back() {
+            _ if run.is_empty() => true,
+            Some((&start, &end)) if end >= run.end => {
+                self.remove(start..end);
+                self.insert(start..run.start);
+                self.insert(run.end..end);
+                true
+            }
+            _ => false,
+        }
+    }
+
+    pub fn give_back(&mut self, mut run: Range<u32>) {
+        if run.is_empty() {
+            return;
+        }
+        if let Some((&start, &end)) = self.by_start.range(..run.end).next_back() {
+            assert!(end <= run.start, "{run:?} is freed twice");
+            if end == run.start {
+                self.remove(start..end);
+                run.start = start;
+            }
+        }
+        if let Some(&end) = self.by_start.get(&run.end) {
+            self.remove(run.end..end);
+            run.end = end;
+        }
+        self.insert(run);
+    }
+
+    fn insert(&mut self, run: Range<u32>) {
+        if !run.is_empty() {
+            self.by_start.insert(run.start, run.end);
+            self.by_size.insert((run.end - run.start, run.start));
+            self.total += run.end - run.start;
+        }
+    }
+
+    fn remove(&mut self, run: Range<u32>) {
+        self.by_start.remove(&run.start);
+        self.by_size.remove(&(run.end - run.start, run.start));
+        self.total -= run.end - run.start;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn holes_are_filled_before_fresh_space_and_merge_when_freed() {
+        let mut free = FreeRuns::new(100);
+        let runs = [10, 10, 10].map(|units| free.take(units));
+        free.give_back(runs[1].clone());
+        assert_eq!(free.take(4), 10..14);
+        assert!(!free.claim(13..15));
+        assert_eq!(free.take(90), 30..100);
+        for run in [0..10, 30..100, 20..30, 10..14] {
+            free.give_back(run);
+        }
+        assert_eq!(free.longest(), 100);
+    }
+}
