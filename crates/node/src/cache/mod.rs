@@ -1,0 +1,245 @@
+//! What deserves a place on flash. No I/O.
+//!
+//! Gateways count heat; the cache only remembers each entry's last and lets it fade. Free room is given to
+//! anyone. After that a miss must be more than twice as hot as what it would evict, and promotions are
+//! rationed, which is what keeps a working set larger than flash from churning.
+//!
+//! The cache may be wrong about what a cell holds. That costs a read from the spindle, and nothing else.
+
+mod index;
+#[cfg(test)]
+mod tests;
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::Duration;
+
+pub use index::Run;
+use index::{Index, Key, MAX_RUN_SLOTS};
+use rand::Rng;
+use rand::rngs::SmallRng;
+use smallvec::SmallVec;
+use weir_core::{Heat, PieceId};
+use weir_host::Instant;
+
+/// The victim is the coldest of this many, drawn at random.
+const SAMPLES: usize = 5;
+const READS_PER_PROMOTION: u32 = 10;
+/// Budget that was not needed is saved up to here, for when a dead node's readers arrive all at once.
+const MAX_SAVED_PROMOTIONS: u32 = 2000;
+const MAX_DEMOTED: usize = 8192;
+/// Bounds the memory of data on its way to the cache.
+const MAX_FILLING_SLOTS: u32 = 8192;
+/// The index is bounded, at about 64 bytes a run: 12 MiB for each 50 GB of flash, and at least this.
+const MIN_RUN_LIMIT: u32 = 1 << 20;
+const CELLS_PER_RUN_LIMIT: u32 = 64;
+/// Heat is dated in units of 2^24 ns, which wrap after two years.
+const TICK_SHIFT: u32 = 24;
+/// Until the controller has said.
+const ASSUMED_HALF_LIFE: Duration = Duration::from_secs(60);
+
+pub type Reserved = SmallVec<[Run; 2]>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Motive {
+    /// A client's read missed.
+    Miss,
+    /// The slots were on flash before they were rewritten, moved or lost.
+    Carried,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Found {
+    Ready { cell: u32, slots: u32 },
+    Filling,
+    Nothing,
+}
+
+pub struct Cache {
+    index: Index,
+    cells: u32,
+    rng: SmallRng,
+    half_life_ticks: u32,
+    /// Reads that have not yet paid for a promotion.
+    budget: u32,
+    demoted: VecDeque<Key>,
+    filling_slots: u32,
+}
+
+fn ticks(now: Instant) -> u32 {
+    (now.0 >> TICK_SHIFT) as u32
+}
+
+impl Cache {
+    pub fn new(cells: u32, rng: SmallRng) -> Self {
+        let (half_life_ticks, budget, demoted, filling_slots) = Default::default();
+        let index = Index::new(cells);
+        let mut cache = Self { index, cells, rng, half_life_ticks, budget, demoted, filling_slots };
+        cache.set_half_life(ASSUMED_HALF_LIFE);
+        cache
+    }
+
+    pub fn set_half_life(&mut self, half_life: Duration) {
+        self.half_life_ticks = (half_life.as_nanos() >> TICK_SHIFT).clamp(1, u32::MAX.into()) as u32;
+    }
+
+    pub fn cached_slots(&self) -> u32 {
+        self.cells - self.index.free_cells()
+    }
+
+    pub fn count_client_read(&mut self) {
+        self.budget = (self.budget + 1).min(MAX_SAVED_PROMOTIONS * READS_PER_PROMOTION);
+    }
+
+    /// Looks for a slot and those that follow it, and notes their heat if the reader knows it.
+    pub fn find(&mut self, piece: PieceId, index: u32, heat: Option<Heat>, now: Instant) -> Found {
+        let Some(run) = self.index.run_at(piece, index) else { return Found::Nothing };
+        if let Some(heat) = heat {
+            (run.heat, run.heated_at) = (heat, ticks(now));
+        }
+        match run.filling {
+            true => Found::Filling,
+            false => Found::Ready { cell: run.cell + (index - run.first), slots: run.end() - index },
+        }
+    }
+
+    /// Reserves cells for all of `wanted` that is not here yet, or for none of it. The ranges do not overlap.
+    /// Each run must be passed to [`Cache::filled`].
+    pub fn admit(
+        &mut self,
+        piece: PieceId,
+        wanted: &[Range<u32>],
+        heat: Heat,
+        motive: Motive,
+        now: Instant,
+    ) -> Reserved {
+        let missing = self.missing(piece, wanted);
+        let slots: u32 = missing.iter().map(|range| range.end - range.start).sum();
+        let mut reserved = Reserved::new();
+        if slots == 0
+            || self.filling_slots + slots > MAX_FILLING_SLOTS
+            || !self.make_room(slots, heat, motive, now)
+        {
+            return reserved;
+        }
+        for Range { start: mut first, end } in missing {
+            while first < end {
+                let slots = (end - first).min(MAX_RUN_SLOTS) as u8;
+                let like = Run { piece, first, cell: 0, slots, filling: true, heat, heated_at: ticks(now) };
+                let run = self.index.place(like);
+                first = run.end();
+                reserved.push(run);
+            }
+        }
+        self.filling_slots += slots;
+        reserved
+    }
+
+    /// Ends the filling of whatever is left of a reserved run.
+    pub fn filled(&mut self, reserved: Run, written: bool) {
+        self.filling_slots -= u32::from(reserved.slots);
+        for left in self.index.overlapping(reserved.piece, reserved.first..reserved.end()) {
+            if left.cell.wrapping_sub(left.first) != reserved.cell.wrapping_sub(reserved.first) {
+                continue; // dropped and admitted again since
+            } else if !written {
+                self.forget(left.piece, left.first..left.end());
+            } else if let Some(run) = self.index.run_at(left.piece, left.first) {
+                run.filling = false;
+            }
+        }
+    }
+
+    pub fn forget(&mut self, piece: PieceId, slots: Range<u32>) {
+        self.index.remove(piece, slots);
+    }
+
+    /// Lists a piece's slots with their heat, and makes them the first to be evicted.
+    pub fn take_heat(&mut self, piece: PieceId, now: Instant) -> Vec<(u32, Heat)> {
+        let mut taken = Vec::new();
+        for run in self.index.overlapping(piece, 0..u32::MAX) {
+            // Having a place is worth passing on, even when its heat has faded.
+            let heat = self.heat_of(&run, now).max(Heat(1));
+            taken.extend((run.first..run.end()).map(|index| (index, heat)));
+            self.find(piece, run.first, Some(Heat::COLD), now);
+            if self.demoted.len() == MAX_DEMOTED {
+                self.demoted.pop_front();
+            }
+            self.demoted.push_back(run.key());
+        }
+        taken
+    }
+
+    fn heat_of(&self, run: &Run, now: Instant) -> Heat {
+        let halvings = ticks(now).wrapping_sub(run.heated_at) / self.half_life_ticks;
+        Heat(run.heat.0.checked_shr(halvings).unwrap_or(0))
+    }
+
+    fn missing(&self, piece: PieceId, wanted: &[Range<u32>]) -> SmallVec<[Range<u32>; 4]> {
+        let mut missing = SmallVec::new();
+        for range in wanted {
+            let mut next = range.start;
+            for run in self.index.overlapping(piece, range.clone()) {
+                missing.push(next..run.first);
+                next = run.end();
+            }
+            missing.push(next..range.end);
+        }
+        missing.retain(|range: &mut Range<u32>| range.start < range.end);
+        missing
+    }
+
+    /// Evicts enough, or nothing.
+    fn make_room(&mut self, slots: u32, heat: Heat, motive: Motive, now: Instant) -> bool {
+        let run_limit = MIN_RUN_LIMIT.max(self.cells / CELLS_PER_RUN_LIMIT) as usize;
+        let mut room = if self.index.runs().len() < run_limit { self.index.free_cells() } else { 0 };
+        if room >= slots {
+            return true;
+        }
+        let price =
+            if motive == Motive::Miss { READS_PER_PROMOTION * slots.div_ceil(MAX_RUN_SLOTS) } else { 0 };
+        if self.budget < price {
+            return false;
+        }
+        let beats = |victim: Heat| match motive {
+            Motive::Miss => u32::from(heat.0) > 2 * u32::from(victim.0) + 2,
+            Motive::Carried => heat > victim,
+        };
+        if !beats(Heat::COLD) {
+            return false;
+        }
+        let mut victims = SmallVec::<[Run; 4]>::new();
+        while room < slots {
+            let victim = self.next_demoted().or_else(|| self.sample(&victims, now));
+            let Some(victim) = victim.filter(|victim| beats(self.heat_of(victim, now))) else { return false };
+            if victims.iter().all(|chosen| chosen.key() != victim.key()) {
+                room += u32::from(victim.slots);
+                victims.push(victim);
+            }
+        }
+        victims.iter().for_each(|victim| self.forget(victim.piece, victim.first..victim.end()));
+        self.budget -= price;
+        true
+    }
+
+    /// Skips those that have gone, or have been read again.
+    fn next_demoted(&mut self) -> Option<Run> {
+        while let Some((piece, first)) = self.demoted.pop_front() {
+            if let Some(run) =
+                self.index.run_at(piece, first).filter(|run| run.heat == Heat::COLD && !run.filling)
+            {
+                return Some(*run);
+            }
+        }
+        None
+    }
+
+    fn sample(&mut self, chosen: &[Run], now: Instant) -> Option<Run> {
+        let runs = self.index.runs();
+        if runs.is_empty() {
+            return None;
+        }
+        let drawn: [_; SAMPLES] = std::array::from_fn(|_| runs[self.rng.random_range(0..runs.len())]);
+        let is_eligible = |run: &Run| !run.filling && chosen.iter().all(|other| other.key() != run.key());
+        drawn.into_iter().filter(is_eligible).min_by_key(|run| self.heat_of(run, now))
+    }
+}
