@@ -5,6 +5,8 @@ use std::io;
 use weir_core::Labels;
 use weir_core::slot::SLOT_BYTES;
 
+use crate::format::Shape;
+
 #[derive(Clone, Debug)]
 pub struct Config {
     pub name: String,
@@ -24,6 +26,21 @@ pub struct Config {
     pub throttle: bool,
 }
 
+impl Config {
+    pub(crate) fn shape(&self) -> Result<Shape, StartError> {
+        if self.controllers.is_empty() {
+            return Err(StartError::Config("a node needs the address of a controller".into()));
+        } else if self.flash_iops == 0 || self.flash_bandwidth == 0 {
+            return Err(StartError::Config("flash needs a request rate and a bandwidth above zero".into()));
+        }
+        Ok(Shape {
+            capacity_bytes: self.capacity_bytes,
+            flash_bytes: self.flash_bytes,
+            spindles: self.spindles,
+        })
+    }
+}
+
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
     #[error("{0}")]
@@ -37,6 +54,8 @@ pub enum StartError {
          bytes of flash: start the node with those sizes, or drain it and empty them"
     )]
     Resized { capacity_bytes: u64, flash_bytes: u64, spindles: u32 },
+    #[error("the directories are in format {0}, which this release cannot read")]
+    Format(u32),
 }
 
 /// The part of a slow tier that pieces may fill: a whole number of slots. The rest is for the spindles'

@@ -1,13 +1,58 @@
-//! The node: keeps pieces of extents in two capped, throttled directories.
+//! The node: keeps pieces of extents in two capped, throttled directories. It knows nothing of volumes.
+//!
+//! | Module | Holds |
+//! |---|---|
+//! | `format` | The bytes on disk |
+//! | `device` | The stand-in disks and their schedulers |
+//! | `catalog` | Pieces, their space and the journal's cells. Pure |
+//! | `cache` | What is promoted to flash. Pure |
+//! | `store` | The I/O around those two: commit, drain, read, recovery |
 
+mod cache;
+mod catalog;
 mod config;
+mod device;
+mod format;
+mod free_runs;
+mod heartbeat;
+mod jobs;
+mod serve;
+mod store;
 
+use std::cell::RefCell;
 use std::convert::Infallible;
 use std::rc::Rc;
+use std::time::Duration;
 
 pub use config::{Config, StartError, usable_bytes};
 use weir_host::Host;
 use weir_host::disk::Directory;
+use weir_jobs::Jobs;
+use weir_wire::rpc;
+
+use crate::device::Devices;
+use crate::format::Sizes;
+use crate::jobs::JobQueue;
+use crate::store::{Directories, OpenError, Store};
+
+/// Long enough for a heartbeat or two to report the trouble.
+const RECOVERY_PAUSE: Duration = Duration::from_secs(1);
+
+struct Node {
+    host: Host,
+    config: Config,
+    devices: Rc<Devices>,
+    /// Replaced, under a new incarnation, after a disk has failed.
+    store: RefCell<Rc<Store>>,
+    jobs: Jobs,
+    job_queue: JobQueue,
+}
+
+impl Node {
+    fn store(&self) -> Rc<Store> {
+        self.store.borrow().clone()
+    }
+}
 
 /// Serves until the process ends.
 pub async fn run(
@@ -16,8 +61,41 @@ pub async fn run(
     slow: Rc<dyn Directory>,
     flash: Rc<dyn Directory>,
 ) -> Result<Infallible, StartError> {
-    let _files = (slow.open("spindle-0")?, flash.open("journal")?);
-    let _listener =
-        host.listen(&config.listen).map_err(|error| StartError::Listen { address: config.listen, error })?;
-    std::future::pending().await
+    let sizes = Sizes::of(config.shape()?)?;
+    let listener = host
+        .listen(&config.listen)
+        .map_err(|error| StartError::Listen { address: config.listen.clone(), error })?;
+    let (directories, devices) = (Directories { slow, flash }, Rc::new(Devices::new(&host, &config)));
+    let store = loop {
+        match Store::open(&host, sizes, &directories, devices.clone()).await {
+            Ok(store) => break RefCell::new(store),
+            Err(OpenError::Refused(error)) => return Err(error),
+            Err(error) => tracing::error!(%error, "cannot open the store yet"),
+        }
+        host.sleep(RECOVERY_PAUSE).await;
+    };
+
+    let (jobs, job_queue) = (Jobs::new(&host), JobQueue::new(&host));
+    let node = Rc::new(Node { host: host.clone(), config, devices, store, jobs, job_queue });
+    let serving = node.clone();
+    let _server =
+        host.spawn_scoped(rpc::serve(host.clone(), listener, move |call, slots| serving.handle(call, slots)));
+    let _heartbeat = host.spawn_scoped(heartbeat::beat_for_ever(node.clone()));
+    loop {
+        let store = node.store();
+        tracing::info!(disk = %store.disk, incarnation = %store.incarnation, "serving");
+        let _background = store.start();
+        store.stopped().await;
+        node.store.replace(recover(&host, &store, &directories).await);
+    }
+}
+
+async fn recover(host: &Host, failed: &Store, directories: &Directories) -> Rc<Store> {
+    loop {
+        host.sleep(RECOVERY_PAUSE).await;
+        match failed.reopen(directories).await {
+            Ok(store) => return store,
+            Err(error) => tracing::debug!(%error, "the disks are still failing"),
+        }
+    }
 }

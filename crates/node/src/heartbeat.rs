@@ -1,0 +1,109 @@
+//! Tells the controller that the node is alive, and how it is doing.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use weir_host::Instant;
+use weir_wire::Controllers;
+use weir_wire::control::{Heartbeat, NodeProfile, PULSE};
+use weir_wire::status::{Counters, NodeLoad};
+
+use crate::store::Store;
+use crate::{Node, usable_bytes};
+
+/// A controller that takes longer is passed over for the next.
+const ANSWER_LIMIT: Duration = Duration::from_millis(500);
+/// While the node is not reconciled, or no controller answers, it asks this often for a while.
+const EAGER_PULSE: Duration = Duration::from_millis(50);
+const EAGER_BEATS: u32 = 40;
+const MAX_DAMAGED: usize = 4096;
+const LOAD_WINDOW: Duration = Duration::from_secs(2);
+
+pub async fn beat_for_ever(node: Rc<Node>) {
+    let (host, config) = (&node.host, &node.config);
+    let controllers = Controllers::new(host, &config.controllers);
+    let profile = NodeProfile {
+        name: config.name.clone(),
+        address: config.advertise.clone(),
+        labels: config.labels.clone(),
+        capacity_bytes: config.capacity_bytes,
+        usable_bytes: usable_bytes(config.capacity_bytes),
+        flash_bytes: config.flash_bytes,
+        spindles: config.spindles,
+    };
+    let (mut earlier, mut rates) = (Reading::of(&node, &node.store()), NodeLoad::default());
+    let (mut setbacks, mut complaint) = (0, None);
+    loop {
+        let store = node.store();
+        let reading = Reading::of(&node, &store);
+        if reading.at - earlier.at >= LOAD_WINDOW {
+            (rates, earlier) = (reading.rates_since(&earlier), reading);
+        }
+        let heartbeat = Heartbeat {
+            profile: profile.clone(),
+            disk: store.disk,
+            incarnation: store.incarnation,
+            seen: store.seen(),
+            counters: reading.counters,
+            load: NodeLoad {
+                cached_bytes: store.cached_bytes(),
+                undrained_bytes: store.undrained_bytes(),
+                ..rates
+            },
+            damaged: store.damaged(MAX_DAMAGED),
+            trouble: store.trouble(),
+        };
+
+        let mut answered = false;
+        match controllers.try_each(&heartbeat, ANSWER_LIMIT).await {
+            Ok(Ok(welcome)) => {
+                store.welcome(welcome, heartbeat.seen);
+                (answered, complaint) = (true, None);
+            }
+            Ok(Err(refusal)) if complaint.as_ref() != Some(&refusal) => {
+                tracing::error!(%refusal, "the controller refuses this node");
+                complaint = Some(refusal);
+            }
+            Ok(Err(_)) => {}
+            Err(unreachable) => tracing::debug!(%unreachable),
+        }
+        setbacks = if answered && store.is_reconciled() { 0 } else { (setbacks + 1).min(EAGER_BEATS) };
+        host.sleep_until(reading.at + if (1..EAGER_BEATS).contains(&setbacks) { EAGER_PULSE } else { PULSE })
+            .await;
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Reading {
+    at: Instant,
+    counters: Counters,
+    flash_busy: Duration,
+    /// The mean over the spindles.
+    spindle_busy: Duration,
+}
+
+impl Reading {
+    fn of(node: &Node, store: &Store) -> Self {
+        let spindles = &node.devices.spindles;
+        Self {
+            at: node.host.now(),
+            counters: store.counters(),
+            flash_busy: node.devices.flash.busy(),
+            spindle_busy: spindles.iter().map(|spindle| spindle.busy()).sum::<Duration>()
+                / spindles.len() as u32,
+        }
+    }
+
+    fn rates_since(&self, earlier: &Reading) -> NodeLoad {
+        let (window, counted) = (self.at - earlier.at, self.counters.since(earlier.counters));
+        let reads = (counted.flash_hits + counted.flash_misses) as f32;
+        NodeLoad {
+            reads_per_second: reads / window.as_secs_f32(),
+            flash_hit_ratio: counted.flash_hits as f32 / reads.max(1.0),
+            promoted_bytes_per_second: counted.promoted_bytes as f32 / window.as_secs_f32(),
+            flash_busy_share: (self.flash_busy - earlier.flash_busy).div_duration_f32(window).min(1.0),
+            spindle_busy_share: (self.spindle_busy - earlier.spindle_busy).div_duration_f32(window).min(1.0),
+            ..NodeLoad::default()
+        }
+    }
+}

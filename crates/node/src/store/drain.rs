@@ -1,0 +1,109 @@
+//! Moves slots from the journal to the spindles: one task for each spindle, and one sync for several pieces.
+//!
+//! The order is data, sync, row, commit, and only then are the cells free. A crash at any point leaves each
+//! slot in at least one place that the table knows.
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::io;
+use std::rc::Rc;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use weir_core::PieceId;
+use weir_core::slot;
+use weir_host::Signal;
+use weir_wire::node::Class;
+
+use super::fetch::Plan;
+use super::files::persist;
+use super::{Store, Writing};
+use crate::catalog::{Piece, Span};
+
+/// A round's cells stay in use until its last write ends, so it is kept short.
+const MAX_ROUND_PIECES: usize = 6;
+const MAX_ROUND_SLOTS: u32 = 1024;
+
+/// A piece is in at most one, and only while it has slots in the journal.
+#[derive(Default)]
+pub struct DrainQueue {
+    pieces: RefCell<VecDeque<PieceId>>,
+    grew: Signal,
+}
+
+struct Move {
+    from: Plan,
+    to: Span,
+    writing: Writing,
+}
+
+impl Store {
+    /// Hands the pieces that the journal has chosen to their spindles.
+    pub(super) fn dispatch_drains(&self) {
+        let mut catalog = self.catalog.borrow_mut();
+        for id in catalog.journal.take_due() {
+            if let Some(piece) = catalog.piece(id).filter(|piece| piece.drained < piece.length) {
+                let queue = &self.drains[usize::from(piece.span_at(piece.drained).spindle)];
+                queue.pieces.borrow_mut().push_back(id);
+                queue.grew.raise();
+            }
+        }
+    }
+
+    pub(super) async fn drain_for_ever(self: Rc<Self>, spindle: usize) {
+        let queue = &self.drains[spindle];
+        loop {
+            let round = queue
+                .grew
+                .until_some(|| Some(self.next_round(queue)).filter(|round| !round.is_empty()))
+                .await;
+            if let Err(error) = self.drain(spindle, round).await {
+                return self.files.health.fail(&error);
+            }
+        }
+    }
+
+    fn next_round(self: &Rc<Self>, queue: &DrainQueue) -> Vec<Move> {
+        let (mut catalog, mut round, mut slots) = (self.catalog.borrow_mut(), Vec::new(), 0);
+        while round.len() < MAX_ROUND_PIECES
+            && slots < MAX_ROUND_SLOTS
+            && let Some(id) = queue.pieces.borrow_mut().pop_front()
+        {
+            let undrained = |piece: &Piece| {
+                piece.spans_of(piece.drained..piece.length.min(piece.drained + MAX_ROUND_SLOTS)).next()
+            };
+            let Some(to) = catalog.piece(id).and_then(undrained) else { continue };
+            let mut from = Plan::starting_at(id, to.first);
+            catalog.journal.entries(id).take(to.slots as usize).for_each(|entry| from.push_entry(*entry));
+            slots += to.slots;
+            round.push(Move { from, to, writing: self.start_writing(id) });
+        }
+        round
+    }
+
+    async fn drain(self: &Rc<Self>, spindle: usize, round: Vec<Move>) -> io::Result<()> {
+        let written = join_all(round.into_iter().map(|step| self.write_out(step))).await;
+        let written = written.into_iter().collect::<io::Result<Vec<_>>>()?;
+        self.files.sync_slow(spindle).await?;
+        for (from, slots) in written {
+            let entries = self.catalog.borrow_mut().drained(from.piece, from.slots.clone(), self.host.now());
+            // In the same step, so that no read finds a warm slot on neither part of flash.
+            let heat: Vec<_> = entries.iter().map(|entry| entry.heat).collect();
+            self.carry_heat(from.piece, from.slots.start, &slots, &heat);
+        }
+        self.dispatch_drains();
+        self.commits.ask();
+        Ok(())
+    }
+
+    /// A damaged slot is written as it is, and goes on failing its checksum.
+    async fn write_out(&self, Move { from, to, writing }: Move) -> io::Result<(Plan, Bytes)> {
+        let slots = persist(|| self.fetch(&from, Class::Drain)).await?.freeze();
+        if let Some(nth) = slot::first_damaged(&slots) {
+            self.catalog.borrow_mut().mark_damaged(from.piece, to.first + nth as u32);
+        }
+        self.write_span(from.piece, to, &slots, Class::Drain).await?;
+        drop(writing);
+        Ok((from, slots))
+    }
+}

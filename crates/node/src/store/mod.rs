@@ -1,0 +1,219 @@
+//! The open store: one incarnation's I/O around the [`Catalog`] and the [`Cache`].
+//!
+//! What a reply vouches for has been synced. After a write or a sync fails the store writes nothing more,
+//! though it still serves what passes its checksum, and the node replaces it with a recovered one.
+
+mod append;
+mod commit;
+mod drain;
+mod fetch;
+mod files;
+mod promote;
+mod put;
+mod read;
+mod recover;
+mod scrub;
+mod settle;
+
+use std::cell::{Cell, RefCell};
+use std::io;
+use std::rc::Rc;
+use std::time::Duration;
+
+pub use append::Appender;
+pub use files::Directories;
+pub use recover::OpenError;
+use rustc_hash::FxHashMap;
+use weir_core::slot::{self, SLOT_BYTES, bytes_of};
+use weir_core::{DiskId, Heat, Incarnation, PieceId, Stamp};
+use weir_host::{Host, Signal, Task};
+use weir_wire::control::Welcome;
+use weir_wire::node::{MAX_CALL_SLOTS, NodeError};
+use weir_wire::status::Counters;
+
+use self::commit::Commits;
+use self::drain::DrainQueue;
+use self::files::Files;
+use crate::cache::Cache;
+use crate::catalog::Catalog;
+use crate::format::{Binding, Sizes};
+
+/// How often work that nobody waits for is looked for.
+const TIDY_EVERY: Duration = Duration::from_secs(3);
+/// A slot is drained after about this long, even if the journal has room to spare.
+const MAX_JOURNAL_AGE: Duration = Duration::from_secs(10);
+/// Beyond this many slots in reads, or in puts, under way, the node says that it is busy.
+const MAX_PENDING_SLOTS: u32 = 32 << 10;
+
+pub struct Store {
+    host: Host,
+    sizes: Sizes,
+    pub disk: DiskId,
+    pub incarnation: Incarnation,
+    files: Files,
+    catalog: RefCell<Catalog>,
+    cache: RefCell<Cache>,
+    commits: Commits,
+    drains: Vec<DrainQueue>,
+    /// How many writes to the spindles each piece has under way. Its space is not reused until they end.
+    writing: RefCell<FxHashMap<PieceId, u32>>,
+    written: Signal,
+    cache_filled: Signal,
+    pending_reads: Pending,
+    pending_puts: Pending,
+    seen: Cell<Option<Stamp>>,
+    reconciled: Cell<bool>,
+    counters: RefCell<Counters>,
+}
+
+impl Store {
+    /// Starts the background work, which lasts as long as the tasks are kept.
+    pub fn start(self: &Rc<Self>) -> Vec<Task> {
+        let mut tasks = vec![
+            self.host.spawn_scoped(self.clone().commit_for_ever()),
+            self.host.spawn_scoped(self.clone().tidy()),
+        ];
+        let spindles = 0..self.drains.len();
+        tasks.extend(spindles.map(|spindle| self.host.spawn_scoped(self.clone().drain_for_ever(spindle))));
+        tasks
+    }
+
+    pub fn trouble(&self) -> Option<String> {
+        self.files.health.trouble()
+    }
+
+    /// Returns once the store has failed, has told all who waited, and has no write under way.
+    pub async fn stopped(&self) {
+        self.files.health.stopped().await;
+        self.refuse_staged();
+    }
+
+    pub fn seen(&self) -> Option<Stamp> {
+        self.seen.get()
+    }
+
+    pub fn is_reconciled(&self) -> bool {
+        self.reconciled.get()
+    }
+
+    /// Takes the answer to a heartbeat that was sent when `seen` was the newest stamp. Calls that have arrived
+    /// since may have brought a newer one, which is nothing against the answer.
+    pub fn welcome(&self, welcome: Welcome, seen: Option<Stamp>) {
+        if seen.is_none_or(|seen| welcome.stamp.follows(seen)) {
+            let _ = self.see(welcome.stamp);
+            self.cache.borrow_mut().set_half_life(welcome.settings.heat_half_life);
+            self.reconciled.set(self.reconciled.get() || welcome.reconciled);
+        }
+    }
+
+    pub fn counters(&self) -> Counters {
+        let (slow_written_bytes, flash_written_bytes) = self.files.written_bytes();
+        Counters { slow_written_bytes, flash_written_bytes, ..*self.counters.borrow() }
+    }
+
+    pub fn cached_bytes(&self) -> u64 {
+        bytes_of(self.cache.borrow().cached_slots())
+    }
+
+    pub fn undrained_bytes(&self) -> u64 {
+        bytes_of(self.catalog.borrow().journal.undrained_slots())
+    }
+
+    pub fn damaged(&self, limit: usize) -> Vec<PieceId> {
+        self.catalog.borrow().damaged().iter().copied().take(limit).collect()
+    }
+
+    fn binding(&self) -> Binding {
+        Binding(self.disk)
+    }
+
+    fn check_health(&self) -> Result<(), NodeError> {
+        if self.files.health.has_failed() { Err(NodeError::DiskFailed) } else { Ok(()) }
+    }
+
+    fn see(&self, stamp: Stamp) -> Result<(), NodeError> {
+        match self.seen.get() {
+            Some(seen) if !stamp.follows(seen) => return Err(NodeError::StaleStore),
+            Some(_) => {}
+            None => self.commits.ask_with_label(),
+        }
+        self.seen.set(Some(stamp));
+        Ok(())
+    }
+
+    /// Keeps the piece's space from being reused until the guard is dropped.
+    fn start_writing(self: &Rc<Self>, piece: PieceId) -> Writing {
+        *self.writing.borrow_mut().entry(piece).or_default() += 1;
+        Writing { store: self.clone(), piece }
+    }
+
+    async fn writes_ended(&self, piece: PieceId) {
+        self.written.until(|| !self.writing.borrow().contains_key(&piece)).await;
+    }
+
+    async fn tidy(self: Rc<Self>) {
+        loop {
+            self.catalog.borrow_mut().journal.drain_older_than(MAX_JOURNAL_AGE, self.host.now());
+            self.dispatch_drains();
+            if !self.stamp_is_saved() || self.catalog.borrow().has_changes() {
+                self.commits.ask_with_label();
+            }
+            self.host.sleep(TIDY_EVERY).await;
+        }
+    }
+}
+
+struct Writing {
+    store: Rc<Store>,
+    piece: PieceId,
+}
+
+impl Drop for Writing {
+    fn drop(&mut self) {
+        let mut writing = self.store.writing.borrow_mut();
+        let count = writing.entry(self.piece).or_insert(1);
+        *count -= 1;
+        if *count == 0 {
+            writing.remove(&self.piece);
+            self.store.written.raise();
+        }
+    }
+}
+
+/// A bound on the slots of calls under way.
+#[derive(Default)]
+struct Pending(Cell<u32>);
+
+impl Pending {
+    fn enter(&self, slots: u32) -> Result<(), NodeError> {
+        if self.0.get() >= MAX_PENDING_SLOTS {
+            return Err(NodeError::Busy);
+        }
+        self.0.set(self.0.get() + slots + 1);
+        Ok(())
+    }
+
+    fn leave(&self, slots: u32) {
+        self.0.set(self.0.get() - slots - 1);
+    }
+}
+
+/// Checks slots that have come over the network, and counts them.
+fn receive(at: u32, slots: &[u8], heat: &[Heat]) -> Result<u32, NodeError> {
+    let count = slot::count(slots);
+    if !slots.len().is_multiple_of(SLOT_BYTES)
+        || count > MAX_CALL_SLOTS
+        || at > slot::MAX_EXTENT_SLOTS
+        || !heat.is_empty() && heat.len() != count as usize
+    {
+        return Err(NodeError::Invalid);
+    }
+    match slot::first_damaged(slots) {
+        Some(nth) => Err(NodeError::Damaged { at: at + nth as u32 }),
+        None => Ok(count),
+    }
+}
+
+fn disk_failed(_: io::Error) -> NodeError {
+    NodeError::DiskFailed
+}

@@ -1,0 +1,88 @@
+//! Pieces that are made in one go. They bypass the journal, and enter the table only when all is synced.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::rc::Rc;
+
+use bytes::Bytes;
+use weir_core::PieceId;
+use weir_core::slot::{self, SLOT_BYTES};
+use weir_wire::node::{Class, NodeError, Put};
+
+use super::{Store, Writing, disk_failed, receive};
+use crate::catalog::{Span, Vacated};
+
+impl Store {
+    /// Decides at once, so that parts keep their order however their writes overtake each other.
+    pub fn put(
+        self: &Rc<Self>,
+        put: Put,
+        slots: Bytes,
+    ) -> impl Future<Output = Result<(), NodeError>> + use<> {
+        let (store, accepted) = (self.clone(), self.accept_put(&put, &slots));
+        async move {
+            let (spans, writing) = accepted?;
+            let written = store.write_part(&put, &slots, spans).await;
+            drop(writing);
+            store.pending_puts.leave(slot::count(&slots));
+            written.map_err(disk_failed)?;
+            if put.last { store.finish_put(put.piece, put.at + slot::count(&slots)).await } else { Ok(()) }
+        }
+    }
+
+    pub(super) async fn write_span(
+        &self,
+        piece: PieceId,
+        span: Span,
+        slots: &[u8],
+        class: Class,
+    ) -> io::Result<()> {
+        let bound = self.binding().bound(piece, span.first, slots).freeze();
+        self.files.write_slow(span.spindle.into(), class, self.sizes.slot_offset(span.start), bound).await
+    }
+
+    fn accept_put(self: &Rc<Self>, put: &Put, slots: &Bytes) -> Result<(Vec<Span>, Writing), NodeError> {
+        self.check_health()?;
+        let count = receive(put.at, slots, &put.heat)?;
+        self.pending_puts.enter(count)?;
+        let accepted = self.catalog.borrow_mut().accept_put(put, count);
+        let spans = accepted.inspect_err(|_| self.pending_puts.leave(count))?;
+        self.carry_heat(put.piece, put.at, slots, &put.heat);
+        Ok((spans, self.start_writing(put.piece)))
+    }
+
+    async fn write_part(&self, put: &Put, slots: &[u8], spans: Vec<Span>) -> io::Result<()> {
+        for span in spans {
+            let start = (span.first - put.at) as usize * SLOT_BYTES;
+            self.write_span(
+                put.piece,
+                span,
+                &slots[start..start + span.slots as usize * SLOT_BYTES],
+                put.class,
+            )
+            .await?;
+        }
+        Ok(())
+    }
+
+    async fn finish_put(&self, id: PieceId, length: u32) -> Result<(), NodeError> {
+        self.writes_ended(id).await;
+        let spindles: BTreeSet<_> = self
+            .catalog
+            .borrow()
+            .piece(id)
+            .iter()
+            .flat_map(|piece| piece.spans_of(0..length))
+            .map(|span| span.spindle)
+            .collect();
+        for spindle in spindles {
+            self.files.sync_slow(spindle.into()).await.map_err(disk_failed)?;
+        }
+        self.check_health()?;
+        let mut unused = Vacated::default();
+        self.catalog.borrow_mut().finish_put(id, length, &mut unused)?;
+        self.commit().await?;
+        self.catalog.borrow_mut().release(unused);
+        Ok(())
+    }
+}

@@ -1,0 +1,164 @@
+//! Opens a store from whatever the directories hold.
+//!
+//! What can be read is not necessarily durable: it may never have been synced, or its sync may have failed.
+//! So every row and cell that is kept is written again, and synced before anything is vouched for.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::io;
+use std::rc::Rc;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use weir_core::{DiskId, Incarnation};
+use weir_host::Host;
+use weir_wire::node::Class;
+
+use super::Store;
+use super::files::{Directories, Files, OnFlash, persist};
+use crate::StartError;
+use crate::cache::Cache;
+use crate::catalog::Catalog;
+use crate::device::Devices;
+use crate::format::{Binding, CELL_BYTES, LABEL_BYTES, Label, PAGE_BYTES, ROW_BYTES, Row, Shape, Sizes};
+
+const SCAN_ROWS: u32 = 32 << 10;
+const SCAN_CELLS: u32 = 256;
+
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    #[error(transparent)]
+    Refused(#[from] StartError),
+    /// Worth another try.
+    #[error("cannot read the disks: {0}")]
+    Unreadable(#[from] io::Error),
+}
+
+impl Store {
+    /// A store that cannot write still opens, in trouble, so that it can serve reads and say what is wrong.
+    pub async fn open(
+        host: &Host,
+        sizes: Sizes,
+        directories: &Directories,
+        devices: Rc<Devices>,
+    ) -> Result<Rc<Self>, OpenError> {
+        let files = Files::open(directories, devices).map_err(StartError::Files)?;
+        let label = Label::decode(&read_journal(&files, 0, LABEL_BYTES).await?)?;
+        if let Some(Shape { capacity_bytes, flash_bytes, spindles }) =
+            label.map(|label| label.shape).filter(|&shape| shape != sizes.shape)
+        {
+            return Err(StartError::Resized { capacity_bytes, flash_bytes, spindles }.into());
+        }
+        let store = Rc::new(Store {
+            host: host.clone(),
+            sizes,
+            // A new identity disowns all that is in the files, since it is part of every checksum.
+            disk: label.map_or_else(|| DiskId(host.random()), |label| label.disk),
+            incarnation: Incarnation(host.random()),
+            files,
+            catalog: RefCell::new(Catalog::new(&sizes)),
+            cache: RefCell::new(Cache::new(sizes.cache_cells, host.rng())),
+            commits: Default::default(),
+            drains: (0..sizes.shape.spindles).map(|_| Default::default()).collect(),
+            writing: Default::default(),
+            written: Default::default(),
+            cache_filled: Default::default(),
+            pending_reads: Default::default(),
+            pending_puts: Default::default(),
+            seen: Cell::new(label.and_then(|label| label.seen)),
+            reconciled: Cell::new(false),
+            counters: Default::default(),
+        });
+        if label.is_some() {
+            store.recover_rows().await?;
+            store.recover_cells().await?;
+        }
+        store.commits.ask_with_label();
+        store.commit_once().await;
+        // Only now that the rows of its old pieces are gone may a foreign spindle become ours.
+        join_all((0..sizes.shape.spindles).map(|spindle| store.label_spindle(spindle))).await;
+        Ok(store)
+    }
+
+    /// Opens the same directories again after a failure, and succeeds only if they work now.
+    pub async fn reopen(&self, directories: &Directories) -> Result<Rc<Self>, OpenError> {
+        self.files.try_for_room(directories).await?;
+        let store = Store::open(&self.host, self.sizes, directories, self.files.devices.clone()).await?;
+        store.seen.set(self.seen().or(store.seen()));
+        store.trouble().map_or(Ok(store), |trouble| Err(io::Error::other(trouble).into()))
+    }
+
+    fn spindle_label(&self, spindle: u32) -> Label {
+        Label { disk: self.disk, shape: self.sizes.shape, spindle: Some(spindle), seen: None }
+    }
+
+    async fn spindle_is_ours(&self, spindle: u32) -> io::Result<bool> {
+        let bytes = persist(|| self.files.read_slow(spindle as usize, Class::Client, 0, LABEL_BYTES)).await?;
+        Ok(Label::decode(&bytes).is_ok_and(|label| label == Some(self.spindle_label(spindle))))
+    }
+
+    /// Here and below, a failed write is remembered by the files.
+    async fn label_spindle(&self, spindle: u32) {
+        let label = self.spindle_label(spindle).encode();
+        let _ = self.files.write_slow(spindle as usize, Class::Client, 0, label).await;
+        let _ = self.files.sync_slow(spindle as usize).await;
+    }
+
+    async fn recover_rows(&self) -> io::Result<()> {
+        let spindles =
+            join_all((0..self.sizes.shape.spindles).map(|spindle| self.spindle_is_ours(spindle))).await;
+        let spindle_is_ours = spindles.into_iter().collect::<io::Result<Vec<_>>>()?;
+        let mut rows = Vec::new();
+        for first in (0..self.sizes.rows).step_by(SCAN_ROWS as usize) {
+            let (offset, count) = (self.sizes.row_offset(first), SCAN_ROWS.min(self.sizes.rows - first));
+            let table = read_journal(&self.files, offset, count as usize * ROW_BYTES).await?;
+            let numbered = (first..).zip(table.as_chunks::<ROW_BYTES>().0);
+            rows.extend(numbered.filter_map(|(number, row)| Some((number, Row::decode(row, self.disk)?))));
+            self.write_again(offset, &table, PAGE_BYTES, |_, page| page != [0; PAGE_BYTES]).await;
+        }
+        self.catalog.borrow_mut().restore_rows(rows, &spindle_is_ours);
+        Ok(())
+    }
+
+    async fn recover_cells(&self) -> io::Result<()> {
+        let mut found = BTreeMap::new();
+        for first in (0..self.sizes.journal_cells).step_by(SCAN_CELLS as usize) {
+            let (offset, count) =
+                (self.sizes.cell_offset(first), SCAN_CELLS.min(self.sizes.journal_cells - first));
+            let cells = read_journal(&self.files, offset, count as usize * CELL_BYTES).await?;
+            let keep = |nth, cell: &[u8]| {
+                let (piece, index) = Binding::claim_of(cell);
+                let is_needed =
+                    self.catalog.borrow().lacks(piece, index) && self.binding().cell_is_intact(cell);
+                if is_needed {
+                    found.insert((piece, index), first + nth);
+                }
+                is_needed
+            };
+            self.write_again(offset, &cells, CELL_BYTES, keep).await;
+        }
+        self.catalog.borrow_mut().restore_cells(&found, self.host.now());
+        Ok(())
+    }
+
+    /// Writes back those units of `bytes`, read from `offset`, that `keep` wants.
+    async fn write_again(
+        &self,
+        offset: u64,
+        bytes: &Bytes,
+        unit: usize,
+        mut keep: impl FnMut(u32, &[u8]) -> bool,
+    ) {
+        let kept = (0..).zip(bytes.chunks_exact(unit)).filter(|&(nth, part)| keep(nth, part));
+        let write = |(nth, part): (u32, _)| (offset + u64::from(nth) * unit as u64, bytes.slice_ref(part));
+        let writes: Vec<_> = kept.map(write).collect();
+        if !writes.is_empty() {
+            let _ = self.files.write_journal(writes).await;
+        }
+    }
+}
+
+async fn read_journal(files: &Files, offset: u64, bytes: usize) -> io::Result<Bytes> {
+    let range = [(OnFlash::Journal, offset, bytes)];
+    Ok(persist(|| files.read_flash(Class::Client, &range)).await?.swap_remove(0).freeze())
+}

@@ -1,0 +1,62 @@
+//! What the controller asks of the store: its inventory, and to seal and delete.
+
+use std::rc::Rc;
+
+use weir_core::PieceId;
+use weir_wire::node::{Holdings, Inventory, NodeError, Settle};
+
+use super::Store;
+use crate::catalog::Vacated;
+
+impl Store {
+    pub fn inventory(&self, inventory: Inventory) -> Result<Holdings, NodeError> {
+        self.see(inventory.stamp)?;
+        Ok(Holdings {
+            disk: self.disk,
+            incarnation: self.incarnation,
+            pieces: self.catalog.borrow().holdings(),
+        })
+    }
+
+    /// The stamp is judged on arrival, before a later call can bring a newer one.
+    pub fn settle(
+        self: &Rc<Self>,
+        settle: Settle,
+    ) -> impl Future<Output = Result<Vec<PieceId>, NodeError>> + use<> {
+        let (store, allowed) = (self.clone(), self.see(settle.stamp).and_then(|()| self.check_health()));
+        async move {
+            allowed?;
+            if !settle.delete.is_empty() && !store.stamp_is_saved() {
+                // An older store would count on these pieces. It must be refused from the moment that they go.
+                store.commits.ask_with_label();
+                store.commit().await?;
+            }
+            store.seal_and_delete(settle).await
+        }
+    }
+
+    async fn seal_and_delete(&self, settle: Settle) -> Result<Vec<PieceId>, NodeError> {
+        let (mut vacated, mut lacking, mut cut) = (Vacated::default(), Vec::new(), settle.delete.clone());
+        for (id, slots) in settle.seal {
+            let mut catalog = self.catalog.borrow_mut();
+            if catalog.piece(id).is_some_and(|piece| piece.length > slots) {
+                self.cache.borrow_mut().forget(id, slots..u32::MAX);
+                cut.push(id);
+            }
+            if !catalog.seal(id, slots, &mut vacated) {
+                lacking.push(id);
+            }
+        }
+        for id in settle.delete {
+            self.catalog.borrow_mut().delete(id, &mut vacated);
+            self.cache.borrow_mut().forget(id, 0..u32::MAX);
+        }
+        self.dispatch_drains();
+        self.commit().await?;
+        for id in cut {
+            self.writes_ended(id).await;
+        }
+        self.catalog.borrow_mut().release(vacated);
+        Ok(lacking)
+    }
+}
