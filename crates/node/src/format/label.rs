@@ -1,4 +1,4 @@
-//! The label at the start of the journal and of each spindle. It is kept twice, in separate sectors.
+//! The label at the start of the journal and of each spindle. Each sector of its page is a copy.
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use weir_core::{DiskId, ReignId, Stamp, StoreId, checksum};
@@ -8,7 +8,8 @@ use crate::StartError;
 const MAGIC: &[u8; 8] = b"WEIRNODE";
 const VERSION: u32 = 1;
 const SECTOR_BYTES: usize = 512;
-pub const LABEL_BYTES: usize = 2 * SECTOR_BYTES;
+const COPIES: usize = 8;
+pub const LABEL_BYTES: usize = COPIES * SECTOR_BYTES;
 
 /// The sizes from which every offset follows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,10 +47,10 @@ impl Label {
         }
         sector.resize(SECTOR_BYTES - 4, 0);
         sector.put_u32_le(checksum(&sector));
-        sector.repeat(2).into()
+        sector.repeat(COPIES).into()
     }
 
-    /// The newer of the copies that are intact.
+    /// The newest of the copies that are intact.
     pub fn decode(bytes: &[u8]) -> Result<Option<Label>, StartError> {
         let copies = bytes.chunks_exact(SECTOR_BYTES).filter_map(Self::decode_copy);
         let copies: Vec<_> = copies.collect::<Result<_, _>>()?;

@@ -1,13 +1,14 @@
 //! A row of the piece table: one span of one piece.
 //!
-//! Rows are rewritten in place. None straddles a sector, so a crash leaves each either old or new, and each
-//! stands alone, so damage costs at most one piece.
+//! Rows are rewritten in place. None straddles a sector, so a crash leaves each either old or new. Each is
+//! two copies of the same bytes, so that one is still whole after a flipped byte or a write that fails half way.
 
 use bytes::{Buf, BufMut};
 use weir_core::{DiskId, PieceId, checksum};
 
-pub const ROW_BYTES: usize = 32;
-const CHECKED_BYTES: usize = ROW_BYTES - 4;
+const COPY_BYTES: usize = 32;
+pub const ROW_BYTES: usize = 2 * COPY_BYTES;
+const CHECKED_BYTES: usize = COPY_BYTES - 4;
 const ENDS_SEALED_PIECE: u16 = 1;
 const DAMAGED: u16 = 2;
 
@@ -31,7 +32,7 @@ impl Row {
     pub const FREE: [u8; ROW_BYTES] = [0xff; ROW_BYTES];
 
     pub fn encode(&self, disk: DiskId) -> [u8; ROW_BYTES] {
-        let mut bytes = [0; ROW_BYTES];
+        let mut bytes = [0; COPY_BYTES];
         let mut out = &mut bytes[..];
         out.put_u64_le(self.piece.0);
         out.put_u32_le(self.first);
@@ -44,15 +45,17 @@ impl Row {
         );
         let sum = salted_checksum(&bytes, disk);
         bytes[CHECKED_BYTES..].copy_from_slice(&sum);
-        bytes
+        std::array::from_fn(|at| bytes[at % COPY_BYTES])
     }
 
-    /// None if the row is free, damaged, or left from before the disk was formatted.
+    /// The first copy that is intact. None if the row is free, lost, or from before the disk was formatted.
     pub fn decode(bytes: &[u8; ROW_BYTES], disk: DiskId) -> Option<Row> {
-        if *bytes == [0; ROW_BYTES]
-            || *bytes == Self::FREE
-            || bytes[CHECKED_BYTES..] != salted_checksum(bytes, disk)
-        {
+        bytes.as_chunks().0.iter().find_map(|copy| Self::decode_copy(copy, disk))
+    }
+
+    fn decode_copy(bytes: &[u8; COPY_BYTES], disk: DiskId) -> Option<Row> {
+        let is_blank = *bytes == [0; COPY_BYTES] || *bytes == Self::FREE[..COPY_BYTES];
+        if is_blank || bytes[CHECKED_BYTES..] != salted_checksum(bytes, disk) {
             return None;
         }
         let mut fields = &bytes[..];
@@ -64,7 +67,7 @@ impl Row {
     }
 }
 
-fn salted_checksum(row: &[u8; ROW_BYTES], disk: DiskId) -> [u8; 4] {
+fn salted_checksum(row: &[u8; COPY_BYTES], disk: DiskId) -> [u8; 4] {
     let mut salted = [0; CHECKED_BYTES + 8];
     salted[..CHECKED_BYTES].copy_from_slice(&row[..CHECKED_BYTES]);
     salted[CHECKED_BYTES..].copy_from_slice(&disk.0.to_le_bytes());

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::rc::Rc;
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use futures::future::join_all;
 use weir_core::{DiskId, Incarnation};
 use weir_host::Host;
@@ -112,8 +112,14 @@ impl Store {
         for first in (0..self.sizes.rows).step_by(SCAN_ROWS as usize) {
             let (offset, count) = (self.sizes.row_offset(first), SCAN_ROWS.min(self.sizes.rows - first));
             let table = read_journal(&self.files, offset, count as usize * ROW_BYTES).await?;
-            let numbered = (first..).zip(table.as_chunks::<ROW_BYTES>().0);
-            rows.extend(numbered.filter_map(|(number, row)| Some((number, Row::decode(row, self.disk)?))));
+            let mut table = BytesMut::from(table);
+            for (number, bytes) in (first..).zip(table.as_chunks_mut::<ROW_BYTES>().0) {
+                if let Some(row) = Row::decode(bytes, self.disk) {
+                    *bytes = row.encode(self.disk); // mends the other copy
+                    rows.push((number, row));
+                }
+            }
+            let table = table.freeze();
             self.write_again(offset, &table, PAGE_BYTES, |_, page| page != [0; PAGE_BYTES]).await;
         }
         self.catalog.borrow_mut().restore_rows(rows, &spindle_is_ours);
