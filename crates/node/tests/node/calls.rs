@@ -1,0 +1,197 @@
+//! What each call promises, on healthy disks.
+
+use std::time::Duration;
+
+use weir_core::{Heat, Incarnation, PieceId, Stamp, StoreId};
+use weir_wire::node::*;
+
+use crate::rig::*;
+
+#[test]
+fn appends_must_continue_their_piece_under_the_same_incarnation() {
+    let mut rig = Rig::small(1);
+    assert_eq!(rig.append(1, 10, 1..2), Err(NodeError::Closed));
+    rig.append(1, 10, 0..4).unwrap();
+    assert_eq!(rig.append(1, 10, 5..6), Err(NodeError::Closed));
+    assert_eq!(rig.append(1, 10, 4..11), Err(NodeError::Invalid));
+    assert_eq!(rig.read(1, 0..5), Err(NodeError::Short { slots: 4 }));
+    rig.restart();
+    assert_eq!(rig.append(1, 10, 4..5), Err(NodeError::Closed));
+    rig.read(1, 0..4).unwrap();
+}
+
+#[test]
+fn a_slot_that_was_damaged_on_its_way_is_not_stored() {
+    let rig = Rig::small(1);
+    let mut payload = slots(1, 0..3).to_vec();
+    payload[5000] ^= 1;
+    let mend = Mend { piece: PieceId(1), capacity_slots: 3, at: 0 };
+    assert_eq!(rig.wait(rig.link.call_with(&mend, payload.into())), Err(NodeError::Damaged { at: 1 }));
+    assert_eq!(rig.holdings(), []);
+}
+
+#[test]
+fn a_fence_waits_for_appends_under_way_and_stops_the_rest() {
+    let rig = Rig::small(1);
+    let appends = [0..200, 200..256].map(|indices| rig.send_append(1, 300, indices, Heat::COLD));
+    let fenced = rig.fence(1, rig.incarnation());
+    assert_eq!(fenced, Ok(Fenced { slots: 256, acknowledged_slots: 200, witness: true }));
+    assert_eq!(appends.map(|append| rig.wait(append)), [Ok(()), Ok(())]);
+    assert_eq!(rig.append(1, 300, 256..257), Err(NodeError::Closed));
+}
+
+#[test]
+fn a_late_first_append_finds_its_piece_fenced_or_deleted() {
+    let rig = Rig::small(1);
+    assert_eq!(
+        rig.fence(1, rig.incarnation()),
+        Ok(Fenced { slots: 0, acknowledged_slots: 0, witness: true })
+    );
+    rig.settle(&[], &[2]);
+    assert_eq!([1, 2].map(|piece| rig.append(piece, 4, 0..1)), [Err(NodeError::Closed); 2]);
+    assert_eq!([1, 2].map(|piece| rig.mend(piece, 4, 0..1)), [Ok(()), Err(NodeError::Closed)]);
+}
+
+#[test]
+fn a_restarted_node_is_no_witness_and_vouches_for_no_absence_until_reconciled() {
+    let mut rig = Rig::small(1);
+    let before = rig.incarnation();
+    rig.append(1, 10, 0..4).unwrap();
+    rig.controller.holds_back.set(true);
+    rig.restart();
+    rig.read(1, 0..4).unwrap();
+    assert_eq!(rig.read(2, 0..1), Err(NodeError::Unknown));
+    assert_eq!(rig.fence(2, before), Err(NodeError::Unknown));
+
+    rig.controller.holds_back.set(false);
+    rig.next_heartbeat();
+    assert_eq!(rig.read(2, 0..1), Err(NodeError::Absent));
+    assert_eq!(rig.append(2, 4, 0..1), Err(NodeError::Closed));
+    assert_eq!(rig.fence(1, before), Ok(Fenced { slots: 4, acknowledged_slots: 0, witness: false }));
+}
+
+#[test]
+fn a_mend_skips_what_is_there_and_leaves_no_gap() {
+    let rig = Rig::small(1);
+    rig.append(1, 10, 0..4).unwrap();
+    assert_eq!(rig.mend(1, 10, 5..8), Err(NodeError::Short { slots: 4 }));
+    rig.mend(1, 10, 2..8).unwrap();
+    rig.mend(1, 10, 0..3).unwrap();
+    rig.read(1, 0..8).unwrap();
+}
+
+#[test]
+fn sealing_cuts_gives_back_and_can_be_repeated() {
+    let mut rig = Rig::small(1);
+    (1..=3).for_each(|piece| rig.append(piece, 100, 0..10).unwrap());
+    for _ in 0..2 {
+        assert_eq!(rig.settle(&[(1, 10), (2, 6), (3, 11), (4, 1)], &[]), [3, 4]);
+        assert_eq!(rig.holdings(), [(1, 10, 10), (2, 6, 6), (3, 10, 10)]);
+        assert_eq!(rig.read(2, 6..7), Err(NodeError::Short { slots: 6 }));
+        rig.restart();
+    }
+}
+
+#[test]
+fn an_unfinished_put_is_listed_but_does_not_survive_a_restart() {
+    let mut rig = Rig::small(1);
+    let parts = [
+        rig.send_put(1, 30, 0..10, false),
+        rig.send_put(1, 30, 10..20, true),
+        rig.send_put(2, 30, 0..10, false),
+    ];
+    assert_eq!(parts.map(|part| rig.wait(part)), [Ok(()); 3]);
+    assert_eq!(rig.holdings(), [(1, 20, 20), (2, 0, 30)]);
+    rig.process.lose_power();
+    rig.restart();
+    assert_eq!(rig.holdings(), [(1, 20, 20)]);
+    rig.read(1, 0..20).unwrap();
+}
+
+#[test]
+fn whatever_fits_by_count_fits_however_space_is_fragmented() {
+    let mut rig = Rig::small(1);
+    let pieces = u64::from(rig.usable_slots() / 3);
+    (0..pieces).for_each(|piece| rig.put(piece, 3).unwrap());
+    let deleted: Vec<_> = (0..pieces).filter(|piece| piece / 3 % 2 == 0).collect();
+    rig.settle(&[], &deleted);
+
+    let room = rig.usable_slots() - 3 * (pieces as u32 - deleted.len() as u32);
+    assert_eq!(rig.append(9999, room + 1, 0..1), Err(NodeError::Full));
+    (0..room).step_by(200).for_each(|at| rig.append(9999, room, at..room.min(at + 200)).unwrap());
+    rig.restart();
+    (0..room).step_by(500).for_each(|at| rig.read(9999, at..room.min(at + 500)).unwrap());
+    rig.assert_within_caps();
+}
+
+#[test]
+fn a_full_journal_holds_up_appends_but_not_deletions() {
+    let rig = Rig::new(1, config(64, 1024, true));
+    rig.put(1, 10).unwrap();
+    let started = rig.world.elapsed();
+    let flood = rig.send_append(2, 1024, 0..1024, Heat::COLD);
+    rig.read(1, 0..1).unwrap();
+    let asked = rig.world.elapsed();
+    rig.settle(&[], &[1]);
+    let deleted_in = rig.world.elapsed() - asked;
+    rig.wait(flood).unwrap();
+    assert!(deleted_in * 20 < rig.world.elapsed() - started, "{deleted_in:?}");
+    rig.read(2, 0..1024).unwrap();
+}
+
+#[test]
+fn a_store_that_is_foreign_or_older_than_one_that_deleted_is_refused_even_after_a_power_loss() {
+    let mut rig = Rig::small(1);
+    (1..=2).for_each(|piece| rig.put(piece, 1).unwrap());
+    let delete = |stamp, piece| Settle { stamp, seal: Vec::new(), delete: vec![PieceId(piece)] };
+    rig.call(&delete(stamp(9), 1)).unwrap();
+    rig.process.lose_power();
+    rig.restart();
+    for stale in [stamp(8), Stamp { store: StoreId(2), ..stamp(10) }] {
+        assert_eq!(rig.call(&delete(stale, 2)), Err(NodeError::StaleStore));
+        assert_eq!(rig.call(&Inventory { stamp: stale }).err(), Some(NodeError::StaleStore));
+    }
+    assert_eq!(rig.next_heartbeat().seen, Some(stamp(9)));
+    assert_eq!(rig.read(1, 0..1), Err(NodeError::Unknown));
+    rig.read(2, 0..1).unwrap();
+}
+
+#[test]
+fn a_limp_slows_an_unthrottled_node_until_it_is_ended() {
+    let rig = Rig::small(1);
+    for added_latency in [SECOND, Duration::ZERO] {
+        rig.call(&Limp { added_latency });
+        let started = rig.world.elapsed();
+        rig.call(&Probe).unwrap();
+        assert_eq!((rig.world.elapsed() - started).as_secs(), added_latency.as_secs());
+    }
+}
+
+#[test]
+fn numbers_out_of_range_get_errors() {
+    let rig = Rig::small(1);
+    rig.put(1, 8).unwrap();
+    let (piece, max) = (PieceId(1), u32::MAX);
+    let read = |at, count| Read { piece, at, count, class: Class::Client, granule: None };
+    assert_eq!([read(max, 1), read(0, max)].map(|read| rig.call(&read)), [Err(NodeError::Invalid); 2]);
+    assert_eq!(rig.append(2, max, 0..1), Err(NodeError::Invalid));
+    assert_eq!(rig.call(&Mend { piece, capacity_slots: max, at: max }), Err(NodeError::Invalid));
+    rig.read_with(1, 0..1, Some(Granule { heat: Heat::HOTTEST, first: max, members: max })).unwrap();
+    rig.call(&Cool { slots: vec![(piece, max)] });
+    assert_eq!(rig.settle(&[(1, max)], &[]), [1]);
+    assert!(!rig.fence(1, Incarnation(0)).unwrap().witness);
+}
+
+#[test]
+fn other_sizes_are_refused_rather_than_losing_what_is_stored() {
+    let mut rig = Rig::small(1);
+    rig.put(1, 1).unwrap();
+    rig.process.crash();
+    let process = rig.world.start("node");
+    let (slow, flash) = (process.mount(&rig.slow), process.mount(&rig.flash));
+    let refusal = rig.world.block_on(weir_node::run(process.host(), config(32, 2048, false), slow, flash));
+    assert!(matches!(refusal, Err(weir_node::StartError::Resized { .. })));
+    rig.process = process;
+    rig.restart();
+    rig.read(1, 0..1).unwrap();
+}

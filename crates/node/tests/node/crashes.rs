@@ -1,0 +1,239 @@
+//! Random histories, cut short at random moments, against a model of what was acknowledged.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::LocalBoxFuture;
+use rand::rngs::SmallRng;
+use rand::seq::IteratorRandom;
+use rand::{Rng, SeedableRng};
+use weir_core::{Heat, PieceId};
+use weir_wire::node::{Class, Granule, NodeError, Read};
+use weir_wire::rpc::{Call, Pending};
+use weir_world::DiskFaults;
+
+use crate::rig::*;
+
+#[derive(Default)]
+struct Expected {
+    capacity: u32,
+    sent: u32,
+    /// The node has promised to have this many.
+    promised: u32,
+    is_open: bool,
+    sealed: bool,
+    maybe_deleted: bool,
+    deleted: bool,
+}
+
+enum Confirmed {
+    Length(u64, u32),
+    Sealed(u64),
+    Deleted(u64),
+}
+
+struct History {
+    rng: SmallRng,
+    pieces: BTreeMap<u64, Expected>,
+    calls: Vec<LocalBoxFuture<'static, Option<Confirmed>>>,
+    rig: Rig,
+}
+
+impl History {
+    fn new(seed: u64) -> Self {
+        let rig = Rig::new(seed, config(4, 1024, seed.is_multiple_of(2)));
+        rig.world.adjust(|conditions| {
+            conditions.disk_latency = conditions.disk_latency.with_spikes(0.02, Duration::from_millis(20));
+            (conditions.overtake_rate, conditions.nudge_rate) = (0.2, 0.02);
+        });
+        Self { rng: SmallRng::seed_from_u64(seed), pieces: BTreeMap::new(), calls: Vec::new(), rig }
+    }
+
+    fn expect<C: Call<Reply = Result<T, NodeError>>, T>(&mut self, call: Pending<C>, then: Confirmed) {
+        self.calls.push(call.map(|reply| matches!(reply, Ok((Ok(_), _))).then_some(then)).boxed_local());
+    }
+
+    fn pick(&mut self, suits: impl Fn(&Expected) -> bool) -> Option<u64> {
+        let live = self.pieces.iter().filter(|(_, piece)| !piece.maybe_deleted && suits(piece));
+        live.map(|(&id, _)| id).choose(&mut self.rng)
+    }
+
+    fn step(&mut self) -> Option<()> {
+        let (fresh, size) = (self.pieces.len() as u64, self.rng.random_range(1..120));
+        match self.rng.random_range(0..20) {
+            0..2 => drop(
+                self.pieces.insert(fresh, Expected { capacity: size, is_open: true, ..Expected::default() }),
+            ),
+            2 => {
+                self.pieces.insert(fresh, Expected { sent: size, ..Expected::default() });
+                drop(self.rig.send_put(fresh, size + 5, 0..size / 2, false));
+                self.expect(
+                    self.rig.send_put(fresh, size + 5, size / 2..size, true),
+                    Confirmed::Length(fresh, size),
+                );
+            }
+            3..10 => {
+                let id = self.pick(|piece| piece.is_open && piece.sent < piece.capacity)?;
+                let piece = self.pieces.get_mut(&id)?;
+                let indices = piece.sent..piece.capacity.min(piece.sent + 1 + size * size / 400);
+                piece.sent = indices.end;
+                let append = self.rig.send_append(id, piece.capacity, indices.clone(), Heat(size as u8 % 3));
+                self.expect(append, Confirmed::Length(id, indices.end));
+            }
+            10 => {
+                let id = self.pick(|piece| piece.capacity > 0 && piece.promised > 1)?;
+                let piece = self.pieces.get_mut(&id)?;
+                let length = piece.promised - size % 2;
+                (piece.capacity, piece.promised, piece.is_open) = (0, length, false);
+                self.expect(self.rig.send_settle(&[(id, length)], &[]), Confirmed::Sealed(id));
+            }
+            11..14 if self.pieces.values().filter(|piece| !piece.maybe_deleted).count() > 12 => {
+                let id = self.pick(|_| true)?;
+                self.pieces.get_mut(&id)?.maybe_deleted = true;
+                self.expect(self.rig.send_settle(&[], &[id]), Confirmed::Deleted(id));
+            }
+            _ => self.read(size)?,
+        }
+        Some(())
+    }
+
+    /// A read may race with anything, and must be right or say truly why it cannot be.
+    fn read(&mut self, size: u32) -> Option<()> {
+        let id = self.pick(|piece| piece.promised > 0)?;
+        let at = self.rng.random_range(0..self.pieces[&id].promised);
+        let count = (1 + size % 9).min(self.pieces[&id].promised - at);
+        let granule = Some(Granule { heat: Heat(size as u8), first: at / 8 * 8, members: self.rng.random() });
+        let read = Read { piece: PieceId(id), at, count, class: Class::Client, granule };
+        let check = move |reply| {
+            match reply {
+                Ok((Ok(()), got)) => assert!(got == slots(id, at..at + count), "piece {id} is wrong at {at}"),
+                Ok((Err(error), _)) => {
+                    assert!(!matches!(error, NodeError::Damaged { .. }), "piece {id}: {error}")
+                }
+                Err(_) => {}
+            }
+            None
+        };
+        self.calls.push(self.rig.link.call_with(&read, Default::default()).map(check).boxed_local());
+        Some(())
+    }
+
+    fn run(&mut self) {
+        for _ in 0..self.rng.random_range(1..150) {
+            self.step();
+            let pause = [0, 50, 500, 8000][self.rng.random_range(0..4)];
+            self.rig.world.run_for(Duration::from_micros(pause));
+            self.take_replies();
+        }
+    }
+
+    fn take_replies(&mut self) {
+        self.calls.retain_mut(|call| {
+            let Some(outcome) = call.now_or_never() else { return true };
+            match outcome {
+                Some(Confirmed::Length(id, slots)) => {
+                    let piece = self.pieces.get_mut(&id).unwrap();
+                    let is_cut = piece.capacity == 0 && piece.promised > 0;
+                    piece.promised = if is_cut { piece.promised } else { piece.promised.max(slots) };
+                }
+                Some(Confirmed::Sealed(id)) => self.pieces.get_mut(&id).unwrap().sealed = true,
+                Some(Confirmed::Deleted(id)) => self.pieces.get_mut(&id).unwrap().deleted = true,
+                None => {}
+            }
+            false
+        });
+    }
+
+    fn stop_and_restart(&mut self) {
+        if self.rng.random_bool(0.7) {
+            self.rig.process.lose_power()
+        } else {
+            self.rig.process.crash()
+        }
+        self.rig.world.run_for(SECOND);
+        self.take_replies();
+        self.calls.clear();
+        [&self.rig.slow, &self.rig.flash].iter().for_each(|disk| disk.set_faults(DiskFaults::default()));
+        self.rig.restart();
+    }
+
+    /// What the node lists after a restart is a promise too.
+    fn check(&mut self) {
+        let held: BTreeMap<_, _> =
+            self.rig.holdings().into_iter().map(|(id, slots, taken)| (id, (slots, taken))).collect();
+        for (&id, piece) in &mut self.pieces {
+            let (slots, taken) = held.get(&id).copied().unwrap_or_default();
+            piece.is_open = false;
+            if piece.maybe_deleted {
+                assert!(!piece.deleted || !held.contains_key(&id), "piece {id} has come back");
+                continue;
+            }
+            assert!(
+                (piece.promised..=piece.sent).contains(&slots),
+                "piece {id}: {slots} of {}",
+                piece.promised
+            );
+            assert!(
+                !piece.sealed || (slots, taken) == (piece.promised, piece.promised),
+                "piece {id} is unsealed"
+            );
+            if slots > 0 {
+                self.rig.read(id, 0..slots).unwrap();
+                piece.promised = slots;
+            }
+        }
+        let doomed: Vec<_> = held.keys().copied().filter(|id| self.pieces[id].maybe_deleted).collect();
+        self.rig.settle(&[], &doomed);
+        self.rig.assert_within_caps();
+    }
+
+    fn check_that_no_space_has_leaked(&self) {
+        self.rig.settle(&[], &self.pieces.keys().copied().collect::<Vec<_>>());
+        self.rig.world.run_for(SECOND);
+        assert_eq!(self.rig.next_heartbeat().load.undrained_bytes, 0);
+        self.rig.append(u64::MAX >> 1, self.rig.usable_slots(), 0..200).unwrap();
+    }
+}
+
+fn for_each_seed(story: impl Fn(&mut History)) {
+    let seeds = std::env::var("WEIR_SEEDS").map_or(100, |seeds| seeds.parse().unwrap());
+    for seed in 0..seeds {
+        println!("seed {seed}");
+        story(&mut History::new(seed));
+    }
+}
+
+#[test]
+fn what_was_acknowledged_survives_crashes_and_torn_writes() {
+    for_each_seed(|history| {
+        for _ in 0..6 {
+            history.run();
+            history.stop_and_restart();
+            history.check();
+        }
+        history.run();
+        history.check_that_no_space_has_leaked();
+    });
+}
+
+#[test]
+fn what_was_acknowledged_survives_failed_writes_and_syncs() {
+    for_each_seed(|history| {
+        for _ in 0..4 {
+            let faults = DiskFaults {
+                read_failure_rate: 0.02,
+                write_failure_rate: 0.003,
+                sync_failure_rate: 0.05,
+                capacity_bytes: None,
+            };
+            [&history.rig.slow, &history.rig.flash][history.rng.random_range(0..2)].set_faults(faults);
+            for _ in 0..3 {
+                history.run();
+                history.rig.world.run_for(SECOND * history.rng.random_range(0..3));
+            }
+            history.stop_and_restart();
+            history.check();
+        }
+    });
+}

@@ -1,0 +1,7 @@
+//! A whole node in the simulated world, driven through its calls.
+
+mod calls;
+mod crashes;
+mod damage;
+mod flash;
+mod rig;

@@ -1,0 +1,213 @@
+//! One node, its two disks, a controller that only welcomes it, and a caller.
+
+use std::cell::{Cell, RefCell};
+use std::ops::Range;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::{Bytes, BytesMut};
+use weir_core::{Heat, Incarnation, PieceId, ReignId, Stamp, StoreId, slot};
+use weir_node::Config;
+use weir_wire::control::{ControlCall, Heartbeat, Settings, Welcome};
+use weir_wire::node::*;
+use weir_wire::rpc::{self, Call, Link, Pending};
+use weir_world::{Disk, Process, World};
+
+pub const SECOND: Duration = Duration::from_secs(1);
+pub const HALF_LIFE: Duration = Duration::from_secs(30);
+
+pub fn config(capacity_mib: u64, flash_kib: u64, throttle: bool) -> Config {
+    Config {
+        name: "node".into(),
+        listen: "node:1".into(),
+        advertise: "node:1".into(),
+        controllers: vec!["gone:1".into(), "test:1".into()],
+        labels: Default::default(),
+        capacity_bytes: capacity_mib << 20,
+        flash_bytes: flash_kib << 10,
+        spindles: 3,
+        flash_iops: 80_000,
+        flash_bandwidth: 500_000_000,
+        throttle,
+    }
+}
+
+pub fn stamp(revision: u64) -> Stamp {
+    Stamp { store: StoreId(1), revision, reign: ReignId(1) }
+}
+
+pub fn needle(piece: u64, index: u32) -> String {
+    format!("<slot {index} of piece {piece}>")
+}
+
+/// What those slots of that piece always hold.
+pub fn slots(piece: u64, indices: Range<u32>) -> Bytes {
+    let mut slots = BytesMut::new();
+    for index in indices {
+        let mut block = [(piece + u64::from(index)) as u8 | 1; slot::BLOCK_BYTES];
+        let name = needle(piece, index);
+        block[..name.len()].copy_from_slice(name.as_bytes());
+        slot::push(&mut slots, &block, [7; slot::TAG_BYTES]);
+    }
+    slots.freeze()
+}
+
+#[derive(Default)]
+pub struct Controller {
+    pub last_heartbeat: RefCell<Option<Heartbeat>>,
+    pub holds_back: Cell<bool>,
+}
+
+pub struct Rig {
+    pub link: Link,
+    pub controller: Rc<Controller>,
+    pub config: Config,
+    pub slow: Disk,
+    pub flash: Disk,
+    pub process: Process,
+    pub world: World,
+}
+
+impl Rig {
+    pub fn small(seed: u64) -> Self {
+        Self::new(seed, config(16, 2048, false))
+    }
+
+    pub fn new(seed: u64, config: Config) -> Self {
+        let (world, controller) = (World::new(seed), Rc::new(Controller::default()));
+        let (host, heard) = (world.host(), controller.clone());
+        host.spawn(rpc::serve(host.clone(), host.listen("test:1").unwrap(), move |call, _| {
+            let ControlCall::Heartbeat(heartbeat, responder) = call else { unreachable!() };
+            heard.last_heartbeat.replace(Some(heartbeat));
+            let settings =
+                Settings { encode_after: SECOND, heat_half_life: HALF_LIFE, max_extent_slots: 256 };
+            responder.reply(Ok(Ok(Welcome {
+                stamp: stamp(1),
+                settings,
+                reconciled: !heard.holds_back.get(),
+            })));
+        }));
+        let (link, process) = (Link::new(&host, "node:1"), world.start("node"));
+        let mut rig =
+            Self { link, controller, config, slow: world.disk(), flash: world.disk(), process, world };
+        rig.restart();
+        rig
+    }
+
+    /// Crashes the node if it is alive, starts it, and waits until it has been welcomed.
+    pub fn restart(&mut self) {
+        self.process.crash();
+        self.world.run_for(SECOND / 10);
+        self.controller.last_heartbeat.take();
+        self.process = self.world.start("node");
+        let (slow, flash) = (self.process.mount(&self.slow), self.process.mount(&self.flash));
+        let node = weir_node::run(self.process.host(), self.config.clone(), slow, flash);
+        self.process.spawn(async { panic!("the node has not started: {}", node.await.unwrap_err()) });
+        self.link = Link::new(&self.world.host(), "node:1");
+        self.next_heartbeat();
+    }
+
+    pub fn next_heartbeat(&self) -> Heartbeat {
+        self.controller.last_heartbeat.take();
+        for _ in 0..6000 {
+            self.world.run_for(SECOND / 100);
+            if self.controller.last_heartbeat.borrow().is_some() {
+                self.world.run_for(SECOND / 100);
+                return self.controller.last_heartbeat.borrow().clone().unwrap();
+            }
+        }
+        panic!("the node is silent");
+    }
+
+    pub fn incarnation(&self) -> Incarnation {
+        self.controller.last_heartbeat.borrow().as_ref().unwrap().incarnation
+    }
+
+    pub fn wait<C: Call>(&self, pending: Pending<C>) -> C::Reply {
+        self.world.try_block_on(600 * SECOND, pending).expect("the call is stuck").unwrap().0
+    }
+
+    pub fn call<C: Call>(&self, call: &C) -> C::Reply {
+        self.wait(self.link.call_with(call, Bytes::new()))
+    }
+
+    pub fn send_append(
+        &self,
+        piece: u64,
+        capacity_slots: u32,
+        indices: Range<u32>,
+        heat: Heat,
+    ) -> Pending<Append> {
+        let (incarnation, at, heat) = (self.incarnation(), indices.start, vec![heat; indices.len()]);
+        let append =
+            Append { piece: PieceId(piece), incarnation, capacity_slots, at, acknowledged_slots: at, heat };
+        self.link.call_with(&append, slots(piece, indices))
+    }
+
+    pub fn append(&self, piece: u64, capacity_slots: u32, indices: Range<u32>) -> Result<(), NodeError> {
+        self.wait(self.send_append(piece, capacity_slots, indices, Heat::COLD))
+    }
+
+    pub fn send_put(&self, piece: u64, capacity_slots: u32, indices: Range<u32>, last: bool) -> Pending<Put> {
+        let (at, class) = (indices.start, Class::Upkeep);
+        let put = Put { piece: PieceId(piece), capacity_slots, at, last, class, heat: Vec::new() };
+        self.link.call_with(&put, slots(piece, indices))
+    }
+
+    pub fn put(&self, piece: u64, length: u32) -> Result<(), NodeError> {
+        self.wait(self.send_put(piece, length, 0..length, true))
+    }
+
+    pub fn mend(&self, piece: u64, capacity_slots: u32, indices: Range<u32>) -> Result<(), NodeError> {
+        let mend = Mend { piece: PieceId(piece), capacity_slots, at: indices.start };
+        self.wait(self.link.call_with(&mend, slots(piece, indices)))
+    }
+
+    /// Panics on a wrong answer. Without heat, it promotes nothing.
+    pub fn read_with(
+        &self,
+        piece: u64,
+        indices: Range<u32>,
+        granule: Option<Granule>,
+    ) -> Result<(), NodeError> {
+        let (at, count) = (indices.start, indices.len() as u32);
+        let read = Read { piece: PieceId(piece), at, count, class: Class::Client, granule };
+        let (outcome, got) = self.world.block_on(self.link.call_with(&read, Bytes::new())).unwrap();
+        outcome
+            .map(|()| assert!(got == slots(piece, indices.clone()), "piece {piece} is wrong in {indices:?}"))
+    }
+
+    pub fn read(&self, piece: u64, indices: Range<u32>) -> Result<(), NodeError> {
+        self.read_with(piece, indices, None)
+    }
+
+    pub fn fence(&self, piece: u64, incarnation: Incarnation) -> Result<Fenced, NodeError> {
+        self.call(&Fence { piece: PieceId(piece), incarnation })
+    }
+
+    pub fn send_settle(&self, seal: &[(u64, u32)], delete: &[u64]) -> Pending<Settle> {
+        let seal = seal.iter().map(|&(piece, slots)| (PieceId(piece), slots)).collect();
+        let settle = Settle { stamp: stamp(1), seal, delete: delete.iter().copied().map(PieceId).collect() };
+        self.link.call_with(&settle, Bytes::new())
+    }
+
+    /// Returns the pieces that are lacking.
+    pub fn settle(&self, seal: &[(u64, u32)], delete: &[u64]) -> Vec<u64> {
+        self.wait(self.send_settle(seal, delete)).unwrap().into_iter().map(|piece| piece.0).collect()
+    }
+
+    /// Each piece with its length and the space that it takes.
+    pub fn holdings(&self) -> Vec<(u64, u32, u32)> {
+        let pieces = self.call(&Inventory { stamp: stamp(1) }).unwrap().pieces;
+        pieces.iter().map(|held| (held.piece.0, held.slots, held.reserved_slots)).collect()
+    }
+
+    pub fn usable_slots(&self) -> u32 {
+        (weir_node::usable_bytes(self.config.capacity_bytes) / slot::SLOT_BYTES as u64) as u32
+    }
+
+    pub fn assert_within_caps(&self) {
+        assert!(self.slow.used_bytes() <= self.config.capacity_bytes);
+        assert!(self.flash.used_bytes() <= self.config.flash_bytes);
+    }
+}
