@@ -40,10 +40,12 @@ async fn recover(volume: &Rc<Volume>, attachment: Attachment) -> Result<(), IoEr
         ExtentState::Open { incarnations, .. } => Some(end_extent(volume, extent, incarnations)),
         ExtentState::Sealed { .. } => None,
     });
-    let ended = join_all(open).await;
-    if !ended.is_empty() {
-        volume.seal(&ended.iter().map(|end| (end.number, end.slots)).collect::<Vec<_>>()).await?;
-        ended.iter().for_each(|end| volume.extents.settle(end.number));
+    let mut ended = join_all(open).await;
+    for end in &mut ended {
+        volume.extents.set_length(end.number, end.slots);
+        // A checkpoint is committed only after its summary, and all before that, has been acknowledged.
+        let checkpointed = summary.iter().filter(|at| at.extent() == end.number).map(|at| at.slot() + 1);
+        end.thin_from = checkpointed.fold(end.thin_from, u32::max).min(end.slots);
     }
 
     if !summary.is_empty() {
@@ -60,6 +62,11 @@ async fn recover(volume: &Rc<Volume>, attachment: Attachment) -> Result<(), IoEr
     volume.start(log::keep_sealing(volume.clone()));
     if !thin.is_empty() {
         thicken(volume, thin).await?;
+    }
+    // Only now, so that a successor who interrupts us knows that the tails are still in doubt.
+    if !ended.is_empty() {
+        volume.seal(&ended.iter().map(|end| (end.number, end.thin_from)).collect::<Vec<_>>()).await?;
+        ended.iter().for_each(|end| volume.extents.settle(end.number));
     }
     Ok(())
 }
@@ -92,7 +99,7 @@ async fn replay(volume: &Volume, from: Location, ended: &[Ended]) -> Result<Vec<
 }
 
 /// Gives the log's tail its full count before any of it is served, by writing again what of it is live. The
-/// checkpoint then spares the next owner from needing the old tail at all.
+/// checkpoint then leaves nothing that needs the old tail, which is cut off.
 async fn thicken(volume: &Rc<Volume>, thin: Vec<(Location, Bytes)>) -> Result<(), IoError> {
     let (mut slots, mut holds) = (BytesMut::new(), Vec::new());
     for (at, slot) in thin {
