@@ -4,7 +4,7 @@
 use std::rc::Rc;
 
 use bytes::Bytes;
-use weir_wire::node::NodeCall;
+use weir_wire::node::{NodeCall, Probe};
 use weir_wire::rpc::{Call, Responder};
 
 use crate::Node;
@@ -16,7 +16,8 @@ impl Node {
         match call {
             NodeCall::Append(append, responder) => store.append(append, payload, Appender::Append(responder)),
             NodeCall::Mend(mend, responder) => store.mend(mend, payload, Appender::Mend(responder)),
-            NodeCall::Probe(_, responder) => store.probe(Appender::Probe(responder)),
+            NodeCall::Probe(Probe::Append, responder) => store.probe(Appender::Probe(responder)),
+            NodeCall::Probe(Probe::Read, responder) => self.answer_later(responder, store.probe_reading()),
             NodeCall::Read(read, responder) => self.host.spawn(async move {
                 match store.read(read).await {
                     Ok(slots) => responder.reply_with(Ok(()), slots),

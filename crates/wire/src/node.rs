@@ -143,9 +143,13 @@ pub struct Mend {
     pub at: u32,
 }
 
-/// Waits as a small append would, and stores nothing.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Probe;
+/// Waits as a small append or a read of flash would, and stores nothing. A node whose journal is full is slow
+/// at the one and not at the other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Probe {
+    Append,
+    Read,
+}
 
 /// Offers decoded slots of a piece that is out of reach, for this node's flash to stand in for it.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -1,7 +1,8 @@
 //! One node as this gateway sees it.
 //!
 //! The controller takes a second or more to suspect a node, so each gateway has its own opinion too. A node
-//! that is late is doubted and probed. If it fails the probe it is shunned until it has passed a few.
+//! that is late is doubted and probed. If it fails the probe it is shunned until it has passed a few. A node that
+//! is only behind with its journal is shunned for writes alone: reading around it would add to everyone's load.
 
 use std::cell::{Cell, RefCell};
 use std::pin::pin;
@@ -9,7 +10,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{Either, select};
+use futures::future::{Either, join, select};
 use weir_core::{Distance, Incarnation, Labels, NodeId, PieceId};
 use weir_host::{Host, Instant, Signal};
 use weir_wire::control::NodeView;
@@ -45,6 +46,7 @@ pub struct Node {
     distance: Cell<Distance>,
     links: RefCell<Links>,
     opinion: Cell<Opinion>,
+    fails_reads: Cell<bool>,
     fell: Signal,
     timing: Rc<Timing>,
     cooled: RefCell<Vec<(PieceId, u32)>>,
@@ -65,6 +67,7 @@ impl Node {
             distance: Cell::new(Distance::Far),
             links: RefCell::new(Links::new(host, "")),
             opinion: Cell::new(Opinion::Trusted { since: Instant::default() }),
+            fails_reads: Cell::new(false),
             fell: Signal::default(),
             timing,
             cooled: RefCell::default(),
@@ -105,7 +108,7 @@ impl Node {
 
     /// Whether reads should start elsewhere.
     pub fn is_out(&self) -> bool {
-        self.is_shunned() || !self.is_up()
+        self.fails_reads.get() || !self.is_up()
     }
 
     pub fn distance(&self) -> Distance {
@@ -137,11 +140,11 @@ impl Node {
         }
     }
 
-    /// Resolves once the node has failed a probe. Call it when an answer is late already.
+    /// Resolves once the node has failed a probe of its reads. Call it when an answer is late already.
     pub async fn found_unresponsive(self: &Rc<Self>) {
         loop {
             self.doubt();
-            if self.host.timeout(PROBE_INTERVAL, self.fell.until(|| self.is_shunned())).await.is_ok() {
+            if self.host.timeout(PROBE_INTERVAL, self.fell.until(|| self.fails_reads.get())).await.is_ok() {
                 return;
             }
         }
@@ -159,26 +162,38 @@ impl Node {
             self.host.spawn(self.clone().probe_until_trusted());
         }
         self.shun();
+        self.stop_reading();
+    }
+
+    fn stop_reading(&self) {
+        self.fails_reads.set(true);
+        self.fell.raise();
     }
 
     fn shun(&self) {
         if self.opinion.replace(Opinion::Shunned) != Opinion::Shunned {
             tracing::info!(node = self.name(), "shunning a node that does not answer in time");
-            self.fell.raise();
         }
     }
 
     async fn probe_until_trusted(self: Rc<Self>) {
-        let mut passed = 0;
+        let passes = async |probe| {
+            let answer = self.host.timeout(self.timing.patience(), self.call(&probe, Bytes::new()));
+            matches!(answer.await, Ok(Ok((Ok(()), _))))
+        };
+        let (mut reads_passed, mut both_passed) = (0, 0);
         loop {
-            let probe = self.host.timeout(self.timing.patience(), self.call(&Probe, Bytes::new()));
-            if matches!(probe.await, Ok(Ok((Ok(()), _)))) {
-                passed += 1;
-            } else {
-                passed = 0;
-                self.shun();
+            let (reads, appends) = join(passes(Probe::Read), passes(Probe::Append)).await;
+            reads_passed = if reads { reads_passed + 1 } else { 0 };
+            both_passed = if reads && appends { both_passed + 1 } else { 0 };
+            match reads_passed {
+                0 => self.stop_reading(),
+                PROBES_TO_RETURN.. => self.fails_reads.set(false),
+                _ => {}
             }
-            if !self.is_shunned() || passed == PROBES_TO_RETURN {
+            if both_passed == 0 {
+                self.shun();
+            } else if !self.is_shunned() || both_passed >= PROBES_TO_RETURN {
                 return self.opinion.set(Opinion::Trusted { since: self.host.now() });
             }
             self.host.sleep(if self.is_up() { PROBE_INTERVAL } else { 5 * PROBE_INTERVAL }).await;

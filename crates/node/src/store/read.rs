@@ -11,7 +11,9 @@ use weir_wire::node::{Class, MAX_CALL_SLOTS, NodeError, Read};
 
 use super::Store;
 use super::fetch::{Place, Plan};
+use super::files::OnFlash;
 use crate::cache::{Found, Reserved};
+use crate::format::PAGE_BYTES;
 
 /// How a read may use the cache. Each setback leaves it less.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -31,6 +33,14 @@ impl Store {
         let outcome = self.read_with(read, CacheUse::Full).await;
         self.pending_reads.leave(read.count);
         outcome
+    }
+
+    pub fn probe_reading(self: &Rc<Self>) -> impl Future<Output = Result<(), NodeError>> + use<> {
+        let store = self.clone();
+        async move {
+            let label = store.files.read_flash(Class::Client, &[(OnFlash::Journal, 0, PAGE_BYTES)]).await;
+            label.map(drop).map_err(|_| NodeError::DiskFailed)
+        }
     }
 
     pub(super) async fn read_with(
