@@ -1,6 +1,11 @@
 //! Mistakes get one clear line, and change nothing.
 
-use crate::support::{Cluster, refuse, spec, succeed, weir};
+use std::io::{ErrorKind, Read, Write};
+use std::net::TcpStream;
+
+use serde_json::Value;
+
+use crate::support::{Cluster, PATIENCE, items, refuse, spec, succeed, weir};
 
 #[test]
 fn a_bad_spec_is_refused_with_its_line_and_leaves_nothing_behind() {
@@ -35,4 +40,79 @@ fn a_closed_standard_output_is_no_failure() {
     let (reader, writer) = std::io::pipe().unwrap();
     drop(reader);
     succeed(weir().args(["completions", "bash"]).stdout(writer));
+}
+
+#[test]
+fn a_plan_gives_the_water_filling_bound() {
+    let plan: Value =
+        serde_json::from_str(&succeed(weir().args(["plan", "48TB", "10x4TB", "--json"]))).unwrap();
+    for (policy, gigabytes) in [("2", 20_000), ("3", 13_333), ("4+1", 32_000), ("4+2", 26_666)] {
+        let bound_bytes = plan["bound_bytes"][policy].as_u64().unwrap();
+        assert_eq!(bound_bytes / 1_000_000_000, gigabytes);
+        assert!(plan["usable_bytes"][policy].as_u64().unwrap() < bound_bytes);
+    }
+}
+
+#[test]
+fn a_refused_creation_says_why_and_creates_nothing() {
+    let cluster = Cluster::start(&spec("", &[64; 3]));
+    cluster.run("volume create taken --size 1MiB --copies 2");
+    for (line, complaint) in [
+        ("fresh taken --size 1MiB --copies 2", "taken"),
+        ("twin twin --size 1MiB --copies 2", "twin"),
+        ("fresh --size 1MiB --copies 3", "4 failure domains"),
+        ("fresh --size 65TiB --copies 2", "64"),
+        ("fresh --size 0 --copies 2", "size"),
+    ] {
+        let error = refuse(&mut cluster.command(&format!("volume create {line}")));
+        assert!(error.contains(complaint), "{line}: {error}");
+    }
+    assert_eq!(items(&cluster.json("volume list")).len(), 1);
+}
+
+#[test]
+fn deleting_takes_consent_and_gives_the_space_back() {
+    let cluster = Cluster::start(&spec("", &[64; 3]));
+    cluster.store("doomed", 8, "--copies 2");
+    assert!(refuse(&mut cluster.command("volume delete doomed")).contains("--yes"));
+    assert!(refuse(&mut cluster.command("volume delete doomed typo --yes")).contains("no volume 'typo'"));
+    cluster.verify("g0", "doomed");
+
+    cluster.run("volume delete doomed --yes");
+    assert!(refuse(&mut cluster.command("volume show doomed")).contains("no volume 'doomed'"));
+    cluster.await_status("the space is back", |status| {
+        items(&status["nodes"]).iter().all(|node| node["used_bytes"] == 0)
+    });
+}
+
+#[test]
+fn thousands_of_volumes_are_made_in_one_call_to_a_controllers_address() {
+    let cluster = Cluster::start(&spec("", &[64; 3]));
+    let address = cluster.process("c0")["address"].as_str().unwrap().to_owned();
+    let names = (0..4000).map(|index| format!("vm-{index}"));
+    succeed(
+        weir().args(["volume", "create", "--size=1TiB", "--copies=2", "--cluster", &address]).args(names),
+    );
+    assert_eq!(items(&cluster.json("volume list")).len(), 4000);
+    assert!(cluster.run("status").contains("4000 volumes"));
+}
+
+#[test]
+fn garbage_on_an_internal_port_ends_only_that_connection() {
+    let cluster = Cluster::start(&spec("", &[64; 3]));
+    cluster.store("resting", 2, "--copies 2");
+    for name in ["n0", "g0", "c0"] {
+        for garbage in [b"GET / HTTP/1.1\r\n\r\n".repeat(8), vec![0; 4096], vec![0xff; 4096]] {
+            let mut stream = TcpStream::connect(cluster.process(name)["address"].as_str().unwrap()).unwrap();
+            stream.set_read_timeout(Some(PATIENCE)).unwrap();
+            stream.write_all(&garbage).unwrap();
+            let ended = stream.read_to_end(&mut Vec::new());
+            assert!(
+                !ended.is_err_and(|error| error.kind() == ErrorKind::WouldBlock),
+                "{name} kept listening"
+            );
+        }
+        assert!(cluster.is_alive(name));
+    }
+    cluster.verify("g0", "resting");
 }

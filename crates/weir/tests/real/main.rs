@@ -3,6 +3,11 @@
 mod bench;
 mod clients;
 mod commands;
+mod faults;
+mod fleet;
 mod guest;
+mod launcher;
 mod malformed_nbd;
+mod metadata;
 mod support;
+mod tiering;

@@ -1,14 +1,20 @@
 //! What the tests share.
 
 mod cluster;
+mod data;
+mod faults;
+mod load;
 
 use std::process::{Command, Output};
 use std::time::{Duration, Instant};
 
 pub use cluster::{Cluster, spec};
+pub use data::pattern;
+pub use faults::{items, node};
+pub use load::Load;
 
 /// Tests assert behaviour, never speed, so this is only there to turn a hang into a failure.
-const PATIENCE: Duration = Duration::from_secs(120);
+pub const PATIENCE: Duration = Duration::from_secs(120);
 
 pub fn weir() -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_weir"));

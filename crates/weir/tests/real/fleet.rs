@@ -1,0 +1,111 @@
+//! What operators do to nodes.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::process::Stdio;
+
+use crate::support::{Cluster, Load, items, node, pattern, refuse, spec};
+
+#[test]
+fn a_drained_node_can_go_together_with_any_other() {
+    let cluster = Cluster::start(&spec("", &[256, 128, 128, 128, 96]));
+    cluster.store("resting", 24, "--copies 2");
+    let load = Load::start(&cluster, "--copies 2", "");
+
+    cluster.run("node drain n0 --wait");
+    assert!(cluster.is_alive("n0"));
+    assert!(
+        items(&cluster.json("extents")).iter().all(|extent| !items(&extent["nodes"]).contains(&"n0".into()))
+    );
+    load.finish();
+
+    cluster.kill(&["n0", "n1"]);
+    cluster.verify("g0", "resting");
+}
+
+#[test]
+fn a_drain_that_would_leave_no_headroom_is_refused_at_once() {
+    let cluster = Cluster::start(&spec("", &[64; 3]));
+    cluster.store("resting", 8, "--copies 2");
+    refuse(&mut cluster.command("node drain n0 --wait"));
+    assert_eq!(node(&cluster.json("status"), "n0")["draining"], false);
+    assert!(refuse(&mut cluster.command("node drain n7")).contains("n7"));
+}
+
+#[test]
+fn a_forgotten_node_is_rebuilt_without_waiting_for_it() {
+    let cluster = Cluster::start(&spec("rebuild_after = \"1h\"", &[128; 4]));
+    cluster.store("resting", 16, "--copies 2");
+    cluster.kill(&["n0"]);
+    cluster.await_status("n0 is missed", |status| node(status, "n0")["state"] == "suspect");
+
+    assert!(refuse(&mut cluster.command("node forget n0")).contains("--yes"));
+    cluster.run("node forget n0 --yes");
+    cluster.await_status("n0 is gone", |status| items(&status["nodes"]).len() == 3);
+    cluster.await_redundancy(&["n0"]);
+
+    cluster.kill(&["n1"]);
+    cluster.verify("g0", "resting");
+}
+
+#[test]
+fn with_racks_as_failure_domains_a_whole_rack_can_fail() {
+    let rack =
+        |name| format!("[[nodes]]\ncount = 2\ncapacity = \"64MiB\"\nflash = \"8MiB\"\nrack = \"{name}\"\n");
+    let racks: String = ["a", "b", "c"].map(rack).concat();
+    let cluster = Cluster::start(&spec(&format!("failure_domain = \"rack\"\n{racks}"), &[]));
+    assert!(refuse(&mut cluster.command("volume create v --size 1MiB --copies 3")).contains('4'));
+    cluster.store("resting", 24, "--copies 2");
+
+    let status = cluster.json("status");
+    for extent in items(&cluster.json("extents")) {
+        let domain = |name: &serde_json::Value| node(&status, name.as_str().unwrap())["domain"].to_string();
+        assert_eq!(items(&extent["nodes"]).iter().map(domain).collect::<BTreeSet<_>>().len(), 2, "{extent}");
+    }
+    cluster.kill(&["n0", "n1"]);
+    cluster.verify("g0", "resting");
+}
+
+#[test]
+fn a_scrub_finds_rot_and_has_it_mended() {
+    let cluster = Cluster::start(&spec("encode_after = \"1s\"", &[64; 3]));
+    cluster.store("resting", 16, "--copies 2 --stripe none");
+    let rot = || {
+        // Every block of the volume has this in it, and nothing else does.
+        let mark = &pattern("resting", 0..8)[4..];
+        let mut flipped = 0;
+        for entry in fs::read_dir(cluster.directory("n0").join("slow")).unwrap() {
+            let path = entry.unwrap().path();
+            if let Some(at) = fs::read(&path).unwrap().windows(4).position(|bytes| bytes == mark) {
+                File::options().write(true).open(path).unwrap().write_all_at(&[!mark[0]], at as u64).unwrap();
+                flipped += 1;
+            }
+        }
+        flipped
+    };
+    cluster.await_status("n0's journal is on its slow tier", |status| {
+        let written = status["counters"]["slow_written_bytes"].as_u64().unwrap();
+        written >= 32 << 20 && node(status, "n0")["load"]["undrained_bytes"] == 0
+    });
+    assert!(rot() > 0);
+
+    assert_ne!(cluster.json("scrub --wait")["damaged_pieces"], 0);
+    cluster.await_redundancy(&[]);
+    cluster.kill(&["n1"]);
+    cluster.verify("g0", "resting");
+}
+
+#[test]
+fn waiting_for_a_scrub_outlasts_the_controller_that_began_it() {
+    let cluster = Cluster::start(&spec("metadata = \"etcd\"\nencode_after = \"1s\"", &[64; 3]));
+    cluster.store("resting", 16, "--copies 2 --stripe none");
+    cluster.run("node throttle n0 --add-latency 2s");
+    let mut scrub = cluster.command("scrub --wait").stdout(Stdio::null()).spawn().unwrap();
+    let status = cluster.await_status("the scrub has begun", |status| status["scrub"]["total_bytes"] != 0);
+
+    cluster.kill(&[status["active_controller"].as_str().unwrap()]);
+    cluster.run("node throttle n0 --add-latency 0ms");
+    assert!(scrub.wait().unwrap().success());
+    assert_ne!(cluster.json("status")["scrub"]["finished_pass"], 0);
+}

@@ -1,0 +1,111 @@
+//! A store that has lost its memory is refused, and a backup brings the cluster back.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use crate::support::{Cluster, items, refuse, spec, succeed};
+
+fn start(settings: &str) -> Cluster {
+    let cluster = Cluster::start(&spec(&format!("rebuild_after = \"1s\"\n{settings}"), &[64; 3]));
+    cluster.store("early", 8, "--copies 2");
+    cluster
+}
+
+fn copy_directory(from: &Path, to: &Path) {
+    succeed(Command::new("cp").arg("-a").args([from, to]));
+}
+
+/// Starts everything on the store that `c0` has now, sees it refused, and then puts back the one in `true`.
+fn assert_refused_and_harmless(cluster: &Cluster, diagnosis: &str) {
+    cluster.revive();
+    cluster.await_status("status says what is wrong, and counts on no node", |status| {
+        items(&status["warnings"]).iter().any(|warning| warning.as_str().unwrap().contains(diagnosis))
+            && items(&status["nodes"]).iter().all(|node| node["state"] != "up")
+    });
+
+    cluster.run("down");
+    fs::remove_dir_all(cluster.directory("c0")).unwrap();
+    fs::rename(cluster.path("true"), cluster.directory("c0")).unwrap();
+    cluster.revive();
+    cluster.await_redundancy(&[]);
+}
+
+#[test]
+fn an_emptied_store_is_refused_and_deletes_nothing() {
+    let cluster = start("");
+    cluster.run("down");
+    fs::rename(cluster.directory("c0"), cluster.path("true")).unwrap();
+
+    assert_refused_and_harmless(&cluster, "store is empty");
+    cluster.verify("g0", "early");
+}
+
+#[test]
+fn a_rolled_back_store_is_refused_and_deletes_nothing() {
+    let cluster = start("");
+    cluster.run("down");
+    copy_directory(&cluster.directory("c0"), &cluster.path("old"));
+    cluster.revive();
+    cluster.store("late", 8, "--copies 2");
+    cluster.run("down");
+    fs::rename(cluster.directory("c0"), cluster.path("true")).unwrap();
+    fs::rename(cluster.path("old"), cluster.directory("c0")).unwrap();
+
+    assert_refused_and_harmless(&cluster, "store is older");
+    cluster.verify("g0", "early");
+    cluster.verify("g0", "late");
+}
+
+fn survives_the_loss_of_its_store(cluster: Cluster, keepers: &[&str]) {
+    let backup = cluster.path("backup").display().to_string();
+    cluster.run(&format!("metadata backup {backup}"));
+    cluster.store("late", 8, "--copies 2");
+    cluster.run("down");
+    keepers.iter().for_each(|name| fs::remove_dir_all(cluster.directory(name)).unwrap());
+    if keepers != ["c0"] {
+        cluster.run(&format!("up --detach {}", keepers.join(" ")));
+    }
+
+    assert!(refuse(&mut cluster.command(&format!("metadata restore {backup}"))).contains("--yes"));
+    cluster.run(&format!("metadata restore {backup} --yes"));
+    assert!(
+        refuse(&mut cluster.command(&format!("metadata restore {backup} --yes"))).contains("--overwrite")
+    );
+    cluster.revive();
+    cluster.await_redundancy(&[]);
+
+    cluster.verify("g0", "early");
+    assert_eq!(items(&cluster.json("volume list")).len(), 1);
+    // Its pieces must not be mistaken for those of the volume that the backup never knew.
+    cluster.store("later", 8, "--copies 2");
+    cluster.verify("g0", "later");
+}
+
+#[test]
+fn a_backup_of_a_running_embedded_store_brings_back_what_it_knew() {
+    survives_the_loss_of_its_store(start(""), &["c0"]);
+}
+
+#[test]
+fn a_backup_of_etcd_brings_back_what_it_knew() {
+    survives_the_loss_of_its_store(start("metadata = \"etcd\""), &["e0", "e1", "e2"]);
+}
+
+#[test]
+fn a_damaged_backup_is_refused_before_the_store_is_touched() {
+    let cluster = start("");
+    let backup = cluster.path("backup");
+    succeed(cluster.command("metadata backup").arg(&backup));
+    cluster.run("down");
+    let mut bytes = fs::read(&backup).unwrap();
+    let middle = bytes.len() / 2;
+    bytes[middle] ^= 1;
+    fs::write(&backup, bytes).unwrap();
+
+    assert!(
+        refuse(cluster.command("metadata restore --overwrite --yes").arg(&backup)).contains("cannot read")
+    );
+    cluster.revive();
+    cluster.verify("g0", "early");
+}

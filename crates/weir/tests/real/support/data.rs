@@ -1,0 +1,61 @@
+//! Data at rest: written before a fault, and compared after it.
+
+use std::ops::Range;
+
+use weir_core::size::MIB;
+use weir_nbd::{Client, ClientError};
+
+use super::{Cluster, PATIENCE};
+
+impl Cluster {
+    /// Runs `work` on a connection of its own.
+    #[track_caller]
+    pub fn attach<T>(
+        &self,
+        gateway: &str,
+        volume: &str,
+        work: impl AsyncFnOnce(&Client) -> Result<T, ClientError>,
+    ) -> Result<T, ClientError> {
+        let address = self.process(gateway)["nbd"].as_str().unwrap().to_owned();
+        let outcome = weir_linux::run(async |host| {
+            let session = async { work(&Client::connect(&host, &address, volume).await?).await };
+            host.timeout(PATIENCE, session).await
+        });
+        outcome.unwrap().expect("the gateway answers in the end")
+    }
+
+    /// Creates a volume, and fills it with bytes that depend on its name.
+    #[track_caller]
+    pub fn store(&self, volume: &str, mib: u64, policy_flags: &str) {
+        self.run(&format!("volume create {volume} --size {mib}MiB {policy_flags}"));
+        let filled = self.attach("g0", volume, async |client| {
+            for offset in (0..mib).map(|index| index * MIB) {
+                client.write(offset, pattern(volume, offset..offset + MIB).into()).await?;
+            }
+            Ok(())
+        });
+        filled.unwrap();
+    }
+
+    /// Checks a volume that `store` made.
+    #[track_caller]
+    pub fn verify(&self, gateway: &str, volume: &str) {
+        let read = self.attach(gateway, volume, async |client| {
+            for offset in (0..client.size_bytes()).step_by(MIB as usize) {
+                let found = client.read(offset, MIB as u32).await?;
+                assert!(
+                    found == pattern(volume, offset..offset + MIB),
+                    "{volume} is wrong after byte {offset}"
+                );
+            }
+            Ok(())
+        });
+        read.unwrap();
+    }
+}
+
+/// No two words are alike, in one volume or in two.
+pub fn pattern(volume: &str, bytes: Range<u64>) -> Vec<u8> {
+    let salt = u64::from(weir_core::checksum(volume.as_bytes())) << 32;
+    bytes.step_by(8).flat_map(|offset| (salt ^ offset).to_le_bytes()).collect()
+}

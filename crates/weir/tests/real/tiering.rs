@@ -1,0 +1,72 @@
+//! Only the copy nearest its reader moves to flash.
+
+use std::collections::BTreeSet;
+
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::support::{Cluster, eventually, items, node, pattern, spec};
+
+const NODES: [&str; 4] = ["n0", "n1", "n2", "n3"];
+
+/// Node i has machine i and rack i. Gateway i shares that machine, and gateway 4 + i only that rack.
+fn labelled() -> Cluster {
+    let on = |i| format!("machine = \"m{i}\"\nrack = \"r{i}\"\n");
+    let nodes = (0..4).map(|i| format!("[[nodes]]\ncapacity = \"256MiB\"\nflash = \"32MiB\"\n{}", on(i)));
+    let beside = (0..4).map(|i| format!("[[gateways]]\n{}", on(i)));
+    let nearby = (0..4).map(|i| format!("[[gateways]]\nmachine = \"host{i}\"\nrack = \"r{i}\"\n"));
+    let tables: String = nodes.chain(beside).chain(nearby).collect();
+    Cluster::start(&spec(&format!("encode_after = \"1s\"\n{tables}"), &[]))
+}
+
+fn caching(status: &Value) -> BTreeSet<&'static str> {
+    NODES.into_iter().filter(|name| node(status, name)["load"]["cached_bytes"] != 0).collect()
+}
+
+#[test]
+fn a_hot_block_is_on_the_flash_nearest_its_reader_and_follows_when_the_reader_moves() {
+    let cluster = labelled();
+    cluster.store("hot", 1, "--copies 3 --stripe none");
+    let status = cluster.await_status("the journals are on the slow tier", |status| {
+        let written = status["counters"]["slow_written_bytes"].as_u64().unwrap();
+        written >= 3 << 20 && NODES.iter().all(|name| node(status, name)["load"]["undrained_bytes"] == 0)
+    });
+    assert_eq!(caching(&status), BTreeSet::new());
+
+    // The log's first extent has the first block.
+    let extents = cluster.json("extents");
+    let index_of = |name: &Value| NODES.iter().position(|node| name == node).unwrap();
+    let holders: Vec<_> = items(&extents[0]["nodes"]).iter().map(index_of).collect();
+
+    // The last two copies, because the first is the one that a reader without labels would choose.
+    let (mut owner, mut expected) = ("g0".to_owned(), BTreeSet::new());
+    for (holder, reader) in [(holders[2], holders[2]), (holders[1], 4 + holders[1])] {
+        let reader = format!("g{reader}");
+        if reader != owner {
+            cluster.signal(&owner, Signal::TERM);
+            eventually("the old reader has gone", || !cluster.is_alive(&owner));
+        }
+        let status = cluster.await_status("the nearest copy is promoted", |status| {
+            read_again_and_again(&cluster, &reader);
+            caching(status).contains(NODES[holder])
+        });
+        // The old reader's copy may stay until its room is needed.
+        expected.insert(NODES[holder]);
+        assert!(caching(&status).is_subset(&expected), "{:?} for {reader}", caching(&status));
+        cluster.await_status("its flash serves the reads", |status| {
+            read_again_and_again(&cluster, &reader);
+            node(status, NODES[holder])["load"]["flash_hit_ratio"].as_f64().unwrap() > 0.5
+        });
+        owner = reader;
+    }
+}
+
+fn read_again_and_again(cluster: &Cluster, gateway: &str) {
+    let read = cluster.attach(gateway, "hot", async |client| {
+        for _ in 0..100 {
+            assert!(client.read(0, 4096).await? == pattern("hot", 0..4096));
+        }
+        Ok(())
+    });
+    read.unwrap();
+}
