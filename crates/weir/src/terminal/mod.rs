@@ -23,7 +23,8 @@ pub const WATER: Style = AnsiColor::Blue.on_default();
 
 /// [`print`] takes the colours out again where they are not wanted.
 pub fn paint(style: Style, text: impl Display) -> String {
-    format!("{style}{text}{style:#}")
+    let text = text.to_string();
+    if text.is_empty() { text } else { format!("{style}{text}{style:#}") }
 }
 
 #[derive(Clone, Copy)]

@@ -20,9 +20,16 @@ pub struct Args {
 
 impl Args {
     pub async fn run(self, client: &Client, output: Output) -> Result<()> {
-        let status = client.status().await?;
+        let mut status = client.status().await?;
+        status.nodes.sort_by_cached_key(|node| in_counting_order(&node.name));
+        status.gateways.sort_by_cached_key(|name| in_counting_order(name));
         output.show(&status, || render(&status, self.all_nodes))
     }
+}
+
+/// Puts n9 before n10.
+fn in_counting_order(name: &str) -> (String, usize, String) {
+    (name.trim_end_matches(|c: char| c.is_ascii_digit()).into(), name.len(), name.into())
 }
 
 fn render(status: &Status, all_nodes: bool) -> String {
