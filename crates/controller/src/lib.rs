@@ -20,6 +20,8 @@ mod ownership;
 mod records;
 mod shell;
 mod status;
+#[cfg(test)]
+mod tests;
 mod upkeep;
 
 pub use config::{Config, FailureDomain, UnknownFailureDomain};

@@ -1,0 +1,67 @@
+//! Random histories of everything at once. The accounts assert as they go, and must all agree in the end.
+
+use rand::rngs::SmallRng;
+use rand::seq::IteratorRandom;
+use rand::{Rng, SeedableRng};
+use weir_wire::control::Purpose;
+
+use super::rig::*;
+use crate::extents::{is_open, slots};
+
+const NODES: usize = 10;
+
+#[test]
+fn whatever_happens_the_cell_comes_to_rest_with_nothing_lost_or_leaked() {
+    for seed in 0..100 {
+        println!("seed {seed}");
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let sizes: Vec<u64> = (0..NODES).map(|_| rng.random_range(24..96)).collect();
+        let mut rig = Rig::new(&sizes);
+        rig.cell.config.encode_after /= 5;
+        let (session, mut owned) = rig.attach(striped(3));
+        // Only these two ever lose data, which the policy survives.
+        let fragile = [0, 1];
+        for _ in 0..400 {
+            let (node, any) =
+                (rng.random_range(0..NODES), rig.cell.extents.all.values().choose(&mut rng).cloned());
+            match (rng.random_range(0..100), any) {
+                (0..35, _) => {
+                    let purposes =
+                        [Purpose::Writes, Purpose::Upkeep, Purpose::Cleaning { cold: rng.random() }];
+                    let Some((extent, _)) = rig.open(owned, purposes[rng.random_range(0..3)]) else {
+                        continue;
+                    };
+                    if extent.layout.nodes().any(|node| !rig.nodes[node.0 as usize].is_alive) {
+                        rig.seal(owned, extent.number, 0).unwrap();
+                    } else if rng.random_bool(0.8) {
+                        rig.seal(owned, extent.number, rng.random_range(0..=slots(&extent))).unwrap();
+                    }
+                }
+                (35..45, Some(extent)) => rig.delete(owned, vec![extent.number]),
+                (45..49, _) => rig.kill(node),
+                (49..64, _) => rig.restart(node),
+                (64..66, _) => rig.wipe(fragile[node % 2]),
+                (66..68, _) => rig.fail_over(),
+                (68..74, _) => rig.hold_builds = rng.random(),
+                (74, _) => owned = rig.take_over(session, owned.volume, None),
+                (75, _) => _ = rig.cell.start_scrub(),
+                (76, _) => _ = rig.cell.drain_node("n2"),
+                _ => rig.run(rng.random_range(0.1..2.0)),
+            }
+        }
+        (0..NODES).for_each(|node| rig.restart(node));
+        rig.hold_builds = false;
+        let open: Vec<_> = rig.cell.extents.all.values().filter(|extent| is_open(extent)).cloned().collect();
+        open.iter().for_each(|extent| rig.seal(owned, extent.number, slots(extent)).unwrap());
+        rig.run(30.0);
+        rig.assert_at_rest();
+
+        rig.cell.delete_volumes(&["v".into()]).unwrap();
+        rig.run(1.0);
+        rig.assert_at_rest();
+        assert_eq!(
+            (rig.pieces_on_disks(), rig.cell.room.unsettled_bytes, rig.cell.encoding.gain_bytes()),
+            (0, 0, 0)
+        );
+    }
+}

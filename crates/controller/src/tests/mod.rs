@@ -1,0 +1,9 @@
+//! The state machine against nodes that are only lists of pieces.
+
+mod encoding;
+mod histories;
+mod membership;
+mod ownership;
+mod repair;
+mod rig;
+mod space;

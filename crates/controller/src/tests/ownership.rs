@@ -1,0 +1,185 @@
+use weir_core::size::{GIB, TIB};
+use weir_core::{SessionId, Ticket};
+use weir_wire::admin::CreateVolumes;
+use weir_wire::control::{Claim, Claimed, News, Opened, Purpose, Refusal, Release};
+
+use super::rig::*;
+
+fn connect(rig: &mut Rig) -> Option<Ticket> {
+    rig.cell.lookup("v").map(|(_, ticket)| ticket)
+}
+
+fn claim_held(rig: &mut Rig, session: SessionId, owned: Owned, writer: Option<Ticket>) -> Claimed {
+    let claim = Claim { session, volume: owned.volume, held: Some(owned.epoch), seen: None, writer };
+    let claimed = rig.cell.claim(claim).unwrap();
+    rig.flush();
+    claimed
+}
+
+fn release(rig: &mut Rig, Owned { volume, epoch }: Owned) {
+    rig.cell.release(Release { volume, epoch });
+}
+
+#[test]
+fn a_volume_is_taken_only_after_the_lease_and_the_old_owner_can_then_change_nothing() {
+    let mut rig = Rig::new(&[64; 3]);
+    let (old, owned) = rig.attach(copies(2));
+    let (extent, _) = rig.open(owned, Purpose::Writes).unwrap();
+    let (new, ticket) = (rig.join("g1"), connect(&mut rig));
+    rig.gateways.remove(&old);
+    rig.run(6.3);
+    assert!(matches!(rig.claim(new, owned.volume, ticket), Claimed::Wait));
+    rig.run(0.2);
+    rig.take_over(new, owned.volume, ticket);
+
+    assert_eq!(rig.renew(old), Err(Refusal::SessionEnded));
+    assert_eq!(rig.seal(owned, extent.number, 1), Err(Refusal::NotOwner));
+    let (commit, open) = (rig.commit_call(owned, vec![]), rig.open_call(owned, Purpose::Writes));
+    assert_eq!(rig.cell.commit(commit), Err(Refusal::NotOwner));
+    assert_eq!(rig.cell.open(open).unwrap_err(), Refusal::NotOwner);
+}
+
+#[test]
+fn a_new_controller_waits_a_whole_lease_before_it_takes_a_volume_from_anyone() {
+    let mut rig = Rig::new(&[64; 3]);
+    let (old, owned) = rig.attach(copies(2));
+    let new = rig.join("g1");
+    rig.gateways.remove(&old);
+    rig.run(5.0);
+    rig.fail_over();
+    rig.run(6.3);
+    assert!(matches!(rig.claim(new, owned.volume, None), Claimed::Elsewhere { .. }));
+    rig.run(0.2);
+    rig.take_over(new, owned.volume, None);
+}
+
+#[test]
+fn a_gateway_that_was_cut_off_keeps_the_volumes_that_nobody_asked_for() {
+    let mut rig = Rig::new(&[64; 3]);
+    let (session, owned) = rig.attach(copies(2));
+    rig.gateways.clear();
+    rig.run(60.0);
+    assert_eq!(rig.renew(session), Ok(()));
+    assert!(matches!(claim_held(&mut rig, session, owned, None), Claimed::Kept));
+}
+
+#[test]
+fn a_live_owner_hands_over_and_the_volume_is_kept_for_the_writer_that_asked() {
+    let mut rig = Rig::new(&[64; 3]);
+    let (old, owned) = rig.attach(copies(2));
+    let (new, ticket) = (rig.join("g1"), connect(&mut rig));
+    assert!(matches!(rig.claim(new, owned.volume, ticket), Claimed::Wait));
+    rig.renew(old).unwrap();
+    assert!(matches!(rig.gateways[&old].1[..], [News::HandOver(_, epoch)] if epoch == owned.epoch));
+    release(&mut rig, owned);
+    assert!(matches!(rig.claim(old, owned.volume, None), Claimed::Wait));
+    let taken = rig.take_over(new, owned.volume, ticket);
+    release(&mut rig, owned);
+    assert!(matches!(claim_held(&mut rig, new, taken, ticket), Claimed::Kept));
+}
+
+#[test]
+fn once_a_newer_connection_has_written_elsewhere_older_ones_never_write_again() {
+    let mut rig = Rig::new(&[64; 3]);
+    let (first, owned) = rig.attach(copies(2));
+    let second = rig.join("g1");
+    let [oldest, older, middle, newer] = [(); 4].map(|()| connect(&mut rig));
+    assert!(matches!(claim_held(&mut rig, first, owned, older), Claimed::Kept));
+    rig.fail_over();
+    assert!(matches!(rig.claim(second, owned.volume, oldest), Claimed::Superseded));
+
+    release(&mut rig, owned);
+    let owned = rig.take_over(second, owned.volume, newer);
+    assert!(matches!(claim_held(&mut rig, second, owned, middle), Claimed::Kept));
+    assert!(matches!(rig.claim(first, owned.volume, older), Claimed::Superseded));
+
+    // Not even after the volume has come back to its gateway.
+    let newest = connect(&mut rig);
+    assert!(newest > newer);
+    release(&mut rig, owned);
+    let owned = rig.take_over(first, owned.volume, newest);
+    assert!(matches!(claim_held(&mut rig, first, owned, older), Claimed::Superseded));
+}
+
+#[test]
+fn a_successor_gets_the_checkpoint_and_the_log_but_not_the_cleaners_unfinished_work() {
+    let mut rig = Rig::new(&[64; 3]);
+    let (session, owned) = rig.attach(copies(2));
+    let (log, _) = rig.open(owned, Purpose::Writes).unwrap();
+    let (cleaned, _) = rig.open(owned, Purpose::Cleaning { cold: false }).unwrap();
+    let (early, late) = (rig.commit_call(owned, vec![]), rig.commit_call(owned, vec![log.number]));
+    rig.cell.commit(late.clone()).unwrap();
+    rig.flush();
+    rig.fail_over();
+    rig.cell.commit(early).unwrap();
+    rig.take_over(session, owned.volume, None);
+    rig.fail_over();
+
+    let Claimed::Granted(attachment) = rig.claim(session, owned.volume, None) else { panic!("not granted") };
+    assert_eq!((attachment.checkpoint, attachment.extents), (late.checkpoint, vec![log]));
+    assert!(attachment.next_extent > cleaned.number);
+    rig.run(1.0);
+    rig.assert_at_rest();
+}
+
+#[test]
+fn a_repeated_open_returns_the_same_extent_and_a_late_one_opens_nothing() {
+    let mut rig = Rig::new(&[64; 3]);
+    let (_, owned) = rig.attach(copies(2));
+    let (late, open) = (rig.open_call(owned, Purpose::Writes), rig.open_call(owned, Purpose::Writes));
+    let layouts = [open.clone(), open.clone()].map(|call| match rig.cell.open(call) {
+        Ok(Opened::Extent { extent, .. }) => extent.layout,
+        other => panic!("{other:?}"),
+    });
+    assert_eq!(layouts[0], layouts[1]);
+    assert!(matches!(rig.seal(owned, open.number, SLOTS + 1), Err(Refusal::Invalid(_))));
+    rig.seal(owned, open.number, 0).unwrap();
+    rig.fail_over();
+    for call in [late, open] {
+        assert!(matches!(rig.cell.open(call), Ok(Opened::Wait { .. })));
+    }
+}
+
+#[test]
+fn a_dead_gateways_volume_with_an_open_extent_is_offered_for_adoption_after_the_lease() {
+    let mut rig = Rig::new(&[64; 3]);
+    let (dead, owned) = rig.attach(copies(2));
+    let idle = rig.create("idle", copies(2)).unwrap();
+    rig.take_over(dead, idle, None);
+    rig.open(owned, Purpose::Writes).unwrap();
+    let live = rig.join("g1");
+    rig.gateways.remove(&dead);
+    rig.run(6.0);
+    assert!(rig.gateways[&live].1.is_empty());
+    rig.run(2.0);
+    assert!(matches!(&rig.gateways[&live].1[..], [News::Adopt(info)] if info.id == owned.volume));
+}
+
+#[test]
+fn bad_volumes_get_clear_errors_and_a_repeated_call_is_no_clash() {
+    let mut rig = Rig::new(&[64; 3]);
+    let mut create = |request, names: &[&str], size_bytes, count| {
+        let names = names.iter().map(|name| name.to_string()).collect();
+        rig.cell.create_volumes(CreateVolumes {
+            request,
+            names,
+            size_bytes,
+            policy: copies(count),
+            shared: false,
+        })
+    };
+    assert_eq!(create(1, &["a", "b"], GIB, 2), Ok(()));
+    assert_eq!(create(1, &["a", "b"], GIB, 2), Ok(()));
+    for (names, size_bytes, count, complaint) in [
+        (&["c", "b"][..], GIB, 2, "volume 'b' exists"),
+        (&["c", "c"], GIB, 2, "named twice"),
+        (&["c/d"], GIB, 2, "not a volume name"),
+        (&["c"], 1000, 2, "multiple of 4 KiB"),
+        (&["c"], 65 * TIB, 2, "up to 64.0 TiB"),
+        (&["c"], GIB, 3, "3 copies need 4 failure domains"),
+    ] {
+        assert!(create(2, names, size_bytes, count).unwrap_err().contains(complaint), "{complaint}");
+    }
+    assert!(rig.cell.delete_volumes(&["a".into(), "c".into()]).is_err());
+    assert_eq!(rig.cell.volumes.names(), ["a", "b"]);
+}

@@ -1,0 +1,208 @@
+use weir_core::{ExtentId, NodeId};
+use weir_wire::control::{News, Purpose};
+use weir_wire::node::Build;
+
+use super::rig::*;
+
+fn sources(build: &Build) -> usize {
+    build.source.pieces.iter().filter(|(_, address)| address.is_some()).count()
+}
+
+#[test]
+fn a_layout_names_a_lost_piece_until_its_replacement_is_durable_and_then_lists_that_last() {
+    let mut rig = Rig::new(&[64; 5]);
+    let (session, owned) = rig.attach(copies(3));
+    let before = rig.write(owned, 1).remove(0);
+    rig.hold_builds = true;
+    rig.kill(before.layout.pieces()[0].node.0 as usize);
+    rig.run(6.0);
+    assert_eq!((rig.builds.len(), &rig.extent(owned, before.number).layout), (1, &before.layout));
+    assert!(rig.cell.status().degraded_bytes > 0);
+
+    rig.hold_builds = false;
+    rig.run(0.2);
+    let after = rig.extent(owned, before.number).clone();
+    assert_eq!((after.version, &after.layout.pieces()[..2]), (1, &before.layout.pieces()[1..]));
+    assert!(matches!(&rig.gateways[&session].1[..], [News::Moved(_, moved)] if *moved == after));
+    rig.assert_at_rest();
+}
+
+#[test]
+fn a_node_that_returns_is_as_good_as_a_repair() {
+    let mut rig = Rig::new(&[64; 5]);
+    let (_, owned) = rig.attach(copies(3));
+    rig.write(owned, 40);
+    rig.hold_builds = true;
+    rig.kill(0);
+    rig.run(6.0);
+    rig.restart(0);
+    rig.run(0.2);
+    assert_eq!(rig.cell.status().degraded_bytes, 0);
+    rig.hold_builds = false;
+    rig.run(1.0);
+    assert_eq!(rig.cell.status().counters.pieces_rebuilt, 0);
+    rig.assert_at_rest();
+}
+
+#[test]
+fn a_piece_built_on_a_node_that_has_since_been_wiped_is_not_switched_to() {
+    let mut rig = Rig::new(&[64; 4]);
+    let (_, owned) = rig.attach(copies(2));
+    let extent = rig.write(owned, 1).remove(0);
+    rig.hold_builds = true;
+    rig.kill(extent.layout.pieces()[0].node.0 as usize);
+    rig.run(6.0);
+    let (runner, job, build) = rig.builds.remove(0);
+    let outcome = rig.build(runner, &build);
+    rig.wipe(runner.0 as usize);
+    rig.run(0.2);
+    rig.cell.job_ended(job, outcome);
+    assert_eq!(rig.extent(owned, extent.number).version, 0);
+    rig.hold_builds = false;
+    rig.run(1.0);
+    rig.assert_at_rest();
+}
+
+#[test]
+fn the_most_endangered_extents_are_repaired_first_on_all_survivors_at_once() {
+    let mut rig = Rig::new(&[256; 6]);
+    let (_, owned) = rig.attach(copies(3));
+    rig.write(owned, 300);
+    rig.hold_builds = true;
+    rig.kill(0);
+    rig.kill(1);
+    rig.run(6.0);
+    assert!((2..6).all(|node| rig.builds.iter().any(|(runner, ..)| *runner == NodeId(node))));
+    assert!(rig.builds.len() <= 16 && rig.builds.iter().all(|(.., build)| sources(build) == 1));
+}
+
+#[test]
+fn when_many_nodes_vanish_only_data_with_no_redundancy_left_is_repaired_for_a_time() {
+    let mut rig = Rig::new(&[256; 10]);
+    let (_, owned) = rig.attach(copies(3));
+    let extents = rig.write(owned, 100);
+    let lost = |extent: &&weir_wire::control::Extent| extent.layout.nodes().filter(|node| node.0 < 3).count();
+    rig.delete(
+        owned,
+        extents.iter().filter(|extent| lost(extent) == 3).map(|extent| extent.number).collect(),
+    );
+    (0..3).for_each(|node| rig.kill(node));
+    rig.run(2.0);
+    let promised = rig.cell.status().redundancy_bound_seconds as f64;
+    rig.run(8.0);
+    for extent in extents.iter().filter(|extent| lost(extent) < 3) {
+        assert_eq!(rig.extent(owned, extent.number).version == 1, lost(&extent) == 2);
+    }
+    assert!(rig.warns("probably the network"));
+    rig.run(promised - 8.0);
+    rig.assert_at_rest();
+}
+
+#[test]
+fn an_open_extent_is_degraded_but_is_repaired_only_once_its_owner_has_sealed_it() {
+    let mut rig = Rig::new(&[64; 4]);
+    let (session, owned) = rig.attach(copies(2));
+    let (extent, _) = rig.open(owned, Purpose::Writes).unwrap();
+    rig.kill(extent.layout.pieces()[0].node.0 as usize);
+    rig.run(10.0);
+    assert!(rig.cell.status().degraded_bytes > 0 && rig.extent(owned, extent.number).version == 0);
+    let id = ExtentId { volume: owned.volume, number: extent.number };
+    assert!(matches!(rig.gateways[&session].1[0], News::Close(asked) if asked == id));
+    rig.seal(owned, extent.number, 7).unwrap();
+    rig.run(0.5);
+    rig.assert_at_rest();
+}
+
+#[test]
+fn a_copy_that_turns_out_short_when_it_is_sealed_is_rebuilt() {
+    let mut rig = Rig::new(&[64; 4]);
+    let (_, owned) = rig.attach(copies(2));
+    let (extent, _) = rig.open(owned, Purpose::Writes).unwrap();
+    let short = extent.layout.pieces()[0];
+    rig.nodes[short.node.0 as usize].pieces.get_mut(&short.id).unwrap().slots = 3;
+    rig.seal(owned, extent.number, 7).unwrap();
+    rig.run(2.0);
+    assert!(!rig.extent(owned, extent.number).layout.pieces().contains(&short));
+    rig.assert_at_rest();
+}
+
+#[test]
+fn an_extent_with_too_few_pieces_left_waits_for_them_and_status_says_so() {
+    let mut rig = Rig::new(&[64; 6]);
+    let (_, owned) = rig.attach(copies(2));
+    let homes: Vec<_> = rig.write(owned, 1)[0].layout.nodes().map(|node| node.0 as usize).collect();
+    homes.iter().for_each(|&node| rig.kill(node));
+    rig.run(60.0);
+    assert!(rig.warns("extents of v have too few good pieces"));
+    rig.restart(homes[0]);
+    rig.run(1.0);
+    rig.assert_at_rest();
+}
+
+#[test]
+fn a_drain_empties_a_node_and_nothing_is_ever_degraded() {
+    let mut rig = Rig::new(&[256; 5]);
+    let (_, owned) = rig.attach(copies(2));
+    rig.write(owned, 100);
+    assert!(rig.cell.forget_node("n0").unwrap_err().contains("drain it"));
+    rig.hold_builds = true;
+    rig.cell.drain_node("n0").unwrap();
+    rig.run(1.0);
+    rig.fail_over();
+    rig.run(1.0);
+    assert!(!rig.builds.is_empty() && rig.cell.status().degraded_bytes == 0);
+    rig.hold_builds = false;
+    rig.run(2.0);
+    assert!(rig.nodes[0].pieces.is_empty());
+    rig.assert_at_rest();
+}
+
+#[test]
+fn a_drain_is_refused_if_the_rest_could_not_keep_their_headroom() {
+    let mut rig = Rig::new(&[64; 5]);
+    let (_, owned) = rig.attach(copies(2));
+    rig.fill(owned);
+    assert!(rig.cell.drain_node("n0").unwrap_err().contains("too little room"));
+}
+
+#[test]
+fn a_forgotten_node_is_rebuilt_at_once_and_may_return_only_empty() {
+    let mut rig = Rig::new(&[64; 4]);
+    let (_, owned) = rig.attach(copies(2));
+    rig.write(owned, 10);
+    rig.kill(0);
+    rig.run(2.0);
+    rig.cell.forget_node("n0").unwrap();
+    rig.run(0.2);
+    rig.assert_at_rest();
+    rig.restart(0);
+    rig.run(1.0);
+    assert_eq!(rig.cell.status().nodes.len(), 3);
+    rig.wipe(0);
+    rig.run(1.0);
+    assert_eq!(rig.cell.status().nodes.len(), 4);
+}
+
+#[test]
+fn a_scrub_finishes_without_a_dead_node_and_what_it_found_is_degraded_by_then() {
+    let mut rig = Rig::new(&[64; 8]);
+    let (_, owned) = rig.attach(striped(2));
+    let written = rig.write(owned, 2);
+    rig.kill(7);
+    rig.run(12.0);
+    let rotten = rig.extent(owned, written[0].number).layout.pieces()[0];
+    let wrong = rig.extent(owned, written[1].number).layout.pieces()[4];
+    rig.nodes[rotten.node.0 as usize].rotten.insert(rotten.id);
+    rig.wrong_parity.push(wrong.id);
+
+    rig.hold_builds = true;
+    let pass = rig.cell.start_scrub();
+    rig.flush();
+    let status = rig.cell.status();
+    assert_eq!((status.scrub.finished_pass, status.scrub.damaged_pieces), (pass, 2));
+    assert!(status.degraded_bytes > 0);
+    assert!(rig.builds.iter().any(|(.., build)| build.source.pieces.contains(&(wrong.id, None))));
+    rig.hold_builds = false;
+    rig.run(2.0);
+    rig.assert_at_rest();
+}

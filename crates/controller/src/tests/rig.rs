@@ -1,0 +1,411 @@
+//! A cell with a store, nodes and gateways that do just enough to answer it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem::take;
+use std::time::Duration;
+
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use weir_core::size::{GIB, MIB};
+use weir_core::*;
+use weir_host::Instant;
+use weir_wire::admin::CreateVolumes;
+use weir_wire::control::*;
+use weir_wire::node::{Build, Holding, Holdings, JobError, Scrubbed};
+use weir_wire::status::{Counters, NodeLoad};
+
+use crate::Config;
+use crate::cell::{Cell, Chore, Reign, TICK};
+use crate::extents::{is_open, piece_bytes, slots};
+use crate::records::Records;
+use crate::upkeep::JobId;
+
+pub const SLOTS: u32 = 256;
+
+#[derive(Clone)]
+pub struct FakeNode {
+    pub beat: Heartbeat,
+    pub is_alive: bool,
+    pub pieces: BTreeMap<PieceId, Holding>,
+    /// Only a scrub finds these.
+    pub rotten: BTreeSet<PieceId>,
+}
+
+#[derive(Clone)]
+pub struct Store {
+    pub records: BTreeMap<Vec<u8>, Vec<u8>>,
+    pub stamp: Stamp,
+}
+
+#[derive(Clone, Copy)]
+pub struct Owned {
+    pub volume: VolumeId,
+    pub epoch: Epoch,
+}
+
+pub struct Rig {
+    pub cell: Cell,
+    pub store: Store,
+    pub nodes: Vec<FakeNode>,
+    /// The sessions that keep renewing, and what each has been told.
+    pub gateways: BTreeMap<SessionId, (Option<Cursor>, Vec<News>)>,
+    /// While set, builds pile up in `builds`.
+    pub hold_builds: bool,
+    pub builds: Vec<(NodeId, JobId, Build)>,
+    pub wrong_parity: Vec<PieceId>,
+    last_number: u64,
+}
+
+pub fn copies(count: u8) -> Policy {
+    Policy::new(count, None).unwrap()
+}
+
+pub fn striped(count: u8) -> Policy {
+    Policy::with_usual_stripe(count).unwrap()
+}
+
+fn begin_term(config: Config, store: &Store, term: Term, now: Instant) -> Cell {
+    let mut records = Records::default();
+    store.records.iter().for_each(|(key, value)| records.apply(key, Some(value)).unwrap());
+    records.check().unwrap();
+    // As the real store does, it tells its own reigns from those of a history that it has lost.
+    let (before, stamp) = (store.stamp, Stamp { reign: ReignId(term.0), ..store.stamp });
+    let history = Box::new(move |seen: Stamp| seen.reign == stamp.reign || before.follows(seen));
+    Cell::new(config, records, Reign { term, stamp, history }, now, SmallRng::seed_from_u64(term.0))
+}
+
+impl Rig {
+    pub fn new(node_mib: &[u64]) -> Self {
+        let config = Config {
+            rebuild_after: Duration::from_secs(5),
+            encode_after: Duration::from_secs(10),
+            max_extent_slots: Some(SLOTS),
+            ..Config::new("c0", "c0:1")
+        };
+        let stamp = Stamp { store: StoreId(1), revision: 0, reign: ReignId(1) };
+        let store = Store { records: BTreeMap::new(), stamp };
+        let mut rig = Self {
+            cell: begin_term(config, &store, Term(1), Instant(1)),
+            store,
+            nodes: Vec::new(),
+            gateways: BTreeMap::new(),
+            hold_builds: false,
+            builds: Vec::new(),
+            wrong_parity: Vec::new(),
+            last_number: 0,
+        };
+        node_mib.iter().for_each(|&mib| rig.add_node(mib));
+        rig.run(0.2);
+        rig
+    }
+
+    pub fn add_node(&mut self, mib: u64) {
+        let index = self.nodes.len() as u64;
+        let profile = NodeProfile {
+            name: format!("n{index}"),
+            address: index.to_string(),
+            labels: Labels::default(),
+            capacity_bytes: mib * MIB,
+            usable_bytes: mib * MIB,
+            flash_bytes: mib * MIB / 20,
+            spindles: 1,
+        };
+        let beat = Heartbeat {
+            profile,
+            disk: DiskId(index << 32),
+            incarnation: Incarnation(index << 32),
+            seen: None,
+            counters: Counters::default(),
+            load: NodeLoad::default(),
+            damaged: Vec::new(),
+            trouble: None,
+        };
+        self.nodes.push(FakeNode { beat, is_alive: true, pieces: BTreeMap::new(), rotten: BTreeSet::new() });
+    }
+
+    pub fn kill(&mut self, node: usize) {
+        self.nodes[node].is_alive = false;
+    }
+
+    pub fn restart(&mut self, node: usize) {
+        let node = &mut self.nodes[node];
+        node.is_alive = true;
+        node.beat.incarnation.0 += 1;
+        node.beat.counters = Counters::default();
+    }
+
+    pub fn wipe(&mut self, node: usize) {
+        self.restart(node);
+        let node = &mut self.nodes[node];
+        node.pieces.clear();
+        node.beat.disk.0 += 1;
+        node.beat.seen = None;
+    }
+
+    /// Jobs of the old term still finish on their nodes, but nobody hears of it.
+    pub fn fail_over(&mut self) {
+        for (runner, _, build) in take(&mut self.builds) {
+            self.build(runner, &build);
+        }
+        let term = Term(self.cell.term.0 + 1);
+        self.cell = begin_term(self.cell.config.clone(), &self.store, term, self.cell.now);
+        self.store.stamp.reign = ReignId(term.0);
+    }
+
+    pub fn run(&mut self, seconds: f64) {
+        for _ in 0..(seconds / TICK.as_secs_f64()).round() as u64 {
+            self.cell.advance(self.cell.now + TICK, self.store.stamp);
+            for node in self.nodes.iter_mut().filter(|node| node.is_alive) {
+                if let Ok(welcome) = self.cell.heartbeat(node.beat.clone()) {
+                    node.beat.seen = Some(welcome.stamp);
+                }
+            }
+            for session in self.gateways.keys().copied().collect::<Vec<_>>() {
+                let _ = self.renew(session);
+            }
+            self.cell.tick();
+            self.flush();
+        }
+    }
+
+    /// Commits the changes and does the chores, until there are none.
+    pub fn flush(&mut self) {
+        loop {
+            for (key, value) in self.cell.take_changes() {
+                self.store.stamp.revision += 1;
+                match value {
+                    Some(value) => self.store.records.insert(key.into(), value),
+                    None => self.store.records.remove(key.as_bytes()),
+                };
+            }
+            let chores = take(&mut self.cell.chores);
+            let builds = if self.hold_builds { Vec::new() } else { take(&mut self.builds) };
+            if chores.is_empty() && builds.is_empty() {
+                return;
+            }
+            for (runner, job, build) in builds {
+                let outcome = self.build(runner, &build);
+                self.cell.job_ended(job, outcome);
+            }
+            chores.into_iter().for_each(|(node, chore)| self.do_chore(node, chore));
+        }
+    }
+
+    pub fn holdings(&self, node: usize) -> Holdings {
+        let FakeNode { beat, pieces, .. } = &self.nodes[node];
+        Holdings {
+            disk: beat.disk,
+            incarnation: beat.incarnation,
+            pieces: pieces.values().copied().collect(),
+        }
+    }
+
+    fn do_chore(&mut self, id: NodeId, chore: Chore) {
+        let node = &mut self.nodes[id.0 as usize];
+        let is_alive = node.is_alive;
+        match chore {
+            Chore::Inventory { serial } => {
+                let holdings = self.holdings(id.0 as usize);
+                self.cell.inventory_taken(id, serial, is_alive.then_some(holdings));
+            }
+            Chore::Settle(settlement) if !is_alive => self.cell.settled(id, settlement, None),
+            Chore::Settle(settlement) => {
+                let mut flawed = Vec::new();
+                for &(piece, slots) in &settlement.seal {
+                    match node.pieces.get_mut(&piece).filter(|held| held.slots >= slots) {
+                        Some(held) => (held.slots, held.reserved_slots) = (slots, slots),
+                        None => flawed.push(piece),
+                    }
+                }
+                settlement.delete.iter().for_each(|piece| _ = node.pieces.remove(piece));
+                self.cell.settled(id, settlement, Some(flawed));
+            }
+            Chore::Build(job, build) => self.builds.push((id, job, build)),
+            Chore::Scrub { pass, .. } => {
+                let damaged = node.rotten.iter().copied().collect();
+                let scrubbed = Scrubbed { resume_after: None, read_bytes: 0, damaged };
+                self.cell.scrubbed(id, pass, is_alive.then_some(scrubbed));
+            }
+            Chore::CheckParity { pass, call } => {
+                let pieces = call.source.pieces.iter().map(|(piece, _)| *piece);
+                let wrong: Vec<_> = pieces.filter(|piece| self.wrong_parity.contains(piece)).collect();
+                self.cell.parity_checked(pass, &wrong);
+            }
+        }
+    }
+
+    pub fn build(&mut self, runner: NodeId, build: &Build) -> Option<Result<(), JobError>> {
+        if !self.nodes[runner.0 as usize].is_alive {
+            return None;
+        }
+        let supplies = |(piece, address): &&(PieceId, Option<String>)| {
+            let node = address.as_ref().map(|address| &self.nodes[address.parse::<usize>().unwrap()]);
+            node.is_some_and(|node| node.is_alive && node.pieces.contains_key(piece))
+        };
+        if build.source.pieces.iter().filter(supplies).count() < build.source.scheme.data_pieces() {
+            return Some(Err(JobError::Unreadable { at: 0 }));
+        }
+        let slots = build.scheme.piece_slots(build.source.slots);
+        for target in &build.targets {
+            let (node, piece) = (&mut self.nodes[target.address.parse::<usize>().unwrap()], target.piece);
+            if !node.is_alive {
+                return Some(Err(JobError::Unwritable { piece, why: "dead".into() }));
+            }
+            node.pieces.insert(piece, Holding { piece, slots, reserved_slots: slots, damaged: false });
+        }
+        Some(Ok(()))
+    }
+
+    pub fn join(&mut self, name: &str) -> SessionId {
+        let session = self.cell.join(Join { name: name.into(), address: name.into(), seen: None }).unwrap();
+        self.gateways.insert(session, (None, Vec::new()));
+        self.renew(session).unwrap();
+        session
+    }
+
+    pub fn renewal_call(&self, session: SessionId) -> Renew {
+        let cursor = self.gateways.get(&session).and_then(|gateway| gateway.0);
+        let counters = Counters::default();
+        Renew { session, seen: None, cursor, counters, garbage: vec![], dying: vec![], waits: vec![] }
+    }
+
+    pub fn renew(&mut self, session: SessionId) -> Result<(), Refusal> {
+        self.cell.renew(self.renewal_call(session))?;
+        let (cursor, news) = self.gateways.entry(session).or_default();
+        let renewal = self.cell.renewal(session, *cursor)?;
+        *cursor = Some(renewal.cursor);
+        news.extend(renewal.news);
+        Ok(())
+    }
+
+    pub fn create(&mut self, name: &str, policy: Policy) -> Result<VolumeId, String> {
+        self.last_number += 1;
+        let (request, names) = (self.last_number, vec![name.into()]);
+        self.cell.create_volumes(CreateVolumes { request, names, size_bytes: GIB, policy, shared: false })?;
+        Ok(self.cell.lookup(name).unwrap().0.id)
+    }
+
+    pub fn claim(&mut self, session: SessionId, volume: VolumeId, writer: Option<Ticket>) -> Claimed {
+        let claimed = self.cell.claim(Claim { session, volume, held: None, seen: None, writer }).unwrap();
+        self.flush();
+        claimed
+    }
+
+    pub fn take_over(&mut self, session: SessionId, volume: VolumeId, writer: Option<Ticket>) -> Owned {
+        match self.claim(session, volume, writer) {
+            Claimed::Granted(attachment) => Owned { volume, epoch: attachment.epoch },
+            other => panic!("not granted: {other:?}"),
+        }
+    }
+
+    /// A volume named `v`, owned by a gateway named `g0`.
+    pub fn attach(&mut self, policy: Policy) -> (SessionId, Owned) {
+        let (session, volume) = (self.join("g0"), self.create("v", policy).unwrap());
+        (session, self.take_over(session, volume, None))
+    }
+
+    pub fn open_call(&mut self, Owned { volume, epoch }: Owned, purpose: Purpose) -> Open {
+        self.last_number += 1;
+        let (number, garbage) = (ExtentNumber(self.last_number), self.cell.volumes[volume].record.garbage);
+        Open { volume, epoch, number, purpose, slots: SLOTS, avoid: vec![], garbage }
+    }
+
+    /// Opens an extent, and fills its pieces on the nodes that are alive.
+    pub fn open(&mut self, owned: Owned, purpose: Purpose) -> Option<(Extent, Grade)> {
+        let call = self.open_call(owned, purpose);
+        let opened = self.cell.open(call).unwrap();
+        self.flush();
+        let Opened::Extent { extent, grade, .. } = opened else { return None };
+        let slots = extent.layout.scheme().piece_slots(slots(&extent));
+        for &Piece { id: piece, node } in extent.layout.pieces() {
+            let node = &mut self.nodes[node.0 as usize];
+            if node.is_alive {
+                node.pieces.insert(piece, Holding { piece, slots, reserved_slots: slots, damaged: false });
+            }
+        }
+        Some((extent, grade))
+    }
+
+    pub fn seal(
+        &mut self,
+        Owned { volume, epoch }: Owned,
+        number: ExtentNumber,
+        slots: u32,
+    ) -> Result<(), Refusal> {
+        let garbage = self.cell.volumes[volume].record.garbage;
+        self.cell.seal(Seal { volume, epoch, lengths: vec![(number, slots)], garbage })?;
+        self.flush();
+        Ok(())
+    }
+
+    pub fn write(&mut self, owned: Owned, extents: usize) -> Vec<Extent> {
+        let mut write_one = |_| {
+            let (extent, _) = self.open(owned, Purpose::Writes).unwrap();
+            self.seal(owned, extent.number, slots(&extent)).unwrap();
+            extent
+        };
+        (0..extents).map(&mut write_one).collect()
+    }
+
+    /// Writes new blocks for as long as they are taken. Returns their bytes.
+    pub fn fill(&mut self, owned: Owned) -> u64 {
+        let mut bytes = 0;
+        while let Some((extent, grade)) = self.open(owned, Purpose::Writes) {
+            let slots = if grade == Grade::NewBlocks { slots(&extent) } else { 0 };
+            self.seal(owned, extent.number, slots).unwrap();
+            if slots == 0 {
+                break;
+            }
+            bytes += u64::from(slots) * slot::BLOCK_BYTES as u64;
+        }
+        bytes
+    }
+
+    pub fn commit_call(&mut self, Owned { volume, epoch }: Owned, delete: Vec<ExtentNumber>) -> Commit {
+        self.last_number += 1;
+        let (serial, checkpoint) = (self.last_number, self.last_number.to_le_bytes().into());
+        Commit { volume, epoch, serial, checkpoint, delete, garbage: Garbage(0), stored_bytes: 0 }
+    }
+
+    pub fn delete(&mut self, owned: Owned, numbers: Vec<ExtentNumber>) {
+        let commit = self.commit_call(owned, numbers);
+        self.cell.commit(commit).unwrap();
+        self.flush();
+    }
+
+    pub fn extent(&self, owned: Owned, number: ExtentNumber) -> &Extent {
+        &self.cell.extents.all[&ExtentId { volume: owned.volume, number }]
+    }
+
+    pub fn pieces_on_disks(&self) -> usize {
+        self.nodes.iter().map(|node| node.pieces.len()).sum()
+    }
+
+    pub fn warns(&mut self, words: &str) -> bool {
+        self.cell.status().warnings.iter().any(|warning| warning.contains(words))
+    }
+
+    /// Nothing is degraded or leaked, and the store, the table, the ledger and the live disks all agree.
+    #[track_caller]
+    pub fn assert_at_rest(&mut self) {
+        let status = self.cell.status();
+        assert_eq!(status.degraded_bytes, 0);
+        let mut named = vec![(BTreeSet::new(), 0); self.nodes.len()];
+        for extent in self.cell.extents.all.values() {
+            for piece in extent.layout.pieces() {
+                let node = piece.node.0 as usize;
+                assert!(self.nodes[node].is_alive, "{extent:?} counts on dead node {node}");
+                named[node].0.insert(piece.id);
+                named[node].1 += piece_bytes(extent);
+                let reserved_slots = self.nodes[node].pieces.get(&piece.id).map(|held| held.reserved_slots);
+                assert!(is_open(extent) || reserved_slots.map(slot::bytes_of) == Some(piece_bytes(extent)));
+            }
+        }
+        for (id, (node, (pieces, bytes))) in self.cell.nodes.ids().zip(self.nodes.iter().zip(named)) {
+            assert_eq!(self.cell.ledger.used_bytes(id), bytes, "the ledger of node {id}");
+            assert!(!node.is_alive || node.pieces.keys().eq(&pieces), "the disk of node {id}");
+        }
+        let reloaded = begin_term(self.cell.config.clone(), &self.store, self.cell.term, self.cell.now);
+        assert_eq!(reloaded.extents.all, self.cell.extents.all);
+    }
+}

@@ -1,0 +1,133 @@
+use weir_core::size::MIB;
+use weir_core::{NodeId, Scheme};
+use weir_placement::bound_bytes;
+use weir_wire::control::{Garbage, Grade, Intake, Purpose};
+
+use super::rig::*;
+use crate::extents::slots;
+
+const LOPSIDED: [u64; 11] = [2918, 243, 243, 243, 243, 243, 243, 243, 243, 243, 243];
+const TWO_GIANTS: [u64; 6] = [2918, 2918, 243, 243, 243, 243];
+
+fn intake(rig: &Rig) -> Intake {
+    rig.cell.room.space.intake[0]
+}
+
+#[test]
+fn reported_free_space_is_accepted_and_comes_near_the_bound() {
+    for (shape, count) in [(&LOPSIDED[..], 2), (&LOPSIDED, 3), (&TWO_GIANTS, 2), (&TWO_GIANTS, 3)] {
+        let mut rig = Rig::new(shape);
+        let (_, owned) = rig.attach(copies(count));
+        let reported = rig.cell.status().free_bytes[&count.to_string()] as f64;
+        let accepted = rig.fill(owned) as f64;
+        let bound = (bound_bytes(shape, Scheme::Copies(count)) * MIB) as f64;
+        println!(
+            "{count} copies: {:.3} of reported, {:.3} of the bound",
+            accepted / reported,
+            accepted / bound
+        );
+        assert!((1.0..1.03).contains(&(accepted / reported)) && accepted > 0.9 * bound);
+
+        let status = rig.cell.status();
+        assert_eq!((status.free_bytes[&count.to_string()], rig.cell.ledger.deficit_bytes()), (0, 0));
+        assert!(rig.warns("Writes to new blocks"));
+    }
+}
+
+#[test]
+fn the_space_report_adds_up_to_the_members_capacity() {
+    let mut rig = Rig::new(&TWO_GIANTS);
+    let (_, owned) = rig.attach(copies(2));
+    rig.write(owned, 100);
+    for space in rig.cell.status().space.values() {
+        let used = space.stored_bytes + space.garbage_bytes;
+        let kept = space.headroom_bytes + space.stranded_bytes + space.reserve_bytes;
+        let total = used + kept + space.writable_bytes + space.redundancy_bytes;
+        assert_eq!(total, TWO_GIANTS.iter().sum::<u64>() * MIB);
+    }
+}
+
+#[test]
+fn as_space_runs_out_new_blocks_stop_first_then_overwrites_then_cleaning_and_never_checkpoints() {
+    let mut rig = Rig::new(&[256; 4]);
+    let (_, owned) = rig.attach(copies(2));
+    rig.fill(owned);
+    assert_eq!((intake(&rig), rig.cell.room.space.pressed), (Intake::Overwrites, false));
+
+    let mut overwritten = Vec::new();
+    while let Some((extent, grade)) = rig.open(owned, Purpose::Writes) {
+        assert_eq!(grade, Grade::Overwrites);
+        rig.seal(owned, extent.number, slots(&extent)).unwrap();
+        let garbage = rig.cell.volumes.garbage_bytes + 2 * weir_core::slot::bytes_of(slots(&extent));
+        rig.cell.set_garbage(owned.volume, Garbage(garbage));
+        overwritten.push(extent.number);
+    }
+    assert_eq!((intake(&rig), rig.cell.room.space.pressed), (Intake::Overwrites, true));
+    assert!(std::iter::from_fn(|| rig.open(owned, Purpose::Cleaning { cold: false })).count() > 1);
+    assert_eq!(rig.open(owned, Purpose::Upkeep).unwrap().1, Grade::Upkeep);
+    assert_eq!(rig.cell.ledger.deficit_bytes(), 0);
+
+    rig.delete(owned, overwritten);
+    assert!(rig.open(owned, Purpose::Writes).is_some());
+}
+
+#[test]
+fn space_is_free_only_once_its_node_has_confirmed_the_deletion() {
+    let mut rig = Rig::new(&[64; 3]);
+    let (_, owned) = rig.attach(copies(2));
+    let extent = rig.write(owned, 1).remove(0);
+    let node = extent.layout.pieces()[0].node;
+    rig.kill(node.0 as usize);
+    rig.delete(owned, vec![extent.number]);
+    rig.run(1.0);
+    assert!(rig.cell.ledger.used_bytes(node) > 0);
+    rig.restart(node.0 as usize);
+    rig.run(1.0);
+    rig.assert_at_rest();
+}
+
+#[test]
+fn a_seal_that_a_failover_interrupts_still_gives_back_the_unused_part() {
+    let mut rig = Rig::new(&[64; 3]);
+    let (_, owned) = rig.attach(copies(2));
+    let (extent, _) = rig.open(owned, Purpose::Writes).unwrap();
+    rig.fail_over();
+    rig.seal(owned, extent.number, 10).unwrap();
+    rig.fail_over();
+    rig.run(1.0);
+    rig.assert_at_rest();
+}
+
+#[test]
+fn suspect_nodes_make_writes_wait_and_are_given_nothing() {
+    let mut rig = Rig::new(&[64; 3]);
+    rig.cell.config.rebuild_after *= 100;
+    let (_, owned) = rig.attach(copies(2));
+    rig.kill(0);
+    rig.run(2.0);
+    assert!(rig.write(owned, 10).iter().all(|extent| extent.layout.nodes().all(|node| node != NodeId(0))));
+    rig.kill(1);
+    rig.run(100.0);
+    assert!(rig.open(owned, Purpose::Writes).is_none());
+    assert_eq!(intake(&rig), Intake::Everything);
+}
+
+#[test]
+fn a_full_cluster_rebuilds_its_largest_node_and_then_refuses_writes_until_it_grows() {
+    let mut rig = Rig::new(&[768, 768, 192, 64, 64, 64, 64]);
+    let (_, owned) = rig.attach(copies(2));
+    rig.write(owned, 300);
+    assert!(rig.warns("Losing the largest"));
+    rig.fill(owned);
+    rig.kill(0);
+    rig.run(10.0);
+    rig.assert_at_rest();
+    assert_eq!(intake(&rig), Intake::Nothing);
+    assert!(rig.open(owned, Purpose::Writes).is_none() && rig.warns("All writes"));
+    assert!(rig.open(owned, Purpose::Upkeep).is_some());
+
+    rig.add_node(2000);
+    rig.add_node(2000);
+    rig.run(0.2);
+    assert_eq!(intake(&rig), Intake::Everything);
+}

@@ -1,0 +1,70 @@
+//! Whole controllers on a shared store, in the simulated world.
+
+use std::time::Duration;
+
+use weir_controller::Config;
+use weir_core::SessionId;
+use weir_metastore::MemoryStore;
+use weir_wire::Controllers;
+use weir_wire::admin::GetStatus;
+use weir_wire::control::{Join, NotActive, Renew};
+use weir_wire::rpc::Link;
+use weir_wire::status::Counters;
+use weir_world::{Process, World};
+
+const NAMES: [&str; 2] = ["c0", "c1"];
+
+fn address(name: &str) -> String {
+    format!("{name}:7000")
+}
+
+fn start(world: &World, store: &MemoryStore, name: &str) -> Process {
+    let process = world.start(name);
+    let store = store.connect(&process.host(), name);
+    let running = weir_controller::run(process.host(), Config::new(name, &address(name)), store);
+    process.spawn(async move {
+        let Err(error) = running.await;
+        panic!("{error}");
+    });
+    process
+}
+
+fn renew(session: SessionId) -> Renew {
+    let counters = Counters::default();
+    Renew { session, seen: None, cursor: None, counters, garbage: vec![], dying: vec![], waits: vec![] }
+}
+
+#[test]
+fn a_session_outlives_a_frozen_controller_which_renews_no_lease_when_it_wakes() {
+    let (world, store) = (World::new(1), MemoryStore::default());
+    let processes = NAMES.map(|name| start(&world, &store, name));
+    let controllers = Controllers::new(&world.host(), &NAMES.map(address));
+    let join = Join { name: "g0".into(), address: address("g0"), seen: None };
+    let session = world.block_on(controllers.call(&join)).unwrap();
+    let first = world.block_on(controllers.call(&GetStatus)).active_controller;
+    let frozen = processes.iter().find(|process| process.name() == first).unwrap();
+    let link = Link::new(&world.host(), &address(&first));
+    let before = world.block_on(link.call(&renew(session))).unwrap().unwrap().unwrap();
+
+    frozen.pause();
+    let after = world.block_on(controllers.call(&renew(session))).unwrap();
+    assert!(after.cursor.term > before.cursor.term);
+    let late = link.call(&renew(session));
+    world.run_for(Duration::from_millis(100));
+    frozen.resume();
+    assert_eq!(world.block_on(late).unwrap().unwrap_err(), NotActive);
+}
+
+#[test]
+fn no_lease_is_renewed_while_the_store_is_out_of_reach() {
+    let (world, store) = (World::new(2), MemoryStore::default());
+    let _process = start(&world, &store, NAMES[0]);
+    let controllers = Controllers::new(&world.host(), &[address(NAMES[0])]);
+    let join = Join { name: "g0".into(), address: address("g0"), seen: None };
+    let session = world.block_on(controllers.call(&join)).unwrap();
+
+    store.set_faults(|faults| faults.down = true);
+    assert!(world.try_block_on(Duration::from_secs(30), controllers.call(&renew(session))).is_none());
+    store.set_faults(|faults| faults.down = false);
+    assert!(world.block_on(controllers.call(&renew(session))).is_ok());
+}
