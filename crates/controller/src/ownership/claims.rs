@@ -44,6 +44,7 @@ impl Cell {
 
     pub fn claim(&mut self, claim: Claim) -> Result<Claimed, Refusal> {
         let Claim { session, volume: id, held, .. } = claim;
+        self.vouch_for_session(session, claim.seen)?;
         if !self.sessions.contains_key(&session) {
             return Err(Refusal::SessionEnded);
         }

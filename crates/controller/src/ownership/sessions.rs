@@ -9,7 +9,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use weir_core::{SessionId, VolumeId};
+use weir_core::{SessionId, Stamp, VolumeId};
 use weir_host::Instant;
 use weir_wire::control::{Join, LEASE, LEASE_MARGIN, Refusal, Renew};
 use weir_wire::status::Counters;
@@ -88,8 +88,7 @@ impl Cell {
     /// Takes a renewal's arrival. The term must be confirmed after this, and before [`Self::renewal`] goes out.
     pub fn renew(&mut self, mut renew: Renew) -> Result<(), Refusal> {
         let id = renew.session;
-        let name = self.sessions.get(&id).map_or("a gateway", |session| &session.record.name).to_owned();
-        self.vouch_for_store(&name, renew.seen)?;
+        self.vouch_for_session(id, renew.seen)?;
         let session = self.sessions.get_mut(&id).ok_or(Refusal::SessionEnded)?;
         if session.steady_for(self.now).is_none() {
             session.steady_since = Some(self.now);
@@ -114,6 +113,12 @@ impl Cell {
             }
         }
         Ok(())
+    }
+
+    /// A store that has lost the session is stale too, so this comes before asking whether it has ended.
+    pub(super) fn vouch_for_session(&mut self, id: SessionId, seen: Option<Stamp>) -> Result<(), Refusal> {
+        let name = self.sessions.get(&id).map_or("a gateway", |session| &session.record.name).to_owned();
+        self.vouch_for_store(&name, seen)
     }
 
     pub fn watch_sessions(&mut self) {

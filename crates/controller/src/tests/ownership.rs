@@ -64,6 +64,18 @@ fn a_gateway_that_was_cut_off_keeps_the_volumes_that_nobody_asked_for() {
 }
 
 #[test]
+fn a_rolled_back_store_hands_no_old_checkpoint_to_a_gateway_that_knows_better() {
+    let mut rig = Rig::new(&[64; 3]);
+    let (session, owned) = rig.attach(copies(2));
+    let backup = rig.store.clone();
+    rig.write(owned, 1);
+    let seen = Some(std::mem::replace(&mut rig.store, backup).stamp);
+    rig.fail_over();
+    let claim = Claim { session, volume: owned.volume, held: None, writer: None, seen };
+    assert_eq!(rig.cell.claim(claim).unwrap_err(), Refusal::StaleStore);
+}
+
+#[test]
 fn a_live_owner_hands_over_and_the_volume_is_kept_for_the_writer_that_asked() {
     let mut rig = Rig::new(&[64; 3]);
     let (old, owned) = rig.attach(copies(2));
