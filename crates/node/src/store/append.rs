@@ -78,6 +78,7 @@ impl Store {
             if !store.is_reconciled() {
                 return Err(NodeError::Unknown);
             }
+            store.check_recovered()?;
             Ok(store.commits.ended.until_some(|| store.fenced(fence)).await)
         }
     }

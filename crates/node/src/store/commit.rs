@@ -84,6 +84,11 @@ impl Store {
         self.check_health()
     }
 
+    /// Until recovery's own commit has succeeded, the lengths that it found may not be durable.
+    pub(super) fn check_recovered(&self) -> Result<(), NodeError> {
+        if self.commits.ended_count.get() == 0 { Err(NodeError::DiskFailed) } else { Ok(()) }
+    }
+
     pub(super) fn stamp_is_saved(&self) -> bool {
         self.commits.saved_stamp.get() == self.seen.get()
     }

@@ -11,6 +11,7 @@ use crate::catalog::Vacated;
 impl Store {
     pub fn inventory(&self, inventory: Inventory) -> Result<Holdings, NodeError> {
         self.see(inventory.stamp)?;
+        self.check_recovered()?;
         Ok(Holdings {
             disk: self.disk,
             incarnation: self.incarnation,

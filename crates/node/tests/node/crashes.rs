@@ -237,3 +237,23 @@ fn what_was_acknowledged_survives_failed_writes_and_syncs() {
         }
     });
 }
+
+#[test]
+fn what_recovery_finds_after_a_failed_sync_is_made_durable_before_it_is_listed() {
+    for seed in 0..10 {
+        let mut rig = Rig::small(seed);
+        rig.flash.set_faults(DiskFaults { sync_failure_rate: 1.0, ..DiskFaults::default() });
+        assert_eq!(rig.append(1, 20, 0..20), Err(NodeError::DiskFailed));
+        rig.restart();
+        assert_eq!(rig.fence(1, rig.incarnation()), Err(NodeError::DiskFailed));
+
+        rig.flash.set_faults(DiskFaults::default());
+        // With no drain, the journal stays the only home of these slots.
+        rig.slow.set_faults(DiskFaults { write_failure_rate: 1.0, ..DiskFaults::default() });
+        rig.restart();
+        assert_eq!(rig.holdings(), [(1, 20, 20)]);
+        rig.process.lose_power();
+        rig.restart();
+        rig.read(1, 0..20).unwrap();
+    }
+}
