@@ -53,7 +53,7 @@ async fn start(host: &Host, directory: &Path, state: &str) -> anyhow::Result<Lin
     let (node, started) = (weir_node::run(host.clone(), config, slow, flash), host.now());
     host.spawn(async { panic!("{}", node.await.unwrap_err()) });
     let link = Link::new(host, &address);
-    while link.call(&Probe).await.is_err() {
+    while link.call(&Probe::Append).await.is_err() {
         host.sleep(Duration::from_millis(10)).await;
     }
     let status = std::fs::read_to_string("/proc/self/status")?;

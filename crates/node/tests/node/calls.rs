@@ -162,7 +162,7 @@ fn a_limp_slows_an_unthrottled_node_until_it_is_ended() {
     for added_latency in [SECOND, Duration::ZERO] {
         rig.call(&Limp { added_latency });
         let started = rig.world.elapsed();
-        rig.call(&Probe).unwrap();
+        rig.call(&Probe::Append).unwrap();
         assert_eq!((rig.world.elapsed() - started).as_secs(), added_latency.as_secs());
     }
 }
