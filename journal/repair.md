@@ -1,0 +1,35 @@
+# Planning and running repair
+
+Repair must not strand a piece on a full cluster, must not lose its room to new writes, and must not be wasted on a
+node that was only rebooting.
+
+| Option | Why not |
+|---|---|
+| Choose each target when its job starts | Greedy repair strands pieces on full clusters, and writes take the room meanwhile |
+| Record the plan, or drop lost pieces from layouts | Writes a record for each piece at each loss, and forgets pieces that may return |
+| **Plan everything at the loss, and move it in the ledger only** | Chosen |
+
+The plan is soft state, so a new controller just plans again. Admission always sees extents at full width on their
+future homes, and so measures headroom against the nodes that are left without knowing about repair.
+
+- **A job cannot be stopped**, since it shares a connection with others. One whose extent changes, or whose node
+  restarts, is abandoned: its pieces are counted until it ends and deleted then. Deleting them at once would race
+  with its writes. If it ends without an answer, its nodes are inventoried again 10 s later.
+- **A restart abandons the jobs that build on that node.** A piece can be finished, then wiped, and the inventory that
+  follows would not judge it, because no layout names it yet.
+- **When one piece of an extent comes back, all its moves are dropped.** Another of them may lead into that piece's rack.
+- **Piece identifiers were going to be reserved in blocks.** But a rolled-back store would then claim the rest of its
+  last block, and delete live pieces as orphans. Recording the exact end costs one small record in each batch.
+
+## Measured
+
+The state machine alone, on synthetic metadata and one thread, with a load of 70 on 32 cores. One 48 TB node is lost.
+
+| Cell | Extents | Pieces lost | Planning | One status | Peak memory |
+|---|---|---|---|---|---|
+| Harrowgate at 30 MiB a TB, 4+2 | 24,000 | 4,328 | 16 ms | 3 ms | 29 MiB |
+| Harrowgate, 3 copies | 346,000 | 31,091 | 0.15 s | 9 ms | 259 MiB |
+| Harrowgate, 4+2 | 692,000 | 124,787 | 0.71 s | 9 ms | 726 MiB |
+
+An idle tick takes 1 µs. 4,000 random histories of kills, wipes, drains, failovers, encodings and deletions all came
+to rest with the store, the ledger and the disks in agreement. The tests run 100 of them.

@@ -1,0 +1,42 @@
+# Who stops first when space runs out
+
+The ledger says how much can still be placed with headroom, F. The controller has to turn that into a figure that
+is really accepted, and into refusals that never leave the cleaner without room.
+
+| Level | Below it |
+|---|---|
+| Growth reserve, 6% of the bound, against F plus what is coming back | New blocks get ENOSPC |
+| Upkeep reserve, 2%, against F | Client writes wait |
+| A quarter of that | Cleaning waits. Checkpoints and trims still get 16 to 64 slots |
+
+Reported free space is F less the growth reserve, the slots' own overhead, and 1.5% for block maps.
+
+Measured on the state machine alone, with full extents and no block maps (`cargo test -p weir-controller --
+--show-output`):
+
+| Shape | Policy | Accepted / reported | Share of the bound |
+|---|---|---|---|
+| 48 + 10x4 | 2 copies, 3 copies | 1.016, 1.016 | 0.933, 0.933 |
+| 2x48 + 4x4 | 2 copies, 3 copies | 1.016, 1.017 | 0.933, 0.934 |
+| 48 + 10x4 | 2 copies, then 4+1 | | 0.938 |
+
+The options below were decided by argument, not by measurement.
+
+- **What is coming back** is garbage, deletions that nodes have not confirmed, and stripes being built. With garbage
+  alone, a commit lowers it at once while F rises only at the confirmation, and new blocks would get ENOSPC in
+  between. Savings from encoding that has not started are not counted, since they may never come.
+- **Extents shrink** so that all volumes together could take only half of the room above the upkeep reserve. A fixed
+  size would let 3,000 volumes reserve a small cluster without writing to it.
+- **A shortage is first waited out**: 3 s, or 60 s since the last progress if garbage, open extents and encoding
+  together could cover it, or as long as it may be due only to a mass failure or to suspect nodes. Then every write
+  is refused. ENOSPC pauses a VM until somebody resumes it, so a wrong one costs more than a wait.
+- **A loss can leave headroom intact and F inside the upkeep reserve, with no garbage to clean.** Overwrites would
+  wait for ever, so that counts as a shortage too.
+- **If even the last quarter stays gone for 2 s**, upkeep is placed by physical room alone, as it is when headroom
+  is broken. The alternative is a cell that cannot record the trim that would free it.
+
+## The cost of asking
+
+Reading F is a search. It is repeated once a tick, or once the bytes that have moved come to a quarter of the distance
+to the growth reserve, which near the reserves is every time. On Harrowgate's fleet an open and its seal together
+took 20 to 27 µs, on a machine with a load of 70 on 32 cores.

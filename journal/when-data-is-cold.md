@@ -1,0 +1,23 @@
+# When data counts as cold
+
+Sealed bytes never change, so encoding the wrong extent is never unsafe. It only wastes the work, if the extent is
+cleaned soon after. The controller sees no blocks, and so needs a rule that takes little knowledge.
+
+An extent is encoded once it has been sealed for `encode_after`, unless its owner has reported it as dying, or it
+has fewer than 16 slots. These were chosen by argument. None of the alternatives has been measured.
+
+| Option | Why not |
+|---|---|
+| The owner asks for each encoding | Volumes that nobody has attached would never be encoded |
+| Record the time of each seal | Needs a wall clock that controllers agree on. Instead a failover restarts the wait |
+| Track how live each extent is | A report for every extent that is overwritten. One bit, sent once, decides the same |
+
+- **Under pressure, age is ignored.** That is when free space falls below one and a half times the growth reserve. An
+  overwrite turns 1.5 raw bytes into 3, and waiting would refuse writes that there is room for. With `encode_after`
+  at hours, 48 + 10x4 still filled to 0.938 of the 4+1 bound with its headroom intact.
+- **Otherwise encoding waits while any repair runs**, and an extent that needs repair loses its encoding job.
+- **The ledger counts both the copies and the stripe** while it is built. That is stricter than needed, and means that
+  no later admission can take the room that the switch relies on.
+- **The copies outlive the switch** by 200 ms, or by 1 s if the owner has not confirmed the news, so that reads under
+  way finish and the owner can carry the copies' heat over. When writers are waiting they go at once.
+- The job runs on a node that has a copy, which saves sending the whole extent across the network.
