@@ -1,0 +1,6 @@
+//! A checker for each promise. They see only what a client or an operator could.
+
+pub mod history;
+pub mod placement;
+mod redundancy;
+mod space;

@@ -1,0 +1,60 @@
+//! Free space is true, headroom is kept, and no space is leaked.
+
+use std::rc::Rc;
+
+use weir_core::slot::BLOCK_BYTES;
+use weir_metastore::Backup;
+use weir_wire::node::Inventory;
+use weir_wire::rpc::Link;
+
+use crate::check::placement::Placement;
+use crate::{Cluster, Machine, Outcome, Volume};
+
+impl Cluster {
+    /// Only a repair may eat into the headroom, so this holds for as long as no node has been lost.
+    #[track_caller]
+    pub fn check_headroom(&self) {
+        let extents = self.extents();
+        let domain = Placement::of(&self.shape, &extents).irreparable_domain();
+        assert_eq!(domain, None, "a failure domain could not be rebuilt\n{}", self.describe());
+    }
+
+    pub fn has_headroom(&self) -> bool {
+        Placement::of(&self.shape, &self.extents()).irreparable_domain().is_none()
+    }
+
+    /// In a cluster at rest, half of the space that status offers must be accepted.
+    #[track_caller]
+    pub(crate) fn check_free_space(&self, volume: &Rc<Volume>, gateway: usize) {
+        let free_bytes = self.status().free_bytes[&volume.policy.copies().to_string()];
+        let blocks = (free_bytes / 2 / BLOCK_BYTES as u64).min(volume.blocks.min(64).into()) as u32;
+        let outcome = self.attach(volume, gateway).try_write(0..blocks);
+        assert_eq!(
+            outcome,
+            Outcome::Done,
+            "{blocks} blocks, with {free_bytes} bytes free\n{}",
+            self.describe()
+        );
+    }
+
+    /// With every volume deleted, nothing may be left in the accounts or on the disks.
+    #[track_caller]
+    pub fn check_nothing_is_left(&self) {
+        self.wait_until("the accounts to be empty", || {
+            self.extents().is_empty() && self.status().nodes.iter().all(|node| node.used_bytes == 0)
+        });
+        for node in 0..self.shape.nodes() {
+            self.wait_until(&format!("n{node} to hold no piece"), || self.holds_nothing(node));
+        }
+    }
+
+    fn holds_nothing(&self, node: usize) -> bool {
+        let host = self.world.host();
+        let link = Link::new(&host, &Machine::Node(node).address());
+        self.wait("an inventory", async {
+            let backup = weir_metastore::backup(&host, self.store.connect(&host, "test")).await;
+            let Ok(Some(Backup { stamp, .. })) = backup else { return false };
+            matches!(link.call(&Inventory { stamp }).await, Ok(Ok(holdings)) if holdings.pieces.is_empty())
+        })
+    }
+}

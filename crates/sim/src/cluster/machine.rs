@@ -1,0 +1,125 @@
+//! The machines of a cluster, and how each starts its role.
+
+use std::fmt;
+
+use futures::FutureExt;
+use futures::channel::oneshot;
+use weir_controller::FailureDomain;
+use weir_core::Labels;
+use weir_world::Process;
+
+use super::Cluster;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Machine {
+    Controller(usize),
+    Node(usize),
+    Gateway(usize),
+}
+
+impl fmt::Display for Machine {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Machine::Controller(number) => write!(f, "c{number}"),
+            Machine::Node(number) => write!(f, "n{number}"),
+            Machine::Gateway(number) => write!(f, "g{number}"),
+        }
+    }
+}
+
+impl Machine {
+    /// The number in a name like `n3`.
+    pub(crate) fn number_in(name: &str) -> usize {
+        name.get(1..).and_then(|number| number.parse().ok()).expect("the name of a machine")
+    }
+
+    pub(crate) fn address(self) -> String {
+        format!("{self}:7000")
+    }
+
+    pub(crate) fn nbd_address(self) -> String {
+        format!("{self}:10809")
+    }
+}
+
+fn on_machine(number: usize) -> Labels {
+    Labels { machine: Some(format!("m{number}")), rack: None }
+}
+
+impl Cluster {
+    pub(super) fn launch(&self, machine: Machine) -> Process {
+        tracing::info!("starting {machine}");
+        let process = self.world.start(&machine.to_string());
+        match machine {
+            Machine::Controller(_) => self.launch_controller(machine, &process),
+            Machine::Node(number) => self.launch_node(number, &process),
+            Machine::Gateway(number) => self.launch_gateway(number, &process),
+        }
+        process
+    }
+
+    fn launch_controller(&self, machine: Machine, process: &Process) {
+        let shape = &self.shape;
+        let config = weir_controller::Config {
+            rebuild_after: shape.rebuild_after,
+            encode_after: shape.encode_after,
+            failure_domain: if shape.nodes_per_machine > 1 {
+                FailureDomain::Machine
+            } else {
+                FailureDomain::Node
+            },
+            max_extent_slots: Some(shape.max_extent_slots),
+            ..weir_controller::Config::new(process.name(), &machine.address())
+        };
+        let store = self.store.connect(&process.host(), process.name());
+        let running = weir_controller::run(process.host(), config, store);
+        process.spawn(async move {
+            let Err(error) = running.await;
+            panic!("{machine} gave up: {error}");
+        });
+    }
+
+    fn launch_node(&self, number: usize, process: &Process) {
+        let (shape, machine) = (&self.shape, Machine::Node(number));
+        let config = weir_node::Config {
+            name: machine.to_string(),
+            listen: machine.address(),
+            advertise: machine.address(),
+            controllers: shape.controller_addresses(),
+            labels: on_machine(shape.domain_of(number)),
+            capacity_bytes: shape.capacities[number],
+            flash_bytes: shape.flash_bytes,
+            spindles: shape.spindles,
+            flash_iops: 80_000,
+            flash_bandwidth: 500_000_000,
+            throttle: shape.throttle,
+        };
+        let [slow, flash] = self.disks[number].each_ref().map(|disk| process.mount(disk));
+        let running = weir_node::run(process.host(), config, slow, flash);
+        process.spawn(async move {
+            let Err(error) = running.await;
+            panic!("{machine} gave up: {error}");
+        });
+    }
+
+    fn launch_gateway(&self, number: usize, process: &Process) {
+        let machine = Machine::Gateway(number);
+        let config = weir_gateway::Config {
+            name: machine.to_string(),
+            nbd: vec![machine.nbd_address()],
+            listen: machine.address(),
+            advertised: machine.address(),
+            controllers: self.shape.controller_addresses(),
+            labels: on_machine(number),
+            map_cache_bytes: self.shape.map_cache_bytes,
+        };
+        let (stop, stopped) = oneshot::channel();
+        self.stop_buttons.borrow_mut().insert(number, stop);
+        let (running, exiting) =
+            (weir_gateway::run(process.host(), config, stopped.map(drop)), process.clone());
+        process.spawn(async move {
+            running.await.unwrap_or_else(|error| panic!("{machine} gave up: {error}"));
+            exiting.crash();
+        });
+    }
+}

@@ -1,0 +1,136 @@
+//! A running cluster, and what can be done to its machines.
+
+mod machine;
+mod operator;
+mod shape;
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+
+use std::time::Duration;
+
+use futures::channel::oneshot;
+pub use machine::Machine;
+pub use shape::Shape;
+use weir_metastore::MemoryStore;
+use weir_wire::Controllers;
+use weir_world::{Disk, DiskFaults, DiskImage, Process, World};
+
+/// Whatever should happen in a cluster that is being left alone happens within this time.
+const PATIENCE: Duration = Duration::from_secs(120);
+const LOOK_EVERY: Duration = Duration::from_millis(200);
+
+pub struct Cluster {
+    pub shape: Shape,
+    pub store: MemoryStore,
+    /// Each node's slow tier and flash.
+    pub disks: Vec<[Disk; 2]>,
+    processes: RefCell<BTreeMap<Machine, Process>>,
+    /// Dropping one tells its gateway to stop.
+    stop_buttons: RefCell<BTreeMap<usize, oneshot::Sender<()>>>,
+    controllers: Controllers,
+    pub world: World,
+}
+
+impl Cluster {
+    /// Returns once every node is up.
+    pub fn new(seed: u64, shape: Shape) -> Self {
+        let world = World::new(seed);
+        let cluster = Self {
+            store: MemoryStore::default(),
+            disks: (0..shape.nodes()).map(|_| [world.disk(), world.disk()]).collect(),
+            processes: RefCell::default(),
+            stop_buttons: RefCell::default(),
+            controllers: Controllers::new(&world.host(), &shape.controller_addresses()),
+            shape,
+            world,
+        };
+        cluster.heal();
+        cluster.wait_for_nodes(&[]);
+        cluster
+    }
+
+    pub fn process(&self, machine: Machine) -> Process {
+        self.processes.borrow()[&machine].clone()
+    }
+
+    /// Starts a machine's role if it is dead, and resumes it if it is paused.
+    pub fn revive(&self, machine: Machine) {
+        let running = self.processes.borrow().get(&machine).filter(|process| process.is_alive()).cloned();
+        match running {
+            Some(process) => process.resume(),
+            None => drop(self.processes.borrow_mut().insert(machine, self.launch(machine))),
+        }
+    }
+
+    pub fn restart(&self, machine: Machine) {
+        self.process(machine).crash();
+        self.revive(machine);
+    }
+
+    /// As `SIGTERM`, with the wait for it to hand its volumes back and exit.
+    pub fn stop_gateway(&self, gateway: usize) {
+        let process = self.process(Machine::Gateway(gateway));
+        self.stop_buttons.borrow_mut().remove(&gateway);
+        process.resume();
+        self.wait_until("a gateway to exit", || !process.is_alive());
+    }
+
+    /// Every machine loses power at the same instant.
+    pub fn black_out(&self) {
+        self.shape.machines().into_iter().for_each(|machine| self.process(machine).lose_power());
+    }
+
+    /// The node loses power and both its disks. If it is revived, it is empty.
+    pub fn destroy(&self, node: usize) {
+        self.roll_back(node, &Default::default());
+    }
+
+    pub fn image_of(&self, node: usize) -> [DiskImage; 2] {
+        self.disks[node].each_ref().map(Disk::image)
+    }
+
+    /// The node loses power, and its disks are replaced.
+    pub fn roll_back(&self, node: usize, images: &[DiskImage; 2]) {
+        self.process(Machine::Node(node)).lose_power();
+        self.disks[node].iter().zip(images).for_each(|(disk, image)| disk.restore(image));
+    }
+
+    pub fn partition(&self, one: Machine, other: Machine) {
+        self.world.partition(&one.to_string(), &other.to_string());
+    }
+
+    /// Ends every fault, and starts whatever is not running.
+    pub fn heal(&self) {
+        self.world.heal();
+        self.store.set_faults(|faults| *faults = Default::default());
+        self.disks.iter().flatten().for_each(|disk| disk.set_faults(DiskFaults::default()));
+        self.shape.machines().into_iter().for_each(|machine| self.revive(machine));
+    }
+
+    /// Runs the world until `work` is done.
+    #[track_caller]
+    pub fn wait<T>(&self, what: &str, work: impl Future<Output = T>) -> T {
+        match self.world.try_block_on(PATIENCE, work) {
+            Some(done) => done,
+            None => self.give_up_on(what),
+        }
+    }
+
+    /// Runs the world until `holds`.
+    #[track_caller]
+    pub fn wait_until(&self, what: &str, mut holds: impl FnMut() -> bool) {
+        let deadline = self.world.elapsed() + PATIENCE;
+        while !holds() {
+            if self.world.elapsed() > deadline {
+                self.give_up_on(what);
+            }
+            self.world.run_for(LOOK_EVERY);
+        }
+    }
+
+    #[track_caller]
+    fn give_up_on(&self, what: &str) -> ! {
+        panic!("stuck: waited {PATIENCE:?} for {what}, until {:?}\n{}", self.world.elapsed(), self.describe())
+    }
+}

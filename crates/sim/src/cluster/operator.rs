@@ -1,0 +1,129 @@
+//! What an operator can ask of a cluster.
+
+use std::fmt::Write;
+use std::rc::Rc;
+use std::time::Duration;
+
+use weir_core::Policy;
+use weir_core::slot::BLOCK_BYTES;
+use weir_wire::admin::{
+    CreateVolumes, DeleteVolumes, ExtentReport, ForgetNode, GetStatus, ListExtents, ListVolumes, StartScrub,
+    VolumeReport,
+};
+use weir_wire::control::Answer;
+use weir_wire::rpc::Call;
+use weir_wire::status::{NodeState, Status};
+
+use super::{Cluster, Machine};
+use crate::Volume;
+
+const GLANCE: Duration = Duration::from_millis(100);
+
+impl Cluster {
+    #[track_caller]
+    pub fn ask<C: Call<Reply = Answer<T>>, T>(&self, call: &C) -> T {
+        self.wait("an active controller", self.controllers.call(call))
+    }
+
+    /// As [`Cluster::ask`], for when there may be no active controller.
+    pub(crate) fn try_ask<C: Call<Reply = Answer<T>>, T>(&self, call: &C) -> Option<T> {
+        self.world.try_block_on(GLANCE, self.controllers.call(call))
+    }
+
+    pub fn create_volume(&self, name: &str, blocks: u32, policy: Policy, shared: bool) -> Rc<Volume> {
+        let host = self.world.host();
+        let size_bytes = u64::from(blocks) * BLOCK_BYTES as u64;
+        let create =
+            CreateVolumes { request: host.random(), names: vec![name.into()], size_bytes, policy, shared };
+        self.ask(&create).expect("a volume that the cluster can hold");
+        Rc::new(Volume::new(&host, name, blocks, policy, shared))
+    }
+
+    pub fn delete_volume(&self, volume: &Volume) {
+        // A repeat finds it gone, so only the list tells whether it worked.
+        let outcome = self.ask(&DeleteVolumes { names: vec![volume.name.clone()] });
+        assert!(self.ask(&ListVolumes).iter().all(|left| left.info.name != volume.name), "{outcome:?}");
+    }
+
+    pub fn report_on(&self, volume: &Volume) -> VolumeReport {
+        self.ask(&ListVolumes)
+            .into_iter()
+            .find(|report| report.info.name == volume.name)
+            .expect("a volume that exists")
+    }
+
+    pub fn forget(&self, node: usize) {
+        self.ask(&ForgetNode { name: Machine::Node(node).to_string() })
+            .expect("a node that may be forgotten");
+    }
+
+    pub fn status(&self) -> Status {
+        self.ask(&GetStatus)
+    }
+
+    pub fn active_controller(&self) -> Machine {
+        Machine::Controller(Machine::number_in(&self.status().active_controller))
+    }
+
+    pub fn extents(&self) -> Vec<ExtentReport> {
+        let mut extents: Vec<ExtentReport> = Vec::new();
+        loop {
+            let page = self.ask(&ListExtents { after: extents.last().map(|extent| extent.id) });
+            if page.is_empty() {
+                return extents;
+            }
+            extents.extend(page);
+        }
+    }
+
+    /// The nodes of the first extent there is, in layout order.
+    pub fn first_homes(&self) -> Vec<usize> {
+        self.extents()[0].nodes.iter().map(|name| Machine::number_in(name)).collect()
+    }
+
+    #[track_caller]
+    pub fn scrub(&self) {
+        let pass = self.ask(&StartScrub);
+        self.wait_until("a scrub", || self.status().scrub.finished_pass >= pass);
+    }
+
+    /// Waits until status has every node as up, but for those that are `away`, and none of those.
+    #[track_caller]
+    pub(crate) fn wait_for_nodes(&self, away: &[usize]) {
+        self.wait_until("status to show which nodes are up", || {
+            let nodes = self.status().nodes.into_iter().filter(|node| node.state == NodeState::Up);
+            let up: Vec<usize> = nodes.map(|node| Machine::number_in(&node.name)).collect();
+            (0..self.shape.nodes()).all(|node| up.contains(&node) != away.contains(&node))
+        });
+    }
+
+    /// The state of things, for the message of a failure.
+    pub(crate) fn describe(&self) -> String {
+        let Some(status) = self.try_ask(&GetStatus) else { return "no controller is active".into() };
+        let Status { degraded_bytes, redundancy_bound_seconds, free_bytes, extents, warnings, .. } = &status;
+        let mut text = format!(
+            "{extents} extents, {degraded_bytes} bytes degraded for {redundancy_bound_seconds} s, free {free_bytes:?}\n\
+             warnings: {warnings:#?}\nnodes:"
+        );
+        for node in &status.nodes {
+            let _ = write!(
+                text,
+                " {} {:?} {}/{} KiB,",
+                node.name,
+                node.state,
+                node.used_bytes >> 10,
+                node.capacity_bytes >> 10
+            );
+        }
+        for VolumeReport { info, owner, stored_bytes, raw_bytes, garbage_bytes, extents, .. } in
+            self.try_ask(&ListVolumes).unwrap_or_default()
+        {
+            let _ = write!(
+                text,
+                "\n{} ({}) on {owner:?}: {stored_bytes} stored, {raw_bytes} raw, {garbage_bytes} garbage, {extents} extents",
+                info.name, info.policy
+            );
+        }
+        text
+    }
+}

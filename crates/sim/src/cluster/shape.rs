@@ -1,0 +1,96 @@
+//! What a cluster is made of.
+
+use std::time::Duration;
+
+use rand::Rng;
+use rand::rngs::SmallRng;
+use weir_core::size::MIB;
+
+use crate::Machine;
+use crate::chance::Chance;
+
+#[derive(Clone, Debug)]
+pub struct Shape {
+    /// Of each node's slow tier.
+    pub capacities: Vec<u64>,
+    /// With more than one, the machine is the failure domain.
+    pub nodes_per_machine: usize,
+    pub flash_bytes: u64,
+    pub spindles: u32,
+    pub throttle: bool,
+    pub gateways: usize,
+    pub map_cache_bytes: u64,
+    pub controllers: usize,
+    pub max_extent_slots: u32,
+    pub rebuild_after: Duration,
+    pub encode_after: Duration,
+}
+
+impl Shape {
+    /// Nodes of these sizes, two gateways and one controller.
+    pub fn of_mebibytes(sizes: &[u64]) -> Self {
+        Self {
+            capacities: sizes.iter().map(|size| size * MIB).collect(),
+            nodes_per_machine: 1,
+            flash_bytes: 4 * MIB,
+            spindles: 1,
+            throttle: true,
+            gateways: 2,
+            map_cache_bytes: MIB,
+            controllers: 1,
+            max_extent_slots: 64,
+            rebuild_after: Duration::from_secs(5),
+            encode_after: Duration::from_secs(3600),
+        }
+    }
+
+    pub fn roomy(nodes: usize) -> Self {
+        Self::of_mebibytes(&vec![32; nodes])
+    }
+
+    /// A `tight` cluster is small enough to fill.
+    pub(crate) fn random(rng: &mut SmallRng, tight: bool) -> Self {
+        let nodes_per_machine = rng.one_of([1, 1, 1, 1, 2]);
+        let nodes = nodes_per_machine * rng.random_range(4..=if nodes_per_machine == 1 { 9 } else { 5 });
+        let (least_bytes, skew) = (if tight { 2 * MIB } else { 32 * MIB }, rng.one_of([0.0, 0.2, 0.5]));
+        let mut capacity = || least_bytes * if rng.random_bool(skew) { rng.one_of([2, 3, 12]) } else { 1 };
+        Self {
+            capacities: (0..nodes).map(|_| capacity()).collect(),
+            nodes_per_machine,
+            flash_bytes: rng.one_of([1, 2, 4]) * MIB,
+            spindles: rng.one_of([1, 1, 2]),
+            throttle: rng.random_bool(0.7),
+            gateways: rng.random_range(1..=3),
+            map_cache_bytes: rng.one_of([4096, MIB]),
+            controllers: rng.one_of([1, 3]),
+            max_extent_slots: if tight { rng.one_of([16, 32]) } else { rng.one_of([16, 64, 256]) },
+            rebuild_after: Duration::from_secs(rng.one_of([2, 5, 20])),
+            encode_after: Duration::from_millis(rng.one_of([300, 1000, 5000, 3_600_000])),
+        }
+    }
+
+    /// Controllers first.
+    pub fn machines(&self) -> Vec<Machine> {
+        let controllers = (0..self.controllers).map(Machine::Controller);
+        controllers
+            .chain((0..self.nodes()).map(Machine::Node))
+            .chain((0..self.gateways).map(Machine::Gateway))
+            .collect()
+    }
+
+    pub(crate) fn controller_addresses(&self) -> Vec<String> {
+        (0..self.controllers).map(|number| Machine::Controller(number).address()).collect()
+    }
+
+    pub fn nodes(&self) -> usize {
+        self.capacities.len()
+    }
+
+    pub fn domains(&self) -> usize {
+        self.nodes().div_ceil(self.nodes_per_machine)
+    }
+
+    pub fn domain_of(&self, node: usize) -> usize {
+        node / self.nodes_per_machine
+    }
+}

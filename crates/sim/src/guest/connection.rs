@@ -1,0 +1,116 @@
+//! An NBD connection whose every answer is checked.
+//!
+//! The only error that a client may get is ENOSPC, and only for a request that needs space.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use futures::FutureExt;
+use weir_host::Host;
+use weir_nbd::{Client, ClientError, Errno};
+
+use super::cells::{self, Cells};
+use super::volume::{Lifetime, Volume};
+use crate::Machine;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Change {
+    Write,
+    Trim,
+    /// Zeros that may be a hole, which is a trim by another name.
+    Punch,
+    /// Zeros that take space.
+    Zero,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    Done,
+    NoSpace,
+    Disconnected,
+}
+
+/// Dropping it hangs up. A request is sent when it is made, and its answer is checked when it is awaited.
+pub struct Connection {
+    client: Client,
+    volume: Rc<Volume>,
+    lifetime: Rc<Lifetime>,
+}
+
+impl Connection {
+    /// None if the gateway is down, or goes down.
+    pub async fn open(host: &Host, volume: &Rc<Volume>, gateway: usize) -> Option<Self> {
+        let lifetime = Rc::new(Lifetime { gateway, opened: volume.now(), closed: Cell::new(None) });
+        match Client::connect(host, &Machine::Gateway(gateway).nbd_address(), &volume.name).await {
+            Ok(client) => Some(Self { client, volume: volume.clone(), lifetime }),
+            Err(ClientError::Disconnected(_)) => None,
+            Err(error) => panic!("g{gateway} would not open {}: {error}", volume.name),
+        }
+    }
+
+    pub fn read(&self, cells: Cells) -> impl Future<Output = Outcome> + use<> {
+        let (volume, sent, gateway) = (self.volume.clone(), self.volume.now(), self.lifetime.gateway);
+        let answer = self.client.read(cells::offset_of(cells.start), cells::bytes_in(&cells));
+        answer.map(move |answer| match answer {
+            Ok(data) => {
+                tracing::trace!(volume = volume.name, gateway, ?cells, sent = ?sent.time, "read");
+                volume.observe(cells, sent, &data);
+                volume.tally.borrow_mut().reads += 1;
+                Outcome::Done
+            }
+            Err(ClientError::Disconnected(_)) => Outcome::Disconnected,
+            Err(error) => panic!(
+                "a read failed: {error}, for cells {cells:?} of {} at {:?}",
+                volume.name,
+                volume.now().time
+            ),
+        })
+    }
+
+    pub fn change(&self, change: Change, cells: Cells) -> impl Future<Output = Outcome> + use<> {
+        let (volume, gateway) = (self.volume.clone(), self.lifetime.gateway);
+        let id = volume.send(&self.lifetime, cells.clone(), change == Change::Write);
+        let (offset, bytes) = (cells::offset_of(cells.start), cells::bytes_in(&cells));
+        tracing::trace!(volume = volume.name, gateway, ?cells, ?id, "sending {change:?}");
+        let answer = match change {
+            Change::Write => self.client.write(offset, volume.data_of(id, cells.clone())).boxed_local(),
+            Change::Trim => self.client.trim(offset, bytes).boxed_local(),
+            Change::Punch | Change::Zero => {
+                self.client.zero(offset, bytes, change == Change::Zero).boxed_local()
+            }
+        };
+        volume.tally.borrow_mut().unanswered += 1;
+        answer.map(move |answer| {
+            tracing::trace!(volume = volume.name, ?id, ?answer);
+            let mut tally = volume.tally.borrow_mut();
+            let outcome = match answer {
+                Ok(()) => {
+                    volume.acknowledge(id, cells);
+                    tally.acknowledged += 1;
+                    Outcome::Done
+                }
+                Err(ClientError::Failed { errno: Errno::NoSpace, .. })
+                    if matches!(change, Change::Write | Change::Zero) =>
+                {
+                    volume.refuse(id, cells);
+                    tally.refused += 1;
+                    Outcome::NoSpace
+                }
+                Err(ClientError::Disconnected(_)) => return Outcome::Disconnected,
+                Err(error) => panic!(
+                    "a {change:?} failed: {error}, for cells {cells:?} of {} at {:?}",
+                    volume.name,
+                    volume.now().time
+                ),
+            };
+            tally.unanswered -= 1;
+            outcome
+        })
+    }
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        self.lifetime.closed.set(Some(self.volume.now()));
+    }
+}

@@ -1,0 +1,12 @@
+//! The VMs: NBD clients that check every answer.
+
+pub mod cells;
+mod connection;
+mod story;
+mod volume;
+mod workload;
+
+pub use connection::{Change, Connection, Outcome};
+pub use story::Guest;
+pub use volume::{Tally, Volume};
+pub use workload::{Habits, Workload};

@@ -1,0 +1,85 @@
+//! A client for tests that read as stories: each call runs the world until it is answered.
+
+use std::ops::Range;
+use std::rc::Rc;
+use std::time::Duration;
+
+use super::{Change, Connection, Outcome, Volume, cells};
+use crate::Cluster;
+
+/// The most blocks in one request of a longer range.
+const REQUEST_BLOCKS: usize = 16;
+
+/// Every read is checked against all that was written, so a story need not say what it expects to see.
+pub struct Guest<'a> {
+    cluster: &'a Cluster,
+    connection: Connection,
+}
+
+impl Cluster {
+    #[track_caller]
+    pub fn attach(&self, volume: &Rc<Volume>, gateway: usize) -> Guest<'_> {
+        let connection = self.wait("an NBD handshake", Connection::open(&self.world.host(), volume, gateway));
+        Guest { cluster: self, connection: connection.expect("the gateway hung up on a handshake") }
+    }
+}
+
+fn requests(blocks: Range<u32>) -> impl Iterator<Item = Range<u32>> {
+    blocks
+        .clone()
+        .step_by(REQUEST_BLOCKS)
+        .map(move |first| first..blocks.end.min(first + REQUEST_BLOCKS as u32))
+}
+
+impl Guest<'_> {
+    #[track_caller]
+    pub fn write(&self, blocks: Range<u32>) {
+        assert_eq!(self.try_write(blocks.clone()), Outcome::Done, "a write of blocks {blocks:?}");
+    }
+
+    /// Stops at the first request that is not done.
+    #[track_caller]
+    pub fn try_write(&self, blocks: Range<u32>) -> Outcome {
+        for request in requests(blocks) {
+            match self.cluster.wait("a write", self.begin_write(request)) {
+                Outcome::Done => {}
+                other => return other,
+            }
+        }
+        Outcome::Done
+    }
+
+    /// Writes from block 0 on until a write is refused, and returns how many blocks were taken.
+    #[track_caller]
+    pub fn fill(&self, at_most: u32) -> u32 {
+        let refused = requests(0..at_most).find(|request| self.try_write(request.clone()) != Outcome::Done);
+        refused.map_or(at_most, |request| request.start)
+    }
+
+    #[track_caller]
+    pub fn trim(&self, blocks: Range<u32>) {
+        let trimmed = self.connection.change(Change::Trim, cells::of_blocks(blocks));
+        assert_eq!(self.cluster.wait("a trim", trimmed), Outcome::Done);
+    }
+
+    #[track_caller]
+    pub fn verify(&self, blocks: Range<u32>) {
+        for request in requests(blocks) {
+            assert_eq!(self.cluster.wait("a read", self.begin_read(request)), Outcome::Done);
+        }
+    }
+
+    /// Sends a write, and lets it reach the gateway's socket.
+    pub fn leave_write(&self, blocks: Range<u32>) {
+        drop(self.begin_write(blocks));
+        self.cluster.world.run_for(Duration::from_millis(1));
+    }
+
+    pub fn begin_write(&self, blocks: Range<u32>) -> impl Future<Output = Outcome> + use<> {
+        self.connection.change(Change::Write, cells::of_blocks(blocks))
+    }
+
+    pub fn begin_read(&self, blocks: Range<u32>) -> impl Future<Output = Outcome> + use<> {
+        self.connection.read(cells::of_blocks(blocks))
+    }
+}

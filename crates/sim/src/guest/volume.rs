@@ -1,0 +1,150 @@
+//! All that the clients of one volume have done and seen.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use weir_core::Policy;
+use weir_host::{Host, Instant, Signal};
+
+use super::cells::{self, CELLS_PER_BLOCK, Cells};
+use crate::check::history::{Anomaly, History, Moment, Value, WriteId};
+
+/// Longer than a packet ever takes, outside a partition.
+const CLOSE_ARRIVES_WITHIN: Duration = Duration::from_millis(100);
+
+pub struct Volume {
+    pub name: String,
+    pub blocks: u32,
+    pub policy: Policy,
+    pub shared: bool,
+    /// Raised as a client hears that a write is durable.
+    pub acknowledged: Signal,
+    /// Whether the network may have kept a gateway from hearing that a client hung up.
+    pub closes_may_be_late: Cell<bool>,
+    pub(super) tally: RefCell<Tally>,
+    host: Host,
+    salt: u32,
+    events: Cell<u64>,
+    histories: RefCell<Vec<History>>,
+    /// By write identifier, from 1.
+    senders: RefCell<Vec<Rc<Lifetime>>>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Tally {
+    pub reads: u64,
+    pub acknowledged: u64,
+    pub refused: u64,
+    pub unanswered: u64,
+}
+
+/// Of one connection.
+pub(super) struct Lifetime {
+    pub gateway: usize,
+    pub opened: Moment,
+    pub closed: Cell<Option<Moment>>,
+}
+
+impl Volume {
+    pub(crate) fn new(host: &Host, name: &str, blocks: u32, policy: Policy, shared: bool) -> Self {
+        Self {
+            name: name.into(),
+            blocks,
+            policy,
+            shared,
+            acknowledged: Signal::default(),
+            closes_may_be_late: Cell::new(false),
+            tally: RefCell::default(),
+            host: host.clone(),
+            salt: host.random() as u32,
+            events: Cell::new(0),
+            histories: RefCell::new(vec![History::default(); (blocks * CELLS_PER_BLOCK) as usize]),
+            senders: RefCell::default(),
+        }
+    }
+
+    pub fn tally(&self) -> Tally {
+        *self.tally.borrow()
+    }
+
+    pub(super) fn now(&self) -> Moment {
+        self.events.set(self.events.get() + 1);
+        Moment { serial: self.events.get(), time: self.host.now() - Instant(0) }
+    }
+
+    pub(super) fn data_of(&self, write: WriteId, cells: Cells) -> bytes::Bytes {
+        cells::fill(self.salt, write, cells)
+    }
+
+    pub(super) fn send(&self, sender: &Rc<Lifetime>, cells: Cells, has_data: bool) -> WriteId {
+        self.senders.borrow_mut().push(sender.clone());
+        let (id, now) = (WriteId(self.senders.borrow().len() as u32), self.now());
+        self.check_each(cells, |_, history| {
+            history.send(id, if has_data { Value::Of(id) } else { Value::Zeros }, now);
+            Ok(())
+        });
+        id
+    }
+
+    pub(super) fn acknowledge(&self, id: WriteId, cells: Cells) {
+        let (senders, now) = (self.senders.borrow(), self.now());
+        let sender_of = |write: WriteId| &senders[write.0 as usize - 1];
+        let fences = |other| self.supersedes(sender_of(id), sender_of(other));
+        self.check_each(cells, |_, history| history.acknowledge(id, now, fences));
+        self.acknowledged.raise();
+    }
+
+    pub(super) fn refuse(&self, id: WriteId, cells: Cells) {
+        let now = self.now();
+        self.check_each(cells, |_, history| {
+            history.refuse(id, now);
+            Ok(())
+        });
+    }
+
+    pub(super) fn observe(&self, cells: Cells, sent: Moment, data: &[u8]) {
+        let (start, now) = (cells.start, self.now());
+        self.check_each(cells, |cell, history| {
+            let data =
+                &data[cells::bytes_in(&(start..cell)) as usize..cells::bytes_in(&(start..cell + 1)) as usize];
+            let value = cells::recognise(self.salt, cell, data).unwrap_or_else(|| {
+                panic!(
+                    "a read returned foreign bytes from {}: {:02x?}{history}",
+                    self.place_of(cell),
+                    &data[..16]
+                )
+            });
+            history.observe(value, sent, now)
+        });
+    }
+
+    /// Whether what is left in the `older` connection must not land on a write of the `newer`.
+    ///
+    /// A gateway cannot tell a client's second connection from its replacement, except by the close. And a
+    /// shared volume's clients are strangers to each other.
+    fn supersedes(&self, newer: &Lifetime, older: &Lifetime) -> bool {
+        let Some(closed) = older.closed.get().filter(|&closed| closed < newer.opened) else { return false };
+        let close_is_known =
+            !self.closes_may_be_late.get() && closed.time + CLOSE_ARRIVES_WITHIN < newer.opened.time;
+        !self.shared && (newer.gateway != older.gateway || close_is_known)
+    }
+
+    fn check_each(&self, cells: Cells, mut check: impl FnMut(u32, &mut History) -> Result<(), Anomaly>) {
+        let mut histories = self.histories.borrow_mut();
+        for cell in cells {
+            let history = &mut histories[cell as usize];
+            if let Err(anomaly) = check(cell, history) {
+                panic!(
+                    "not linearizable: {anomaly}, in {} at {:?}{history}",
+                    self.place_of(cell),
+                    self.now().time
+                );
+            }
+        }
+    }
+
+    fn place_of(&self, cell: u32) -> String {
+        format!("block {} (part {}) of {}", cell / CELLS_PER_BLOCK, cell % CELLS_PER_BLOCK, self.name)
+    }
+}

@@ -1,0 +1,171 @@
+//! Random load on one volume, from clients that give up on a slow gateway and move to another.
+//!
+//! Load comes in bursts, so that a long stretch of virtual time is cheap. Whoever is about to inject a fault
+//! asks for a burst first, to have requests in flight when it strikes.
+
+use std::cell::Cell;
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::select;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use rand::Rng;
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use weir_host::{Host, Signal, Task};
+
+use super::cells::{self, CELLS_PER_BLOCK, Cells};
+use super::{Change, Connection, Outcome, Volume};
+use crate::chance::Chance;
+
+#[derive(Clone, Debug)]
+pub struct Habits {
+    writing_connections: usize,
+    /// These go through any gateway, so their reads are often forwarded.
+    reading_connections: usize,
+    depth: usize,
+    burst_requests: u32,
+    rest: Duration,
+    patience: Duration,
+    read_share: f64,
+    zeros_share: f64,
+    unaligned_share: f64,
+    hot_blocks: u32,
+    hot_share: f64,
+    max_request_blocks: u32,
+    /// After each burst.
+    migration_rate: f64,
+}
+
+impl Habits {
+    pub fn random(rng: &mut SmallRng) -> Self {
+        Self {
+            writing_connections: rng.one_of([1, 1, 2, 3]),
+            reading_connections: rng.one_of([0, 0, 1]),
+            depth: rng.one_of([1, 4, 16]),
+            burst_requests: rng.one_of([4, 16, 40]),
+            rest: Duration::from_millis(rng.one_of([1000, 3000, 10_000])),
+            patience: Duration::from_millis(rng.one_of([200, 2000, 20_000])),
+            read_share: rng.one_of([0.2, 0.5]),
+            zeros_share: rng.one_of([0.0, 0.05, 0.3]),
+            unaligned_share: rng.one_of([0.0, 0.1, 0.6]),
+            hot_blocks: rng.one_of([2, 8, 40]),
+            hot_share: rng.one_of([0.2, 0.5, 0.9]),
+            max_request_blocks: rng.one_of([1, 4, 12]),
+            migration_rate: rng.one_of([0.0, 0.0, 0.05, 0.3]),
+        }
+    }
+}
+
+/// Dropping it hangs up all its connections.
+pub struct Workload {
+    vm: Rc<Vm>,
+    _connections: Vec<Task>,
+}
+
+struct Vm {
+    host: Host,
+    volume: Rc<Volume>,
+    habits: Habits,
+    gateways: usize,
+    /// Where it writes, unless the volume is shared.
+    home: Cell<usize>,
+    bursts_asked: Cell<u64>,
+    asked: Signal,
+}
+
+impl Workload {
+    pub fn start(host: &Host, volume: &Rc<Volume>, gateways: usize, habits: Habits) -> Self {
+        let (writers, readers) = (habits.writing_connections, habits.reading_connections);
+        let vm = Rc::new(Vm {
+            host: host.clone(),
+            volume: volume.clone(),
+            habits,
+            gateways,
+            home: Cell::new(host.rng().random_range(0..gateways)),
+            bursts_asked: Cell::new(0),
+            asked: Signal::default(),
+        });
+        let connections =
+            (0..writers + readers).map(|place| host.spawn_scoped(vm.clone().run(place < writers)));
+        Self { _connections: connections.collect(), vm }
+    }
+
+    pub fn burst(&self) {
+        self.vm.bursts_asked.set(self.vm.bursts_asked.get() + 1);
+        self.vm.asked.raise();
+    }
+}
+
+impl Vm {
+    async fn run(self: Rc<Self>, writes: bool) {
+        let mut rng = self.host.rng();
+        let stays_home = writes && !self.volume.shared;
+        loop {
+            let gateway = if stays_home { self.home.get() } else { rng.random_range(0..self.gateways) };
+            let opening = Connection::open(&self.host, &self.volume, gateway);
+            if let Ok(Some(connection)) = self.host.timeout(self.habits.patience, opening).await {
+                while self.burst(&connection, writes, &mut rng).await
+                    && !rng.random_bool(self.habits.migration_rate)
+                {
+                    self.rest(&mut rng).await;
+                }
+            }
+            if stays_home && self.home.get() == gateway {
+                self.home.set(rng.random_range(0..self.gateways));
+            }
+            self.host.sleep(rng.duration_up_to(Duration::from_secs(1))).await;
+        }
+    }
+
+    async fn rest(&self, rng: &mut SmallRng) {
+        let asked = self.bursts_asked.get();
+        let rested = self.host.sleep(self.habits.rest.mul_f64(rng.random()));
+        select(rested, pin!(self.asked.until(|| self.bursts_asked.get() > asked))).await;
+    }
+
+    /// Returns whether the connection is worth keeping.
+    async fn burst(&self, connection: &Connection, writes: bool, rng: &mut SmallRng) -> bool {
+        let mut unsent = rng.random_range(1..=self.habits.burst_requests);
+        let mut in_flight = FuturesUnordered::new();
+        loop {
+            while unsent > 0 && in_flight.len() < self.habits.depth {
+                unsent -= 1;
+                in_flight.push(match self.pick_change(rng).filter(|_| writes) {
+                    Some(change) => connection.change(change, self.pick_cells(rng)).left_future(),
+                    None => connection.read(self.pick_cells(rng)).right_future(),
+                });
+            }
+            match self.host.timeout(self.habits.patience, in_flight.next()).await {
+                Ok(None) => return true,
+                Ok(Some(Outcome::Done | Outcome::NoSpace)) => {}
+                Ok(Some(Outcome::Disconnected)) | Err(_) => return false,
+            }
+        }
+    }
+
+    fn pick_change(&self, rng: &mut SmallRng) -> Option<Change> {
+        if rng.random_bool(self.habits.read_share) {
+            None
+        } else if rng.random_bool(self.habits.zeros_share) {
+            [Change::Trim, Change::Punch, Change::Zero].choose(rng).copied()
+        } else {
+            Some(Change::Write)
+        }
+    }
+
+    fn pick_cells(&self, rng: &mut SmallRng) -> Cells {
+        let Vm { habits, volume, .. } = self;
+        let among = if rng.random_bool(habits.hot_share) { habits.hot_blocks } else { volume.blocks };
+        let first = rng.random_range(0..among.min(volume.blocks));
+        let most = if rng.random_bool(0.01) { 100 } else { habits.max_request_blocks };
+        let mut cells = cells::of_blocks(first..volume.blocks.min(first + rng.random_range(1..=most)));
+        if rng.random_bool(habits.unaligned_share) {
+            cells.start += rng.random_range(0..CELLS_PER_BLOCK);
+            cells.end = (cells.end - rng.random_range(0..CELLS_PER_BLOCK)).max(cells.start + 1);
+        }
+        cells
+    }
+}

@@ -1,0 +1,23 @@
+//! Whole clusters in the simulated world: the production code of all three roles, on one thread, from a seed.
+//!
+//! [`run`] makes up a cluster, its load and its faults from a seed. A test can also tell a story of its own
+//! with a [`Cluster`] and a [`Guest`]. Either way, a broken promise is a panic.
+//!
+//! | Promise | Checked by |
+//! |---|---|
+//! | An acknowledged write is durable on the full count of nodes | `storm`: a blackout on the heels of an acknowledgement, which all copies but one do not survive |
+//! | No acknowledged write is lost | `storm` destroys as much as the policy tolerates, and everything is read back |
+//! | Every read returns the latest acknowledged write | `check::history` |
+//! | Writes are refused, not co-located | `check::placement`, and `guest::connection` for the form of a refusal |
+//! | Redundancy returns within the stated bound | `check::redundancy`, and `check::space` for what is left over |
+
+mod chance;
+mod check;
+mod cluster;
+mod guest;
+mod run;
+mod storm;
+
+pub use cluster::{Cluster, Machine, Shape};
+pub use guest::{Guest, Outcome, Tally, Volume};
+pub use run::{Report, replay_command, run};

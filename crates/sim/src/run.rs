@@ -1,0 +1,141 @@
+//! One seed: a random cluster under random load, through storms of random faults.
+//!
+//! Each seed leaves out a random part of what could go wrong, since some bugs show only while certain other
+//! things do not happen ("swarm testing", Groce et al., 2012).
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use weir_core::slot::BLOCK_BYTES;
+use weir_core::{Policy, Stripe};
+use weir_wire::status::Counters;
+use weir_world::{Conditions, Latency};
+
+use crate::chance::Chance;
+use crate::guest::{Habits, Workload};
+use crate::storm::{Fault, Storm};
+use crate::{Cluster, Shape, Tally, Volume};
+
+/// No volume of a tight cluster is larger, to keep a seed cheap.
+const MAX_VOLUME_BLOCKS: u32 = 3000;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Report {
+    /// Of everything that happened.
+    pub digest: u64,
+    pub simulated: Duration,
+    pub volumes: Vec<Tally>,
+    /// Since the last change of controller.
+    pub counters: Counters,
+}
+
+pub fn replay_command(seed: u64) -> String {
+    format!("WEIR_LOG=debug cargo run --release -p weir-sim -- seed {seed}")
+}
+
+/// Panics if a promise is broken.
+pub fn run(seed: u64) -> Report {
+    let rng = &mut SmallRng::seed_from_u64(seed);
+    let tight = rng.random_bool(0.3);
+    let shape = Shape::random(rng, tight);
+    let fault_share = rng.one_of([0.15, 0.4, 1.0]);
+    let faults: Vec<Fault> = Fault::ALL.into_iter().filter(|_| rng.random_bool(fault_share)).collect();
+    let conditions = random_conditions(rng);
+    tracing::info!(?shape, ?faults, ?conditions);
+
+    let cluster = Cluster::new(rng.random(), shape);
+    cluster.world.adjust(|current| *current = conditions);
+    let volumes = create_volumes(&cluster, rng, tight);
+    let gateways = cluster.shape.gateways;
+    for volume in &volumes {
+        let share = if tight { rng.one_of([0.7, 1.0]) } else { rng.one_of([0.0, 0.3]) };
+        cluster.attach(volume, rng.random_range(0..gateways)).fill((f64::from(volume.blocks) * share) as u32);
+        cluster.check_headroom();
+    }
+
+    let host = cluster.world.host();
+    let start_load = |volume| Workload::start(&host, volume, gateways, Habits::random(rng));
+    let workloads: Vec<Workload> = volumes.iter().map(start_load).collect();
+    for _ in 0..3 {
+        workloads.iter().for_each(Workload::burst);
+        cluster.world.run_for(rng.duration_up_to(Duration::from_secs(3)));
+        cluster.check_headroom();
+    }
+    let mut storm = Storm::new(&cluster, &volumes, &workloads, faults);
+    if rng.random_bool(0.2) {
+        storm.lose_a_node();
+    }
+    for _ in 0..rng.random_range(1..=2) {
+        storm.rage(rng.random_range(1..=16));
+        storm.calm();
+    }
+    drop(workloads);
+
+    finish(&cluster, &volumes, rng);
+    Report {
+        volumes: volumes.iter().map(|volume| volume.tally()).collect(),
+        counters: cluster.status().counters,
+        simulated: cluster.world.elapsed(),
+        digest: cluster.world.digest(),
+    }
+}
+
+/// Everything must be readable, free space must be true, and all of it must come back.
+fn finish(cluster: &Cluster, volumes: &[Rc<Volume>], rng: &mut SmallRng) {
+    tracing::info!("the load has stopped");
+    cluster.world.adjust(|conditions| conditions.nudge_rate = 0.0);
+    for volume in volumes {
+        cluster.attach(volume, rng.random_range(0..cluster.shape.gateways)).verify(0..volume.blocks);
+    }
+    cluster.settle();
+    for volume in volumes {
+        let gateway = rng.random_range(0..cluster.shape.gateways);
+        cluster.check_free_space(volume, gateway);
+        if rng.random() {
+            let guest = cluster.attach(volume, gateway);
+            guest.trim(0..volume.blocks);
+            guest.verify(0..volume.blocks.min(64));
+        }
+    }
+    volumes.iter().for_each(|volume| cluster.delete_volume(volume));
+    cluster.check_nothing_is_left();
+}
+
+fn random_conditions(rng: &mut SmallRng) -> Conditions {
+    let micros = Duration::from_micros;
+    let network = Latency::between(micros(20), micros(rng.one_of([100, 2000])));
+    let disk = Latency::between(micros(5), micros(rng.one_of([100, 5000])));
+    Conditions {
+        network_latency: network.with_spikes(rng.one_of([0.0, 0.01]), Duration::from_millis(60)),
+        disk_latency: disk.with_spikes(rng.one_of([0.0, 0.01]), Duration::from_millis(200)),
+        socket_buffer_bytes: rng.one_of([16 << 10, 256 << 10, 4 << 20]),
+        short_io_rate: rng.one_of([0.0, 0.1]),
+        overtake_rate: rng.one_of([0.0, 0.2]),
+        nudge_rate: rng.one_of([0.0, 0.01, 0.1]),
+        // The lease's margin is a fifteenth of it, and two clocks can drift apart.
+        max_drift_ppm: rng.one_of([200, 20_000]),
+    }
+}
+
+/// A tight cluster's volumes add up to about what it can hold, or more.
+fn create_volumes(cluster: &Cluster, rng: &mut SmallRng, tight: bool) -> Vec<Rc<Volume>> {
+    let (count, usual_copies) = (rng.random_range(1..=3), rng.one_of([2, 3]));
+    let create = |number| {
+        let copies = if rng.random_bool(0.8) { usual_copies } else { rng.one_of([2, 3]) };
+        let stripe = Stripe::new(rng.one_of([2, 2, 3, 4]), copies - 1).ok();
+        let stripe = stripe.filter(|stripe| stripe.width() < cluster.shape.domains() && rng.random_bool(0.8));
+        let policy = Policy::new(copies, stripe).expect("the stripe is as strong as the copies");
+        let blocks = if tight {
+            let free_blocks = cluster.status().free_bytes[&copies.to_string()] / BLOCK_BYTES as u64;
+            ((free_blocks as f64 * rng.one_of([0.8, 1.5])) as u32 / count).clamp(16, MAX_VOLUME_BLOCKS)
+        } else {
+            rng.one_of([16, 200, 1200])
+        };
+        let shared = rng.random_bool(0.25);
+        tracing::info!("v{number} has {blocks} blocks and {policy}, shared: {shared}");
+        cluster.create_volume(&format!("v{number}"), blocks, policy, shared)
+    };
+    (0..count).map(create).collect()
+}

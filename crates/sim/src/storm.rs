@@ -1,0 +1,332 @@
+//! Random faults, which overlap freely but never destroy more than the policy promises to survive.
+//!
+//! A failure domain that may have lost data stays on the books as harmed until the cluster has been healed,
+//! scrubbed and seen to be whole. Only `tolerance` domains are ever harmed at once.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::future::poll_fn;
+use std::rc::Rc;
+use std::task::Poll;
+use std::time::Duration;
+
+use rand::Rng;
+use rand::rngs::SmallRng;
+use rand::seq::{IndexedRandom, IteratorRandom};
+use weir_wire::admin::ListExtents;
+use weir_world::{DiskFaults, DiskImage};
+
+use crate::chance::Chance;
+use crate::check::placement::Placement;
+use crate::guest::Workload;
+use crate::{Cluster, Machine, Volume};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    Crash,
+    /// Of a gateway, in good order.
+    Stop,
+    PowerLoss,
+    Pause,
+    Isolation,
+    Partition,
+    OneWayPartition,
+    /// Between a gateway and the clients.
+    ClientPartition,
+    ConnectionReset,
+    StoreDown,
+    StoreCutOff,
+    StoreFlaky,
+    DiskFull,
+    FailingDisk,
+    FlippedBits,
+    Wipe,
+    Rollback,
+    /// All power fails just as a write is acknowledged, and as many nodes as may be are destroyed.
+    Blackout,
+}
+
+impl Fault {
+    pub const ALL: [Fault; 18] = {
+        use Fault::*;
+        [
+            Crash,
+            Stop,
+            PowerLoss,
+            Pause,
+            Isolation,
+            Partition,
+            OneWayPartition,
+            ClientPartition,
+            ConnectionReset,
+            StoreDown,
+            StoreCutOff,
+            StoreFlaky,
+            DiskFull,
+            FailingDisk,
+            FlippedBits,
+            Wipe,
+            Rollback,
+            Blackout,
+        ]
+    };
+}
+
+enum Remedy {
+    Revive(Machine),
+    HealNetwork,
+    HealStore,
+    HealDisks(usize),
+}
+
+pub struct Storm<'a> {
+    cluster: &'a Cluster,
+    volumes: &'a [Rc<Volume>],
+    workloads: &'a [Workload],
+    rng: SmallRng,
+    faults: Vec<Fault>,
+    tolerance: usize,
+    /// Nodes.
+    harmed: BTreeSet<usize>,
+    old_images: BTreeMap<usize, [DiskImage; 2]>,
+    /// By when each is due.
+    remedies: Vec<(Duration, Remedy)>,
+}
+
+impl<'a> Storm<'a> {
+    pub fn new(
+        cluster: &'a Cluster,
+        volumes: &'a [Rc<Volume>],
+        workloads: &'a [Workload],
+        faults: Vec<Fault>,
+    ) -> Self {
+        let tolerance =
+            volumes.iter().map(|volume| usize::from(volume.policy.copies()) - 1).min().unwrap_or(0);
+        let rng = cluster.world.host().rng();
+        let (harmed, old_images, remedies) = Default::default();
+        Self { cluster, volumes, workloads, rng, faults, tolerance, harmed, old_images, remedies }
+    }
+
+    pub fn rage(&mut self, strikes: u32) {
+        for _ in 0..strikes {
+            let node = self.any_node();
+            self.old_images.insert(node, self.cluster.image_of(node));
+            self.glance_at_placement();
+            let victim = self.any_machine();
+            self.stir();
+            if let Some(&fault) = self.faults.choose(&mut self.rng) {
+                self.strike(fault, victim);
+            }
+            let lull = self.rng.duration_up_to(Duration::from_secs(10));
+            self.pass(lull);
+        }
+    }
+
+    /// Ends all faults, and waits until the cluster could survive as much again.
+    pub fn calm(&mut self) {
+        tracing::info!("the storm is over");
+        self.remedies.clear();
+        for node in std::mem::take(&mut self.harmed) {
+            // Harm to what a node reads only as it starts must come to light now.
+            self.cluster.process(Machine::Node(node)).lose_power();
+        }
+        self.cluster.heal();
+        self.cluster.settle_and_scrub();
+    }
+
+    /// Loses one node of a healthy cluster under load, and keeps it away until it has been rebuilt.
+    pub fn lose_a_node(&mut self) {
+        let node = self.any_node();
+        self.stir();
+        tracing::info!("losing n{node} until it has been rebuilt");
+        self.cluster.process(Machine::Node(node)).lose_power();
+        self.cluster.settle();
+        if self.rng.random() {
+            self.cluster.destroy(node);
+        }
+        self.calm();
+    }
+
+    /// Gets requests under way.
+    fn stir(&mut self) {
+        self.workloads.iter().for_each(Workload::burst);
+        let head_start = self.rng.duration_up_to(Duration::from_millis(100));
+        self.pass(head_start);
+    }
+
+    fn strike(&mut self, fault: Fault, victim: Machine) {
+        let Cluster { world, store, shape, .. } = self.cluster;
+        let (name, other) = (victim.to_string(), self.any_machine().to_string());
+        tracing::info!("striking with {fault:?}");
+        let remedy = match fault {
+            Fault::Crash | Fault::PowerLoss | Fault::Pause => {
+                let process = self.cluster.process(victim);
+                match fault {
+                    Fault::Crash => process.crash(),
+                    Fault::PowerLoss => process.lose_power(),
+                    _ => process.pause(),
+                }
+                Remedy::Revive(victim)
+            }
+            Fault::Stop => {
+                let gateway = self.rng.random_range(0..shape.gateways);
+                self.cluster.stop_gateway(gateway);
+                Remedy::Revive(Machine::Gateway(gateway))
+            }
+            Fault::Isolation => {
+                shape.machines().into_iter().for_each(|other| self.cluster.partition(victim, other));
+                Remedy::HealNetwork
+            }
+            Fault::Partition => {
+                world.partition(&name, &other);
+                Remedy::HealNetwork
+            }
+            Fault::OneWayPartition => {
+                world.partition_one_way(&name, &other);
+                Remedy::HealNetwork
+            }
+            Fault::ClientPartition => {
+                self.volumes.iter().for_each(|volume| volume.closes_may_be_late.set(true));
+                world.partition_one_way(
+                    "test",
+                    &Machine::Gateway(self.rng.random_range(0..shape.gateways)).to_string(),
+                );
+                Remedy::HealNetwork
+            }
+            Fault::ConnectionReset => return world.reset_connections(&name),
+            Fault::StoreDown | Fault::StoreCutOff | Fault::StoreFlaky => {
+                let controller = Machine::Controller(self.rng.random_range(0..shape.controllers));
+                store.set_faults(|faults| match fault {
+                    Fault::StoreDown => faults.down = true,
+                    Fault::StoreCutOff => drop(faults.cut_off.insert(controller.to_string())),
+                    _ => (faults.unknown_percent, faults.latency) = (20, Duration::from_millis(50)),
+                });
+                Remedy::HealStore
+            }
+            Fault::DiskFull => {
+                let node = self.any_node();
+                let disk = &self.cluster.disks[node][self.rng.random_range(0..2)];
+                disk.set_faults(DiskFaults {
+                    capacity_bytes: Some(disk.used_bytes()),
+                    ..DiskFaults::default()
+                });
+                Remedy::HealDisks(node)
+            }
+            Fault::FailingDisk | Fault::FlippedBits | Fault::Wipe | Fault::Rollback => self.harm(fault),
+            Fault::Blackout => return self.black_out(),
+        };
+        self.prescribe(remedy);
+    }
+
+    fn harm(&mut self, fault: Fault) -> Remedy {
+        let node = self.expendable_node();
+        let (disks, tier) = (&self.cluster.disks[node], self.rng.random_range(0..2));
+        tracing::info!("harming n{node}, perhaps only tier {tier}");
+        match fault {
+            Fault::FailingDisk => {
+                let [read_failure_rate, write_failure_rate, sync_failure_rate] =
+                    [(); 3].map(|()| self.rng.one_of([0.0, 0.1, 1.0]));
+                disks[tier].set_faults(DiskFaults {
+                    read_failure_rate,
+                    write_failure_rate,
+                    sync_failure_rate,
+                    capacity_bytes: None,
+                });
+                return Remedy::HealDisks(node);
+            }
+            Fault::FlippedBits => {
+                (0..self.rng.one_of([1, 10, 100])).for_each(|_| disks[tier].flip_random_bit())
+            }
+            _ => {
+                let old = self.old_images.get(&node).filter(|_| fault == Fault::Rollback);
+                let mut images = old.cloned().unwrap_or_default();
+                if self.rng.random_bool(0.3) {
+                    images[tier] = disks[tier].image();
+                }
+                self.cluster.roll_back(node, &images);
+            }
+        }
+        Remedy::Revive(Machine::Node(node))
+    }
+
+    fn black_out(&mut self) {
+        let acknowledged = || self.volumes.iter().map(|volume| volume.tally().acknowledged).sum::<u64>();
+        let before = acknowledged();
+        let next_acknowledgement = poll_fn(|cx| {
+            self.volumes.iter().for_each(|volume| volume.acknowledged.register(cx));
+            if acknowledged() > before { Poll::Ready(()) } else { Poll::Pending }
+        });
+        self.workloads.iter().for_each(Workload::burst);
+        self.cluster.world.try_block_on(Duration::from_secs(2), next_acknowledgement);
+        self.cluster.black_out();
+        for _ in 0..self.tolerance {
+            let node = self.expendable_node();
+            tracing::info!("destroying n{node}");
+            self.cluster.destroy(node);
+        }
+        for machine in self.cluster.shape.machines() {
+            self.prescribe(Remedy::Revive(machine));
+        }
+    }
+
+    fn prescribe(&mut self, remedy: Remedy) {
+        let lasts = if self.rng.random() {
+            self.rng.duration_up_to(Duration::from_secs(20))
+        } else {
+            Duration::from_millis(self.rng.random_range(0..12_000))
+        };
+        self.remedies.push((self.cluster.world.elapsed() + lasts, remedy));
+        self.remedies.sort_by_key(|&(due, _)| std::cmp::Reverse(due));
+    }
+
+    /// Lets time pass, and applies the remedies that fall due.
+    fn pass(&mut self, duration: Duration) {
+        let Cluster { world, store, disks, .. } = self.cluster;
+        let end = world.elapsed() + duration;
+        while let Some((due, remedy)) = self.remedies.pop_if(|(due, _)| *due <= end) {
+            world.run_for(due.saturating_sub(world.elapsed()));
+            match remedy {
+                Remedy::Revive(machine) => self.cluster.revive(machine),
+                Remedy::HealNetwork => world.heal(),
+                Remedy::HealStore => store.set_faults(|faults| *faults = Default::default()),
+                Remedy::HealDisks(node) => {
+                    disks[node].iter().for_each(|disk| disk.set_faults(DiskFaults::default()))
+                }
+            }
+        }
+        world.run_for(end.saturating_sub(world.elapsed()));
+    }
+
+    fn glance_at_placement(&self) {
+        if let Some(extents) = self.cluster.try_ask(&ListExtents { after: None }) {
+            Placement::of(&self.cluster.shape, &extents);
+        }
+    }
+
+    /// Books a node as harmed: any, while there is tolerance to spare, and then one of a harmed domain.
+    fn expendable_node(&mut self) -> usize {
+        let shape = &self.cluster.shape;
+        let domains: BTreeSet<usize> = self.harmed.iter().map(|&node| shape.domain_of(node)).collect();
+        let is_expendable =
+            |&node: &usize| domains.len() < self.tolerance || domains.contains(&shape.domain_of(node));
+        let node = (0..shape.nodes())
+            .filter(is_expendable)
+            .choose(&mut self.rng)
+            .expect("every policy tolerates a loss");
+        self.harmed.insert(node);
+        node
+    }
+
+    fn any_node(&mut self) -> usize {
+        self.rng.random_range(0..self.cluster.shape.nodes())
+    }
+
+    /// Each role is as likely as another.
+    fn any_machine(&mut self) -> Machine {
+        let shape = &self.cluster.shape;
+        match self.rng.random_range(0..3) {
+            0 => Machine::Node(self.any_node()),
+            1 => Machine::Gateway(self.rng.random_range(0..shape.gateways)),
+            _ => Machine::Controller(self.rng.random_range(0..shape.controllers)),
+        }
+    }
+}

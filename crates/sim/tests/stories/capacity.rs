@@ -1,0 +1,117 @@
+use std::rc::Rc;
+
+use weir_core::Policy;
+use weir_core::slot::BLOCK_BYTES;
+use weir_sim::Machine::Node;
+use weir_sim::{Cluster, Outcome, Shape, Volume};
+use weir_wire::status::NodeState;
+
+use crate::{SECOND, replicated};
+
+const PLENTY_OF_BLOCKS: u32 = 16_384;
+
+fn small(sizes: &[u64]) -> Shape {
+    Shape { max_extent_slots: 32, ..Shape::of_mebibytes(sizes) }
+}
+
+/// Also returns how many blocks it took.
+fn filled(shape: Shape, policy: Policy) -> (Cluster, Rc<Volume>, u32) {
+    let cluster = Cluster::new(1, shape);
+    let volume = cluster.create_volume("disk", PLENTY_OF_BLOCKS, policy, false);
+    let blocks = cluster.attach(&volume, 0).fill(PLENTY_OF_BLOCKS);
+    assert!(blocks < PLENTY_OF_BLOCKS);
+    (cluster, volume, blocks)
+}
+
+fn copies(count: u8) -> Policy {
+    Policy::new(count, None).unwrap()
+}
+
+#[test]
+fn a_skewed_cluster_takes_what_it_offers_and_then_refuses_rather_than_co_locate() {
+    for (sizes, count) in [(&[48, 4, 4, 4, 4, 4, 4][..], 2), (&[48, 48, 4, 4, 4, 4], 3)] {
+        let offered = Cluster::new(1, small(sizes)).status().free_bytes[&count.to_string()];
+        let (cluster, _, blocks) = filled(small(sizes), copies(count));
+        let share = f64::from(blocks) * BLOCK_BYTES as f64 / offered as f64;
+        assert!((0.95..1.1).contains(&share), "took {share} of what was offered");
+        cluster.check_headroom();
+        assert!(!cluster.status().warnings.is_empty());
+    }
+}
+
+#[test]
+fn a_full_cluster_still_overwrites_restarts_reads_trims_and_deletes() {
+    let (cluster, volume, blocks) = filled(small(&[8, 4, 4, 4, 4]), copies(3));
+    let guest = cluster.attach(&volume, 0);
+    (0..3 * blocks).map(|turn| turn * 97 % blocks).for_each(|block| guest.write(block..block + 1));
+    cluster.check_headroom();
+    cluster.black_out();
+    cluster.heal();
+
+    let guest = cluster.attach(&volume, 1);
+    guest.verify(0..blocks);
+    guest.trim(0..blocks / 2);
+    cluster
+        .wait_until("trimmed space to be usable", || guest.try_write(blocks..blocks + 64) == Outcome::Done);
+    cluster.delete_volume(&volume);
+    cluster.check_nothing_is_left();
+}
+
+#[test]
+fn a_full_cluster_of_stripes_can_be_overwritten() {
+    let shape = Shape { encode_after: SECOND, ..small(&[4; 7]) };
+    let (cluster, volume, mut blocks) = filled(shape, Policy::with_usual_stripe(2).unwrap());
+    let guest = cluster.attach(&volume, 0);
+    for _ in 0..3 {
+        cluster.world.run_for(10 * SECOND);
+        while guest.try_write(blocks..blocks + 16) == Outcome::Done {
+            blocks += 16;
+        }
+    }
+    guest.write(0..blocks);
+    guest.verify(0..blocks);
+    cluster.check_headroom();
+}
+
+#[test]
+fn a_full_cluster_rebuilds_its_largest_node_and_then_refuses_even_overwrites() {
+    let (cluster, volume, blocks) = filled(small(&[24, 12, 4, 4, 4]), copies(2));
+    cluster.destroy(0);
+    cluster.settle();
+    assert!(!cluster.has_headroom());
+    let guest = cluster.attach(&volume, 0);
+    assert_eq!(guest.try_write(0..1), Outcome::NoSpace);
+    guest.trim(1..2);
+
+    cluster.destroy(1);
+    guest.verify(0..blocks);
+}
+
+#[test]
+fn a_suspect_node_gets_no_new_extents_and_is_not_rebuilt() {
+    let cluster = Cluster::new(1, Shape { rebuild_after: 600 * SECOND, ..Shape::roomy(5) });
+    let volume = replicated(&cluster, 3, 1024);
+    let guest = cluster.attach(&volume, 0);
+    guest.write(0..512);
+    cluster.process(Node(0)).pause();
+    cluster.world.run_for(10 * SECOND);
+    let extents_on_it =
+        || cluster.extents().iter().filter(|extent| extent.nodes.contains(&"n0".into())).count();
+    let before = extents_on_it();
+
+    guest.write(512..1024);
+    assert!(extents_on_it() <= before);
+    assert_eq!(cluster.status().counters.pieces_rebuilt, 0);
+}
+
+#[test]
+fn the_downtime_of_a_flapping_node_adds_up() {
+    let cluster = Cluster::new(1, Shape { rebuild_after: 20 * SECOND, ..Shape::roomy(4) });
+    cluster.wait_until("the node to be lost", || {
+        cluster.revive(Node(0));
+        cluster.world.run_for(SECOND);
+        cluster.process(Node(0)).pause();
+        cluster.world.run_for(10 * SECOND);
+        cluster.status().nodes.iter().any(|node| node.state == NodeState::Lost)
+    });
+}

@@ -1,0 +1,89 @@
+use weir_core::slot::BLOCK_BYTES;
+use weir_sim::Machine::{Gateway, Node};
+use weir_sim::{Cluster, Guest, Outcome, Shape};
+
+use crate::{MILLISECOND, SECOND, replicated};
+
+const BLOCKS: u32 = 256;
+
+/// Cleans and checkpoints whenever it can.
+fn restless(seed: u64) -> Cluster {
+    let cluster = Cluster::new(seed, Shape { max_extent_slots: 32, ..Shape::roomy(4) });
+    cluster.world.adjust(|conditions| conditions.nudge_rate = 0.5);
+    cluster
+}
+
+/// Leaves one live block in four.
+fn riddle(guest: &Guest) {
+    guest.write(0..BLOCKS);
+    (0..BLOCKS).step_by(4).for_each(|block| guest.trim(block + 1..block + 4));
+}
+
+#[test]
+fn a_block_rewritten_while_it_is_being_moved_keeps_its_new_bytes() {
+    for seed in 0..5 {
+        let cluster = restless(seed);
+        let volume = replicated(&cluster, 2, BLOCKS);
+        let guest = cluster.attach(&volume, 0);
+        riddle(&guest);
+        for block in (0..BLOCKS).step_by(4).cycle().step_by(7).take(600) {
+            guest.write(block..block + 1);
+            cluster.world.run_for(5 * MILLISECOND);
+        }
+        cluster.world.run_for(5 * SECOND);
+        assert!(cluster.status().counters.cleaned_bytes > 0);
+        guest.verify(0..BLOCKS);
+    }
+}
+
+#[test]
+fn a_gateway_that_dies_at_any_step_of_cleaning_loses_no_block_and_revives_no_trimmed_one() {
+    for step in 0..20 {
+        let cluster = restless(step.into());
+        let volume = replicated(&cluster, 2, BLOCKS);
+        riddle(&cluster.attach(&volume, 0));
+        cluster.world.run_for(step * step * 5 * MILLISECOND);
+        cluster.process(Gateway(0)).crash();
+        cluster.attach(&volume, 1).verify(0..BLOCKS);
+    }
+}
+
+#[test]
+fn an_extent_that_holds_only_trims_is_kept_until_a_checkpoint_covers_them() {
+    let cluster = Cluster::new(1, Shape { max_extent_slots: 16, ..Shape::roomy(4) });
+    let volume = replicated(&cluster, 2, BLOCKS);
+    let guest = cluster.attach(&volume, 0);
+    guest.write(0..BLOCKS);
+    (0..BLOCKS).step_by(4).for_each(|block| guest.trim(block..block + 1));
+    cluster.black_out();
+    cluster.heal();
+    cluster.attach(&volume, 1).verify(0..BLOCKS);
+}
+
+#[test]
+fn a_slow_read_outlives_the_cleaning_of_its_extent() {
+    let cluster = restless(1);
+    let volume = replicated(&cluster, 2, BLOCKS);
+    let guest = cluster.attach(&volume, 0);
+    guest.write(0..BLOCKS);
+    cluster.first_homes().into_iter().for_each(|node| cluster.partition(Gateway(0), Node(node)));
+    let read = guest.begin_read(0..4);
+    guest.trim(1..BLOCKS);
+    cluster.world.run_for(20 * SECOND);
+    cluster.heal();
+    assert_eq!(cluster.wait("the read", read), Outcome::Done);
+}
+
+#[test]
+fn garbage_is_cleaned_even_if_its_gateway_has_died() {
+    let cluster = Cluster::new(1, Shape::of_mebibytes(&[8; 4]));
+    let volume = replicated(&cluster, 2, 1024);
+    let guest = cluster.attach(&volume, 0);
+    guest.write(0..1024);
+    guest.trim(16..1024);
+    cluster.process(Gateway(0)).lose_power();
+
+    let a_tenth = 2 * 1024 * BLOCK_BYTES as u64 / 10;
+    cluster.wait_until("the space to come back", || cluster.report_on(&volume).raw_bytes < a_tenth);
+    cluster.attach(&volume, 1).verify(0..1024);
+}

@@ -1,0 +1,250 @@
+use weir_core::Policy;
+use weir_sim::Machine::{Controller, Gateway, Node};
+use weir_sim::{Cluster, Outcome, Shape};
+use weir_wire::control::LEASE;
+
+use crate::{MILLISECOND, SECOND, replicated};
+
+#[test]
+fn an_acknowledged_write_survives_a_blackout_on_any_one_of_its_copies() {
+    for survivor in 0..3 {
+        let cluster = Cluster::new(1, Shape::roomy(5));
+        let volume = replicated(&cluster, 3, 8);
+        let guest = cluster.attach(&volume, 0);
+        guest.write(0..1);
+        let mut homes = cluster.first_homes();
+        guest.write(0..8);
+        cluster.black_out();
+
+        homes.remove(survivor);
+        homes.into_iter().for_each(|node| cluster.destroy(node));
+        cluster.heal();
+        cluster.attach(&volume, 1).verify(0..8);
+    }
+}
+
+#[test]
+fn a_live_owner_hands_over_without_its_lease_being_waited_out() {
+    let cluster = Cluster::new(1, Shape::roomy(4));
+    let volume = replicated(&cluster, 3, 8);
+    cluster.world.run_for(2 * LEASE);
+    let (source, destination) = (cluster.attach(&volume, 0), cluster.attach(&volume, 1));
+    source.write(0..8);
+    destination.verify(0..8);
+    assert_eq!(cluster.report_on(&volume).owner.unwrap(), "g0");
+
+    let began = cluster.world.elapsed();
+    destination.write(0..4);
+    assert!(cluster.world.elapsed() - began < LEASE / 2);
+    assert_eq!(cluster.report_on(&volume).owner.unwrap(), "g1");
+    destination.verify(0..8);
+}
+
+#[test]
+fn a_frozen_gateway_that_wakes_serves_no_stale_read_and_lands_no_late_write() {
+    let cluster = Cluster::new(1, Shape::roomy(4));
+    let volume = replicated(&cluster, 3, 8);
+    let (writer, reader) = (cluster.attach(&volume, 0), cluster.attach(&volume, 0));
+    writer.write(0..8);
+    cluster.process(Gateway(0)).pause();
+    writer.leave_write(0..4);
+    drop(writer);
+    let successor = cluster.attach(&volume, 1);
+    successor.write(0..8);
+
+    let read = reader.begin_read(0..8);
+    cluster.partition(Gateway(0), Controller(0));
+    cluster.revive(Gateway(0));
+    cluster.world.run_for(SECOND);
+    cluster.heal();
+    cluster.wait("the read to be answered or dropped", read);
+    cluster.settle();
+    successor.verify(0..8);
+}
+
+#[test]
+fn a_new_controller_waits_out_a_lease_that_its_predecessor_granted() {
+    let cluster = Cluster::new(1, Shape::roomy(4));
+    let volume = replicated(&cluster, 2, 8);
+    let cut_off = cluster.attach(&volume, 0);
+    cut_off.write(0..8);
+    cluster.partition(Gateway(0), Controller(0));
+    cluster.restart(Controller(0));
+
+    cluster.attach(&volume, 1).write(0..8);
+    let read = cluster.world.try_block_on(SECOND, cut_off.begin_read(0..8));
+    assert_ne!(read, Some(Outcome::Done));
+}
+
+#[test]
+fn a_failover_of_the_controller_drops_no_connection() {
+    let cluster = Cluster::new(1, Shape { controllers: 3, ..Shape::roomy(4) });
+    let volume = replicated(&cluster, 3, 300);
+    let guest = cluster.attach(&volume, 0);
+    guest.write(0..100);
+    cluster.process(cluster.active_controller()).pause();
+    guest.write(0..300);
+    cluster.heal();
+    cluster.store.set_faults(|faults| faults.down = true);
+    cluster.world.run_for(3 * LEASE);
+    cluster.heal();
+    guest.verify(0..300);
+}
+
+#[test]
+fn restarting_the_nodes_does_not_undo_a_fence() {
+    let cluster = Cluster::new(1, Shape::roomy(4));
+    let volume = replicated(&cluster, 2, 8);
+    let deposed = cluster.attach(&volume, 0);
+    deposed.write(0..8);
+    cluster.shape.machines().into_iter().for_each(|other| cluster.partition(Gateway(0), other));
+    let late = deposed.begin_write(0..8);
+    let successor = cluster.attach(&volume, 1);
+    successor.write(0..4);
+
+    (0..4).for_each(|node| cluster.restart(Node(node)));
+    cluster.heal();
+    assert_eq!(cluster.wait("the late write", late), Outcome::Disconnected);
+    successor.verify(0..8);
+}
+
+/// Two copies of an open extent, of which the first has been rolled back. Everything is without power.
+fn with_a_copy_rolled_back() -> (Cluster, std::rc::Rc<weir_sim::Volume>, Vec<usize>) {
+    let cluster = Cluster::new(1, Shape::roomy(4));
+    let volume = replicated(&cluster, 2, 8);
+    let guest = cluster.attach(&volume, 0);
+    guest.write(0..2);
+    let homes = cluster.first_homes();
+    let old = cluster.image_of(homes[0]);
+    guest.write(0..4);
+    cluster.black_out();
+    cluster.roll_back(homes[0], &old);
+    drop(guest);
+    (cluster, volume, homes)
+}
+
+#[test]
+fn a_takeover_takes_the_longest_copy_and_brings_it_to_the_full_count_before_serving() {
+    let (cluster, volume, homes) = with_a_copy_rolled_back();
+    cluster.heal();
+    cluster.attach(&volume, 1).verify(0..8);
+
+    cluster.black_out();
+    cluster.destroy(homes[1]);
+    cluster.heal();
+    cluster.attach(&volume, 0).verify(0..8);
+}
+
+#[test]
+fn a_takeover_waits_and_says_why_while_the_only_copy_in_reach_may_be_short() {
+    let (cluster, volume, homes) = with_a_copy_rolled_back();
+    cluster.heal();
+    cluster.process(Node(homes[1])).lose_power();
+    let guest = cluster.attach(&volume, 1);
+    let mut read = Box::pin(guest.begin_read(0..8));
+    assert_eq!(cluster.world.try_block_on(60 * SECOND, &mut read), None);
+    let (warnings, missing) = (cluster.status().warnings, Node(homes[1]).to_string());
+    assert!(
+        warnings.iter().any(|warning| warning.contains("disk") && warning.contains(&missing)),
+        "{warnings:?}"
+    );
+
+    cluster.heal();
+    assert_eq!(cluster.wait("the read", read), Outcome::Done);
+}
+
+#[test]
+fn forgetting_a_node_lets_a_takeover_go_on_without_it() {
+    let cluster = Cluster::new(1, Shape::roomy(4));
+    let volume = replicated(&cluster, 2, 8);
+    cluster.attach(&volume, 0).write(0..8);
+    let gone = cluster.first_homes()[0];
+    cluster.black_out();
+    cluster.heal();
+    cluster.destroy(gone);
+    cluster.world.run_for(20 * SECOND);
+
+    cluster.forget(gone);
+    cluster.attach(&volume, 1).verify(0..8);
+}
+
+#[test]
+fn an_empty_or_rolled_back_store_is_refused_and_deletes_nothing() {
+    for is_emptied in [true, false] {
+        let cluster = Cluster::new(1, Shape::roomy(4));
+        let volume = replicated(&cluster, 2, 400);
+        cluster.attach(&volume, 0).write(0..100);
+        let old = if is_emptied { Default::default() } else { cluster.store.image() };
+        cluster.attach(&volume, 0).write(50..400);
+        cluster.settle();
+        cluster.black_out();
+        let current = cluster.store.image();
+        cluster.store.replace(old);
+        cluster.heal();
+        cluster.world.run_for(60 * SECOND);
+
+        cluster.black_out();
+        cluster.store.replace(current);
+        cluster.heal();
+        cluster.attach(&volume, 0).verify(0..400);
+    }
+}
+
+#[test]
+fn what_a_closed_connection_had_queued_does_not_land_on_a_later_write() {
+    for seed in 0..10 {
+        let cluster = Cluster::new(seed, Shape::roomy(4));
+        let volume = replicated(&cluster, 2, 8);
+        let abandoned = cluster.attach(&volume, 0);
+        abandoned.write(0..8);
+        (0..4).for_each(|node| cluster.process(Node(node)).pause());
+        (0..200).for_each(|_| abandoned.leave_write(0..8));
+        drop(abandoned);
+        cluster.world.run_for(200 * MILLISECOND);
+
+        let guest = cluster.attach(&volume, 0);
+        let write = guest.begin_write(0..8);
+        cluster.heal();
+        assert_eq!(cluster.wait("the write", write), Outcome::Done);
+        cluster.world.run_for(5 * SECOND);
+        guest.verify(0..8);
+    }
+}
+
+#[test]
+fn an_older_connection_is_closed_once_a_newer_one_has_written_elsewhere() {
+    let cluster = Cluster::new(1, Shape::roomy(4));
+    let volume = replicated(&cluster, 2, 8);
+    let older = cluster.attach(&volume, 0);
+    cluster.attach(&volume, 1).write(0..8);
+    let newest = cluster.attach(&volume, 0);
+    newest.write(0..4);
+
+    assert_eq!(older.try_write(0..8), Outcome::Disconnected);
+    newest.verify(0..8);
+}
+
+#[test]
+fn a_shared_volume_is_one_disk_through_every_gateway() {
+    let cluster = Cluster::new(1, Shape { gateways: 3, ..Shape::roomy(4) });
+    let volume = cluster.create_volume("disk", 8, Policy::new(3, None).unwrap(), true);
+    let guests = [0, 1, 2].map(|gateway| cluster.attach(&volume, gateway));
+    for turn in 0..9 {
+        guests[turn % 3].write(0..8);
+        guests[(turn + 1) % 3].verify(0..8);
+    }
+}
+
+#[test]
+fn the_open_extent_of_a_dead_gateway_is_repaired_though_nobody_attaches_the_volume() {
+    let cluster = Cluster::new(1, Shape::roomy(5));
+    let volume = replicated(&cluster, 2, 8);
+    cluster.attach(&volume, 0).write(0..8);
+    let homes = cluster.first_homes();
+    cluster.process(Gateway(0)).lose_power();
+    cluster.destroy(homes[0]);
+    cluster.settle();
+
+    cluster.destroy(homes[1]);
+    cluster.attach(&volume, 1).verify(0..8);
+}
