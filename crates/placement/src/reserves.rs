@@ -24,6 +24,11 @@ impl Reserves {
         Self { domain_capacities, largest_extent_slots }
     }
 
+    /// For a cell whose operator has chosen the size of extents.
+    pub fn with_largest_extent(self, slots: u32) -> Self {
+        Self { largest_extent_slots: slots, ..self }
+    }
+
     pub fn largest_extent_slots(&self) -> u32 {
         self.largest_extent_slots
     }
