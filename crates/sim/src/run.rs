@@ -51,7 +51,13 @@ pub fn run(seed: u64) -> Report {
     let gateways = cluster.shape.gateways;
     for volume in &volumes {
         let share = if tight { rng.one_of([0.7, 1.0]) } else { rng.one_of([0.0, 0.3]) };
-        cluster.attach(volume, rng.random_range(0..gateways)).fill((f64::from(volume.blocks) * share) as u32);
+        let guest = cluster.attach(volume, rng.random_range(0..gateways));
+        let filled = guest.fill((f64::from(volume.blocks) * share) as u32);
+        // However full the cluster is, overwrites are slowed and not refused.
+        for _ in 0..rng.one_of([0, 20, 400]).min(filled) {
+            let block = rng.random_range(0..filled);
+            guest.write(block..block + 1);
+        }
         cluster.check_headroom();
     }
 
@@ -68,7 +74,15 @@ pub fn run(seed: u64) -> Report {
         storm.lose_a_node();
     }
     for _ in 0..rng.random_range(1..=2) {
-        storm.rage(rng.random_range(1..=16));
+        storm.rage(rng.random_range(1..=24));
+        if rng.random_bool(0.2) {
+            storm.destroy_and_read_back();
+        }
+        storm.calm();
+    }
+    if rng.random_bool(0.3) {
+        // Status has said that redundancy is whole.
+        storm.destroy_and_read_back();
         storm.calm();
     }
     drop(workloads);
@@ -87,17 +101,14 @@ fn finish(cluster: &Cluster, volumes: &[Rc<Volume>], rng: &mut SmallRng) {
     tracing::info!("the load has stopped");
     cluster.world.adjust(|conditions| conditions.nudge_rate = 0.0);
     for volume in volumes {
-        cluster.attach(volume, rng.random_range(0..cluster.shape.gateways)).verify(0..volume.blocks);
+        cluster.read_back(volume, rng.random_range(0..cluster.shape.gateways));
     }
     cluster.settle();
     for volume in volumes {
-        let gateway = rng.random_range(0..cluster.shape.gateways);
-        cluster.check_free_space(volume, gateway);
-        if rng.random() {
-            let guest = cluster.attach(volume, gateway);
-            guest.trim(0..volume.blocks);
-            guest.verify(0..volume.blocks.min(64));
-        }
+        cluster.check_free_space(volume, rng.random_range(0..cluster.shape.gateways));
+    }
+    if rng.random() {
+        cluster.check_trims_free_space(volumes, rng.random_range(0..cluster.shape.gateways));
     }
     volumes.iter().for_each(|volume| cluster.delete_volume(volume));
     cluster.check_nothing_is_left();

@@ -12,7 +12,7 @@ use std::time::Duration;
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
-use weir_wire::admin::ListExtents;
+use weir_wire::admin::{ListExtents, StartScrub, ThrottleNode};
 use weir_world::{DiskFaults, DiskImage};
 
 use crate::chance::Chance;
@@ -33,6 +33,9 @@ pub enum Fault {
     /// Between a gateway and the clients.
     ClientPartition,
     ConnectionReset,
+    /// No fault, but it races with everything.
+    Scrub,
+    Limp,
     StoreDown,
     StoreCutOff,
     StoreFlaky,
@@ -46,11 +49,13 @@ pub enum Fault {
 }
 
 impl Fault {
-    pub const ALL: [Fault; 18] = {
+    pub const ALL: [Fault; 20] = {
         use Fault::*;
         [
             Crash,
             Stop,
+            Scrub,
+            Limp,
             PowerLoss,
             Pause,
             Isolation,
@@ -87,6 +92,7 @@ pub struct Storm<'a> {
     tolerance: usize,
     /// Nodes.
     harmed: BTreeSet<usize>,
+    limping: BTreeSet<usize>,
     old_images: BTreeMap<usize, [DiskImage; 2]>,
     /// By when each is due.
     remedies: Vec<(Duration, Remedy)>,
@@ -102,8 +108,8 @@ impl<'a> Storm<'a> {
         let tolerance =
             volumes.iter().map(|volume| usize::from(volume.policy.copies()) - 1).min().unwrap_or(0);
         let rng = cluster.world.host().rng();
-        let (harmed, old_images, remedies) = Default::default();
-        Self { cluster, volumes, workloads, rng, faults, tolerance, harmed, old_images, remedies }
+        let (harmed, limping, old_images, remedies) = Default::default();
+        Self { cluster, volumes, workloads, rng, faults, tolerance, harmed, limping, old_images, remedies }
     }
 
     pub fn rage(&mut self, strikes: u32) {
@@ -130,7 +136,22 @@ impl<'a> Storm<'a> {
             self.cluster.process(Machine::Node(node)).lose_power();
         }
         self.cluster.heal();
+        std::mem::take(&mut self.limping)
+            .into_iter()
+            .for_each(|node| self.cluster.restart(Machine::Node(node)));
         self.cluster.settle_and_scrub();
+    }
+
+    /// Destroys as many nodes as may be, while all power is off. Everything must be readable without them.
+    pub fn destroy_and_read_back(&mut self) {
+        self.black_out();
+        self.remedies.clear();
+        self.cluster.heal();
+        self.harmed.iter().for_each(|&node| self.cluster.destroy(node));
+        self.harmed.iter().for_each(|&node| self.cluster.forget(node));
+        for volume in self.volumes {
+            self.cluster.read_back(volume, self.rng.random_range(0..self.cluster.shape.gateways));
+        }
     }
 
     /// Loses one node of a healthy cluster under load, and keeps it away until it has been rebuilt.
@@ -191,6 +212,17 @@ impl<'a> Storm<'a> {
                     &Machine::Gateway(self.rng.random_range(0..shape.gateways)).to_string(),
                 );
                 Remedy::HealNetwork
+            }
+            Fault::Scrub => {
+                self.cluster.try_ask(&StartScrub);
+                return;
+            }
+            Fault::Limp => {
+                let (node, added_latency) =
+                    (self.any_node(), self.rng.duration_up_to(Duration::from_millis(500)));
+                self.cluster.try_ask(&ThrottleNode { name: Machine::Node(node).to_string(), added_latency });
+                self.limping.insert(node);
+                return;
             }
             Fault::ConnectionReset => return world.reset_connections(&name),
             Fault::StoreDown | Fault::StoreCutOff | Fault::StoreFlaky => {

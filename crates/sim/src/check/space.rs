@@ -2,13 +2,15 @@
 
 use std::rc::Rc;
 
-use weir_core::slot::BLOCK_BYTES;
+use weir_core::slot::{self, BLOCK_BYTES};
 use weir_metastore::Backup;
 use weir_wire::node::Inventory;
 use weir_wire::rpc::Link;
 
 use crate::check::placement::Placement;
 use crate::{Cluster, Machine, Outcome, Volume};
+
+const EMPTY_VOLUME_SLOTS: u32 = 32;
 
 impl Cluster {
     /// Only a repair may eat into the headroom, so this holds for as long as no node has been lost.
@@ -35,6 +37,21 @@ impl Cluster {
             "{blocks} blocks, with {free_bytes} bytes free\n{}",
             self.describe()
         );
+    }
+
+    /// Trims everything. No more may stay than each volume's checkpoint and the garbage that is not worth one.
+    #[track_caller]
+    pub(crate) fn check_trims_free_space(&self, volumes: &[Rc<Volume>], gateway: usize) {
+        for volume in volumes {
+            let guest = self.attach(volume, gateway);
+            guest.trim(0..volume.blocks);
+            guest.verify(0..volume.blocks.min(64));
+        }
+        for volume in volumes {
+            let most_bytes = u64::from(volume.policy.copies())
+                * slot::bytes_of(EMPTY_VOLUME_SLOTS + self.shape.max_extent_slots);
+            self.wait_until("trimmed space to come back", || self.report_on(volume).raw_bytes <= most_bytes);
+        }
     }
 
     /// With every volume deleted, nothing may be left in the accounts or on the disks.

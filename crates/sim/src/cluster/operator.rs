@@ -52,9 +52,10 @@ impl Cluster {
             .expect("a volume that exists")
     }
 
+    /// Waits until the node has been missed, since one that is up is not given up.
     pub fn forget(&self, node: usize) {
-        self.ask(&ForgetNode { name: Machine::Node(node).to_string() })
-            .expect("a node that may be forgotten");
+        let forget = ForgetNode { name: Machine::Node(node).to_string() };
+        self.wait_until("a node to be forgotten", || self.ask(&forget).is_ok());
     }
 
     pub fn status(&self) -> Status {

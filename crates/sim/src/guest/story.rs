@@ -22,6 +22,20 @@ impl Cluster {
         let connection = self.wait("an NBD handshake", Connection::open(&self.world.host(), volume, gateway));
         Guest { cluster: self, connection: connection.expect("the gateway hung up on a handshake") }
     }
+
+    /// Reads a whole volume, over as many connections as it takes.
+    #[track_caller]
+    pub fn read_back(&self, volume: &Rc<Volume>, gateway: usize) {
+        let mut unread = requests(0..volume.blocks).peekable();
+        self.wait_until("a volume to be read back", || {
+            let guest = self.attach(volume, gateway);
+            while unread
+                .next_if(|blocks| self.wait("a read", guest.begin_read(blocks.clone())) == Outcome::Done)
+                .is_some()
+            {}
+            unread.peek().is_none()
+        });
+    }
 }
 
 fn requests(blocks: Range<u32>) -> impl Iterator<Item = Range<u32>> {

@@ -44,9 +44,9 @@ impl Habits {
         Self {
             writing_connections: rng.one_of([1, 1, 2, 3]),
             reading_connections: rng.one_of([0, 0, 1]),
-            depth: rng.one_of([1, 4, 16]),
+            depth: rng.one_of([1, 4, 16, 40]),
             burst_requests: rng.one_of([4, 16, 40]),
-            rest: Duration::from_millis(rng.one_of([1000, 3000, 10_000])),
+            rest: Duration::from_millis(rng.one_of([300, 1000, 3000, 10_000])),
             patience: Duration::from_millis(rng.one_of([200, 2000, 20_000])),
             read_share: rng.one_of([0.2, 0.5]),
             zeros_share: rng.one_of([0.0, 0.05, 0.3]),
