@@ -41,6 +41,7 @@ impl Cell {
         let allowed = self.allowed_slots(policy, grade, &open).filter(|_| self.stale_store().is_none());
         let Some((scheme, slots, nodes)) = allowed.and_then(|slots| self.find_homes(policy, slots, &open))
         else {
+            tracing::debug!(?open, level = ?self.room.level(policy.copies()), "no room for an extent");
             self.note_waiting(policy);
             return Ok(Opened::Wait { space: self.room.space });
         };
