@@ -166,9 +166,11 @@ impl Volume {
             if victims.is_empty() {
                 return Ok(Step::NothingDue);
             }
-            if !cleaner::clean(self, &victims).await? {
-                return Ok(Step::Setback);
-            }
+            for run in victims::by_output(&victims, terms.most_slots) {
+    if !cleaner::clean(self, run).await? {
+        return Ok(Step::Setback);
+    }
+}
         }
         self.checkpoint().await?;
         if self.is_at_rest() {

@@ -13,6 +13,7 @@ const FLOOR_SLOTS: f64 = 16.0;
 /// A round goes on beyond need until it has this much to write, so that its output is a decent extent.
 const WORTHWHILE_SLOTS: u32 = 256;
 const MAX_VICTIMS: usize = 256;
+const MAX_OUTPUTS: u32 = 8;
 /// Slow writers leave a tiny extent with each write. They cost metadata, and are too small to encode.
 const TINY_SLOTS: u32 = 16;
 const MAX_TINY_EXTENTS: usize = 16;
@@ -128,7 +129,9 @@ fn best_first(eligible: impl Iterator<Item = Candidate>, mut excess: f64, terms:
     let (mut victims, mut slots) = (Vec::new(), 0);
     for extent in ranked.into_iter().take(MAX_VICTIMS) {
         let has_enough = excess <= 0.0 && slots >= WORTHWHILE_SLOTS;
-        if has_enough || (slots > 0 && slots + extent.live_slots() > terms.most_slots) {
+        // Thin garbage takes several extents of output to pay for one checkpoint.
+let outputs = if is_worth_a_round(&victims) { 1 } else { MAX_OUTPUTS };
+if has_enough || (slots > 0 && slots + extent.live_slots() > outputs * terms.most_slots) {
             break;
         }
         (slots, excess) = (slots + extent.live_slots(), excess - extent.raw_garbage());
@@ -138,11 +141,22 @@ fn best_first(eligible: impl Iterator<Item = Candidate>, mut excess: f64, terms:
 }
 
 fn if_worth_a_round(victims: Vec<Candidate>) -> Vec<Candidate> {
-    if victims.iter().map(Candidate::dead_slots).sum::<f64>() >= FLOOR_SLOTS / 2.0 {
-        victims
-    } else {
-        Vec::new()
-    }
+    if is_worth_a_round(&victims) { victims } else { Vec::new() }
+}
+
+fn is_worth_a_round(victims: &[Candidate]) -> bool {
+    victims.iter().map(Candidate::dead_slots).sum::<f64>() >= FLOOR_SLOTS / 2.0
+}
+
+/// Cuts a round's victims into runs whose survivors fit in one extent.
+pub fn by_output(victims: &[Candidate], most_slots: u32) -> impl Iterator<Item = &[Candidate]> {
+    let mut slots = 0;
+    victims.chunk_by(move |last, next| {
+        slots += last.live_slots();
+        let fits = slots + next.live_slots() <= most_slots;
+        slots = if fits { slots } else { 0 };
+        fits
+    })
 }
 
 #[cfg(test)]
