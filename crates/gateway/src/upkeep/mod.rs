@@ -167,10 +167,10 @@ impl Volume {
                 return Ok(Step::NothingDue);
             }
             for run in victims::by_output(&victims, terms.most_slots) {
-    if !cleaner::clean(self, run).await? {
-        return Ok(Step::Setback);
-    }
-}
+                if !cleaner::clean(self, run).await? {
+                    return Ok(Step::Setback);
+                }
+            }
         }
         self.checkpoint().await?;
         if self.is_at_rest() {

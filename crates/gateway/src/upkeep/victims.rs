@@ -130,8 +130,8 @@ fn best_first(eligible: impl Iterator<Item = Candidate>, mut excess: f64, terms:
     for extent in ranked.into_iter().take(MAX_VICTIMS) {
         let has_enough = excess <= 0.0 && slots >= WORTHWHILE_SLOTS;
         // Thin garbage takes several extents of output to pay for one checkpoint.
-let outputs = if is_worth_a_round(&victims) { 1 } else { MAX_OUTPUTS };
-if has_enough || (slots > 0 && slots + extent.live_slots() > outputs * terms.most_slots) {
+        let outputs = if is_worth_a_round(&victims) { 1 } else { MAX_OUTPUTS };
+        if has_enough || (slots > 0 && slots + extent.live_slots() > outputs * terms.most_slots) {
             break;
         }
         (slots, excess) = (slots + extent.live_slots(), excess - extent.raw_garbage());

@@ -1,9 +1,11 @@
 //! Becoming able to serve a volume: end its open extents, read its checkpoint, and replay the log after it.
 
+use std::pin::pin;
 use std::rc::Rc;
+use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
-use futures::future::join_all;
+use futures::future::{join_all, select};
 use futures::{StreamExt, TryStreamExt, stream};
 use weir_core::slot::{BLOCK_BYTES, SLOT_BYTES};
 use weir_wire::control::{Attachment, ExtentState, Origin};
@@ -17,6 +19,7 @@ use crate::read::slices_of;
 use crate::upkeep;
 
 const READS_AT_ONCE: usize = 16;
+const SAY_EVERY: Duration = Duration::from_secs(1);
 
 pub async fn attach(volume: Rc<Volume>, attachment: Attachment) -> Result<(), IoError> {
     let recovered = recover(&volume, attachment).await;
@@ -24,7 +27,7 @@ pub async fn attach(volume: Rc<Volume>, attachment: Attachment) -> Result<(), Io
         // Attaching again would find the same. Until a node returns, waiting is all that is right.
         for _ in 0..10 {
             volume.say_waiting("cannot be attached: part of its log or checkpoint is on no node".into());
-            volume.host().sleep(std::time::Duration::from_secs(1)).await;
+            volume.host().sleep(SAY_EVERY).await;
         }
     }
     recovered?;
@@ -61,7 +64,7 @@ async fn recover(volume: &Rc<Volume>, attachment: Attachment) -> Result<(), IoEr
     volume.start(log::keep_writing(volume.clone()));
     volume.start(log::keep_sealing(volume.clone()));
     if !thin.is_empty() {
-        thicken(volume, thin).await?;
+        select(pin!(thicken(volume, thin)), pin!(watch_lacking(volume, &ended))).await.factor_first().0?;
     }
     // Only now, so that a successor who interrupts us knows that the tails are still in doubt.
     if !ended.is_empty() {
@@ -112,4 +115,20 @@ async fn thicken(volume: &Rc<Volume>, thin: Vec<(Location, Bytes)>) -> Result<()
     }
     volume.log.append(slots.freeze(), Vec::new(), Need::Upkeep, None).await?;
     volume.checkpoint().await
+}
+
+/// With too few nodes or too little room, the tail cannot be written again. Says so, and has the volume
+/// attached afresh once the operator has given up a node that lacks it.
+async fn watch_lacking(volume: &Volume, ended: &[Ended]) -> Result<(), IoError> {
+    let lacking = || ended.iter().flat_map(|end| &end.lacking);
+    while !lacking().any(|node| node.is_forgotten()) {
+        volume.host().sleep(SAY_EVERY).await;
+        for node in lacking() {
+            volume.say_waiting(format!(
+                "has nowhere to put a copy of its last writes, which {} lacks: start the node, add one, or give it up with `weir node forget`",
+                node.name()
+            ));
+        }
+    }
+    Err(IoError::Closed)
 }

@@ -22,6 +22,8 @@ pub struct Ended {
     pub slots: u32,
     /// Records from here on may be on fewer than all copies, and yet may never have been acknowledged.
     pub thin_from: u32,
+    /// The nodes whose copies do not reach the end.
+    pub lacking: Vec<Rc<Node>>,
 }
 
 struct Copy {
@@ -56,12 +58,20 @@ pub async fn end_extent(volume: &Volume, extent: &Extent, incarnations: &[Incarn
         volume.host().sleep(RETRY).await;
     };
 
-    let lengths: Vec<Option<u32>> = answers.iter().map(|answer| Some(answer.fenced()?.slots)).collect();
-    let (end, is_even) = even_out(&copies, lengths, end).await;
+    // A copy that is written off lacks the tail no more than it lacks the rest, which is repair's business.
+    let kept = copies.into_iter().zip(&answers).filter(|(_, answer)| **answer != Answer::WrittenOff);
+    let (copies, mut lengths): (Vec<Copy>, Vec<Option<u32>>) =
+        kept.map(|(copy, answer)| (copy, answer.fenced().map(|fenced| fenced.slots))).unzip();
+    let end = even_out(&copies, &mut lengths, end).await;
+    let lacking = copies.into_iter().zip(lengths).filter(|&(_, length)| length < Some(end));
+    let lacking: Vec<Rc<Node>> = lacking.map(|(copy, _)| copy.node).collect();
     let acknowledged = answers.iter().filter_map(Answer::fenced).map(|copy| copy.acknowledged_slots).max();
-    let thin_from =
-        if is_even { end } else { acknowledged.unwrap_or(0).max(end.saturating_sub(WINDOW_SLOTS)) };
-    Ended { number: extent.number, slots: end, thin_from }
+    let thin_from = if lacking.is_empty() {
+        end
+    } else {
+        acknowledged.unwrap_or(0).max(end.saturating_sub(WINDOW_SLOTS))
+    };
+    Ended { number: extent.number, slots: end, thin_from, lacking }
 }
 
 async fn fence(volume: &Volume, copy: &Copy) -> Answer {
@@ -79,9 +89,9 @@ async fn fence(volume: &Volume, copy: &Copy) -> Answer {
     }
 }
 
-/// Brings short copies up to `end`. Returns the end of the valid log, and whether every copy now reaches it.
+/// Brings short copies up to `end`. Returns the end of the valid log.
 /// A copy that is further behind than an unacknowledged tail can be is left to repair.
-async fn even_out(copies: &[Copy], mut lengths: Vec<Option<u32>>, end: u32) -> (u32, bool) {
+async fn even_out(copies: &[Copy], lengths: &mut [Option<u32>], end: u32) -> u32 {
     let within_reach = |length: &u32| (end.saturating_sub(WINDOW_SLOTS)..end).contains(length);
     let mut step = MEND_SLOTS;
     while let Some(at) = lengths.iter().flatten().copied().filter(within_reach).min() {
@@ -89,7 +99,7 @@ async fn even_out(copies: &[Copy], mut lengths: Vec<Option<u32>>, end: u32) -> (
             lengths.iter().flatten().copied().filter(|&length| length > at).min().unwrap_or(end);
         let count = step.min(next_length.min(end) - at);
         let holders =
-            copies.iter().zip(&lengths).filter(|(_, length)| length.is_some_and(|length| length > at));
+            copies.iter().zip(&*lengths).filter(|(_, length)| length.is_some_and(|length| length > at));
         let slots = match read_any(holders.map(|(copy, _)| copy), at, count).await {
             Ok(slots) => slots,
             Err(Unread::Damaged) if count > 1 => {
@@ -98,16 +108,16 @@ async fn even_out(copies: &[Copy], mut lengths: Vec<Option<u32>>, end: u32) -> (
             }
             // Every copy has answered, and each either lacks the slot or has it damaged: the longest valid log
             // ends here. Had it been acknowledged, that would be as many faults as there are copies.
-            Err(Unread::Damaged) if !lengths.contains(&None) => return (at, false),
+            Err(Unread::Damaged) if !lengths.contains(&None) => return at,
             Err(_) => break,
         };
-        for (copy, length) in copies.iter().zip(&mut lengths).filter(|(_, length)| **length == Some(at)) {
+        for (copy, length) in copies.iter().zip(&mut *lengths).filter(|(_, length)| **length == Some(at)) {
             let mend = copy.node.call(&Mend { piece: copy.piece, capacity_slots: end, at }, slots.clone());
             *length =
                 matches!(copy.node.while_responsive(mend).await, Some(Ok((Ok(()), _)))).then_some(at + count);
         }
     }
-    (end, lengths.iter().all(|length| length.is_some_and(|length| length >= end)))
+    end
 }
 
 enum Unread {

@@ -115,3 +115,10 @@ fn the_downtime_of_a_flapping_node_adds_up() {
         cluster.status().nodes.iter().any(|node| node.state == NodeState::Lost)
     });
 }
+
+#[test]
+fn garbage_that_is_spread_too_thin_for_one_extent_to_pay_for_a_checkpoint_is_still_cleaned() {
+    let (cluster, volume, blocks) = filled(Shape { max_extent_slots: 16, ..small(&[4; 5]) }, copies(2));
+    let guest = cluster.attach(&volume, 0);
+    (0..blocks).map(|turn| turn * 97 % blocks).for_each(|block| guest.write(block..block + 1));
+}

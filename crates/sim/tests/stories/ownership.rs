@@ -248,3 +248,19 @@ fn the_open_extent_of_a_dead_gateway_is_repaired_though_nobody_attaches_the_volu
     cluster.destroy(homes[1]);
     cluster.attach(&volume, 1).verify(0..8);
 }
+
+#[test]
+fn a_volume_is_read_though_too_few_nodes_are_left_to_write_on() {
+    let cluster = Cluster::new(1, Shape::roomy(4));
+    let volume = replicated(&cluster, 3, 8);
+    cluster.attach(&volume, 0).write(0..8);
+    let homes = cluster.first_homes();
+    cluster.process(Gateway(0)).crash();
+    homes[..2].iter().for_each(|&node| cluster.destroy(node));
+    cluster.wait_until("status to say what would help", || {
+        cluster.status().warnings.iter().any(|warning| warning.contains("weir node forget"))
+    });
+
+    homes[..2].iter().for_each(|&node| cluster.forget(node));
+    cluster.attach(&volume, 1).verify(0..8);
+}
