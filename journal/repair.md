@@ -30,6 +30,7 @@ The state machine alone, on synthetic metadata and one thread, with a load of 70
 | Harrowgate at 30 MiB a TB, 4+2 | 24,000 | 4,328 | 16 ms | 3 ms | 29 MiB |
 | Harrowgate, 3 copies | 346,000 | 31,091 | 0.15 s | 9 ms | 259 MiB |
 | Harrowgate, 4+2 | 692,000 | 124,787 | 0.71 s | 9 ms | 726 MiB |
+| Twice Harrowgate, 4+2 | 3,000,000 | 269,832 | 2.1 s | 17 ms | 2.9 GiB |
 
 An idle tick takes 1 µs. 4,000 random histories of kills, wipes, drains, failovers, encodings and deletions all came
 to rest with the store, the ledger and the disks in agreement. The tests run 100 of them.
