@@ -21,10 +21,6 @@ impl Cluster {
         assert_eq!(domain, None, "a failure domain could not be rebuilt\n{}", self.describe());
     }
 
-    pub fn has_headroom(&self) -> bool {
-        Placement::of(&self.shape, &self.extents()).irreparable_domain().is_none()
-    }
-
     /// In a cluster at rest, half of the space that status offers must be accepted.
     #[track_caller]
     pub(crate) fn check_free_space(&self, volume: &Rc<Volume>, gateway: usize) {

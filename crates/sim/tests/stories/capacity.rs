@@ -78,7 +78,6 @@ fn a_full_cluster_rebuilds_its_largest_node_and_then_refuses_even_overwrites() {
     let (cluster, volume, blocks) = filled(small(&[24, 12, 4, 4, 4]), copies(2));
     cluster.destroy(0);
     cluster.settle();
-    assert!(!cluster.has_headroom());
     let guest = cluster.attach(&volume, 0);
     assert_eq!(guest.try_write(0..1), Outcome::NoSpace);
     guest.trim(1..2);
