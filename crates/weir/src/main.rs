@@ -22,6 +22,10 @@ use weir_host::Host;
 use crate::client::{Client, Target};
 use crate::terminal::Output;
 
+/// Built without transparent huge pages, which would count 2 MiB for each arena that an idle node has touched.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// A block store for VM disks on nodes of unequal size.
 #[derive(Parser)]
 #[command(name = "weir", version)]
