@@ -73,21 +73,22 @@ impl Cell {
     fn allowed_slots(&self, policy: Policy, grade: Grade, open: &Open) -> Option<u32> {
         let level = self.room.level(policy.copies());
         let wish = open.slots.min(self.room.settings.max_extent_slots);
-        let part_of = |floor_bytes: u64, parts: u64| {
-            let slots = level.free_bytes.saturating_sub(floor_bytes) / parts / SLOT_BYTES as u64;
-            slots.max(MIN_SLOTS.into()).min(wish.into()) as u32
+        let part_of = |bytes: u64, parts: u64| {
+            (bytes / parts / SLOT_BYTES as u64).max(MIN_SLOTS.into()).min(wish.into()) as u32
         };
         match (open.purpose, grade) {
             (Purpose::Cleaning { .. }, _) if self.placement_mode(policy) == Mode::RoomOnly => Some(wish),
             (Purpose::Cleaning { .. }, _) => {
-                (level.free_bytes > level.last_bytes()).then(|| part_of(level.last_bytes(), 2))
+                (level.free_bytes > level.last_bytes()).then(|| part_of(level.free_bytes - level.last_bytes(), 2))
             }
             (Purpose::Writes, Grade::Upkeep) => None,
             (Purpose::Upkeep, Grade::Upkeep) => Some(if wish <= SMALL_WISH_SLOTS { wish } else { MIN_SLOTS }),
             // If every volume opened one now, they would take half of what is there for them.
             _ => {
                 let writers = self.extents.open.max(self.volumes.all.len() as u64);
-                Some(part_of(level.upkeep_bytes, 2 * (writers + 1)))
+                // Not less when the cleaners are behind: data would stay in those slivers for good.
+                let share_bytes = level.free_bytes.max(level.growth_bytes) - level.upkeep_bytes;
+                Some(part_of(share_bytes, 2 * (writers + 1)))
             }
         }
     }

@@ -16,7 +16,7 @@ use crate::cell::Cell;
 use crate::extents::{is_open, piece_bytes, raw_bytes, slots};
 
 /// A smaller extent costs more in seeks and records than its stripe would save.
-const MIN_SLOTS: u32 = 16;
+const MIN_SLOTS: u32 = 32;
 const JOBS_PER_NODE: (usize, usize) = (2, 8);
 const RETRY_PLACEMENT_AFTER: Duration = Duration::from_millis(100);
 const RETRY_AFTER_BAD_TARGET: Duration = Duration::from_secs(1);

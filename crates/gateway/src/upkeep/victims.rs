@@ -15,7 +15,7 @@ const WORTHWHILE_SLOTS: u32 = 256;
 const MAX_VICTIMS: usize = 256;
 const MAX_OUTPUTS: u32 = 8;
 /// Slow writers leave a tiny extent with each write. They cost metadata, and are too small to encode.
-const TINY_SLOTS: u32 = 16;
+const TINY_SLOTS: u32 = 32;
 const MAX_TINY_EXTENTS: usize = 16;
 /// An extent that has lost this share is left to the cleaner, and not encoded.
 const DYING_SHARE: f64 = 0.3;
@@ -115,7 +115,7 @@ pub fn choose(candidates: &[Candidate], census: Census, terms: Terms) -> Vec<Can
         f64::MAX,
         terms,
     ));
-    let tiny = || holding().filter(|extent| extent.slots < TINY_SLOTS);
+    let tiny = || holding().filter(|extent| extent.slots < TINY_SLOTS.min(terms.most_slots / 2));
     if stranded.is_empty() && tiny().count() > MAX_TINY_EXTENTS {
         best_first(tiny(), f64::MAX, terms)
     } else {
