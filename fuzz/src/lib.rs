@@ -1,5 +1,9 @@
 //! What the targets share.
 
+pub mod calls;
+pub mod cell;
+pub mod node;
+
 use std::future::poll_fn;
 use std::io::IoSlice;
 use std::rc::Rc;

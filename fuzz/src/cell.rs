@@ -1,0 +1,64 @@
+//! A controller and four nodes, with a volume that the fuzzer owns as a gateway would.
+
+use std::time::Duration;
+
+use weir_controller::Config;
+use weir_core::{Epoch, ExtentNumber, Policy, SessionId, VolumeId};
+use weir_metastore::MemoryStore;
+use weir_wire::Controllers;
+use weir_wire::admin::CreateVolumes;
+use weir_wire::control::{Claim, Claimed, Garbage, Join, Lookup, Open, Purpose};
+use weir_world::{Process, World};
+
+use crate::node::{self, CONTROLLER};
+
+pub struct Ownership {
+    pub session: SessionId,
+    pub volume: VolumeId,
+    pub epoch: Epoch,
+}
+
+/// The process runs on even if the controller refuses its store.
+pub fn start_controller(world: &World, store: &MemoryStore) -> Process {
+    let second = Duration::from_secs(1);
+    let config = Config { rebuild_after: second, encode_after: second, ..Config::new("c", CONTROLLER) };
+    let process = world.start("controller");
+    let serving = weir_controller::run(process.host(), config, store.connect(&process.host(), "c"));
+    process.spawn(async { drop(serving.await) });
+    process
+}
+
+pub fn start_nodes(world: &World) -> [Process; 4] {
+    ["n0", "n1", "n2", "n3"].map(|name| node::start(world, name, 16 << 20, &[world.disk(), world.disk()]))
+}
+
+pub fn create(name: &str) -> CreateVolumes {
+    let policy = Policy::new(2, "2+1".parse().ok()).unwrap();
+    CreateVolumes { request: 1, names: vec![name.into()], size_bytes: 1 << 20, policy, shared: false }
+}
+
+impl Ownership {
+    /// Of a new volume named `v`, with its first extent open.
+    pub fn obtain(world: &World) -> Self {
+        world.run_for(Duration::from_secs(1));
+        let controllers = Controllers::new(&world.host(), &[CONTROLLER.into()]);
+        world.block_on(async {
+            controllers.call(&create("v")).await.unwrap();
+            let join = Join { name: "g".into(), address: "g:1".into(), seen: None };
+            let session = controllers.call(&join).await.unwrap();
+            let volume = controllers.call(&Lookup { name: "v".into() }).await.unwrap().0.id;
+            let claim = Claim { session, volume, held: None, writer: None, seen: None };
+            let Ok(Claimed::Granted(attachment)) = controllers.call(&claim).await else {
+                panic!("not granted")
+            };
+            let ownership = Self { session, volume, epoch: attachment.epoch };
+            controllers.call(&ownership.open(attachment.next_extent)).await.unwrap();
+            ownership
+        })
+    }
+
+    pub fn open(&self, number: ExtentNumber) -> Open {
+        let Self { volume, epoch, .. } = *self;
+        Open { volume, epoch, number, purpose: Purpose::Writes, slots: 8, avoid: vec![], garbage: Garbage(0) }
+    }
+}

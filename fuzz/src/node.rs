@@ -1,0 +1,63 @@
+//! A small node in the simulated world, and a controller for it that agrees to everything.
+
+use std::cell::Cell;
+use std::ops::Range;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::{Bytes, BytesMut};
+use weir_core::{Incarnation, Labels, PieceId, ReignId, Stamp, StoreId, slot};
+use weir_node::Config;
+use weir_wire::control::{ControlCall, Settings, Welcome};
+use weir_wire::rpc::serve;
+use weir_world::{Disk, Process, World};
+
+pub const CONTROLLER: &str = "controller:1";
+pub const ADDRESS: &str = "node:1";
+pub const STAMP: Stamp = Stamp { store: StoreId(1), revision: 1, reign: ReignId(1) };
+
+/// Each slot says where it belongs.
+pub fn slots(piece: PieceId, indexes: Range<u32>) -> Bytes {
+    let mut slots = BytesMut::new();
+    indexes.for_each(|index| slot::push(&mut slots, &[piece.0 as u8, index as u8], Default::default()));
+    slots.freeze()
+}
+
+/// The process runs on even if the node refuses to start.
+pub fn start(world: &World, name: &str, capacity_bytes: u64, [slow, flash]: &[Disk; 2]) -> Process {
+    let config = Config {
+        name: name.into(),
+        listen: format!("{name}:1"),
+        advertise: format!("{name}:1"),
+        controllers: vec![CONTROLLER.into()],
+        labels: Labels::default(),
+        capacity_bytes,
+        flash_bytes: 512 << 10,
+        spindles: 2,
+        flash_iops: 80_000,
+        flash_bandwidth: 500_000_000,
+        throttle: false,
+    };
+    let process = world.start(name);
+    let serving = weir_node::run(process.host(), config, process.mount(slow), process.mount(flash));
+    process.spawn(async { drop(serving.await) });
+    process
+}
+
+/// Starts a node at [`ADDRESS`] and waits until it is welcomed. None if it refuses its disks.
+pub fn start_alone(world: &World, disks: &[Disk; 2]) -> Option<(Process, Incarnation)> {
+    let (controller, heard) = (world.start("controller"), Rc::new(Cell::new(None)));
+    let (host, hearing) = (controller.host(), heard.clone());
+    controller.spawn(serve(host.clone(), host.listen(CONTROLLER).unwrap(), move |call, _| {
+        if let ControlCall::Heartbeat(heartbeat, responder) = call {
+            hearing.set(Some(heartbeat.incarnation));
+            let minute = Duration::from_secs(60);
+            let settings = Settings { encode_after: minute, heat_half_life: minute, max_extent_slots: 64 };
+            responder.reply(Ok(Ok(Welcome { stamp: STAMP, settings, reconciled: true })));
+        }
+    }));
+    let node = start(world, "node", 1 << 20, disks);
+    world.run_for(Duration::from_millis(500));
+    controller.crash();
+    Some((node, heard.get()?))
+}

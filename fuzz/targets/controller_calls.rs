@@ -1,0 +1,87 @@
+//! No sequence of calls stops a controller, or leaves records that the next one cannot take over.
+#![no_main]
+
+use std::time::Duration;
+
+use libfuzzer_sys::fuzz_target;
+use weir_core::{DiskId, ExtentId, ExtentNumber, Incarnation, PieceId, Ticket};
+use weir_fuzz::calls::{Step, model, perform};
+use weir_fuzz::cell::{Ownership, create, start_controller, start_nodes};
+use weir_fuzz::node::CONTROLLER;
+use weir_metastore::MemoryStore;
+use weir_wire::Controllers;
+use weir_wire::admin::*;
+use weir_wire::control::*;
+use weir_world::World;
+
+fn heartbeat(name: &str) -> Heartbeat {
+    let profile = NodeProfile {
+        name: name.into(),
+        address: format!("{name}:1"),
+        labels: Default::default(),
+        // Small, so that each takes one byte, which the fuzzer can replace whole.
+        capacity_bytes: 100,
+        usable_bytes: 100,
+        flash_bytes: 100,
+        spindles: 1,
+    };
+    Heartbeat {
+        profile,
+        disk: DiskId(1),
+        incarnation: Incarnation(1),
+        seen: None,
+        counters: Default::default(),
+        load: Default::default(),
+        damaged: vec![PieceId(1)],
+        trouble: None,
+    }
+}
+
+fuzz_target!(|steps: Vec<Step>| {
+    let (world, store) = (World::new(0), MemoryStore::default());
+    let (controller, _nodes) = (start_controller(&world, &store), start_nodes(&world));
+    let ownership @ Ownership { session, volume, epoch } = Ownership::obtain(&world);
+
+    let (number, garbage, counters) = (ExtentNumber(1), Garbage(0), Default::default());
+    let extent = ExtentId { volume, number };
+    let (volumes, dying) = (vec![(volume, garbage)], vec![extent]);
+    let cursor = Some(Cursor { term: weir_core::Term(1), news: 0, nodes: 0 });
+    let models = [
+        model(&heartbeat("n0")),
+        model(&heartbeat("n9")),
+        model(&Join { name: "g".into(), address: "g:1".into(), seen: None }),
+        model(&Renew { session, seen: None, cursor, counters, garbage: volumes, dying, waits: vec![] }),
+        model(&Claim { session, volume, held: Some(epoch), writer: Some(Ticket(1)), seen: None }),
+        model(&Release { volume, epoch }),
+        model(&ownership.open(ExtentNumber(2))),
+        model(&Open { purpose: Purpose::Cleaning { cold: true }, ..ownership.open(ExtentNumber(3)) }),
+        model(&Seal { volume, epoch, lengths: vec![(number, 2)], garbage }),
+        model(&Commit {
+            volume,
+            epoch,
+            serial: 1,
+            checkpoint: vec![],
+            delete: vec![number],
+            garbage,
+            stored_bytes: 0,
+        }),
+        model(&Describe { extent }),
+        model(&ListExtents { after: Some(extent) }),
+        model(&create("w")),
+        model(&DeleteVolumes { names: vec!["v".into()] }),
+        model(&DrainNode { name: "n0".into() }),
+        model(&ForgetNode { name: "n1".into() }),
+        model(&StartScrub),
+    ];
+    perform(&world, CONTROLLER, &models, &steps);
+
+    let controllers = Controllers::new(&world.host(), &[CONTROLLER.into()]);
+    let answers = || {
+        let asking = async { (controllers.call(&GetStatus).await, controllers.call(&ListVolumes).await) };
+        world.try_block_on(Duration::from_secs(30), asking).is_some()
+    };
+    assert!(answers());
+    controller.crash();
+    let _successor = start_controller(&world, &store);
+    assert!(answers());
+});

@@ -1,0 +1,49 @@
+//! No sequence of calls stops a node, or leaves disks that it cannot start from.
+#![no_main]
+
+use libfuzzer_sys::fuzz_target;
+use weir_core::{Heat, PieceId, Scheme, Stripe};
+use weir_fuzz::calls::{Step, model, perform};
+use weir_fuzz::node::{ADDRESS, STAMP, start_alone};
+use weir_wire::node::*;
+use weir_world::World;
+
+fuzz_target!(|steps: Vec<Step>| {
+    let world = World::new(0);
+    let disks = [world.disk(), world.disk()];
+    let (node, incarnation) = start_alone(&world, &disks).unwrap();
+
+    let (piece, class, capacity_slots, heat) = (PieceId(1), Class::Client, 8, Heat(100));
+    let stripe = Scheme::Stripe(Stripe::new(2, 1).unwrap());
+    let source = |scheme: Scheme| Source {
+        scheme,
+        slots: 2,
+        pieces: vec![(piece, Some(ADDRESS.into())); scheme.width()],
+    };
+    let targets =
+        (0..3).map(|index| Target { index, piece: PieceId(10 + u64::from(index)), address: ADDRESS.into() });
+    let models = [
+        model(&Append { piece, incarnation, capacity_slots, at: 0, acknowledged_slots: 0, heat: vec![] }),
+        model(&Append { piece, incarnation, capacity_slots, at: 1, acknowledged_slots: 1, heat: vec![heat] }),
+        model(&Put { piece, capacity_slots, at: 0, last: true, class, heat: vec![] }),
+        model(&Read { piece, at: 0, count: 1, class, granule: Some(Granule { heat, first: 0, members: 3 }) }),
+        model(&Fence { piece, incarnation }),
+        model(&Mend { piece, capacity_slots, at: 0 }),
+        model(&Warm { piece, at: 0, heat }),
+        model(&Cool { slots: vec![(piece, 0)] }),
+        model(&Settle { stamp: STAMP, seal: vec![(piece, 2)], delete: vec![PieceId(2)] }),
+        model(&Inventory { stamp: STAMP }),
+        model(&Scrub { after: None, budget_bytes: 100 }),
+        model(&Build {
+            source: source(Scheme::Copies(2)),
+            scheme: stripe,
+            targets: targets.collect(),
+            class,
+        }),
+        model(&CheckParity { source: source(stripe) }),
+    ];
+    perform(&world, ADDRESS, &models, &steps);
+
+    node.lose_power();
+    start_alone(&world, &disks).expect("the node starts again");
+});
