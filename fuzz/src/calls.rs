@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use arbitrary::Arbitrary;
 use bytes::Bytes;
-use weir_core::PieceId;
+use weir_core::{PieceId, checksum};
 use weir_wire::rpc::{Call, Link, Visitor, frame};
 use weir_world::World;
 
@@ -26,8 +26,19 @@ pub fn model<C: Call>(call: &C) -> Model {
 #[derive(Arbitrary, Debug)]
 pub struct Step<'a> {
     call: Choice<'a>,
-    payload_slots: u8,
+    payload: Payload<'a>,
     then_wait_ms: u8,
+}
+
+#[derive(Arbitrary, Debug)]
+enum Payload<'a> {
+    Slots(u8),
+    /// As gateways send each other.
+    Checksummed(&'a [u8]),
+}
+
+pub fn checksummed(data: &[u8]) -> Bytes {
+    [data, &checksum(data).to_le_bytes()].concat().into()
 }
 
 #[derive(Arbitrary, Debug)]
@@ -79,7 +90,10 @@ pub fn perform(world: &World, address: &str, models: &[Model], steps: &[Step]) {
                 (model.method, message)
             }
         };
-        let payload = slots(PieceId(0), 0..u32::from(step.payload_slots % 4));
+        let payload = match step.payload {
+            Payload::Slots(count) => slots(PieceId(0), 0..u32::from(count % 4)),
+            Payload::Checksummed(data) => checksummed(data),
+        };
         weir_wire::visit_calls(&mut Sender { link: &link, method, message, payload, replies: &mut replies });
         world.run_for(Duration::from_millis(step.then_wait_ms.into()));
     }

@@ -1,0 +1,62 @@
+//! No sequence of forwarded calls stops the gateway that owns a volume, or leaves the volume unreadable.
+#![no_main]
+
+use std::future::pending;
+use std::time::Duration;
+
+use libfuzzer_sys::fuzz_target;
+use weir_core::Epoch;
+use weir_core::slot::BODY_BYTES;
+use weir_fuzz::calls::{Step, checksummed, model, perform};
+use weir_fuzz::cell::{create, start_controller, start_nodes};
+use weir_fuzz::node::CONTROLLER;
+use weir_gateway::Config;
+use weir_metastore::MemoryStore;
+use weir_nbd::Client;
+use weir_wire::Controllers;
+use weir_wire::admin::CreateVolumes;
+use weir_wire::control::Lookup;
+use weir_wire::forward::{Forward, Operation};
+use weir_wire::rpc::Link;
+use weir_world::World;
+
+const PEERS: &str = "gateway:1";
+const NBD: &str = "gateway:2";
+
+fuzz_target!(|steps: Vec<Step>| {
+    let world = World::new(0);
+    let _cell = (start_controller(&world, &MemoryStore::default()), start_nodes(&world));
+    let config = Config {
+        name: "g".into(),
+        nbd: vec![NBD.into()],
+        listen: PEERS.into(),
+        advertised: PEERS.into(),
+        controllers: vec![CONTROLLER.into()],
+        labels: Default::default(),
+        map_cache_bytes: 64 << 10,
+    };
+    let gateway = world.start("gateway");
+    let serving = weir_gateway::run(gateway.host(), config, pending());
+    gateway.spawn(async { serving.await.unwrap() });
+    world.run_for(Duration::from_secs(1));
+
+    let (client, survey) = world.block_on(async {
+        let controllers = Controllers::new(&world.host(), &[CONTROLLER.into()]);
+        controllers.call(&CreateVolumes { shared: true, ..create("v") }).await.unwrap();
+        let volume = controllers.call(&Lookup { name: "v".into() }).await.unwrap().0.id;
+        let client = Client::connect(&world.host(), NBD, "v").await.unwrap();
+        client.write(0, "owned".into()).await.unwrap();
+        let survey = Forward { volume, epoch: Epoch(1), operation: Operation::Survey, offset: 0, bytes: 1 };
+        let link = Link::new(&world.host(), PEERS);
+        link.call_with(&survey, checksummed(&[])).await.unwrap().0.expect("the models are accepted");
+        (client, survey)
+    });
+    // A slot ends in the checksum of its body, and so passes for a write's payload.
+    let write = Forward { operation: Operation::Write, bytes: BODY_BYTES as u32, ..survey };
+    let others =
+        [Operation::Read, Operation::Trim, Operation::Zero].map(|operation| Forward { operation, ..survey });
+    let models: Vec<_> = [survey, write].iter().chain(&others).map(model).collect();
+    perform(&world, PEERS, &models, &steps);
+
+    world.block_on(client.read(0, client.size_bytes() as u32)).unwrap();
+});
