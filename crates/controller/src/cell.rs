@@ -12,6 +12,7 @@ use rand::rngs::SmallRng;
 use weir_core::{NodeId, SessionId, Stamp, Term};
 use weir_host::Instant;
 use weir_placement::Ledger;
+use weir_wire::latency::Latencies;
 use weir_wire::node::{Build, CheckParity, Scrub};
 use weir_wire::status::Counters;
 
@@ -67,6 +68,7 @@ pub struct Cell {
     pub scrubbing: Scrubbing,
     /// The sum of what nodes and gateways have reported, and of the controller's own.
     pub counters: Counters,
+    pub latencies: Latencies,
 
     pub changes: Vec<Change>,
     pub chores: Vec<(NodeId, Chore)>,
@@ -101,6 +103,7 @@ impl Cell {
             encoding: Encoding::default(),
             scrubbing: Scrubbing::default(),
             counters: Counters::default(),
+            latencies: Latencies::default(),
             changes: Vec::new(),
             chores: Vec::new(),
             stirred: false,

@@ -31,7 +31,16 @@ fn start(world: &World, store: &MemoryStore, name: &str) -> Process {
 
 fn renew(session: SessionId) -> Renew {
     let counters = Counters::default();
-    Renew { session, seen: None, cursor: None, counters, garbage: vec![], dying: vec![], waits: vec![] }
+    Renew {
+        session,
+        seen: None,
+        cursor: None,
+        counters,
+        latencies: Box::default(),
+        garbage: vec![],
+        dying: vec![],
+        waits: vec![],
+    }
 }
 
 #[test]

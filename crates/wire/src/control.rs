@@ -11,6 +11,7 @@ use weir_core::{
     SessionId, Stamp, Term, Ticket, VolumeId,
 };
 
+use crate::latency::Latencies;
 use crate::status::{Counters, NodeLoad, NodeState};
 
 crate::service! {
@@ -126,6 +127,8 @@ pub struct Renew {
     pub cursor: Option<Cursor>,
     /// Since this session began.
     pub counters: Counters,
+    /// Likewise.
+    pub latencies: Box<Latencies>,
     /// The volumes whose figure has changed.
     pub garbage: Vec<(VolumeId, Garbage)>,
     /// Extents that have lost so much that they will be cleaned rather than encoded.

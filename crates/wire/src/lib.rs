@@ -4,6 +4,7 @@ pub mod admin;
 pub mod control;
 mod controllers;
 pub mod forward;
+pub mod latency;
 pub mod node;
 pub mod rpc;
 pub mod status;

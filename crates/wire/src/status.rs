@@ -1,9 +1,12 @@
 //! A cell's status. Field names are those of `weir status --json`.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use weir_core::Term;
+
+use crate::latency::Latencies;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Status {
@@ -21,12 +24,66 @@ pub struct Status {
     pub repaired_bytes: u64,
     pub scrub: ScrubReport,
     pub counters: Counters,
+    /// Totals, like the counters.
+    pub latencies: Latencies,
+    pub load: ClientLoad,
     pub volumes: u64,
     pub extents: u64,
     pub gateways: Vec<String>,
     pub nodes: Vec<NodeReport>,
     /// What is wrong or being waited for, and what would help, in plain words.
     pub warnings: Vec<String>,
+}
+
+/// What clients have asked for, and how long it took, over the last few seconds.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ClientLoad {
+    pub reads_per_second: f32,
+    pub writes_per_second: f32,
+    pub read_bytes_per_second: f32,
+    pub written_bytes_per_second: f32,
+    /// Percentiles are zero when there were no requests.
+    pub read_p50_seconds: f32,
+    pub read_p99_seconds: f32,
+    pub write_p50_seconds: f32,
+    pub write_p99_seconds: f32,
+    /// What the percentiles come from.
+    pub latencies: Latencies,
+}
+
+impl ClientLoad {
+    pub fn over(window: Duration, latencies: Latencies, counted: Counters) -> Self {
+        let rate = |amount: u64| amount as f32 / window.as_secs_f32();
+        Self {
+            reads_per_second: rate(latencies.reads.count()),
+            writes_per_second: rate(latencies.writes.count()),
+            read_bytes_per_second: rate(counted.client_read_bytes),
+            written_bytes_per_second: rate(counted.client_written_bytes),
+            ..Self::percentiles_of(latencies)
+        }
+    }
+
+    /// The load of two gateways, or two cells, together.
+    pub fn plus(&self, other: &Self) -> Self {
+        Self {
+            reads_per_second: self.reads_per_second + other.reads_per_second,
+            writes_per_second: self.writes_per_second + other.writes_per_second,
+            read_bytes_per_second: self.read_bytes_per_second + other.read_bytes_per_second,
+            written_bytes_per_second: self.written_bytes_per_second + other.written_bytes_per_second,
+            ..Self::percentiles_of(self.latencies.plus(&other.latencies))
+        }
+    }
+
+    fn percentiles_of(latencies: Latencies) -> Self {
+        Self {
+            read_p50_seconds: latencies.reads.quantile(0.5).as_secs_f32(),
+            read_p99_seconds: latencies.reads.quantile(0.99).as_secs_f32(),
+            write_p50_seconds: latencies.writes.quantile(0.5).as_secs_f32(),
+            write_p99_seconds: latencies.writes.quantile(0.99).as_secs_f32(),
+            latencies,
+            ..Self::default()
+        }
+    }
 }
 
 /// Raw bytes. They add up to the capacity of the nodes that are members.

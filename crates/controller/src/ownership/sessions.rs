@@ -18,6 +18,7 @@ use super::news::Mailbox;
 use crate::cell::Cell;
 use crate::membership::SUSPECT_AFTER;
 use crate::records::{self, Key, SessionRecord};
+use crate::status::Traffic;
 
 /// A session whose lease ran out this long ago is ended even though nobody has asked.
 const ABANDONED_AFTER: Duration = Duration::from_secs(600);
@@ -35,6 +36,7 @@ pub struct Session {
     pub volumes: BTreeSet<VolumeId>,
     pub mailbox: Mailbox,
     counters: Counters,
+    pub traffic: Traffic,
     pub waits: Vec<String>,
 }
 
@@ -48,6 +50,7 @@ impl Session {
             volumes: BTreeSet::new(),
             mailbox: Mailbox::default(),
             counters: Counters::default(),
+            traffic: Traffic::default(),
             waits: Vec::new(),
         }
     }
@@ -99,6 +102,8 @@ impl Cell {
             session.mailbox.confirm(cursor.news);
         }
         Self::add_counters(&mut self.counters, &mut session.counters, renew.counters);
+        let timed = session.traffic.hear(self.now, &renew.latencies, session.counters);
+        self.latencies = self.latencies.plus(&timed);
         renew.waits.truncate(MAX_WAITS);
         session.waits = renew.waits;
 

@@ -1,11 +1,13 @@
 //! The cell as an operator sees it.
 
+mod traffic;
 mod warnings;
 
 use std::collections::BTreeSet;
 
+pub use traffic::Traffic;
 use weir_core::{NodeId, Policy, Scheme};
-use weir_wire::status::{NodeLoad, NodeReport, NodeState, SpaceReport, Status};
+use weir_wire::status::{ClientLoad, NodeLoad, NodeReport, NodeState, SpaceReport, Status};
 
 use crate::cell::Cell;
 use crate::membership::Node;
@@ -18,6 +20,7 @@ impl Cell {
         self.read_levels();
         self.judge_room();
         let live = self.sessions.values().filter(|session| session.steady_for(self.now).is_some());
+        let load = live.clone().fold(ClientLoad::default(), |sum, session| sum.plus(&session.traffic.load));
         let gateways: BTreeSet<&String> = live.map(|session| &session.record.name).collect();
         let listed = self.nodes.iter().filter(|(_, node)| !node.record.forgotten || !node.pieces.is_empty());
         let free = |copies: u8| (copies.to_string(), self.room.level(copies).writable_bytes());
@@ -32,6 +35,8 @@ impl Cell {
             repaired_bytes: if self.repairs.wounds.is_empty() { 0 } else { self.repairs.repaired_bytes },
             scrub: self.scrubbing.report,
             counters: self.counters,
+            latencies: self.latencies.clone(),
+            load,
             volumes: self.volumes.all.len() as u64,
             extents: self.extents.all.len() as u64,
             gateways: gateways.into_iter().cloned().collect(),

@@ -266,7 +266,16 @@ impl Rig {
     pub fn renewal_call(&self, session: SessionId) -> Renew {
         let cursor = self.gateways.get(&session).and_then(|gateway| gateway.0);
         let counters = Counters::default();
-        Renew { session, seen: None, cursor, counters, garbage: vec![], dying: vec![], waits: vec![] }
+        Renew {
+            session,
+            seen: None,
+            cursor,
+            counters,
+            latencies: Box::default(),
+            garbage: vec![],
+            dying: vec![],
+            waits: vec![],
+        }
     }
 
     pub fn renew(&mut self, session: SessionId) -> Result<(), Refusal> {

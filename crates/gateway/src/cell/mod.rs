@@ -1,5 +1,6 @@
 //! This gateway's standing in a cell: its lease, and what it has heard of the nodes and their space.
 
+mod meter;
 mod node;
 mod nodes;
 mod renewal;
@@ -7,6 +8,7 @@ mod renewal;
 use std::cell;
 use std::time::Duration;
 
+pub use meter::Meter;
 pub use node::Node;
 pub use nodes::Nodes;
 pub use renewal::keep_lease;
@@ -18,7 +20,7 @@ use weir_wire::control::{Intake, Settings, Space};
 use crate::Config;
 
 pub struct Cell {
-    host: Host,
+    pub meter: Meter,
     pub controllers: Controllers,
     pub nodes: Nodes,
     lease: cell::Cell<Option<Lease>>,
@@ -42,7 +44,7 @@ impl Cell {
             Settings { encode_after: Duration::MAX, heat_half_life: Duration::MAX, max_extent_slots: 0 };
         let space = Space { intake: [Intake::Paused; 2], garbage_allowance: 1.0, pressed: false };
         Self {
-            host: host.clone(),
+            meter: Meter::new(host),
             controllers: Controllers::new(host, &config.controllers),
             nodes: Nodes::new(host, config.labels.clone()),
             lease: cell::Cell::new(None),
@@ -55,7 +57,7 @@ impl Cell {
 
     /// The session whose lease holds at this instant.
     pub fn leased_session(&self) -> Option<SessionId> {
-        self.lease.get().filter(|lease| self.host.now() < lease.until).map(|lease| lease.session)
+        self.lease.get().filter(|lease| self.meter.read_clock() < lease.until).map(|lease| lease.session)
     }
 
     /// The session that has not ended as far as we know, though its lease may have run out.

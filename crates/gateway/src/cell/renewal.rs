@@ -34,11 +34,14 @@ pub async fn keep_lease(gateway: Rc<Gateway>) {
 async fn renew_until_ended(gateway: &Rc<Gateway>, session: SessionId) {
     let (cell, host) = (&gateway.cell, &gateway.shared.host);
     let counted_before = *gateway.shared.counters.borrow();
+    let timed_before = cell.meter.latencies();
     let (mut cursor, mut report_all) = (None::<Cursor>, true);
     loop {
         let counters = gateway.shared.counters.borrow().since(counted_before);
+        let latencies = Box::new(cell.meter.latencies().since(&timed_before));
         let (garbage, dying, waits) = Default::default();
-        let mut renew = Renew { session, seen: cell.seen(), cursor, counters, garbage, dying, waits };
+        let mut renew =
+            Renew { session, seen: cell.seen(), cursor, counters, latencies, garbage, dying, waits };
         gateway.routes.owned().iter().for_each(|volume| volume.report(&mut renew, report_all));
         renew.waits.truncate(MAX_WAITS_REPORTED);
 

@@ -17,6 +17,7 @@ use weir_wire::forward::Operation;
 use super::client::Client;
 use super::route::Route;
 use crate::Gateway;
+use crate::cell::Meter;
 use crate::volume::{IoError, Reply, Request};
 
 /// Long enough to outlast the absence of a controller, since it takes one to find a volume.
@@ -119,7 +120,7 @@ async fn take_requests(
                 gateway.budget.take(bytes);
                 let (owner, route, client) = (gateway.clone(), route.clone(), client.clone());
                 gateway.shared.host.spawn(async move {
-                    answer(&route, &client, request).await;
+                    answer(&route, &client, &owner.cell.meter, request).await;
                     client.budget.give_back(bytes);
                     owner.budget.give_back(bytes);
                 });
@@ -148,7 +149,7 @@ async fn wait_for_room(gateway: &Gateway, client: &Client, bytes: u64) {
     }
 }
 
-async fn answer(route: &Route, client: &Rc<Client>, request: weir_nbd::Request) {
+async fn answer(route: &Route, client: &Rc<Client>, meter: &Meter, request: weir_nbd::Request) {
     let (dialect, outbox) = (client.dialect, &client.outbox);
     let weir_nbd::Request { cookie, offset, bytes, command } = request;
     let most_spans = if matches!(command, Command::Status { only_one: true }) { 1 } else { usize::MAX };
@@ -161,7 +162,12 @@ async fn answer(route: &Route, client: &Rc<Client>, request: weir_nbd::Request) 
         Command::Zero { keep_allocated: true } => (Operation::Zero, Bytes::new()),
         Command::Status { .. } => (Operation::Survey, Bytes::new()),
     };
-    match route.execute(client, &Request { operation, offset, bytes, data }).await {
+    let started = meter.read_clock();
+    let outcome = route.execute(client, &Request { operation, offset, bytes, data }).await;
+    if outcome.is_ok() {
+        meter.record(operation, started);
+    }
+    match outcome {
         Ok(Reply::Done) => dialect.reply_done(outbox, cookie),
         Ok(Reply::Data(parts)) => dialect.reply_data(outbox, cookie, offset, &parts),
         Ok(Reply::Spans(spans)) => {

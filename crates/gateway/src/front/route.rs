@@ -98,7 +98,11 @@ impl Route {
                 },
                 Owner::Elsewhere(link, epoch) if !(writes && client.has_hung_up()) => {
                     match Box::pin(forwarding::forward(&link, self.info.id, epoch, request)).await {
-                        Ok(outcome) => return outcome,
+                        Ok(outcome) => {
+                            // The lease was checked elsewhere, so nothing here has noted the time.
+                            self.gateway()?.cell.meter.read_clock();
+                            return outcome;
+                        }
                         // Sent again, it might be applied twice, with another client's write in between.
                         Err(Undelivered::Perhaps) if writes => return Err(IoError::Closed),
                         Err(_) => self.forget_owner(epoch),

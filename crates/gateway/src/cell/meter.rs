@@ -1,0 +1,38 @@
+//! Times clients' requests. The lease check before each reply reads the clock anyway, so that reading is the end.
+
+use std::cell::{Cell, RefCell};
+
+use weir_host::{Host, Instant};
+use weir_wire::forward::Operation;
+use weir_wire::latency::Latencies;
+
+pub struct Meter {
+    host: Host,
+    last_reading: Cell<Instant>,
+    latencies: RefCell<Latencies>,
+}
+
+impl Meter {
+    pub fn new(host: &Host) -> Self {
+        Self { host: host.clone(), last_reading: Cell::default(), latencies: RefCell::default() }
+    }
+
+    pub fn read_clock(&self) -> Instant {
+        self.last_reading.set(self.host.now());
+        self.last_reading.get()
+    }
+
+    /// Counts a request that ended with the last reading of the clock.
+    pub fn record(&self, operation: Operation, started: Instant) {
+        let took = self.last_reading.get() - started;
+        match operation {
+            Operation::Read => self.latencies.borrow_mut().reads.record(took),
+            Operation::Write => self.latencies.borrow_mut().writes.record(took),
+            Operation::Trim | Operation::Zero | Operation::Survey => {}
+        }
+    }
+
+    pub fn latencies(&self) -> Latencies {
+        self.latencies.borrow().clone()
+    }
+}
