@@ -20,13 +20,15 @@ Measured on the state machine alone, with full extents and no block maps (`cargo
 | 2x48 + 4x4 | 2 copies, 3 copies | 1.016, 1.017 | 0.933, 0.934 |
 | 48 + 10x4 | 2 copies, then 4+1 | | 0.938 |
 
-The options below were decided by argument, not by measurement.
+Except where figures are given, the choices below rest on argument.
 
 - **What is coming back** is garbage, deletions that nodes have not confirmed, and stripes being built. With garbage
   alone, a commit lowers it at once while F rises only at the confirmation, and new blocks would get ENOSPC in
   between. Savings from encoding that has not started are not counted, since they may never come.
 - **Extents shrink** so that all volumes together could take only half of the room above the upkeep reserve. A fixed
-  size would let 3,000 volumes reserve a small cluster without writing to it.
+  size would let 3,000 volumes reserve a small cluster without writing to it. Letting them shrink to 16 slots was
+  wrong: a full cell lives at that floor. After overwriting a full 48 + 10x4, the big node had 11,700 pieces of 34 KB,
+  the bound on its repair was 381 s, and in one run the repair did not finish. With a larger floor it was 51 s.
 - **A shortage is first waited out**: 3 s, or 60 s since the last progress if garbage, open extents and encoding
   together could cover it, or as long as it may be due only to a mass failure or to suspect nodes. Then every write
   is refused. ENOSPC pauses a VM until somebody resumes it, so a wrong one costs more than a wait.

@@ -78,9 +78,8 @@ impl Cell {
         };
         match (open.purpose, grade) {
             (Purpose::Cleaning { .. }, _) if self.placement_mode(policy) == Mode::RoomOnly => Some(wish),
-            (Purpose::Cleaning { .. }, _) => {
-                (level.free_bytes > level.last_bytes()).then(|| part_of(level.free_bytes - level.last_bytes(), 2))
-            }
+            (Purpose::Cleaning { .. }, _) => (level.free_bytes > level.last_bytes())
+                .then(|| part_of(level.free_bytes - level.last_bytes(), 2)),
             (Purpose::Writes, Grade::Upkeep) => None,
             (Purpose::Upkeep, Grade::Upkeep) => Some(if wish <= SMALL_WISH_SLOTS { wish } else { MIN_SLOTS }),
             // If every volume opened one now, they would take half of what is there for them.
