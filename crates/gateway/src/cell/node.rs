@@ -21,6 +21,7 @@ use weir_wire::status::NodeState;
 use super::nodes::Timing;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
+const LONGEST_PROBE: Duration = Duration::from_millis(100);
 const PROBES_TO_RETURN: u32 = 3;
 /// A node that has just passed a probe is not probed again for this long.
 const TRUSTED_FOR: Duration = Duration::from_millis(20);
@@ -30,7 +31,7 @@ const MAX_COOLED_SLOTS: usize = 64;
 enum Opinion {
     Trusted { since: Instant },
     Doubted,
-    Shunned,
+    Shunned { since: Instant },
 }
 
 struct Links {
@@ -47,6 +48,7 @@ pub struct Node {
     links: RefCell<Links>,
     opinion: Cell<Opinion>,
     fails_reads: Cell<bool>,
+    appended_at: Cell<Instant>,
     fell: Signal,
     timing: Rc<Timing>,
     cooled: RefCell<Vec<(PieceId, u32)>>,
@@ -68,6 +70,7 @@ impl Node {
             links: RefCell::new(Links::new(host, "")),
             opinion: Cell::new(Opinion::Trusted { since: Instant::default() }),
             fails_reads: Cell::new(false),
+            appended_at: Cell::default(),
             fell: Signal::default(),
             timing,
             cooled: RefCell::default(),
@@ -103,7 +106,21 @@ impl Node {
     }
 
     pub fn is_shunned(&self) -> bool {
-        self.opinion.get() == Opinion::Shunned
+        matches!(self.opinion.get(), Opinion::Shunned { .. })
+    }
+
+    pub fn note_appended(&self, now: Instant) {
+        self.appended_at.set(now);
+    }
+
+    /// Whether an append that has been waiting `since` then waits for more than a backlog.
+    pub fn is_stuck(&self, since: Instant) -> bool {
+        self.fails_reads.get()
+            || self.host.now() - since.max(self.appended_at.get()) > self.timing.stuck_after()
+    }
+
+    pub fn is_known_stuck(&self) -> bool {
+        matches!(self.opinion.get(), Opinion::Shunned { since } if self.is_stuck(since))
     }
 
     /// Whether reads should start elsewhere.
@@ -166,20 +183,27 @@ impl Node {
     }
 
     fn stop_reading(&self) {
-        self.fails_reads.set(true);
+        if !self.fails_reads.replace(true) {
+            tracing::info!(node = self.name(), "going around a node that does not answer in time");
+        }
         self.fell.raise();
     }
 
     fn shun(&self) {
-        if self.opinion.replace(Opinion::Shunned) != Opinion::Shunned {
-            tracing::info!(node = self.name(), "shunning a node that does not answer in time");
+        if !self.is_shunned() {
+            self.opinion.set(Opinion::Shunned { since: self.host.now() });
+            tracing::debug!(node = self.name(), "opening no extents on a node that is late with appends");
         }
     }
 
     async fn probe_until_trusted(self: Rc<Self>) {
         let passes = async |probe| {
-            let answer = self.host.timeout(self.timing.patience(), self.call(&probe, Bytes::new()));
-            matches!(answer.await, Ok(Ok((Ok(()), _))))
+            let answer = self.call(&probe, Bytes::new());
+            let answer = self.host.timeout(self.timing.patience().min(LONGEST_PROBE), answer).await;
+            if probe == Probe::Append && matches!(answer, Ok(Ok((Ok(()), _)))) {
+                self.note_appended(self.host.now());
+            }
+            matches!(answer, Ok(Ok((Ok(()), _))))
         };
         let (mut reads_passed, mut both_passed) = (0, 0);
         loop {

@@ -39,6 +39,11 @@ impl Timing {
         let (mean, deviation) = self.0.get();
         Duration::from_secs_f32(2.0 * mean + 8.0 * deviation).clamp(LEAST_PATIENCE, MOST_PATIENCE)
     }
+
+    /// A node with a backlog answers some append at least this often.
+    pub fn stuck_after(&self) -> Duration {
+        self.patience() * 3
+    }
 }
 
 impl Nodes {

@@ -78,11 +78,15 @@ impl Tail {
         self.copies.iter().any(|copy| copy.node.id == node)
     }
 
+    pub fn could_avoid(&self, node: NodeId) -> bool {
+        self.copies.iter().any(|copy| copy.node.id == node && !copy.unavoidable)
+    }
+
     /// Whether the log would do better in another extent.
     pub fn is_ailing(&self, now: Instant) -> bool {
         let view_is_newer = now - self.opened_at > VIEW_LAG;
         self.copies.iter().any(|copy| {
-            (copy.node.is_shunned() && !copy.unavoidable)
+            (!copy.unavoidable && copy.node.is_known_stuck())
                 || (view_is_newer && !copy.node.takes_appends_as(copy.incarnation))
         })
     }
@@ -105,7 +109,7 @@ impl Tail {
         let unanswered = self.copies.iter().enumerate().map(append).collect();
         let at = Location::new(self.number, self.sent);
         self.sent += entry.count();
-        Flight { entry, at, sent_at: now, unanswered, any_answered: false }
+        Flight { entry, at, sent_at: now, unanswered }
     }
 }
 
@@ -114,18 +118,17 @@ pub struct Flight {
     pub entry: Entry,
     pub at: Location,
     pub sent_at: Instant,
-    pub any_answered: bool,
     unanswered: SmallVec<[(Rc<Node>, Pending<Append>); 3]>,
 }
 
 impl Flight {
     /// Ready when every copy has it, or one has refused.
-    pub fn poll(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), Rc<Node>>> {
+    pub fn poll(&mut self, cx: &mut Context<'_>, now: Instant) -> Poll<Result<(), Rc<Node>>> {
         let mut refused = None;
         self.unanswered.retain(|(node, pending)| {
             match pending.poll_unpin(cx) {
                 Poll::Pending => return true,
-                Poll::Ready(Ok((Ok(()), _))) => self.any_answered = true,
+                Poll::Ready(Ok((Ok(()), _))) => node.note_appended(now),
                 Poll::Ready(Ok((Err(error), _))) => {
                     tracing::debug!(node = %node.id, at = ?self.at, %error, "an append was refused");
                     refused = Some(node.clone());

@@ -1,6 +1,6 @@
 //! The task that turns queued records into acknowledged ones.
 //!
-//! It never waits for a node to recover. When a copy is late or refuses, every extent with unacknowledged
+//! It never waits for a node to recover. When a copy is stuck or refuses, every extent with unacknowledged
 //! records is ended at its acknowledged length, and those records go first into the next.
 
 use std::collections::VecDeque;
@@ -27,8 +27,10 @@ const RETRY_WHEN_FULL: Duration = Duration::from_millis(5);
 const MAX_RETRY_WHEN_FULL: Duration = Duration::from_millis(80);
 /// Patience doubles with each extent in a row that takes nothing, up to this many times.
 const MAX_DOUBLINGS: u32 = 5;
-/// When no copy has answered, the fault is more likely ours than theirs.
-const PATIENCE_WITH_ALL: u32 = 3;
+/// A node that is working through a backlog is waited for this long. Leaving sooner would only send the same
+/// records to another busy node, and leave a sliver of an extent behind.
+const LONGEST_WAIT: Duration = Duration::from_millis(700);
+const LOOK_AGAIN: Duration = Duration::from_millis(10);
 
 pub async fn keep_writing(volume: Rc<Volume>) -> Result<(), IoError> {
     let mut writer = Writer {
@@ -98,7 +100,7 @@ impl Writer {
     }
 
     fn take_answers(&mut self, cx: &mut Context<'_>, queue: &mut Queue, now: Instant) {
-        while let Some(Poll::Ready(answer)) = self.flights.front_mut().map(|flight| flight.poll(cx)) {
+        while let Some(Poll::Ready(answer)) = self.flights.front_mut().map(|flight| flight.poll(cx, now)) {
             if let Err(node) = answer {
                 return self.abandon_flights(queue, &[node]);
             }
@@ -112,7 +114,10 @@ impl Writer {
             log.applied.set(at.plus(entry.count()));
             log.unacknowledged_slots.set(log.unacknowledged_slots.get() - entry.count());
             volume.cell.nodes.note_append(now - sent_at.max(self.progressed_at));
-            (self.progressed_at, self.setbacks) = (now, 0);
+            if std::mem::take(&mut self.setbacks) > 0 {
+                self.alarm = None;
+            }
+            self.progressed_at = now;
             self.blamed.clear();
             entry.settle(Ok(at));
         }
@@ -206,29 +211,36 @@ impl Writer {
         true
     }
 
-    /// Gives up on the oldest flight if it is late, and otherwise sees to it that we are woken when it will be.
+    /// Gives up on the oldest flight if it is stuck, and otherwise sees to it that we are woken to look again.
     fn is_overdue(&mut self, cx: &mut Context<'_>, queue: &mut Queue) -> bool {
         let Some(oldest) = self.flights.front() else {
             self.alarm = None;
             return false;
         };
-        let patience = self.volume.cell.nodes.patience() * (1 << self.setbacks.min(MAX_DOUBLINGS));
-        let patience = if oldest.any_answered { patience } else { patience * PATIENCE_WITH_ALL };
-        let due = oldest.sent_at.max(self.progressed_at) + patience;
-        let host = self.volume.host();
-        // An alarm that is early is left alone: it costs less to look again than to move it for each append.
-        if self.alarm.as_ref().is_none_or(|(at, _)| *at > due.max(host.now() + patience / 2)) {
-            self.alarm = Some((due, host.sleep_until(due)));
-        }
+        let (host, doubled) = (self.volume.host(), 1 << self.setbacks.min(MAX_DOUBLINGS));
+        let since = oldest.sent_at.max(self.progressed_at);
+        let late_at = since + self.volume.cell.nodes.patience() * doubled;
+        // An alarm that was set for an earlier flight is left alone: looking again costs less than moving it.
+        self.alarm.get_or_insert_with(|| (late_at, host.sleep_until(late_at)));
         let Some((rang_for, _)) = self.alarm.take_if(|(_, alarm)| alarm.poll_unpin(cx).is_ready()) else {
             return false;
         };
-        if let Some(grace) = host.grace_after(rang_for) {
-            self.alarm = Some((grace, host.sleep_until(grace)));
-        } else if rang_for >= due {
-            let laggards = oldest.laggards();
-            laggards.iter().for_each(Node::doubt);
-            self.abandon_flights(queue, &laggards);
+        if rang_for < late_at {
+            return true;
+        }
+        let mut culprits = oldest.laggards();
+        culprits.iter().for_each(Node::doubt);
+        if rang_for - since < LONGEST_WAIT * doubled {
+            let tail = self.tails.iter().find(|tail| tail.number == oldest.at.extent());
+            culprits
+                .retain(|node| node.is_stuck(since) && tail.is_some_and(|tail| tail.could_avoid(node.id)));
+        }
+        match host.grace_after(rang_for) {
+            None if !culprits.is_empty() => self.abandon_flights(queue, &culprits),
+            grace => {
+                let again = grace.unwrap_or(host.now() + LOOK_AGAIN);
+                self.alarm = Some((again, host.sleep_until(again)));
+            }
         }
         true
     }
