@@ -31,7 +31,7 @@ fuzz_target!(|steps: Vec<Step>| {
         nbd: vec![NBD.into()],
         listen: PEERS.into(),
         advertised: PEERS.into(),
-        controllers: vec![CONTROLLER.into()],
+        cluster: weir_gateway::Cluster::Controllers(vec![CONTROLLER.into()]),
         labels: Default::default(),
         map_cache_bytes: 64 << 10,
     };

@@ -14,6 +14,8 @@ pub struct Config {
     /// Where the cell's other controllers reach this one.
     pub advertise: String,
     pub cell: CellId,
+    /// The cell is one of several, so only the directory may create or delete its volumes.
+    pub has_directory: bool,
     /// How long a node may be away before its pieces are rebuilt.
     pub rebuild_after: Duration,
     /// How long an extent stays replicated after its last write.
@@ -33,6 +35,7 @@ impl Config {
             listen: address.into(),
             advertise: address.into(),
             cell: CellId(0),
+            has_directory: false,
             rebuild_after: Duration::from_secs(600),
             encode_after: Duration::from_secs(600),
             failure_domain: FailureDomain::Node,

@@ -13,8 +13,10 @@ pub async fn keep_house(gateway: Rc<Gateway>) {
     let (shared, mut hand) = (&gateway.shared, 0);
     loop {
         shared.host.sleep(TICK).await;
-        shared.heat.borrow_mut().age(TICK.div_duration_f64(gateway.cell.settings().heat_half_life));
-        gateway.cell.nodes.send_cooled();
+        let cells = gateway.atlas.joined();
+        let half_life = cells.iter().map(|cell| cell.settings().heat_half_life).min();
+        shared.heat.borrow_mut().age(TICK.div_duration_f64(half_life.unwrap_or(Duration::MAX)));
+        cells.iter().for_each(|cell| cell.nodes.send_cooled());
         let volumes = gateway.routes.owned();
         volumes.iter().for_each(|volume| volume.tick());
         shrink_maps(&volumes, shared.config.map_cache_bytes / PAGE_MEMORY_BYTES, &mut hand);

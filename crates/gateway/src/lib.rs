@@ -8,7 +8,7 @@
 //! | `map` | Where each block lives |
 //! | `read` | Reading from the nearest piece, or around it; heat; read-ahead |
 //! | `upkeep` | Checkpoints and cleaning |
-//! | `cell` | The lease, and what is known of the nodes and their space |
+//! | `cell` | Finding cells; in each, the lease, and what is known of the nodes and their space |
 
 mod cell;
 mod front;
@@ -30,9 +30,8 @@ pub use map::{Root, Summary, page as map_page};
 use tokio::sync::Semaphore;
 use weir_core::Labels;
 use weir_host::Host;
-use weir_wire::status::Counters;
 
-use crate::cell::Cell;
+use crate::cell::Atlas;
 use crate::front::{Budget, Routes};
 use crate::read::Sketch;
 
@@ -51,17 +50,26 @@ pub struct Config {
     /// For other gateways.
     pub listen: String,
     pub advertised: String,
-    pub controllers: Vec<String>,
+    pub cluster: Cluster,
     pub labels: Labels,
     /// For the pages of all block maps together.
     pub map_cache_bytes: u64,
+}
+
+/// The addresses through which a gateway finds everything else.
+#[derive(Clone, Debug)]
+pub enum Cluster {
+    /// Of the only cell.
+    Controllers(Vec<String>),
+    /// Of several cells.
+    Directory(Vec<String>),
 }
 
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
     #[error("cannot listen on {address}: {source}")]
     Listen { address: String, source: io::Error },
-    #[error("a gateway needs the address of a controller")]
+    #[error("a gateway needs the address of a controller or a directory")]
     NoController,
 }
 
@@ -69,21 +77,21 @@ pub enum StartError {
 struct Shared {
     host: Host,
     config: Config,
-    counters: RefCell<Counters>,
     heat: RefCell<Sketch>,
     cleaners: Semaphore,
 }
 
 struct Gateway {
     shared: Rc<Shared>,
-    cell: Rc<Cell>,
+    atlas: Atlas,
     routes: Routes,
     budget: Budget,
 }
 
 /// Serves until `shutdown`, and then hands its volumes back so that nobody has to wait out its lease.
 pub async fn run(host: Host, config: Config, shutdown: impl Future<Output = ()>) -> Result<(), StartError> {
-    if config.controllers.is_empty() {
+    let (Cluster::Controllers(addresses) | Cluster::Directory(addresses)) = &config.cluster;
+    if addresses.is_empty() {
         return Err(StartError::NoController);
     }
     let listen = |address: &String| {
@@ -94,15 +102,15 @@ pub async fn run(host: Host, config: Config, shutdown: impl Future<Output = ()>)
 
     let shared = Rc::new(Shared {
         host: host.clone(),
-        counters: RefCell::default(),
         heat: RefCell::new(Sketch::new(config.map_cache_bytes / MAP_BYTES_PER_SKETCH_BYTE)),
         cleaners: Semaphore::new(MAX_CLEANERS),
         config,
     });
-    let cell = Rc::new(Cell::new(&host, &shared.config));
-    let gateway = Rc::new(Gateway { shared, cell, routes: Routes::default(), budget: Budget::default() });
+    let atlas = Atlas::new(&host, &shared.config.cluster);
+    let gateway = Rc::new(Gateway { shared, atlas, routes: Routes::default(), budget: Budget::default() });
 
-    let _lease = host.spawn_scoped(cell::keep_lease(gateway.clone()));
+    let roamer = gateway.clone();
+    let _roaming = host.spawn_scoped(async move { roamer.atlas.roam(&roamer).await });
     let _housekeeping = host.spawn_scoped(housekeeping::keep_house(gateway.clone()));
     let _peers = host.spawn_scoped(front::serve_peers(gateway.clone(), peers));
     let accepting: Vec<_> = clients
@@ -113,5 +121,6 @@ pub async fn run(host: Host, config: Config, shutdown: impl Future<Output = ()>)
 
     drop(accepting);
     let _ = host.timeout(FAREWELL, join_all(gateway.routes.all().iter().map(|route| route.leave()))).await;
+    gateway.atlas.leave();
     Ok(())
 }

@@ -14,6 +14,7 @@
 
 mod admission;
 mod bound;
+mod cells;
 mod draw;
 mod headroom;
 mod ledger;
@@ -24,6 +25,7 @@ mod space;
 
 pub use admission::{Mode, Refusal, Request};
 pub use bound::{NoGain, bound_bytes, bound_without_headroom_bytes, stripe_gain};
+pub use cells::{AssignError, Candidate, assign_cells};
 pub use ledger::{Ledger, NodeSpec, Nodes, Standing};
 pub use plan::{Plan, SchemePlan};
 pub use repair::{Damage, Lost, RepairModel, RepairPlan, Survivor};

@@ -1,17 +1,25 @@
 //! What a controller answers for operators. Long jobs are started by a call and watched through status.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use weir_core::size::{Size, TIB};
+use weir_core::slot::BLOCK_BYTES;
 use weir_core::{ExtentId, Policy};
 
 use crate::control::{Answer, VolumeInfo};
 use crate::status::Status;
 
+const MAX_VOLUME_BYTES: u64 = 64 * TIB;
+const MAX_NAME_BYTES: usize = 128;
+const MAX_NAMES_PER_CALL: usize = 100_000;
+
 crate::service! {
     AdminCall {
         400: GetStatus => Answer<Status>,
         401: ListExtents => Answer<Vec<ExtentReport>>,
+        405: ListCells => Answer<Vec<Vec<String>>>,
         410: CreateVolumes => Outcome<()>,
         411: ListVolumes => Answer<Vec<VolumeReport>>,
         412: DeleteVolumes => Outcome<()>,
@@ -27,6 +35,11 @@ pub type Outcome<T> = Answer<Result<T, String>>;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct GetStatus;
+
+/// A directory lists each cell's controllers, in the order of the cells' numbers. A controller lists nothing.
+/// Either answers even while it stands by.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ListCells;
 
 /// In order of identifier. An empty page is the end.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -50,6 +63,43 @@ pub struct CreateVolumes {
     pub size_bytes: u64,
     pub policy: Policy,
     pub shared: bool,
+}
+
+impl CreateVolumes {
+    /// Whether it makes sense in any cluster.
+    pub fn check(&self) -> Result<(), String> {
+        check_names(&self.names)?;
+        let size_bytes = self.size_bytes;
+        if !(1..=MAX_VOLUME_BYTES).contains(&size_bytes) || !size_bytes.is_multiple_of(BLOCK_BYTES as u64) {
+            let largest = Size(MAX_VOLUME_BYTES);
+            return Err(format!(
+                "a volume's size is a multiple of 4 KiB up to {largest}, not {size_bytes} bytes"
+            ));
+        }
+        Ok(())
+    }
+}
+
+/// A name appears in NBD addresses and on command lines, and must need no quoting in either.
+fn check_names(names: &[String]) -> Result<(), String> {
+    if !(1..=MAX_NAMES_PER_CALL).contains(&names.len()) {
+        return Err(format!("one call creates 1 to {MAX_NAMES_PER_CALL} volumes"));
+    }
+    let mut seen = BTreeSet::new();
+    for name in names {
+        let is_plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte));
+        if !is_plain || name.len() > MAX_NAME_BYTES || !name.starts_with(|c: char| c.is_ascii_alphanumeric())
+        {
+            return Err(format!(
+                "{name:?} is not a volume name: use up to {MAX_NAME_BYTES} letters, digits, '-', '_' and '.', \
+                 starting with a letter or digit"
+            ));
+        }
+        if !seen.insert(name) {
+            return Err(format!("volume '{name}' is named twice"));
+        }
+    }
+    Ok(())
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -22,6 +22,7 @@ crate::service! {
         311: Renew => Answer<Result<Renewal, Refusal>>,
         312: Lookup => Answer<Option<(VolumeInfo, Ticket)>>,
         313: ListNames => Answer<Vec<String>>,
+        314: WantsGateway => Answer<bool>,
         320: Claim => Answer<Result<Claimed, Refusal>>,
         321: Release => Answer<()>,
         330: Open => Answer<Result<Opened, Refusal>>,
@@ -117,6 +118,10 @@ pub struct Join {
     pub address: String,
     pub seen: Option<Stamp>,
 }
+
+/// From a gateway that has not joined: whether the cell has too few to adopt its ownerless volumes.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct WantsGateway;
 
 /// Renews the lease. It is held until there is news, or for one [`PULSE`].
 #[derive(Clone, Debug, Serialize, Deserialize)]

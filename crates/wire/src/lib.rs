@@ -3,6 +3,7 @@
 pub mod admin;
 pub mod control;
 mod controllers;
+pub mod directory;
 pub mod forward;
 pub mod latency;
 pub mod node;
@@ -17,6 +18,8 @@ pub fn visit_calls(visitor: &mut impl rpc::Visitor) {
     forward::GatewayCall::visit(visitor);
     control::ControlCall::visit(visitor);
     admin::AdminCall::visit(visitor);
+    directory::DirectoryCall::visit(visitor);
+    directory::CellCall::visit(visitor);
 }
 
 #[cfg(test)]

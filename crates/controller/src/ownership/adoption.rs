@@ -18,6 +18,8 @@ const OFFER_AGAIN_AFTER: Duration = Duration::from_secs(2);
 const GARBAGE_OFFER_AGAIN_AFTER: Duration = Duration::from_secs(30);
 /// After a partition, the first gateway to be back is not handed the volumes of those just behind it.
 const ADOPTER_STEADY_FOR: Duration = Duration::from_secs(2);
+/// Gateways that have no business in a cell join it until it has this many, so that one can always adopt.
+const ENOUGH_ADOPTERS: usize = 2;
 const MAX_OFFERS_PER_ADOPTER_AND_TICK: usize = 32;
 
 impl Volumes {
@@ -33,6 +35,13 @@ impl Volumes {
 }
 
 impl Cell {
+    pub fn wants_gateway(&self) -> bool {
+        let steady = self.sessions.values().filter(|session| session.steady_for(self.now).is_some());
+        // Right after a failover none is steady, though all are about to renew.
+        let expected = self.sessions.values().filter(|session| session.is_expected(self.now));
+        steady.chain(expected).nth(ENOUGH_ADOPTERS - 1).is_none()
+    }
+
     pub fn offer_ownerless_volumes(&mut self) {
         let now = self.now;
         let is_due = |volumes: &Volumes| volumes.offers.first().is_some_and(|&(at, _)| at <= now);

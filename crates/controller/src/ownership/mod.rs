@@ -1,6 +1,7 @@
 //! Volumes, the gateways' sessions, and which of those owns which.
 
 mod adoption;
+mod census;
 mod claims;
 mod news;
 mod sessions;

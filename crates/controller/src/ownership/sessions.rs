@@ -64,6 +64,11 @@ impl Session {
         self.steady_since.filter(|_| now - self.renewed < SUSPECT_AFTER).map(|since| now - since)
     }
 
+    /// Whether its first renewal of this term is still to come, and not late.
+    pub fn is_expected(&self, now: Instant) -> bool {
+        self.steady_since.is_none() && now - self.renewed < SUSPECT_AFTER
+    }
+
     /// A longer lease is always safe here.
     pub fn excuse(&mut self, pause: Duration) {
         self.renewed += pause;

@@ -3,8 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Index, IndexMut};
 
-use weir_core::size::{Size, TIB};
-use weir_core::slot::BLOCK_BYTES;
 use weir_core::{Epoch, ExtentNumber, Policy, SessionId, VolumeId};
 use weir_host::Instant;
 use weir_wire::admin::{CreateVolumes, VolumeReport};
@@ -12,10 +10,6 @@ use weir_wire::control::{Garbage, News, VolumeInfo};
 
 use crate::cell::Cell;
 use crate::records::{self, Key, VolumeRecord, Writer};
-
-const MAX_VOLUME_BYTES: u64 = 64 * TIB;
-const MAX_NAME_BYTES: usize = 128;
-const MAX_NAMES_PER_CALL: usize = 100_000;
 
 pub struct Volume {
     /// Its garbage and next extent run ahead of the store, and are saved along with other changes.
@@ -79,14 +73,8 @@ impl IndexMut<VolumeId> for Volumes {
 
 impl Cell {
     pub fn create_volumes(&mut self, call: CreateVolumes) -> Result<(), String> {
+        call.check()?;
         let CreateVolumes { request, names, size_bytes, policy, shared } = call;
-        check_names(&names)?;
-        if !(1..=MAX_VOLUME_BYTES).contains(&size_bytes) || !size_bytes.is_multiple_of(BLOCK_BYTES as u64) {
-            let largest = Size(MAX_VOLUME_BYTES);
-            return Err(format!(
-                "a volume's size is a multiple of 4 KiB up to {largest}, not {size_bytes} bytes"
-            ));
-        }
         if let Some(taken) = names.iter().find_map(|name| self.volumes.named(name)) {
             let is_repeat = taken.record.request == request;
             return is_repeat
@@ -96,17 +84,8 @@ impl Cell {
         if let Some(why) = self.stale_store() {
             return Err(why);
         }
-        let (copies, domains) = (policy.copies(), self.room.domains);
-        if domains <= copies.into() {
-            return Err(format!(
-                "{copies} copies need {} failure domains, one of them to rebuild on, and there are {domains}",
-                copies + 1
-            ));
-        }
-        let first = self.record.next_volume;
-        self.record.next_volume =
-            first.checked_add(names.len() as u32).ok_or("the cell has run out of volume numbers")?;
-        self.save_cell();
+        self.check_has_domains_for(policy)?;
+        let first = self.take_volume_numbers(names.len() as u32)?;
         for (name, serial) in names.into_iter().zip(first..) {
             let id = VolumeId { cell: self.record.id, serial };
             self.add_volume(VolumeRecord {
@@ -126,6 +105,25 @@ impl Cell {
         self.measure_members();
         self.dispatch();
         Ok(())
+    }
+
+    pub(super) fn check_has_domains_for(&self, policy: Policy) -> Result<(), String> {
+        let (copies, domains) = (policy.copies(), self.room.domains);
+        if domains <= copies.into() {
+            return Err(format!(
+                "{copies} copies need {} failure domains, one of them to rebuild on, and there are {domains}",
+                copies + 1
+            ));
+        }
+        Ok(())
+    }
+
+    /// Returns the first.
+    pub(super) fn take_volume_numbers(&mut self, count: u32) -> Result<u32, String> {
+        let first = self.record.next_volume;
+        self.record.next_volume = first.checked_add(count).ok_or("the cell has run out of volume numbers")?;
+        self.save_cell();
+        Ok(first)
     }
 
     pub fn delete_volumes(&mut self, names: &[String]) -> Result<(), String> {
@@ -204,26 +202,4 @@ impl Cell {
         let before = std::mem::replace(&mut volume.record.garbage, garbage);
         self.volumes.garbage_bytes = self.volumes.garbage_bytes - before.0 + garbage.0;
     }
-}
-
-/// A name appears in NBD addresses and on command lines, and must need no quoting in either.
-fn check_names(names: &[String]) -> Result<(), String> {
-    if !(1..=MAX_NAMES_PER_CALL).contains(&names.len()) {
-        return Err(format!("one call creates 1 to {MAX_NAMES_PER_CALL} volumes"));
-    }
-    let mut seen = BTreeSet::new();
-    for name in names {
-        let is_plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte));
-        if !is_plain || name.len() > MAX_NAME_BYTES || !name.starts_with(|c: char| c.is_ascii_alphanumeric())
-        {
-            return Err(format!(
-                "{name:?} is not a volume name: use up to {MAX_NAME_BYTES} letters, digits, '-', '_' and '.', \
-                 starting with a letter or digit"
-            ));
-        }
-        if !seen.insert(name) {
-            return Err(format!("volume '{name}' is named twice"));
-        }
-    }
-    Ok(())
 }

@@ -1,10 +1,11 @@
-//! The calls of operators. Each is confirmed, so that nobody is shown the past by a deposed controller.
+//! The calls of operators and the directory. Each is confirmed, so that nobody is shown the past by a deposed controller.
 
 use std::rc::Rc;
 use std::time::Duration;
 
 use weir_wire::admin::{AdminCall, Outcome, ThrottleNode};
 use weir_wire::control::Answer;
+use weir_wire::directory::CellCall;
 use weir_wire::node::Limp;
 use weir_wire::rpc::{Call, Responder};
 
@@ -18,13 +19,26 @@ pub fn serve(desk: &Desk, call: AdminCall) {
     match call {
         AdminCall::GetStatus(_, to) => answer(desk, to, Cell::status),
         AdminCall::ListExtents(call, to) => answer(desk, to, |cell| cell.list_extents(call.after)),
-        AdminCall::CreateVolumes(call, to) => answer(desk, to, |cell| cell.create_volumes(call)),
+        AdminCall::ListCells(_, to) => to.reply(Ok(Vec::new())),
+        AdminCall::CreateVolumes(call, to) => {
+            answer(desk, to, |cell| cell.check_stands_alone().and_then(|()| cell.create_volumes(call)))
+        }
         AdminCall::ListVolumes(_, to) => answer(desk, to, |cell| cell.list_volumes()),
-        AdminCall::DeleteVolumes(call, to) => answer(desk, to, |cell| cell.delete_volumes(&call.names)),
+        AdminCall::DeleteVolumes(call, to) => {
+            answer(desk, to, |cell| cell.check_stands_alone().and_then(|()| cell.delete_volumes(&call.names)))
+        }
         AdminCall::ThrottleNode(call, to) => desk.answer(to, |office| throttle(office, call)),
         AdminCall::DrainNode(call, to) => answer(desk, to, |cell| cell.drain_node(&call.name)),
         AdminCall::ForgetNode(call, to) => answer(desk, to, |cell| cell.forget_node(&call.name)),
         AdminCall::StartScrub(_, to) => answer(desk, to, Cell::start_scrub),
+    }
+}
+
+pub fn serve_directory(desk: &Desk, call: CellCall) {
+    match call {
+        CellCall::GetRoom(call, to) => answer(desk, to, |cell| cell.room_for_volumes(call)),
+        CellCall::TakeCensus(call, to) => answer(desk, to, |cell| cell.take_census(call.cell)),
+        CellCall::Amend(call, to) => answer(desk, to, |cell| cell.amend(call)),
     }
 }
 

@@ -33,6 +33,9 @@ pub fn serve(desk: &Desk, call: ControlCall) {
         ControlCall::ListNames(_, to) => {
             desk.answer(to, |office| office.confirmed(office.look(|cell| cell.volumes.names())));
         }
+        ControlCall::WantsGateway(_, to) => {
+            desk.answer(to, |office| ready(Ok(office.look(Cell::wants_gateway))))
+        }
         ControlCall::Claim(call, to) => desk.answer(to, |office| claim(office, call)),
         ControlCall::Release(call, to) => desk.answer(to, |office| {
             office.decide(|cell| cell.release(call));

@@ -16,6 +16,7 @@ use weir_host::Host;
 use weir_metastore::{Follower, Replica, Store};
 use weir_wire::admin::AdminCall;
 use weir_wire::control::{Answer, ControlCall, NotActive};
+use weir_wire::directory::CellCall;
 use weir_wire::rpc::{self, Call, Responder};
 
 use self::office::Office;
@@ -43,8 +44,9 @@ pub async fn run(host: Host, config: Config, store: Rc<dyn Store>) -> Result<Inf
     let desk = Rc::new(Desk { host: host.clone(), office: RefCell::new(None) });
     let serving = desk.clone();
     let _server = host.spawn_scoped(rpc::serve(host.clone(), listener, move |call, _payload| match call {
-        Either::<ControlCall, AdminCall>::Left(call) => control::serve(&serving, call),
-        Either::Right(call) => admin::serve(&serving, call),
+        Either::<ControlCall, Either<AdminCall, CellCall>>::Left(call) => control::serve(&serving, call),
+        Either::Right(Either::Left(call)) => admin::serve(&serving, call),
+        Either::Right(Either::Right(call)) => admin::serve_directory(&serving, call),
     }));
 
     let replica = Replica::new(&host, store, &config.advertise);

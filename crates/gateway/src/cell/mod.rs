@@ -1,28 +1,31 @@
 //! This gateway's standing in a cell: its lease, and what it has heard of the nodes and their space.
 
+mod atlas;
 mod meter;
 mod node;
 mod nodes;
 mod renewal;
 
-use std::cell;
+use std::cell::{self, RefCell};
 use std::time::Duration;
 
+pub use atlas::{Atlas, Found};
 pub use meter::Meter;
 pub use node::Node;
 pub use nodes::Nodes;
-pub use renewal::keep_lease;
-use weir_core::{SessionId, Stamp};
+use renewal::keep_lease;
+use weir_core::{Labels, SessionId, Stamp};
 use weir_host::{Host, Instant, Signal};
 use weir_wire::Controllers;
 use weir_wire::control::{Intake, Settings, Space};
-
-use crate::Config;
+use weir_wire::status::Counters;
 
 pub struct Cell {
     pub meter: Meter,
     pub controllers: Controllers,
     pub nodes: Nodes,
+    /// For the volumes of this cell.
+    pub counters: RefCell<Counters>,
     lease: cell::Cell<Option<Lease>>,
     /// Raised when the lease is renewed, and when a volume that depends on it closes.
     pub lease_changed: Signal,
@@ -38,15 +41,16 @@ struct Lease {
 }
 
 impl Cell {
-    pub fn new(host: &Host, config: &Config) -> Self {
+    pub fn new(host: &Host, controllers: &[String], here: Labels) -> Self {
         // No volume is claimed before the first renewal replaces these.
         let settings =
             Settings { encode_after: Duration::MAX, heat_half_life: Duration::MAX, max_extent_slots: 0 };
         let space = Space { intake: [Intake::Paused; 2], garbage_allowance: 1.0, pressed: false };
         Self {
             meter: Meter::new(host),
-            controllers: Controllers::new(host, &config.controllers),
-            nodes: Nodes::new(host, config.labels.clone()),
+            controllers: Controllers::new(host, controllers),
+            nodes: Nodes::new(host, here),
+            counters: RefCell::default(),
             lease: cell::Cell::new(None),
             lease_changed: Signal::default(),
             seen: cell::Cell::new(None),

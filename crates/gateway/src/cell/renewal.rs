@@ -6,7 +6,7 @@ use std::time::Duration;
 use weir_core::SessionId;
 use weir_wire::control::{Cursor, Join, LEASE, News, PULSE, Refusal, Renew, Renewal};
 
-use super::Lease;
+use super::{Cell, Lease};
 use crate::Gateway;
 
 /// Beyond the time for which a controller may hold a renewal.
@@ -15,34 +15,34 @@ const RETRY: Duration = Duration::from_millis(30);
 const RETRY_WHEN_REFUSED: Duration = Duration::from_secs(1);
 const MAX_WAITS_REPORTED: usize = 8;
 
-pub async fn keep_lease(gateway: Rc<Gateway>) {
-    let (cell, config) = (&gateway.cell, &gateway.shared.config);
+pub async fn keep_lease(gateway: Rc<Gateway>, cell: Rc<Cell>) {
+    let config = &gateway.shared.config;
     loop {
         let join = Join { name: config.name.clone(), address: config.advertised.clone(), seen: cell.seen() };
         match cell.controllers.call(&join).await {
             Ok(session) => {
-                renew_until_ended(&gateway, session).await;
-                tracing::warn!(%session, "the session has ended, and with it the ownership of every volume");
+                renew_until_ended(&gateway, &cell, session).await;
+                tracing::warn!(%session, "the session has ended, and with it the ownership of the cell's volumes");
                 cell.lease.set(None);
-                gateway.routes.all().iter().for_each(|route| route.depose());
+                gateway.routes.within(&cell).iter().for_each(|route| route.depose());
             }
             Err(refusal) => wait_after(&gateway, refusal).await,
         }
     }
 }
 
-async fn renew_until_ended(gateway: &Rc<Gateway>, session: SessionId) {
-    let (cell, host) = (&gateway.cell, &gateway.shared.host);
-    let counted_before = *gateway.shared.counters.borrow();
+async fn renew_until_ended(gateway: &Rc<Gateway>, cell: &Rc<Cell>, session: SessionId) {
+    let host = &gateway.shared.host;
+    let counted_before = *cell.counters.borrow();
     let timed_before = cell.meter.latencies();
     let (mut cursor, mut report_all) = (None::<Cursor>, true);
     loop {
-        let counters = gateway.shared.counters.borrow().since(counted_before);
+        let counters = cell.counters.borrow().since(counted_before);
         let latencies = Box::new(cell.meter.latencies().since(&timed_before));
         let (garbage, dying, waits) = Default::default();
         let mut renew =
             Renew { session, seen: cell.seen(), cursor, counters, latencies, garbage, dying, waits };
-        gateway.routes.owned().iter().for_each(|volume| volume.report(&mut renew, report_all));
+        gateway.routes.owned_within(cell).iter().for_each(|volume| volume.report(&mut renew, report_all));
         renew.waits.truncate(MAX_WAITS_REPORTED);
 
         // The controller's count starts when this arrives, which is later.
@@ -54,7 +54,7 @@ async fn renew_until_ended(gateway: &Rc<Gateway>, session: SessionId) {
                 cursor = Some(renewal.cursor);
                 cell.lease.set(Some(Lease { session, until: sent_at + LEASE }));
                 cell.lease_changed.raise();
-                take_in(gateway, renewal);
+                take_in(gateway, cell, renewal);
             }
             Ok(Err(Refusal::SessionEnded)) => return,
             Ok(Err(refusal)) => wait_after(gateway, refusal).await,
@@ -68,15 +68,15 @@ async fn wait_after(gateway: &Gateway, refusal: Refusal) {
     gateway.shared.host.sleep(RETRY_WHEN_REFUSED).await;
 }
 
-fn take_in(gateway: &Rc<Gateway>, renewal: Renewal) {
-    let (cell, routes, host) = (&gateway.cell, &gateway.routes, &gateway.shared.host);
+fn take_in(gateway: &Rc<Gateway>, cell: &Rc<Cell>, renewal: Renewal) {
+    let (routes, host) = (&gateway.routes, &gateway.shared.host);
     cell.seen.set(Some(renewal.stamp));
     cell.settings.set(renewal.settings);
     cell.hear_of(renewal.space);
     if let Some(views) = renewal.nodes {
         let fallen = cell.nodes.update(views);
         if !fallen.is_empty() {
-            host.spawn(crate::read::rewarm(routes.owned(), fallen));
+            host.spawn(crate::read::rewarm(routes.owned_within(cell), fallen));
         }
     }
     for news in renewal.news {
@@ -89,9 +89,11 @@ fn take_in(gateway: &Rc<Gateway>, renewal: Renewal) {
                     host.spawn(async move { volume.close_extent(extent.number).await });
                 }
             }
-            News::HandOver(id, epoch) => host.spawn(crate::front::hand_over(gateway.clone(), id, epoch)),
+            News::HandOver(id, epoch) => {
+                host.spawn(crate::front::hand_over(gateway.clone(), cell.clone(), id, epoch))
+            }
             News::Adopt(info) => {
-                let route = routes.to(gateway, info);
+                let route = routes.to(gateway, cell, info);
                 host.spawn(async move { route.adopt().await });
             }
             News::Deleted(id) => routes.remove(id),

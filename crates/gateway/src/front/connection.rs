@@ -7,16 +7,15 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use weir_core::Ticket;
 use weir_host::Inbox;
 use weir_host::net::{Listener, Stream};
 use weir_nbd::{Catalog, Command, Errno, Parsed, Session};
-use weir_wire::control::{ListNames, Lookup, VolumeInfo};
 use weir_wire::forward::Operation;
 
 use super::client::Client;
 use super::route::Route;
 use crate::Gateway;
+use crate::cell::Found;
 use crate::cell::Meter;
 use crate::volume::{IoError, Reply, Request};
 
@@ -39,30 +38,33 @@ pub async fn serve_clients(gateway: Rc<Gateway>, listener: Box<dyn Listener>) {
     }
 }
 
-impl Catalog for Gateway {
-    type Export = (VolumeInfo, Ticket);
+struct Exports<'a>(&'a Rc<Gateway>);
+
+impl Catalog for Exports<'_> {
+    type Export = Found;
 
     async fn names(&self) -> Vec<String> {
-        self.cell.controllers.call(&ListNames).await
+        self.0.atlas.names().await
     }
 
-    async fn find(&self, name: &str) -> Option<(Self::Export, u64)> {
-        let (info, ticket) = self.cell.controllers.call(&Lookup { name: name.into() }).await?;
-        let size_bytes = info.size_bytes;
-        Some(((info, ticket), size_bytes))
+    async fn find(&self, name: &str) -> Option<(Found, u64)> {
+        let found = self.0.atlas.find(self.0, name).await?;
+        let size_bytes = found.info.size_bytes;
+        Some((found, size_bytes))
     }
 }
 
 async fn serve_client(gateway: Rc<Gateway>, stream: Rc<dyn Stream>) {
     let host = &gateway.shared.host;
-    let handshake = Box::pin(host.timeout(HANDSHAKE_WITHIN, weir_nbd::negotiate(stream, &*gateway)));
-    let Session { export: (info, ticket), stream, inbox, dialect } = match handshake.await {
+    let exports = Exports(&gateway);
+    let handshake = Box::pin(host.timeout(HANDSHAKE_WITHIN, weir_nbd::negotiate(stream, &exports)));
+    let Session { export: Found { cell, info, ticket }, stream, inbox, dialect } = match handshake.await {
         Ok(Ok(session)) => session,
         Ok(Err(error)) => return tracing::debug!(%error, "a handshake ended without an export"),
         Err(_) => return tracing::info!("a client did not finish its handshake"),
     };
     let client = Rc::new(Client::new(stream, dialect, ticket));
-    let route = gateway.routes.to(&gateway, info);
+    let route = gateway.routes.to(&gateway, &cell, info);
     let writer = client.clone();
     host.spawn(async move {
         let _ = writer.outbox.pump(&*writer.stream).await;
@@ -120,7 +122,7 @@ async fn take_requests(
                 gateway.budget.take(bytes);
                 let (owner, route, client) = (gateway.clone(), route.clone(), client.clone());
                 gateway.shared.host.spawn(async move {
-                    answer(&route, &client, &owner.cell.meter, request).await;
+                    answer(&route, &client, &route.cell.meter, request).await;
                     client.budget.give_back(bytes);
                     owner.budget.give_back(bytes);
                 });

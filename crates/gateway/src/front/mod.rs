@@ -19,6 +19,7 @@ use weir_wire::control::{Release, VolumeInfo};
 use weir_wire::rpc::Link;
 
 use crate::Gateway;
+use crate::cell::Cell;
 use crate::volume::Volume;
 
 #[derive(Default)]
@@ -29,8 +30,12 @@ pub struct Routes {
 }
 
 impl Routes {
-    pub fn to(&self, gateway: &Rc<Gateway>, info: VolumeInfo) -> Rc<Route> {
-        self.routes.borrow_mut().entry(info.id).or_insert_with(|| Rc::new(Route::new(gateway, info))).clone()
+    pub fn to(&self, gateway: &Rc<Gateway>, cell: &Rc<Cell>, info: VolumeInfo) -> Rc<Route> {
+        self.routes
+            .borrow_mut()
+            .entry(info.id)
+            .or_insert_with(|| Rc::new(Route::new(gateway, cell.clone(), info)))
+            .clone()
     }
 
     fn get(&self, id: VolumeId) -> Option<Rc<Route>> {
@@ -43,6 +48,14 @@ impl Routes {
 
     pub fn owned(&self) -> Vec<Rc<Volume>> {
         self.routes.borrow().values().filter_map(|route| route.owned()).collect()
+    }
+
+    pub fn within(&self, cell: &Rc<Cell>) -> Vec<Rc<Route>> {
+        self.routes.borrow().values().filter(|route| Rc::ptr_eq(&route.cell, cell)).cloned().collect()
+    }
+
+    pub fn owned_within(&self, cell: &Rc<Cell>) -> Vec<Rc<Volume>> {
+        self.within(cell).iter().filter_map(|route| route.owned()).collect()
     }
 
     pub fn owner_of(&self, id: VolumeId) -> Option<Rc<Volume>> {
@@ -61,9 +74,9 @@ impl Routes {
     }
 }
 
-pub async fn hand_over(gateway: Rc<Gateway>, volume: VolumeId, epoch: Epoch) {
+pub async fn hand_over(gateway: Rc<Gateway>, cell: Rc<Cell>, volume: VolumeId, epoch: Epoch) {
     match gateway.routes.get(volume) {
         Some(route) => route.hand_over(epoch).await,
-        None => gateway.cell.controllers.call(&Release { volume, epoch }).await,
+        None => cell.controllers.call(&Release { volume, epoch }).await,
     }
 }

@@ -3,7 +3,7 @@
 //! A connection's first write is cleared with the controller, which moves the ownership here, or says that a
 //! newer connection has written elsewhere. Reads, and a shared volume's writes, go to whoever the owner is.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{self, RefCell};
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
@@ -16,6 +16,7 @@ use weir_wire::rpc::Link;
 use super::client::Client;
 use super::forwarding::{self, Undelivered};
 use crate::Gateway;
+use crate::cell::Cell;
 use crate::volume::{Caller, IoError, Reply, Request, Volume};
 
 /// After being told to wait, however many requests are waiting.
@@ -32,20 +33,22 @@ enum Owner {
 
 pub struct Route {
     gateway: Weak<Gateway>,
+    pub(super) cell: Rc<Cell>,
     info: VolumeInfo,
     owner: RefCell<Owner>,
     /// Held for each claim and release, so that we never give up an epoch that we are about to hear of.
     turn: tokio::sync::Mutex<()>,
-    ask_again_at: Cell<Instant>,
+    ask_again_at: cell::Cell<Instant>,
     clients: RefCell<Vec<Rc<Client>>>,
-    is_shut: Cell<bool>,
+    is_shut: cell::Cell<bool>,
 }
 
 impl Route {
-    pub fn new(gateway: &Rc<Gateway>, info: VolumeInfo) -> Self {
+    pub fn new(gateway: &Rc<Gateway>, cell: Rc<Cell>, info: VolumeInfo) -> Self {
         let (turn, ask_again_at, clients, is_shut) = Default::default();
         Self {
             gateway: Rc::downgrade(gateway),
+            cell,
             info,
             owner: RefCell::new(Owner::Unknown),
             turn,
@@ -100,7 +103,7 @@ impl Route {
                     match Box::pin(forwarding::forward(&link, self.info.id, epoch, request)).await {
                         Ok(outcome) => {
                             // The lease was checked elsewhere, so nothing here has noted the time.
-                            self.gateway()?.cell.meter.read_clock();
+                            self.cell.meter.read_clock();
                             return outcome;
                         }
                         // Sent again, it might be applied twice, with another client's write in between.
@@ -154,7 +157,7 @@ impl Route {
     /// Returns whether the controller has named an owner. The caller has the turn.
     async fn claim(&self, writer: Option<Ticket>) -> Result<bool, IoError> {
         let gateway = self.gateway()?;
-        let cell = &gateway.cell;
+        let cell = &self.cell;
         let session = cell.lease_changed.until_some(|| cell.leased_session()).await;
         let held = self.owned().map(|volume| volume.epoch);
         let claim = Claim { session, volume: self.info.id, held, writer, seen: cell.seen() };
@@ -198,7 +201,6 @@ impl Route {
     /// Gives up `epoch`, and any earlier one that we hold.
     pub async fn hand_over(&self, epoch: Epoch) {
         let _turn = self.turn.lock().await;
-        let Some(gateway) = self.gateway.upgrade() else { return };
         match self.owned() {
             Some(volume) if volume.epoch > epoch => return,
             Some(volume) => {
@@ -212,7 +214,7 @@ impl Route {
             }
             None => {}
         }
-        gateway.cell.controllers.call(&Release { volume: self.info.id, epoch }).await;
+        self.cell.controllers.call(&Release { volume: self.info.id, epoch }).await;
     }
 
     /// The gateway is stopping.

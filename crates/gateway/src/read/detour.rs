@@ -142,7 +142,7 @@ impl Volume {
             gathered => gathered?,
         };
         let decoded = weir_erasure::rebuild(stripe, &have, errand.index).map_err(|_| Failure::Damaged)?;
-        self.shared.counters.borrow_mut().decoded_reads += 1;
+        self.cell.counters.borrow_mut().decoded_reads += 1;
         if let Some((node, granule)) = stand_in {
             drop(node.call(&Warm { piece, at: span.start, heat: granule.heat }, decoded.clone()));
         }

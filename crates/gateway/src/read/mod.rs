@@ -63,7 +63,7 @@ impl Volume {
             self.shared.heat.borrow_mut().count_read(self.info.id, &blocks);
         }
         let parts = self.read_range(range.clone(), !is_sweep).await?;
-        let mut counters = self.shared.counters.borrow_mut();
+        let mut counters = self.cell.counters.borrow_mut();
         counters.client_reads += 1;
         counters.client_read_bytes += range.end - range.start;
         Ok(parts)

@@ -194,7 +194,7 @@ impl Round<'_> {
                 }
             }
         }
-        volume.shared.counters.borrow_mut().cleaned_bytes += (self.moves.len() * BLOCK_BYTES) as u64;
+        volume.cell.counters.borrow_mut().cleaned_bytes += (self.moves.len() * BLOCK_BYTES) as u64;
         Ok(())
     }
 }

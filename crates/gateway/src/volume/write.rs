@@ -29,7 +29,7 @@ impl Volume {
             let _locked = self.locks.lock(blocks, true).await;
             Box::pin(self.patch(range, data, Need::Overwrite, caller)).await?;
         }
-        let mut counters = self.shared.counters.borrow_mut();
+        let mut counters = self.cell.counters.borrow_mut();
         counters.client_writes += 1;
         counters.client_written_bytes += data.len() as u64;
         Ok(())

@@ -109,7 +109,7 @@ impl Cluster {
             nbd: vec![machine.nbd_address()],
             listen: machine.address(),
             advertised: machine.address(),
-            controllers: self.shape.controller_addresses(),
+            cluster: weir_gateway::Cluster::Controllers(self.shape.controller_addresses()),
             labels: on_machine(number),
             map_cache_bytes: self.shape.map_cache_bytes,
         };

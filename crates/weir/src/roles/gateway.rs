@@ -32,7 +32,7 @@ impl Gateway {
             listen: self.identity.listen,
             nbd: self.nbd,
             labels: self.membership.labels(),
-            controllers: self.membership.controllers,
+            cluster: weir_gateway::Cluster::Controllers(self.membership.controllers),
             map_cache_bytes: self.map_cache.0,
         };
         weir_gateway::run(host, config, signals::stop_request()?).await?;

@@ -24,9 +24,14 @@ pub trait Visitor {
 }
 
 /// Numbers a service's calls, gives each its reply type, and defines the enum that a server matches on.
+///
+/// Calls that another service has numbered can be listed after its own.
 #[macro_export]
 macro_rules! service {
-    ($(#[$doc:meta])* $service:ident { $($method:literal: $call:ident => $reply:ty,)* }) => {
+    (
+        $(#[$doc:meta])* $service:ident { $($method:literal: $call:ident => $reply:ty,)* }
+        $(and as a controller does { $($shared:ident,)* })?
+    ) => {
         $(impl $crate::rpc::Call for $call {
             const METHOD: u16 = $method;
             type Reply = $reply;
@@ -35,6 +40,7 @@ macro_rules! service {
         $(#[$doc])*
         pub enum $service {
             $($call($call, $crate::rpc::Responder<$call>),)*
+            $($($shared($shared, $crate::rpc::Responder<$shared>),)*)?
         }
 
         impl $service {
@@ -51,6 +57,9 @@ macro_rules! service {
             ) -> Result<Self, $crate::rpc::frame::FrameError> {
                 match method {
                     $($method => Ok(Self::$call($crate::rpc::frame::decode(message)?, replier.responder())),)*
+                    $($(<$shared as $crate::rpc::Call>::METHOD => {
+                        Ok(Self::$shared($crate::rpc::frame::decode(message)?, replier.responder()))
+                    })*)?
                     _ => Err($crate::rpc::frame::FrameError::UnknownMethod(method)),
                 }
             }

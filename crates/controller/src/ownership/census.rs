@@ -1,0 +1,53 @@
+//! A cell among several: volumes come and go only at the directory's word.
+//!
+//! The number of the next volume doubles as the directory's permit. It is durable, and never falls.
+
+use weir_core::{CellId, Policy};
+use weir_wire::directory::{Amend, Census, GetRoom, Permit, Room};
+
+use crate::cell::Cell;
+
+impl Cell {
+    /// Names are unique only if nobody goes round the directory.
+    pub fn check_stands_alone(&self) -> Result<(), String> {
+        match self.config.has_directory {
+            true => Err(format!("this is only cell {}: ask the cluster's directory", self.record.id)),
+            false => Ok(()),
+        }
+    }
+
+    fn check_answers_as(&self, cell: CellId) -> Result<(), String> {
+        if !self.config.has_directory || cell != self.record.id {
+            return Err(format!("{} was not started with --cell {cell}", self.config.name));
+        }
+        self.stale_store().map_or(Ok(()), Err)
+    }
+
+    pub fn room_for_volumes(&mut self, GetRoom { cell, copies }: GetRoom) -> Result<Room, String> {
+        self.check_answers_as(cell)?;
+        self.check_has_domains_for(Policy::new(copies, None).map_err(|error| error.to_string())?)?;
+        self.read_levels();
+        self.judge_room();
+        let records = self.volumes.all.values().map(|volume| &volume.record);
+        let unwritten = records.map(|record| record.info.size_bytes.saturating_sub(record.stored_bytes));
+        Ok(Room {
+            free_bytes: self.room.level(copies).writable_bytes(),
+            promised_bytes: unwritten.fold(0, u64::saturating_add),
+        })
+    }
+
+    pub fn take_census(&mut self, cell: CellId) -> Result<Census, String> {
+        self.check_answers_as(cell)?;
+        self.take_volume_numbers(1)?;
+        Ok(Census { permit: Permit(self.record.next_volume), names: self.volumes.names() })
+    }
+
+    pub fn amend(&mut self, Amend { permit, create, delete }: Amend) -> Result<(), String> {
+        if !self.config.has_directory || permit != Permit(self.record.next_volume) {
+            return Err("there has been another census".into());
+        }
+        self.take_volume_numbers(1)?;
+        self.delete_volumes(&delete)?;
+        create.into_iter().try_for_each(|call| self.create_volumes(call))
+    }
+}

@@ -1,0 +1,123 @@
+//! The directory of a cluster of several cells. It is asked only to create, delete or find a volume.
+//!
+//! One process is active and the others stand by, as controllers do. A volume is created or deleted once the
+//! directory has recorded that. Its cell is then brought into line, however often either of them crashes.
+//!
+//! - `ledger`: the records, and what each cell must do to match them. No I/O.
+//! - `spread`: which cell a new volume goes to. No I/O.
+//! - `envoy`: keeps one cell in line with the records.
+//! - `office`: one term, and the calls that it answers.
+
+mod envoy;
+mod ledger;
+mod office;
+mod spread;
+
+use std::cell::RefCell;
+use std::convert::Infallible;
+use std::io;
+use std::rc::Rc;
+
+pub use ledger::Unreadable;
+use weir_host::Host;
+use weir_metastore::{Replica, Store};
+use weir_wire::control::{Answer, NotActive};
+use weir_wire::directory::DirectoryCall;
+use weir_wire::rpc::{self, Call, Responder};
+
+use crate::ledger::Standby;
+use crate::office::Office;
+
+/// Beyond this many calls waiting, callers are sent away to try again.
+const MAX_CALLS_HELD: usize = 65_536;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub listen: String,
+    /// Where the directory's other processes reach this one.
+    pub advertise: String,
+    /// The controllers of each cell, in the order of the cells' numbers.
+    pub cells: Vec<Vec<String>>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    #[error("cannot listen on {address}: {source}")]
+    Listen { address: String, source: io::Error },
+    #[error("a directory needs 1 to {} cells, each with a controller", u16::MAX)]
+    NoCells,
+    #[error("the cluster has {recorded} cells, and this directory was told of {given}")]
+    CellsLeftOut { recorded: usize, given: usize },
+    #[error(transparent)]
+    Unreadable(#[from] Unreadable),
+}
+
+/// Stands by, leads when it should, and stands by again.
+pub async fn run(host: Host, config: Config, store: Rc<dyn Store>) -> Result<Infallible, StartError> {
+    if !(1..=u16::MAX.into()).contains(&config.cells.len()) || config.cells.iter().any(Vec::is_empty) {
+        return Err(StartError::NoCells);
+    }
+    let listener = host
+        .listen(&config.listen)
+        .map_err(|source| StartError::Listen { address: config.listen.clone(), source })?;
+    let desk = Rc::new(Desk { host: host.clone(), cells: config.cells, office: RefCell::new(None) });
+    let serving = desk.clone();
+    let _server = host.spawn_scoped(rpc::serve(host.clone(), listener, move |call, _| serving.take(call)));
+
+    let replica = Replica::new(&host, store, &config.advertise);
+    loop {
+        let mut standby = Standby::default();
+        let leadership = replica.campaign(&mut standby).await;
+        let ledger = standby.into_ledger()?;
+        let (recorded, given) = (ledger.cells(), desk.cells.len());
+        if recorded > given {
+            return Err(StartError::CellsLeftOut { recorded, given });
+        }
+        tracing::info!(term = %leadership.term(), "now the active directory");
+        let office = Office::take(&host, &desk.cells, ledger, leadership);
+        desk.office.replace(Some(office.clone()));
+        office.hold().await;
+        desk.office.replace(None);
+    }
+}
+
+/// Where calls arrive, whether or not this process is the active one.
+struct Desk {
+    host: Host,
+    cells: Vec<Vec<String>>,
+    office: RefCell<Option<Rc<Office>>>,
+}
+
+impl Desk {
+    fn take(&self, call: DirectoryCall) {
+        match call {
+            // This needs no store, so that a gateway can start while the directory has no leader.
+            DirectoryCall::ListCells(_, to) => to.reply(Ok(self.cells.clone())),
+            DirectoryCall::Ping(_, to) => self.answer(to, async |_| Ok(())),
+            DirectoryCall::FindCell(call, to) => {
+                self.answer(to, async move |office| office.read(|ledger| ledger.cell_of(&call.name)).await);
+            }
+            DirectoryCall::ListNames(_, to) => {
+                self.answer(to, async |office| office.read(|ledger| ledger.names()).await);
+            }
+            DirectoryCall::CreateVolumes(call, to) => {
+                self.answer(to, async move |office| office.create(&call).await);
+            }
+            DirectoryCall::DeleteVolumes(call, to) => {
+                self.answer(to, async move |office| office.delete(&call.names).await);
+            }
+        }
+    }
+
+    fn answer<C, T>(&self, responder: Responder<C>, work: impl AsyncFnOnce(&Office) -> Answer<T> + 'static)
+    where
+        C: Call<Reply = Answer<T>>,
+    {
+        // Every task that waits has one reference.
+        let office = self.office.borrow().clone().filter(|office| Rc::strong_count(office) < MAX_CALLS_HELD);
+        match office {
+            Some(office) => self.host.spawn(async move { responder.reply(work(&office).await) }),
+            None => responder.reply(Err(NotActive)),
+        }
+    }
+}

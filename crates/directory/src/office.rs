@@ -1,0 +1,130 @@
+//! One term as the active directory. No reply leaves before the store has confirmed that the term goes on.
+
+use std::cell::RefCell;
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::{join_all, select};
+use weir_core::CellId;
+use weir_host::{Host, Signal};
+use weir_metastore::Leadership;
+use weir_wire::admin::{CreateVolumes, Outcome};
+use weir_wire::control::{Answer, NotActive};
+use weir_wire::directory::Room;
+
+use crate::envoy::Envoy;
+use crate::ledger::Ledger;
+use crate::spread::spread;
+
+/// How long a call waits for cells. It outlasts a failover in one.
+const PATIENCE: Duration = Duration::from_secs(6);
+
+pub struct Office {
+    pub host: Host,
+    leadership: Leadership,
+    ledger: RefCell<Ledger>,
+    changed: Signal,
+    /// In the order of the cells' numbers.
+    envoys: Vec<Envoy>,
+}
+
+impl Office {
+    pub fn take(host: &Host, cells: &[Vec<String>], ledger: Ledger, leadership: Leadership) -> Rc<Self> {
+        let envoys = cells.iter().zip(0..).map(|(cell, id)| Envoy::new(host, CellId(id), cell)).collect();
+        let (ledger, changed) = (RefCell::new(ledger), Signal::default());
+        Rc::new(Self { host: host.clone(), leadership, ledger, changed, envoys })
+    }
+
+    /// Until the term ends.
+    pub async fn hold(&self) {
+        let envoys = join_all(self.envoys.iter().map(|envoy| envoy.serve(self)));
+        select(pin!(self.leadership.deposed()), envoys).await;
+    }
+
+    pub async fn read<T>(&self, look: impl FnOnce(&Ledger) -> T) -> Answer<T> {
+        let seen = look(&self.ledger.borrow());
+        self.confirmed(seen).await
+    }
+
+    /// All that `step` changes is committed together.
+    pub async fn change<T>(&self, step: impl FnOnce(&mut Ledger) -> T) -> Answer<T> {
+        let result = step(&mut self.ledger.borrow_mut());
+        for (key, value) in self.ledger.borrow_mut().changes.drain(..) {
+            self.leadership.write(key.as_bytes(), value.as_deref());
+        }
+        self.changed.raise();
+        self.confirmed(result).await
+    }
+
+    async fn confirmed<T>(&self, reply: T) -> Answer<T> {
+        self.leadership.confirm().await.map(|()| reply).map_err(|_| NotActive)
+    }
+
+    pub async fn create(&self, call: &CreateVolumes) -> Outcome<()> {
+        if let Err(malformed) = call.check() {
+            return Ok(Err(malformed));
+        }
+        let rooms = self.survey(call.policy.copies()).await;
+        let record = |ledger: &mut Ledger| {
+            if !ledger.has_recorded(call)? {
+                let mut rooms = rooms?;
+                for (cell, room) in &mut rooms {
+                    room.promised_bytes = room.promised_bytes.saturating_add(ledger.coming_bytes(*cell));
+                }
+                ledger.create(call, &spread(rooms, call.names.len(), call.size_bytes));
+            }
+            Ok(())
+        };
+        match self.change(record).await? {
+            Ok(()) => self.see_through(&call.names, "created").await,
+            refused => Ok(refused),
+        }
+    }
+
+    pub async fn delete(&self, names: &[String]) -> Outcome<()> {
+        match self.change(|ledger| ledger.delete(names)).await? {
+            Ok(()) => self.see_through(names, "deleted").await,
+            refused => Ok(refused),
+        }
+    }
+
+    /// The cells that can take new volumes just now: at least one.
+    async fn survey(&self, copies: u8) -> Result<Vec<(CellId, Room)>, String> {
+        let stranger = || self.envoys.iter().find(|envoy| !self.ledger.borrow().is_enrolled(envoy.cell));
+        let _ = self.host.timeout(PATIENCE, self.changed.until(|| stranger().is_none())).await;
+        if let Some(envoy) = stranger() {
+            return Err(format!(
+                "the directory has yet to learn which names are taken in {}",
+                envoy.excuse()
+            ));
+        }
+        let (mut rooms, mut excuses) = (Vec::new(), Vec::new());
+        let answers = join_all(self.envoys.iter().map(|envoy| envoy.room(copies))).await;
+        for (envoy, answer) in self.envoys.iter().zip(answers) {
+            match answer {
+                Ok(room) => rooms.push((envoy.cell, room)),
+                Err(why) => excuses.push(format!("in cell {}, {why}", envoy.cell)),
+            }
+        }
+        match excuses.first() {
+            Some(excuse) if rooms.is_empty() => Err(format!("no cell can take a volume: {excuse}")),
+            _ => Ok(rooms),
+        }
+    }
+
+    /// Waits for the cells to do what has been recorded.
+    async fn see_through(&self, names: &[String], deed: &str) -> Outcome<()> {
+        let lagging = || {
+            let cells = self.ledger.borrow().lagging(names);
+            self.envoys.iter().filter(move |envoy| cells.contains(&envoy.cell))
+        };
+        lagging().for_each(Envoy::stir);
+        let done = self.changed.until(|| lagging().next().is_none());
+        let _ = self.host.timeout(PATIENCE, select(pin!(done), pin!(self.leadership.deposed()))).await;
+        let excuse = |envoy: &Envoy| {
+            format!("recorded, but some will be {deed} only when their cell is back ({})", envoy.excuse())
+        };
+        self.confirmed(lagging().next().map(excuse).map_or(Ok(()), Err)).await
+    }
+}

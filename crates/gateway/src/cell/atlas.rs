@@ -1,0 +1,172 @@
+//! The cells of the cluster, and which of them a volume is in.
+//!
+//! A cell is joined when one of its volumes is first asked for. Besides, a gateway joins one cell at the start
+//! so that status shows it, and any that is short of gateways, since only they can adopt ownerless volumes.
+//!
+//! The directory only saves asking around. Names are unique, so any cell that has the name is the right one.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::future::{Either, join_all, select};
+use futures::stream::FuturesUnordered;
+use weir_core::{CellId, Ticket, checksum};
+use weir_host::{Host, Task};
+use weir_wire::Controllers;
+use weir_wire::admin::ListCells;
+use weir_wire::control::{ListNames, Lookup, VolumeInfo, WantsGateway};
+use weir_wire::directory::FindCell;
+
+use super::{Cell, keep_lease};
+use crate::{Cluster, Gateway};
+
+/// A directory that has not answered by then may be down, and the cells are asked as well.
+const DIRECTORY_WITHIN: Duration = Duration::from_millis(500);
+const VISIT_EVERY: Duration = Duration::from_secs(1);
+const MAX_REMEMBERED: usize = 65_536;
+
+pub struct Atlas {
+    host: Host,
+    directory: Option<Controllers>,
+    /// Each cell's controllers. Empty until the directory has told us.
+    addresses: RefCell<Vec<Vec<String>>>,
+    joined: RefCell<BTreeMap<CellId, (Rc<Cell>, Task)>>,
+    /// Where each name was last found.
+    remembered: RefCell<BTreeMap<String, CellId>>,
+}
+
+pub struct Found {
+    pub cell: Rc<Cell>,
+    pub info: VolumeInfo,
+    pub ticket: Ticket,
+}
+
+impl Atlas {
+    pub fn new(host: &Host, cluster: &Cluster) -> Self {
+        let (directory, addresses) = match cluster {
+            Cluster::Controllers(controllers) => (None, vec![controllers.clone()]),
+            Cluster::Directory(directory) => (Some(Controllers::new(host, directory)), Vec::new()),
+        };
+        let (joined, remembered) = Default::default();
+        Self { host: host.clone(), directory, addresses: addresses.into(), joined, remembered }
+    }
+
+    pub fn joined(&self) -> Vec<Rc<Cell>> {
+        self.joined.borrow().values().map(|(cell, _)| cell.clone()).collect()
+    }
+
+    /// Ends every lease's renewal.
+    pub fn leave(&self) {
+        self.addresses.take();
+        self.joined.take();
+    }
+
+    fn join(&self, gateway: &Rc<Gateway>, id: CellId) -> Option<Rc<Cell>> {
+        let addresses = self.addresses.borrow();
+        let controllers = addresses.get(usize::from(id.0))?;
+        let join = || {
+            let cell = Rc::new(Cell::new(&self.host, controllers, gateway.shared.config.labels.clone()));
+            (cell.clone(), self.host.spawn_scoped(keep_lease(gateway.clone(), cell)))
+        };
+        Some(self.joined.borrow_mut().entry(id).or_insert_with(join).0.clone())
+    }
+
+    /// Connections that last only as long as they are held.
+    fn approach(&self) -> Vec<(CellId, Controllers)> {
+        let each =
+            |(addresses, id): (&Vec<String>, u16)| (CellId(id), Controllers::new(&self.host, addresses));
+        self.addresses.borrow().iter().zip(0..=u16::MAX).map(each).collect()
+    }
+
+    /// Returns once there are at least `cells`.
+    async fn learn_of(&self, cells: usize) {
+        while let Some(directory) = self.directory.as_ref().filter(|_| self.addresses.borrow().len() < cells)
+        {
+            let listed = directory.call(&ListCells).await;
+            if listed.len() >= cells.max(self.addresses.borrow().len()) && !listed.iter().any(Vec::is_empty) {
+                self.addresses.replace(listed);
+            } else {
+                tracing::warn!(
+                    cells = listed.len(),
+                    "the directory lists too few cells: is it a controller?"
+                );
+                self.host.sleep(VISIT_EVERY).await;
+            }
+        }
+    }
+
+    /// Joins the cells that no client has led us to, as far as they need us.
+    pub async fn roam(&self, gateway: &Rc<Gateway>) {
+        self.learn_of(1).await;
+        let home = checksum(gateway.shared.config.name.as_bytes()) as usize % self.addresses.borrow().len();
+        self.join(gateway, CellId(home as u16));
+        while self.directory.is_some() {
+            // Each gateway starts elsewhere, so that between them they come by every cell often.
+            let mut round = self.approach();
+            round.rotate_left(home);
+            for (id, controllers) in round {
+                self.host.sleep(VISIT_EVERY).await;
+                let is_joined = self.joined.borrow().contains_key(&id);
+                if !is_joined && matches!(controllers.try_each(&WantsGateway, VISIT_EVERY).await, Ok(true)) {
+                    self.join(gateway, id);
+                }
+            }
+        }
+    }
+
+    pub async fn names(&self) -> Vec<String> {
+        match &self.directory {
+            Some(directory) => directory.call(&ListNames).await,
+            None => join_all(self.approach().iter().map(|(_, cell)| cell.call(&ListNames))).await.concat(),
+        }
+    }
+
+    /// Waits for as long as the volume's cell is down, or while nobody can say that there is no such volume.
+    pub async fn find(&self, gateway: &Rc<Gateway>, name: &str) -> Option<Found> {
+        let look_in = async |id| {
+            let cell = self.join(gateway, id)?;
+            let (info, ticket) = cell.controllers.call(&Lookup { name: name.into() }).await?;
+            Some(Found { cell, info, ticket })
+        };
+        let Some(directory) = &self.directory else { return look_in(CellId(0)).await };
+        let remembered = self.remembered.borrow().get(name).copied();
+        // A cell that is down may have lost the name since, to another that is up.
+        if let Some(id) = remembered
+            && let Ok(Some(found)) = self.host.timeout(DIRECTORY_WITHIN, look_in(id)).await
+        {
+            return Some(found);
+        }
+        let find = FindCell { name: name.into() };
+        let id = match select(pin!(directory.call(&find)), pin!(self.ask_around(name))).await {
+            Either::Left((id, _)) => id?,
+            Either::Right((id, _)) => id,
+        };
+        self.learn_of(usize::from(id.0) + 1).await;
+        if self.remembered.borrow().len() >= MAX_REMEMBERED {
+            self.remembered.take();
+        }
+        self.remembered.borrow_mut().insert(name.into(), id);
+        look_in(id).await
+    }
+
+    /// Returns only with a cell that has the name.
+    async fn ask_around(&self, name: &str) -> CellId {
+        let lookup = Lookup { name: name.into() };
+        let ask = async |(id, cell): (CellId, Controllers)| {
+            cell.try_each(&lookup, DIRECTORY_WITHIN).await.ok().flatten().map(|_| id)
+        };
+        loop {
+            self.host.sleep(DIRECTORY_WITHIN).await;
+            let mut answers: FuturesUnordered<_> = self.approach().into_iter().map(&ask).collect();
+            while let Some(answer) = answers.next().await {
+                if let Some(id) = answer {
+                    return id;
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,66 @@
+//! What the directory of a cluster of several cells answers, and what it asks of each cell's controller.
+
+use serde::{Deserialize, Serialize};
+use weir_core::CellId;
+
+use crate::admin::{CreateVolumes, DeleteVolumes, ListCells, Outcome};
+use crate::control::{Answer, ListNames, Ping};
+
+crate::service! {
+    DirectoryCall {
+        500: FindCell => Answer<Option<CellId>>,
+    }
+    and as a controller does { Ping, ListCells, ListNames, CreateVolumes, DeleteVolumes, }
+}
+
+crate::service! {
+    CellCall {
+        510: GetRoom => Outcome<Room>,
+        511: TakeCensus => Outcome<Census>,
+        512: Amend => Outcome<()>,
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindCell {
+    pub name: String,
+}
+
+/// Refused if the cell could not take a volume with that many copies.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct GetRoom {
+    pub cell: CellId,
+    pub copies: u8,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Room {
+    /// New user data that will really be accepted.
+    pub free_bytes: u64,
+    /// What the cell's volumes may yet take of that: their sizes, less what they hold.
+    pub promised_bytes: u64,
+}
+
+/// Lists the cell's volumes, and makes sure that no [`Amend`] which is still on its way can change the list.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct TakeCensus {
+    pub cell: CellId,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Census {
+    pub permit: Permit,
+    pub names: Vec<String>,
+}
+
+/// Good for one [`Amend`], until the next census.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Permit(pub u32);
+
+/// If it is refused, a part of it may have been done all the same.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Amend {
+    pub permit: Permit,
+    pub create: Vec<CreateVolumes>,
+    pub delete: Vec<String>,
+}
