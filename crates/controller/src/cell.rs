@@ -136,6 +136,7 @@ impl Cell {
         self.offer_ownerless_volumes();
         self.watch_repairs();
         self.watch_room();
+        self.watch_for_stranded_room();
         self.dispatch();
     }
 

@@ -53,6 +53,10 @@ impl Level {
         self.upkeep_bytes / 4
     }
 
+    fn is_exhausted(&self, now: Instant) -> bool {
+        self.exhausted_since.is_some_and(|since| now - since >= EXHAUSTED_AFTER)
+    }
+
     /// New user data that will be accepted.
     pub fn writable_bytes(&self) -> u64 {
         let slots = self.free_bytes.saturating_sub(self.growth_bytes) / SLOT_BYTES as u64;
@@ -245,12 +249,16 @@ impl Cell {
         }
     }
 
+    /// Whether the last reserve has been gone for a while, for some policy that a volume has.
+    pub fn is_exhausted(&self) -> bool {
+        self.volumes.copies_in_use().any(|copies| self.room.level(copies).is_exhausted(self.now))
+    }
+
     /// For upkeep. Once headroom is broken, refusing it would only keep it broken.
     pub fn placement_mode(&self, policy: Policy) -> Mode {
-        let exhausted_since = self.room.level(policy.copies()).exhausted_since;
         let is_broken = self.room.deficit_bytes > 0
             || self.room.domains <= policy.copies().into()
-            || exhausted_since.is_some_and(|since| self.now - since >= EXHAUSTED_AFTER);
+            || self.room.level(policy.copies()).is_exhausted(self.now);
         if is_broken { Mode::RoomOnly } else { Mode::KeepHeadroom }
     }
 }

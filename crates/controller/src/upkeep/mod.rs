@@ -6,6 +6,7 @@
 mod bound;
 mod encoding;
 mod jobs;
+mod relief;
 mod repair;
 mod scrub;
 mod wounds;

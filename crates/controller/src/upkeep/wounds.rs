@@ -37,6 +37,8 @@ pub struct Wound {
     pub not_before: Instant,
     /// A target on which it has failed too often, for the next plan to avoid.
     pub shunned: Option<NodeId>,
+    /// Its one move is only to relieve a full node, and is given up at the first trouble.
+    pub(super) is_relief: bool,
 }
 
 #[derive(Default)]
@@ -57,6 +59,7 @@ pub struct Repairs {
     /// Until when only extents with no redundancy left are repaired.
     pub damped_until: Option<Instant>,
     pub(super) next_review: Instant,
+    pub(super) is_relieving: bool,
 }
 
 impl Cell {
@@ -98,7 +101,17 @@ impl Cell {
         let (scheme, pieces) = (extent.layout.scheme(), extent.layout.pieces());
         let good = self.good_pieces(extent);
         let moving = pieces.iter().filter(|&&piece| self.must_move(piece)).count();
-        if good == pieces.len() && moving == 0 {
+        let is_sound = good == pieces.len() && moving == 0;
+        if let Some(wound) = self.repairs.wounds.get_mut(&id).filter(|wound| wound.is_relief) {
+            let can_take =
+                |planned: &Move| self.nodes[planned.to].is_up() && !self.nodes[planned.to].is_leaving();
+            wound.is_relief = is_sound && wound.moves.first().is_some_and(can_take);
+            if wound.is_relief {
+                wound.spare = (good - scheme.data_pieces()) as i8;
+                return self.queue_repair(id);
+            }
+        }
+        if is_sound {
             if self.close_wound(id) {
                 self.resume_encoding(id);
             }

@@ -125,6 +125,9 @@ impl Cluster {
                 info.name, info.policy
             );
         }
+        for extent in self.try_ask(&ListExtents { after: None }).unwrap_or_default() {
+            tracing::info!(?extent);
+        }
         text
     }
 }

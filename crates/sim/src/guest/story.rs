@@ -48,7 +48,12 @@ fn requests(blocks: Range<u32>) -> impl Iterator<Item = Range<u32>> {
 impl Guest<'_> {
     #[track_caller]
     pub fn write(&self, blocks: Range<u32>) {
-        assert_eq!(self.try_write(blocks.clone()), Outcome::Done, "a write of blocks {blocks:?}");
+        assert_eq!(
+            self.try_write(blocks.clone()),
+            Outcome::Done,
+            "a write of blocks {blocks:?}\n{}",
+            self.cluster.describe()
+        );
     }
 
     /// Stops at the first request that is not done.

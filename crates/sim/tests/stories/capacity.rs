@@ -121,3 +121,17 @@ fn garbage_that_is_spread_too_thin_for_one_extent_to_pay_for_a_checkpoint_is_sti
     let guest = cluster.attach(&volume, 0);
     (0..blocks).map(|turn| turn * 97 % blocks).for_each(|block| guest.write(block..block + 1));
 }
+
+#[test]
+fn survivors_that_a_repair_has_filled_are_relieved_when_the_lost_nodes_return_empty() {
+    let (cluster, volume, blocks) = filled(small(&[4; 5]), copies(3));
+    (0..2).for_each(|node| cluster.destroy(node));
+    cluster.world.run_for(60 * SECOND);
+    cluster.heal();
+    cluster.settle();
+
+    let guest = cluster.attach(&volume, 0);
+    cluster.wait_until("overwrites to be taken", || guest.try_write(0..16) == Outcome::Done);
+    cluster.check_headroom();
+    guest.verify(0..blocks);
+}
