@@ -209,6 +209,20 @@ impl Cell {
         self.volumes.garbage_bytes + self.room.unsettled_bytes + self.encoding.building_bytes
     }
 
+    /// Room that is about to return to nodes that have plenty. It is the other nodes that set the level.
+    fn unsettled_where_ample(&self) -> u64 {
+        let free_bytes =
+            |id| self.nodes[id].record.profile.usable_bytes.saturating_sub(self.ledger.used_bytes(id));
+        let mut frees: Vec<u64> = self.nodes.ids().map(free_bytes).collect();
+        let middle = frees.len() / 2;
+        let ample_bytes = 2 * *frees.select_nth_unstable(middle).1;
+        self.nodes
+            .iter()
+            .filter(|&(id, _)| free_bytes(id) > ample_bytes)
+            .map(|(_, node)| node.unsettled.bytes)
+            .sum()
+    }
+
     fn judge_level(&self, copies: u8) -> Level {
         let mut level = *self.room.level(copies);
         let (now, deficit_bytes) = (self.now, self.room.deficit_bytes);
@@ -221,7 +235,8 @@ impl Cell {
         let has_domains = self.room.domains > copies.into();
         // If nothing could lift us out of the upkeep reserve, overwrites would wait for ever.
         if has_domains && deficit_bytes == 0 && with(hoped_for_bytes) > level.upkeep_bytes {
-            let may_grow = with(returning_bytes) > level.growth_bytes;
+            let may_grow = level.free_bytes > level.growth_bytes
+                || with(returning_bytes - self.unsettled_where_ample()) > level.growth_bytes;
             level.intake = if may_grow { Intake::Everything } else { Intake::Overwrites };
             level.shortage = None;
             return level;

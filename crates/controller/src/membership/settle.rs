@@ -36,6 +36,8 @@ pub struct Unsettled {
     doomed: FxHashMap<PieceId, u64>,
     /// Those of them that nobody is reading or writing any more.
     deletable: BTreeSet<PieceId>,
+    /// The room that all of this will give back.
+    pub bytes: u64,
     under_way: bool,
     not_before: Instant,
     paced_until: Instant,
@@ -131,12 +133,14 @@ impl Cell {
 
     fn hold(&mut self, id: NodeId, bytes: u64) {
         self.ledger.add_loose(id, bytes);
+        self.nodes[id].unsettled.bytes += bytes;
         self.room.unsettled_bytes += bytes;
         self.room.drift(bytes);
     }
 
     fn give_back(&mut self, id: NodeId, bytes: u64) {
         self.ledger.remove_loose(id, bytes);
+        self.nodes[id].unsettled.bytes -= bytes;
         self.room.unsettled_bytes -= bytes;
         self.room.drift(bytes);
     }

@@ -135,3 +135,19 @@ fn survivors_that_a_repair_has_filled_are_relieved_when_the_lost_nodes_return_em
     cluster.check_headroom();
     guest.verify(0..blocks);
 }
+
+#[test]
+fn copies_that_await_deletion_on_large_nodes_are_not_taken_for_room_to_grow() {
+    for seed in 0..10 {
+        let cluster = Cluster::new(
+            seed,
+            Shape { throttle: false, max_extent_slots: 16, ..small(&[24, 6, 2, 2, 2, 2]) },
+        );
+        let volume =
+            cluster.create_volume("disk", PLENTY_OF_BLOCKS, Policy::with_usual_stripe(2).unwrap(), false);
+        let guest = cluster.attach(&volume, 0);
+        let blocks = guest.fill(PLENTY_OF_BLOCKS);
+        (0..400).map(|turn| turn * 97 % blocks).for_each(|block| guest.write(block..block + 1));
+        cluster.check_headroom();
+    }
+}
