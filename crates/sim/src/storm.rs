@@ -13,6 +13,7 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use weir_wire::admin::{ListExtents, StartScrub, ThrottleNode};
+use weir_wire::control::{LEASE, LEASE_MARGIN};
 use weir_world::{DiskFaults, DiskImage};
 
 use crate::chance::Chance;
@@ -30,6 +31,8 @@ pub enum Fault {
     Isolation,
     Partition,
     OneWayPartition,
+    /// A gateway still reaches the nodes, but no controller until its lease is over, and its clients move.
+    LeaseLapse,
     /// Between a gateway and the clients.
     ClientPartition,
     ConnectionReset,
@@ -49,10 +52,11 @@ pub enum Fault {
 }
 
 impl Fault {
-    pub const ALL: [Fault; 20] = {
+    pub const ALL: [Fault; 21] = {
         use Fault::*;
         [
             Crash,
+            LeaseLapse,
             Stop,
             Scrub,
             Limp,
@@ -203,6 +207,15 @@ impl<'a> Storm<'a> {
             }
             Fault::OneWayPartition => {
                 world.partition_one_way(&name, &other);
+                Remedy::HealNetwork
+            }
+            Fault::LeaseLapse => {
+                let gateway = Machine::Gateway(self.rng.random_range(0..shape.gateways));
+                (0..shape.controllers)
+                    .for_each(|number| self.cluster.partition(gateway, Machine::Controller(number)));
+                self.workloads.iter().for_each(Workload::migrate);
+                self.pass(LEASE + LEASE_MARGIN);
+                self.stir();
                 Remedy::HealNetwork
             }
             Fault::ClientPartition => {

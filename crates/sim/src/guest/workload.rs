@@ -73,6 +73,7 @@ struct Vm {
     /// Where it writes, unless the volume is shared.
     home: Cell<usize>,
     bursts_asked: Cell<u64>,
+    moves_asked: Cell<u64>,
     asked: Signal,
 }
 
@@ -86,11 +87,18 @@ impl Workload {
             gateways,
             home: Cell::new(host.rng().random_range(0..gateways)),
             bursts_asked: Cell::new(0),
+            moves_asked: Cell::new(0),
             asked: Signal::default(),
         });
         let connections =
             (0..writers + readers).map(|place| host.spawn_scoped(vm.clone().run(place < writers)));
         Self { _connections: connections.collect(), vm }
+    }
+
+    /// Has each connection replaced, after one more burst.
+    pub fn migrate(&self) {
+        self.vm.moves_asked.set(self.vm.moves_asked.get() + 1);
+        self.burst();
     }
 
     pub fn burst(&self) {
@@ -102,21 +110,35 @@ impl Workload {
 impl Vm {
     async fn run(self: Rc<Self>, writes: bool) {
         let mut rng = self.host.rng();
+        let mut left_behind = None;
         let stays_home = writes && !self.volume.shared;
         loop {
             let gateway = if stays_home { self.home.get() } else { rng.random_range(0..self.gateways) };
             let opening = Connection::open(&self.host, &self.volume, gateway);
             if let Ok(Some(connection)) = self.host.timeout(self.habits.patience, opening).await {
-                while self.burst(&connection, writes, &mut rng).await
-                    && !rng.random_bool(self.habits.migration_rate)
-                {
+                let moves_asked = self.moves_asked.get();
+                while self.burst(&connection, writes, &mut rng).await {
+                    if self.moves_asked.get() > moves_asked || rng.random_bool(self.habits.migration_rate) {
+                        let lingers = self.clone().linger(connection, writes && rng.random_bool(0.2));
+                        left_behind = rng.random_bool(0.7).then(|| self.host.spawn_scoped(lingers));
+                        break;
+                    }
                     self.rest(&mut rng).await;
                 }
             }
             if stays_home && self.home.get() == gateway {
                 self.home.set(rng.random_range(0..self.gateways));
             }
+            left_behind.take_if(|_| rng.random_bool(0.1));
             self.host.sleep(rng.duration_up_to(Duration::from_secs(1))).await;
+        }
+    }
+
+    /// The source of a migration, which has not been shut down.
+    async fn linger(self: Rc<Self>, connection: Connection, writes: bool) {
+        let mut rng = self.host.rng();
+        while self.burst(&connection, writes, &mut rng).await {
+            self.rest(&mut rng).await;
         }
     }
 
