@@ -264,9 +264,10 @@ impl Cell {
         }
     }
 
-    /// Whether the last reserve has been gone for a while, for some policy that a volume has.
-    pub fn is_exhausted(&self) -> bool {
-        self.volumes.copies_in_use().any(|copies| self.room.level(copies).is_exhausted(self.now))
+    /// Whether, for some policy that a volume has, all writes are refused or the last reserve is long gone.
+    pub fn is_stuck(&self) -> bool {
+        let mut levels = self.volumes.copies_in_use().map(|copies| self.room.level(copies));
+        levels.any(|level| level.intake == Intake::Nothing || level.is_exhausted(self.now))
     }
 
     /// For upkeep. Once headroom is broken, refusing it would only keep it broken.

@@ -21,12 +21,12 @@ const MAX_TRIALS_PER_TICK: usize = 16;
 const MAX_PIECES_PER_NODE: usize = 32;
 
 impl Cell {
-    /// Starts once upkeep has run out of room, and goes on while room is tight and moves are to be had.
+    /// Starts once the cell is stuck, and goes on while room is tight and moves are to be had.
     pub fn watch_for_stranded_room(&mut self) {
         if !self.repairs.wounds.is_empty() || !self.may_change_disks() {
             return;
         }
-        let is_due = self.is_exhausted() || (self.repairs.is_relieving && self.room.is_tight());
+        let is_due = self.is_stuck() || (self.repairs.is_relieving && self.room.is_tight());
         let trials = if is_due { self.moves_to_try() } else { Vec::new() };
         let found = trials.into_iter().find(|&(id, planned)| self.does_no_harm(id, planned));
         self.repairs.is_relieving = found.is_some();
