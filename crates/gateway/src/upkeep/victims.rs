@@ -148,15 +148,20 @@ fn is_worth_a_round(victims: &[Candidate]) -> bool {
     victims.iter().map(Candidate::dead_slots).sum::<f64>() >= FLOOR_SLOTS / 2.0
 }
 
-/// Cuts a round's victims into runs whose survivors fit in one extent.
-pub fn by_output(victims: &[Candidate], most_slots: u32) -> impl Iterator<Item = &[Candidate]> {
-    let mut slots = 0;
-    victims.chunk_by(move |last, next| {
-        slots += last.live_slots();
-        let fits = slots + next.live_slots() <= most_slots;
-        slots = if fits { slots } else { 0 };
-        fits
-    })
+/// Cuts a round's victims into runs whose survivors fill one extent each, since the padding of a stripe that
+/// falls short is room that no cleaning gets back. A victim that overflows one run also begins the next.
+pub fn by_output(victims: &[Candidate], most_slots: u32) -> Vec<&[Candidate]> {
+    let (mut runs, mut first, mut slots) = (Vec::new(), 0, 0);
+    for (last, victim) in victims.iter().enumerate() {
+        slots += victim.live_slots();
+        while slots >= most_slots.max(1) {
+            runs.push(&victims[first..=last]);
+            slots -= most_slots.max(1);
+            first = if slots == 0 { last + 1 } else { last };
+        }
+    }
+    runs.extend(Some(&victims[first..]).filter(|rest| !rest.is_empty()));
+    runs
 }
 
 #[cfg(test)]
