@@ -2,10 +2,11 @@
 
 use std::cell::Cell;
 use std::rc::Rc;
+use std::time::Duration;
 
 use weir_core::{Epoch, Ticket};
 use weir_host::net::Stream;
-use weir_host::{Outbox, Signal};
+use weir_host::{Host, Outbox, Signal};
 use weir_nbd::Dialect;
 
 use super::Budget;
@@ -13,6 +14,10 @@ use crate::volume::Caller;
 
 /// More than the socket buffers at both ends can hold.
 const SOCKET_BUFFER_BYTES: u64 = 16 << 20;
+/// No more requests are taken from a client that has left this much of its replies unread.
+pub const MAX_UNREAD_BYTES: usize = 8 << 20;
+/// How long a new connection waits for an older one whose client is not reading its replies.
+const PATIENCE_WITH_THE_DEAF: Duration = Duration::from_secs(2);
 
 pub struct Client {
     pub stream: Rc<dyn Stream>,
@@ -27,12 +32,26 @@ pub struct Client {
     /// Set while requests may be lying unread because we held back, with the bytes read since.
     backlog: Cell<Option<u64>>,
     caught_up: Signal,
+    /// A newer connection has stopped waiting for the backlog, so no write in it may land.
+    pub is_overtaken: Cell<bool>,
 }
 
 impl Client {
     pub fn new(stream: Rc<dyn Stream>, dialect: Dialect, ticket: Ticket) -> Self {
-        let (outbox, budget, writes_under, is_departing, backlog, caught_up) = Default::default();
-        Self { stream, outbox, dialect, budget, ticket, writes_under, is_departing, backlog, caught_up }
+        let (outbox, budget, writes_under, is_departing, backlog, caught_up, is_overtaken) =
+            Default::default();
+        Self {
+            stream,
+            outbox,
+            dialect,
+            budget,
+            ticket,
+            writes_under,
+            is_departing,
+            backlog,
+            caught_up,
+            is_overtaken,
+        }
     }
 
     /// Ends the connection. Nothing that it has queued is applied or answered.
@@ -54,6 +73,7 @@ impl Client {
 
     pub fn note_nothing_to_read(&self) {
         self.backlog.set(None);
+        self.is_overtaken.set(false);
         self.caught_up.raise();
     }
 
@@ -61,10 +81,18 @@ impl Client {
     ///
     /// A client that gives up on a connection which we were not reading leaves its hang-up stuck behind its
     /// writes. They must get their place in the log before any from the connection that replaces it.
-    pub async fn backlog_taken_in(&self) {
+    ///
+    /// A client that does not read its replies could keep this waiting for ever, so it is overtaken instead.
+    pub async fn backlog_taken_in(&self, host: &Host) {
         let Some(before) = self.backlog.get() else { return };
         let is_through = |read: u64| read < before || read - before > SOCKET_BUFFER_BYTES;
-        self.caught_up.until(|| self.has_hung_up() || self.backlog.get().is_none_or(is_through)).await;
+        let is_harmless =
+            || self.has_hung_up() || self.is_overtaken.get() || self.backlog.get().is_none_or(is_through);
+        while host.timeout(PATIENCE_WITH_THE_DEAF, self.caught_up.until(is_harmless)).await.is_err() {
+            if self.outbox.queued_bytes() > MAX_UNREAD_BYTES {
+                self.is_overtaken.set(true);
+            }
+        }
     }
 }
 

@@ -12,7 +12,7 @@ use weir_host::net::{Listener, Stream};
 use weir_nbd::{Catalog, Command, Errno, Parsed, Session};
 use weir_wire::forward::Operation;
 
-use super::client::Client;
+use super::client::{Client, MAX_UNREAD_BYTES};
 use super::route::Route;
 use crate::Gateway;
 use crate::cell::Found;
@@ -22,8 +22,6 @@ use crate::volume::{IoError, Reply, Request};
 /// Long enough to outlast the absence of a controller, since it takes one to find a volume.
 const HANDSHAKE_WITHIN: Duration = Duration::from_secs(60);
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
-/// No more requests are taken from a client that has left this much of its replies unread.
-const MAX_UNREAD_BYTES: usize = 8 << 20;
 
 pub async fn serve_clients(gateway: Rc<Gateway>, listener: Box<dyn Listener>) {
     let host = &gateway.shared.host;
@@ -71,7 +69,7 @@ async fn serve_client(gateway: Rc<Gateway>, stream: Rc<dyn Stream>) {
         writer.close();
     });
 
-    Box::pin(route.welcome(&client)).await;
+    Box::pin(route.welcome(host, &client)).await;
     match take_requests(&gateway, &route, &client, inbox).await {
         Ok(()) => {
             client.budget.eased.until(|| client.budget.is_idle() || client.outbox.is_closed()).await;
@@ -117,6 +115,11 @@ async fn take_requests(
                     0
                 };
                 wait_for_room(gateway, client, bytes).await;
+                let writes =
+                    matches!(request.command, Command::Write(_) | Command::Trim | Command::Zero { .. });
+                if writes && client.is_overtaken.get() {
+                    break;
+                }
                 client.note_read(bytes);
                 client.budget.take(bytes);
                 gateway.budget.take(bytes);

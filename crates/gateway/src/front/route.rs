@@ -8,7 +8,7 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use weir_core::{Epoch, Ticket};
-use weir_host::Instant;
+use weir_host::{Host, Instant};
 use weir_wire::control::{Claim, Claimed, Release, VolumeInfo};
 use weir_wire::forward::Operation;
 use weir_wire::rpc::Link;
@@ -73,11 +73,11 @@ impl Route {
         !self.clients.borrow().is_empty()
     }
 
-    pub(super) async fn welcome(&self, client: &Rc<Client>) {
+    pub(super) async fn welcome(&self, host: &Host, client: &Rc<Client>) {
         let older = self.clients.borrow().clone();
         self.clients.borrow_mut().push(client.clone());
         for older in older {
-            older.backlog_taken_in().await;
+            older.backlog_taken_in(host).await;
         }
     }
 

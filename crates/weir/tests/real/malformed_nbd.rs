@@ -133,6 +133,22 @@ fn a_client_that_never_reads_its_replies_holds_up_no_other() {
 }
 
 #[test]
+fn a_write_stuck_behind_unread_replies_neither_holds_up_nor_undoes_a_later_one() {
+    let cluster = cluster();
+    let mut deaf = Raw::attached(&cluster);
+    (0..8).for_each(|_| deaf.request(READ, 0, 32 << 20, b""));
+    deaf.request(WRITE, 0, 4, b"late");
+    assert_eq!(deaf.errno(), 0);
+
+    let mut newer = Raw::attached(&cluster);
+    newer.request(WRITE, 0, 4, b"kept");
+    assert_eq!(newer.errno(), 0);
+
+    deaf.expect_hang_up();
+    newer.expect_to_read(0, b"kept");
+}
+
+#[test]
 fn a_write_sent_just_before_a_polite_disconnect_is_done_and_answered() {
     let cluster = cluster();
     let mut leaving = Raw::attached(&cluster);
