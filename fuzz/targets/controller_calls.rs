@@ -58,6 +58,7 @@ fuzz_target!(|steps: Vec<Step>| {
             garbage: volumes,
             dying,
             waits: vec![],
+            activity: vec![Activity { volume, revision: 0, usage: Default::default() }],
             latencies: Box::default(),
         }),
         model(&Claim { session, volume, held: Some(epoch), writer: Some(Ticket(1)), seen: None }),

@@ -40,6 +40,7 @@ fn renew(session: SessionId) -> Renew {
         garbage: vec![],
         dying: vec![],
         waits: vec![],
+        activity: vec![],
     }
 }
 

@@ -50,7 +50,9 @@ enum Command {
     Down,
     /// Show free space, redundancy, nodes and warnings
     Status(commands::status::Args),
-    /// Create, list, show and delete volumes
+    /// Watch each volume's use and latency
+    Top(commands::top::Args),
+    /// Create, list, grow, cap and delete volumes
     #[command(subcommand)]
     Volume(commands::volume::Command),
     /// List every extent and the nodes that hold it
@@ -109,6 +111,7 @@ async fn run(host: Host, cli: Cli) -> Result<()> {
         Command::Up(up) => up.run(&host, &target()?.directory()?, output).await,
         Command::Down => local::down(&host, &target()?.directory()?, output).await,
         Command::Status(args) => args.run(&client()?, output).await,
+        Command::Top(args) => args.run(&client()?, output).await,
         Command::Volume(command) => command.run(&client()?, output).await,
         Command::Extents => commands::extents::run(&client()?, output).await,
         Command::Scrub(args) => args.run(&client()?, output).await,

@@ -10,6 +10,7 @@ use weir_core::{ExtentId, Policy};
 
 use crate::control::{Answer, VolumeInfo};
 use crate::status::Status;
+use crate::usage::{Caps, Usage};
 
 const MAX_VOLUME_BYTES: u64 = 64 * TIB;
 const MAX_NAME_BYTES: usize = 128;
@@ -23,6 +24,8 @@ crate::service! {
         410: CreateVolumes => Outcome<()>,
         411: ListVolumes => Answer<Vec<VolumeReport>>,
         412: DeleteVolumes => Outcome<()>,
+        415: GrowVolume => Outcome<()>,
+        416: CapVolume => Outcome<()>,
         420: ThrottleNode => Outcome<()>,
         421: DrainNode => Outcome<()>,
         422: ForgetNode => Outcome<()>,
@@ -69,15 +72,16 @@ impl CreateVolumes {
     /// Whether it makes sense in any cluster.
     pub fn check(&self) -> Result<(), String> {
         check_names(&self.names)?;
-        let size_bytes = self.size_bytes;
-        if !(1..=MAX_VOLUME_BYTES).contains(&size_bytes) || !size_bytes.is_multiple_of(BLOCK_BYTES as u64) {
-            let largest = Size(MAX_VOLUME_BYTES);
-            return Err(format!(
-                "a volume's size is a multiple of 4 KiB up to {largest}, not {size_bytes} bytes"
-            ));
-        }
-        Ok(())
+        check_size(self.size_bytes)
     }
+}
+
+pub fn check_size(size_bytes: u64) -> Result<(), String> {
+    if (1..=MAX_VOLUME_BYTES).contains(&size_bytes) && size_bytes.is_multiple_of(BLOCK_BYTES as u64) {
+        return Ok(());
+    }
+    let largest = Size(MAX_VOLUME_BYTES);
+    Err(format!("a volume's size is a multiple of 4 KiB up to {largest}, not {size_bytes} bytes"))
 }
 
 /// A name appears in NBD addresses and on command lines, and must need no quoting in either.
@@ -116,6 +120,22 @@ pub struct VolumeReport {
     pub garbage_bytes: u64,
     pub extents: u64,
     pub striped_extents: u64,
+    /// None while it is idle.
+    pub usage: Option<Usage>,
+}
+
+/// Refused if the volume is larger already.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GrowVolume {
+    pub name: String,
+    pub size_bytes: u64,
+}
+
+/// Replaces both caps.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CapVolume {
+    pub name: String,
+    pub caps: Caps,
 }
 
 /// Deletes all of them or none.

@@ -13,6 +13,7 @@ use weir_core::{
 
 use crate::latency::Latencies;
 use crate::status::{Counters, NodeLoad, NodeState};
+use crate::usage::{Caps, Usage};
 
 crate::service! {
     ControlCall {
@@ -140,6 +141,16 @@ pub struct Renew {
     pub dying: Vec<ExtentId>,
     /// What the gateway is waiting for rather than risk a wrong answer, in plain words.
     pub waits: Vec<String>,
+    /// About once a second, the volumes that have been used since the last time.
+    pub activity: Vec<Activity>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Activity {
+    pub volume: VolumeId,
+    /// Of the newest [`VolumeInfo`] that the gateway has.
+    pub revision: u64,
+    pub usage: Usage,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -213,6 +224,8 @@ pub enum News {
     Deleted(VolumeId),
     /// An open extent has a piece that is damaged or out of reach, and cannot be repaired until it is sealed.
     Close(ExtentId),
+    /// A volume that the session owns has a new size or new caps.
+    Altered(VolumeInfo),
 }
 
 // Volumes
@@ -224,6 +237,9 @@ pub struct VolumeInfo {
     pub size_bytes: u64,
     pub policy: Policy,
     pub shared: bool,
+    pub caps: Caps,
+    /// Rises with each change of size or caps.
+    pub revision: u64,
 }
 
 /// Made for each client connection. Its ticket is higher than any given before, by any controller.
@@ -269,6 +285,7 @@ pub enum Claimed {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Attachment {
+    pub info: VolumeInfo,
     pub epoch: Epoch,
     /// As last committed. Empty for a new volume.
     pub checkpoint: Vec<u8>,

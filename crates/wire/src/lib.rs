@@ -9,6 +9,7 @@ pub mod latency;
 pub mod node;
 pub mod rpc;
 pub mod status;
+pub mod usage;
 
 pub use controllers::{Controllers, Unreachable};
 

@@ -127,6 +127,7 @@ impl Cell {
         record.writer = writer;
         record.committed = None;
         let attachment = Attachment {
+            info: record.info.clone(),
             epoch: record.epoch,
             checkpoint: record.checkpoint.clone(),
             extents: self.extents.of(id).map(|(_, extent)| extent.clone()).collect(),

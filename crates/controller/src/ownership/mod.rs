@@ -5,6 +5,7 @@ mod census;
 mod claims;
 mod news;
 mod sessions;
+mod terms;
 mod volumes;
 
 pub use news::Urgency;

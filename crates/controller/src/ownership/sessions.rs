@@ -117,6 +117,11 @@ impl Cell {
                 self.set_garbage(volume, garbage);
             }
         }
+        for activity in renew.activity {
+            if self.owner_of(activity.volume) == Some(id) {
+                self.note_activity(activity);
+            }
+        }
         for extent in renew.dying {
             if self.owner_of(extent.volume) == Some(id) {
                 self.withdraw_from_encoding(extent);

@@ -7,6 +7,7 @@ use weir_core::{Epoch, ExtentNumber, Policy, SessionId, VolumeId};
 use weir_host::Instant;
 use weir_wire::admin::{CreateVolumes, VolumeReport};
 use weir_wire::control::{Garbage, News, VolumeInfo};
+use weir_wire::usage::{Caps, Usage};
 
 use crate::cell::Cell;
 use crate::records::{self, Key, VolumeRecord, Writer};
@@ -23,6 +24,8 @@ pub struct Volume {
     pub(super) ask_again: Instant,
     pub(super) is_on_offer: bool,
     pub(super) last_offered: Option<Instant>,
+    /// What its owner last reported, and when.
+    pub(super) usage: Option<(Instant, Usage)>,
 }
 
 #[derive(Default)]
@@ -89,7 +92,7 @@ impl Cell {
         for (name, serial) in names.into_iter().zip(first..) {
             let id = VolumeId { cell: self.record.id, serial };
             self.add_volume(VolumeRecord {
-                info: VolumeInfo { id, name, size_bytes, policy, shared },
+                info: VolumeInfo { id, name, size_bytes, policy, shared, caps: Caps::default(), revision: 0 },
                 request,
                 epoch: Epoch(0),
                 owner: None,
@@ -163,6 +166,7 @@ impl Cell {
                 garbage_bytes: volume.record.garbage.0,
                 extents: volume.extents,
                 striped_extents: volume.striped_extents,
+                usage: self.usage_of(id),
             }
         };
         self.volumes.by_name.values().map(report).collect()
@@ -184,6 +188,7 @@ impl Cell {
             ask_again: self.now,
             is_on_offer: false,
             last_offered: None,
+            usage: None,
         };
         volumes.all.insert(id, volume);
         match owner.and_then(|owner| self.sessions.get_mut(&owner)) {

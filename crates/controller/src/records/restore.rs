@@ -12,7 +12,7 @@ use super::{Key, RecordError, Records, Writer, delete, put};
 
 const SKIPPED_PIECES: u64 = 1 << 52;
 const SKIPPED_VOLUMES: u32 = 1 << 24;
-/// Of sessions, epochs and extent numbers.
+/// Of sessions, epochs, revisions and extent numbers.
 const SKIPPED: u64 = 1 << 32;
 
 /// Edits the records of a backup before any controller runs on them. On an error they are unchanged.
@@ -38,6 +38,7 @@ pub fn restore(backup: &mut BTreeMap<Vec<u8>, Vec<u8>>) -> Result<(), RecordErro
         let last = last.filter(|(extent, _)| extent.volume == id).map(|(extent, _)| extent.number);
         volume.next_extent.0 = volume.next_extent.max(last.unwrap_or_default()).0.saturating_add(SKIPPED);
         volume.epoch.0 = volume.epoch.0.saturating_add(SKIPPED);
+        volume.info.revision = volume.info.revision.saturating_add(SKIPPED);
         volume.owner = None;
         volume.writer = Writer::default();
         changes.push(put(Key::Volume(id), &volume));

@@ -27,6 +27,8 @@ pub fn serve(desk: &Desk, call: AdminCall) {
         AdminCall::DeleteVolumes(call, to) => {
             answer(desk, to, |cell| cell.check_stands_alone().and_then(|()| cell.delete_volumes(&call.names)))
         }
+        AdminCall::GrowVolume(call, to) => answer(desk, to, |cell| cell.grow_volume(call)),
+        AdminCall::CapVolume(call, to) => answer(desk, to, |cell| cell.cap_volume(call)),
         AdminCall::ThrottleNode(call, to) => desk.answer(to, |office| throttle(office, call)),
         AdminCall::DrainNode(call, to) => answer(desk, to, |cell| cell.drain_node(&call.name)),
         AdminCall::ForgetNode(call, to) => answer(desk, to, |cell| cell.forget_node(&call.name)),

@@ -275,6 +275,7 @@ impl Rig {
             garbage: vec![],
             dying: vec![],
             waits: vec![],
+            activity: vec![],
         }
     }
 

@@ -22,6 +22,10 @@ impl Meter {
         self.last_reading.get()
     }
 
+    pub fn last_reading(&self) -> Instant {
+        self.last_reading.get()
+    }
+
     /// Counts a request that ended with the last reading of the clock.
     pub fn record(&self, operation: Operation, started: Instant) {
         let took = self.last_reading.get() - started;

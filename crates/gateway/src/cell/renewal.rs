@@ -14,6 +14,7 @@ const ANSWER_WITHIN: Duration = Duration::from_millis(700);
 const RETRY: Duration = Duration::from_millis(30);
 const RETRY_WHEN_REFUSED: Duration = Duration::from_secs(1);
 const MAX_WAITS_REPORTED: usize = 8;
+const REPORT_ACTIVITY_AFTER: Duration = Duration::from_secs(1);
 
 pub async fn keep_lease(gateway: Rc<Gateway>, cell: Rc<Cell>) {
     let config = &gateway.shared.config;
@@ -36,14 +37,31 @@ async fn renew_until_ended(gateway: &Rc<Gateway>, cell: &Rc<Cell>, session: Sess
     let counted_before = *cell.counters.borrow();
     let timed_before = cell.meter.latencies();
     let (mut cursor, mut report_all) = (None::<Cursor>, true);
+    let mut metered_since = host.now();
     loop {
         let counters = cell.counters.borrow().since(counted_before);
         let latencies = Box::new(cell.meter.latencies().since(&timed_before));
-        let (garbage, dying, waits) = Default::default();
-        let mut renew =
-            Renew { session, seen: cell.seen(), cursor, counters, latencies, garbage, dying, waits };
+        let (garbage, dying, waits, activity) = Default::default();
+        let mut renew = Renew {
+            session,
+            seen: cell.seen(),
+            cursor,
+            counters,
+            latencies,
+            garbage,
+            dying,
+            waits,
+            activity,
+        };
         gateway.routes.owned_within(cell).iter().for_each(|volume| volume.report(&mut renew, report_all));
         renew.waits.truncate(MAX_WAITS_REPORTED);
+        let metered = host.now() - metered_since;
+        if metered >= REPORT_ACTIVITY_AFTER {
+            renew.activity.extend(
+                gateway.routes.owned_within(cell).iter().filter_map(|volume| volume.activity(metered)),
+            );
+            metered_since += metered;
+        }
 
         // The controller's count starts when this arrives, which is later.
         let sent_at = host.now();
@@ -96,6 +114,7 @@ fn take_in(gateway: &Rc<Gateway>, cell: &Rc<Cell>, renewal: Renewal) {
                 let route = routes.to(gateway, cell, info);
                 host.spawn(async move { route.adopt().await });
             }
+            News::Altered(info) => drop(routes.to(gateway, cell, info)),
             News::Deleted(id) => routes.remove(id),
         }
     }

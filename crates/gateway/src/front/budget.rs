@@ -6,6 +6,8 @@ use weir_host::Signal;
 
 const MAX_REQUESTS_PER_CONNECTION: u32 = 128;
 const MAX_BYTES_PER_CONNECTION: u64 = 64 << 20;
+/// Requests that wait for their volume's cap must not fill the room that other volumes need.
+const MAX_BYTES_PER_CAPPED_CONNECTION: u64 = 2 << 20;
 const MAX_BYTES: u64 = 256 << 20;
 /// A connection may always have this much, so that busy ones cannot shut out a quiet one.
 const ASSURED_BYTES: u64 = 64 << 10;
@@ -24,9 +26,10 @@ impl Budget {
     }
 
     /// Whether this connection's own share has room.
-    pub fn admits(&self, bytes: u64) -> bool {
-        self.requests.get() < MAX_REQUESTS_PER_CONNECTION
-            && self.bytes.get() + bytes <= MAX_BYTES_PER_CONNECTION
+    pub fn admits(&self, bytes: u64, is_capped: bool) -> bool {
+        let most_bytes = if is_capped { MAX_BYTES_PER_CAPPED_CONNECTION } else { MAX_BYTES_PER_CONNECTION };
+        self.is_idle()
+            || (self.requests.get() < MAX_REQUESTS_PER_CONNECTION && self.bytes.get() + bytes <= most_bytes)
     }
 
     /// Whether the gateway has room for more from `connection`.

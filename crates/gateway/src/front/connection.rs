@@ -114,7 +114,7 @@ async fn take_requests(
                 } else {
                     0
                 };
-                wait_for_room(gateway, client, bytes).await;
+                wait_for_room(gateway, route, client, bytes).await;
                 let writes =
                     matches!(request.command, Command::Write(_) | Command::Trim | Command::Zero { .. });
                 if writes && client.is_overtaken.get() {
@@ -131,7 +131,7 @@ async fn take_requests(
                 });
             }
             Parsed::Invalid(request, errno, why) => {
-                wait_for_room(gateway, client, 0).await;
+                wait_for_room(gateway, route, client, 0).await;
                 client.dialect.reply_error(&client.outbox, request.cookie, errno, why);
             }
             Parsed::Disconnect => {
@@ -143,8 +143,8 @@ async fn take_requests(
     Err(io::ErrorKind::ConnectionAborted.into())
 }
 
-async fn wait_for_room(gateway: &Gateway, client: &Client, bytes: u64) {
-    let has_own_room = || client.budget.admits(bytes) || client.outbox.is_closed();
+async fn wait_for_room(gateway: &Gateway, route: &Route, client: &Client, bytes: u64) {
+    let has_own_room = || client.budget.admits(bytes, route.terms.is_capped()) || client.outbox.is_closed();
     let gateway_has_room = || gateway.budget.admits_from(&client.budget, bytes) || client.outbox.is_closed();
     if !(has_own_room() && gateway_has_room() && client.outbox.queued_bytes() <= MAX_UNREAD_BYTES) {
         client.note_held_back();

@@ -30,12 +30,13 @@ pub struct Routes {
 }
 
 impl Routes {
+    /// The route also learns from `info`, if that is newer than what it knows.
     pub fn to(&self, gateway: &Rc<Gateway>, cell: &Rc<Cell>, info: VolumeInfo) -> Rc<Route> {
-        self.routes
-            .borrow_mut()
-            .entry(info.id)
-            .or_insert_with(|| Rc::new(Route::new(gateway, cell.clone(), info)))
-            .clone()
+        let mut routes = self.routes.borrow_mut();
+        let route =
+            routes.entry(info.id).or_insert_with(|| Rc::new(Route::new(gateway, cell.clone(), info.clone())));
+        route.terms.learn(&info);
+        route.clone()
     }
 
     fn get(&self, id: VolumeId) -> Option<Rc<Route>> {

@@ -17,7 +17,7 @@ use super::client::Client;
 use super::forwarding::{self, Undelivered};
 use crate::Gateway;
 use crate::cell::Cell;
-use crate::volume::{Caller, IoError, Reply, Request, Volume};
+use crate::volume::{Caller, IoError, Reply, Request, Terms, Volume};
 
 /// After being told to wait, however many requests are waiting.
 const BETWEEN_CLAIMS: Duration = Duration::from_millis(20);
@@ -35,6 +35,7 @@ pub struct Route {
     gateway: Weak<Gateway>,
     pub(super) cell: Rc<Cell>,
     info: VolumeInfo,
+    pub(super) terms: Rc<Terms>,
     owner: RefCell<Owner>,
     /// Held for each claim and release, so that we never give up an epoch that we are about to hear of.
     turn: tokio::sync::Mutex<()>,
@@ -45,11 +46,12 @@ pub struct Route {
 
 impl Route {
     pub fn new(gateway: &Rc<Gateway>, cell: Rc<Cell>, info: VolumeInfo) -> Self {
-        let (turn, ask_again_at, clients, is_shut) = Default::default();
+        let (terms, turn, ask_again_at, clients, is_shut) = Default::default();
         Self {
             gateway: Rc::downgrade(gateway),
             cell,
             info,
+            terms,
             owner: RefCell::new(Owner::Unknown),
             turn,
             ask_again_at,
@@ -178,7 +180,7 @@ impl Route {
             Ok(Claimed::Granted(attachment)) => Owner::Here(Volume::attach(
                 gateway.shared.clone(),
                 cell.clone(),
-                self.info.clone(),
+                self.terms.clone(),
                 session,
                 attachment,
             )),

@@ -4,11 +4,14 @@
 //! without a look at the lease: sealed extents answer anyone, so only that stops a deposed owner.
 
 mod attach;
+mod bucket;
 mod control;
 mod extents;
 mod pages;
 mod range_locks;
 mod takeover;
+mod tally;
+mod terms;
 mod write;
 
 use std::cell::{self, RefCell};
@@ -21,10 +24,12 @@ pub use control::Placed;
 pub use extents::{Extents, Known, Stage};
 use range_locks::RangeLocks;
 use smallvec::SmallVec;
+use tally::Tally;
+pub use terms::Terms;
 use weir_core::slot::{BLOCK_BYTES, MAX_EXTENT_SLOTS};
 use weir_core::{Epoch, SessionId};
 use weir_host::{Host, Instant, Signal, Task};
-use weir_wire::control::{Attachment, Intake, Renew, VolumeInfo};
+use weir_wire::control::{Activity, Attachment, Intake, Renew, VolumeInfo};
 use weir_wire::forward::{Operation, Span};
 
 use crate::Shared;
@@ -89,7 +94,10 @@ enum Phase {
 pub struct Volume {
     pub shared: Rc<Shared>,
     pub cell: Rc<Cell>,
+    /// As when it was attached. `terms` has its size and caps as they are now.
     pub info: VolumeInfo,
+    pub terms: Rc<Terms>,
+    pub tally: Tally,
     pub epoch: Epoch,
     session: SessionId,
     phase: cell::Cell<Phase>,
@@ -115,12 +123,15 @@ impl Volume {
     pub fn attach(
         shared: Rc<Shared>,
         cell: Rc<Cell>,
-        info: VolumeInfo,
+        terms: Rc<Terms>,
         session: SessionId,
         attachment: Attachment,
     ) -> Rc<Self> {
         let now = shared.host.now();
+        terms.learn(&attachment.info);
         let volume = Rc::new(Self {
+            info: attachment.info.clone(),
+            tally: Tally::default(),
             extents: Extents::new(&attachment, now),
             epoch: attachment.epoch,
             phase: Phase::Attaching.into(),
@@ -137,7 +148,7 @@ impl Volume {
             waits: RefCell::default(),
             shared,
             cell,
-            info,
+            terms,
             session,
         });
         volume.start(attach::attach(volume.clone(), attachment));
@@ -216,11 +227,22 @@ impl Volume {
         request: &Request,
         caller: Rc<dyn Caller>,
     ) -> Result<Reply, IoError> {
+        let arrived = self.host().now();
         self.phase_changed.until(|| self.phase.get() != Phase::Attaching).await;
+        // A survey is not a guest's I/O, and is neither capped nor counted.
+        let moved_bytes = match request.operation {
+            Operation::Read | Operation::Write | Operation::Zero => Some(u64::from(request.bytes)),
+            Operation::Trim => Some(0),
+            Operation::Survey => None,
+        };
+        let was_capped = match moved_bytes.filter(|_| self.terms.is_capped()) {
+            Some(bytes) => Box::pin(self.wait_for_caps(bytes, &*caller)).await?,
+            None => false,
+        };
         if !self.takes_requests() {
             return Err(IoError::Closed);
         }
-        self.used_at.set(self.host().now());
+        self.used_at.set(arrived);
         let range = request.offset..request.offset + u64::from(request.bytes);
         let outcome = match request.operation {
             Operation::Read => self.read(range).await.map(Reply::Data),
@@ -232,11 +254,28 @@ impl Volume {
         let is_settled = || self.is_closed() || self.cell.leased_session() == Some(self.session);
         self.cell.lease_changed.until(is_settled).await;
         self.check_open()?;
+        if let Some(bytes) = moved_bytes.filter(|_| outcome.is_ok()) {
+            let took = self.cell.meter.last_reading() - arrived;
+            self.tally.count(request.operation == Operation::Read, bytes, took, was_capped);
+        }
         outcome
     }
 
+    /// Returns whether it had to wait.
+    async fn wait_for_caps(&self, bytes: u64, caller: &dyn Caller) -> Result<bool, IoError> {
+        let is_wanted = || self.takes_requests() && !caller.has_hung_up();
+        let has_waited = self.terms.take_turn(self.host(), bytes, is_wanted).await;
+        is_wanted().then_some(has_waited).ok_or(IoError::Closed)
+    }
+
+    /// What it has answered in the `elapsed` time since it was last asked. None if it has been idle.
+    pub fn activity(&self, elapsed: Duration) -> Option<Activity> {
+        let usage = self.tally.take(elapsed)?;
+        Some(Activity { volume: self.info.id, revision: self.terms.revision(), usage })
+    }
+
     pub fn blocks(&self) -> u64 {
-        self.info.size_bytes / BLOCK_BYTES as u64
+        self.terms.size_bytes() / BLOCK_BYTES as u64
     }
 
     pub fn intake(&self) -> Intake {

@@ -7,4 +7,5 @@ pub mod node;
 pub mod plan;
 pub mod scrub;
 pub mod status;
+pub mod top;
 pub mod volume;

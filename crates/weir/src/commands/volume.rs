@@ -1,13 +1,15 @@
 //! `weir volume`.
 
 use std::collections::BTreeSet;
+use std::num::NonZeroU64;
 
 use anyhow::{Context, Result, bail};
 use serde::Serialize;
 use serde_json::json;
 use weir_core::size::Size;
 use weir_core::{Policy, PolicyError};
-use weir_wire::admin::{CreateVolumes, DeleteVolumes, ListVolumes, VolumeReport};
+use weir_wire::admin::{CapVolume, CreateVolumes, DeleteVolumes, GrowVolume, ListVolumes, VolumeReport};
+use weir_wire::usage::Caps;
 
 use crate::client::Client;
 use crate::terminal::phrase::{count, some_of};
@@ -21,6 +23,15 @@ pub enum Command {
     List,
     /// Show one volume
     Show { name: String },
+    /// Make a volume larger. Clients see the new size when they next connect
+    Grow {
+        name: String,
+        /// The new size, like 20GiB
+        #[arg(long)]
+        size: Size,
+    },
+    /// Limit what a volume's clients may ask of it, from now on. A cap that is left out is lifted
+    Cap(Cap),
     /// Delete volumes and their data: all of them, or none
     Delete {
         #[arg(required = true, value_name = "NAME")]
@@ -48,6 +59,24 @@ pub struct Create {
     shared: bool,
 }
 
+#[derive(clap::Args)]
+pub struct Cap {
+    name: String,
+    /// Requests a second
+    #[arg(long, value_name = "COUNT")]
+    ops: Option<NonZeroU64>,
+    /// Bytes a second, read and written together, like 100MB
+    #[arg(long, value_name = "SIZE", value_parser = more_than_nothing)]
+    bandwidth: Option<NonZeroU64>,
+    /// Lift both caps
+    #[arg(long, conflicts_with_all = ["ops", "bandwidth"], required_unless_present_any = ["ops", "bandwidth"])]
+    none: bool,
+}
+
+fn more_than_nothing(text: &str) -> Result<NonZeroU64> {
+    NonZeroU64::new(text.parse::<Size>()?.0).context("a cap cannot be zero")
+}
+
 impl Command {
     pub async fn run(self, client: &Client, output: Output) -> Result<()> {
         match self {
@@ -60,6 +89,18 @@ impl Command {
                 let found = list(client).await?.into_iter().find(|volume| volume.name == name);
                 let volume = found.with_context(|| format!("there is no volume '{name}'"))?;
                 output.show(&volume, || details(&volume, &client.nbd_addresses()))
+            }
+            Self::Grow { name, size } => {
+                client.order(&GrowVolume { name: name.clone(), size_bytes: size.0 }).await?;
+                output.show(&json!({ "name": name, "size_bytes": size.0 }), || {
+                    format!("{name} has {size} now. Clients see that when they next connect.")
+                })
+            }
+            Self::Cap(Cap { name, ops, bandwidth, .. }) => {
+                let call =
+                    CapVolume { name, caps: Caps { ops_per_second: ops, bytes_per_second: bandwidth } };
+                client.order(&call).await?;
+                output.show(&call, || format!("Caps of {}: {}.", call.name, limits(call.caps)))
             }
             Self::Delete { names, consent } => {
                 delete(client, &names, &consent).await?;
@@ -107,6 +148,7 @@ struct Volume {
     copies: u8,
     stripe: Option<String>,
     shared: bool,
+    caps: Caps,
     owner: Option<String>,
     stored_bytes: u64,
     raw_bytes: u64,
@@ -125,6 +167,7 @@ impl From<VolumeReport> for Volume {
             copies: report.info.policy.copies(),
             stripe: report.info.policy.stripe().map(|stripe| stripe.to_string()),
             shared: report.info.shared,
+            caps: report.info.caps,
             owner: report.owner,
             stored_bytes: report.stored_bytes,
             raw_bytes: report.raw_bytes,
@@ -180,6 +223,7 @@ fn details(volume: &Volume, nbd_addresses: &[String]) -> String {
     let facts = [
         ("size", Size(volume.size_bytes).to_string()),
         ("policy", protection(volume)),
+        ("caps", limits(volume.caps)),
         ("owner", volume.owner.clone().unwrap_or_else(|| "none".into())),
         ("stored", format!("{}, as of the last checkpoint", Size(volume.stored_bytes))),
         ("raw space", raw),
@@ -191,6 +235,15 @@ fn details(volume: &Volume, nbd_addresses: &[String]) -> String {
         .chain(exports)
         .map(|(fact, value)| format!("\n  {}{value}", paint(DIM, format_args!("{fact:11}"))));
     format!("{} ({}){}", paint(BOLD, &volume.name), volume.id, lines.collect::<String>())
+}
+
+pub fn limits(caps: Caps) -> String {
+    let ops = caps.ops_per_second.map(|ops| format!("{ops} op/s"));
+    let bandwidth = caps.bytes_per_second.map(|bytes| format!("{}/s", Size(bytes.get())));
+    ops.into_iter()
+        .chain(bandwidth)
+        .reduce(|ops, bandwidth| format!("{ops}, {bandwidth}"))
+        .unwrap_or("none".into())
 }
 
 fn protection(volume: &Volume) -> String {

@@ -11,3 +11,4 @@ mod malformed_nbd;
 mod metadata;
 mod support;
 mod tiering;
+mod volumes;

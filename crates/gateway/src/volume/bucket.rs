@@ -1,0 +1,51 @@
+//! A token bucket, kept as the time at which it will be full again.
+
+use std::num::NonZeroU64;
+use std::time::Duration;
+
+use weir_host::Instant;
+
+/// A full bucket holds this much time's worth of its rate.
+const BURST: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Copy, Default)]
+pub struct Bucket {
+    full_at: Instant,
+}
+
+impl Bucket {
+    /// How long until it has any tokens.
+    pub fn pause(self, now: Instant) -> Duration {
+        (self.full_at - now).saturating_sub(BURST)
+    }
+
+    /// It may go into debt, so that a request larger than the bucket passes too, and delays the next.
+    pub fn drawn(self, now: Instant, tokens: u64, per_second: Option<NonZeroU64>) -> Self {
+        let Some(per_second) = per_second else { return self };
+        let cost = Duration::from_nanos(tokens.saturating_mul(1_000_000_000).div_ceil(per_second.get()));
+        Self { full_at: self.full_at.max(now) + cost }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How many requests of `tokens` pass in ten seconds, after a long rest.
+    fn passed(tokens: u64, per_second: u64) -> u64 {
+        let start = Instant::default() + Duration::from_secs(3600);
+        let (mut bucket, mut now, mut count) = (Bucket::default(), start, 0);
+        while now - start < Duration::from_secs(10) {
+            bucket = bucket.drawn(now, tokens, NonZeroU64::new(per_second));
+            now += bucket.pause(now);
+            count += 1;
+        }
+        count
+    }
+
+    #[test]
+    fn the_rate_holds_whatever_the_size_of_requests_and_a_rest_earns_only_one_burst() {
+        assert_eq!(passed(1, 1000), 10_100);
+        assert_eq!(passed(2_000_000, 1_000_000), 6);
+    }
+}

@@ -1,0 +1,100 @@
+//! What an operator may change about a volume while it is in use: its size and its caps.
+//!
+//! Lookups, attachments and news all bring them, in any order, so the highest revision wins.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use tokio::sync::Mutex;
+use weir_host::{Host, Instant, Signal};
+use weir_wire::control::VolumeInfo;
+use weir_wire::usage::Caps;
+
+use super::bucket::Bucket;
+
+/// A request that waits for a cap looks this often whether it is still wanted.
+const LOOK_AGAIN: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+pub struct Terms {
+    revision: Cell<u64>,
+    size_bytes: Cell<u64>,
+    caps: Cell<Caps>,
+    changed: Signal,
+    /// For requests, and for bytes.
+    buckets: Cell<[Bucket; 2]>,
+    /// First come, first served: a write left by an abandoned connection must not fall behind a newer one.
+    line: Mutex<()>,
+    in_line: Cell<usize>,
+}
+
+impl Terms {
+    pub fn learn(&self, info: &VolumeInfo) {
+        if info.revision >= self.revision.get() {
+            self.revision.set(info.revision);
+            self.size_bytes.set(info.size_bytes);
+            if self.caps.replace(info.caps) != info.caps {
+                self.buckets.take();
+                self.changed.raise();
+            }
+        }
+    }
+
+    pub fn revision(&self) -> u64 {
+        self.revision.get()
+    }
+
+    pub fn size_bytes(&self) -> u64 {
+        self.size_bytes.get()
+    }
+
+    /// Whether requests must go through [`Self::take_turn`]. After a cap is lifted they do until the line is empty.
+    pub fn is_capped(&self) -> bool {
+        self.caps.get() != Caps::default() || self.in_line.get() > 0
+    }
+
+    /// Waits until the caps allow one request of `bytes`, or it is no longer wanted. Returns whether it waited.
+    pub async fn take_turn(&self, host: &Host, bytes: u64, is_wanted: impl Fn() -> bool) -> bool {
+        let mut has_waited = self.in_line.get() > 0;
+        let _place = Place::new(&self.in_line);
+        let _front = self.line.lock().await;
+        while is_wanted() {
+            let (caps, pause) = (self.caps.get(), self.try_take(host.now(), bytes));
+            if pause.is_zero() {
+                break;
+            }
+            has_waited = true;
+            let _ = host.timeout(pause.min(LOOK_AGAIN), self.changed.until(|| self.caps.get() != caps)).await;
+        }
+        has_waited
+    }
+
+    /// Takes from both buckets, or else says how long until it can.
+    fn try_take(&self, now: Instant, bytes: u64) -> Duration {
+        let (caps, [for_ops, for_bytes]) = (self.caps.get(), self.buckets.get());
+        let pause = for_ops.pause(now).max(for_bytes.pause(now));
+        if pause.is_zero() {
+            self.buckets.set([
+                for_ops.drawn(now, 1, caps.ops_per_second),
+                for_bytes.drawn(now, bytes, caps.bytes_per_second),
+            ]);
+        }
+        pause
+    }
+}
+
+/// Counts a request as being in line, however its wait ends.
+struct Place<'a>(&'a Cell<usize>);
+
+impl<'a> Place<'a> {
+    fn new(in_line: &'a Cell<usize>) -> Self {
+        in_line.set(in_line.get() + 1);
+        Self(in_line)
+    }
+}
+
+impl Drop for Place<'_> {
+    fn drop(&mut self) {
+        self.0.set(self.0.get() - 1);
+    }
+}

@@ -1,0 +1,97 @@
+//! What operators do to volumes that are in use.
+
+use std::time::{Duration, Instant};
+
+use futures::future::try_join_all;
+use weir_core::size::MIB;
+use weir_nbd::Client;
+
+use crate::support::{Cluster, Load, eventually, items, pattern, refuse, spec};
+
+#[test]
+fn a_volume_grows_under_a_connection_that_goes_on_working() {
+    let cluster = Cluster::start(&spec("gateways = 2", &[128; 4]));
+    cluster.store("disk", 4, "--copies 2 --shared");
+    let load = Load::start(&cluster, "--copies 2", "");
+    let [owner, other] = ["g0", "g1"].map(|name| cluster.process(name)["nbd"].as_str().unwrap().to_owned());
+
+    weir_linux::run(async |host| {
+        let old = Client::connect(&host, &owner, "disk").await.unwrap();
+        old.read(0, 4096).await.unwrap();
+        cluster.run("volume grow disk --size 8MiB");
+        cluster.run("volume grow load-0 --size 1TiB");
+
+        // These are forwarded to an owner that has had no new connection to learn the size from.
+        let new = Client::connect(&host, &other, "disk").await.unwrap();
+        assert_eq!((old.size_bytes(), new.size_bytes()), (4 * MIB, 8 * MIB));
+        assert!(new.read(7 * MIB, 4096).await.unwrap() == [0; 4096][..]);
+        new.write(4 * MIB, pattern("disk", 4 * MIB..8 * MIB).into()).await.unwrap();
+        old.write(0, pattern("disk", 0..MIB).into()).await.unwrap();
+    })
+    .unwrap();
+    load.finish();
+
+    assert!(refuse(&mut cluster.command("volume grow disk --size 4MiB")).contains("cannot shrink"));
+    cluster.run("down");
+    cluster.revive();
+    assert_eq!(cluster.json("volume show disk")["size_bytes"], 8 * MIB);
+    cluster.verify("g1", "disk");
+}
+
+/// How long `count` reads of `bytes` take when all are sent at once.
+fn time_to_read(cluster: &Cluster, gateway: &str, count: usize, bytes: u64) -> Duration {
+    let started = Instant::now();
+    let reads = async |client: &Client| try_join_all((0..count).map(|_| client.read(0, bytes as u32))).await;
+    cluster.attach(gateway, "disk", reads).unwrap();
+    started.elapsed()
+}
+
+#[test]
+fn caps_hold_through_any_gateway_and_after_a_restart() {
+    let cluster = Cluster::start(&spec("gateways = 2", &[128; 4]));
+    cluster.store("disk", 4, "--copies 2 --shared");
+    let load = Load::start(&cluster, "--copies 2", "");
+
+    cluster.run("volume cap disk --ops 100");
+    assert!(time_to_read(&cluster, "g0", 120, 4096) >= Duration::from_secs(1));
+    assert!(time_to_read(&cluster, "g1", 120, 4096) >= Duration::from_secs(1));
+    load.finish();
+
+    cluster.run("volume cap disk --bandwidth 4MiB");
+    cluster.run("down");
+    cluster.revive();
+    assert!(time_to_read(&cluster, "g1", 6, MIB) >= Duration::from_secs(1));
+    assert!(refuse(&mut cluster.command("volume cap disk --bandwidth 0")).contains("zero"));
+}
+
+#[test]
+fn lifting_a_cap_frees_the_requests_that_wait_for_it() {
+    let cluster = Cluster::start(&spec("", &[64; 3]));
+    cluster.store("disk", 4, "--copies 2");
+    cluster.run("volume cap disk --ops 1");
+    std::thread::scope(|scope| {
+        // Under the cap, these would outlast the test's patience.
+        scope.spawn(|| time_to_read(&cluster, "g0", 1000, 4096));
+        eventually("requests wait for the cap", || cluster.json("top disk")[0]["capped_share"] == 1.0);
+        cluster.run("volume cap disk --none");
+    });
+}
+
+#[test]
+fn top_shows_the_volumes_that_are_in_use_and_no_others() {
+    let cluster = Cluster::start(&spec("gateways = 2", &[128; 4]));
+    cluster.run("volume create idle --size 4MiB");
+    let load = Load::start(&cluster, "--copies 2", "");
+    eventually("the loaded volumes are shown", || {
+        let rows = cluster.json("top");
+        assert!(items(&rows).iter().all(|row| row["name"] != "idle"), "{rows}");
+        let traffic = items(&rows).iter().flat_map(|row| [&row["reads"], &row["writes"]]);
+        let figures = traffic.flat_map(|traffic| traffic.as_object().unwrap().values());
+        items(&rows).len() == 4 && figures.into_iter().all(|figure| figure.as_f64().unwrap() > 0.0)
+    });
+    assert_eq!(cluster.run("top --samples 2").matches("of 5 volumes in use").count(), 2);
+    assert_eq!(cluster.json("top idle")[0]["reads"]["ops_per_second"], 0.0);
+
+    load.finish();
+    eventually("all are idle", || items(&cluster.json("top")).is_empty());
+}

@@ -1,0 +1,33 @@
+//! What a volume's clients may ask of it, and what they have been asking.
+
+use std::num::NonZeroU64;
+
+use serde::{Deserialize, Serialize};
+
+/// Limits on all of a volume's clients together.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Caps {
+    /// Reads, writes, zeroings and trims.
+    pub ops_per_second: Option<NonZeroU64>,
+    /// Read and written together. A trim moves no bytes.
+    pub bytes_per_second: Option<NonZeroU64>,
+}
+
+/// Over about a second, as the volume's owner saw it. Field names are those of `weir top --json`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Usage {
+    pub reads: Traffic,
+    /// With zeroings and trims.
+    pub writes: Traffic,
+    /// The share of the requests that a cap kept waiting, from 0 to 1.
+    pub capped_share: f32,
+}
+
+/// Latency runs from a request's arrival at the owner to its answer, and includes waiting for a cap.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Traffic {
+    pub ops_per_second: f32,
+    pub bytes_per_second: f32,
+    pub p50_ms: f32,
+    pub p99_ms: f32,
+}
