@@ -5,12 +5,13 @@ use std::collections::VecDeque;
 use std::io::{self, IoSlice};
 use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
+use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
 use weir_host::Instant;
 use weir_host::net::Stream;
 
-use super::Net;
+use super::{Net, RETRANSMISSION};
 use crate::kernel::{Group, Life};
 
 #[derive(Clone, Copy)]
@@ -127,10 +128,26 @@ impl Connection {
         incoming.retain(|(_, segment)| place.next() < Some(kept) || matches!(segment, Segment::Reset));
     }
 
+    /// What a partition has held up does not all arrive at once: a close may trail its data by a while.
+    fn send_again(self: &Rc<Self>, to: Side) {
+        let (kernel, mut end) = (&self.net.kernel, self.end(to).borrow_mut());
+        end.is_held_up = false;
+        let held_up = std::mem::take(&mut end.incoming);
+        drop(end);
+        for (_, segment) in held_up {
+            let stalls = kernel.chance(0.3);
+            self.send_after(if stalls { kernel.delay(RETRANSMISSION) } else { Duration::ZERO }, to, segment);
+        }
+    }
+
     fn send(self: &Rc<Self>, to: Side, segment: Segment) {
+        self.send_after(self.net.latency(), to, segment);
+    }
+
+    fn send_after(self: &Rc<Self>, delay: Duration, to: Side, segment: Segment) {
         let incoming = &mut self.end(to).borrow_mut().incoming;
         let earliest = incoming.back().map_or(Instant(0), |(at, _)| *at);
-        let at = earliest.max(self.net.kernel.now() + self.net.latency());
+        let at = earliest.max(self.net.kernel.now() + delay);
         incoming.push_back((at, segment));
         let connection = self.clone();
         self.net.kernel.schedule(at, move || connection.deliver(to));
@@ -142,8 +159,7 @@ impl Connection {
             if !std::mem::replace(&mut end.is_held_up, true) {
                 let connection = self.clone();
                 self.net.held_up.borrow_mut().push(Box::new(move || {
-                    connection.end(to).borrow_mut().is_held_up = false;
-                    connection.deliver(to);
+                    connection.send_again(to);
                 }));
             }
             return;
