@@ -1,6 +1,7 @@
 //! The words that every other crate uses. No I/O, no time, no randomness.
 
 mod heat;
+mod identity;
 mod ids;
 mod labels;
 mod layout;
@@ -10,6 +11,7 @@ pub mod slot;
 mod stripe;
 
 pub use heat::Heat;
+pub use identity::{Identity, IdentityError, Role};
 pub use ids::*;
 pub use labels::{Distance, Labels};
 pub use layout::{Layout, LayoutError, Piece};

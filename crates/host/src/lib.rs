@@ -6,10 +6,13 @@
 mod alarms;
 pub mod disk;
 mod inbox;
+mod lobby;
 pub mod net;
 mod outbox;
+mod seats;
 mod signal;
 mod time;
+pub mod tls;
 
 use std::ops::Deref;
 use std::rc::Rc;
@@ -20,9 +23,11 @@ pub use alarms::{AlarmId, Alarms};
 use futures::FutureExt;
 use futures::future::{AbortHandle, LocalBoxFuture, abortable};
 pub use inbox::Inbox;
+pub use lobby::Lobby;
 pub use outbox::Outbox;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
+pub use seats::{NoSeat, Seat, Seats};
 pub use signal::Signal;
 pub use time::{Instant, Sleep, TimedOut};
 
@@ -37,6 +42,11 @@ pub trait Platform: net::Network {
     /// ever says yes, to reach rare orderings.
     fn nudge(&self) -> bool {
         false
+    }
+
+    /// Present if this process has credentials. It then talks to nobody who has none.
+    fn tls(&self) -> Option<&dyn tls::Tls> {
+        None
     }
 }
 

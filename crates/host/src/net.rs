@@ -1,11 +1,13 @@
 //! Byte streams between processes.
 
 use std::io::{self, IoSlice};
+use std::net::IpAddr;
 use std::rc::Rc;
 use std::task::{Context, Poll};
 
 use bytes::BytesMut;
 use futures::future::LocalBoxFuture;
+use weir_core::Identity;
 
 /// An address is `HOST:PORT`, or the path of a Unix socket if it has a slash in it.
 pub trait Network {
@@ -28,6 +30,7 @@ pub trait Stream {
         wanted_bytes: usize,
     ) -> Poll<io::Result<usize>>;
 
+    /// After `Pending`, the next call must begin with the same bytes.
     fn poll_write(&self, cx: &mut Context<'_>, parts: &[IoSlice<'_>]) -> Poll<io::Result<usize>>;
 
     /// Whether the peer is known to have hung up, even if some of what it sent is still unread.
@@ -35,4 +38,14 @@ pub trait Stream {
 
     /// Ends both directions, and wakes the reader and the writer. What was written is still delivered.
     fn close(&self);
+
+    /// The machine at the other end, if it is reached over IP.
+    fn origin(&self) -> Option<IpAddr> {
+        None
+    }
+
+    /// Who the other end has proved to be. Without TLS, nobody.
+    fn peer(&self) -> Option<&Identity> {
+        None
+    }
 }

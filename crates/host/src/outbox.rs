@@ -25,6 +25,7 @@ pub struct Outbox {
     /// Small items gather here, and follow everything in `parts`.
     tail: RefCell<BytesMut>,
     queued_bytes: Cell<usize>,
+    written_bytes: Cell<u64>,
     closed: Cell<bool>,
     is_blocked: Cell<bool>,
     times_unblocked: Cell<u64>,
@@ -68,6 +69,12 @@ impl Outbox {
     /// Waits until no more than `bytes` are queued. This is how senders keep the queue bounded.
     pub async fn drained_to(&self, bytes: usize) {
         self.drained.until(|| self.queued_bytes.get() <= bytes).await;
+    }
+
+    /// Waits until what is queued now has been written or dropped, whatever is queued behind it meanwhile.
+    pub async fn flushed(&self) {
+        let end = self.written_bytes.get() + self.queued_bytes.get() as u64;
+        self.drained.until(|| self.written_bytes.get() >= end || self.closed.get()).await;
     }
 
     /// Drops what is queued, and all that is sent from now on.
@@ -114,6 +121,7 @@ impl Outbox {
         let mut written = written?;
         self.times_unblocked.set(self.times_unblocked.get() + u64::from(self.is_blocked.take()));
         self.queued_bytes.set(self.queued_bytes.get() - written);
+        self.written_bytes.set(self.written_bytes.get() + written as u64);
         while let Some(part) = parts.pop_front_if(|part| part.len() <= written) {
             written -= part.len();
         }

@@ -1,6 +1,7 @@
 //! TCP and Unix sockets.
 
 use std::io::{self, IoSlice};
+use std::net::{IpAddr, SocketAddr};
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::FileTypeExt;
 use std::rc::Rc;
@@ -145,5 +146,9 @@ impl Stream for Socket {
     fn close(&self) {
         // It fails only if the connection has ended already.
         let _ = rustix::net::shutdown(&self.fd, Shutdown::Both);
+    }
+
+    fn origin(&self) -> Option<IpAddr> {
+        Some(SocketAddr::try_from(rustix::net::getpeername(&self.fd).ok()??).ok()?.ip())
     }
 }

@@ -1,0 +1,93 @@
+//! A bound on unfinished handshakes, which anybody can start.
+//!
+//! Refusing newcomers when the lobby is full would let silent connections lock everyone out. So the newcomer
+//! gets in, and the address with the most handshakes loses its oldest.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+
+use futures::future::{AbortHandle, abortable};
+
+/// As many as a listening socket's backlog: every VM of a site may come back at once.
+const MAX_HANDSHAKES: usize = 4096;
+
+type Origin = Option<IpAddr>;
+
+#[derive(Default)]
+pub struct Lobby {
+    arrivals: Cell<u64>,
+    count: Cell<usize>,
+    waiting: RefCell<BTreeMap<Origin, BTreeMap<u64, AbortHandle>>>,
+}
+
+impl Lobby {
+    /// Runs a handshake to its end, unless it has to make way for another.
+    pub async fn hold<T>(&self, origin: Origin, handshake: impl Future<Output = T>) -> Option<T> {
+        if self.count.get() >= MAX_HANDSHAKES {
+            self.make_way();
+        }
+        let (handshake, handle) = abortable(handshake);
+        let arrival = self.arrivals.replace(self.arrivals.get() + 1);
+        self.waiting.borrow_mut().entry(origin).or_default().insert(arrival, handle);
+        self.count.update(|count| count + 1);
+        let _place = Place { lobby: self, origin, arrival };
+        handshake.await.ok()
+    }
+
+    fn make_way(&self) {
+        let oldest = |(&origin, crowd): (&Origin, &BTreeMap<u64, _>)| {
+            Some((crowd.len(), std::cmp::Reverse(*crowd.first_key_value()?.0), origin))
+        };
+        let chosen = self.waiting.borrow().iter().filter_map(oldest).max();
+        if let Some(handle) = chosen.and_then(|(_, arrival, origin)| self.remove(origin, arrival.0)) {
+            handle.abort();
+        }
+    }
+
+    fn remove(&self, origin: Origin, arrival: u64) -> Option<AbortHandle> {
+        let mut waiting = self.waiting.borrow_mut();
+        let crowd = waiting.get_mut(&origin)?;
+        let handle = crowd.remove(&arrival)?;
+        if crowd.is_empty() {
+            waiting.remove(&origin);
+        }
+        self.count.update(|count| count - 1);
+        Some(handle)
+    }
+}
+
+struct Place<'a> {
+    lobby: &'a Lobby,
+    origin: Origin,
+    arrival: u64,
+}
+
+impl Drop for Place<'_> {
+    fn drop(&mut self) {
+        self.lobby.remove(self.origin, self.arrival);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use futures::future::pending;
+
+    use super::*;
+
+    #[test]
+    fn a_flood_from_one_address_displaces_only_its_own_handshakes() {
+        let lobby = Lobby::default();
+        let enter = |host: u8| {
+            let mut handshake = Box::pin(lobby.hold(Some([10, 0, 0, host].into()), pending::<()>()));
+            assert_eq!(handshake.as_mut().now_or_never(), None);
+            handshake
+        };
+        let mut patient = enter(1);
+        let mut flood: Vec<_> = (0..2 * MAX_HANDSHAKES).map(|_| enter(2)).collect();
+        assert_eq!(patient.as_mut().now_or_never(), None);
+        flood.retain_mut(|handshake| handshake.as_mut().now_or_never().is_none());
+        assert_eq!(flood.len(), MAX_HANDSHAKES - 1);
+    }
+}
