@@ -34,7 +34,14 @@ pub fn start_nodes(world: &World) -> [Process; 4] {
 
 pub fn create(name: &str) -> CreateVolumes {
     let policy = Policy::new(2, "2+1".parse().ok()).unwrap();
-    CreateVolumes { request: 1, names: vec![name.into()], size_bytes: 1 << 20, policy, shared: false }
+    CreateVolumes {
+        request: 1,
+        names: vec![name.into()],
+        size_bytes: 1 << 20,
+        policy,
+        shared: false,
+        tenant: None,
+    }
 }
 
 impl Ownership {

@@ -20,7 +20,7 @@ use weir_wire::directory::{Amend, Census};
 
 const VERSION: u8 = 1;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Entry {
     cell: CellId,
     /// Of the call that created it. None if it was found in its cell.
@@ -28,9 +28,9 @@ struct Entry {
     stage: Stage,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 enum Stage {
-    Coming { size_bytes: u64, policy: Policy, shared: bool },
+    Coming { size_bytes: u64, policy: Policy, shared: bool, tenant: Option<String> },
     There,
     Going,
 }
@@ -87,9 +87,10 @@ impl Ledger {
 
     /// The names must be free. `cells` has one for each.
     pub fn create(&mut self, call: &CreateVolumes, cells: &[CellId]) {
-        let stage = Stage::Coming { size_bytes: call.size_bytes, policy: call.policy, shared: call.shared };
+        let CreateVolumes { size_bytes, policy, shared, .. } = *call;
         for (name, &cell) in call.names.iter().zip(cells) {
             assert!(!self.entries.contains_key(name), "a name is in one cell at a time");
+            let stage = Stage::Coming { size_bytes, policy, shared, tenant: call.tenant.clone() };
             self.set(name, Some(Entry { cell, request: Some(call.request), stage }));
         }
     }
@@ -116,15 +117,22 @@ impl Ledger {
         let mut unclaimed: BTreeSet<&String> = census.names.iter().collect();
         let (mut settled, mut delete) = (Vec::new(), Vec::new());
         let mut create = BTreeMap::<u64, CreateVolumes>::new();
-        for (name, &entry) in self.entries.iter().filter(|(_, entry)| entry.cell == cell) {
-            match (entry.stage, unclaimed.remove(name)) {
-                (Stage::Coming { size_bytes, policy, shared }, false) => {
+        for (name, entry) in self.entries.iter().filter(|(_, entry)| entry.cell == cell) {
+            match (&entry.stage, unclaimed.remove(name)) {
+                (&Stage::Coming { size_bytes, policy, shared, ref tenant }, false) => {
                     let request = entry.request.unwrap_or_default();
-                    let call = || CreateVolumes { request, names: Vec::new(), size_bytes, policy, shared };
+                    let call = || CreateVolumes {
+                        request,
+                        names: Vec::new(),
+                        size_bytes,
+                        policy,
+                        shared,
+                        tenant: tenant.clone(),
+                    };
                     create.entry(request).or_insert_with(call).names.push(name.clone());
                 }
                 (Stage::Coming { .. }, true) => {
-                    settled.push((name.clone(), Some(Entry { stage: Stage::There, ..entry })));
+                    settled.push((name.clone(), Some(Entry { stage: Stage::There, ..*entry })));
                 }
                 (Stage::There, true) => {}
                 (Stage::Going, true) => delete.push(name.clone()),
@@ -149,8 +157,8 @@ impl Ledger {
     }
 
     fn set(&mut self, name: &str, entry: Option<Entry>) {
-        let encode = |entry| postcard::to_extend(&entry, vec![VERSION]).expect("records are plain data");
-        self.changes.push((format!("n/{name}"), entry.map(encode)));
+        let encode = |entry| postcard::to_extend(entry, vec![VERSION]).expect("records are plain data");
+        self.changes.push((format!("n/{name}"), entry.as_ref().map(encode)));
         match entry {
             Some(entry) => self.entries.insert(name.into(), entry),
             None => self.entries.remove(name),
@@ -210,7 +218,14 @@ mod tests {
 
     fn call(request: u64) -> CreateVolumes {
         let policy = Policy::new(3, None).unwrap();
-        CreateVolumes { request, names: vec!["a".into()], size_bytes: 4096, policy, shared: false }
+        CreateVolumes {
+            request,
+            names: vec!["a".into()],
+            size_bytes: 4096,
+            policy,
+            shared: false,
+            tenant: None,
+        }
     }
 
     fn census(names: &[&str]) -> Census {

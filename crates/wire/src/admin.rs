@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use weir_core::size::{Size, TIB};
 use weir_core::slot::BLOCK_BYTES;
-use weir_core::{ExtentId, Policy};
+use weir_core::{ExtentId, Identity, Policy, Role};
 
 use crate::control::{Answer, VolumeInfo};
 use crate::status::Status;
@@ -17,19 +17,19 @@ const MAX_NAME_BYTES: usize = 128;
 const MAX_NAMES_PER_CALL: usize = 100_000;
 
 crate::service! {
-    AdminCall {
-        400: GetStatus => Answer<Status>,
-        401: ListExtents => Answer<Vec<ExtentReport>>,
-        405: ListCells => Answer<Vec<Vec<String>>>,
-        410: CreateVolumes => Outcome<()>,
-        411: ListVolumes => Answer<Vec<VolumeReport>>,
-        412: DeleteVolumes => Outcome<()>,
-        415: GrowVolume => Outcome<()>,
-        416: CapVolume => Outcome<()>,
-        420: ThrottleNode => Outcome<()>,
-        421: DrainNode => Outcome<()>,
-        422: ForgetNode => Outcome<()>,
-        430: StartScrub => Answer<u64>,
+    AdminCall at Controller {
+        400: GetStatus by Operator => Answer<Status>,
+        401: ListExtents by Operator => Answer<Vec<ExtentReport>>,
+        405: ListCells by Gateway | Operator => Answer<Vec<Vec<String>>>,
+        410: CreateVolumes by Operator => Outcome<()>,
+        411: ListVolumes by Operator => Answer<Vec<VolumeReport>>,
+        412: DeleteVolumes by Operator => Outcome<()>,
+        415: GrowVolume by Operator => Outcome<()>,
+        416: CapVolume by Operator => Outcome<()>,
+        420: ThrottleNode by Operator => Outcome<()>,
+        421: DrainNode by Operator => Outcome<()>,
+        422: ForgetNode by Operator => Outcome<()>,
+        430: StartScrub by Operator => Answer<u64>,
     }
 }
 
@@ -66,12 +66,16 @@ pub struct CreateVolumes {
     pub size_bytes: u64,
     pub policy: Policy,
     pub shared: bool,
+    pub tenant: Option<String>,
 }
 
 impl CreateVolumes {
     /// Whether it makes sense in any cluster.
     pub fn check(&self) -> Result<(), String> {
         check_names(&self.names)?;
+        if let Some(tenant) = &self.tenant {
+            Identity::new(Role::Tenant, tenant).map_err(|error| error.to_string())?;
+        }
         check_size(self.size_bytes)
     }
 }

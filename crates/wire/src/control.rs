@@ -16,20 +16,21 @@ use crate::status::{Counters, NodeLoad, NodeState};
 use crate::usage::{Caps, Usage};
 
 crate::service! {
-    ControlCall {
-        300: Heartbeat => Answer<Result<Welcome, Refusal>>,
-        301: Ping => Answer<()>,
-        310: Join => Answer<Result<SessionId, Refusal>>,
-        311: Renew => Answer<Result<Renewal, Refusal>>,
-        312: Lookup => Answer<Option<(VolumeInfo, Ticket)>>,
-        313: ListNames => Answer<Vec<String>>,
-        314: WantsGateway => Answer<bool>,
-        320: Claim => Answer<Result<Claimed, Refusal>>,
-        321: Release => Answer<()>,
-        330: Open => Answer<Result<Opened, Refusal>>,
-        331: Seal => Answer<Result<(), Refusal>>,
-        332: Commit => Answer<Result<(), Refusal>>,
-        333: Describe => Answer<Option<Extent>>,
+    ControlCall at Controller {
+        300: Heartbeat by Node as profile.name => Answer<Result<Welcome, Refusal>>,
+        301: Ping by Controller => Answer<()>,
+        310: Join by Gateway as name => Answer<Result<SessionId, Refusal>>,
+        311: Renew by Gateway => Answer<Result<Renewal, Refusal>>,
+        312: Lookup by Gateway => Answer<Option<(VolumeInfo, Ticket)>>,
+        313: ListNames by Gateway => Answer<Vec<String>>,
+        314: WantsGateway by Gateway => Answer<bool>,
+        319: ListNamesOf by Gateway => Answer<Vec<String>>,
+        320: Claim by Gateway => Answer<Result<Claimed, Refusal>>,
+        321: Release by Gateway => Answer<()>,
+        330: Open by Gateway => Answer<Result<Opened, Refusal>>,
+        331: Seal by Gateway => Answer<Result<(), Refusal>>,
+        332: Commit by Gateway => Answer<Result<(), Refusal>>,
+        333: Describe by Gateway => Answer<Option<Extent>>,
     }
 }
 
@@ -240,6 +241,8 @@ pub struct VolumeInfo {
     pub caps: Caps,
     /// Rises with each change of size or caps.
     pub revision: u64,
+    /// Over TLS, only this tenant and operators can see and open it.
+    pub tenant: Option<String>,
 }
 
 /// Made for each client connection. Its ticket is higher than any given before, by any controller.
@@ -250,6 +253,11 @@ pub struct Lookup {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct ListNames;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListNamesOf {
+    pub tenant: String,
+}
 
 /// Asks for a volume, or who has it. A volume whose owner's lease has run out goes to the caller, and that
 /// ends the owner's session.

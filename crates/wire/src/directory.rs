@@ -7,17 +7,17 @@ use crate::admin::{CreateVolumes, DeleteVolumes, ListCells, Outcome};
 use crate::control::{Answer, ListNames, Ping};
 
 crate::service! {
-    DirectoryCall {
-        500: FindCell => Answer<Option<CellId>>,
+    DirectoryCall at Controller {
+        500: FindCell by Gateway | Operator => Answer<Option<CellId>>,
     }
     and as a controller does { Ping, ListCells, ListNames, CreateVolumes, DeleteVolumes, }
 }
 
 crate::service! {
-    CellCall {
-        510: GetRoom => Outcome<Room>,
-        511: TakeCensus => Outcome<Census>,
-        512: Amend => Outcome<()>,
+    CellCall at Controller {
+        510: GetRoom by Controller => Outcome<Room>,
+        511: TakeCensus by Controller => Outcome<Census>,
+        512: Amend by Controller => Outcome<()>,
     }
 }
 

@@ -4,8 +4,8 @@ use serde::{Deserialize, Serialize};
 use weir_core::{Epoch, VolumeId};
 
 crate::service! {
-    GatewayCall {
-        200: Forward => Result<Vec<Span>, ForwardError>,
+    GatewayCall at Gateway {
+        200: Forward by Gateway => Result<Vec<Span>, ForwardError>,
     }
 }
 

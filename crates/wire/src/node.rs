@@ -8,22 +8,22 @@ use serde::{Deserialize, Serialize};
 use weir_core::{DiskId, Heat, Incarnation, PieceId, Scheme, Stamp};
 
 crate::service! {
-    NodeCall {
-        100: Append => Result<(), NodeError>,
-        101: Put => Result<(), NodeError>,
-        102: Read => Result<(), NodeError>,
-        103: Fence => Result<Fenced, NodeError>,
-        104: Mend => Result<(), NodeError>,
-        105: Probe => Result<(), NodeError>,
-        110: Warm => (),
-        111: Cool => (),
-        112: TakeHeat => Vec<(u32, Heat)>,
-        120: Inventory => Result<Holdings, NodeError>,
-        121: Settle => Result<Vec<PieceId>, NodeError>,
-        122: Build => Result<(), JobError>,
-        123: Scrub => Result<Scrubbed, NodeError>,
-        124: CheckParity => Result<Vec<PieceId>, JobError>,
-        125: Limp => (),
+    NodeCall at Node {
+        100: Append by Gateway => Result<(), NodeError>,
+        101: Put by Gateway | Node => Result<(), NodeError>,
+        102: Read by Gateway | Node => Result<(), NodeError>,
+        103: Fence by Gateway => Result<Fenced, NodeError>,
+        104: Mend by Gateway => Result<(), NodeError>,
+        105: Probe by Gateway => Result<(), NodeError>,
+        110: Warm by Gateway => (),
+        111: Cool by Gateway => (),
+        112: TakeHeat by Node => Vec<(u32, Heat)>,
+        120: Inventory by Controller => Result<Holdings, NodeError>,
+        121: Settle by Controller => Result<Vec<PieceId>, NodeError>,
+        122: Build by Controller => Result<(), JobError>,
+        123: Scrub by Controller => Result<Scrubbed, NodeError>,
+        124: CheckParity by Controller => Result<Vec<PieceId>, JobError>,
+        125: Limp by Controller => (),
     }
 }
 

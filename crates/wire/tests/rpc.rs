@@ -5,7 +5,7 @@ use futures::future::{join_all, select};
 use serde::{Deserialize, Serialize};
 use weir_host::{Inbox, Outbox};
 use weir_wire::rpc::frame::{self, Kind};
-use weir_wire::rpc::{Link, LinkError, serve};
+use weir_wire::rpc::{Link, LinkError, Role, serve};
 use weir_world::{Process, World};
 
 const ADDRESS: &str = "server:1";
@@ -17,7 +17,7 @@ pub struct Echo {
     delay_ms: u64,
 }
 
-weir_wire::service!(Echoes { 1: Echo => u64, });
+weir_wire::service!(Echoes at Node { 1: Echo by Gateway => u64, });
 
 fn start_server(world: &World) -> Process {
     let server = world.start("server");
@@ -154,6 +154,9 @@ fn a_caller_is_told_when_its_method_is_unknown() {
     #[derive(Serialize, Deserialize)]
     struct Novel;
     impl weir_wire::rpc::Call for Novel {
+        const NAME: &str = "Novel";
+        const SERVER: Role = Role::Node;
+        const CALLERS: &[Role] = &[Role::Gateway];
         const METHOD: u16 = 2;
         type Reply = ();
     }

@@ -51,6 +51,11 @@ impl Volumes {
         self.by_name.keys().cloned().collect()
     }
 
+    pub fn names_of(&self, tenant: &str) -> Vec<String> {
+        let is_listed = |id: VolumeId| self[id].record.info.tenant.as_deref() == Some(tenant);
+        self.by_name.iter().filter(|&(_, &id)| is_listed(id)).map(|(name, _)| name.clone()).collect()
+    }
+
     pub fn policies(&self) -> impl Iterator<Item = Policy> {
         self.policies.keys().copied()
     }
@@ -77,7 +82,7 @@ impl IndexMut<VolumeId> for Volumes {
 impl Cell {
     pub fn create_volumes(&mut self, call: CreateVolumes) -> Result<(), String> {
         call.check()?;
-        let CreateVolumes { request, names, size_bytes, policy, shared } = call;
+        let CreateVolumes { request, names, size_bytes, policy, shared, tenant } = call;
         if let Some(taken) = names.iter().find_map(|name| self.volumes.named(name)) {
             let is_repeat = taken.record.request == request;
             return is_repeat
@@ -92,7 +97,16 @@ impl Cell {
         for (name, serial) in names.into_iter().zip(first..) {
             let id = VolumeId { cell: self.record.id, serial };
             self.add_volume(VolumeRecord {
-                info: VolumeInfo { id, name, size_bytes, policy, shared, caps: Caps::default(), revision: 0 },
+                info: VolumeInfo {
+                    id,
+                    name,
+                    size_bytes,
+                    policy,
+                    shared,
+                    caps: Caps::default(),
+                    revision: 0,
+                    tenant: tenant.clone(),
+                },
                 request,
                 epoch: Epoch(0),
                 owner: None,

@@ -9,8 +9,8 @@ use weir_wire::control::{
     Answer, Claim, Claimed, ControlCall, Heartbeat, NotActive, PULSE, Refusal, Renew, Renewal, Welcome,
 };
 
-use super::Desk;
 use super::office::Office;
+use super::{Desk, impostors};
 use crate::cell::Cell;
 use crate::ownership::Urgency;
 
@@ -22,6 +22,7 @@ const HOLD_CLAIM: Duration = Duration::from_millis(250);
 const HOLD_HEARTBEAT: Duration = Duration::from_millis(800);
 
 pub fn serve(desk: &Desk, call: ControlCall) {
+    let Some(call) = impostors::screen(desk, call) else { return };
     match call {
         ControlCall::Ping(_, to) => desk.answer(to, |_| ready(Ok(()))),
         ControlCall::Heartbeat(call, to) => desk.answer(to, |office| heartbeat(office, call)),
@@ -32,6 +33,11 @@ pub fn serve(desk: &Desk, call: ControlCall) {
         }
         ControlCall::ListNames(_, to) => {
             desk.answer(to, |office| office.confirmed(office.look(|cell| cell.volumes.names())));
+        }
+        ControlCall::ListNamesOf(call, to) => {
+            desk.answer(to, |office| {
+                office.confirmed(office.look(|cell| cell.volumes.names_of(&call.tenant)))
+            });
         }
         ControlCall::WantsGateway(_, to) => {
             desk.answer(to, |office| ready(Ok(office.look(Cell::wants_gateway))))

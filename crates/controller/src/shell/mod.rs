@@ -3,6 +3,7 @@
 mod admin;
 mod chores;
 mod control;
+mod impostors;
 mod office;
 
 use std::cell::RefCell;

@@ -173,6 +173,7 @@ fn bad_volumes_get_clear_errors_and_a_repeated_call_is_no_clash() {
     let mut create = |request, names: &[&str], size_bytes, count| {
         let names = names.iter().map(|name| name.to_string()).collect();
         rig.cell.create_volumes(CreateVolumes {
+            tenant: None,
             request,
             names,
             size_bytes,

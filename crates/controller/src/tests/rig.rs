@@ -291,7 +291,14 @@ impl Rig {
     pub fn create(&mut self, name: &str, policy: Policy) -> Result<VolumeId, String> {
         self.last_number += 1;
         let (request, names) = (self.last_number, vec![name.into()]);
-        self.cell.create_volumes(CreateVolumes { request, names, size_bytes: GIB, policy, shared: false })?;
+        self.cell.create_volumes(CreateVolumes {
+            request,
+            names,
+            size_bytes: GIB,
+            policy,
+            shared: false,
+            tenant: None,
+        })?;
         Ok(self.cell.lookup(name).unwrap().0.id)
     }
 

@@ -33,8 +33,14 @@ impl Cluster {
     pub fn create_volume(&self, name: &str, blocks: u32, policy: Policy, shared: bool) -> Rc<Volume> {
         let host = self.world.host();
         let size_bytes = u64::from(blocks) * BLOCK_BYTES as u64;
-        let create =
-            CreateVolumes { request: host.random(), names: vec![name.into()], size_bytes, policy, shared };
+        let create = CreateVolumes {
+            request: host.random(),
+            names: vec![name.into()],
+            size_bytes,
+            policy,
+            shared,
+            tenant: None,
+        };
         self.ask(&create).expect("a volume that the cluster can hold");
         Rc::new(Volume::new(&host, name, blocks, policy, shared))
     }

@@ -57,6 +57,9 @@ pub struct Create {
     /// Let clients write through several gateways at once
     #[arg(long)]
     shared: bool,
+    /// Who may list and open them over TLS, besides operators
+    #[arg(long, value_name = "NAME")]
+    tenant: Option<String>,
 }
 
 #[derive(clap::Args)]
@@ -126,6 +129,7 @@ impl Create {
             names: self.names,
             size_bytes: self.size.0,
             shared: self.shared,
+            tenant: self.tenant,
         };
         client.order(&call).await?;
         output.show(&json!({ "created": call.names }), || {
@@ -149,6 +153,7 @@ struct Volume {
     stripe: Option<String>,
     shared: bool,
     caps: Caps,
+    tenant: Option<String>,
     owner: Option<String>,
     stored_bytes: u64,
     raw_bytes: u64,
@@ -168,6 +173,7 @@ impl From<VolumeReport> for Volume {
             stripe: report.info.policy.stripe().map(|stripe| stripe.to_string()),
             shared: report.info.shared,
             caps: report.info.caps,
+            tenant: report.info.tenant,
             owner: report.owner,
             stored_bytes: report.stored_bytes,
             raw_bytes: report.raw_bytes,
@@ -204,7 +210,7 @@ fn table(volumes: &[Volume]) -> String {
     if volumes.is_empty() {
         return "There are no volumes. Make one with `weir volume create NAME --size 10GiB`.".into();
     }
-    let mut table = Table::new(["volume", ">size", ">stored", ">raw", "policy", "owner"]);
+    let mut table = Table::new(["volume", ">size", ">stored", ">raw", "policy", "tenant", "owner"]);
     for volume in volumes {
         table.row([
             volume.name.clone(),
@@ -212,6 +218,7 @@ fn table(volumes: &[Volume]) -> String {
             Size(volume.stored_bytes).to_string(),
             Size(volume.raw_bytes).to_string(),
             protection(volume),
+            volume.tenant.clone().unwrap_or_else(|| "-".into()),
             volume.owner.clone().unwrap_or_else(|| "-".into()),
         ]);
     }
@@ -224,6 +231,7 @@ fn details(volume: &Volume, nbd_addresses: &[String]) -> String {
         ("size", Size(volume.size_bytes).to_string()),
         ("policy", protection(volume)),
         ("caps", limits(volume.caps)),
+        ("tenant", volume.tenant.clone().unwrap_or_else(|| "none".into())),
         ("owner", volume.owner.clone().unwrap_or_else(|| "none".into())),
         ("stored", format!("{}, as of the last checkpoint", Size(volume.stored_bytes))),
         ("raw space", raw),

@@ -14,7 +14,9 @@ use bytes::{Buf, BufMut, Bytes, BytesMut};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use weir_core::checksum;
-use weir_host::{Inbox, Outbox};
+use weir_host::{Inbox, NoSeat, Outbox};
+
+use super::Forbidden;
 
 pub const VERSION: u8 = 1;
 pub const HEADER_BYTES: usize = 24;
@@ -48,6 +50,12 @@ pub enum FrameError {
     UnknownMethod(u16),
     #[error("a message is malformed: {0}")]
     Malformed(#[from] postcard::Error),
+    #[error(transparent)]
+    Forbidden(#[from] Forbidden),
+    #[error(transparent)]
+    NoSeat(#[from] NoSeat),
+    #[error("a frame of {0} bytes took too long to arrive")]
+    Stalled(usize),
 }
 
 #[derive(Clone, Copy, Debug)]

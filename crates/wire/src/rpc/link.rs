@@ -1,6 +1,7 @@
 //! The calling end. It connects when it is first used, and again after a break.
 
 use std::cell::{Cell, RefCell};
+use std::io;
 use std::marker::PhantomData;
 use std::pin::{Pin, pin};
 use std::rc::Rc;
@@ -10,15 +11,20 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::select;
 use rustc_hash::FxHashMap;
+use weir_host::net::Stream;
 use weir_host::{Host, Inbox, Outbox, Signal, Task};
 
-use super::Call;
 use super::frame::{self, Frame, FrameError, Head, Kind, Parsed};
+use super::{Call, Role};
 
 const PING_AFTER: Duration = Duration::from_secs(1);
 /// A peer that leaves this many pings unanswered is given up on.
 const MAX_PINGS: u32 = 4;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// A server that is flooded with handshakes takes them in turn.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(4);
+/// How the record begins with which TLS answers what is not TLS.
+const TLS_ALERT: [u8; 2] = [0x15, 0x03];
 /// Calls to a peer that does not read fail, rather than pile up.
 const MAX_QUEUED_BYTES: usize = 128 << 20;
 
@@ -30,13 +36,21 @@ pub enum LinkError {
     Broken(Rc<str>),
     #[error("the peer rejected us: {0}")]
     Rejected(Rc<str>),
+    /// One end does not accept the other's credentials.
+    #[error("{0}")]
+    Untrusted(Rc<str>),
     #[error("the peer is not reading what it is sent")]
     Congested,
 }
 
 impl From<FrameError> for LinkError {
     fn from(error: FrameError) -> Self {
-        LinkError::Broken(error.to_string().into())
+        match error {
+            FrameError::Io(error) if error.kind() == io::ErrorKind::PermissionDenied => {
+                LinkError::Untrusted(error.to_string().into())
+            }
+            _ => LinkError::Broken(error.to_string().into()),
+        }
     }
 }
 
@@ -75,7 +89,7 @@ impl Link {
 
     /// Sends at once, whether or not the result is awaited. There is no time limit while the peer lives.
     pub fn call_with<C: Call>(&self, call: &C, payload: Bytes) -> Pending<C> {
-        let connection = self.connection();
+        let connection = self.connection(C::SERVER);
         if connection.outbox.queued_bytes() > MAX_QUEUED_BYTES {
             connection.fail(LinkError::Congested);
         }
@@ -99,14 +113,14 @@ impl Link {
         async move { Ok(pending.await?.0) }
     }
 
-    fn connection(&self) -> Rc<Connection> {
+    fn connection(&self, server: Role) -> Rc<Connection> {
         let mut current = self.current.borrow_mut();
         if let Some((connection, _)) = current.as_ref().filter(|(old, _)| !old.outbox.is_closed()) {
             return connection.clone();
         }
         let connection = Rc::new(Connection::default());
         let driver = Driver(connection.clone());
-        let task = self.host.spawn_scoped(driver.run(self.host.clone(), self.address.clone()));
+        let task = self.host.spawn_scoped(driver.run(self.host.clone(), self.address.clone(), server));
         *current = Some((connection.clone(), task));
         connection
     }
@@ -116,12 +130,11 @@ impl Link {
 struct Driver(Rc<Connection>);
 
 impl Driver {
-    async fn run(self, host: Host, address: Rc<str>) {
+    async fn run(self, host: Host, address: Rc<str>, server: Role) {
         let connection = &*self.0;
-        let stream = match host.timeout(CONNECT_TIMEOUT, host.connect(&address)).await {
-            Ok(Ok(stream)) => stream,
-            Ok(Err(error)) => return connection.fail(LinkError::Unreachable(error.to_string().into())),
-            Err(error) => return connection.fail(LinkError::Unreachable(error.to_string().into())),
+        let stream = match connect(&host, &address, server).await {
+            Ok(stream) => stream,
+            Err(error) => return connection.fail(error),
         };
         // Tasks of their own, so that a reply does not poll the writer, nor a call the reader.
         let (shared, writing) = (self.0.clone(), stream.clone());
@@ -132,6 +145,19 @@ impl Driver {
         let (replies, silence) =
             (pin!(connection.take_replies(Inbox::new(stream))), pin!(connection.watch(&host)));
         connection.fail(select(replies, silence).await.factor_first().0);
+    }
+}
+
+async fn connect(host: &Host, address: &str, server: Role) -> Result<Rc<dyn Stream>, LinkError> {
+    fn unreachable(error: impl ToString) -> LinkError {
+        LinkError::Unreachable(error.to_string().into())
+    }
+    let connected = host.timeout(CONNECT_TIMEOUT, host.connect(address)).await;
+    let stream = connected.map_err(unreachable)?.map_err(unreachable)?;
+    let Some(tls) = host.tls() else { return Ok(stream) };
+    match host.timeout(HANDSHAKE_TIMEOUT, tls.call(stream, server)).await.map_err(unreachable)? {
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Err(FrameError::Io(error).into()),
+        secured => secured.map_err(unreachable),
     }
 }
 
@@ -146,6 +172,11 @@ impl Connection {
         loop {
             let Frame { head, message, payload } = match self.receive(&mut inbox).await {
                 Ok(frame) => frame,
+                Err(_)
+                    if inbox.buffer.len() < frame::HEADER_BYTES && inbox.buffer.starts_with(&TLS_ALERT) =>
+                {
+                    return LinkError::Untrusted("the peer requires TLS, and we have no credentials".into());
+                }
                 Err(error) => return error.into(),
             };
             self.awaiting.set(false);

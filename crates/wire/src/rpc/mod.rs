@@ -3,19 +3,30 @@
 //! A call is a small message and a payload of slots, which is never copied on its way out. Calls on one link
 //! arrive in the order in which they were made. Any call may be lost, and its effect is then unknown.
 
+mod access;
 pub mod frame;
 mod link;
 mod server;
 
+pub use access::{Forbidden, admit};
 pub use link::{Link, LinkError, Pending};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 pub use server::{Replier, Responder, Service, serve};
+pub use weir_core::Role;
 
 pub trait Call: Serialize + DeserializeOwned + 'static {
     /// Names the call on the wire. Unique among all services, and never reused.
     const METHOD: u16;
+    const NAME: &str;
+    const SERVER: Role;
+    const CALLERS: &[Role];
     type Reply: Serialize + DeserializeOwned + 'static;
+
+    /// The name that the caller gives as its own, if it gives one.
+    fn acts_as(&self) -> Option<&str> {
+        None
+    }
 }
 
 /// Is shown each call of a service, by that service's `visit`, so that tests and fuzzers miss none.
@@ -23,18 +34,35 @@ pub trait Visitor {
     fn call<C: Call>(&mut self);
 }
 
-/// Numbers a service's calls, gives each its reply type, and defines the enum that a server matches on.
+/// Numbers a service's calls, says who may make each, gives each its reply type, and defines the enum that a
+/// server matches on. There is no way to list a call without its callers.
 ///
-/// Calls that another service has numbered can be listed after its own.
+/// ```text
+/// ControlCall at Controller {                            // callers insist on a server of this role
+///     300: Heartbeat by Node as profile.name => Reply,   // this field must be the caller's own name
+///     340: Describe by Gateway | Operator => Reply,
+/// }
+/// ```
+///
+/// Calls that another service has numbered can be listed after its own, and keep their callers.
 #[macro_export]
 macro_rules! service {
     (
-        $(#[$doc:meta])* $service:ident { $($method:literal: $call:ident => $reply:ty,)* }
+        $(#[$doc:meta])* $service:ident at $server:ident {
+            $($method:literal: $call:ident by $($caller:ident)|+ $(as $($name:ident).+)? => $reply:ty,)*
+        }
         $(and as a controller does { $($shared:ident,)* })?
     ) => {
         $(impl $crate::rpc::Call for $call {
             const METHOD: u16 = $method;
+            const NAME: &str = stringify!($call);
+            const SERVER: $crate::rpc::Role = $crate::rpc::Role::$server;
+            const CALLERS: &[$crate::rpc::Role] = &[$($crate::rpc::Role::$caller),+];
             type Reply = $reply;
+
+            $(fn acts_as(&self) -> Option<&str> {
+                Some(&self.$($name).+)
+            })?
         })*
 
         $(#[$doc])*
@@ -50,15 +78,20 @@ macro_rules! service {
         }
 
         impl $crate::rpc::Service for $service {
+            fn serves(role: $crate::rpc::Role) -> bool {
+                $(<$call as $crate::rpc::Call>::CALLERS.contains(&role))||*
+                    $($(|| <$shared as $crate::rpc::Call>::CALLERS.contains(&role))*)?
+            }
+
             fn decode(
                 method: u16,
                 message: &[u8],
                 replier: &$crate::rpc::Replier,
             ) -> Result<Self, $crate::rpc::frame::FrameError> {
                 match method {
-                    $($method => Ok(Self::$call($crate::rpc::frame::decode(message)?, replier.responder())),)*
+                    $($method => Ok(Self::$call($crate::rpc::admit(replier.caller(), message)?, replier.responder())),)*
                     $($(<$shared as $crate::rpc::Call>::METHOD => {
-                        Ok(Self::$shared($crate::rpc::frame::decode(message)?, replier.responder()))
+                        Ok(Self::$shared($crate::rpc::admit(replier.caller(), message)?, replier.responder()))
                     })*)?
                     _ => Err($crate::rpc::frame::FrameError::UnknownMethod(method)),
                 }

@@ -6,24 +6,41 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::Either;
+use tokio::sync::Semaphore;
+use weir_core::{Identity, Role};
 use weir_host::net::{Listener, Stream};
-use weir_host::{Host, Inbox, Outbox};
+use weir_host::{Host, Inbox, Lobby, Outbox, Seats};
 
-use super::Call;
-use super::frame::{self, Frame, FrameError, Head, Kind};
+use super::frame::{self, Frame, FrameError, Head, Kind, Parsed};
+use super::{Call, Forbidden};
 
 /// No more calls are taken from a peer that has left this much of its replies unread.
 const MAX_UNREAD_BYTES: usize = 32 << 20;
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 const REJECTION_LINGER: Duration = Duration::from_secs(1);
+const HANDSHAKE_WITHIN: Duration = Duration::from_secs(10);
+const MAX_CONNECTIONS: usize = 16_384;
+/// A role needs one or two. An operator's scripts may run many commands at once.
+const MAX_CONNECTIONS_PER_CALLER: usize = 64;
+/// Above any call to a node, so that those never wait for a turn.
+const LARGE_FRAME_BYTES: usize = 5 << 20;
+const LARGE_FRAMES_PER_CALLER: usize = 4;
+const LARGE_FRAME_WITHIN: Duration = Duration::from_secs(60);
 
 /// The calls that a server understands. Made by [`service!`](crate::service).
 pub trait Service: Sized + 'static {
+    /// Whether `role` may make any of the calls.
+    fn serves(role: Role) -> bool;
+
     fn decode(method: u16, message: &[u8], replier: &Replier) -> Result<Self, FrameError>;
 }
 
 /// Two services on one address.
 impl<A: Service, B: Service> Service for Either<A, B> {
+    fn serves(role: Role) -> bool {
+        A::serves(role) || B::serves(role)
+    }
+
     fn decode(method: u16, message: &[u8], replier: &Replier) -> Result<Self, FrameError> {
         match A::decode(method, message, replier) {
             Err(FrameError::UnknownMethod(_)) => B::decode(method, message, replier).map(Either::Right),
@@ -35,8 +52,14 @@ impl<A: Service, B: Service> Service for Either<A, B> {
 /// Where the reply to one call goes.
 #[derive(Clone, Default)]
 pub struct Replier {
-    outbox: Rc<Outbox>,
+    line: Rc<Line>,
     call: u64,
+}
+
+#[derive(Default)]
+struct Line {
+    outbox: Outbox,
+    caller: Option<Identity>,
 }
 
 impl Replier {
@@ -45,7 +68,12 @@ impl Replier {
     }
 
     pub fn caller_is_gone(&self) -> bool {
-        self.outbox.is_closed()
+        self.line.outbox.is_closed()
+    }
+
+    /// Known only with TLS.
+    pub fn caller(&self) -> Option<&Identity> {
+        self.line.caller.as_ref()
     }
 }
 
@@ -59,7 +87,7 @@ impl<C: Call> Responder<C> {
 
     pub fn reply_with(self, reply: C::Reply, payload: Bytes) {
         frame::send(
-            &self.0.outbox,
+            &self.0.line.outbox,
             Head { kind: Kind::Reply, method: C::METHOD, call: self.0.call },
             &reply,
             payload,
@@ -70,6 +98,10 @@ impl<C: Call> Responder<C> {
         self.0.caller_is_gone()
     }
 
+    pub fn caller(&self) -> Option<&Identity> {
+        self.0.caller()
+    }
+
     pub fn replier(&self) -> Replier {
         self.0.clone()
     }
@@ -78,10 +110,11 @@ impl<C: Call> Responder<C> {
 /// Serves for ever. `handle` gets each call with its payload, in order for each connection. It must not
 /// block: it replies, queues the call, or spawns a task.
 pub async fn serve<S: Service>(host: Host, listener: Box<dyn Listener>, handle: impl Fn(S, Bytes) + 'static) {
-    let handle = Rc::new(handle);
+    let seats = Seats::new(MAX_CONNECTIONS);
+    let server = Rc::new(Server { host: host.clone(), handle, lobby: Lobby::default(), seats });
     loop {
         match listener.accept().await {
-            Ok(stream) => host.spawn(serve_connection(host.clone(), stream, handle.clone())),
+            Ok(stream) => host.spawn(server.clone().serve_connection(stream)),
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
                 host.sleep(ACCEPT_RETRY).await;
@@ -90,37 +123,92 @@ pub async fn serve<S: Service>(host: Host, listener: Box<dyn Listener>, handle: 
     }
 }
 
-async fn serve_connection<S: Service>(host: Host, stream: Rc<dyn Stream>, handle: Rc<impl Fn(S, Bytes)>) {
-    let outbox = Rc::new(Outbox::default());
-    let (pumped, writing) = (outbox.clone(), stream.clone());
-    let _writer = host.spawn_scoped(async move {
-        let _ = pumped.pump(&*writing).await;
-        writing.close();
-    });
-    let Err(error) = take_calls(Inbox::new(stream), &outbox, &*handle).await;
-    if !matches!(error, FrameError::Io(_)) {
-        tracing::warn!(%error, "rejecting a peer");
-        frame::send(&outbox, Head::bare(Kind::Rejection), &error.to_string(), Bytes::new());
-        let _ = host.timeout(REJECTION_LINGER, outbox.drained_to(0)).await;
-    }
-    outbox.close();
+struct Server<F> {
+    host: Host,
+    handle: F,
+    lobby: Lobby,
+    /// Without TLS, all callers count as one.
+    seats: Rc<Seats<Option<Identity>, LargeFrames>>,
 }
 
-async fn take_calls<S: Service>(
-    mut inbox: Inbox,
-    outbox: &Rc<Outbox>,
-    handle: &impl Fn(S, Bytes),
-) -> Result<std::convert::Infallible, FrameError> {
-    loop {
-        outbox.drained_to(MAX_UNREAD_BYTES).await;
-        let Frame { head, message, payload } = frame::receive(&mut inbox).await?;
-        match head.kind {
-            Kind::Call => {
-                let replier = Replier { outbox: outbox.clone(), call: head.call };
-                handle(S::decode(head.method, &message, &replier)?, payload);
+/// One caller's turns at sending a large frame, which pins its memory until the last byte comes.
+struct LargeFrames(Semaphore);
+
+impl Default for LargeFrames {
+    fn default() -> Self {
+        Self(Semaphore::new(LARGE_FRAMES_PER_CALLER))
+    }
+}
+
+impl<F> Server<F> {
+    async fn serve_connection<S: Service>(self: Rc<Self>, stream: Rc<dyn Stream>)
+    where
+        F: Fn(S, Bytes),
+    {
+        let Some(stream) = self.identify(stream).await else { return };
+        let line = Rc::new(Line { outbox: Outbox::default(), caller: stream.peer().cloned() });
+        let (pumped, writing) = (line.clone(), stream.clone());
+        let _writer = self.host.spawn_scoped(async move {
+            let _ = pumped.outbox.pump(&*writing).await;
+            writing.close();
+        });
+        let Err(error) = self.take_calls(Inbox::new(stream), &line).await;
+        if !matches!(error, FrameError::Io(_)) {
+            tracing::warn!(%error, "rejecting a peer");
+            frame::send(&line.outbox, Head::bare(Kind::Rejection), &error.to_string(), Bytes::new());
+            let _ = self.host.timeout(REJECTION_LINGER, line.outbox.drained_to(0)).await;
+        }
+        line.outbox.close();
+    }
+
+    async fn identify(&self, stream: Rc<dyn Stream>) -> Option<Rc<dyn Stream>> {
+        let Some(tls) = self.host.tls() else { return Some(stream) };
+        let origin = stream.origin();
+        self.lobby.hold(origin, self.host.timeout(HANDSHAKE_WITHIN, tls.answer(stream))).await?.ok()?.ok()
+    }
+
+    async fn take_calls<S: Service>(
+        &self,
+        mut inbox: Inbox,
+        line: &Rc<Line>,
+    ) -> Result<std::convert::Infallible, FrameError>
+    where
+        F: Fn(S, Bytes),
+    {
+        // Before a byte is read, so that a tenant's certificate cannot make a node hold anything.
+        if let Some(stranger) = line.caller.as_ref().filter(|caller| !S::serves(caller.role())) {
+            return Err(Forbidden::Stranger(stranger.clone()).into());
+        }
+        let most = if line.caller.is_some() { MAX_CONNECTIONS_PER_CALLER } else { MAX_CONNECTIONS };
+        let seat = self.seats.take(line.caller.clone(), most)?;
+        loop {
+            line.outbox.drained_to(MAX_UNREAD_BYTES).await;
+            let Frame { head, message, payload } = self.receive(&mut inbox, &seat).await?;
+            match head.kind {
+                Kind::Call => {
+                    let replier = Replier { line: line.clone(), call: head.call };
+                    (self.handle)(S::decode(head.method, &message, &replier)?, payload);
+                }
+                Kind::Ping => frame::send(&line.outbox, Head::bare(Kind::Pong), &(), Bytes::new()),
+                other => return Err(FrameError::UnknownKind(other as u8)),
             }
-            Kind::Ping => frame::send(outbox, Head::bare(Kind::Pong), &(), Bytes::new()),
-            other => return Err(FrameError::UnknownKind(other as u8)),
+        }
+    }
+
+    async fn receive(&self, inbox: &mut Inbox, turns: &LargeFrames) -> Result<Frame, FrameError> {
+        loop {
+            match frame::parse(&mut inbox.buffer)? {
+                Parsed::Frame(frame) => return Ok(frame),
+                Parsed::NeedsBytes(bytes) if bytes < LARGE_FRAME_BYTES => inbox.fill(bytes).await?,
+                Parsed::NeedsBytes(bytes) => {
+                    let in_turn = async {
+                        let _turn = turns.0.acquire().await;
+                        inbox.fill(bytes).await
+                    };
+                    let filled = Box::pin(self.host.timeout(LARGE_FRAME_WITHIN, in_turn)).await;
+                    filled.map_err(|_| FrameError::Stalled(bytes))??;
+                }
+            }
         }
     }
 }

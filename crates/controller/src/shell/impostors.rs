@@ -1,0 +1,64 @@
+//! A gateway acts only under its own name. Most of its calls give a session or an epoch instead of a name, and
+//! only the records say whose those are.
+//!
+//! To any other gateway they look as if they had ended. That is also the right answer to an honest gateway,
+//! whose numbers a store that was rolled back has given out again.
+
+use weir_core::{Epoch, SessionId, VolumeId};
+use weir_wire::control::{Answer, ControlCall, Refusal};
+use weir_wire::rpc::{Call, Responder};
+
+use super::Desk;
+use crate::cell::Cell;
+
+enum Authority {
+    Session(SessionId),
+    Owner(VolumeId, Epoch),
+}
+
+/// Answers a call that is made under another gateway's authority, and returns any other.
+pub fn screen(desk: &Desk, call: ControlCall) -> Option<ControlCall> {
+    use Authority::{Owner, Session};
+    match call {
+        ControlCall::Renew(call, to) if is_anothers(desk, &to, Session(call.session)) => {
+            refuse(desk, to, Err(Refusal::SessionEnded));
+        }
+        ControlCall::Claim(call, to) if is_anothers(desk, &to, Session(call.session)) => {
+            refuse(desk, to, Err(Refusal::SessionEnded));
+        }
+        ControlCall::Release(call, to) if is_anothers(desk, &to, Owner(call.volume, call.epoch)) => {
+            refuse(desk, to, ());
+        }
+        ControlCall::Open(call, to) if is_anothers(desk, &to, Owner(call.volume, call.epoch)) => {
+            refuse(desk, to, Err(Refusal::NotOwner));
+        }
+        ControlCall::Seal(call, to) if is_anothers(desk, &to, Owner(call.volume, call.epoch)) => {
+            refuse(desk, to, Err(Refusal::NotOwner));
+        }
+        ControlCall::Commit(call, to) if is_anothers(desk, &to, Owner(call.volume, call.epoch)) => {
+            refuse(desk, to, Err(Refusal::NotOwner));
+        }
+        honest => return Some(honest),
+    }
+    None
+}
+
+fn is_anothers<C: Call>(desk: &Desk, to: &Responder<C>, authority: Authority) -> bool {
+    let (Some(caller), Some(office)) = (to.caller(), &*desk.office.borrow()) else { return false };
+    office.look(|cell| holder(cell, authority).is_some_and(|holder| holder != caller.name()))
+}
+
+fn holder(cell: &Cell, authority: Authority) -> Option<&str> {
+    let session = match authority {
+        Authority::Session(session) => session,
+        Authority::Owner(volume, epoch) => cell.check_owner(volume, epoch).ok()?,
+    };
+    Some(&cell.sessions.get(&session)?.record.name)
+}
+
+/// Confirmed, since the records of a deposed controller may be wrong about whose a session is.
+fn refuse<C: Call<Reply = Answer<T>>, T: 'static>(desk: &Desk, to: Responder<C>, reply: T) {
+    let caller = to.caller().map(ToString::to_string);
+    tracing::warn!(caller, call = C::NAME, "refusing a call made under another gateway's name");
+    desk.answer(to, |office| office.confirmed(reply));
+}

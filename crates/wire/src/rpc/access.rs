@@ -1,0 +1,54 @@
+//! Who may make which call. The table is in each [`service!`](crate::service), and only this enforces it.
+
+use weir_core::Identity;
+
+use super::Call;
+use super::frame::{self, FrameError};
+
+#[derive(Debug, thiserror::Error)]
+pub enum Forbidden {
+    #[error("{0} may make no call here")]
+    Stranger(Identity),
+    #[error("{0} may not call {1}")]
+    Call(Identity, &'static str),
+    #[error("{0} may not act as {1:?}")]
+    Name(Identity, String),
+}
+
+/// Decodes a call if `caller` may make it. Without TLS nobody is known, and everybody may.
+pub fn admit<C: Call>(caller: Option<&Identity>, message: &[u8]) -> Result<C, FrameError> {
+    let Some(caller) = caller else { return frame::decode(message) };
+    if !C::CALLERS.contains(&caller.role()) {
+        return Err(Forbidden::Call(caller.clone(), C::NAME).into());
+    }
+    let call: C = frame::decode(message)?;
+    match call.acts_as() {
+        Some(name) if name != caller.name() => Err(Forbidden::Name(caller.clone(), name.into()).into()),
+        _ => Ok(call),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::rpc::{Role, Visitor};
+
+    #[test]
+    fn tenants_and_etcd_may_make_no_call_and_only_a_controller_may_be_called_by_an_operator() {
+        struct Check;
+        impl Visitor for Check {
+            fn call<C: Call>(&mut self) {
+                for role in [Role::Tenant, Role::Etcd] {
+                    let refused = admit::<C>(Some(&Identity::new(role, "x").unwrap()), &[]);
+                    assert!(matches!(refused, Err(FrameError::Forbidden(_))), "{role} calls {}", C::NAME);
+                }
+                assert!(
+                    C::SERVER == Role::Controller || !C::CALLERS.contains(&Role::Operator),
+                    "{}",
+                    C::NAME
+                );
+            }
+        }
+        crate::visit_calls(&mut Check);
+    }
+}
