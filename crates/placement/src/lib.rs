@@ -21,6 +21,7 @@ mod ledger;
 mod plan;
 mod repair;
 mod reserves;
+mod shares;
 mod space;
 
 pub use admission::{Mode, Refusal, Request};
@@ -30,4 +31,5 @@ pub use ledger::{Ledger, NodeSpec, Nodes, Standing};
 pub use plan::{Plan, SchemePlan};
 pub use repair::{Damage, Lost, RepairModel, RepairPlan, Survivor};
 pub use reserves::Reserves;
+pub use shares::Share;
 pub use space::Breakdown;

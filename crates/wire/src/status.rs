@@ -132,6 +132,23 @@ pub struct NodeReport {
     pub striped_bytes: u64,
     pub flash_bytes: u64,
     pub load: NodeLoad,
+    /// By number of copies.
+    pub space: BTreeMap<String, NodeSpace>,
+}
+
+/// One node's part of a [`SpaceReport`], in raw bytes. For a member they add up to its capacity.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct NodeSpace {
+    /// Live data in whole copies, and open extents.
+    pub copied_bytes: u64,
+    pub striped_bytes: u64,
+    /// An estimate: the cell's garbage, in proportion to what the node holds.
+    pub garbage_bytes: u64,
+    /// What new data will take here before writes are refused.
+    pub free_bytes: u64,
+    pub reserve_bytes: u64,
+    pub headroom_bytes: u64,
+    pub stranded_bytes: u64,
 }
 
 /// Over the last few seconds. Shares are from 0 to 1.
@@ -157,6 +174,10 @@ macro_rules! counters {
         }
 
         impl Counters {
+            pub fn by_name(self) -> impl Iterator<Item = (&'static str, u64)> {
+                [$((stringify!($name), self.$name),)*].into_iter()
+            }
+
             pub fn plus(self, other: Counters) -> Counters {
                 Counters { $($name: self.$name.saturating_add(other.$name),)* }
             }

@@ -1,13 +1,14 @@
 //! The cell as an operator sees it.
 
+mod node_space;
 mod traffic;
 mod warnings;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 pub use traffic::Traffic;
 use weir_core::{NodeId, Policy, Scheme};
-use weir_wire::status::{ClientLoad, NodeLoad, NodeReport, NodeState, SpaceReport, Status};
+use weir_wire::status::{ClientLoad, NodeLoad, NodeReport, NodeSpace, NodeState, SpaceReport, Status};
 
 use crate::cell::Cell;
 use crate::membership::Node;
@@ -25,11 +26,14 @@ impl Cell {
         let listed = self.nodes.iter().filter(|(_, node)| !node.record.forgotten || !node.pieces.is_empty());
         let free = |copies: u8| (copies.to_string(), self.room.level(copies).writable_bytes());
         let bound_seconds = self.redundancy_bound().as_secs_f64().ceil() as u64;
+        let space = Policy::COPIES.map(|copies| (copies, self.space_report(copies)));
+        let node_spaces = space.map(|(copies, whole)| (copies, self.node_spaces(copies, &whole)));
+        let space_of = |id| node_spaces.iter().map(|(copies, all)| (copies.to_string(), all[&id])).collect();
         Status {
             active_controller: self.config.name.clone(),
             term: self.term,
             free_bytes: Policy::COPIES.map(free).into(),
-            space: Policy::COPIES.map(|copies| (copies.to_string(), self.space_report(copies))).into(),
+            space: space.map(|(copies, whole)| (copies.to_string(), whole)).into(),
             degraded_bytes: self.repairs.degraded_bytes,
             redundancy_bound_seconds: bound_seconds.min(LONGEST_BOUND_SECONDS),
             repaired_bytes: if self.repairs.wounds.is_empty() { 0 } else { self.repairs.repaired_bytes },
@@ -40,12 +44,12 @@ impl Cell {
             volumes: self.volumes.all.len() as u64,
             extents: self.extents.all.len() as u64,
             gateways: gateways.into_iter().cloned().collect(),
-            nodes: listed.map(|(id, node)| self.node_report(id, node)).collect(),
+            nodes: listed.map(|(id, node)| self.node_report(id, node, space_of(id))).collect(),
             warnings: self.warnings(),
         }
     }
 
-    fn node_report(&self, id: NodeId, node: &Node) -> NodeReport {
+    fn node_report(&self, id: NodeId, node: &Node, space: BTreeMap<String, NodeSpace>) -> NodeReport {
         // A new term writes to the nodes that were up, but cannot vouch for them before their inventories.
         let is_unchecked = node.is_up() && !node.inventory.is_current();
         NodeReport {
@@ -58,6 +62,7 @@ impl Cell {
             striped_bytes: node.striped_bytes,
             flash_bytes: node.record.profile.flash_bytes,
             load: if node.answers(self.now) { node.load } else { NodeLoad::default() },
+            space,
         }
     }
 

@@ -2,6 +2,7 @@ use weir_core::size::MIB;
 use weir_core::{NodeId, Scheme};
 use weir_placement::bound_bytes;
 use weir_wire::control::{Garbage, Grade, Intake, Purpose};
+use weir_wire::status::NodeSpace;
 
 use super::rig::*;
 use crate::extents::slots;
@@ -44,6 +45,33 @@ fn the_space_report_adds_up_to_the_members_capacity() {
         let kept = space.headroom_bytes + space.stranded_bytes + space.reserve_bytes;
         let total = used + kept + space.writable_bytes + space.redundancy_bytes;
         assert_eq!(total, TWO_GIANTS.iter().sum::<u64>() * MIB);
+    }
+}
+
+#[test]
+fn the_nodes_bars_add_up_to_their_capacities_and_to_the_space_report() {
+    let mut rig = Rig::new(&LOPSIDED);
+    let (_, owned) = rig.attach(copies(2));
+    rig.write(owned, 100);
+    let status = rig.cell.status();
+    for (copies, whole) in &status.space {
+        let parts = |bar: NodeSpace| {
+            let used = bar.copied_bytes + bar.striped_bytes + bar.garbage_bytes;
+            [used, bar.free_bytes, bar.reserve_bytes, bar.headroom_bytes, bar.stranded_bytes]
+        };
+        let bars: Vec<_> = status.nodes.iter().map(|node| parts(node.space[copies])).collect();
+        assert!(
+            bars.iter().zip(&status.nodes).all(|(bar, node)| bar.iter().sum::<u64>() == node.capacity_bytes)
+        );
+        let (used, free) =
+            (whole.stored_bytes + whole.garbage_bytes, whole.writable_bytes + whole.redundancy_bytes);
+        let expected = [used, free, whole.reserve_bytes, whole.headroom_bytes, whole.stranded_bytes];
+        for (part, expected) in expected.into_iter().enumerate() {
+            assert!(
+                bars.iter().map(|bar| bar[part]).sum::<u64>().abs_diff(expected) < 64,
+                "{part}: {bars:?}"
+            );
+        }
     }
 }
 

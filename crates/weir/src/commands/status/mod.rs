@@ -100,6 +100,7 @@ mod tests {
             striped_bytes: TIB,
             flash_bytes: TIB / 5,
             load: NodeLoad { reads_per_second: 900.0, flash_hit_ratio: 0.98, ..NodeLoad::default() },
+            space: Default::default(),
         };
         let space = SpaceReport { stored_bytes: 24 * TIB, writable_bytes: 9 * TIB, ..SpaceReport::default() };
         Status {
