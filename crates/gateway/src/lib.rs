@@ -30,6 +30,9 @@ pub use map::{Root, Summary, page as map_page};
 use tokio::sync::Semaphore;
 use weir_core::Labels;
 use weir_host::Host;
+use weir_wire::latency::Latencies;
+use weir_wire::status::Counters;
+use weir_wire::vitals::{Figures, Probe, Vitals};
 
 use crate::cell::Atlas;
 use crate::front::{Budget, Routes};
@@ -88,8 +91,29 @@ struct Gateway {
     budget: Budget,
 }
 
+impl Gateway {
+    /// One cell that is down must not take a gateway away from the volumes of all the others.
+    fn vitals(&self) -> Vitals {
+        let cells = self.atlas.joined();
+        let has_lease = cells.iter().any(|cell| cell.leased_session().is_some());
+        let counted = cells.iter().fold(Counters::default(), |sum, cell| sum.plus(*cell.counters.borrow()));
+        let timed = cells.iter().fold(Latencies::default(), |sum, cell| sum.plus(&cell.meter.latencies()));
+        let hindrance = (!has_lease).then(|| "it has no lease from a controller".into());
+        Vitals { hindrance, figures: Figures::Gateway(counted, Box::new(timed)) }
+    }
+}
+
 /// Serves until `shutdown`, and then hands its volumes back so that nobody has to wait out its lease.
 pub async fn run(host: Host, config: Config, shutdown: impl Future<Output = ()>) -> Result<(), StartError> {
+    run_probed(host, config, shutdown, Probe::default()).await
+}
+
+pub async fn run_probed(
+    host: Host,
+    config: Config,
+    shutdown: impl Future<Output = ()>,
+    probe: Probe,
+) -> Result<(), StartError> {
     let (Cluster::Controllers(addresses) | Cluster::Directory(addresses)) = &config.cluster;
     if addresses.is_empty() {
         return Err(StartError::NoController);
@@ -108,6 +132,9 @@ pub async fn run(host: Host, config: Config, shutdown: impl Future<Output = ()>)
     });
     let atlas = Atlas::new(&host, &shared.config.cluster);
     let gateway = Rc::new(Gateway { shared, atlas, routes: Routes::default(), budget: Budget::default() });
+
+    let probed = gateway.clone();
+    probe.attach(move || probed.vitals());
 
     let roamer = gateway.clone();
     let _roaming = host.spawn_scoped(async move { roamer.atlas.roam(&roamer).await });

@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use weir_host::Instant;
 use weir_wire::Controllers;
-use weir_wire::control::{Heartbeat, NodeProfile, PULSE};
+use weir_wire::control::{Heartbeat, NodeProfile, PULSE, Refusal};
 use weir_wire::status::{Counters, NodeLoad};
+use weir_wire::vitals::{Figures, Vitals};
 
 use crate::store::Store;
 use crate::{Node, usable_bytes};
@@ -18,6 +19,29 @@ const EAGER_PULSE: Duration = Duration::from_millis(50);
 const EAGER_BEATS: u32 = 40;
 const MAX_DAMAGED: usize = 4096;
 const LOAD_WINDOW: Duration = Duration::from_secs(2);
+/// A node stays ready through a controller failover.
+const WELCOME_LASTS: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub struct LastBeat {
+    load: NodeLoad,
+    welcomed_at: Option<Instant>,
+    refusal: Option<Refusal>,
+}
+
+pub fn vitals(node: &Node) -> Vitals {
+    let (store, last) = (node.store(), node.last_beat.borrow());
+    let hindrance = if let Some(trouble) = store.trouble() {
+        Some(format!("it can store nothing: {trouble}"))
+    } else if let Some(refusal) = &last.refusal {
+        Some(format!("the controller refuses it: {refusal}"))
+    } else if last.welcomed_at.is_none_or(|at| node.host.now() - at > WELCOME_LASTS) {
+        Some("no controller answers it".into())
+    } else {
+        (!store.is_reconciled()).then(|| "it has not caught up with the controller yet".into())
+    };
+    Vitals { hindrance, figures: Figures::Node(store.counters(), last.load) }
+}
 
 pub async fn beat_for_ever(node: Rc<Node>) {
     let (host, config) = (&node.host, &node.config);
@@ -32,7 +56,7 @@ pub async fn beat_for_ever(node: Rc<Node>) {
         spindles: config.spindles,
     };
     let (mut earlier, mut rates) = (Reading::of(&node, &node.store()), NodeLoad::default());
-    let (mut setbacks, mut complaint) = (0, None);
+    let mut setbacks = 0;
     loop {
         let store = node.store();
         let reading = Reading::of(&node, &store);
@@ -54,15 +78,21 @@ pub async fn beat_for_ever(node: Rc<Node>) {
             trouble: store.trouble(),
         };
 
+        node.last_beat.borrow_mut().load = heartbeat.load;
         let mut answered = false;
         match controllers.try_each(&heartbeat, ANSWER_LIMIT).await {
             Ok(Ok(welcome)) => {
                 store.welcome(welcome, heartbeat.seen);
-                (answered, complaint) = (true, None);
+                node.last_beat.replace(LastBeat {
+                    load: heartbeat.load,
+                    welcomed_at: Some(reading.at),
+                    refusal: None,
+                });
+                answered = true;
             }
-            Ok(Err(refusal)) if complaint.as_ref() != Some(&refusal) => {
+            Ok(Err(refusal)) if node.last_beat.borrow().refusal.as_ref() != Some(&refusal) => {
                 tracing::error!(%refusal, "the controller refuses this node");
-                complaint = Some(refusal);
+                node.last_beat.borrow_mut().refusal = Some(refusal);
             }
             Ok(Err(_)) => {}
             Err(unreachable) => tracing::debug!(%unreachable),

@@ -29,9 +29,11 @@ use weir_host::Host;
 use weir_host::disk::Directory;
 use weir_jobs::Jobs;
 use weir_wire::rpc;
+use weir_wire::vitals::Probe;
 
 use crate::device::Devices;
 use crate::format::Sizes;
+use crate::heartbeat::LastBeat;
 use crate::jobs::JobQueue;
 use crate::store::{Directories, OpenError, Store};
 
@@ -46,6 +48,7 @@ struct Node {
     store: RefCell<Rc<Store>>,
     jobs: Jobs,
     job_queue: JobQueue,
+    last_beat: RefCell<LastBeat>,
 }
 
 impl Node {
@@ -60,6 +63,16 @@ pub async fn run(
     config: Config,
     slow: Rc<dyn Directory>,
     flash: Rc<dyn Directory>,
+) -> Result<Infallible, StartError> {
+    run_probed(host, config, slow, flash, Probe::default()).await
+}
+
+pub async fn run_probed(
+    host: Host,
+    config: Config,
+    slow: Rc<dyn Directory>,
+    flash: Rc<dyn Directory>,
+    probe: Probe,
 ) -> Result<Infallible, StartError> {
     let sizes = Sizes::of(config.shape()?)?;
     let listener = host
@@ -76,7 +89,17 @@ pub async fn run(
     };
 
     let (jobs, job_queue) = (Jobs::new(&host), JobQueue::new(&host));
-    let node = Rc::new(Node { host: host.clone(), config, devices, store, jobs, job_queue });
+    let node = Rc::new(Node {
+        host: host.clone(),
+        config,
+        devices,
+        store,
+        jobs,
+        job_queue,
+        last_beat: RefCell::default(),
+    });
+    let probed = node.clone();
+    probe.attach(move || heartbeat::vitals(&probed));
     let serving = node.clone();
     let _server =
         host.spawn_scoped(rpc::serve(host.clone(), listener, move |call, slots| serving.handle(call, slots)));

@@ -10,6 +10,7 @@ pub mod node;
 pub mod rpc;
 pub mod status;
 pub mod usage;
+pub mod vitals;
 
 pub use controllers::{Controllers, Unreachable};
 

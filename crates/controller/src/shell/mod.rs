@@ -19,9 +19,11 @@ use weir_wire::admin::AdminCall;
 use weir_wire::control::{Answer, ControlCall, NotActive};
 use weir_wire::directory::CellCall;
 use weir_wire::rpc::{self, Call, Responder};
+use weir_wire::vitals::{Figures, Probe, Vitals};
 
 use self::office::Office;
 use crate::Config;
+use crate::cell::Cell;
 use crate::records::{RecordError, Records};
 
 /// Beyond this many calls waiting for the store, callers are sent away to try again.
@@ -39,6 +41,15 @@ pub enum StartError {
 
 /// Stands by, leads when it should, and stands by again.
 pub async fn run(host: Host, config: Config, store: Rc<dyn Store>) -> Result<Infallible, StartError> {
+    run_probed(host, config, store, Probe::default()).await
+}
+
+pub async fn run_probed(
+    host: Host,
+    config: Config,
+    store: Rc<dyn Store>,
+    probe: Probe,
+) -> Result<Infallible, StartError> {
     let listener = host
         .listen(&config.listen)
         .map_err(|source| StartError::Listen { address: config.listen.clone(), source })?;
@@ -50,7 +61,9 @@ pub async fn run(host: Host, config: Config, store: Rc<dyn Store>) -> Result<Inf
         Either::Right(Either::Right(call)) => admin::serve_directory(&serving, call),
     }));
 
-    let replica = Replica::new(&host, store, &config.advertise);
+    let replica = Rc::new(Replica::new(&host, store, &config.advertise));
+    let probed = (desk.clone(), replica.clone());
+    probe.attach(move || vitals(&probed.0, &probed.1));
     loop {
         let mut standby = Standby::default();
         let leadership = replica.campaign(&mut standby).await;
@@ -61,6 +74,18 @@ pub async fn run(host: Host, config: Config, store: Rc<dyn Store>) -> Result<Inf
         office.hold().await;
         desk.office.replace(None);
     }
+}
+
+fn vitals(desk: &Desk, replica: &Replica) -> Vitals {
+    if let Some(office) = desk.office.borrow().clone() {
+        return Vitals { hindrance: None, figures: Figures::Active(Box::new(office.decide(Cell::status))) };
+    }
+    let leader = replica.leader();
+    let hindrance = match replica.trouble() {
+        Some(trouble) => Some(format!("it cannot follow the metadata store: {trouble}")),
+        None => leader.is_none().then(|| "it has not heard from the metadata store lately".into()),
+    };
+    Vitals { hindrance, figures: Figures::Standby(leader) }
 }
 
 /// Decodes changes as they are committed, so that taking over needs no reading.

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use weir_core::{ReignId, Stamp, StoreId, Term};
-use weir_host::{Host, Task};
+use weir_host::{Host, Instant, Task};
 use weir_wire::control::{NotActive, Ping};
 use weir_wire::rpc::{Link, LinkError};
 
@@ -20,6 +20,7 @@ use crate::store::{Patient, Store};
 
 /// How often a standby reads the head and pings the leader.
 const POLL: Duration = Duration::from_millis(100);
+const SIGHTING_LASTS: Duration = Duration::from_secs(3);
 const PAUSE_AFTER_TROUBLE: Duration = Duration::from_secs(1);
 
 /// One controller's place among those that share a store.
@@ -29,6 +30,8 @@ pub struct Replica {
     /// The times that it has led since it last heard from another leader.
     lone_reigns: Cell<u32>,
     trouble: RefCell<Option<ReadError>>,
+    /// The leader's address at the last look, and when that was.
+    sighting: RefCell<Option<(String, Instant)>>,
 }
 
 /// What a standby knows of one reign.
@@ -43,7 +46,8 @@ impl Replica {
     /// `own_address` is where the other controllers ping this one. No two may give the same.
     pub fn new(host: &Host, store: Rc<dyn Store>, own_address: impl Into<String>) -> Self {
         let store = Patient::new(host, store);
-        Self { store, address: own_address.into(), lone_reigns: Cell::new(0), trouble: RefCell::new(None) }
+        let (lone_reigns, trouble, sighting) = Default::default();
+        Self { store, address: own_address.into(), lone_reigns, trouble, sighting }
     }
 
     /// Resets `follower` and keeps it up to date until this controller leads, however long that takes. It
@@ -71,6 +75,12 @@ impl Replica {
         self.trouble.borrow().clone()
     }
 
+    /// The leader's address, while this controller stands by and keeps up with the store.
+    pub fn leader(&self) -> Option<String> {
+        let (leader, at) = self.sighting.borrow().clone()?;
+        (self.store.host.now() - at < SIGHTING_LASTS).then_some(leader)
+    }
+
     async fn round(
         &self,
         reader: &mut Reader,
@@ -90,6 +100,7 @@ impl Replica {
         if *leader == self.address || !self.store.is_shared() {
             return Some("the last leader was this controller");
         }
+        self.sighting.replace(Some((leader.clone(), host.now())));
         watch.take_if(|watch| watch.reign != head.stamp.reign);
         let watch = watch.get_or_insert_with(|| {
             let echo = Rc::default();
