@@ -1,6 +1,6 @@
 //! The one binary. It reads configuration and connects parts.
 //!
-//! [`roles`] runs a node, gateway or controller. [`local`] launches a whole cluster of those on one machine.
+//! [`roles`] runs a node, gateway, controller or directory. [`local`] launches a whole cluster of those on one machine.
 //! [`commands`] are what an operator asks of a running cluster.
 
 mod client;
@@ -30,7 +30,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[derive(Parser)]
 #[command(name = "weir", version)]
 struct Cli {
-    /// A local cluster's directory, or controllers' addresses with commas between them
+    /// A local cluster's directory, or the addresses of a cluster's controllers, with commas between them.
+    /// With several cells, those of its `weir directory` processes
     #[arg(long, global = true, env = "WEIR_CLUSTER", value_name = "DIR|ADDRESSES", display_order = 100)]
     cluster: Option<String>,
 
@@ -71,11 +72,15 @@ enum Command {
     Gateway(roles::Gateway),
     /// Run a controller
     Controller(roles::Controller),
+    /// Run the directory of a cluster of several cells
+    Directory(roles::Directory),
     /// Back up and restore the metadata
     #[command(subcommand)]
     Metadata(commands::metadata::Command),
     /// Show what a set of nodes could hold. Needs no cluster
     Plan(commands::plan::Args),
+    /// Divide nodes among cells, evenly and with no failure domain split. Needs no cluster
+    Assign(commands::assign::Args),
     /// Measure volumes under load, checking every read. It overwrites them
     Bench(weir_bench::Args),
     /// Print a completion script for a shell
@@ -119,8 +124,10 @@ async fn run(host: Host, cli: Cli) -> Result<()> {
         Command::Node { role, .. } => role.context("a node needs --dir")?.run(host, output).await,
         Command::Gateway(role) => role.run(host, output).await,
         Command::Controller(role) => role.run(host, output).await,
+        Command::Directory(role) => role.run(host, output).await,
         Command::Metadata(command) => command.run(&host, target(), output).await,
         Command::Plan(args) => args.run(output),
+        Command::Assign(args) => args.run(output),
         Command::Bench(args) => commands::bench::run(&args, client, output),
         Command::Completions { shell } => {
             let mut script = Vec::new();

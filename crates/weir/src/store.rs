@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::rc::Rc;
 
 use anyhow::Result;
+use weir_core::CellId;
 use weir_host::Host;
 use weir_metastore::{MemoryStore, Store};
 use weir_stores::{EmbeddedStore, EtcdStore};
@@ -18,17 +19,19 @@ pub struct StoreFlags {
     /// The members of an etcd cluster
     #[arg(long, value_delimiter = ',', value_name = "HOST:PORT,...")]
     etcd: Vec<String>,
-    /// The part of etcd that is this cell's
-    #[arg(long, default_value = Location::USUAL_PREFIX, value_name = "PREFIX")]
-    etcd_prefix: String,
+    /// The part of etcd to use [default: weir/cell0 and so on, or weir/directory]
+    #[arg(long, value_name = "PREFIX")]
+    etcd_prefix: Option<String>,
 }
 
 impl StoreFlags {
-    pub fn location(self) -> Option<Location> {
+    pub fn location(self, usual_prefix: String) -> Option<Location> {
         match self.dir {
             Some(directory) => Some(Location::Embedded(directory)),
             None if self.etcd.is_empty() => None,
-            None => Some(Location::Etcd { members: self.etcd, prefix: self.etcd_prefix }),
+            None => {
+                Some(Location::Etcd { members: self.etcd, prefix: self.etcd_prefix.unwrap_or(usual_prefix) })
+            }
         }
     }
 }
@@ -39,7 +42,11 @@ pub enum Location {
 }
 
 impl Location {
-    pub const USUAL_PREFIX: &str = "weir/cell0";
+    pub const DIRECTORY_PREFIX: &str = "weir/directory";
+
+    pub fn prefix_of(cell: CellId) -> String {
+        format!("weir/cell{cell}")
+    }
 
     /// An embedded store is created if it is missing, and only one process can have it open.
     pub async fn open(&self, host: &Host) -> Result<Rc<dyn Store>> {

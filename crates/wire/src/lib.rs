@@ -1,6 +1,7 @@
 //! What the roles say to each other. [`rpc`] carries calls; the other modules list them, by who answers.
 
 pub mod admin;
+mod cluster_status;
 pub mod control;
 mod controllers;
 pub mod directory;

@@ -1,6 +1,7 @@
 //! `weir extents`.
 
 use anyhow::Result;
+use futures::future::try_join_all;
 use serde::Serialize;
 use weir_core::size::Size;
 use weir_wire::admin::ListExtents;
@@ -15,12 +16,12 @@ struct Row {
     nodes: Vec<String>,
 }
 
-pub async fn run(client: &Client, output: Output) -> Result<()> {
+async fn list(cell: &Client) -> Result<Vec<Row>> {
     let mut rows = Vec::new();
     let mut after = None;
     loop {
-        let page = client.ask(&ListExtents { after }).await?;
-        let Some(last) = page.last() else { break };
+        let page = cell.ask(&ListExtents { after }).await?;
+        let Some(last) = page.last() else { return Ok(rows) };
         after = Some(last.id);
         rows.extend(page.into_iter().map(|extent| Row {
             id: extent.id.to_string(),
@@ -28,6 +29,11 @@ pub async fn run(client: &Client, output: Output) -> Result<()> {
             nodes: extent.nodes,
         }));
     }
+}
+
+pub async fn run(client: &Client, output: Output) -> Result<()> {
+    let cells = try_join_all(client.cells().await?.into_iter().map(list)).await?;
+    let rows: Vec<_> = cells.into_iter().flatten().collect();
     output.show(&rows, || {
         let mut table = Table::new(["extent", ">each piece", "nodes"]);
         for row in &rows {

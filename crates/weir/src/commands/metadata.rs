@@ -5,6 +5,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail};
 use serde_json::json;
+use weir_core::CellId;
 use weir_core::size::Size;
 use weir_host::Host;
 use weir_metastore::{Backup, Overwrite, RestoreError};
@@ -22,19 +23,28 @@ pub enum Command {
     Backup {
         file: PathBuf,
         #[command(flatten)]
-        store: StoreFlags,
+        store: CellStore,
     },
     /// Put a backup into the store. All that was written since is lost: see docs/control-plane.md first
     Restore {
         file: PathBuf,
         #[command(flatten)]
-        store: StoreFlags,
+        store: CellStore,
         /// Replace what the store holds, instead of requiring it to be empty
         #[arg(long)]
         overwrite: bool,
         #[command(flatten)]
         consent: Consent,
     },
+}
+
+#[derive(clap::Args)]
+pub struct CellStore {
+    #[command(flatten)]
+    flags: StoreFlags,
+    /// Which cell's metadata, in a cluster of several. The directory needs no backup: the cells can refill it
+    #[arg(long, value_name = "NUMBER")]
+    cell: Option<u16>,
 }
 
 impl Command {
@@ -54,10 +64,11 @@ impl Command {
     }
 }
 
-fn locate(flags: StoreFlags, cluster: Result<Target>) -> Result<Location> {
-    match (flags.location(), cluster) {
+fn locate(CellStore { flags, cell }: CellStore, cluster: Result<Target>) -> Result<Location> {
+    let cell = cell.map(CellId);
+    match (flags.location(Location::prefix_of(cell.unwrap_or_default())), cluster) {
         (Some(location), _) => Ok(location),
-        (None, Ok(Target::Directory(root))) => Ok(Manifest::load(&root)?.store()),
+        (None, Ok(Target::Directory(root))) => Manifest::load(&root)?.store_of_cell(cell),
         (None, _) => bail!("which store? Give --etcd, --dir, or a local cluster's directory as --cluster"),
     }
 }

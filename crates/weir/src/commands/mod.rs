@@ -1,5 +1,6 @@
 //! The operator's commands. Each prints text for a person, or JSON.
 
+pub mod assign;
 pub mod bench;
 pub mod extents;
 pub mod metadata;

@@ -37,6 +37,8 @@ pub enum Command {
 
 impl Command {
     pub async fn run(self, client: &Client, output: Output) -> Result<()> {
+        let (Self::Throttle { name, .. } | Self::Drain { name, .. } | Self::Forget { name, .. }) = &self;
+        let client = client.cell_of_node(name).await?;
         match self {
             Self::Throttle { name, add_latency } => {
                 client.order(&ThrottleNode { name: name.clone(), added_latency: add_latency }).await?;

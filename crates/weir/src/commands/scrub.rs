@@ -1,6 +1,9 @@
 //! `weir scrub`.
 
+use std::cell::Cell;
+
 use anyhow::Result;
+use futures::future::join_all;
 use serde_json::json;
 use weir_wire::admin::StartScrub;
 use weir_wire::status::ScrubReport;
@@ -19,11 +22,24 @@ pub struct Args {
 impl Args {
     pub async fn run(self, client: &Client, output: Output) -> Result<()> {
         if !self.wait {
-            let pass = client.ask(&StartScrub).await?;
+            let passes = client.ask_each(&StartScrub).await?.into_iter().collect::<Result<Vec<_>>>()?;
+            let pass = passes.into_iter().min();
             return output
                 .show(&json!({ "pass": pass }), || "Scrubbing. `weir status` shows how far.".into());
         }
-        let report = whole_pass(client).await?;
+        let cells = client.cells().await?;
+        let (progress, reports) = (Progress::new("Scrubbing".into()), vec![Cell::default(); cells.len()]);
+        let sum = || reports.iter().map(Cell::get).reduce(ScrubReport::plus).unwrap_or_default();
+        let passes = cells.into_iter().zip(&reports).map(|(cell, last)| {
+            whole_pass(cell, |report| {
+                last.set(report);
+                progress.set(sum().checked_bytes, sum().total_bytes);
+            })
+        });
+        // A cell that is down does not keep the others from being scrubbed.
+        join_all(passes).await.into_iter().collect::<Result<()>>()?;
+        drop(progress);
+        let report = sum();
         output.show(&report, || match report.damaged_pieces {
             0 => "Scrubbed: nothing is damaged.".into(),
             damaged => {
@@ -33,8 +49,7 @@ impl Args {
     }
 }
 
-async fn whole_pass(client: &Client) -> Result<ScrubReport> {
-    let progress = Progress::new("Scrubbing".into());
+async fn whole_pass(client: &Client, hear: impl Fn(ScrubReport)) -> Result<()> {
     // A pass lives in one controller's memory, so each new controller is asked for another.
     loop {
         let term = client.status().await?.term;
@@ -44,10 +59,10 @@ async fn whole_pass(client: &Client) -> Result<ScrubReport> {
             if status.term != term {
                 break;
             }
+            hear(status.scrub);
             if status.scrub.finished_pass >= pass {
-                return Ok(status.scrub);
+                return Ok(());
             }
-            progress.set(status.scrub.checked_bytes, status.scrub.total_bytes);
         }
     }
 }

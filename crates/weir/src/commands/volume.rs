@@ -3,12 +3,13 @@
 use std::collections::BTreeSet;
 use std::num::NonZeroU64;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Error, Result, bail};
 use serde::Serialize;
 use serde_json::json;
 use weir_core::size::Size;
-use weir_core::{Policy, PolicyError};
+use weir_core::{CellId, Policy, PolicyError};
 use weir_wire::admin::{CapVolume, CreateVolumes, DeleteVolumes, GrowVolume, ListVolumes, VolumeReport};
+use weir_wire::control::ListNames;
 use weir_wire::usage::Caps;
 
 use crate::client::Client;
@@ -85,16 +86,20 @@ impl Command {
         match self {
             Self::Create(create) => create.run(client, output).await,
             Self::List => {
-                let volumes = list(client).await?;
-                output.show(&volumes, || table(&volumes))
+                let (volumes, silence) = list_all(client).await?;
+                let has_cells = client.cells().await?.len() > 1;
+                output.show(&volumes, || table(&volumes, has_cells))?;
+                silence.map_or(Ok(()), Err)
             }
             Self::Show { name } => {
-                let found = list(client).await?.into_iter().find(|volume| volume.name == name);
+                let listed = client.cell_of_volume(&name).await?.ask(&ListVolumes).await?;
+                let found = listed.into_iter().find(|volume| volume.info.name == name).map(Volume::from);
                 let volume = found.with_context(|| format!("there is no volume '{name}'"))?;
                 output.show(&volume, || details(&volume, &client.nbd_addresses()))
             }
             Self::Grow { name, size } => {
-                client.order(&GrowVolume { name: name.clone(), size_bytes: size.0 }).await?;
+                let cell = client.cell_of_volume(&name).await?;
+                cell.order(&GrowVolume { name: name.clone(), size_bytes: size.0 }).await?;
                 output.show(&json!({ "name": name, "size_bytes": size.0 }), || {
                     format!("{name} has {size} now. Clients see that when they next connect.")
                 })
@@ -102,7 +107,7 @@ impl Command {
             Self::Cap(Cap { name, ops, bandwidth, .. }) => {
                 let call =
                     CapVolume { name, caps: Caps { ops_per_second: ops, bytes_per_second: bandwidth } };
-                client.order(&call).await?;
+                client.cell_of_volume(&call.name).await?.order(&call).await?;
                 output.show(&call, || format!("Caps of {}: {}.", call.name, limits(call.caps)))
             }
             Self::Delete { names, consent } => {
@@ -146,6 +151,7 @@ impl Create {
 struct Volume {
     name: String,
     id: String,
+    cell: CellId,
     size_bytes: u64,
     #[serde(skip)]
     policy: Policy,
@@ -167,6 +173,7 @@ impl From<VolumeReport> for Volume {
         Self {
             name: report.info.name,
             id: report.info.id.to_string(),
+            cell: report.info.id.cell,
             size_bytes: report.info.size_bytes,
             policy: report.info.policy,
             copies: report.info.policy.copies(),
@@ -184,12 +191,24 @@ impl From<VolumeReport> for Volume {
     }
 }
 
-async fn list(client: &Client) -> Result<Vec<Volume>> {
-    Ok(client.ask(&ListVolumes).await?.into_iter().map(Volume::from).collect())
+/// Those of the cells that answer, and why another did not.
+async fn list_all(client: &Client) -> Result<(Vec<Volume>, Option<Error>)> {
+    let (mut volumes, mut silence) = (Vec::new(), None);
+    for answer in client.ask_each(&ListVolumes).await? {
+        match answer {
+            Ok(listed) => volumes.extend(listed.into_iter().map(Volume::from)),
+            Err(error) => silence = silence.or(Some(error)),
+        }
+    }
+    volumes.sort_by(|a, b| a.name.cmp(&b.name));
+    match silence {
+        Some(error) if volumes.is_empty() => Err(error),
+        _ => Ok((volumes, silence)),
+    }
 }
 
 async fn delete(client: &Client, names: &[String], consent: &Consent) -> Result<()> {
-    let existing = async || anyhow::Ok(BTreeSet::from_iter(list(client).await?.into_iter().map(|v| v.name)));
+    let existing = async || anyhow::Ok(BTreeSet::from_iter(client.ask(&ListNames).await?));
     let before = existing().await?;
     if let Some(name) = names.iter().find(|&name| !before.contains(name)) {
         bail!("there is no volume '{name}'");
@@ -206,13 +225,14 @@ async fn delete(client: &Client, names: &[String], consent: &Consent) -> Result<
     Ok(())
 }
 
-fn table(volumes: &[Volume]) -> String {
+fn table(volumes: &[Volume], has_cells: bool) -> String {
     if volumes.is_empty() {
         return "There are no volumes. Make one with `weir volume create NAME --size 10GiB`.".into();
     }
-    let mut table = Table::new(["volume", ">size", ">stored", ">raw", "policy", "tenant", "owner"]);
+    let headings = ["volume", ">size", ">stored", ">raw", "policy", "tenant", "owner"];
+    let mut table = Table::new(headings.into_iter().chain(has_cells.then_some("cell")));
     for volume in volumes {
-        table.row([
+        let row = [
             volume.name.clone(),
             Size(volume.size_bytes).to_string(),
             Size(volume.stored_bytes).to_string(),
@@ -220,7 +240,8 @@ fn table(volumes: &[Volume]) -> String {
             protection(volume),
             volume.tenant.clone().unwrap_or_else(|| "-".into()),
             volume.owner.clone().unwrap_or_else(|| "-".into()),
-        ]);
+        ];
+        table.row(row.into_iter().chain(has_cells.then(|| volume.cell.to_string())));
     }
     table.to_string()
 }

@@ -17,6 +17,7 @@ pub fn of(member: Member, manifest: &Manifest) -> Result<Command> {
     match member.role {
         Role::Etcd => line.etcd(member, manifest),
         Role::Controller => line.controller(member, manifest),
+        Role::Directory => line.directory(member, manifest),
         Role::Node => line.node(member, manifest),
         Role::Gateway => line.gateway(member, manifest),
     }
@@ -29,7 +30,7 @@ impl Line {
     fn etcd(&mut self, member: Member, manifest: &Manifest) {
         let client_url = format!("http://{}", manifest.addresses(member).listen);
         let peer_url = |member| manifest.addresses(member).second.map(|peer| format!("http://{peer}"));
-        let members = manifest.spec.members_of(Role::Etcd);
+        let members = manifest.members_in(manifest.cell_of(member), Role::Etcd);
         let peers: Vec<_> = members.filter_map(|peer| Some(format!("{peer}={}", peer_url(peer)?))).collect();
         // etcd refuses to start if its environment repeats one of its flags.
         self.0.env_clear().envs(std::env::var_os("PATH").map(|path| ("PATH", path)));
@@ -47,19 +48,33 @@ impl Line {
         let spec = &manifest.spec;
         let text = |duration: Duration| humantime::format_duration(duration).to_string();
         self.role("controller", member, manifest);
-        match manifest.store() {
-            Location::Embedded(directory) => self.flag("dir", directory),
-            Location::Etcd { members, .. } => self.flag("etcd", members.join(",")),
-        }
+        self.store(manifest.store(member));
+        self.flags(
+            "cell",
+            manifest.cell_of(member).filter(|_| spec.cells.get() > 1).map(|cell| cell.to_string()),
+        );
         self.flags("rebuild-after", spec.rebuild_after.map(text));
         self.flags("encode-after", spec.encode_after.map(text));
         self.flag("failure-domain", spec.failure_domain.name());
     }
 
+    fn directory(&mut self, member: Member, manifest: &Manifest) {
+        self.role("directory", member, manifest);
+        self.store(manifest.store(member));
+        self.flags("controllers", manifest.controllers_by_cell().iter().map(|cell| cell.join(",")));
+    }
+
+    fn store(&mut self, location: Location) {
+        match location {
+            Location::Embedded(directory) => self.flag("dir", directory),
+            Location::Etcd { members, .. } => self.flag("etcd", members.join(",")),
+        }
+    }
+
     fn node(&mut self, member: Member, manifest: &Manifest) {
         let node = manifest.spec.nodes().nth(member.index).expect("members come from the spec");
         self.role("node", member, manifest);
-        self.joining(node.labels(), manifest);
+        self.joining(node.labels(), member, manifest);
         self.flags("dir", manifest.directory(member));
         self.flag("capacity", node.capacity.0.to_string());
         self.flag("flash", node.flash.0.to_string());
@@ -72,7 +87,7 @@ impl Line {
     fn gateway(&mut self, member: Member, manifest: &Manifest) {
         let gateway = manifest.spec.gateways().nth(member.index).expect("members come from the spec");
         self.role("gateway", member, manifest);
-        self.joining(gateway.labels(), manifest);
+        self.joining(gateway.labels(), member, manifest);
         self.flags("nbd", manifest.nbd(member).map(|address| address.to_string()));
         self.flags("nbd", manifest.nbd_socket(member));
     }
@@ -83,8 +98,13 @@ impl Line {
         self.flag("listen", manifest.addresses(member).listen.to_string());
     }
 
-    fn joining(&mut self, labels: Labels, manifest: &Manifest) {
-        self.flag("controllers", manifest.controller_addresses().join(","));
+    fn joining(&mut self, labels: Labels, member: Member, manifest: &Manifest) {
+        match (manifest.cell_of(member), manifest.directory_addresses()) {
+            (None, Some(directory)) => self.flag("directory", directory.join(",")),
+            (cell, _) => {
+                self.flag("controllers", manifest.controller_addresses(cell.unwrap_or_default()).join(","))
+            }
+        }
         self.flags("machine", labels.machine);
         self.flags("rack", labels.rack);
     }

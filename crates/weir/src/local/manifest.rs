@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
+use weir_core::CellId;
 
 use super::addresses::{Allocator, loopback_address};
 use super::member::{Member, Role};
@@ -26,6 +27,9 @@ pub struct Manifest {
     ip: Ipv4Addr,
     pub(super) spec: Spec,
     addresses: BTreeMap<String, Addresses>,
+    /// The cell of each node.
+    #[serde(default)]
+    cells: Vec<CellId>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -61,16 +65,18 @@ impl Manifest {
 
     pub(super) fn create(root: &Path, spec: Spec, random: u64) -> Result<Self> {
         let ip = loopback_address(random);
-        Self { root: root.into(), version: VERSION, ip, spec, addresses: BTreeMap::new() }.allocate_and_save()
+        Self { root: root.into(), version: VERSION, ip, spec, addresses: BTreeMap::new(), cells: Vec::new() }
+            .allocate_and_save()
     }
 
-    /// Every process keeps its addresses.
+    /// Every process keeps its addresses and its cell.
     pub(super) fn revise(self, spec: Spec) -> Result<Self> {
         spec.check_succeeds(&self.spec)?;
         Self { spec, ..self }.allocate_and_save()
     }
 
     fn allocate_and_save(mut self) -> Result<Self> {
+        self.cells = self.spec.assign_cells(&self.cells)?;
         let taken = self.addresses.values().flat_map(|old| [Some(old.listen), old.second]).flatten();
         let mut allocator = Allocator::new(self.ip, taken);
         for member in self.spec.members() {
@@ -83,7 +89,7 @@ impl Manifest {
                 Role::Gateway => {
                     Some(allocator.nbd(self.spec.gateways().nth(member.index).and_then(|g| g.prefer_nbd))?)
                 }
-                Role::Controller | Role::Node => None,
+                Role::Controller | Role::Directory | Role::Node => None,
             };
             self.addresses.insert(member.to_string(), Addresses { listen, second });
         }
@@ -99,22 +105,55 @@ impl Manifest {
         self.addresses[&member.to_string()]
     }
 
-    fn addresses_of(&self, role: Role) -> Vec<String> {
-        self.spec.members_of(role).map(|member| self.addresses(member).listen.to_string()).collect()
+    /// None for gateways, the directory, and the directory's etcd members.
+    pub(super) fn cell_of(&self, member: Member) -> Option<CellId> {
+        match member.role {
+            Role::Etcd | Role::Controller => Some(CellId((member.index / self.spec.replicas()) as u16))
+                .filter(|cell| cell.0 < self.spec.cells.get()),
+            Role::Node => Some(self.cells.get(member.index).copied().unwrap_or_default()),
+            Role::Directory | Role::Gateway => None,
+        }
     }
 
-    pub fn controller_addresses(&self) -> Vec<String> {
-        self.addresses_of(Role::Controller)
+    pub(super) fn members_in(&self, cell: Option<CellId>, role: Role) -> impl Iterator<Item = Member> {
+        self.spec.members_of(role).filter(move |&member| self.cell_of(member) == cell)
     }
 
-    pub fn store(&self) -> Location {
-        match self.directory(Member { role: Role::Controller, index: 0 }) {
+    fn addresses_in(&self, cell: Option<CellId>, role: Role) -> Vec<String> {
+        self.members_in(cell, role).map(|member| self.addresses(member).listen.to_string()).collect()
+    }
+
+    pub fn controller_addresses(&self, cell: CellId) -> Vec<String> {
+        self.addresses_in(Some(cell), Role::Controller)
+    }
+
+    pub fn controllers_by_cell(&self) -> Vec<Vec<String>> {
+        (0..self.spec.cells.get()).map(|cell| self.controller_addresses(CellId(cell))).collect()
+    }
+
+    /// None if there is only one cell.
+    pub fn directory_addresses(&self) -> Option<Vec<String>> {
+        Some(self.addresses_in(None, Role::Directory)).filter(|addresses| !addresses.is_empty())
+    }
+
+    /// Of a controller or a directory process.
+    pub(super) fn store(&self, member: Member) -> Location {
+        let cell = self.cell_of(member);
+        match self.directory(member) {
             Some(directory) => Location::Embedded(directory),
             None => Location::Etcd {
-                members: self.addresses_of(Role::Etcd),
-                prefix: Location::USUAL_PREFIX.into(),
+                members: self.addresses_in(cell, Role::Etcd),
+                prefix: cell.map_or(Location::DIRECTORY_PREFIX.into(), Location::prefix_of),
             },
         }
+    }
+
+    /// The only cell need not be named.
+    pub fn store_of_cell(&self, cell: Option<CellId>) -> Result<Location> {
+        let last = self.spec.cells.get() - 1;
+        let cell = cell.or((last == 0).then_some(CellId(0)));
+        let controller = self.members_in(cell, Role::Controller).next();
+        Ok(self.store(controller.with_context(|| format!("which cell? Give --cell, from 0 to {last}"))?))
     }
 
     pub fn nbd_addresses(&self) -> Vec<String> {
@@ -135,7 +174,7 @@ impl Manifest {
     /// Where the process keeps its data, if it has any.
     pub(super) fn directory(&self, member: Member) -> Option<PathBuf> {
         match (member.role, self.spec.metadata) {
-            (Role::Gateway, _) | (Role::Controller, Metadata::Etcd) => None,
+            (Role::Gateway, _) | (Role::Controller | Role::Directory, Metadata::Etcd) => None,
             _ => Some(self.root.join(member.to_string())),
         }
     }

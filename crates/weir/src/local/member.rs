@@ -10,12 +10,13 @@ use serde::Serialize;
 pub enum Role {
     Etcd,
     Controller,
+    Directory,
     Node,
     Gateway,
 }
 
 impl Role {
-    pub const ALL: [Role; 4] = [Role::Etcd, Role::Controller, Role::Node, Role::Gateway];
+    pub const ALL: [Role; 5] = [Role::Etcd, Role::Controller, Role::Directory, Role::Node, Role::Gateway];
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -29,6 +30,7 @@ impl fmt::Display for Member {
         let initial = match self.role {
             Role::Etcd => 'e',
             Role::Controller => 'c',
+            Role::Directory => 'd',
             Role::Node => 'n',
             Role::Gateway => 'g',
         };

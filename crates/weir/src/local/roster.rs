@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
+use weir_core::CellId;
 
 use super::manifest::Manifest;
 use super::member::{Member, Role};
@@ -26,6 +27,8 @@ pub struct Roster {
 pub struct Entry<'a> {
     name: String,
     role: Role,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    cell: Option<CellId>,
     /// Missing for a member that has never been started.
     #[serde(flatten)]
     process: Option<&'a Process>,
@@ -81,6 +84,7 @@ impl Roster {
         let entry = |member: Member| Entry {
             name: member.to_string(),
             role: member.role,
+            cell: manifest.cell_of(member),
             process: self.process(member),
             running: self.life(member) == Life::Alive,
             address: manifest.addresses(member).listen,

@@ -1,8 +1,9 @@
 //! The TOML file that describes a local cluster.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::net::SocketAddr;
-use std::num::{NonZeroU32, NonZeroU64};
+use std::num::{NonZeroU16, NonZeroU32, NonZeroU64};
 use std::path::Path;
 use std::time::Duration;
 
@@ -11,13 +12,15 @@ use serde::de::value::SeqAccessDeserializer;
 use serde::de::{self, Deserializer, SeqAccess, Visitor};
 use serde::{Deserialize, Serialize};
 use weir_controller::FailureDomain;
-use weir_core::Labels;
 use weir_core::size::Size;
+use weir_core::{CellId, Labels};
+use weir_placement::{Candidate, assign_cells};
 
 use super::member::{Member, Role};
 
 /// Well within the ports that one address has below the ephemeral range.
 const MAX_NODES: usize = 4096;
+const MAX_CELLS: u16 = 256;
 const MAX_GATEWAYS: usize = 1024;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -27,7 +30,7 @@ pub struct Spec {
     #[serde(deserialize_with = "gateway_groups")]
     gateways: Vec<GatewayGroup>,
     pub metadata: Metadata,
-    cells: u16,
+    pub cells: NonZeroU16,
     pub failure_domain: FailureDomain,
     #[serde(with = "humantime_serde")]
     pub rebuild_after: Option<Duration>,
@@ -42,7 +45,7 @@ impl Default for Spec {
         Self {
             gateways: vec![GatewayGroup::default()],
             metadata: Metadata::Embedded,
-            cells: 1,
+            cells: NonZeroU16::MIN,
             failure_domain: FailureDomain::Node,
             rebuild_after: None,
             encode_after: None,
@@ -123,7 +126,7 @@ impl Spec {
     }
 
     fn check(&self) -> Result<()> {
-        ensure!(self.cells == 1, "cells = {}, but this version of Weir runs a single cell", self.cells);
+        ensure!(self.cells.get() <= MAX_CELLS, "there must be 1 to {MAX_CELLS} cells");
         let (nodes, gateways) = (self.count(Role::Node), self.count(Role::Gateway));
         ensure!(nodes > 0, "there are no nodes: add a [[nodes]] table with a capacity and flash");
         ensure!(nodes <= MAX_NODES, "{nodes} nodes are too many for one machine: at most {MAX_NODES}");
@@ -136,12 +139,33 @@ impl Spec {
             };
             ensure!(labelled, "failure_domain is \"{kind}\", but n{index} has no {kind}");
         }
+        let (cells, used) = (self.cells, BTreeSet::from_iter(self.assign_cells(&[])?).len());
+        ensure!(
+            used == usize::from(cells.get()),
+            "cells = {cells}, but there are only {used} failure domains"
+        );
         Ok(())
+    }
+
+    /// The cell of each node, given those of the first few.
+    pub fn assign_cells(&self, settled: &[CellId]) -> Result<Vec<CellId>> {
+        let names: Vec<_> = self.members_of(Role::Node).map(|member| member.to_string()).collect();
+        let candidates = self.nodes().enumerate().map(|(index, node)| {
+            let label = match self.failure_domain {
+                FailureDomain::Node => &None,
+                FailureDomain::Machine => &node.machine,
+                FailureDomain::Rack => &node.rack,
+            };
+            let domain = label.as_ref().unwrap_or(&names[index]);
+            Candidate { domain, capacity_bytes: node.capacity.0, cell: settled.get(index).copied() }
+        });
+        Ok(assign_cells(&candidates.collect::<Vec<_>>(), self.cells)?)
     }
 
     /// A cluster that holds data may gain nodes and gateways, and change its timings. The rest is fixed.
     pub fn check_succeeds(&self, old: &Spec) -> Result<()> {
         ensure!(self.metadata == old.metadata, "an existing cluster cannot change its metadata store");
+        ensure!(self.cells == old.cells, "an existing local cluster cannot change its number of cells");
         ensure!(
             self.failure_domain == old.failure_domain,
             "an existing cluster cannot change failure_domain"
@@ -169,13 +193,23 @@ impl Spec {
         self.gateways.iter().flat_map(|group| std::iter::repeat_n(group, group.count.into()))
     }
 
+    /// How many controllers a cell has. The directory has as many processes, and each store as many etcd members.
+    pub fn replicas(&self) -> usize {
+        match self.metadata {
+            Metadata::Embedded => 1,
+            Metadata::Etcd => 3,
+        }
+    }
+
     pub fn count(&self, role: Role) -> usize {
-        match (role, self.metadata) {
-            (Role::Etcd, Metadata::Embedded) => 0,
-            (Role::Controller, Metadata::Embedded) => 1,
-            (Role::Etcd | Role::Controller, Metadata::Etcd) => 3,
-            (Role::Node, _) => self.nodes().count(),
-            (Role::Gateway, _) => self.gateways().count(),
+        match role {
+            Role::Etcd if self.metadata == Metadata::Embedded => 0,
+            Role::Etcd => self.count(Role::Controller) + self.count(Role::Directory),
+            Role::Controller => usize::from(self.cells.get()) * self.replicas(),
+            Role::Directory if self.cells.get() == 1 => 0,
+            Role::Directory => self.replicas(),
+            Role::Node => self.nodes().count(),
+            Role::Gateway => self.gateways().count(),
         }
     }
 

@@ -110,8 +110,10 @@ impl Up {
             all if all == manifest.spec.members().count() => {
                 let each =
                     [(Role::Node, "node"), (Role::Gateway, "gateway"), (Role::Controller, "controller")];
+                let cells = manifest.spec.cells.get();
+                let within = if cells > 1 { format!(" in {cells} cells") } else { String::new() };
                 format!(
-                    "Started {}.",
+                    "Started {}{within}.",
                     each.map(|(role, noun)| count(manifest.spec.count(role), noun)).join(", ")
                 )
             }
@@ -229,7 +231,7 @@ fn not_joined(members: &[Member], status: &Status) -> Vec<String> {
     let has_joined = |role, name: &String| match role {
         Role::Node => status.nodes.iter().any(|node| node.name == *name && node.state == NodeState::Up),
         Role::Gateway => status.gateways.contains(name),
-        Role::Controller | Role::Etcd => true,
+        Role::Controller | Role::Directory | Role::Etcd => true,
     };
     let named = members.iter().map(|member| (member.role, member.to_string()));
     named.filter(|(role, name)| !has_joined(*role, name)).map(|(_, name)| name).collect()

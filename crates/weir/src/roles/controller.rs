@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use weir_controller::{Config, FailureDomain};
+use weir_core::CellId;
 use weir_host::Host;
 
 use super::Identity;
-use crate::store::StoreFlags;
+use crate::store::{Location, StoreFlags};
 use crate::terminal::Output;
 
 #[derive(clap::Args)]
@@ -16,6 +17,9 @@ pub struct Controller {
     identity: Identity,
     #[command(flatten)]
     store: StoreFlags,
+    /// Which cell this is, from 0, in a cluster that has a directory
+    #[arg(long, value_name = "NUMBER")]
+    cell: Option<u16>,
     /// How long a node may be away before its pieces are rebuilt [default: 10m]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     rebuild_after: Option<Duration>,
@@ -29,7 +33,9 @@ pub struct Controller {
 
 impl Controller {
     pub async fn run(self, host: Host, output: Output) -> Result<()> {
-        let location = self.store.location().context("a controller needs a store: give --dir or --etcd")?;
+        let cell = CellId(self.cell.unwrap_or(0));
+        let location = self.store.location(Location::prefix_of(cell));
+        let location = location.context("a controller needs a store: give --dir or --etcd")?;
         super::begin("controller", &self.identity, output)?;
         let usual = Config::new(&self.identity.name, &self.identity.listen);
         let config = Config {
@@ -37,6 +43,8 @@ impl Controller {
             rebuild_after: self.rebuild_after.unwrap_or(usual.rebuild_after),
             encode_after: self.encode_after.unwrap_or(usual.encode_after),
             failure_domain: self.failure_domain,
+            cell,
+            has_directory: self.cell.is_some(),
             ..usual
         };
         let store = location.open(&host).await?;

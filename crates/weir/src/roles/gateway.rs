@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use weir_core::size::Size;
-use weir_gateway::Config;
+use weir_gateway::{Cluster, Config};
 use weir_host::Host;
 
 use super::{Identity, Membership};
@@ -13,6 +13,12 @@ use crate::terminal::Output;
 pub struct Gateway {
     #[command(flatten)]
     identity: Identity,
+    /// Every controller, in a cluster of one cell
+    #[arg(long, required_unless_present = "directory", value_delimiter = ',', value_name = "HOST:PORT,...")]
+    controllers: Vec<String>,
+    /// Every directory process, in a cluster of several cells
+    #[arg(long, conflicts_with = "controllers", value_delimiter = ',', value_name = "HOST:PORT,...")]
+    directory: Vec<String>,
     #[command(flatten)]
     membership: Membership,
     /// Where to serve NBD: over TCP, or on a Unix socket if it has a slash in it. May be repeated
@@ -32,7 +38,10 @@ impl Gateway {
             listen: self.identity.listen,
             nbd: self.nbd,
             labels: self.membership.labels(),
-            cluster: weir_gateway::Cluster::Controllers(self.membership.controllers),
+            cluster: match self.directory.is_empty() {
+                true => Cluster::Controllers(self.controllers),
+                false => Cluster::Directory(self.directory),
+            },
             map_cache_bytes: self.map_cache.0,
         };
         weir_gateway::run(host, config, signals::stop_request()?).await?;

@@ -1,6 +1,7 @@
-//! The three roles, each from its flags. A role runs until it is stopped, and logs to standard error.
+//! The roles, each from its flags. A role runs until it is stopped, and logs to standard error.
 
 mod controller;
+mod directory;
 mod gateway;
 mod node;
 
@@ -9,6 +10,7 @@ use std::net::SocketAddr;
 
 use anyhow::{Context, Result, ensure};
 pub use controller::Controller;
+pub use directory::Directory;
 pub use gateway::Gateway;
 pub use node::Node;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -44,9 +46,6 @@ impl Identity {
 /// The flags of nodes and gateways.
 #[derive(clap::Args)]
 struct Membership {
-    /// Every controller of the cell
-    #[arg(long, required = true, value_delimiter = ',', value_name = "HOST:PORT,...")]
-    controllers: Vec<String>,
     /// The machine that this runs on, for failure domains and for reading from the nearest copy
     #[arg(long)]
     machine: Option<String>,

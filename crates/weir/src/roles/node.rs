@@ -19,6 +19,9 @@ const BYTES_PER_SPINDLE: u64 = 4_000_000_000_000;
 pub struct Node {
     #[command(flatten)]
     identity: Identity,
+    /// Every controller of the cell
+    #[arg(long, required = true, value_delimiter = ',', value_name = "HOST:PORT,...")]
+    controllers: Vec<String>,
     #[command(flatten)]
     membership: Membership,
     /// Holds slow/ and flash/, and in them all that the node stores
@@ -53,7 +56,7 @@ impl Node {
             name: self.identity.name,
             listen: self.identity.listen,
             labels: self.membership.labels(),
-            controllers: self.membership.controllers,
+            controllers: self.controllers,
             capacity_bytes: self.capacity.0,
             flash_bytes: self.flash.0,
             spindles: self.spindles.unwrap_or(usual_spindles),

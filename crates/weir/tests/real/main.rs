@@ -1,6 +1,7 @@
 //! Tests with real processes, sockets and files. Each starts a cluster of its own.
 
 mod bench;
+mod cells;
 mod clients;
 mod commands;
 mod faults;

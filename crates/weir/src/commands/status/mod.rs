@@ -1,12 +1,16 @@
 //! `weir status`: first what needs attention, then where the space goes, then the nodes.
 
+mod cells;
 mod nodes;
 mod space;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
+use serde::Serialize;
 use weir_core::size::Size;
+use weir_wire::admin::GetStatus;
 use weir_wire::status::{NodeState, Status};
 
+use self::cells::CellStatus;
 use crate::client::Client;
 use crate::terminal::phrase::{count, percent, share, within};
 use crate::terminal::{BAD, BOLD, DIM, GOOD, Output, WARY, paint};
@@ -18,12 +22,42 @@ pub struct Args {
     all_nodes: bool,
 }
 
+#[derive(Serialize)]
+struct Report {
+    #[serde(flatten)]
+    status: Status,
+    /// Empty if there is only one.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    cells: Vec<CellStatus>,
+}
+
+impl Report {
+    /// It fails only if no cell answers.
+    async fn gather(client: &Client) -> Result<Self> {
+        let mut answers = client.ask_each(&GetStatus).await?;
+        if answers.len() == 1 || answers.iter().all(Result::is_err) {
+            return Ok(Self { status: answers.remove(0)?, cells: Vec::new() });
+        }
+        let cells: Vec<_> = answers.into_iter().enumerate().map(CellStatus::new).collect();
+        let answered = cells.iter().enumerate().filter_map(|(id, cell)| Some((id, cell.status.as_ref()?)));
+        let mut status = Status::of_cells(answered);
+        status.warnings.splice(..0, cells.iter().filter_map(|cell| cell.error.clone()));
+        Ok(Self { status, cells })
+    }
+}
+
 impl Args {
     pub async fn run(self, client: &Client, output: Output) -> Result<()> {
-        let mut status = client.status().await?;
+        let mut report = Report::gather(client).await?;
+        let status = &mut report.status;
         status.nodes.sort_by_cached_key(|node| in_counting_order(&node.name));
         status.gateways.sort_by_cached_key(|name| in_counting_order(name));
-        output.show(&status, || render(&status, self.all_nodes))
+        output.show(&report, || render(&report.status, &report.cells, self.all_nodes))?;
+        // A script must not take the sums of some cells for those of all.
+        match report.cells.iter().find_map(|cell| cell.error.as_ref()) {
+            Some(error) => bail!("this leaves out a cell: {error}"),
+            None => Ok(()),
+        }
     }
 }
 
@@ -32,12 +66,17 @@ fn in_counting_order(name: &str) -> (String, usize, String) {
     (name.trim_end_matches(|c: char| c.is_ascii_digit()).into(), name.len(), name.into())
 }
 
-fn render(status: &Status, all_nodes: bool) -> String {
-    let sections = [summary(status), space::render(status), nodes::render(&status.nodes, all_nodes)];
+fn render(status: &Status, cells: &[CellStatus], all_nodes: bool) -> String {
+    let sections = [
+        summary(status, cells.len()),
+        cells::render(cells),
+        space::render(status),
+        nodes::render(&status.nodes, all_nodes),
+    ];
     sections.into_iter().filter(|section| !section.is_empty()).collect::<Vec<_>>().join("\n")
 }
 
-fn summary(status: &Status) -> String {
+fn summary(status: &Status, cells: usize) -> String {
     let up = status.nodes.iter().filter(|node| node.state == NodeState::Up).count();
     let verdict = if status.degraded_bytes > 0 {
         paint(BAD.bold(), "Degraded")
@@ -50,7 +89,7 @@ fn summary(status: &Status) -> String {
         format!("{up} of {} up", count(status.nodes.len(), "node")),
         count(status.gateways.len(), "gateway"),
         format!("{} in {}", count(status.volumes, "volume"), count(status.extents, "extent")),
-        format!("controller {}", status.active_controller),
+        if cells > 1 { count(cells, "cell") } else { format!("controller {}", status.active_controller) },
     ];
     let mut text = format!("{verdict}  {}\n", facts.join(&paint(DIM, " · ")));
     if status.degraded_bytes > 0 {
@@ -114,7 +153,7 @@ mod tests {
     }
 
     fn plain(status: &Status) -> String {
-        anstream::adapter::strip_str(&render(status, false)).to_string()
+        anstream::adapter::strip_str(&render(status, &[], false)).to_string()
     }
 
     #[test]

@@ -1,13 +1,18 @@
 //! How an operator's command reaches the active controller.
 
+mod cells;
+
 use std::cell::{Cell, RefCell};
 use std::path::PathBuf;
+use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::{Context, Error, Result, bail};
 use futures::future::select_all;
+use tokio::sync::OnceCell;
+use weir_core::CellId;
 use weir_host::Host;
-use weir_wire::admin::{GetStatus, Outcome};
+use weir_wire::admin::Outcome;
 use weir_wire::control::Answer;
 use weir_wire::rpc::{Call, Link, LinkError};
 use weir_wire::status::Status;
@@ -48,23 +53,42 @@ impl Target {
     }
 }
 
+/// Whom a client asks.
+#[derive(Clone, Copy)]
+enum Peer {
+    OnlyCell,
+    Cell(CellId),
+    Directory,
+    /// Addresses that may be a directory's or a cell's.
+    Unknown,
+}
+
+/// Of a whole cluster, or of one of its cells. A cluster of several cells takes calls at its directory.
 pub struct Client {
     host: Host,
+    peer: Peer,
     controllers: Vec<Link>,
-    local: Option<Manifest>,
+    local: Option<Rc<Manifest>>,
+    /// Empty unless the peer is a directory.
+    cells: OnceCell<Vec<Client>>,
 }
 
 impl Client {
     pub fn reaching(host: &Host, target: Target) -> Result<Self> {
-        let (addresses, local) = match target {
-            Target::Controllers(addresses) => (addresses, None),
-            Target::Directory(directory) => {
-                let manifest = Manifest::load(&directory)?;
-                (manifest.controller_addresses(), Some(manifest))
-            }
+        let manifest = match target {
+            Target::Controllers(addresses) => return Ok(Self::new(host, &addresses, Peer::Unknown, None)),
+            Target::Directory(directory) => Manifest::load(&directory)?,
         };
+        let (addresses, peer) = match manifest.directory_addresses() {
+            Some(addresses) => (addresses, Peer::Directory),
+            None => (manifest.controller_addresses(CellId(0)), Peer::OnlyCell),
+        };
+        Ok(Self::new(host, &addresses, peer, Some(Rc::new(manifest))))
+    }
+
+    fn new(host: &Host, addresses: &[String], peer: Peer, local: Option<Rc<Manifest>>) -> Self {
         let controllers = addresses.iter().map(|address| Link::new(host, address)).collect();
-        Ok(Self { host: host.clone(), controllers, local })
+        Self { host: host.clone(), peer, controllers, local, cells: OnceCell::new() }
     }
 
     pub fn host(&self) -> &Host {
@@ -73,11 +97,7 @@ impl Client {
 
     /// The gateways' NBD addresses, which only a local cluster's directory can tell.
     pub fn nbd_addresses(&self) -> Vec<String> {
-        self.local.as_ref().map(Manifest::nbd_addresses).unwrap_or_default()
-    }
-
-    pub async fn status(&self) -> Result<Status> {
-        self.ask(&GetStatus).await
+        self.local.as_deref().map(Manifest::nbd_addresses).unwrap_or_default()
     }
 
     /// The status a moment from now.
@@ -113,11 +133,16 @@ impl Client {
         if let Ok((Some(reply), ..)) = self.host.timeout(PATIENCE, first).await {
             return Ok(reply);
         }
+        let whom = match self.peer {
+            Peer::OnlyCell | Peer::Unknown => "controller".into(),
+            Peer::Cell(cell) => format!("controller of cell {cell}"),
+            Peer::Directory => "directory".into(),
+        };
         if self.local.is_some() && absent.iter().all(Cell::get) {
-            bail!("no controller is running: start the cluster with `weir up`");
+            bail!("no {whom} is running: start the cluster with `weir up`");
         }
         let each = self.controllers.iter().zip(complaints.take());
         let reasons: Vec<_> = each.map(|(link, why)| format!("{}: {why}", link.address())).collect();
-        bail!("no controller is active ({})", reasons.join("; "))
+        bail!("no {whom} is active ({})", reasons.join("; "))
     }
 }

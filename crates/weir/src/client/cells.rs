@@ -1,0 +1,76 @@
+//! Reaching the cells of a cluster. With only one, each of these is the client itself.
+
+use anyhow::{Context, Result, bail};
+use futures::future::join_all;
+use weir_core::CellId;
+use weir_wire::admin::{GetStatus, ListCells};
+use weir_wire::control::Answer;
+use weir_wire::directory::FindCell;
+use weir_wire::rpc::Call;
+use weir_wire::status::Status;
+
+use super::{Client, Peer};
+
+impl Client {
+    /// In the order of their numbers. A local cluster's are known even while its directory is down.
+    pub async fn cells(&self) -> Result<Vec<&Client>> {
+        let learn = async || {
+            let listed = match (&self.local, self.peer) {
+                (_, Peer::OnlyCell | Peer::Cell(_)) => Vec::new(),
+                (Some(manifest), _) => manifest.controllers_by_cell(),
+                (None, _) => self.ask(&ListCells).await?,
+            };
+            let reach = |(addresses, cell): (&Vec<String>, u16)| {
+                Client::new(&self.host, addresses, Peer::Cell(CellId(cell)), self.local.clone())
+            };
+            anyhow::Ok(listed.iter().zip(0..=u16::MAX).map(reach).collect())
+        };
+        let cells = self.cells.get_or_try_init(learn).await?;
+        Ok(if cells.is_empty() { vec![self] } else { cells.iter().collect() })
+    }
+
+    /// Asks all cells at once. Each may fail by itself.
+    pub async fn ask_each<C: Call<Reply = Answer<T>>, T>(&self, call: &C) -> Result<Vec<Result<T>>> {
+        Ok(join_all(self.cells().await?.into_iter().map(|cell| cell.ask(call))).await)
+    }
+
+    /// Of the whole cluster. It fails unless every cell answers.
+    pub async fn status(&self) -> Result<Status> {
+        let mut cells: Vec<_> = self.ask_each(&GetStatus).await?.into_iter().collect::<Result<_>>()?;
+        Ok(if cells.len() == 1 { cells.remove(0) } else { Status::of_cells(cells.iter().enumerate()) })
+    }
+
+    pub async fn cell_of_node(&self, name: &str) -> Result<&Client> {
+        let cells = self.cells().await?;
+        if let [only] = cells[..] {
+            return Ok(only);
+        }
+        let answers = self.ask_each(&GetStatus).await?;
+        let has_it = |answer: &Result<Status>| {
+            answer.as_ref().is_ok_and(|status| status.nodes.iter().any(|node| node.name == name))
+        };
+        match (0..cells.len()).filter(|&cell| has_it(&answers[cell])).collect::<Vec<_>>()[..] {
+            [cell] => Ok(cells[cell]),
+            [one, other, ..] => {
+                bail!(
+                    "cells {one} and {other} both have a node '{name}': give one's controllers as --cluster"
+                )
+            }
+            [] => {
+                answers.into_iter().try_for_each(|answer| answer.map(drop))?;
+                bail!("there is no node '{name}'")
+            }
+        }
+    }
+
+    /// With one cell, the volume need not exist.
+    pub async fn cell_of_volume(&self, name: &str) -> Result<&Client> {
+        let cells = self.cells().await?;
+        if let [only] = cells[..] {
+            return Ok(only);
+        }
+        let cell = self.ask(&FindCell { name: name.into() }).await?;
+        let found = cell.and_then(|cell| cells.get(usize::from(cell.0)).copied());
+        found.with_context(|| format!("there is no volume '{name}'"))
+    }
+}

@@ -1,0 +1,35 @@
+//! `weir directory`. All that it has revealed is in its store, so any signal may simply end it.
+
+use anyhow::{Context, Result};
+use weir_directory::Config;
+use weir_host::Host;
+
+use super::Identity;
+use crate::store::{Location, StoreFlags};
+use crate::terminal::Output;
+
+#[derive(clap::Args)]
+pub struct Directory {
+    #[command(flatten)]
+    identity: Identity,
+    #[command(flatten)]
+    store: StoreFlags,
+    /// Every controller of one cell. Repeat it for each cell, in order from cell 0
+    #[arg(long = "controllers", required = true, value_name = "HOST:PORT,...")]
+    cells: Vec<String>,
+}
+
+impl Directory {
+    pub async fn run(self, host: Host, output: Output) -> Result<()> {
+        let location = self.store.location(Location::DIRECTORY_PREFIX.into());
+        let location = location.context("a directory needs a store: give --dir or --etcd")?;
+        super::begin("directory", &self.identity, output)?;
+        let config = Config {
+            advertise: self.identity.advertised()?,
+            listen: self.identity.listen,
+            cells: self.cells.iter().map(|cell| cell.split(',').map(String::from).collect()).collect(),
+        };
+        let store = location.open(&host).await?;
+        match weir_directory::run(host, config, store).await? {}
+    }
+}

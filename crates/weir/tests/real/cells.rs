@@ -1,0 +1,79 @@
+//! Clusters of several cells.
+
+use std::fs;
+
+use crate::support::{Cluster, items, refuse, spec, succeed, weir};
+
+/// Two cells, with a full volume in each: `v0` in cell 0, and `v1` in cell 1.
+fn two_cells(settings: &str) -> Cluster {
+    let cluster = Cluster::start(&spec(&format!("cells = 2\ngateways = 2\n{settings}"), &[64; 10]));
+    for (cell, volume) in ["v0", "v1"].into_iter().enumerate() {
+        cluster.store(volume, 4, "");
+        assert_eq!(cluster.json(&format!("volume show {volume}"))["cell"], cell);
+    }
+    cluster
+}
+
+#[test]
+fn every_command_works_across_cells() {
+    let cluster = two_cells("");
+    let names: Vec<_> = (0..1000).map(|index| format!("thin{index}")).collect();
+    cluster.run(&format!("volume create {} --size 1GiB", names.join(" ")));
+    assert!(refuse(&mut cluster.command("volume create new v1 --size 1GiB")).contains("'v1' exists"));
+    let status = cluster.json("status");
+    assert_eq!((items(&status["nodes"]).len(), &status["volumes"]), (10, &1002.into()));
+    assert!(items(&status["cells"]).iter().all(|cell| cell["volumes"].as_u64() > Some(400)), "{status}");
+    assert!(cluster.run("status").contains("only its own cell's space"));
+
+    for extent in items(&cluster.json("extents")) {
+        let cell = extent["id"].as_str().unwrap()[..1].parse::<u16>().unwrap();
+        assert!(
+            items(&extent["nodes"])
+                .iter()
+                .all(|node| cluster.process(node.as_str().unwrap())["cell"] == cell)
+        );
+    }
+    cluster.run(&format!("volume delete --yes {}", names.join(" ")));
+    cluster.run("volume create thin7 --size 1MiB");
+    assert_eq!(items(&cluster.json("volume list")).len(), 3);
+    cluster.run("node drain n1 --wait");
+    cluster.run("scrub --wait");
+    cluster.run(&format!("metadata backup --cell 1 {}", cluster.path("backup").display()));
+    cluster.verify("g1", "v0");
+    cluster.verify("g1", "v1");
+
+    let at = |name: &str, line: &str| {
+        let mut command = weir();
+        command.args(line.split(' ')).args(["--cluster", cluster.process(name)["address"].as_str().unwrap()]);
+        command
+    };
+    assert!(succeed(&mut at("d0", "status")).contains("2 cells"));
+    assert!(refuse(&mut at("c0", "volume create v1 --size 1MiB")).contains("ask the cluster's directory"));
+}
+
+#[test]
+fn a_cell_that_is_down_affects_no_other() {
+    let cluster = two_cells("metadata = \"etcd\"");
+    cluster.kill(&["c0", "c1", "c2", "e0", "e1", "e2"]);
+
+    cluster.verify("g1", "v1");
+    cluster.store("new", 4, "");
+    assert!(refuse(&mut cluster.command("volume create v0 --size 1MiB")).contains("'v0' exists"));
+    let partial = cluster.command("status").output().unwrap();
+    assert!(!partial.status.success() && String::from_utf8_lossy(&partial.stdout).contains("no answer"));
+    cluster.revive();
+    cluster.verify("g1", "v0");
+}
+
+#[test]
+fn volumes_are_served_without_the_directory_and_it_can_lose_its_store() {
+    let cluster = two_cells("");
+    cluster.kill(&["d0"]);
+    for (gateway, volume) in [("g0", "v0"), ("g1", "v0"), ("g1", "v1")] {
+        cluster.verify(gateway, volume);
+    }
+
+    fs::remove_dir_all(cluster.directory("d0")).unwrap();
+    cluster.revive();
+    assert!(refuse(&mut cluster.command("volume create v1 --size 1MiB")).contains("'v1' exists"));
+}

@@ -1,0 +1,74 @@
+//! The status of several cells, summed up.
+
+use crate::status::{ScrubReport, SpaceReport, Status};
+
+impl Status {
+    /// Of the cells with these numbers together. The controller that it names is the first cell's.
+    pub fn of_cells<'a>(cells: impl IntoIterator<Item = (usize, &'a Status)>) -> Status {
+        let labelled = cells.into_iter().map(|(cell, status)| Status {
+            warnings: status.warnings.iter().map(|warning| format!("cell {cell}: {warning}")).collect(),
+            ..status.clone()
+        });
+        labelled.reduce(Status::plus).unwrap_or_default()
+    }
+
+    fn plus(mut self, other: Status) -> Status {
+        for (copies, bytes) in other.free_bytes {
+            *self.free_bytes.entry(copies).or_default() += bytes;
+        }
+        for (copies, space) in other.space {
+            let sum = self.space.entry(copies).or_default();
+            *sum = sum.plus(space);
+        }
+        self.gateways.extend(other.gateways);
+        self.gateways.sort();
+        self.gateways.dedup();
+        self.nodes.extend(other.nodes);
+        self.warnings.extend(other.warnings);
+        // Every field is named, so that a new one cannot be left out of the sum.
+        Status {
+            active_controller: self.active_controller,
+            term: self.term,
+            free_bytes: self.free_bytes,
+            space: self.space,
+            degraded_bytes: self.degraded_bytes + other.degraded_bytes,
+            redundancy_bound_seconds: self.redundancy_bound_seconds.max(other.redundancy_bound_seconds),
+            repaired_bytes: self.repaired_bytes + other.repaired_bytes,
+            scrub: self.scrub.plus(other.scrub),
+            counters: self.counters.plus(other.counters),
+            latencies: self.latencies.plus(&other.latencies),
+            load: self.load.plus(&other.load),
+            volumes: self.volumes + other.volumes,
+            extents: self.extents + other.extents,
+            gateways: self.gateways,
+            nodes: self.nodes,
+            warnings: self.warnings,
+        }
+    }
+}
+
+impl SpaceReport {
+    fn plus(self, other: Self) -> Self {
+        Self {
+            stored_bytes: self.stored_bytes + other.stored_bytes,
+            garbage_bytes: self.garbage_bytes + other.garbage_bytes,
+            writable_bytes: self.writable_bytes + other.writable_bytes,
+            redundancy_bytes: self.redundancy_bytes + other.redundancy_bytes,
+            headroom_bytes: self.headroom_bytes + other.headroom_bytes,
+            stranded_bytes: self.stranded_bytes + other.stranded_bytes,
+            reserve_bytes: self.reserve_bytes + other.reserve_bytes,
+        }
+    }
+}
+
+impl ScrubReport {
+    /// Of two cells together.
+    pub fn plus(self, other: Self) -> Self {
+        Self {
+            finished_pass: self.finished_pass.min(other.finished_pass),
+            checked_bytes: self.checked_bytes + other.checked_bytes,
+            total_bytes: self.total_bytes + other.total_bytes,
+            damaged_pieces: self.damaged_pieces + other.damaged_pieces,
+        }
+    }
+}
