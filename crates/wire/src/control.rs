@@ -22,7 +22,7 @@ crate::service! {
         310: Join by Gateway as name => Answer<Result<SessionId, Refusal>>,
         311: Renew by Gateway => Answer<Result<Renewal, Refusal>>,
         312: Lookup by Gateway => Answer<Option<(VolumeInfo, Ticket)>>,
-        313: ListNames by Gateway => Answer<Vec<String>>,
+        313: ListNames by Gateway | Operator => Answer<Vec<String>>,
         314: WantsGateway by Gateway => Answer<bool>,
         319: ListNamesOf by Gateway => Answer<Vec<String>>,
         320: Claim by Gateway => Answer<Result<Claimed, Refusal>>,
