@@ -57,8 +57,7 @@ impl Level {
         self.exhausted_since.is_some_and(|since| now - since >= EXHAUSTED_AFTER)
     }
 
-    /// New user data that will be accepted.
-    pub fn writable_bytes(&self) -> u64 {
+    fn writable_bytes(&self) -> u64 {
         let slots = self.free_bytes.saturating_sub(self.growth_bytes) / SLOT_BYTES as u64;
         if self.shortage.is_some() {
             0
@@ -184,6 +183,12 @@ impl Cell {
             self.room.levels[index] = self.judge_level(copies);
         }
 
+        let wider_is_full =
+            self.wider_level(Policy::COPIES[0]).is_some_and(|wider| wider.intake != Intake::Everything);
+        if wider_is_full && self.room.levels[0].intake == Intake::Everything {
+            self.room.levels[0].intake = Intake::Overwrites;
+        }
+
         let (mut pressed, mut is_tight, mut spare_bytes) =
             (self.now < self.room.waiting_until, false, u64::MAX);
         for copies in self.volumes.copies_in_use() {
@@ -202,6 +207,24 @@ impl Cell {
         self.stirred |= (intake, pressed) != (room.space.intake, room.space.pressed);
         room.space = Space { intake, garbage_allowance: allowance as f32, pressed };
         room.is_tight = is_tight;
+    }
+
+    /// The level of the volumes that have more copies, if any can be written. On unequal nodes their room runs
+    /// out first, and their reserves are not for others to grow into.
+    fn wider_level(&self, copies: u8) -> Option<&Level> {
+        let wider =
+            self.volumes.copies_in_use().find(|&wider| wider > copies && self.room.domains > wider.into());
+        wider.map(|wider| self.room.level(wider))
+    }
+
+    /// New user data that will be accepted.
+    pub fn writable_bytes(&self, copies: u8) -> u64 {
+        let level = self.room.level(copies);
+        let Some(wider) = self.wider_level(copies) else { return level.writable_bytes() };
+        // While the same raw bytes set both levels, three for two, they fall in step. Otherwise all that is sure
+        // is that a new extent lowers the wider level by no more than its two pieces.
+        let are_in_step = level.free_bytes / 16 * 10 <= wider.free_bytes;
+        level.writable_bytes().min(wider.writable_bytes() / 2 * if are_in_step { 3 } else { 1 })
     }
 
     /// Raw bytes that are in use, and will be free without any data being given up or encoded.

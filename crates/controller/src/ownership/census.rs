@@ -31,7 +31,7 @@ impl Cell {
         let records = self.volumes.all.values().map(|volume| &volume.record);
         let unwritten = records.map(|record| record.info.size_bytes.saturating_sub(record.stored_bytes));
         Ok(Room {
-            free_bytes: self.room.level(copies).writable_bytes(),
+            free_bytes: self.writable_bytes(copies),
             promised_bytes: unwritten.fold(0, u64::saturating_add),
         })
     }

@@ -24,7 +24,7 @@ impl Cell {
         let load = live.clone().fold(ClientLoad::default(), |sum, session| sum.plus(&session.traffic.load));
         let gateways: BTreeSet<&String> = live.map(|session| &session.record.name).collect();
         let listed = self.nodes.iter().filter(|(_, node)| !node.record.forgotten || !node.pieces.is_empty());
-        let free = |copies: u8| (copies.to_string(), self.room.level(copies).writable_bytes());
+        let free = |copies: u8| (copies.to_string(), self.writable_bytes(copies));
         let bound_seconds = self.redundancy_bound().as_secs_f64().ceil() as u64;
         let space = Policy::COPIES.map(|copies| (copies, self.space_report(copies)));
         let node_spaces = space.map(|(copies, whole)| (copies, self.node_spaces(copies, &whole)));
@@ -74,7 +74,7 @@ impl Cell {
             metadata_bytes += profile.capacity_bytes - profile.usable_bytes;
         }
         let free = self.ledger.breakdown(Scheme::Copies(copies));
-        let writable_bytes = self.room.level(copies).writable_bytes().min(free.usable_bytes);
+        let writable_bytes = self.writable_bytes(copies).min(free.usable_bytes);
         let garbage_bytes = (self.volumes.garbage_bytes + self.room.unsettled_bytes).min(used_bytes);
         SpaceReport {
             stored_bytes: used_bytes - garbage_bytes,

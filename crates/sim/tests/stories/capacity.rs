@@ -151,3 +151,15 @@ fn copies_that_await_deletion_on_large_nodes_are_not_taken_for_room_to_grow() {
         cluster.check_headroom();
     }
 }
+
+#[test]
+fn a_volume_of_two_copies_does_not_grow_into_the_reserves_of_one_with_three() {
+    let (cluster, wide, blocks) = filled(small(&[24, 24, 24, 4, 4, 4]), copies(3));
+    let narrow = cluster.create_volume("narrow", PLENTY_OF_BLOCKS, copies(2), false);
+    let offered_blocks = cluster.status().free_bytes["2"] / BLOCK_BYTES as u64;
+    assert!(u64::from(cluster.attach(&narrow, 1).fill(PLENTY_OF_BLOCKS)) + 16 > offered_blocks);
+
+    let guest = cluster.attach(&wide, 0);
+    (0..blocks).map(|turn| turn * 97 % blocks).for_each(|block| guest.write(block..block + 1));
+    cluster.check_headroom();
+}
