@@ -351,6 +351,8 @@ pub struct Open {
     pub purpose: Purpose,
     /// A wish. The extent may be smaller when room is short.
     pub slots: u32,
+    /// The part of the wish that is waiting to be written already, and so would not lie idle.
+    pub waiting_slots: u32,
     /// Nodes that have been slow for the caller. They are used only if there is no other way.
     pub avoid: Vec<NodeId>,
     pub garbage: Garbage,

@@ -9,7 +9,7 @@ use weir_core::{DiskId, Heat, Incarnation, PieceId, Scheme, Stamp};
 
 crate::service! {
     NodeCall at Node {
-        100: Append by Gateway => Result<(), NodeError>,
+        100: Append by Gateway => Result<JournalRoom, NodeError>,
         101: Put by Gateway | Node => Result<(), NodeError>,
         102: Read by Gateway | Node => Result<(), NodeError>,
         103: Fence by Gateway => Result<Fenced, NodeError>,
@@ -79,6 +79,13 @@ pub struct Append {
     pub acknowledged_slots: u32,
     /// One for each slot, or empty. A warm slot keeps its place on flash, outside the promotion budget.
     pub heat: Vec<Heat>,
+}
+
+/// A warning that comes before appends have to wait, so that a fast writer can move on in good time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum JournalRoom {
+    Ample,
+    Crowded,
 }
 
 /// Writes part of a piece that is made in one go, straight to the slow tier. Parts come in order, and the

@@ -82,12 +82,12 @@ impl Cell {
                 .then(|| part_of(level.free_bytes - level.last_bytes(), 2)),
             (Purpose::Writes, Grade::Upkeep) => None,
             (Purpose::Upkeep, Grade::Upkeep) => Some(if wish <= SMALL_WISH_SLOTS { wish } else { MIN_SLOTS }),
-            // If every volume opened one now, they would take half of what is there for them.
+            // If every volume opened one now, they would take no more than what is there for them.
             _ => {
-                let writers = self.extents.open.max(self.volumes.all.len() as u64);
+                let writers = self.volumes.all.len() as u64;
                 // Not less when the cleaners are behind: data would stay in those slivers for good.
                 let share_bytes = level.free_bytes.max(level.growth_bytes) - level.upkeep_bytes;
-                Some(part_of(share_bytes, 2 * (writers + 1)))
+                Some(part_of(share_bytes, writers + 2).max(open.waiting_slots.min(wish)))
             }
         }
     }

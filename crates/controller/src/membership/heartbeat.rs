@@ -21,7 +21,7 @@ const MAX_TURNED_AWAY: usize = 32;
 
 /// Heat halves in the time that it takes to fill a node's flash at this rate.
 const HEAT_TURNOVER_BYTES_PER_SECOND: u64 = 2_000_000;
-const HEAT_HALF_LIFE_SECONDS: (u64, u64) = (10, 24 * 3600);
+const HEAT_HALF_LIFE_SECONDS: (u64, u64) = (60, 24 * 3600);
 
 impl Cell {
     pub fn heartbeat(&mut self, beat: Heartbeat) -> Result<Welcome, Refusal> {

@@ -14,7 +14,7 @@ use futures::future::{Either, join, select};
 use weir_core::{Distance, Incarnation, Labels, NodeId, PieceId};
 use weir_host::{Host, Instant, Signal};
 use weir_wire::control::NodeView;
-use weir_wire::node::{Cool, Probe};
+use weir_wire::node::{Cool, JournalRoom, Probe};
 use weir_wire::rpc::{Call, Link, Pending};
 use weir_wire::status::NodeState;
 
@@ -25,6 +25,8 @@ const LONGEST_PROBE: Duration = Duration::from_millis(100);
 const PROBES_TO_RETURN: u32 = 3;
 /// A node that has just passed a probe is not probed again for this long.
 const TRUSTED_FOR: Duration = Duration::from_millis(20);
+/// Unless a later append says otherwise.
+const CROWDED_FOR: Duration = Duration::from_millis(200);
 const MAX_COOLED_SLOTS: usize = 64;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -48,7 +50,9 @@ pub struct Node {
     links: RefCell<Links>,
     opinion: Cell<Opinion>,
     fails_reads: Cell<bool>,
+    times_out: Cell<u32>,
     appended_at: Cell<Instant>,
+    crowded_until: Cell<Instant>,
     fell: Signal,
     timing: Rc<Timing>,
     cooled: RefCell<Vec<(PieceId, u32)>>,
@@ -71,6 +75,8 @@ impl Node {
             opinion: Cell::new(Opinion::Trusted { since: Instant::default() }),
             fails_reads: Cell::new(false),
             appended_at: Cell::default(),
+            crowded_until: Cell::default(),
+            times_out: Cell::new(0),
             fell: Signal::default(),
             timing,
             cooled: RefCell::default(),
@@ -105,12 +111,18 @@ impl Node {
         self.viewed(|view| view.state == NodeState::Up && !view.draining && view.incarnation == incarnation)
     }
 
-    pub fn is_shunned(&self) -> bool {
+    fn is_shunned(&self) -> bool {
         matches!(self.opinion.get(), Opinion::Shunned { .. })
     }
 
-    pub fn note_appended(&self, now: Instant) {
+    pub fn note_appended(&self, room: JournalRoom, now: Instant) {
         self.appended_at.set(now);
+        self.crowded_until.set(if room == JournalRoom::Crowded { now + CROWDED_FOR } else { now });
+    }
+
+    /// Whether its appends are late, or soon will be.
+    pub fn is_behind(&self, now: Instant) -> bool {
+        self.is_shunned() || now < self.crowded_until.get()
     }
 
     /// Whether an append that has been waiting `since` then waits for more than a backlog.
@@ -126,6 +138,12 @@ impl Node {
     /// Whether reads should start elsewhere.
     pub fn is_out(&self) -> bool {
         self.fails_reads.get() || !self.is_up()
+    }
+
+    /// How many calls in a row have found it out.
+    pub(super) fn count_if_out(&self) -> u32 {
+        self.times_out.update(|times| if self.is_out() { times.saturating_add(1) } else { 0 });
+        self.times_out.get()
     }
 
     pub fn distance(&self) -> Distance {
@@ -201,7 +219,7 @@ impl Node {
             let answer = self.call(&probe, Bytes::new());
             let answer = self.host.timeout(self.timing.patience().min(LONGEST_PROBE), answer).await;
             if probe == Probe::Append && matches!(answer, Ok(Ok((Ok(()), _)))) {
-                self.note_appended(self.host.now());
+                self.appended_at.set(self.host.now());
             }
             matches!(answer, Ok(Ok((Ok(()), _))))
         };

@@ -15,7 +15,7 @@ use super::Node;
 const LEAST_PATIENCE: Duration = Duration::from_millis(50);
 const MOST_PATIENCE: Duration = Duration::from_millis(400);
 /// Reads that are merely slow may add this share to the load, as requests to other pieces.
-const HEDGE_SHARE: f32 = 0.02;
+const HEDGE_SHARE: f32 = 0.002;
 const MAX_SAVED_HEDGES: f32 = 100.0;
 
 pub struct Nodes {
@@ -58,19 +58,26 @@ impl Nodes {
         self.known.borrow_mut().entry(id).or_insert_with(unknown).clone()
     }
 
-    /// Returns the nodes that have just stopped being up.
-    pub(super) fn update(&self, views: Vec<NodeView>) -> Vec<NodeId> {
-        let fell = |view: NodeView| {
-            let node = self.get(view.id);
-            let was_up = node.is_up();
-            node.update(view, &self.here);
-            (was_up && !node.is_up()).then_some(node.id)
-        };
-        views.into_iter().filter_map(fell).collect()
+    pub(super) fn update(&self, views: Vec<NodeView>) {
+        views.into_iter().for_each(|view| self.get(view.id).update(view, &self.here));
     }
 
-    pub fn shunned(&self) -> Vec<NodeId> {
-        self.known.borrow().values().filter(|node| node.is_shunned()).map(|node| node.id).collect()
+    /// The nodes that were out at the last two calls as well, and not at the one before.
+    pub fn take_fallen(&self) -> Vec<NodeId> {
+        self.known.borrow().values().filter(|node| node.count_if_out() == 3).map(|node| node.id).collect()
+    }
+
+    /// The nodes that new extents should not be on.
+    pub fn to_avoid(&self) -> Vec<NodeId> {
+        let (now, most_keep_up) = (self.host.now(), self.most_keep_up());
+        let is_unwanted = |node: &&Rc<Node>| node.is_known_stuck() || (most_keep_up && node.is_behind(now));
+        self.known.borrow().values().filter(is_unwanted).map(|node| node.id).collect()
+    }
+
+    /// If not, the cell is overloaded, and there is nowhere better to go.
+    pub fn most_keep_up(&self) -> bool {
+        let (known, now) = (self.known.borrow(), self.host.now());
+        3 * known.values().filter(|node| node.is_up() && node.is_behind(now)).count() <= known.len()
     }
 
     /// How long a copy may take before it is late.

@@ -92,10 +92,7 @@ fn take_in(gateway: &Rc<Gateway>, cell: &Rc<Cell>, renewal: Renewal) {
     cell.settings.set(renewal.settings);
     cell.hear_of(renewal.space);
     if let Some(views) = renewal.nodes {
-        let fallen = cell.nodes.update(views);
-        if !fallen.is_empty() {
-            host.spawn(crate::read::rewarm(routes.owned_within(cell), fallen));
-        }
+        cell.nodes.update(views);
     }
     for news in renewal.news {
         match news {

@@ -20,6 +20,9 @@ use crate::volume::Placed;
 /// The controller may have placed an extent by newer knowledge than our view of the nodes has.
 const VIEW_LAG: Duration = Duration::from_secs(1);
 
+/// An extent is not left for a mere backlog until it holds this much.
+const WORTH_SEALING_SLOTS: u32 = 64;
+
 struct Copy {
     piece: PieceId,
     node: Rc<Node>,
@@ -83,10 +86,12 @@ impl Tail {
     }
 
     /// Whether the log would do better in another extent.
-    pub fn is_ailing(&self, now: Instant) -> bool {
+    pub fn is_ailing(&self, nodes: &Nodes, now: Instant) -> bool {
         let view_is_newer = now - self.opened_at > VIEW_LAG;
         self.copies.iter().any(|copy| {
-            (!copy.unavoidable && copy.node.is_known_stuck())
+            let is_behind =
+                || self.sent >= WORTH_SEALING_SLOTS && copy.node.is_behind(now) && nodes.most_keep_up();
+            (!copy.unavoidable && (copy.node.is_known_stuck() || is_behind()))
                 || (view_is_newer && !copy.node.takes_appends_as(copy.incarnation))
         })
     }
@@ -128,7 +133,7 @@ impl Flight {
         self.unanswered.retain(|(node, pending)| {
             match pending.poll_unpin(cx) {
                 Poll::Pending => return true,
-                Poll::Ready(Ok((Ok(()), _))) => node.note_appended(now),
+                Poll::Ready(Ok((Ok(room), _))) => node.note_appended(room, now),
                 Poll::Ready(Ok((Err(error), _))) => {
                     tracing::debug!(node = %node.id, at = ?self.at, %error, "an append was refused");
                     refused = Some(node.clone());

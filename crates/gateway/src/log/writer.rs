@@ -142,7 +142,7 @@ impl Writer {
         let unwanted = log.to_close.take();
         self.tails
             .iter_mut()
-            .filter(|tail| tail.is_ailing(now) || unwanted.contains(&tail.number))
+            .filter(|tail| tail.is_ailing(&self.volume.cell.nodes, now) || unwanted.contains(&tail.number))
             .for_each(Tail::close);
         let before = self.flights.len();
         loop {
@@ -206,7 +206,7 @@ impl Writer {
         let blamed = self.blamed.clone();
         self.opening = Some(Box::pin(async move {
             volume.host().sleep(delay).await;
-            volume.open(purpose, slots, blamed).await
+            volume.open(purpose, slots, upkeep + writes, blamed).await
         }));
         true
     }

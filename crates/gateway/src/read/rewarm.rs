@@ -14,7 +14,7 @@ use crate::volume::Volume;
 /// A granule that was read once or twice is not worth a seek on speculation.
 const WORTH_A_READ: Heat = Heat(3);
 const MAX_READS: usize = 1 << 20;
-const READS_AT_ONCE: usize = 8;
+const READS_AT_ONCE: usize = 12;
 const LEAVES_BETWEEN_PAUSES: usize = 64;
 const PAUSE: Duration = Duration::from_micros(200);
 

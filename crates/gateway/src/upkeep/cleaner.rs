@@ -168,7 +168,8 @@ impl Round<'_> {
             Some(output) => output,
             none => {
                 let cold = self.age >= volume.cell.settings().encode_after || volume.cell.space().pressed;
-                let placed = volume.open(Purpose::Cleaning { cold }, self.slots_to_come, Vec::new()).await?;
+                let placed =
+                    volume.open(Purpose::Cleaning { cold }, self.slots_to_come, 0, Vec::new()).await?;
                 none.insert(Output::new(&placed.ok_or(Stop::Setback)?.extent, &volume.cell.nodes))
             }
         };

@@ -133,8 +133,12 @@ impl Volume {
     }
 
     fn is_at_rest(&self) -> bool {
+        self.unwritten_for() >= self.rest_after()
+    }
+
+    fn rest_after(&self) -> Duration {
         let after = if self.cell.space().pressed { REST_AFTER_WHEN_PRESSED } else { REST_AFTER };
-        self.unwritten_for() >= after.min(self.cell.settings().encode_after)
+        after.min(self.cell.settings().encode_after)
     }
 
     async fn take_a_step(self: &Rc<Self>) -> Result<Step, IoError> {
@@ -145,7 +149,8 @@ impl Volume {
         let allowance = if self.host().nudge() { 0.0 } else { allowance };
 
         candidates.retain(|extent| !upkeep.troublesome.borrow().contains(&extent.number));
-        let terms = Terms { allowance, at_rest, most_slots: self.cell.settings().max_extent_slots };
+        let (cold_after, most_slots) = (self.rest_after(), self.cell.settings().max_extent_slots);
+        let terms = Terms { allowance, at_rest, cold_after, most_slots };
         let victims = victims::choose(&candidates, census, terms);
         if victims.is_empty() {
             upkeep.troublesome.take();

@@ -14,9 +14,9 @@ const FLOOR_SLOTS: f64 = 16.0;
 const WORTHWHILE_SLOTS: u32 = 256;
 const MAX_VICTIMS: usize = 256;
 const MAX_OUTPUTS: u32 = 8;
-/// Slow writers leave a tiny extent with each write. They cost metadata, and are too small to encode.
-const TINY_SLOTS: u32 = 32;
-const MAX_TINY_EXTENTS: usize = 16;
+/// Slow writers and full clusters leave small extents. Each costs metadata, and as many seeks to repair as a large
+/// one. They are joined once there are this many that would fit in one.
+const SLIVERS_PER_EXTENT: u32 = 4;
 /// An extent that has lost this share is left to the cleaner, and not encoded.
 const DYING_SHARE: f64 = 0.3;
 /// The least share of garbage that is ever worth moving the rest for.
@@ -96,6 +96,7 @@ pub struct Terms {
     pub allowance: f64,
     /// Nothing is being written, so nothing more will die by waiting.
     pub at_rest: bool,
+    pub cold_after: Duration,
     pub most_slots: u32,
 }
 
@@ -115,12 +116,26 @@ pub fn choose(candidates: &[Candidate], census: Census, terms: Terms) -> Vec<Can
         f64::MAX,
         terms,
     ));
-    let tiny = || holding().filter(|extent| extent.slots < TINY_SLOTS.min(terms.most_slots / 2));
-    if stranded.is_empty() && tiny().count() > MAX_TINY_EXTENTS {
-        best_first(tiny(), f64::MAX, terms)
-    } else {
-        stranded
+    if stranded.is_empty() { slivers(holding(), terms) } else { stranded }
+}
+
+/// Small extents that are worth joining. None is over half of the result, so a block is moved again only each
+/// time that its extent could double.
+fn slivers(extents: impl Iterator<Item = Candidate>, terms: Terms) -> Vec<Candidate> {
+    let is_sliver = |extent: &Candidate| extent.slots <= terms.most_slots / SLIVERS_PER_EXTENT;
+    let mut slivers: Vec<Candidate> =
+        extents.filter(|extent| is_sliver(extent) && extent.age >= terms.cold_after).collect();
+    slivers.sort_by_key(Candidate::live_slots);
+    let (mut slots, mut joined) = (0, 0);
+    for (count, sliver) in (1..=MAX_VICTIMS).zip(&slivers) {
+        if slots + sliver.live_slots() > terms.most_slots {
+            break;
+        }
+        joined = if sliver.live_slots() <= slots { count } else { joined };
+        slots += sliver.live_slots();
     }
+    slivers.truncate(if joined >= SLIVERS_PER_EXTENT as usize { joined } else { 0 });
+    slivers
 }
 
 fn best_first(eligible: impl Iterator<Item = Candidate>, mut excess: f64, terms: Terms) -> Vec<Candidate> {
@@ -178,7 +193,7 @@ mod tests {
             awaits_encoding: false,
         };
         let candidates: Vec<_> = (0..).zip(extents).map(extent).collect();
-        let terms = Terms { allowance, at_rest: false, most_slots: 256 };
+        let terms = Terms { allowance, at_rest: false, cold_after: Duration::ZERO, most_slots: 256 };
         choose(&candidates, Census::of(&candidates, 3, 0), terms)
             .iter()
             .map(|victim| victim.number.0)
@@ -188,6 +203,21 @@ mod tests {
     #[test]
     fn garbage_within_the_allowance_is_left_to_grow() {
         assert_eq!(chosen(&[(128, 1), (256, 1), (0, 1)], 0.5), []);
+    }
+
+    #[test]
+    fn slivers_are_joined_with_their_like_and_not_with_a_much_larger_extent() {
+        let sliver = |(number, slots): (u64, u32)| Candidate {
+            number: ExtentNumber(number),
+            slots,
+            live_bytes: u64::from(slots) * BLOCK_BYTES as u64,
+            expansion: 3.0,
+            age: Duration::ZERO,
+            awaits_encoding: false,
+        };
+        let terms = Terms { allowance: 1.0, at_rest: true, cold_after: Duration::ZERO, most_slots: 1024 };
+        let joined = |sizes: &[u32]| slivers((0..).zip(sizes.iter().copied()).map(sliver), terms).len();
+        assert_eq!([joined(&[3, 3, 200, 4]), joined(&[3, 3, 200, 4, 5]), joined(&[300; 8])], [0, 4, 0]);
     }
 
     #[test]

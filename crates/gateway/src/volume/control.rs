@@ -45,12 +45,22 @@ impl Volume {
         &self,
         purpose: Purpose,
         slots: u32,
+        waiting_slots: u32,
         mut avoid: Vec<NodeId>,
     ) -> Result<Option<Placed>, IoError> {
         let _in_turn = self.extents.opening.lock().await;
-        avoid.extend(self.cell.nodes.shunned());
+        avoid.extend(self.cell.nodes.to_avoid());
         let (volume, epoch, number) = (self.info.id, self.epoch, self.extents.take_number());
-        let open = Open { volume, epoch, number, purpose, slots, avoid, garbage: self.upkeep.garbage() };
+        let open = Open {
+            volume,
+            epoch,
+            number,
+            purpose,
+            slots,
+            waiting_slots,
+            avoid,
+            garbage: self.upkeep.garbage(),
+        };
         match self.change(&open).await? {
             Opened::Extent { extent, grade, space } => {
                 self.cell.hear_of(space);

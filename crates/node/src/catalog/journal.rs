@@ -14,11 +14,14 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use weir_core::{Heat, PieceId};
 use weir_host::Instant;
+use weir_wire::node::JournalRoom;
 
 /// Above this fill, pieces are drained until the lower one is reached. The rest absorbs bursts, and keeps
 /// the free cells ahead of the head in runs.
 const HIGH_FILL: f32 = 0.62;
 const LOW_FILL: f32 = 0.5;
+/// The drain is falling behind.
+const CROWDED_FILL: f32 = 0.76;
 /// A piece with this many is drained even when there is room.
 const RIPE_SLOTS: u32 = 256;
 
@@ -73,6 +76,10 @@ impl Journal {
 
     pub fn fill(&self) -> f32 {
         1.0 - self.free_cells as f32 / self.in_use.len() as f32
+    }
+
+    pub fn room(&self) -> JournalRoom {
+        if self.fill() > CROWDED_FILL { JournalRoom::Crowded } else { JournalRoom::Ample }
     }
 
     pub fn take_cell(&mut self) -> u32 {

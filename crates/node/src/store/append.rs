@@ -7,7 +7,7 @@ use std::rc::Rc;
 use bytes::{Buf, Bytes};
 use weir_core::slot::bytes_of;
 use weir_core::{Heat, PieceId};
-use weir_wire::node::{Append, Fence, Fenced, Mend, NodeError, Probe};
+use weir_wire::node::{Append, Fence, Fenced, JournalRoom, Mend, NodeError, Probe};
 use weir_wire::rpc::Responder;
 
 use super::{Store, receive};
@@ -22,11 +22,11 @@ pub enum Appender {
 }
 
 impl Appender {
-    pub(super) fn reply(self, outcome: Result<(), NodeError>) {
+    pub(super) fn reply(self, outcome: Result<JournalRoom, NodeError>) {
         match self {
             Appender::Append(responder) => responder.reply(outcome),
-            Appender::Mend(responder) => responder.reply(outcome),
-            Appender::Probe(responder) => responder.reply(outcome),
+            Appender::Mend(responder) => responder.reply(outcome.map(drop)),
+            Appender::Probe(responder) => responder.reply(outcome.map(drop)),
         }
     }
 }

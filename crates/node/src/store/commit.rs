@@ -184,7 +184,11 @@ impl Store {
             catalog.journaled(piece, index, cell, heat, now);
         }
         for (staged, call) in batch.calls {
-            call.reply(if is_wanted(&catalog, &staged) { Ok(()) } else { Err(NodeError::Closed) });
+            call.reply(if is_wanted(&catalog, &staged) {
+                Ok(catalog.journal.room())
+            } else {
+                Err(NodeError::Closed)
+            });
         }
         if self.host.nudge() {
             catalog.journal.drain_older_than(Duration::ZERO, now);

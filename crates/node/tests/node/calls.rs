@@ -36,7 +36,7 @@ fn a_fence_waits_for_appends_under_way_and_stops_the_rest() {
     let appends = [0..200, 200..256].map(|indices| rig.send_append(1, 300, indices, Heat::COLD));
     let fenced = rig.fence(1, rig.incarnation());
     assert_eq!(fenced, Ok(Fenced { slots: 256, acknowledged_slots: 200, witness: true }));
-    assert_eq!(appends.map(|append| rig.wait(append)), [Ok(()), Ok(())]);
+    assert_eq!(appends.map(|append| rig.wait(append).map(drop)), [Ok(()), Ok(())]);
     assert_eq!(rig.append(1, 300, 256..257), Err(NodeError::Closed));
 }
 

@@ -3,7 +3,6 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::join_all;
 use rand::distr::Distribution;
@@ -105,7 +104,7 @@ fn hundreds_of_trickling_pieces_leave_the_spindles_mostly_to_readers() {
         calls.push(rig.send_append(piece as u64, PIECE_SLOTS, at..at + 1, Heat::COLD));
         rig.world.run_for(SECOND / 8000);
         calls.retain_mut(|call| {
-            call.now_or_never().inspect(|reply| assert_eq!(*reply, Ok((Ok(()), Bytes::new())))).is_none()
+            call.now_or_never().inspect(|reply| assert!(matches!(reply, Ok((Ok(_), _))))).is_none()
         });
         assert!(calls.len() < 80, "appends have waited 10 ms for the journal");
     }

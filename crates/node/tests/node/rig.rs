@@ -145,7 +145,7 @@ impl Rig {
     }
 
     pub fn append(&self, piece: u64, capacity_slots: u32, indices: Range<u32>) -> Result<(), NodeError> {
-        self.wait(self.send_append(piece, capacity_slots, indices, Heat::COLD))
+        self.wait(self.send_append(piece, capacity_slots, indices, Heat::COLD)).map(drop)
     }
 
     pub fn send_put(&self, piece: u64, capacity_slots: u32, indices: Range<u32>, last: bool) -> Pending<Put> {
