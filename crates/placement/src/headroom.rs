@@ -103,6 +103,16 @@ impl<'a> Headroom<'a> {
         self.minimum(Goal::Level, width, self.total_room())
     }
 
+    /// The set whose slack decides [`Self::level`]. Empty if there is no room at all.
+    pub fn tightest(&self, width: usize) -> DomainSet {
+        self.search(Goal::Level, width, self.total_room()).found_in
+    }
+
+    /// What [`Self::level`] would be if only sets of one domain counted.
+    pub fn level_of_single_domains(&self, width: usize) -> i128 {
+        self.minimum(Goal::Slack, 1, self.total_room()).div_euclid(width as i128)
+    }
+
     fn total_room(&self) -> i128 {
         self.room_before[self.order.len()] - self.debt
     }
@@ -113,12 +123,18 @@ impl<'a> Headroom<'a> {
     }
 
     fn minimum(&self, goal: Goal, depth: usize, at_most: i128) -> i128 {
-        let rows_left = MAX_ROWS_PER_SEARCH;
-        let mut search = Search { headroom: self, goal, depth, found: at_most, skipped: at_most, rows_left };
+        let search = self.search(goal, depth, at_most);
+        search.found.min(search.skipped)
+    }
+
+    fn search(&self, goal: Goal, depth: usize, at_most: i128) -> Search<'_> {
+        let (found_in, rows_left) = (DomainSet::new(), MAX_ROWS_PER_SEARCH);
+        let mut search =
+            Search { headroom: self, goal, depth, found: at_most, found_in, skipped: at_most, rows_left };
         if depth > 0 {
             search.extend(&DomainSet::new(), 0, self.total_room());
         }
-        search.found.min(search.skipped)
+        search
     }
 
     /// The room of `count` domains from position `first`.
@@ -156,6 +172,7 @@ struct Search<'a> {
     depth: usize,
     /// The least score of any set seen.
     found: i128,
+    found_in: DomainSet,
     /// The least bound of any branch left unexplored.
     skipped: i128,
     rows_left: usize,
@@ -171,8 +188,15 @@ impl Search<'_> {
         let slack_with = |at: usize| outside - headroom.room(at, 1) - i128::from(row[headroom.order[at]]);
 
         // Siblings first: the lower `found` is, the more of the descent is cut.
+        let mut best = None;
         for at in positions.clone() {
-            self.found = self.lower(self.found, slack_with(at), size);
+            let score = self.lower(self.found, slack_with(at), size);
+            if score < self.found {
+                (self.found, best) = (score, Some(headroom.order[at]));
+            }
+        }
+        if let Some(domain) = best {
+            self.found_in = set.iter().copied().chain([domain]).collect();
         }
         for at in positions.clone() {
             let more = (self.depth - size).min(positions.end - at - 1);

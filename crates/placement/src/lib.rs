@@ -9,6 +9,7 @@
 //!   [`Ledger::add`] it at its full size. A seal is a [`Ledger::remove`] and a smaller `add`.
 //! - To encode, ask [`Ledger::stripe_gain`], then [`Ledger::place_replacing`].
 //! - After a loss or for a drain, [`Ledger::plan_repair`], and promise [`RepairModel::promise`].
+//! - After nodes are added, [`Ledger::plan_rebalancing`] if [`Ledger::rebalancing_gain_bytes`] is worth it.
 //!
 //! Sizes are bytes as stored, slot overhead included, unless they are called user bytes.
 
@@ -19,6 +20,7 @@ mod draw;
 mod headroom;
 mod ledger;
 mod plan;
+mod rebalance;
 mod repair;
 mod reserves;
 mod shares;
@@ -29,6 +31,7 @@ pub use bound::{NoGain, bound_bytes, bound_without_headroom_bytes, stripe_gain};
 pub use cells::{AssignError, Candidate, assign_cells};
 pub use ledger::{Ledger, NodeSpec, Nodes, Standing};
 pub use plan::{Plan, SchemePlan};
+pub use rebalance::{Guarded, Movable, Shift};
 pub use repair::{Damage, Lost, RepairModel, RepairPlan, Survivor};
 pub use reserves::Reserves;
 pub use shares::Share;

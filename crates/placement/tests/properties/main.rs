@@ -3,4 +3,5 @@
 mod admission;
 mod fill;
 mod model;
+mod rebalance;
 mod repair;

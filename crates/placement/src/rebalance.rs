@@ -1,0 +1,161 @@
+//! Moving pieces that are already placed, where that lets more be written. `journal/rebalancing.md` has the reasons.
+//!
+//! Free space is set by the set Z of domains with the least slack for its size. A move changes slack(Z) like this:
+//!
+//! ```text
+//! from outside Z into it, and the extent still lacks a domain of Z    + one piece
+//! from outside Z into it, and the extent then covers Z                  nothing
+//! ```
+//!
+//! So the slack of a single domain never changes, and the least of those is a ceiling that no move lifts. Below
+//! it, only extents that lack at least two domains of Z have anything to give.
+
+use weir_core::{NodeId, Scheme};
+
+use crate::headroom::{Headroom, clamp};
+use crate::ledger::demand::DomainSet;
+use crate::{Ledger, Nodes};
+
+/// Each trial searches the ledger several times, so a plan ends after this many have failed.
+const MAX_FAILED_TRIALS: usize = 32;
+
+/// An extent of the ledger whose pieces may be moved.
+#[derive(Clone, Debug)]
+pub struct Movable {
+    pub nodes: Nodes,
+    pub piece_bytes: u64,
+}
+
+/// A scheme in use. No plan leaves it fewer free bytes.
+#[derive(Clone, Copy, Debug)]
+pub struct Guarded {
+    pub scheme: Scheme,
+    /// A piece takes room twice while it moves. That may lower the free bytes only this far.
+    pub floor_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Shift {
+    /// The extent's position among the movable ones.
+    pub extent: usize,
+    pub from: NodeId,
+    pub to: NodeId,
+}
+
+impl Ledger {
+    /// The most that any moves could add to [`Self::free_bytes`]. Cheap, and usually zero.
+    pub fn rebalancing_ceiling_bytes(&self, scheme: Scheme) -> u64 {
+        let (headroom, width) = (Headroom::now(self), scheme.width());
+        let rise = headroom.level_of_single_domains(width) - headroom.level(width);
+        clamp(rise * scheme.data_pieces() as i128)
+    }
+
+    /// The most that moves of `sample` could add, if each of those stands for `weight` extents.
+    pub fn rebalancing_gain_bytes(&self, scheme: Scheme, sample: &[Movable], weight: u64) -> u64 {
+        let tightest = Headroom::now(self).tightest(scheme.width());
+        let gain = |extent: &Movable| self.useful_moves(&extent.nodes, &tightest) as u64 * extent.piece_bytes;
+        let slack_bytes = sample.iter().map(gain).sum::<u64>().saturating_mul(weight);
+        let level_bytes = slack_bytes / (scheme.width() - tightest.len() + 1) as u64;
+        level_bytes.saturating_mul(scheme.data_pieces() as u64).min(self.rebalancing_ceiling_bytes(scheme))
+    }
+
+    /// Up to `most` moves, of distinct extents, that together raise the free bytes of `scheme`. Headroom holds
+    /// while they are under way, and after. The ledger is rehearsed on, and left as it was.
+    pub fn plan_rebalancing(
+        &mut self,
+        scheme: Scheme,
+        guarded: &[Guarded],
+        movable: &[Movable],
+        most: usize,
+    ) -> Vec<Shift> {
+        let free =
+            |ledger: &Self| guarded.iter().map(|kept| ledger.free_bytes(kept.scheme)).collect::<Vec<_>>();
+        let (free_before, aimed_before) = (free(self), self.free_bytes(scheme));
+        let floors: Vec<u64> =
+            guarded.iter().zip(&free_before).map(|(kept, &before)| kept.floor_bytes.min(before)).collect();
+        let is_at_least =
+            |ledger: &Self, least: &[u64]| free(ledger).iter().zip(least).all(|(is, least)| is >= least);
+
+        let (mut shifts, mut worth_making) = (Vec::new(), 0);
+        let (mut failures, mut moved_bytes, mut aimed) = (0, 0, aimed_before);
+        let mut tightest = Headroom::now(self).tightest(scheme.width());
+        for (index, extent) in movable.iter().enumerate() {
+            if shifts.len() == most || failures == MAX_FAILED_TRIALS {
+                break;
+            }
+            let Some(shift) = self.shift_into(&tightest, index, extent) else { continue };
+            self.rehearse(shift, extent);
+            shifts.push(shift);
+            let aimed_now = self.free_bytes(scheme);
+            let is_harmless = aimed_now >= aimed
+                && is_at_least(self, &free_before)
+                && self.while_moving(&shifts, movable, |ledger| {
+                    ledger.deficit_bytes() == 0 && is_at_least(ledger, &floors)
+                });
+            if !is_harmless {
+                shifts.pop();
+                self.take_back(shift, extent);
+                failures += 1;
+                continue;
+            }
+            // Where two sets tie, a move gains only together with the next. Those that follow the last gain go.
+            moved_bytes += extent.piece_bytes;
+            if aimed_now > aimed
+                && (aimed_now - aimed_before) as f64 * 2.0 * scheme.expansion() >= moved_bytes as f64
+            {
+                worth_making = shifts.len();
+            }
+            aimed = aimed_now;
+            tightest = Headroom::now(self).tightest(scheme.width());
+        }
+        shifts.iter().for_each(|&shift| self.take_back(shift, &movable[shift.extent]));
+        shifts.truncate(worth_making);
+        shifts
+    }
+
+    /// How many pieces of an extent could each raise the slack of `set`, by moving into it.
+    fn useful_moves(&self, nodes: &[NodeId], set: &DomainSet) -> usize {
+        let inside = nodes.iter().filter(|&&node| set.contains(&self.domain_of(node))).count();
+        set.len().saturating_sub(inside + 1).min(nodes.len() - inside)
+    }
+
+    /// From the extent's fullest node outside `set`, to the freest inside it.
+    fn shift_into(&self, set: &DomainSet, index: usize, extent: &Movable) -> Option<Shift> {
+        if self.useful_moves(&extent.nodes, set) == 0 {
+            return None;
+        }
+        let is_inside = |node: NodeId| set.contains(&self.domain_of(node));
+        let free_bytes = |&node: &NodeId| self.account(node).map(|account| account.free_bytes());
+        let from = extent.nodes.iter().copied().filter(|&node| !is_inside(node)).min_by_key(free_bytes)?;
+        let able = |&node: &NodeId| is_inside(node) && self.can_take(node, extent.piece_bytes, &extent.nodes);
+        let to = self.members().map(|(node, _)| node).filter(able).max_by_key(free_bytes)?;
+        Some(Shift { extent: index, from, to })
+    }
+
+    fn rehearse(&mut self, shift: Shift, extent: &Movable) {
+        self.rehome(extent.nodes.clone(), shift.applied_to(&extent.nodes), extent.piece_bytes);
+    }
+
+    fn take_back(&mut self, shift: Shift, extent: &Movable) {
+        self.rehome(shift.applied_to(&extent.nodes), extent.nodes.clone(), extent.piece_bytes);
+    }
+
+    /// Looks at the ledger with the old pieces of rehearsed `shifts` still on their nodes.
+    fn while_moving(
+        &mut self,
+        shifts: &[Shift],
+        movable: &[Movable],
+        holds: impl FnOnce(&Self) -> bool,
+    ) -> bool {
+        shifts.iter().for_each(|shift| self.add_loose(shift.from, movable[shift.extent].piece_bytes));
+        let verdict = holds(self);
+        shifts.iter().for_each(|shift| self.remove_loose(shift.from, movable[shift.extent].piece_bytes));
+        verdict
+    }
+}
+
+impl Shift {
+    pub fn applied_to(self, nodes: &[NodeId]) -> Nodes {
+        nodes.iter().map(|&node| if node == self.from { self.to } else { node }).collect()
+    }
+}
