@@ -21,7 +21,7 @@ use crate::extents::{Extents, PieceIds, Room};
 use crate::membership::{History, Nodes, Settlement, Trust};
 use crate::ownership::{Session, Volumes};
 use crate::records::{self, CellRecord, Change, Key, Records};
-use crate::upkeep::{Encoding, JobId, Jobs, Repairs, Scrubbing};
+use crate::upkeep::{Encoding, JobId, Jobs, Rebalancing, Repairs, Scrubbing};
 
 /// How often the shell calls [`Cell::tick`].
 pub const TICK: Duration = Duration::from_millis(100);
@@ -65,6 +65,7 @@ pub struct Cell {
     pub jobs: Jobs,
     pub repairs: Repairs,
     pub encoding: Encoding,
+    pub rebalancing: Rebalancing,
     pub scrubbing: Scrubbing,
     /// The sum of what nodes and gateways have reported, and of the controller's own.
     pub counters: Counters,
@@ -101,6 +102,7 @@ impl Cell {
             jobs: Jobs::default(),
             repairs: Repairs::default(),
             encoding: Encoding::default(),
+            rebalancing: Rebalancing::default(),
             scrubbing: Scrubbing::default(),
             counters: Counters::default(),
             latencies: Latencies::default(),
@@ -136,6 +138,7 @@ impl Cell {
         self.offer_ownerless_volumes();
         self.watch_repairs();
         self.watch_room();
+        self.watch_balance();
         self.watch_for_stranded_room();
         self.dispatch();
     }

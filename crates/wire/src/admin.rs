@@ -29,6 +29,8 @@ crate::service! {
         420: ThrottleNode by Operator => Outcome<()>,
         421: DrainNode by Operator => Outcome<()>,
         422: ForgetNode by Operator => Outcome<()>,
+        425: MaintainNode by Operator => Outcome<()>,
+        426: ResumeNode by Operator => Outcome<()>,
         430: StartScrub by Operator => Answer<u64>,
     }
 }
@@ -157,6 +159,19 @@ pub struct ThrottleNode {
 /// Refused at once if the other nodes could not hold everything with headroom.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DrainNode {
+    pub name: String,
+}
+
+/// For this long the node takes no new data, and is not lost however long it is away.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MaintainNode {
+    pub name: String,
+    pub period: Duration,
+}
+
+/// Ends its maintenance and its drain.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ResumeNode {
     pub name: String,
 }
 

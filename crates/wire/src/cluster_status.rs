@@ -1,6 +1,6 @@
 //! The status of several cells, summed up.
 
-use crate::status::{ScrubReport, SpaceReport, Status};
+use crate::status::{RebalanceReport, ScrubReport, SpaceReport, Status};
 
 impl Status {
     /// Of the cells with these numbers together. The controller that it names is the first cell's.
@@ -34,6 +34,10 @@ impl Status {
             degraded_bytes: self.degraded_bytes + other.degraded_bytes,
             redundancy_bound_seconds: self.redundancy_bound_seconds.max(other.redundancy_bound_seconds),
             repaired_bytes: self.repaired_bytes + other.repaired_bytes,
+            rebalance: RebalanceReport {
+                moved_bytes: self.rebalance.moved_bytes + other.rebalance.moved_bytes,
+                gain_bytes: self.rebalance.gain_bytes + other.rebalance.gain_bytes,
+            },
             scrub: self.scrub.plus(other.scrub),
             counters: self.counters.plus(other.counters),
             latencies: self.latencies.plus(&other.latencies),

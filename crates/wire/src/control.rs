@@ -187,8 +187,8 @@ pub struct NodeView {
     pub incarnation: Incarnation,
     /// The operator has given it up, with everything on it.
     pub forgotten: bool,
-    /// It is being emptied. Only sealed extents can move, so seal the open ones that it has a piece of.
-    pub draining: bool,
+    /// It is being emptied, or is about to be stopped. Seal the open extents that it has a piece of.
+    pub stands_aside: bool,
 }
 
 /// How much room the cell has.

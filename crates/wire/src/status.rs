@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use weir_core::Term;
+use weir_core::{Incarnation, Term};
 
 use crate::latency::Latencies;
 
@@ -22,6 +22,7 @@ pub struct Status {
     pub redundancy_bound_seconds: u64,
     /// Since `degraded_bytes` was last zero.
     pub repaired_bytes: u64,
+    pub rebalance: RebalanceReport,
     pub scrub: ScrubReport,
     pub counters: Counters,
     /// Totals, like the counters.
@@ -102,6 +103,14 @@ pub struct SpaceReport {
     pub reserve_bytes: u64,
 }
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RebalanceReport {
+    /// Under this controller.
+    pub moved_bytes: u64,
+    /// The most room for data that is still to be gained. Zero unless rebalancing is under way.
+    pub gain_bytes: u64,
+}
+
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct ScrubReport {
     /// The number of the last pass that finished under this controller.
@@ -125,6 +134,11 @@ pub struct NodeReport {
     pub domain: String,
     pub state: NodeState,
     pub draining: bool,
+    /// What is left of its maintenance.
+    pub maintenance_seconds: Option<u64>,
+    /// Changes when it restarts.
+    pub incarnation: Incarnation,
+    pub spindles: u32,
     pub capacity_bytes: u64,
     /// Slow-tier space that is taken or reserved.
     pub used_bytes: u64,

@@ -37,6 +37,7 @@ impl Cell {
         // Nodes that refuse this store have not failed, and nothing may be rebuilt from it.
         let may_give_up = self.stale_store().is_none();
         for id in self.nodes.ids() {
+            self.count_down_maintenance(id, elapsed);
             let node = &mut self.nodes[id];
             let silence = now - node.last_heard;
             if silence >= SUSPECT_AFTER {
@@ -51,7 +52,10 @@ impl Cell {
                 NodeState::Suspect => {
                     node.downtime += elapsed;
                     if node.downtime >= self.config.rebuild_after && may_give_up {
-                        self.set_state(id, NodeState::Lost);
+                        match node.record.maintenance {
+                            Some(_) => self.note_overdue(id),
+                            None => self.set_state(id, NodeState::Lost),
+                        }
                     }
                 }
                 NodeState::Lost => {}
@@ -76,7 +80,11 @@ impl Cell {
         if node.is_up() {
             node.absent_since = self.now;
         }
+        if state == NodeState::Up && node.record.maintenance.is_some() {
+            node.downtime = Duration::ZERO;
+        }
         node.state = state;
+        node.is_overdue = false;
         node.downtime = node.downtime.min(self.config.rebuild_after);
         let lost = state == NodeState::Lost;
         if std::mem::replace(&mut node.record.lost, lost) != lost {

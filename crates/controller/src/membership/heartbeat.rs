@@ -102,6 +102,7 @@ impl Cell {
             incarnation: beat.incarnation,
             lost: false,
             draining: false,
+            maintenance: None,
             forgotten: false,
         };
         let id = self.add_node(record, NodeState::Suspect);

@@ -3,6 +3,7 @@
 mod health;
 mod heartbeat;
 mod inventory;
+mod maintenance;
 mod retire;
 mod settle;
 mod trust;
@@ -49,6 +50,8 @@ pub struct Node {
     /// Grows while it is not up and shrinks slowly while it is, so that a node that flaps is lost in the end.
     pub downtime: Duration,
     pub absent_since: Instant,
+    /// Only its maintenance keeps it from being lost.
+    pub is_overdue: bool,
     pub trouble: Option<String>,
     /// The incarnations before this one, newest last.
     predecessors: Vec<Incarnation>,
@@ -85,6 +88,15 @@ impl Node {
         self.state == NodeState::Lost || self.record.draining
     }
 
+    /// At the operator's wish, it is given nothing.
+    pub fn stands_aside(&self) -> bool {
+        self.record.draining || self.record.maintenance.is_some()
+    }
+
+    pub fn takes_pieces(&self) -> bool {
+        self.is_up() && !self.stands_aside()
+    }
+
     pub fn answers(&self, now: Instant) -> bool {
         self.heard && !self.record.forgotten && now - self.last_heard < SUSPECT_AFTER
     }
@@ -92,7 +104,7 @@ impl Node {
     fn standing(&self) -> Standing {
         match self.state {
             _ if self.is_leaving() => Standing::Gone,
-            NodeState::Up => Standing::Accepting,
+            NodeState::Up if !self.stands_aside() => Standing::Accepting,
             _ => Standing::Paused,
         }
     }
@@ -131,7 +143,7 @@ impl Nodes {
             state: node.state,
             incarnation: node.record.incarnation,
             forgotten: node.record.forgotten,
-            draining: node.record.draining,
+            stands_aside: node.stands_aside(),
         };
         self.iter().map(view).collect()
     }
@@ -170,6 +182,7 @@ impl Cell {
             last_heard: self.now,
             downtime: Duration::ZERO,
             absent_since: self.now,
+            is_overdue: false,
             trouble: None,
             predecessors: Vec::new(),
             load: NodeLoad::default(),

@@ -1,4 +1,4 @@
-//! The two ways in which an operator takes a node out of the cell.
+//! The two ways in which an operator takes a node out of the cell, and the way back.
 
 use std::collections::BTreeSet;
 
@@ -29,6 +29,20 @@ impl Cell {
         Ok(())
     }
 
+    /// Ends its drain and its maintenance. What has moved off it stays where it is.
+    pub fn resume_node(&mut self, name: &str) -> Result<(), String> {
+        let id = self.nodes.named(name)?;
+        let record = &mut self.nodes[id].record;
+        if record.forgotten {
+            return Err(format!("{name} has been forgotten: empty its directories for it to join again"));
+        }
+        (record.draining, record.maintenance) = (false, None);
+        self.save_node(id);
+        self.node_has_changed(id);
+        self.dispatch();
+        Ok(())
+    }
+
     /// Gateways stop waiting for what it may have held.
     pub fn forget_node(&mut self, name: &str) -> Result<(), String> {
         let id = self.nodes.named(name)?;
@@ -37,6 +51,7 @@ impl Cell {
             return Err(format!("{name} is up and holds data: drain it, or stop it first"));
         }
         node.record.forgotten = true;
+        node.record.maintenance = None;
         node.inventory.outdate();
         self.set_state(id, NodeState::Lost);
         self.save_node(id);

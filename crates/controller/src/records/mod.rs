@@ -7,6 +7,7 @@ mod key;
 mod restore;
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 pub use key::Key;
 pub use restore::restore;
@@ -37,6 +38,8 @@ pub struct NodeRecord {
     pub incarnation: Incarnation,
     pub lost: bool,
     pub draining: bool,
+    /// The time that is left of it. This runs ahead of the store, and is saved now and then.
+    pub maintenance: Option<Duration>,
     pub forgotten: bool,
 }
 

@@ -31,6 +31,8 @@ pub fn serve(desk: &Desk, call: AdminCall) {
         AdminCall::CapVolume(call, to) => answer(desk, to, |cell| cell.cap_volume(call)),
         AdminCall::ThrottleNode(call, to) => desk.answer(to, |office| throttle(office, call)),
         AdminCall::DrainNode(call, to) => answer(desk, to, |cell| cell.drain_node(&call.name)),
+        AdminCall::MaintainNode(call, to) => answer(desk, to, |cell| cell.maintain_node(call)),
+        AdminCall::ResumeNode(call, to) => answer(desk, to, |cell| cell.resume_node(&call.name)),
         AdminCall::ForgetNode(call, to) => answer(desk, to, |cell| cell.forget_node(&call.name)),
         AdminCall::StartScrub(_, to) => answer(desk, to, Cell::start_scrub),
     }

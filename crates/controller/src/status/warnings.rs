@@ -120,6 +120,14 @@ impl Cell {
         for (name, (_, why)) in &self.nodes.turned_away {
             warnings.push(format!("A node named {name:?} is turned away: {why}."));
         }
+        for (node, left) in self.nodes.iter().filter_map(|(_, node)| Some((node, node.record.maintenance?))) {
+            warnings.push(format!(
+                "{0} is in maintenance for up to {1} min more. It takes no new data, and while it is away only \
+                 data with no redundancy left is rebuilt. End that with `weir node resume {0}`.",
+                node.name(),
+                left.as_secs() / 60 + 1
+            ));
+        }
         for (_, node) in self.nodes.iter().filter(|(_, node)| node.answers(self.now)) {
             if let Some(trouble) = &node.trouble {
                 warnings.push(format!("{} can store nothing: {trouble}.", node.name()));

@@ -1,8 +1,11 @@
 //! Random histories of everything at once. The accounts assert as they go, and must all agree in the end.
 
+use std::time::Duration;
+
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
+use weir_wire::admin::MaintainNode;
 use weir_wire::control::Purpose;
 
 use super::rig::*;
@@ -46,6 +49,11 @@ fn whatever_happens_the_cell_comes_to_rest_with_nothing_lost_or_leaked() {
                 (74, _) => owned = rig.take_over(session, owned.volume, None),
                 (75, _) => _ = rig.cell.start_scrub(),
                 (76, _) => _ = rig.cell.drain_node("n2"),
+                (77, _) => {
+                    let period = Duration::from_secs(rng.random_range(1..20));
+                    _ = rig.cell.maintain_node(MaintainNode { name: format!("n{node}"), period });
+                }
+                (78, _) => _ = rig.cell.resume_node(&format!("n{node}")),
                 _ => rig.run(rng.random_range(0.1..2.0)),
             }
         }

@@ -1,6 +1,7 @@
 //! The state machine against nodes that are only lists of pieces.
 
 mod encoding;
+mod fleet;
 mod histories;
 mod membership;
 mod ownership;

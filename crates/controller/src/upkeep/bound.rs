@@ -11,6 +11,7 @@ use weir_wire::status::NodeState;
 use super::repair::repair_slots;
 use crate::cell::Cell;
 use crate::extents::piece_bytes;
+use crate::membership::Node;
 
 /// A heartbeat's delay in showing a second failure of the same moment, planning, and one round of retries.
 const SLACK: Duration = Duration::from_secs(5);
@@ -41,8 +42,13 @@ impl Cell {
 
     fn wait_before_repair(&self) -> Duration {
         let suspects = self.nodes.iter().filter(|(_, node)| node.state == NodeState::Suspect);
-        let detection =
-            suspects.map(|(_, node)| self.config.rebuild_after.saturating_sub(node.downtime)).max();
+        let wait_for = |node: &Node| {
+            self.config
+                .rebuild_after
+                .saturating_sub(node.downtime)
+                .max(node.record.maintenance.unwrap_or_default())
+        };
+        let detection = suspects.map(|(_, node)| wait_for(node)).max();
         let damping = self.repairs.damped_until.map(|until| until - self.now);
         let sealing = (!self.repairs.open.is_empty()).then_some(LEASE + LEASE_MARGIN + TAKEOVER);
         detection.max(damping).max(sealing).unwrap_or_default()

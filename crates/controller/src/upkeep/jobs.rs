@@ -177,6 +177,7 @@ impl Cell {
 
     fn switch(&mut self, job: Job) {
         let id = job.extent;
+        let is_relief = self.repairs.wounds.get(&id).is_some_and(|wound| wound.is_relief);
         let old = self.take_extent(id);
         let new = Extent { version: old.version + 1, layout: job.layout, ..old.clone() };
         let replaced = old.layout.pieces().iter().filter(|piece| !new.layout.pieces().contains(piece));
@@ -184,6 +185,7 @@ impl Cell {
         pieces.iter().for_each(|&piece| self.doom(piece, piece_bytes(&old)));
         job.new_pieces.iter().for_each(|piece| self.nodes[piece.node].inventory.note_final(piece.id));
         match job.kind {
+            Kind::Repair if is_relief => self.rebalancing.report.moved_bytes += job.piece_bytes,
             Kind::Repair => {
                 self.counters.pieces_rebuilt += job.new_pieces.len() as u64;
                 self.repairs.repaired_bytes += slot::bytes_of(slots(&new));

@@ -10,7 +10,7 @@ use std::cmp::Reverse;
 use weir_core::{ExtentId, NodeId, Piece, Scheme};
 use weir_placement::{Ledger, Nodes};
 
-use super::wounds::{Move, Moves};
+use super::wounds::Move;
 use crate::cell::Cell;
 use crate::extents::{is_open, piece_bytes};
 
@@ -32,9 +32,7 @@ impl Cell {
         self.repairs.is_relieving = found.is_some();
         if let Some((id, planned)) = found {
             tracing::debug!(extent = %id, ?planned, "moving a piece to where there is room");
-            self.repairs.wounds.entry(id).or_default().is_relief = true;
-            self.set_moves(id, Moves::from_slice(&[planned]));
-            self.assess(id);
+            self.move_good_piece(id, planned);
         }
     }
 
@@ -43,7 +41,7 @@ impl Cell {
         let free_bytes = |id: NodeId| {
             self.nodes[id].record.profile.usable_bytes.saturating_sub(self.ledger.used_bytes(id))
         };
-        let members = self.nodes.iter().filter(|(_, node)| node.is_up() && !node.is_leaving());
+        let members = self.nodes.iter().filter(|(_, node)| node.takes_pieces());
         let mut fullest_first: Vec<NodeId> = members.map(|(id, _)| id).collect();
         fullest_first.sort_by_key(|&id| free_bytes(id));
 

@@ -55,7 +55,7 @@ impl Cell {
     fn detect_mass_failure(&mut self) {
         let window = self.config.rebuild_after.saturating_mul(DAMPED_FOR);
         let (mut present, mut ends) = (0, Vec::new());
-        for (_, node) in self.nodes.iter().filter(|(_, node)| !node.record.forgotten && !node.record.draining)
+        for (_, node) in self.nodes.iter().filter(|(_, node)| !node.record.forgotten && !node.stands_aside())
         {
             if node.is_up() || node.answers(self.now) {
                 present += 1;

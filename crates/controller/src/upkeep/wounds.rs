@@ -80,9 +80,22 @@ impl Cell {
         pieces.filter(|&(index, &piece)| self.is_good(piece) && !has_restarted(index, piece.node)).count()
     }
 
-    fn must_move(&self, piece: Piece) -> bool {
+    fn must_move(&self, extent: &Extent, piece: Piece) -> bool {
+        self.must_leave_its_node(extent, piece) || self.nodes[piece.node].flaws.contains_key(&piece.id)
+    }
+
+    /// A node in maintenance is waited for only by extents that still have redundancy.
+    fn must_leave_its_node(&self, extent: &Extent, piece: Piece) -> bool {
         let node = &self.nodes[piece.node];
-        node.is_leaving() || node.flaws.contains_key(&piece.id)
+        node.is_leaving()
+            || (node.is_overdue && self.good_pieces(extent) <= extent.layout.scheme().data_pieces())
+    }
+
+    /// The extent must be sealed and sound. The move is a repair like any other, of a piece that is still good.
+    pub(super) fn move_good_piece(&mut self, id: ExtentId, planned: Move) {
+        self.repairs.wounds.entry(id).or_default().is_relief = true;
+        self.set_moves(id, Moves::from_slice(&[planned]));
+        self.assess(id);
     }
 
     /// After a change among their nodes, earlier failures say nothing about the next attempt.
@@ -100,11 +113,10 @@ impl Cell {
         let extent = &self.extents.all[&id];
         let (scheme, pieces) = (extent.layout.scheme(), extent.layout.pieces());
         let good = self.good_pieces(extent);
-        let moving = pieces.iter().filter(|&&piece| self.must_move(piece)).count();
+        let moving = pieces.iter().filter(|&&piece| self.must_move(extent, piece)).count();
         let is_sound = good == pieces.len() && moving == 0;
         if let Some(wound) = self.repairs.wounds.get_mut(&id).filter(|wound| wound.is_relief) {
-            let can_take =
-                |planned: &Move| self.nodes[planned.to].is_up() && !self.nodes[planned.to].is_leaving();
+            let can_take = |planned: &Move| self.nodes[planned.to].takes_pieces();
             wound.is_relief = is_sound && wound.moves.first().is_some_and(can_take);
             if wound.is_relief {
                 wound.spare = (good - scheme.data_pieces()) as i8;
@@ -117,8 +129,14 @@ impl Cell {
             }
             return;
         }
-        let is_outdated =
-            |planned: &Move| !self.must_move(planned.piece) || self.nodes[planned.to].is_leaving();
+        let is_outdated = |planned: &Move| {
+            let target = &self.nodes[planned.to];
+            // A node in maintenance is not waited for, except to mend a piece of its own that may stay there.
+            let is_in_place =
+                planned.to == planned.piece.node && !self.must_leave_its_node(extent, planned.piece);
+            let is_excused = target.record.maintenance.is_some() && !is_in_place;
+            !self.must_move(extent, planned.piece) || target.is_leaving() || is_excused
+        };
         let plan_is_outdated =
             self.repairs.wounds.get(&id).is_some_and(|wound| wound.moves.iter().any(is_outdated));
 
@@ -235,13 +253,13 @@ impl Cell {
     /// A bad piece on a member is rebuilt where it is, which no admission can object to. Returns the moves so
     /// far, and the pieces that still need a home.
     fn plan_in_place(&self, id: ExtentId) -> (Moves, Vec<Piece>) {
-        let wound = &self.repairs.wounds[&id];
+        let (extent, wound) = (&self.extents.all[&id], &self.repairs.wounds[&id]);
         let (mut moves, mut homeless) = (wound.moves.clone(), Vec::new());
-        for &piece in self.extents.all[&id].layout.pieces() {
-            if !self.must_move(piece) || moves.iter().any(|planned| planned.piece == piece) {
+        for &piece in extent.layout.pieces() {
+            if !self.must_move(extent, piece) || moves.iter().any(|planned| planned.piece == piece) {
                 continue;
             }
-            if self.nodes[piece.node].is_leaving() || wound.shunned == Some(piece.node) {
+            if self.must_leave_its_node(extent, piece) || wound.shunned == Some(piece.node) {
                 homeless.push(piece);
             } else {
                 moves.push(Move { piece, to: piece.node });

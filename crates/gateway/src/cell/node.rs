@@ -108,7 +108,9 @@ impl Node {
     }
 
     pub fn takes_appends_as(&self, incarnation: Incarnation) -> bool {
-        self.viewed(|view| view.state == NodeState::Up && !view.draining && view.incarnation == incarnation)
+        self.viewed(|view| {
+            view.state == NodeState::Up && !view.stands_aside && view.incarnation == incarnation
+        })
     }
 
     fn is_shunned(&self) -> bool {

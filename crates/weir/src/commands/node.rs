@@ -1,11 +1,11 @@
-//! `weir node throttle`, `drain` and `forget`.
+//! `weir node throttle`, `drain`, `maintain`, `resume` and `forget`.
 
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use weir_core::size::Size;
-use weir_wire::admin::{DrainNode, ForgetNode, ThrottleNode};
+use weir_wire::admin::{DrainNode, ForgetNode, MaintainNode, ResumeNode, ThrottleNode};
 use weir_wire::status::{NodeReport, NodeState, Status};
 
 use crate::client::Client;
@@ -27,6 +27,15 @@ pub enum Command {
         #[arg(long)]
         wait: bool,
     },
+    /// Let a node be stopped for a while without starting a rebuild
+    Maintain {
+        name: String,
+        /// If it is still away after this long, it is rebuilt. At most 24h
+        #[arg(long = "for", default_value = "30m", value_name = "DURATION", value_parser = humantime::parse_duration)]
+        period: Duration,
+    },
+    /// Take a node back into service, ending its maintenance or its drain
+    Resume { name: String },
     /// Give a node up for good, with everything on it
     Forget {
         name: String,
@@ -37,7 +46,11 @@ pub enum Command {
 
 impl Command {
     pub async fn run(self, client: &Client, output: Output) -> Result<()> {
-        let (Self::Throttle { name, .. } | Self::Drain { name, .. } | Self::Forget { name, .. }) = &self;
+        let (Self::Throttle { name, .. }
+        | Self::Drain { name, .. }
+        | Self::Maintain { name, .. }
+        | Self::Resume { name }
+        | Self::Forget { name, .. }) = &self;
         let client = client.cell_of_node(name).await?;
         match self {
             Self::Throttle { name, add_latency } => {
@@ -54,9 +67,24 @@ impl Command {
                     until_empty(client, &name).await?;
                 }
                 output.show(&json!({ "name": name, "drained": wait }), || match wait {
-                    true => format!("{name} holds nothing now. Stop it, then run `weir node forget {name}`."),
+                    true => format!("{name} holds nothing now. Stop it, and then start it on an empty disk or run `weir node forget {name}`."),
                     false => format!("Draining {name}. `weir status` shows how far."),
                 })
+            }
+            Self::Maintain { name, period } => {
+                client.order(&MaintainNode { name: name.clone(), period }).await?;
+                output.show(&json!({ "name": name, "maintenance_seconds": period.as_secs_f64() }), || {
+                    format!(
+                        "{name} may be stopped for {}. Once it is back, run `weir node resume {name}`.\n\
+                         Data that has no redundancy without it is still rebuilt after `rebuild_after`.",
+                        humantime::format_duration(period)
+                    )
+                })
+            }
+            Self::Resume { name } => {
+                client.order(&ResumeNode { name: name.clone() }).await?;
+                output
+                    .show(&json!({ "name": name, "resumed": true }), || format!("{name} is back in service."))
             }
             Self::Forget { name, consent } => {
                 let held = Size(find(&client.status().await?, &name)?.used_bytes);

@@ -104,6 +104,14 @@ fn summary(status: &Status, cells: usize) -> String {
             within(status.redundancy_bound_seconds),
         );
     }
+    if status.rebalance.gain_bytes > 0 {
+        text += &format!(
+            "\n{}  {} has been moved to free stranded space; room for up to {} more is to be gained.\n",
+            paint(BOLD, "Rebalancing"),
+            Size(status.rebalance.moved_bytes),
+            Size(status.rebalance.gain_bytes),
+        );
+    }
     let scrub = status.scrub;
     if scrub.checked_bytes > 0 && scrub.checked_bytes < scrub.total_bytes {
         text += &format!(
@@ -134,6 +142,9 @@ mod tests {
             domain: format!("n{index}"),
             state: if index == 5 { NodeState::Lost } else { NodeState::Up },
             draining: false,
+            maintenance_seconds: None,
+            incarnation: Default::default(),
+            spindles: 1,
             capacity_bytes: (4 + index % 50) * TIB,
             used_bytes: 3 * TIB,
             striped_bytes: TIB,

@@ -35,13 +35,17 @@ pub fn render(nodes: &[NodeReport], list_all: bool) -> String {
     if list_all || nodes.len() <= MAX_LISTED {
         nodes.iter().for_each(|node| add(name(node), &[node]));
     } else {
-        let (mut sound, ailing): (Vec<_>, Vec<_>) =
-            nodes.iter().partition(|node| node.state == NodeState::Up && !node.draining);
+        let (mut sound, ailing): (Vec<_>, Vec<_>) = nodes.iter().partition(|node| {
+            node.state == NodeState::Up && !node.draining && node.maintenance_seconds.is_none()
+        });
         ailing.iter().take(MAX_AILING).for_each(|node| add(name(node), &[node]));
         sound.sort_by_key(|node| Reverse(node.capacity_bytes));
         groups(&sound).into_iter().for_each(|group| add(count(group.len(), "node"), group));
         if ailing.len() > MAX_AILING {
-            footnote += &format!("\n{} more are suspect, lost or draining", ailing.len() - MAX_AILING);
+            footnote += &format!(
+                "\n{} more are suspect, lost, draining or in maintenance",
+                ailing.len() - MAX_AILING
+            );
         }
         footnote += "\nA group shows its average node. --all-nodes lists each.";
     }
@@ -96,6 +100,8 @@ fn row(name: String, nodes: &[&NodeReport], largest_bytes: u64) -> Vec<String> {
 
 fn state(node: &NodeReport) -> String {
     match node.state {
+        NodeState::Up if node.maintenance_seconds.is_some() => paint(WARY, "maintenance"),
+        NodeState::Suspect if node.maintenance_seconds.is_some() => paint(WARY, "away"),
         NodeState::Up if node.draining && node.used_bytes == 0 => paint(WARY, "drained"),
         NodeState::Up if node.draining => paint(WARY, "draining"),
         NodeState::Up => paint(GOOD, "up"),
