@@ -41,6 +41,12 @@ pub(super) struct Addresses {
     pub second: Option<SocketAddr>,
 }
 
+impl Addresses {
+    pub fn all(self) -> impl Iterator<Item = SocketAddr> {
+        std::iter::once(self.listen).chain(self.second)
+    }
+}
+
 impl Manifest {
     pub(super) fn exists(root: &Path) -> bool {
         root.join(FILE).exists()
@@ -77,7 +83,7 @@ impl Manifest {
 
     fn allocate_and_save(mut self) -> Result<Self> {
         self.cells = self.spec.assign_cells(&self.cells)?;
-        let taken = self.addresses.values().flat_map(|old| [Some(old.listen), old.second]).flatten();
+        let taken = self.addresses.values().flat_map(|old| old.all());
         let mut allocator = Allocator::new(self.ip, taken);
         for member in self.spec.members() {
             if self.addresses.contains_key(&member.to_string()) {

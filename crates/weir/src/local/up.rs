@@ -1,6 +1,7 @@
 //! `weir up`.
 
 use std::fs::{self, File};
+use std::net::TcpListener;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
@@ -62,7 +63,7 @@ impl Up {
         // From here on Ctrl-C is an event, so that no process is left running and unlisted.
         let mut interrupted = pin!(signals::stop_request()?);
         let mut launch = Launch { host, manifest: &manifest, children: Vec::new() };
-        let spawned = launch.spawn(&absent, &mut roster).and(roster.save(&manifest));
+        let spawned = launch.spawn_all(&absent, &mut roster).and(roster.save(&manifest));
         let ready = async {
             spawned?;
             launch.until_listening().await?;
@@ -133,27 +134,34 @@ struct Launch<'a> {
 }
 
 impl Launch<'_> {
-    fn spawn(&mut self, members: &[Member], roster: &mut Roster) -> Result<()> {
+    /// Starts all that can be started, and returns the first failure.
+    fn spawn_all(&mut self, members: &[Member], roster: &mut Roster) -> Result<()> {
         files::create_directory(&self.manifest.root().join("logs"))?;
+        let mut outcome = Ok(());
         for &member in members {
-            let path = self.manifest.log(member);
-            let log = File::options().append(true).create(true).open(&path);
-            let log = log.with_context(|| format!("cannot open {}", path.display()))?;
-            let mut command = command::of(member, self.manifest)?;
-            // It keeps no hold on our terminal, pipes or directory.
-            command
-                .process_group(0)
-                .current_dir("/")
-                .stdin(Stdio::null())
-                .stdout(log.try_clone()?)
-                .stderr(log);
-            let child = command.spawn().with_context(|| match member.role {
-                Role::Etcd => "cannot run etcd (on Debian it is in etcd-server)".into(),
-                _ => format!("cannot start {member}"),
-            })?;
-            roster.record(member, Process::identify(child.id())?);
-            self.children.push((member, child));
+            outcome =
+                outcome.and(self.spawn(member, roster).with_context(|| format!("cannot start {member}")));
         }
+        outcome
+    }
+
+    fn spawn(&mut self, member: Member, roster: &mut Roster) -> Result<()> {
+        // Otherwise a stranger on one of its ports would later pass for the member, listening.
+        for address in self.manifest.addresses(member).all() {
+            TcpListener::bind(address).context(address)?;
+        }
+        let path = self.manifest.log(member);
+        let log = File::options().append(true).create(true).open(&path);
+        let log = log.with_context(|| format!("cannot open {}", path.display()))?;
+        let mut command = command::of(member, self.manifest)?;
+        // It keeps no hold on our terminal, pipes or directory.
+        command.process_group(0).current_dir("/").stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        let child = command.spawn().context(match member.role {
+            Role::Etcd => "cannot run etcd (on Debian it is in etcd-server)",
+            _ => "cannot run weir",
+        })?;
+        roster.record(member, Process::identify(child.id())?);
+        self.children.push((member, child));
         Ok(())
     }
 
@@ -161,8 +169,7 @@ impl Launch<'_> {
         let deadline = self.host.now() + PATIENCE;
         for index in 0..self.children.len() {
             let member = self.children[index].0;
-            let addresses = self.manifest.addresses(member);
-            for address in [Some(addresses.listen), addresses.second].into_iter().flatten() {
+            for address in self.manifest.addresses(member).all() {
                 while self.host.connect(&address.to_string()).await.is_err() {
                     self.check_alive()?;
                     if self.host.now() > deadline {
