@@ -119,7 +119,9 @@ impl Store {
         let mut writes = self.row_writes(&changes.rows);
         // A probe must wait for a real write, and the label is one that changes nothing.
         let probed = batch.slots.is_empty() && !batch.calls.is_empty();
-        let label = (commits.label_asked.take() || probed).then(|| self.label());
+        // An older store knows nothing of these slots. It must be refused from the moment they are acknowledged.
+        let outruns_stamp = !batch.slots.is_empty() && !self.stamp_is_saved();
+        let label = (commits.label_asked.take() || probed || outruns_stamp).then(|| self.label());
         writes.extend(label.map(|label| (0, label.encode())));
         let mut cells = std::mem::take(&mut batch.cells).freeze();
         for run in batch.slots.chunk_by(|one, next| one.cell + 1 == next.cell) {
