@@ -7,6 +7,7 @@ use std::cell::{self, RefCell};
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
+use bytes::Bytes;
 use weir_core::{Epoch, Ticket};
 use weir_host::{Host, Instant};
 use weir_wire::control::{Claim, Claimed, Release, VolumeInfo};
@@ -21,6 +22,8 @@ use crate::volume::{Caller, IoError, Reply, Request, Terms, Volume};
 
 /// After being told to wait, however many requests are waiting.
 const BETWEEN_CLAIMS: Duration = Duration::from_millis(20);
+/// No machine restarts sooner.
+const OWNER_TRUSTED_FOR: Duration = Duration::from_secs(1);
 const FIRST_RETRY: Duration = Duration::from_millis(2);
 const LONGEST_RETRY: Duration = Duration::from_millis(200);
 
@@ -40,13 +43,14 @@ pub struct Route {
     /// Held for each claim and release, so that we never give up an epoch that we are about to hear of.
     turn: tokio::sync::Mutex<()>,
     ask_again_at: cell::Cell<Instant>,
+    owner_trusted_until: cell::Cell<Instant>,
     clients: RefCell<Vec<Rc<Client>>>,
     is_shut: cell::Cell<bool>,
 }
 
 impl Route {
     pub fn new(gateway: &Rc<Gateway>, cell: Rc<Cell>, info: VolumeInfo) -> Self {
-        let (terms, turn, ask_again_at, clients, is_shut) = Default::default();
+        let (terms, turn, ask_again_at, owner_trusted_until, clients, is_shut) = Default::default();
         Self {
             gateway: Rc::downgrade(gateway),
             cell,
@@ -55,6 +59,7 @@ impl Route {
             owner: RefCell::new(Owner::Unknown),
             turn,
             ask_again_at,
+            owner_trusted_until,
             clients,
             is_shut,
         }
@@ -101,11 +106,27 @@ impl Route {
                     Err(IoError::Closed) if !writes => {}
                     outcome => return outcome,
                 },
+                // An idle link may be dead without knowing it, and a write lost in it costs the client its
+                // connection. So a request that can safely be repeated goes first.
+                Owner::Elsewhere(link, epoch) if writes && !self.trusts_owner()? => {
+                    let survey = Request {
+                        operation: Operation::Survey,
+                        offset: request.offset,
+                        bytes: 1,
+                        data: Bytes::new(),
+                    };
+                    if Box::pin(forwarding::forward(&link, self.info.id, epoch, &survey)).await.is_ok() {
+                        self.trust_owner()?;
+                        continue;
+                    }
+                    self.forget_owner(epoch);
+                }
                 Owner::Elsewhere(link, epoch) if !(writes && client.has_hung_up()) => {
                     match Box::pin(forwarding::forward(&link, self.info.id, epoch, request)).await {
                         Ok(outcome) => {
                             // The lease was checked elsewhere, so nothing here has noted the time.
                             self.cell.meter.read_clock();
+                            self.trust_owner()?;
                             return outcome;
                         }
                         // Sent again, it might be applied twice, with another client's write in between.
@@ -121,6 +142,15 @@ impl Route {
             self.gateway()?.shared.host.sleep(pause).await;
             pause = (2 * pause).min(LONGEST_RETRY);
         }
+    }
+
+    fn trusts_owner(&self) -> Result<bool, IoError> {
+        Ok(self.gateway()?.shared.host.now() < self.owner_trusted_until.get())
+    }
+
+    fn trust_owner(&self) -> Result<(), IoError> {
+        self.owner_trusted_until.set(self.gateway()?.shared.host.now() + OWNER_TRUSTED_FOR);
+        Ok(())
     }
 
     fn usable_owner(&self, client: &Client, needs_ticket: bool) -> Owner {

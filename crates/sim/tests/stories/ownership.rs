@@ -264,3 +264,17 @@ fn a_volume_is_read_though_too_few_nodes_are_left_to_write_on() {
     homes[..2].iter().for_each(|&node| cluster.forget(node));
     cluster.attach(&volume, 1).verify(0..8);
 }
+
+#[test]
+fn an_owner_that_restarted_long_ago_costs_a_shared_volume_no_connection() {
+    let cluster = Cluster::new(1, Shape::roomy(4));
+    let volume = cluster.create_volume("disk", 8, Policy::new(3, None).unwrap(), true);
+    cluster.attach(&volume, 0).write(0..8);
+    let forwarded = cluster.attach(&volume, 1);
+    forwarded.write(0..8);
+    cluster.process(Gateway(0)).lose_power();
+    cluster.heal();
+    cluster.settle();
+
+    forwarded.write(0..8);
+}
