@@ -1,0 +1,124 @@
+// Fetches the status again and again, and fills in everything beside the picture.
+
+import { drawPicture } from "./picture.js";
+import { byId, count, html, latency, percent, size, someOf, sum, svg, whole, within } from "./words.js";
+
+const REFRESH_MS = 2000;
+const PATIENCE_MS = 8000;
+const TREND = { points: 60, width: 120, height: 26 };
+// What the controller reports for a repair that cannot start.
+const NO_BOUND_SECONDS = 2 ** 32 - 1;
+
+const trends = { load: [], read: [], write: [], hits: [] };
+let latest = null;
+
+const say = (id, text) => byId(id).replaceChildren(text);
+
+function judge(verdict, tone) {
+  say("verdict", verdict);
+  byId("verdict").className = tone;
+  document.title = `Weir: ${verdict}`;
+}
+
+function warningsOf(status) {
+  const about = (chosen, words) => {
+    const names = status.nodes.filter(chosen).map((node) => node.name);
+    return names.length ? [`${someOf(names)} ${names.length === 1 ? "is" : "are"} ${words}.`] : [];
+  };
+  return [
+    ...status.warnings,
+    ...about((node) => node.state === "lost", "lost, and no longer counted on"),
+    ...about((node) => node.state === "suspect", "suspect, and given no new data"),
+  ];
+}
+
+function showSummary(status) {
+  const warnings = warningsOf(status);
+  if (status.degraded_bytes > 0) judge("Degraded", "bad");
+  else if (warnings.length > 0) judge("Needs attention", "wary");
+  else judge("Healthy", "good");
+  const up = status.nodes.filter((node) => node.state === "up").length;
+  say("facts", [
+    `${whole(up)} of ${count(status.nodes.length, "node")} up`,
+    count(status.gateways.length, "gateway"),
+    count(status.volumes, "volume"),
+    `controller ${status.active_controller}`,
+  ].join(" · "));
+  const items = warnings.map((warning) => html("li", { class: "wary" }, warning));
+  byId("warnings").replaceChildren(...(items.length ? items : [html("li", {}, "None.")]));
+}
+
+function showRepair({ degraded_bytes: left, repaired_bytes: done, redundancy_bound_seconds: bound, scrub }) {
+  const progress = byId("repair-progress");
+  progress.hidden = left === 0;
+  if (left === 0) {
+    const isScrubbing = scrub.checked_bytes > 0 && scrub.checked_bytes < scrub.total_bytes;
+    say("repair-figure", "Whole");
+    say("repair-words", "");
+    say("repair-bound", isScrubbing ? `Scrub has checked ${percent(scrub.checked_bytes / scrub.total_bytes)}.` : "All data has its full count of pieces.");
+    return;
+  }
+  progress.value = done / (done + left);
+  say("repair-figure", percent(progress.value));
+  say("repair-words", `rebuilt, ${size(left)} to go`);
+  say("repair-bound", bound < NO_BOUND_SECONDS ? `Whole within ${within(bound)}, if nothing else fails.` : "The rebuild cannot start. See the warnings.");
+}
+
+function showTrend(id, value, text) {
+  say(id, text);
+  const values = (trends[id] = [...trends[id], value].slice(-TREND.points));
+  const highest = Math.max(...values) || 1;
+  const pitch = TREND.width / Math.max(values.length - 1, 1);
+  const points = values.map((each, index) => [TREND.width - (values.length - 1 - index) * pitch, TREND.height - (TREND.height - 3) * (each / highest)]);
+  const [line, [x, y]] = [`M${points.join("L")}`, points.at(-1)];
+  byId(`${id}-trend`).replaceChildren(
+    svg("path", { class: "area", d: `${line}V${TREND.height}H${points[0][0]}z` }),
+    svg("path", { class: "line", d: line }),
+    svg("circle", { cx: x, cy: y, r: 2.5 }),
+  );
+}
+
+function showLoad({ load, nodes }) {
+  const operations = load.reads_per_second + load.writes_per_second;
+  showTrend("load", operations, whole(operations));
+  say("load-words", `Reading ${size(load.read_bytes_per_second)}/s, writing ${size(load.written_bytes_per_second)}/s.`);
+  showTrend("read", load.read_p99_seconds, latency(load.read_p99_seconds));
+  showTrend("write", load.write_p99_seconds, latency(load.write_p99_seconds));
+  say("latency-words", operations ? `Medians: reads ${latency(load.read_p50_seconds)}, writes ${latency(load.write_p50_seconds)}.` : "No requests lately.");
+
+  const reads = sum(nodes, (node) => node.load.reads_per_second);
+  const hits = reads && sum(nodes, (node) => node.load.reads_per_second * node.load.flash_hit_ratio) / reads;
+  showTrend("hits", hits, reads ? percent(hits, 1) : "–");
+  say("hits-words", `Holds ${size(sum(nodes, (node) => node.load.cached_bytes))}, promoting ${size(sum(nodes, (node) => node.load.promoted_bytes_per_second))}/s.`);
+}
+
+function showWater() {
+  if (!latest) return;
+  // Three copies need a fourth failure domain to rebuild on.
+  const usual = new Set(latest.nodes.map((node) => node.domain)).size > 3 ? "3" : "2";
+  const copies = { "#2": "2", "#3": "3" }[location.hash] ?? usual;
+  for (const link of document.querySelectorAll("nav a")) link.ariaCurrent = link.hash === `#${copies}`;
+  say("room", size(latest.free_bytes[copies]));
+  say("room-words", `of new data fits with ${copies} copies`);
+  drawPicture(latest, copies);
+}
+
+async function refresh() {
+  try {
+    const response = await fetch("status.json", { signal: AbortSignal.timeout(PATIENCE_MS) });
+    if (!response.ok) throw new Error(await response.text());
+    latest = await response.json();
+    [showSummary, showRepair, showLoad, showWater].forEach((show) => show(latest));
+    document.body.className = "";
+  } catch (error) {
+    // Old figures stay, faded, so that nobody takes them for the present.
+    document.body.className = "stale";
+    judge("Out of touch", "bad");
+    say("facts", error.message);
+  }
+  setTimeout(refresh, REFRESH_MS);
+}
+
+addEventListener("hashchange", showWater);
+new ResizeObserver(showWater).observe(byId("frame"));
+refresh();

@@ -1,0 +1,64 @@
+//! Looking at the role's state from another thread, rarely enough that no client can keep the role busy.
+
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use tokio::sync::{Notify, watch};
+use weir_host::Host;
+
+/// How long one glimpse serves, and the least time between two.
+const FRESH: Duration = Duration::from_millis(500);
+/// A role that has not got round to answering by then is stuck.
+const PATIENCE: Duration = Duration::from_secs(3);
+
+pub struct Glimpse<T> {
+    pub value: T,
+    taken: Instant,
+    rendered: OnceLock<Bytes>,
+}
+
+impl<T> Glimpse<T> {
+    /// Rendered once, and shared by all who ask.
+    pub fn body(&self, render: impl FnOnce() -> String) -> Bytes {
+        self.rendered.get_or_init(|| render().into()).clone()
+    }
+}
+
+pub struct Glimpses<T> {
+    wanted: Arc<Notify>,
+    latest: watch::Receiver<Option<Arc<Glimpse<T>>>>,
+}
+
+impl<T: 'static> Glimpses<T> {
+    /// `look` runs on the thread of `host`, and only when somebody is waiting for it.
+    pub fn of(host: &Host, look: impl AsyncFn() -> T + 'static) -> Self {
+        let (wanted, (publish, latest)) = (Arc::new(Notify::new()), watch::channel(None));
+        let (asked, clock) = (wanted.clone(), host.clone());
+        host.spawn(async move {
+            loop {
+                asked.notified().await;
+                let value = look().await;
+                publish.send_replace(Some(Arc::new(Glimpse {
+                    value,
+                    taken: Instant::now(),
+                    rendered: OnceLock::new(),
+                })));
+                clock.sleep(FRESH).await;
+            }
+        });
+        Self { wanted, latest }
+    }
+
+    /// None if the role's thread is stuck.
+    pub async fn fresh(&self) -> Option<Arc<Glimpse<T>>> {
+        let mut latest = self.latest.clone();
+        let known = latest.borrow_and_update().clone().filter(|glimpse| glimpse.taken.elapsed() < FRESH);
+        if known.is_some() {
+            return known;
+        }
+        self.wanted.notify_one();
+        tokio::time::timeout(PATIENCE, latest.changed()).await.ok()?.ok()?;
+        latest.borrow().clone()
+    }
+}

@@ -1,0 +1,73 @@
+//! A cell's status, as metrics.
+
+use weir_wire::status::{NodeReport, NodeState, Status};
+
+use super::sheet::Sheet;
+
+const STATES: [(NodeState, &str); 3] =
+    [(NodeState::Up, "up"), (NodeState::Suspect, "suspect"), (NodeState::Lost, "lost")];
+
+pub fn report(sheet: &mut Sheet, status: &Status) {
+    let plain = [
+        ("degraded_bytes", "Data that lacks its full redundancy.", status.degraded_bytes),
+        (
+            "redundancy_bound_seconds",
+            "If nothing else fails, nothing is degraded by then.",
+            status.redundancy_bound_seconds,
+        ),
+        ("repaired_bytes", "Data repaired since nothing was last degraded.", status.repaired_bytes),
+        (
+            "scrub_damaged_pieces",
+            "Damaged pieces that the latest scrub has found.",
+            status.scrub.damaged_pieces,
+        ),
+        ("warnings", "Warnings that weir status shows.", status.warnings.len() as u64),
+        ("volumes", "Volumes.", status.volumes),
+        ("extents", "Extents.", status.extents),
+        ("gateways", "Gateways that are renewing their leases.", status.gateways.len() as u64),
+    ];
+    for (name, help, value) in plain {
+        sheet.gauge(&format!("cell_{name}"), help, value as f64);
+    }
+    space(sheet, status);
+    nodes(sheet, &status.nodes);
+    super::counters(sheet, "cell", status.counters);
+    super::latencies(sheet, "cell", &status.latencies);
+}
+
+fn space(sheet: &mut Sheet, status: &Status) {
+    let free = status.free_bytes.iter().map(|(copies, &bytes)| ([copies.as_str()], bytes as f64));
+    sheet.gauges("cell_free_bytes", "New user data that will really be accepted.", ["copies"], free);
+
+    let parts = status.space.iter().flat_map(|(copies, space)| {
+        let parts = [
+            ("stored", space.stored_bytes),
+            ("garbage", space.garbage_bytes),
+            ("free", space.writable_bytes + space.redundancy_bytes),
+            ("reserve", space.reserve_bytes),
+            ("headroom", space.headroom_bytes),
+            ("stranded", space.stranded_bytes),
+        ];
+        parts.map(|(part, bytes)| ([copies.as_str(), part], bytes as f64))
+    });
+    sheet.gauges("cell_raw_bytes", "Where the members' raw capacity goes.", ["copies", "part"], parts);
+}
+
+fn nodes(sheet: &mut Sheet, nodes: &[NodeReport]) {
+    let states = nodes.iter().flat_map(|node| {
+        STATES.map(|(state, word)| ([node.name.as_str(), word], f64::from(node.state == state)))
+    });
+    sheet.gauges("cell_node_state", "1 for the state that the node is in.", ["node", "state"], states);
+
+    let mut each = |name, help, value: fn(&NodeReport) -> u64| {
+        sheet.gauges(
+            name,
+            help,
+            ["node"],
+            nodes.iter().map(|node| ([node.name.as_str()], value(node) as f64)),
+        );
+    };
+    each("cell_node_draining", "Whether the node is being emptied.", |node| node.draining.into());
+    each("cell_node_capacity_bytes", "The cap of the node's slow tier.", |node| node.capacity_bytes);
+    each("cell_node_used_bytes", "Slow-tier space that is taken or reserved.", |node| node.used_bytes);
+}

@@ -1,0 +1,102 @@
+//! The names and meanings of the metrics.
+//!
+//! Every process reports itself. The active controller also reports its cell, under `weir_cell_`, so that no sum
+//! over processes counts anything twice.
+
+mod cell;
+mod sheet;
+
+use weir_wire::latency::Latencies;
+use weir_wire::status::{Counters, NodeLoad};
+use weir_wire::vitals::{Figures, Vitals};
+
+use self::sheet::Sheet;
+use crate::Subject;
+
+/// Each counter, the role that counts it, and what it means.
+const COUNTERS: [(&str, &str, &str); 14] = [
+    ("client_reads", "gateway", "Reads of volumes."),
+    ("client_writes", "gateway", "Writes to volumes."),
+    ("client_read_bytes", "gateway", "Bytes read from volumes."),
+    ("client_written_bytes", "gateway", "Bytes written to volumes."),
+    ("cleaned_bytes", "gateway", "Live bytes that cleaning has moved."),
+    ("decoded_reads", "gateway", "Reads that were decoded from other pieces of a stripe."),
+    ("slow_written_bytes", "node", "Bytes written to the slow tier."),
+    ("flash_written_bytes", "node", "Bytes written to flash."),
+    ("promoted_bytes", "node", "Bytes promoted to flash."),
+    ("flash_hits", "node", "Reads that flash served."),
+    ("flash_misses", "node", "Reads that went to the slow tier."),
+    ("extents_opened", "controller", "Extents placed."),
+    ("extents_encoded", "controller", "Extents turned into stripes."),
+    ("pieces_rebuilt", "controller", "Pieces that repair has written."),
+];
+
+pub fn render(subject: &Subject, vitals: &Vitals) -> String {
+    let mut sheet = Sheet::default();
+    let who = [subject.role, &subject.name, env!("CARGO_PKG_VERSION")];
+    sheet.gauges("process_info", "Which process this is.", ["role", "name", "version"], [(who, 1.0)]);
+    sheet.gauge("ready", "Whether /ready says yes.", vitals.hindrance.is_none());
+    match &vitals.figures {
+        Figures::Starting => {}
+        Figures::Node(counted, load) => {
+            counters(&mut sheet, "node", *counted);
+            node_load(&mut sheet, load);
+        }
+        Figures::Gateway(counted, timed) => {
+            counters(&mut sheet, "gateway", *counted);
+            latencies(&mut sheet, "gateway", timed);
+        }
+        Figures::Active(status) => {
+            activity(&mut sheet, true);
+            cell::report(&mut sheet, status);
+        }
+        Figures::Standby(_) => activity(&mut sheet, false),
+    }
+    sheet.into_text()
+}
+
+fn activity(sheet: &mut Sheet, is_active: bool) {
+    sheet.gauge("controller_active", "Whether this controller is the active one.", is_active);
+}
+
+fn counters(sheet: &mut Sheet, scope: &str, counted: Counters) {
+    for (name, value) in counted.by_name() {
+        let row = COUNTERS.iter().find(|&&(known, role, _)| known == name && [role, "cell"].contains(&scope));
+        row.inspect(|(_, _, help)| sheet.counter(&format!("{scope}_{name}"), help, value));
+    }
+}
+
+fn latencies(sheet: &mut Sheet, scope: &str, timed: &Latencies) {
+    for (operation, histogram) in [("read", &timed.reads), ("write", &timed.writes)] {
+        let help = format!("From taking in a client's {operation} to having its reply ready.");
+        sheet.histogram(&format!("{scope}_{operation}_duration_seconds"), &help, histogram);
+    }
+}
+
+fn node_load(sheet: &mut Sheet, load: &NodeLoad) {
+    let busy = [(["flash"], load.flash_busy_share.into()), (["slow"], load.spindle_busy_share.into())];
+    sheet.gauges(
+        "node_busy_ratio",
+        "The share of the last seconds in which a tier was busy.",
+        ["tier"],
+        busy,
+    );
+    sheet.gauge("node_cached_bytes", "Promoted data on flash.", load.cached_bytes as f64);
+    sheet.gauge(
+        "node_undrained_bytes",
+        "Data in the journal that has not reached the slow tier.",
+        load.undrained_bytes as f64,
+    );
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_counter_is_a_metric() {
+        for (name, _) in Counters::default().by_name() {
+            assert!(COUNTERS.iter().any(|&(known, ..)| known == name), "describe {name} in COUNTERS");
+        }
+    }
+}

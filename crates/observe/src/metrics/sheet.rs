@@ -1,0 +1,106 @@
+//! One scrape's worth of figures, on their way into the Prometheus text format.
+
+use std::fmt;
+
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, MetricEncoder, NoLabelSet, prometheus_text};
+use prometheus_client::metrics::MetricType;
+use prometheus_client::registry::Registry;
+use weir_wire::latency::Histogram;
+
+/// Of the fine buckets, every second one is kept. The bounds then are 64, 96, 128, 192 µs and so on.
+const BUCKETS_MERGED: usize = 2;
+const FINEST_BOUND_SECONDS: f64 = 64e-6;
+
+#[derive(Debug, Default)]
+pub struct Sheet(Vec<Metric>);
+
+#[derive(Debug)]
+struct Metric {
+    name: String,
+    help: String,
+    samples: Samples,
+}
+
+type Labels = Vec<(&'static str, String)>;
+
+#[derive(Debug)]
+enum Samples {
+    Gauges(Vec<(Labels, f64)>),
+    Counter(u64),
+    Histogram(Box<Histogram>),
+}
+
+impl Sheet {
+    pub fn gauge(&mut self, name: &str, help: &str, value: impl Into<f64>) {
+        self.add(name, help, Samples::Gauges(vec![(Labels::new(), value.into())]));
+    }
+
+    pub fn gauges<'a, const N: usize>(
+        &mut self,
+        name: &str,
+        help: &str,
+        keys: [&'static str; N],
+        samples: impl IntoIterator<Item = ([&'a str; N], f64)>,
+    ) {
+        let label = |(values, sample): ([&str; N], f64)| {
+            (keys.into_iter().zip(values.map(String::from)).collect(), sample)
+        };
+        self.add(name, help, Samples::Gauges(samples.into_iter().map(label).collect()));
+    }
+
+    pub fn counter(&mut self, name: &str, help: &str, value: u64) {
+        self.add(name, help, Samples::Counter(value));
+    }
+
+    pub fn histogram(&mut self, name: &str, help: &str, histogram: &Histogram) {
+        self.add(name, help, Samples::Histogram(Box::new(histogram.clone())));
+    }
+
+    fn add(&mut self, name: &str, help: &str, samples: Samples) {
+        self.0.push(Metric { name: name.into(), help: help.into(), samples });
+    }
+
+    pub fn into_text(self) -> String {
+        let (mut registry, mut text) = (Registry::with_prefix("weir"), String::new());
+        registry.register_collector(Box::new(self));
+        prometheus_text::encode(&mut text, &registry).expect("a string takes whatever is written");
+        text
+    }
+}
+
+impl Collector for Sheet {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        for Metric { name, help, samples } in &self.0 {
+            let kind = match samples {
+                Samples::Gauges(_) => MetricType::Gauge,
+                Samples::Counter(_) => MetricType::Counter,
+                Samples::Histogram(_) => MetricType::Histogram,
+            };
+            let mut metric = encoder.encode_descriptor(name, help, None, kind)?;
+            match samples {
+                Samples::Gauges(gauges) => gauges
+                    .iter()
+                    .try_for_each(|(labels, value)| metric.encode_family(labels)?.encode_gauge(value))?,
+                Samples::Counter(value) => metric.encode_counter::<NoLabelSet, _, u64>(value, None)?,
+                Samples::Histogram(histogram) => encode_histogram(&mut metric, histogram)?,
+            }
+        }
+        Ok(())
+    }
+}
+
+fn encode_histogram(metric: &mut MetricEncoder, histogram: &Histogram) -> fmt::Result {
+    let (mut buckets, mut pending) = (Vec::new(), 0u64);
+    for (number, (bound, count)) in (1..).zip(histogram.buckets()) {
+        pending = pending.saturating_add(count);
+        // Dividing whole microseconds keeps the bounds short when they are printed.
+        let seconds = bound.as_micros() as f64 / 1e6;
+        if number % BUCKETS_MERGED == 0 && seconds >= FINEST_BOUND_SECONDS {
+            buckets.push((seconds, std::mem::take(&mut pending)));
+        }
+    }
+    // The last bucket also holds all that took longer.
+    buckets.last_mut().expect("a histogram has buckets").0 = f64::INFINITY;
+    metric.encode_histogram::<NoLabelSet>(histogram.total().as_secs_f64(), histogram.count(), &buckets, None)
+}

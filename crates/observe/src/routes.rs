@@ -1,0 +1,96 @@
+//! The pages.
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::extract::State;
+use axum::http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
+use axum::http::{HeaderValue, StatusCode};
+use axum::middleware::map_response;
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use prometheus_client::encoding::prometheus_text;
+use weir_wire::status::Status;
+use weir_wire::vitals::{Figures, Vitals};
+
+use crate::glimpse::Glimpses;
+use crate::{Dashboard, Subject, metrics};
+
+const SCRIPT: &str = "text/javascript; charset=utf-8";
+const DASHBOARD: [(&str, &str, &str); 5] = [
+    ("/", "text/html; charset=utf-8", include_str!("../dashboard/index.html")),
+    ("/style.css", "text/css; charset=utf-8", include_str!("../dashboard/style.css")),
+    ("/main.js", SCRIPT, include_str!("../dashboard/main.js")),
+    ("/picture.js", SCRIPT, include_str!("../dashboard/picture.js")),
+    ("/words.js", SCRIPT, include_str!("../dashboard/words.js")),
+];
+/// The browser itself then refuses outside assets, inline scripts, and any string that is used as markup.
+const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; \
+                      img-src data:; base-uri 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'";
+
+pub struct Site {
+    pub subject: Subject,
+    pub vitals: Glimpses<Vitals>,
+    pub status: Glimpses<Result<Status, String>>,
+}
+
+pub fn router(site: Site) -> Router {
+    let mut router =
+        Router::new().route("/alive", get(alive)).route("/ready", get(ready)).route("/metrics", get(scrape));
+    if site.subject.dashboard != Dashboard::None {
+        router = router.route("/status.json", get(status));
+        for (path, kind, text) in DASHBOARD {
+            router = router.route(path, get(move || async move { ([(CONTENT_TYPE, kind)], text) }));
+        }
+    }
+    router.layer(map_response(restrict)).with_state(Arc::new(site))
+}
+
+async fn restrict(mut response: Response) -> Response {
+    let headers =
+        [(CONTENT_SECURITY_POLICY, POLICY), (X_CONTENT_TYPE_OPTIONS, "nosniff"), (CACHE_CONTROL, "no-store")];
+    response.headers_mut().extend(headers.map(|(name, value)| (name, HeaderValue::from_static(value))));
+    response
+}
+
+struct Unavailable(String);
+
+impl Unavailable {
+    fn stuck() -> Self {
+        Self("the process is stuck".into())
+    }
+}
+
+impl IntoResponse for Unavailable {
+    fn into_response(self) -> Response {
+        (StatusCode::SERVICE_UNAVAILABLE, self.0 + "\n").into_response()
+    }
+}
+
+async fn alive(State(site): State<Arc<Site>>) -> Result<&'static str, Unavailable> {
+    site.vitals.fresh().await.map(|_| "alive\n").ok_or_else(Unavailable::stuck)
+}
+
+async fn ready(State(site): State<Arc<Site>>) -> Result<&'static str, Unavailable> {
+    let vitals = site.vitals.fresh().await.ok_or_else(Unavailable::stuck)?;
+    match (&vitals.value.hindrance, &vitals.value.figures) {
+        (Some(why), _) => Err(Unavailable(format!("not ready: {why}"))),
+        (None, Figures::Active(_)) => Ok("ready: active\n"),
+        (None, Figures::Standby(_)) => Ok("ready: standing by\n"),
+        (None, _) => Ok("ready\n"),
+    }
+}
+
+async fn scrape(State(site): State<Arc<Site>>) -> Result<impl IntoResponse, Unavailable> {
+    let vitals = site.vitals.fresh().await.ok_or_else(Unavailable::stuck)?;
+    let body = vitals.body(|| metrics::render(&site.subject, &vitals.value));
+    Ok(([(CONTENT_TYPE, prometheus_text::CONTENT_TYPE)], body))
+}
+
+async fn status(State(site): State<Arc<Site>>) -> Result<impl IntoResponse, Unavailable> {
+    let glimpse = site.status.fresh().await.ok_or_else(Unavailable::stuck)?;
+    let status = glimpse.value.as_ref().map_err(|why| Unavailable(why.clone()))?;
+    let body = glimpse
+        .body(|| serde_json::to_string(status).expect("a status has only strings and numbers as keys"));
+    Ok(([(CONTENT_TYPE, "application/json")], body))
+}

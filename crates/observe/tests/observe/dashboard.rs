@@ -1,0 +1,76 @@
+//! The dashboard in headless Chromium. Screenshots are left in `target/tmp`, to be looked at.
+
+use std::process::Command;
+
+use weir_wire::status::{NodeState, Status};
+use weir_wire::vitals::{Figures, Vitals};
+
+use crate::rig::{HOSTILE, active, serve, status};
+
+/// The page, once its scripts have run.
+fn browse(name: &str, vitals: Vitals) -> String {
+    let (address, profile) = (serve(move || vitals.clone()), tempfile::tempdir().unwrap());
+    let output = Command::new("chromium")
+        .args(["--headless", "--no-sandbox", "--disable-gpu", "--no-proxy-server", "--window-size=1400,860"])
+        .args(["--virtual-time-budget=1000", "--dump-dom"])
+        .arg(format!("--user-data-dir={}", profile.path().display()))
+        .arg(format!("--screenshot={}/dashboard-{name}.png", env!("CARGO_TARGET_TMPDIR")))
+        .arg(format!("http://{address}/"))
+        .output()
+        .expect("scripts/install-tools installs Chromium");
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap()
+}
+
+#[track_caller]
+fn assert_says(page: &str, phrases: &[&str]) {
+    phrases.iter().for_each(|phrase| assert!(page.contains(phrase), "no {phrase:?} in {page}"));
+    assert!(!page.contains("NaN") && !page.contains("undefined"), "{page}");
+}
+
+fn bars(page: &str) -> usize {
+    let path = page.split_once("<path class=\"free\" d=\"").unwrap().1;
+    path.split_once('"').unwrap().0.matches('M').count()
+}
+
+#[test]
+fn eight_nodes_are_each_named_beside_the_load_and_the_rebuild() {
+    let page = browse("8", active(&status(8)));
+    assert_says(
+        &page,
+        &["Degraded", ">n0<", ">n7<", ">lost<", ">25%<", "within 49 min", ">280,000<", ">98.4%<"],
+    );
+    assert_eq!(bars(&page), 7);
+}
+
+#[test]
+fn a_thousand_nodes_are_grouped_by_size_and_those_in_trouble_are_named() {
+    let mut status = status(1000);
+    status.nodes[777].state = NodeState::Suspect;
+    let page = browse("1000", active(&status));
+    assert_says(&page, &["998 of 1,000 nodes up", ">n5 lost<", ">n777 suspect<", ">48 TiB<"]);
+    assert_eq!(bars(&page), 999);
+    assert!(page.matches("<text").count() < 40, "{page}");
+}
+
+#[test]
+fn names_and_warnings_are_text_and_never_markup() {
+    let mut status = status(8);
+    (status.nodes[5].name, status.active_controller) = (HOSTILE.into(), HOSTILE.into());
+    status.warnings.push(HOSTILE.repeat(5));
+    let page = browse("hostile", active(&status));
+    assert_says(&page, &["Degraded", "&lt;img src=x onerror=alert(1)&gt;"]);
+    assert!(!page.contains("<img"), "{page}");
+}
+
+#[test]
+fn a_cell_that_no_node_has_joined_is_drawn_empty() {
+    let empty = Status { free_bytes: [("2".into(), 0), ("3".into(), 0)].into(), ..Status::default() };
+    assert_says(&browse("empty", active(&empty)), &["0 of 0 nodes up", "No requests lately"]);
+}
+
+#[test]
+fn without_an_active_controller_the_page_says_so() {
+    let page = browse("alone", Vitals { hindrance: None, figures: Figures::Standby(None) });
+    assert_says(&page, &["Out of touch", "no controller is known to be active"]);
+}

@@ -1,0 +1,78 @@
+# promtool test rules alerts.test.yml
+rule_files: [alerts.yml]
+tests:
+  - name: a failover is no alarm, and a cell without an active controller is
+    interval: 1m
+    input_series:
+      - { series: 'weir_controller_active{job="weir", instance="c0"}', values: "1 1 stale" }
+      - { series: 'weir_controller_active{job="weir", instance="c1"}', values: "0 0 0 1 1 0 0" }
+    alert_rule_test:
+      - { eval_time: 3m, alertname: WeirNoActiveController }
+      - eval_time: 6m
+        alertname: WeirNoActiveController
+        exp_alerts:
+          - exp_labels: { severity: page, job: weir }
+            exp_annotations: { summary: No controller is active. Clients' requests wait until one is. }
+
+  - name: a restart is no alarm, and a process that stays unready is
+    interval: 1m
+    input_series:
+      - { series: 'up{job="weir", instance="n0"}', values: "1 0 0 1x10" }
+      - { series: 'weir_ready{job="weir", instance="n1"}', values: "1 0x10" }
+    alert_rule_test:
+      - { eval_time: 2m, alertname: WeirProcessNotReady }
+      - eval_time: 7m
+        alertname: WeirProcessNotReady
+        exp_alerts:
+          - exp_labels: { severity: ticket, job: weir, instance: n1 }
+            exp_annotations: { summary: "n1 is down or not ready. If it answers, /ready says why." }
+
+  - name: a lost node is named, and its repair is an alarm only once it stands still
+    interval: 1m
+    input_series:
+      - { series: 'weir_cell_node_state{instance="c0", node="n3", state="lost"}', values: "0 1x70" }
+      - { series: 'weir_cell_degraded_bytes{instance="c0"}', values: "0 1000x70" }
+      - { series: 'weir_cell_pieces_rebuilt_total{instance="c0"}', values: "0+5x30 150x40" }
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: WeirNodeLost
+        exp_alerts:
+          - exp_labels: { severity: ticket, node: n3 }
+            exp_annotations: { summary: "Node n3 is lost. Bring it back, replace it or forget it." }
+      - { eval_time: 35m, alertname: WeirRepairStalled }
+      - eval_time: 65m
+        alertname: WeirRepairStalled
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations:
+              summary: Data lacks its redundancy, and nothing is being rebuilt. `weir status` says why.
+
+  - name: fullness goes by what can be written, however much is stranded
+    interval: 1m
+    input_series:
+      - { series: 'weir_cell_raw_bytes{instance="c0", copies="3", part="stored"}', values: "100x40" }
+      - { series: 'weir_cell_raw_bytes{instance="c0", copies="3", part="stranded"}', values: "400x40" }
+      - { series: 'weir_cell_raw_bytes{instance="c0", copies="3", part="free"}', values: "11x20 9x20" }
+    alert_rule_test:
+      - { eval_time: 20m, alertname: WeirNearlyFull }
+      - eval_time: 35m
+        alertname: WeirNearlyFull
+        exp_alerts:
+          - exp_labels: { severity: page, copies: "3" }
+            exp_annotations:
+              summary: The data can grow by less than a tenth before writes are refused. Add nodes.
+
+  - name: one slow read in a thousand is no alarm, and one in ten is
+    interval: 1m
+    input_series:
+      - { series: 'weir_cell_read_duration_seconds_bucket{instance="c0", le="0.008192"}', values: "0+999x20 20880+900x30" }
+      - { series: 'weir_cell_read_duration_seconds_bucket{instance="c0", le="0.016384"}', values: "0+1000x51" }
+      - { series: 'weir_cell_read_duration_seconds_bucket{instance="c0", le="+Inf"}', values: "0+1000x51" }
+    alert_rule_test:
+      - { eval_time: 20m, alertname: WeirSlowReads }
+      - eval_time: 45m
+        alertname: WeirSlowReads
+        exp_alerts:
+          - exp_labels: { severity: ticket }
+            exp_annotations:
+              summary: Reads take over 10 ms at p99. Look at the flash hit ratio, and for a slow node.

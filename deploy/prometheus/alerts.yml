@@ -1,0 +1,51 @@
+# Alerts for a job named "weir" that scrapes every process. See docs/monitoring.md.
+#
+# A cell's figures move to another controller at a failover. Dropping `instance` keeps an alert's clock running.
+groups:
+  - name: weir
+    rules:
+      - alert: WeirNoActiveController
+        expr: max without (instance) (weir_controller_active) == 0 or absent(weir_controller_active)
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: No controller is active. Clients' requests wait until one is.
+
+      - alert: WeirProcessNotReady
+        expr: up{job="weir"} == 0 or weir_ready == 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} is down or not ready. If it answers, /ready says why."
+
+      - alert: WeirNodeLost
+        expr: max without (instance, state) (weir_cell_node_state{state="lost"}) == 1
+        labels: { severity: ticket }
+        annotations:
+          summary: "Node {{ $labels.node }} is lost. Bring it back, replace it or forget it."
+
+      - alert: WeirRepairStalled
+        expr: |
+          max without (instance) (weir_cell_degraded_bytes) > 0
+            and sum without (instance) (increase(weir_cell_pieces_rebuilt_total[10m])) == 0
+        # Longer than --rebuild-after, during which a silent node is waited for.
+        for: 20m
+        labels: { severity: page }
+        annotations:
+          summary: Data lacks its redundancy, and nothing is being rebuilt. `weir status` says why.
+
+      - alert: WeirNearlyFull
+        expr: |
+          max without (instance, part) (weir_cell_raw_bytes{copies="3", part="free"})
+            < 0.1 * max without (instance, part) (weir_cell_raw_bytes{copies="3", part="stored"})
+        for: 10m
+        labels: { severity: page }
+        annotations:
+          summary: The data can grow by less than a tenth before writes are refused. Add nodes.
+
+      - alert: WeirSlowReads
+        expr: histogram_quantile(0.99, sum without (instance) (rate(weir_cell_read_duration_seconds_bucket[5m]))) > 0.01
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: Reads take over 10 ms at p99. Look at the flash hit ratio, and for a slow node.
