@@ -96,6 +96,7 @@ impl Line {
         self.0.arg(subcommand);
         self.flag("name", member.to_string());
         self.flag("listen", manifest.addresses(member).listen.to_string());
+        self.flags("http", manifest.addresses(member).http.map(|address| address.to_string()));
     }
 
     fn joining(&mut self, labels: Labels, member: Member, manifest: &Manifest) {

@@ -39,11 +39,14 @@ pub(super) struct Addresses {
     /// NBD for a gateway, and its peers for an etcd member.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub second: Option<SocketAddr>,
+    /// Health, metrics and the dashboard. etcd serves its own on `listen`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub http: Option<SocketAddr>,
 }
 
 impl Addresses {
     pub fn all(self) -> impl Iterator<Item = SocketAddr> {
-        std::iter::once(self.listen).chain(self.second)
+        std::iter::once(self.listen).chain(self.second).chain(self.http)
     }
 }
 
@@ -97,7 +100,8 @@ impl Manifest {
                 }
                 Role::Controller | Role::Directory | Role::Node => None,
             };
-            self.addresses.insert(member.to_string(), Addresses { listen, second });
+            let http = (member.role != Role::Etcd).then(|| allocator.internal()).transpose()?;
+            self.addresses.insert(member.to_string(), Addresses { listen, second, http });
         }
         files::replace(&self.root.join(FILE), &serde_json::to_vec_pretty(&self)?)?;
         Ok(self)
@@ -160,6 +164,12 @@ impl Manifest {
         let cell = cell.or((last == 0).then_some(CellId(0)));
         let controller = self.members_in(cell, Role::Controller).next();
         Ok(self.store(controller.with_context(|| format!("which cell? Give --cell, from 0 to {last}"))?))
+    }
+
+    /// Of the whole cluster, which only the directory can show if there are several cells.
+    pub(super) fn dashboard(&self) -> Option<String> {
+        let mut members = self.spec.members_of(Role::Directory).chain(self.spec.members_of(Role::Controller));
+        members.find_map(|member| Some(format!("http://{}/", self.addresses(member).http?)))
     }
 
     pub fn nbd_addresses(&self) -> Vec<String> {

@@ -40,6 +40,8 @@ pub struct Entry<'a> {
     nbd: Option<SocketAddr>,
     #[serde(skip_serializing_if = "Option::is_none")]
     nbd_socket: Option<PathBuf>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    http: Option<SocketAddr>,
     log: PathBuf,
 }
 
@@ -91,6 +93,7 @@ impl Roster {
             dir: manifest.directory(member),
             nbd: manifest.nbd(member),
             nbd_socket: manifest.nbd_socket(member),
+            http: manifest.addresses(member).http,
             log: manifest.log(member),
         };
         manifest.spec.members().map(entry).collect()

@@ -122,7 +122,9 @@ impl Up {
         };
         let (nbd, logs) = (some_of(&manifest.nbd_addresses()), manifest.root().join("logs"));
         let farewell = if self.detach { "" } else { "\nCtrl-C stops it." };
-        format!("{news}\nNBD is on {nbd}. Logs are in {}.{farewell}", logs.display())
+        let dashboard =
+            manifest.dashboard().map(|url| format!("\nThe dashboard is at {url}")).unwrap_or_default();
+        format!("{news}\nNBD is on {nbd}. Logs are in {}.{dashboard}{farewell}", logs.display())
     }
 }
 

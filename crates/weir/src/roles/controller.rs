@@ -6,6 +6,7 @@ use anyhow::{Context, Result};
 use weir_controller::{Config, FailureDomain};
 use weir_core::CellId;
 use weir_host::Host;
+use weir_observe::Dashboard;
 
 use super::Identity;
 use crate::store::{Location, StoreFlags};
@@ -37,6 +38,7 @@ impl Controller {
         let location = self.store.location(Location::prefix_of(cell));
         let location = location.context("a controller needs a store: give --dir or --etcd")?;
         super::begin("controller", &self.identity, output)?;
+        let probe = self.identity.observed(&host, "controller", Dashboard::OwnCell)?;
         let usual = Config::new(&self.identity.name, &self.identity.listen);
         let config = Config {
             advertise: self.identity.advertised()?,
@@ -48,6 +50,6 @@ impl Controller {
             ..usual
         };
         let store = location.open(&host).await?;
-        match weir_controller::run(host, config, store).await? {}
+        match weir_controller::run_probed(host, config, store, probe).await? {}
     }
 }

@@ -4,6 +4,7 @@ use anyhow::Result;
 use weir_core::size::Size;
 use weir_gateway::{Cluster, Config};
 use weir_host::Host;
+use weir_observe::Dashboard;
 
 use super::{Identity, Membership};
 use crate::signals;
@@ -32,6 +33,7 @@ pub struct Gateway {
 impl Gateway {
     pub async fn run(self, host: Host, output: Output) -> Result<()> {
         super::begin("gateway", &self.identity, output)?;
+        let probe = self.identity.observed(&host, "gateway", Dashboard::None)?;
         let config = Config {
             advertised: self.identity.advertised()?,
             name: self.identity.name,
@@ -44,7 +46,7 @@ impl Gateway {
             },
             map_cache_bytes: self.map_cache.0,
         };
-        weir_gateway::run(host, config, signals::stop_request()?).await?;
+        weir_gateway::run_probed(host, config, signals::stop_request()?, probe).await?;
         tracing::info!("stopped");
         Ok(())
     }

@@ -17,6 +17,9 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 use weir_core::Labels;
+use weir_host::Host;
+use weir_observe::{Dashboard, Subject};
+use weir_wire::vitals::Probe;
 
 use crate::terminal::Output;
 
@@ -32,6 +35,9 @@ struct Identity {
     /// Where the rest of the cluster reaches this process [default: --listen]
     #[arg(long, value_name = "HOST:PORT")]
     advertise: Option<String>,
+    /// Where to serve /alive, /ready and /metrics, and on a controller the dashboard
+    #[arg(long, value_name = "HOST:PORT")]
+    http: Option<String>,
 }
 
 impl Identity {
@@ -40,6 +46,18 @@ impl Identity {
         let vague = address.parse().is_ok_and(|at: SocketAddr| at.ip().is_unspecified() || at.port() == 0);
         ensure!(!vague, "others cannot connect to {address}: give --advertise");
         Ok(address.clone())
+    }
+
+    /// Starts HTTP, if it was asked for. It shows what the role attaches to the probe.
+    fn observed(&self, host: &Host, role: &'static str, dashboard: Dashboard) -> Result<Probe> {
+        let probe = Probe::default();
+        if let Some(address) = &self.http {
+            let subject = Subject { role, name: self.name.clone(), dashboard };
+            let address = weir_observe::start(host, address, subject, &probe)
+                .with_context(|| format!("cannot listen on {address}"))?;
+            tracing::info!(%address, "serving HTTP");
+        }
+        Ok(probe)
     }
 }
 

@@ -7,6 +7,7 @@ use anyhow::{Context, Result, bail};
 use weir_core::size::Size;
 use weir_host::Host;
 use weir_node::Config;
+use weir_observe::Dashboard;
 
 use super::{Identity, Membership};
 use crate::files;
@@ -50,6 +51,7 @@ pub struct Node {
 impl Node {
     pub async fn run(self, host: Host, output: Output) -> Result<()> {
         super::begin("node", &self.identity, output)?;
+        let probe = self.identity.observed(&host, "node", Dashboard::None)?;
         let usual_spindles = (self.capacity.0 / BYTES_PER_SPINDLE).max(1) as u32;
         let config = Config {
             advertise: self.identity.advertised()?,
@@ -66,7 +68,7 @@ impl Node {
         };
         let _claim = claim(&std::path::absolute(&self.dir)?)?;
         let [slow, flash] = ["slow", "flash"].map(|tier| weir_linux::directory(self.dir.join(tier)));
-        match weir_node::run(host, config, slow, flash).await? {}
+        match weir_node::run_probed(host, config, slow, flash, probe).await? {}
     }
 }
 

@@ -10,6 +10,7 @@ mod guest;
 mod launcher;
 mod malformed_nbd;
 mod metadata;
+mod monitoring;
 mod support;
 mod tiering;
 mod volumes;

@@ -1,0 +1,133 @@
+//! Health, metrics, logs and JSON, as real processes give them.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::process::Stdio;
+
+use serde_json::Value;
+
+use crate::support::{Cluster, Load, PATIENCE, eventually, items, spec, succeed, weir};
+
+/// The body. Empty if nothing answers.
+fn get(cluster: &Cluster, name: &str, path: &str) -> String {
+    let mut reply = String::new();
+    let _unanswered =
+        TcpStream::connect(cluster.process(name)["http"].as_str().unwrap()).and_then(|mut stream| {
+            stream.set_read_timeout(Some(PATIENCE))?;
+            stream.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes())?;
+            stream.read_to_string(&mut reply)
+        });
+    reply.split_once("\r\n\r\n").unwrap_or_default().1.trim_end().into()
+}
+
+#[track_caller]
+fn await_readiness(cluster: &Cluster, name: &str, answer: &str) {
+    eventually(&format!("{name} says {answer:?}"), || get(cluster, name, "/ready").starts_with(answer));
+}
+
+fn metric(cluster: &Cluster, process: &str, name: &str) -> f64 {
+    let text = get(cluster, process, "/metrics");
+    text.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' ')?.parse().ok()).unwrap_or_default()
+}
+
+#[test]
+fn nodes_and_gateways_are_alive_but_not_ready_while_they_have_no_controller() {
+    let cluster = Cluster::start(&spec("", &[64; 3]));
+    ["n0", "g0", "c0"].into_iter().for_each(|name| await_readiness(&cluster, name, "ready"));
+
+    cluster.kill(&["c0"]);
+    await_readiness(&cluster, "g0", "not ready: it has no lease");
+    await_readiness(&cluster, "n0", "not ready: no controller answers");
+    assert_eq!([get(&cluster, "g0", "/alive"), get(&cluster, "n0", "/alive")], ["alive"; 2]);
+
+    cluster.revive();
+    ["n0", "g0", "c0"].into_iter().for_each(|name| await_readiness(&cluster, name, "ready"));
+}
+
+#[test]
+fn a_standby_is_ready_and_shows_the_dashboard_for_as_long_as_it_has_the_store() {
+    let cluster = Cluster::start(&spec("metadata = \"etcd\"", &[64; 3]));
+    let is_standby = |name: &&str| get(&cluster, name, "/ready") == "ready: standing by";
+    let mut standby = "";
+    eventually("a standby shows the nodes", || {
+        standby = ["c0", "c1", "c2"].into_iter().find(is_standby).unwrap_or_default();
+        !standby.is_empty() && get(&cluster, standby, "/status.json").contains("\"n2\"")
+    });
+    cluster.kill(&["e0", "e1", "e2"]);
+    await_readiness(&cluster, standby, "not ready");
+}
+
+#[test]
+fn clients_requests_show_in_status_and_in_every_roles_metrics() {
+    let cluster = Cluster::start(&spec("gateways = 1", &[64; 3]));
+    let load = Load::start(&cluster, "--copies 2", "");
+    cluster.await_status("the load shows", |status| {
+        let figure = |name: &str| status["load"][name].as_f64().unwrap();
+        let is_timed = |p50, p99| 0.0 < figure(p50) && figure(p50) <= figure(p99);
+        figure("reads_per_second") > 0.0 && is_timed("write_p50_seconds", "write_p99_seconds")
+    });
+    load.finish();
+
+    let sum = |name: &str| ["n0", "n1", "n2"].map(|node| metric(&cluster, node, name)).iter().sum::<f64>();
+    eventually("the cell's figures are the sum of its processes'", || {
+        let timed = metric(&cluster, "g0", "weir_gateway_write_duration_seconds_count");
+        let hits = sum("weir_node_flash_hits_total");
+        timed > 0.0
+            && timed == metric(&cluster, "g0", "weir_gateway_client_writes_total")
+            && timed == metric(&cluster, "c0", "weir_cell_write_duration_seconds_count")
+            && hits == metric(&cluster, "c0", "weir_cell_flash_hits_total")
+    });
+    cluster.await_status("the load is seen to end", |status| status["load"]["write_p99_seconds"] == 0.0);
+}
+
+#[test]
+fn up_says_where_the_dashboard_is() {
+    let cluster = Cluster::start(&spec("", &[64; 3]));
+    let address = cluster.process("c0")["http"].as_str().unwrap().to_owned();
+    assert!(cluster.run("up --detach").contains(&format!("The dashboard is at http://{address}/")));
+    assert!(get(&cluster, "c0", "/").contains("Water level"));
+}
+
+#[test]
+fn with_json_a_roles_log_is_one_object_a_line_down_to_its_last_error() {
+    let cluster = Cluster::start(&spec("", &[64; 3]));
+    let taken = cluster.process("n0")["address"].as_str().unwrap().to_owned();
+    let mut gateway = weir();
+    gateway.args(["gateway", "--json", "--name=g9", "--controllers=127.0.0.1:1", "--listen", &taken]);
+    let log = String::from_utf8(gateway.stdout(Stdio::null()).output().unwrap().stderr).unwrap();
+    let lines: Vec<Value> = log.lines().map(|line| serde_json::from_str(line).expect(line)).collect();
+    assert_eq!([&lines[0]["message"], &lines[0]["name"]], ["starting", "g9"]);
+    assert_eq!(lines.last().unwrap()["level"], "ERROR");
+}
+
+#[test]
+fn commands_answer_in_json() {
+    let cluster = Cluster::start(&spec("", &[64; 4]));
+    let backup = format!("metadata backup {}", cluster.path("backup").display());
+    for line in [
+        "up --detach",
+        "volume create disk --size 1MiB --copies 2",
+        "volume list",
+        "volume show disk",
+        "status",
+        "extents",
+        "scrub --wait",
+        "plan 4x4TB",
+        "node throttle n0 --add-latency 0ms",
+        "node drain n3 --wait",
+        "volume delete disk --yes",
+        "down",
+        &backup,
+    ] {
+        let answer = cluster.json(line);
+        assert!(answer.is_object() || items(&answer).iter().all(Value::is_object), "{line}: {answer}");
+    }
+}
+
+#[test]
+fn completions_know_the_commands_and_their_flags() {
+    for shell in ["bash", "zsh", "fish"] {
+        let script = succeed(weir().args(["completions", shell]));
+        assert!(["volume", "drain", "copies", "http"].iter().all(|word| script.contains(word)), "{shell}");
+    }
+}
