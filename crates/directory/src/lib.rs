@@ -24,6 +24,7 @@ use weir_metastore::{Replica, Store};
 use weir_wire::control::{Answer, NotActive};
 use weir_wire::directory::DirectoryCall;
 use weir_wire::rpc::{self, Call, Responder};
+use weir_wire::vitals::{Figures, Probe, Vitals};
 
 use crate::ledger::Standby;
 use crate::office::Office;
@@ -54,6 +55,15 @@ pub enum StartError {
 
 /// Stands by, leads when it should, and stands by again.
 pub async fn run(host: Host, config: Config, store: Rc<dyn Store>) -> Result<Infallible, StartError> {
+    run_probed(host, config, store, Probe::default()).await
+}
+
+pub async fn run_probed(
+    host: Host,
+    config: Config,
+    store: Rc<dyn Store>,
+    probe: Probe,
+) -> Result<Infallible, StartError> {
     if !(1..=u16::MAX.into()).contains(&config.cells.len()) || config.cells.iter().any(Vec::is_empty) {
         return Err(StartError::NoCells);
     }
@@ -64,7 +74,15 @@ pub async fn run(host: Host, config: Config, store: Rc<dyn Store>) -> Result<Inf
     let serving = desk.clone();
     let _server = host.spawn_scoped(rpc::serve(host.clone(), listener, move |call, _| serving.take(call)));
 
-    let replica = Replica::new(&host, store, &config.advertise);
+    let replica = Rc::new(Replica::new(&host, store, &config.advertise));
+    let probed = (desk.clone(), replica.clone());
+    probe.attach(move || {
+        let is_active = probed.0.office.borrow().is_some();
+        Vitals {
+            hindrance: probed.1.hindrance().filter(|_| !is_active),
+            figures: Figures::Directory { is_active },
+        }
+    });
     loop {
         let mut standby = Standby::default();
         let leadership = replica.campaign(&mut standby).await;

@@ -99,7 +99,7 @@ function showWater() {
   const copies = { "#2": "2", "#3": "3" }[location.hash] ?? usual;
   for (const link of document.querySelectorAll("nav a")) link.ariaCurrent = link.hash === `#${copies}`;
   say("room", size(latest.free_bytes[copies]));
-  say("room-words", `of new data fits with ${copies} copies`);
+  say("room-words", `of new data fits with ${copies} copies, and fills the nodes to the water level`);
   drawPicture(latest, copies);
 }
 

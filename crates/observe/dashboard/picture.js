@@ -77,11 +77,17 @@ function parts({ members, y }) {
 }
 
 // A node that is lost or draining is an outline, filled with what still has to be made again elsewhere.
-function absentees({ bars, floor, y }) {
+function absentees({ bars, pitch, floor, y }) {
+  const words = ({ node, middle }) => {
+    const label = (text, above) => svg("text", { class: "flag", x: middle, y: y(node.used_bytes) - above }, text);
+    const fits = pitch >= NAMED_WIDTH + 16 && node.used_bytes > 0 && y(node.used_bytes) - y(node.capacity_bytes) > 44;
+    return fits ? [label(size(node.used_bytes), 22), label(node.state === "lost" ? "to rebuild" : "to move", 8)] : [];
+  };
   return bars.filter((bar) => !isMember(bar.node)).map((bar) =>
     svg("g", { class: toneOf(bar.node) },
       svg("path", { class: "absent", d: box(bar, y(bar.node.capacity_bytes), floor) }),
-      svg("path", { class: "owed", d: box(bar, y(bar.node.used_bytes), floor) })));
+      svg("path", { class: "owed", d: box(bar, y(bar.node.used_bytes), floor) }),
+      ...words(bar)));
 }
 
 // How high each node will stand when new data is refused. It breaks off at a node that is not a member.
@@ -90,7 +96,8 @@ function level({ members, pitch, right, y }) {
   const height = (bar) => y(heightOf(bar, UNDER_WATER));
   const steps = members.map((bar, index) => {
     const isJoined = index > 0 && bar.x - members[index - 1].x < Math.max(1.5 * pitch, 6);
-    return `${isJoined ? "L" : "M"}${bar.x} ${height(bar)}h${bar.width}`;
+    const start = isJoined ? `H${bar.middle - pitch / 2}V${height(bar)}` : `M${bar.x} ${height(bar)}`;
+    return `${start}H${bar.x + bar.width}`;
   });
   const name = (word, below) => svg("text", { class: "level-name", x: right + 6, y: height(members.at(-1)) + below }, word);
   return [svg("path", { class: "level", d: steps.join("") }), name("water", -3), name("level", 10)];

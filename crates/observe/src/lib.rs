@@ -1,8 +1,9 @@
-//! What a process shows over HTTP: its health, its metrics and, on a controller, the dashboard.
+//! What a process shows over HTTP: its health, its metrics and, on a controller or directory, the dashboard.
 //!
 //! HTTP has a thread of its own, which sleeps until somebody connects. The role's thread is only asked to copy
 //! out its figures, and however many clients there are, only twice a second. Nothing here changes anything.
 
+mod dashboard;
 mod glimpse;
 mod metrics;
 mod routes;
@@ -10,18 +11,14 @@ mod server;
 
 use std::io;
 use std::net::{SocketAddr, TcpListener};
-use std::time::Duration;
 
 use weir_host::Host;
-use weir_wire::admin::GetStatus;
-use weir_wire::rpc::Link;
-use weir_wire::status::Status;
-use weir_wire::vitals::{Figures, Probe};
+use weir_wire::vitals::Probe;
 
+pub use crate::dashboard::Dashboard;
+use crate::dashboard::Source;
 use crate::glimpse::Glimpses;
 use crate::routes::Site;
-
-const ACTIVE_ANSWERS_WITHIN: Duration = Duration::from_millis(1500);
 
 /// Which process this is.
 #[derive(Clone, Debug)]
@@ -31,34 +28,13 @@ pub struct Subject {
     pub dashboard: Dashboard,
 }
 
-/// What the process's dashboard shows.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Dashboard {
-    None,
-    OwnCell,
-}
-
 /// Serves until the process ends. Returns the address that it listens on.
 pub fn start(host: &Host, address: &str, subject: Subject, probe: &Probe) -> io::Result<SocketAddr> {
     let listener = TcpListener::bind(address)?;
     let bound = listener.local_addr()?;
-    let (own, cell) = (probe.clone(), (host.clone(), probe.clone()));
+    let (own, source) = (probe.clone(), Source::new(host, &subject.dashboard, probe));
     let vitals = Glimpses::of(host, async move || own.read());
-    let status = Glimpses::of(host, async move || cell_status(&cell.0, &cell.1).await);
+    let status = Glimpses::of(host, async move || source.status().await);
     server::spawn(listener, routes::router(Site { subject, vitals, status }))?;
     Ok(bound)
-}
-
-/// A controller that stands by asks the active one, so that any controller's dashboard will do.
-async fn cell_status(host: &Host, probe: &Probe) -> Result<Status, String> {
-    match probe.read().figures {
-        Figures::Active(status) => Ok(*status),
-        Figures::Standby(Some(active)) => {
-            let link = Link::new(host, &active);
-            let answer = host.timeout(ACTIVE_ANSWERS_WITHIN, link.call(&GetStatus)).await;
-            let status = answer.ok().and_then(|answer| answer.ok()?.ok());
-            status.ok_or_else(|| format!("the active controller, at {active}, does not answer"))
-        }
-        _ => Err("no controller is known to be active".into()),
-    }
 }

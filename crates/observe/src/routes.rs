@@ -75,8 +75,8 @@ async fn ready(State(site): State<Arc<Site>>) -> Result<&'static str, Unavailabl
     let vitals = site.vitals.fresh().await.ok_or_else(Unavailable::stuck)?;
     match (&vitals.value.hindrance, &vitals.value.figures) {
         (Some(why), _) => Err(Unavailable(format!("not ready: {why}"))),
-        (None, Figures::Active(_)) => Ok("ready: active\n"),
-        (None, Figures::Standby(_)) => Ok("ready: standing by\n"),
+        (None, Figures::Active(_) | Figures::Directory { is_active: true }) => Ok("ready: active\n"),
+        (None, Figures::Standby(_) | Figures::Directory { is_active: false }) => Ok("ready: standing by\n"),
         (None, _) => Ok("ready\n"),
     }
 }

@@ -99,8 +99,14 @@ fn main() -> ExitCode {
             return ExitCode::from(2);
         }
     };
+    let json = cli.json;
     match weir_linux::run(async |host| run(host, cli).await).map_err(Into::into).flatten() {
         Ok(()) => ExitCode::SUCCESS,
+        // Only a role has a log, and whatever reads that as JSON must not miss the line that matters most.
+        Err(error) if json && tracing::enabled!(tracing::Level::ERROR) => {
+            tracing::error!("{error:#}");
+            ExitCode::FAILURE
+        }
         Err(error) => {
             terminal::complain(&format!("{error:#}"));
             ExitCode::FAILURE

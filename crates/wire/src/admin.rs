@@ -18,7 +18,7 @@ const MAX_NAMES_PER_CALL: usize = 100_000;
 
 crate::service! {
     AdminCall at Controller {
-        400: GetStatus by Operator => Answer<Status>,
+        400: GetStatus by Controller | Operator => Answer<Status>,
         401: ListExtents by Operator => Answer<Vec<ExtentReport>>,
         405: ListCells by Gateway | Operator => Answer<Vec<Vec<String>>>,
         410: CreateVolumes by Operator => Outcome<()>,

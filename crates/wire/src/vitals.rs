@@ -21,6 +21,9 @@ pub enum Figures {
     Active(Box<Status>),
     /// With the active controller's address, if it is known.
     Standby(Option<String>),
+    Directory {
+        is_active: bool,
+    },
 }
 
 type Reader = Box<dyn Fn() -> Vitals>;

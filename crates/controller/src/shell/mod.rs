@@ -77,15 +77,12 @@ pub async fn run_probed(
 }
 
 fn vitals(desk: &Desk, replica: &Replica) -> Vitals {
-    if let Some(office) = desk.office.borrow().clone() {
-        return Vitals { hindrance: None, figures: Figures::Active(Box::new(office.decide(Cell::status))) };
+    match &*desk.office.borrow() {
+        Some(office) => {
+            Vitals { hindrance: None, figures: Figures::Active(Box::new(office.decide(Cell::status))) }
+        }
+        None => Vitals { hindrance: replica.hindrance(), figures: Figures::Standby(replica.leader()) },
     }
-    let leader = replica.leader();
-    let hindrance = match replica.trouble() {
-        Some(trouble) => Some(format!("it cannot follow the metadata store: {trouble}")),
-        None => leader.is_none().then(|| "it has not heard from the metadata store lately".into()),
-    };
-    Vitals { hindrance, figures: Figures::Standby(leader) }
 }
 
 /// Decodes changes as they are committed, so that taking over needs no reading.

@@ -81,6 +81,14 @@ impl Replica {
         (self.store.host.now() - at < SIGHTING_LASTS).then_some(leader)
     }
 
+    /// Why a standby could not take over now, in plain words.
+    pub fn hindrance(&self) -> Option<String> {
+        match self.trouble() {
+            Some(trouble) => Some(format!("it cannot follow the metadata store: {trouble}")),
+            None => self.leader().is_none().then(|| "it has not heard from the metadata store lately".into()),
+        }
+    }
+
     async fn round(
         &self,
         reader: &mut Reader,

@@ -47,16 +47,17 @@ pub fn render(subject: &Subject, vitals: &Vitals) -> String {
             latencies(&mut sheet, "gateway", timed);
         }
         Figures::Active(status) => {
-            activity(&mut sheet, true);
+            activity(&mut sheet, "controller", true);
             cell::report(&mut sheet, status);
         }
-        Figures::Standby(_) => activity(&mut sheet, false),
+        Figures::Standby(_) => activity(&mut sheet, "controller", false),
+        Figures::Directory { is_active } => activity(&mut sheet, "directory", *is_active),
     }
     sheet.into_text()
 }
 
-fn activity(sheet: &mut Sheet, is_active: bool) {
-    sheet.gauge("controller_active", "Whether this controller is the active one.", is_active);
+fn activity(sheet: &mut Sheet, role: &str, is_active: bool) {
+    sheet.gauge(&format!("{role}_active"), "Whether this process is the active one.", is_active);
 }
 
 fn counters(sheet: &mut Sheet, scope: &str, counted: Counters) {

@@ -34,6 +34,7 @@ fn every_roles_metrics_pass_the_linter_whatever_its_nodes_are_called() {
         Figures::Node(status.counters, status.nodes[0].load),
         Figures::Gateway(status.counters, Box::new(status.latencies.clone())),
         Figures::Standby(None),
+        Figures::Directory { is_active: true },
         active(&status).figures,
     ] {
         promtool("check metrics", &scrape(Vitals { hindrance: None, figures }));

@@ -3,6 +3,7 @@
 use anyhow::{Context, Result};
 use weir_directory::Config;
 use weir_host::Host;
+use weir_observe::Dashboard;
 
 use super::Identity;
 use crate::store::{Location, StoreFlags};
@@ -24,12 +25,11 @@ impl Directory {
         let location = self.store.location(Location::DIRECTORY_PREFIX.into());
         let location = location.context("a directory needs a store: give --dir or --etcd")?;
         super::begin("directory", &self.identity, output)?;
-        let config = Config {
-            advertise: self.identity.advertised()?,
-            listen: self.identity.listen,
-            cells: self.cells.iter().map(|cell| cell.split(',').map(String::from).collect()).collect(),
-        };
+        let cells: Vec<_> =
+            self.cells.iter().map(|cell| cell.split(',').map(String::from).collect()).collect();
+        let probe = self.identity.observed(&host, "directory", Dashboard::Cells(cells.clone()))?;
+        let config = Config { advertise: self.identity.advertised()?, listen: self.identity.listen, cells };
         let store = location.open(&host).await?;
-        match weir_directory::run(host, config, store).await? {}
+        match weir_directory::run_probed(host, config, store, probe).await? {}
     }
 }

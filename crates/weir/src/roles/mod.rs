@@ -35,7 +35,7 @@ struct Identity {
     /// Where the rest of the cluster reaches this process [default: --listen]
     #[arg(long, value_name = "HOST:PORT")]
     advertise: Option<String>,
-    /// Where to serve /alive, /ready and /metrics, and on a controller the dashboard
+    /// Where to serve /alive, /ready and /metrics, and on a controller or directory the dashboard
     #[arg(long, value_name = "HOST:PORT")]
     http: Option<String>,
 }

@@ -89,6 +89,19 @@ fn up_says_where_the_dashboard_is() {
 }
 
 #[test]
+fn the_directorys_dashboard_shows_every_cell_and_names_one_that_is_silent() {
+    let cluster = Cluster::start(&spec("cells = 2", &[64; 6]));
+    await_readiness(&cluster, "d0", "ready: active");
+    let shown = || serde_json::from_str::<Value>(&get(&cluster, "d0", "/status.json")).unwrap_or_default();
+    eventually("all nodes show", || shown()["nodes"].as_array().is_some_and(|nodes| nodes.len() == 6));
+
+    cluster.freeze("c1");
+    eventually("the silent cell is named", || {
+        shown()["warnings"][0].as_str().is_some_and(|warning| warning.starts_with("cell 1 is left out"))
+    });
+}
+
+#[test]
 fn with_json_a_roles_log_is_one_object_a_line_down_to_its_last_error() {
     let cluster = Cluster::start(&spec("", &[64; 3]));
     let taken = cluster.process("n0")["address"].as_str().unwrap().to_owned();
@@ -111,6 +124,10 @@ fn commands_answer_in_json() {
         "volume show disk",
         "status",
         "extents",
+        "volume grow disk --size 2MiB",
+        "volume cap disk --none",
+        "bench disk --warm-up 0s --duration 1s",
+        "top",
         "scrub --wait",
         "plan 4x4TB",
         "node throttle n0 --add-latency 0ms",
