@@ -47,6 +47,15 @@ tests:
             exp_annotations:
               summary: Data lacks its redundancy, and nothing is being rebuilt. `weir status` says why.
 
+  - name: repair is meant to stand still during maintenance
+    interval: 1m
+    input_series:
+      - { series: 'weir_cell_node_in_maintenance{instance="c0", node="n3"}', values: "1x40" }
+      - { series: 'weir_cell_degraded_bytes{instance="c0"}', values: "1000x40" }
+      - { series: 'weir_cell_pieces_rebuilt_total{instance="c0"}', values: "0x40" }
+    alert_rule_test:
+      - { eval_time: 35m, alertname: WeirRepairStalled }
+
   - name: fullness goes by what can be written, however much is stranded
     interval: 1m
     input_series:

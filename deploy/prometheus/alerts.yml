@@ -28,6 +28,7 @@ groups:
         expr: |
           max without (instance) (weir_cell_degraded_bytes) > 0
             and sum without (instance) (increase(weir_cell_pieces_rebuilt_total[10m])) == 0
+            unless max without (instance, node) (weir_cell_node_in_maintenance) == 1
         # Longer than --rebuild-after, during which a silent node is waited for.
         for: 20m
         labels: { severity: page }

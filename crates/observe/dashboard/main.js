@@ -28,7 +28,7 @@ function warningsOf(status) {
   return [
     ...status.warnings,
     ...about((node) => node.state === "lost", "lost, and no longer counted on"),
-    ...about((node) => node.state === "suspect", "suspect, and given no new data"),
+    ...about((node) => node.state === "suspect" && node.maintenance_seconds === null, "suspect, and given no new data"),
   ];
 }
 
@@ -48,14 +48,18 @@ function showSummary(status) {
   byId("warnings").replaceChildren(...(items.length ? items : [html("li", {}, "None.")]));
 }
 
-function showRepair({ degraded_bytes: left, repaired_bytes: done, redundancy_bound_seconds: bound, scrub }) {
+function showRepair({ degraded_bytes: left, repaired_bytes: done, redundancy_bound_seconds: bound, scrub, rebalance }) {
   const progress = byId("repair-progress");
   progress.hidden = left === 0;
   if (left === 0) {
-    const isScrubbing = scrub.checked_bytes > 0 && scrub.checked_bytes < scrub.total_bytes;
+    const notes = ["All data has its full count of pieces."];
+    if (scrub.checked_bytes > 0 && scrub.checked_bytes < scrub.total_bytes) {
+      notes.push(`Scrub has checked ${percent(scrub.checked_bytes / scrub.total_bytes)}.`);
+    }
+    if (rebalance.gain_bytes > 0) notes.push(`Rebalancing will make room for up to ${size(rebalance.gain_bytes)} more.`);
     say("repair-figure", "Whole");
     say("repair-words", "");
-    say("repair-bound", isScrubbing ? `Scrub has checked ${percent(scrub.checked_bytes / scrub.total_bytes)}.` : "All data has its full count of pieces.");
+    say("repair-bound", notes.join(" "));
     return;
   }
   progress.value = done / (done + left);

@@ -20,13 +20,18 @@ const NAMED_WIDTH = 58;
 const TIP_WIDTH = 220;
 
 const isMember = (node) => node.state !== "lost" && !node.draining;
-const troubleOf = (node) => (node.state !== "up" ? node.state : node.draining ? "draining" : null);
 const toneOf = (node) => (node.state === "lost" ? "bad" : "wary");
 const styleOf = (part) => part.name.toLowerCase();
 const swatch = (part) => svg("svg", { class: "swatch" }, svg("rect", { class: styleOf(part), width: 13, height: 13 }));
 const box = (bar, top, bottom) => `M${bar.x} ${top}h${bar.width}V${bottom}h${-bar.width}z`;
 
 let pointerX = null;
+
+function troubleOf(node) {
+  if (node.state !== "lost" && node.maintenance_seconds !== null) return "maintenance";
+  if (node.state !== "up") return node.state;
+  return node.draining ? "draining" : null;
+}
 
 export function drawPicture(status, copies) {
   const picture = byId("picture");

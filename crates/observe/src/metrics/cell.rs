@@ -68,6 +68,9 @@ fn nodes(sheet: &mut Sheet, nodes: &[NodeReport]) {
         );
     };
     each("cell_node_draining", "Whether the node is being emptied.", |node| node.draining.into());
+    each("cell_node_in_maintenance", "Whether the node may be away without a rebuild.", |node| {
+        node.maintenance_seconds.is_some().into()
+    });
     each("cell_node_capacity_bytes", "The cap of the node's slow tier.", |node| node.capacity_bytes);
     each("cell_node_used_bytes", "Slow-tier space that is taken or reserved.", |node| node.used_bytes);
 }
