@@ -9,9 +9,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use etcd_client::{
-    Client, Compare, CompareOp, ConnectOptions, DeleteOptions, GetOptions, KvClient, Txn, TxnOp,
+    Certificate, Client, Compare, CompareOp, ConnectOptions, DeleteOptions, GetOptions, Identity, KvClient,
+    TlsOptions, Txn, TxnOp,
 };
+use weir_core::Role;
 use weir_host::Host;
+use weir_host::tls::host_name;
 use weir_metastore::store::{Reply, Store, StoreError, Transaction};
 
 /// What Weir asks of each member. `docs/control-plane.md` gives the reasons.
@@ -63,13 +66,22 @@ struct Member {
 }
 
 impl EtcdStore {
-    /// Succeeds whether or not etcd is up. An endpoint is `HOST:PORT` or an `http://` URL. Each cell needs a
+    /// Succeeds whether or not etcd is up. An endpoint is `HOST:PORT` or a URL. Each cell needs a
     /// `prefix` of its own, such as `weir/cell0`, that is not inside another's.
+    ///
+    /// A host with credentials uses TLS, and accepts only members whose certificates are etcd's.
     pub async fn connect(host: &Host, endpoints: &[String], prefix: &str) -> Result<Self, BadEndpoints> {
-        let options = ConnectOptions::new()
+        let mut options = ConnectOptions::new()
             .with_connect_timeout(CONNECT_TIMEOUT)
             .with_keep_alive(KEEP_ALIVE, KEEP_ALIVE_TIMEOUT)
             .with_keep_alive_while_idle(false);
+        if let Some(credentials) = host.tls().map(|tls| tls.credentials()) {
+            let tls = TlsOptions::new()
+                .ca_certificate(Certificate::from_pem(&credentials.authorities))
+                .identity(Identity::from_pem(&credentials.certificate, &credentials.key))
+                .domain_name(host_name(Role::Etcd));
+            options = options.with_tls(tls);
+        }
         let mut members = Vec::new();
         for endpoint in endpoints {
             let client = Client::connect([endpoint], Some(options.clone())).await;

@@ -1,0 +1,114 @@
+//! A cluster's certificate authority. Keys are ECDSA P-256, which QEMU, libnbd and etcd all take.
+
+use std::time::Duration;
+
+use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
+use rcgen::{
+    BasicConstraints, CertificateParams, DistinguishedName, DnType, IsCa, Issuer, KeyPair, KeyUsagePurpose,
+    SanType,
+};
+use rustls::pki_types::ServerName;
+use time::OffsetDateTime;
+use weir_core::{Identity, Role};
+use weir_host::tls::{Credentials, DOMAIN};
+
+use crate::certificate;
+use crate::endpoint::{CredentialsError, Endpoint};
+
+/// A certificate is good at once, even on a machine whose clock is behind.
+const BACKDATED: Duration = Duration::from_secs(24 * 3600);
+
+#[derive(Debug, thiserror::Error)]
+pub enum AuthorityError {
+    #[error("{0:?} is not an IP address, or a host name outside .{DOMAIN}")]
+    Host(String),
+    #[error("only a server has host names, and a {0} is none")]
+    NotAServer(Role),
+    #[error("no certificate can be valid for that long")]
+    Lifetime,
+    #[error("the authority's key or certificate is unusable: {0}")]
+    Unusable(#[from] CredentialsError),
+    #[error("cannot make a certificate: {0}")]
+    Signing(#[from] rcgen::Error),
+}
+
+/// In PEM. Whoever has the key can become anyone in the cluster.
+pub struct Authority {
+    pub certificate: String,
+    pub key: String,
+}
+
+impl Authority {
+    pub fn create(lifetime: Duration) -> Result<Self, AuthorityError> {
+        let key = KeyPair::generate()?;
+        let certificate = dated(own_params(&key), lifetime)?.self_signed(&key)?;
+        Ok(Self { certificate: certificate.pem(), key: key.serialize_pem() })
+    }
+
+    /// `hosts` are the names and addresses by which programs other than Weir reach a server.
+    pub fn issue(
+        &self,
+        identity: &Identity,
+        hosts: &[String],
+        lifetime: Duration,
+    ) -> Result<Credentials, AuthorityError> {
+        let role = identity.role();
+        if !certificate::is_server(role) && !hosts.is_empty() {
+            return Err(AuthorityError::NotAServer(role));
+        }
+        if let Some(host) = hosts.iter().find(|host| !is_ordinary(host)) {
+            return Err(AuthorityError::Host(host.clone()));
+        }
+        let names: Vec<_> = certificate::reserved_names(role).chain(hosts.iter().cloned()).collect();
+        let mut params = CertificateParams::new(names)?;
+        params.subject_alt_names.push(SanType::URI(certificate::uri(identity).try_into()?));
+        params.distinguished_name = subject(role.name(), identity.name());
+        params.is_ca = IsCa::ExplicitNoCa;
+        params.use_authority_key_identifier_extension = true;
+        // No key usage is stated: QEMU 7 would insist on key encipherment, which an ECDSA key cannot do.
+        params.extended_key_usages =
+            if certificate::is_server(role) { vec![ServerAuth, ClientAuth] } else { vec![ClientAuth] };
+
+        let (own_key, key) = (KeyPair::from_pem(&self.key)?, KeyPair::generate()?);
+        let signed = dated(params, lifetime)?.signed_by(&key, &Issuer::new(own_params(&own_key), own_key))?;
+        let credentials = Credentials {
+            authorities: self.certificate.clone(),
+            certificate: signed.pem(),
+            key: key.serialize_pem(),
+        };
+        // This finds an authority that has expired, or whose key is another's.
+        Endpoint::check(&credentials)?;
+        Ok(credentials)
+    }
+}
+
+/// They follow from the key alone, so issuing never has to parse the authority's certificate.
+fn own_params(key: &KeyPair) -> CertificateParams {
+    let mark: String = key.public_key_raw().iter().rev().take(6).map(|byte| format!("{byte:02x}")).collect();
+    let mut params = CertificateParams::default();
+    params.distinguished_name = subject("authority", &format!("Weir {mark}"));
+    params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
+    params
+}
+
+/// For people who look at the certificate. Nothing is decided by it.
+fn subject(unit: &str, name: &str) -> DistinguishedName {
+    let mut subject = DistinguishedName::new();
+    subject.push(DnType::OrganizationalUnitName, unit);
+    subject.push(DnType::CommonName, name);
+    subject
+}
+
+fn dated(mut params: CertificateParams, lifetime: Duration) -> Result<CertificateParams, AuthorityError> {
+    let now = OffsetDateTime::now_utc();
+    let end = lifetime.try_into().ok().and_then(|lifetime| now.checked_add(lifetime));
+    (params.not_before, params.not_after) = (now - BACKDATED, end.ok_or(AuthorityError::Lifetime)?);
+    Ok(params)
+}
+
+/// A name in Weir's own domain, or a wildcard, would let a server pass for one of another role.
+fn is_ordinary(host: &str) -> bool {
+    let last_label = host.trim_end_matches('.').rsplit('.').next().unwrap_or_default();
+    ServerName::try_from(host).is_ok() && !last_label.eq_ignore_ascii_case(DOMAIN)
+}

@@ -1,0 +1,38 @@
+//! What a certificate says, all of it in its alternative names:
+//!
+//! | Name | In | Checked by |
+//! |---|---|---|
+//! | `weir://ROLE/NAME` | Every one | Weir, to know who is calling |
+//! | `ROLE.weir` | Those of servers and etcd | Callers, to know that the server has the right role |
+//! | `metadata.weir` | Those of controllers and operators | etcd, which would otherwise let any certificate in |
+//! | Host names and addresses | As the operator asks | QEMU, libnbd and etcd's peers |
+
+use rustls::pki_types::CertificateDer;
+use weir_core::{Identity, Role};
+use weir_host::tls::host_name;
+
+/// For etcd's `--client-cert-allowed-hostname`.
+pub const STORE_CLIENT: &str = "metadata.weir";
+const SCHEME: &str = "weir://";
+
+pub fn uri(identity: &Identity) -> String {
+    format!("{SCHEME}{}/{}", identity.role(), identity.name())
+}
+
+pub fn is_server(role: Role) -> bool {
+    !matches!(role, Role::Operator | Role::Tenant)
+}
+
+pub fn reserved_names(role: Role) -> impl Iterator<Item = String> {
+    let uses_store = matches!(role, Role::Controller | Role::Operator);
+    is_server(role).then(|| host_name(role)).into_iter().chain(uses_store.then(|| STORE_CLIENT.into()))
+}
+
+/// None unless it names exactly one identity.
+pub fn identity(certificate: &CertificateDer<'_>) -> Option<Identity> {
+    let parsed = webpki::EndEntityCert::try_from(certificate).ok()?;
+    let mut claims = parsed.valid_uri_names().filter_map(|uri| uri.strip_prefix(SCHEME));
+    let (Some(claim), None) = (claims.next(), claims.next()) else { return None };
+    let (role, name) = claim.split_once('/')?;
+    Identity::new(role.parse().ok()?, name).ok()
+}

@@ -1,0 +1,62 @@
+//! A host with credentials. In all else it is the host that it was made from.
+
+use std::io;
+use std::rc::Rc;
+use std::task::Waker;
+
+use futures::future::LocalBoxFuture;
+use weir_host::net::{Listener, Network, Stream};
+use weir_host::tls::{Credentials, Tls};
+use weir_host::{AlarmId, Host, Instant, Platform};
+
+use crate::endpoint::{CredentialsError, Endpoint};
+
+/// Fails if the credentials are malformed, out of date, or not from an authority that they themselves trust.
+pub fn secure(host: &Host, credentials: Credentials) -> Result<Host, CredentialsError> {
+    Ok(Host::new(Rc::new(Secured { plain: host.clone(), endpoint: Endpoint::new(host, credentials)? })))
+}
+
+struct Secured {
+    plain: Host,
+    endpoint: Endpoint,
+}
+
+impl Network for Secured {
+    fn connect(&self, address: &str) -> LocalBoxFuture<'static, io::Result<Rc<dyn Stream>>> {
+        self.plain.connect(address)
+    }
+
+    fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {
+        self.plain.listen(address)
+    }
+}
+
+impl Platform for Secured {
+    fn now(&self) -> Instant {
+        self.plain.now()
+    }
+
+    fn set_alarm(&self, at: Instant, waker: Waker) -> AlarmId {
+        self.plain.set_alarm(at, waker)
+    }
+
+    fn cancel_alarm(&self, alarm: AlarmId) {
+        self.plain.cancel_alarm(alarm);
+    }
+
+    fn random(&self) -> u64 {
+        self.plain.random()
+    }
+
+    fn spawn_boxed(&self, task: LocalBoxFuture<'static, ()>) {
+        self.plain.spawn_boxed(task);
+    }
+
+    fn nudge(&self) -> bool {
+        self.plain.nudge()
+    }
+
+    fn tls(&self) -> Option<&dyn Tls> {
+        Some(&self.endpoint)
+    }
+}

@@ -1,0 +1,225 @@
+//! A TLS session on a stream, which is again a stream.
+//!
+//! Streams have no flush. So bytes count as written only once their records have all gone to the stream below,
+//! and a writer that is told to wait is, in effect, the task that flushes.
+
+use std::cell::{Cell, OnceCell, RefCell};
+use std::future::poll_fn;
+use std::io::{self, BufRead, IoSlice, Write};
+use std::net::IpAddr;
+use std::rc::Rc;
+use std::task::{Context, Poll, Waker, ready};
+
+use bytes::{Buf, BytesMut};
+use rustls::{AlertDescription, CertificateError, Connection, Error};
+use weir_core::Identity;
+use weir_host::net::Stream;
+
+use crate::certificate;
+
+/// Taken from the stream below at a time, and encrypted ahead of it.
+const BATCH_BYTES: usize = 128 << 10;
+/// Several times what a handshake needs. It is all that a stranger can make us hold.
+const MAX_HANDSHAKE_BYTES: usize = 16 << 10;
+
+pub struct TlsStream {
+    below: Rc<dyn Stream>,
+    session: RefCell<Connection>,
+    /// Arrived, and not yet given to the session.
+    records: RefCell<BytesMut>,
+    /// How much of what the writer is offering has been encrypted already.
+    encrypted_bytes: Cell<usize>,
+    peer: OnceCell<Identity>,
+}
+
+impl TlsStream {
+    pub fn new(below: Rc<dyn Stream>, mut session: Connection) -> Self {
+        session.set_buffer_limit(Some(BATCH_BYTES));
+        let (records, encrypted_bytes, peer) = Default::default();
+        Self { below, session: session.into(), records, encrypted_bytes, peer }
+    }
+
+    /// Waits for more of the handshake, and returns how much has come.
+    pub async fn until_spoken_to(&self) -> io::Result<usize> {
+        match poll_fn(|cx| self.poll_receive(cx, MAX_HANDSHAKE_BYTES / 4)).await? {
+            0 => Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the peer hung up in the TLS handshake")),
+            bytes => Ok(bytes),
+        }
+    }
+
+    pub async fn shake_hands(self) -> io::Result<Rc<dyn Stream>> {
+        let mut received_bytes = 0;
+        loop {
+            poll_fn(|cx| self.poll_send(cx)).await?;
+            if !self.session.borrow().is_handshaking() {
+                break;
+            }
+            if received_bytes > MAX_HANDSHAKE_BYTES {
+                return Err(denied("the TLS handshake is too long"));
+            }
+            if self.records.borrow().is_empty() {
+                self.until_spoken_to().await?;
+            }
+            received_bytes += self.decrypt_some()?;
+        }
+        let peer =
+            self.session.borrow().peer_certificates().and_then(<[_]>::first).and_then(certificate::identity);
+        let peer = peer.ok_or_else(|| denied("the peer's certificate names no role"))?;
+        Ok(Rc::new(Self { peer: peer.into(), ..self }))
+    }
+
+    fn poll_receive(&self, cx: &mut Context<'_>, wanted_bytes: usize) -> Poll<io::Result<usize>> {
+        let mut records = self.records.borrow_mut();
+        let received = self.below.poll_read(cx, &mut records, wanted_bytes);
+        if records.is_empty() {
+            // An idle stream holds no buffer.
+            *records = BytesMut::new();
+        }
+        received
+    }
+
+    /// Returns how many bytes of records the session took.
+    fn decrypt_some(&self) -> io::Result<usize> {
+        let (mut session, mut records) = (self.session.borrow_mut(), self.records.borrow_mut());
+        let taken = session.read_tls(&mut &records[..])?;
+        records.advance(taken);
+        if let Err(error) = session.process_new_packets() {
+            drop(session);
+            self.send_last_words();
+            return Err(denied(explain(&error)));
+        }
+        // A session that has been closed takes nothing more.
+        if taken == 0 { Err(io::ErrorKind::UnexpectedEof.into()) } else { Ok(taken) }
+    }
+
+    /// Ready once the session has nothing left to send.
+    fn poll_send(&self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        let mut session = self.session.borrow_mut();
+        while session.wants_write() {
+            match session.write_tls(&mut Polled(&*self.below, cx)) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Poll::Pending,
+                written => written?,
+            };
+        }
+        Poll::Ready(Ok(()))
+    }
+
+    /// Sends an alert if that needs no waiting. A writer that is waiting must not lose its wake-up to this.
+    fn send_last_words(&self) {
+        if self.encrypted_bytes.get() == 0 {
+            let _ = self.poll_send(&mut Context::from_waker(Waker::noop()));
+        }
+    }
+}
+
+impl Stream for TlsStream {
+    fn poll_read(
+        &self,
+        cx: &mut Context<'_>,
+        into: &mut BytesMut,
+        wanted_bytes: usize,
+    ) -> Poll<io::Result<usize>> {
+        let mut read = 0;
+        loop {
+            let mut session = self.session.borrow_mut();
+            let mut reader = session.reader();
+            match reader.fill_buf() {
+                Ok([]) => return Poll::Ready(Ok(read)),
+                Ok(plain) => {
+                    if read == 0 {
+                        into.reserve(wanted_bytes.max(1));
+                    }
+                    // Growing the buffer would copy all that is in it, so the rest waits for the next call.
+                    let fits = plain.len().min(into.capacity() - into.len());
+                    into.extend_from_slice(&plain[..fits]);
+                    reader.consume(fits);
+                    read += fits;
+                    if into.len() == into.capacity() {
+                        return Poll::Ready(Ok(read));
+                    }
+                    continue;
+                }
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => drop(session),
+                Err(error) => return Poll::Ready(Err(error)),
+            }
+            if self.records.borrow().is_empty() {
+                // Every message gives its length, so a stream that is cut short passes for nothing else.
+                if read > 0 || ready!(self.poll_receive(cx, BATCH_BYTES))? == 0 {
+                    return Poll::Ready(Ok(read));
+                }
+            }
+            match self.decrypt_some() {
+                // The session remembers its error, for the call after this.
+                Err(_) if read > 0 => return Poll::Ready(Ok(read)),
+                taken => taken?,
+            };
+        }
+    }
+
+    fn poll_write(&self, cx: &mut Context<'_>, parts: &[IoSlice<'_>]) -> Poll<io::Result<usize>> {
+        if self.encrypted_bytes.get() == 0 {
+            self.encrypted_bytes.set(self.session.borrow_mut().writer().write_vectored(parts)?);
+        }
+        ready!(self.poll_send(cx))?;
+        Poll::Ready(Ok(self.encrypted_bytes.take()))
+    }
+
+    fn peer_has_closed(&self) -> bool {
+        self.below.peer_has_closed()
+    }
+
+    fn close(&self) {
+        self.session.borrow_mut().send_close_notify();
+        self.send_last_words();
+        self.below.close();
+    }
+
+    fn origin(&self) -> Option<IpAddr> {
+        self.below.origin()
+    }
+
+    fn peer(&self) -> Option<&Identity> {
+        self.peer.get()
+    }
+}
+
+/// A stream as the non-blocking writer that rustls expects.
+struct Polled<'a, 'b>(&'a dyn Stream, &'a mut Context<'b>);
+
+impl Write for Polled<'_, '_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.write_vectored(&[IoSlice::new(bytes)])
+    }
+
+    fn write_vectored(&mut self, parts: &[IoSlice<'_>]) -> io::Result<usize> {
+        match self.0.poll_write(self.1, parts) {
+            Poll::Ready(written) => written,
+            Poll::Pending => Err(io::ErrorKind::WouldBlock.into()),
+        }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+fn denied(why: impl Into<String>) -> io::Error {
+    io::Error::new(io::ErrorKind::PermissionDenied, why.into())
+}
+
+fn explain(error: &Error) -> String {
+    match error {
+        Error::InvalidCertificate(CertificateError::UnknownIssuer) => {
+            "the peer's certificate is from another authority".into()
+        }
+        Error::InvalidCertificate(CertificateError::NotValidForNameContext { expected, .. }) => {
+            let name = expected.to_str();
+            format!("the peer is not a {}", name.split('.').next().unwrap_or_default())
+        }
+        Error::AlertReceived(AlertDescription::UnknownCA) => {
+            "the peer does not trust the authority of our certificate".into()
+        }
+        Error::InvalidMessage(_) => "the peer does not speak TLS".into(),
+        other => format!("TLS failed: {other}"),
+    }
+}
