@@ -6,8 +6,9 @@ use std::pin::pin;
 use arbitrary::Arbitrary;
 use futures::future::{join3, select};
 use libfuzzer_sys::fuzz_target;
+use weir_core::Identity;
 use weir_fuzz::{ignore, say};
-use weir_nbd::{Catalog, negotiate};
+use weir_nbd::{Catalog, Unavailable, negotiate};
 use weir_world::World;
 
 #[derive(Arbitrary, Debug)]
@@ -22,12 +23,12 @@ struct OneDisk;
 impl Catalog for OneDisk {
     type Export = String;
 
-    async fn names(&self) -> Vec<String> {
-        vec!["d".into()]
+    async fn names(&self, _: Option<&Identity>) -> Result<Vec<String>, Unavailable> {
+        Ok(vec!["d".into()])
     }
 
-    async fn find(&self, name: &str) -> Option<(String, u64)> {
-        (name == "d").then(|| (name.into(), 1 << 20))
+    async fn find(&self, _: Option<&Identity>, name: &str) -> Result<(String, u64), Unavailable> {
+        (name == "d").then(|| (name.into(), 1 << 20)).ok_or(Unavailable::Unknown)
     }
 }
 
@@ -52,7 +53,7 @@ fuzz_target!(|script: Vec<Utterance>| {
     let listener = host.listen("test:1").unwrap();
     let client = world.block_on(host.connect("test:1")).unwrap();
     let server = async {
-        if let Ok(session) = negotiate(listener.accept().await.unwrap(), &OneDisk).await {
+        if let Ok(session) = negotiate(listener.accept().await.unwrap(), None, &OneDisk).await {
             assert_eq!(session.export, "d");
             assert!(session.dialect.structured_replies || !session.dialect.block_status);
         }

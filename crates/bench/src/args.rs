@@ -4,6 +4,7 @@ use std::num::NonZero;
 use std::time::Duration;
 
 use weir_core::size::Size;
+use weir_host::tls::Credentials;
 
 use crate::workload::SizeMix;
 
@@ -14,7 +15,7 @@ const MAX_SPAN: Size = Size(1 << 40);
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Args {
-    /// Volumes to overwrite: names, nbd://HOST[:PORT]/NAME or nbd+unix:///NAME?socket=PATH
+    /// Volumes to overwrite: names, nbd[s]://HOST[:PORT]/NAME or nbd[s]+unix:///NAME?socket=PATH
     #[arg(required = true, value_name = "VOLUME")]
     pub volumes: Vec<String>,
     /// Go ahead even if a volume holds data. THAT DATA IS DESTROYED
@@ -76,6 +77,9 @@ pub struct Args {
     /// A request unanswered for this long, on all connections together, ends the run
     #[arg(long, default_value = "60s", value_parser = nonzero_duration, help_heading = "Connections")]
     pub give_up_after: Duration,
+    /// With these, every connection uses TLS.
+    #[arg(skip)]
+    pub credentials: Option<Credentials>,
 }
 
 impl Args {

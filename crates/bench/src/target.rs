@@ -20,6 +20,9 @@ pub fn resolve(args: &Args, gateways: &[String]) -> Result<Vec<Target>, BenchErr
     let resolve_one = |(position, label): (usize, &String)| {
         let (export, addresses, place) = if label.contains("://") {
             let (address, export) = parse_uri(label).ok_or_else(|| BenchError::BadTarget(label.clone()))?;
+            if label.starts_with("nbds") && args.credentials.is_none() {
+                return Err(BenchError::NoCredentials(label.clone()));
+            }
             (export, [std::slice::from_ref(&address), &args.via].concat(), Some(address))
         } else {
             let mut addresses = [gateways, &args.via].concat();
@@ -42,10 +45,10 @@ fn parse_uri(uri: &str) -> Option<(String, &str)> {
     let (rest, query) = rest.split_once('?').unwrap_or((rest, ""));
     let (host, export) = rest.split_once('/').unwrap_or((rest, ""));
     let address = match scheme {
-        "nbd" if host.is_empty() || !query.is_empty() => return None,
-        "nbd" if host.contains(':') && !host.ends_with(']') => host.into(),
-        "nbd" => format!("{host}:{DEFAULT_PORT}"),
-        "nbd+unix" if host.is_empty() => match query.strip_prefix("socket=")? {
+        "nbd" | "nbds" if host.is_empty() || !query.is_empty() => return None,
+        "nbd" | "nbds" if host.contains(':') && !host.ends_with(']') => host.into(),
+        "nbd" | "nbds" => format!("{host}:{DEFAULT_PORT}"),
+        "nbd+unix" | "nbds+unix" if host.is_empty() => match query.strip_prefix("socket=")? {
             // A slash is what marks an address as a path.
             path if path.contains('/') => path.into(),
             file => format!("./{file}"),

@@ -36,6 +36,10 @@ pub fn run(
     enough: &AtomicBool,
 ) -> Result<Tally, BenchError> {
     let outcome = weir_linux::run(async |host| {
+        let host = match &args.credentials {
+            Some(credentials) => weir_tls::secure(&host, credentials.clone())?,
+            None => host,
+        };
         let worker = Worker { host, args, progress, enough, tally: RefCell::default() };
         worker.run(plans).await?;
         Ok(worker.tally.take())

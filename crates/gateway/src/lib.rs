@@ -29,13 +29,13 @@ pub use log::end as log_end;
 pub use map::{Root, Summary, page as map_page};
 use tokio::sync::Semaphore;
 use weir_core::Labels;
-use weir_host::Host;
+use weir_host::{Host, Lobby};
 use weir_wire::latency::Latencies;
 use weir_wire::status::Counters;
 use weir_wire::vitals::{Figures, Probe, Vitals};
 
 use crate::cell::Atlas;
-use crate::front::{Budget, Routes};
+use crate::front::{Accounts, Budget, Routes};
 use crate::read::Sketch;
 
 /// How long a gateway that is told to stop spends on handing its volumes back.
@@ -89,6 +89,8 @@ struct Gateway {
     atlas: Atlas,
     routes: Routes,
     budget: Budget,
+    accounts: Accounts,
+    lobby: Lobby,
 }
 
 impl Gateway {
@@ -131,7 +133,8 @@ pub async fn run_probed(
         config,
     });
     let atlas = Atlas::new(&host, &shared.config.cluster);
-    let gateway = Rc::new(Gateway { shared, atlas, routes: Routes::default(), budget: Budget::default() });
+    let (routes, budget, accounts, lobby) = Default::default();
+    let gateway = Rc::new(Gateway { shared, atlas, routes, budget, accounts, lobby });
 
     let probed = gateway.clone();
     probe.attach(move || probed.vitals());

@@ -72,9 +72,9 @@ impl Outbox {
     }
 
     /// Waits until what is queued now has been written or dropped, whatever is queued behind it meanwhile.
-    pub async fn flushed(&self) {
+    pub fn flushed(&self) -> impl Future<Output = ()> {
         let end = self.written_bytes.get() + self.queued_bytes.get() as u64;
-        self.drained.until(|| self.written_bytes.get() >= end || self.closed.get()).await;
+        self.drained.until(move || self.written_bytes.get() >= end || self.closed.get())
     }
 
     /// Drops what is queued, and all that is sent from now on.

@@ -6,11 +6,13 @@
 mod client;
 mod errno;
 mod protocol;
+mod send;
 mod server;
 
 pub use client::{Client, ClientError, Span};
 pub use errno::Errno;
 pub use protocol::MAX_PAYLOAD_BYTES;
 pub use server::{
-    Catalog, Command, Dialect, HandshakeError, Parsed, ProtocolError, Request, Session, negotiate,
+    Catalog, Command, Dialect, HandshakeError, Parsed, ProtocolError, REQUEST_HEADER_BYTES, Request, Session,
+    Unavailable, negotiate,
 };

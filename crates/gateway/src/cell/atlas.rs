@@ -18,7 +18,7 @@ use weir_core::{CellId, Ticket, checksum};
 use weir_host::{Host, Task};
 use weir_wire::Controllers;
 use weir_wire::admin::ListCells;
-use weir_wire::control::{ListNames, Lookup, VolumeInfo, WantsGateway};
+use weir_wire::control::{ListNames, ListNamesOf, Lookup, VolumeInfo, WantsGateway};
 use weir_wire::directory::FindCell;
 
 use super::{Cell, keep_lease};
@@ -123,6 +123,13 @@ impl Atlas {
             Some(directory) => directory.call(&ListNames).await,
             None => join_all(self.approach().iter().map(|(_, cell)| cell.call(&ListNames))).await.concat(),
         }
+    }
+
+    /// The directory does not know whose a volume is, so this waits for every cell.
+    pub async fn names_of(&self, tenant: &str) -> Vec<String> {
+        self.learn_of(1).await;
+        let list = ListNamesOf { tenant: tenant.into() };
+        join_all(self.approach().iter().map(|(_, cell)| cell.call(&list))).await.concat()
     }
 
     /// Waits for as long as the volume's cell is down, or while nobody can say that there is no such volume.

@@ -4,18 +4,18 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use weir_core::{Epoch, Ticket};
 use weir_host::net::Stream;
-use weir_host::{Host, Outbox, Signal};
+use weir_host::{Host, Outbox, Seat, Signal};
 use weir_nbd::Dialect;
 
 use super::Budget;
+use super::exports::{Account, Party};
 use crate::volume::Caller;
 
 /// More than the socket buffers at both ends can hold.
 const SOCKET_BUFFER_BYTES: u64 = 16 << 20;
-/// No more requests are taken from a client that has left this much of its replies unread.
-pub const MAX_UNREAD_BYTES: usize = 8 << 20;
 /// How long a new connection waits for an older one whose client is not reading its replies.
 const PATIENCE_WITH_THE_DEAF: Duration = Duration::from_secs(2);
 
@@ -24,6 +24,7 @@ pub struct Client {
     pub outbox: Outbox,
     pub dialect: Dialect,
     pub budget: Budget,
+    pub account: Seat<Party, Account>,
     pub ticket: Ticket,
     /// The epoch under which the controller has let this connection write.
     pub writes_under: Cell<Option<Epoch>>,
@@ -37,7 +38,12 @@ pub struct Client {
 }
 
 impl Client {
-    pub fn new(stream: Rc<dyn Stream>, dialect: Dialect, ticket: Ticket) -> Self {
+    pub fn new(
+        stream: Rc<dyn Stream>,
+        dialect: Dialect,
+        ticket: Ticket,
+        account: Seat<Party, Account>,
+    ) -> Self {
         let (outbox, budget, writes_under, is_departing, backlog, caught_up, is_overtaken) =
             Default::default();
         Self {
@@ -45,6 +51,7 @@ impl Client {
             outbox,
             dialect,
             budget,
+            account,
             ticket,
             writes_under,
             is_departing,
@@ -88,8 +95,12 @@ impl Client {
         let is_through = |read: u64| read < before || read - before > SOCKET_BUFFER_BYTES;
         let is_harmless =
             || self.has_hung_up() || self.is_overtaken.get() || self.backlog.get().is_none_or(is_through);
-        while host.timeout(PATIENCE_WITH_THE_DEAF, self.caught_up.until(is_harmless)).await.is_err() {
-            if self.outbox.queued_bytes() > MAX_UNREAD_BYTES {
+        loop {
+            let replies_read = self.outbox.flushed();
+            if host.timeout(PATIENCE_WITH_THE_DEAF, self.caught_up.until(is_harmless)).await.is_ok() {
+                return;
+            }
+            if replies_read.now_or_never().is_none() {
                 self.is_overtaken.set(true);
             }
         }

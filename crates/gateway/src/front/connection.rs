@@ -9,10 +9,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use weir_host::Inbox;
 use weir_host::net::{Listener, Stream};
-use weir_nbd::{Catalog, Command, Errno, Parsed, Session};
+use weir_nbd::{Command, Errno, Parsed, REQUEST_HEADER_BYTES, Session};
 use weir_wire::forward::Operation;
 
-use super::client::{Client, MAX_UNREAD_BYTES};
+use super::charge::Charge;
+use super::client::Client;
+use super::exports::Exports;
 use super::route::Route;
 use crate::Gateway;
 use crate::cell::Found;
@@ -22,6 +24,10 @@ use crate::volume::{IoError, Reply, Request};
 /// Long enough to outlast the absence of a controller, since it takes one to find a volume.
 const HANDSHAKE_WITHIN: Duration = Duration::from_secs(60);
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
+/// A write that is no larger is read before there is room for it, since the inbox reads that far ahead anyway.
+const UNCHARGED_WRITE_BYTES: usize = REQUEST_HEADER_BYTES + (64 << 10);
+/// The longest reply to a request for block status.
+const STATUS_BYTES: u64 = 32 << 10;
 
 pub async fn serve_clients(gateway: Rc<Gateway>, listener: Box<dyn Listener>) {
     let host = &gateway.shared.host;
@@ -36,32 +42,19 @@ pub async fn serve_clients(gateway: Rc<Gateway>, listener: Box<dyn Listener>) {
     }
 }
 
-struct Exports<'a>(&'a Rc<Gateway>);
-
-impl Catalog for Exports<'_> {
-    type Export = Found;
-
-    async fn names(&self) -> Vec<String> {
-        self.0.atlas.names().await
-    }
-
-    async fn find(&self, name: &str) -> Option<(Found, u64)> {
-        let found = self.0.atlas.find(self.0, name).await?;
-        let size_bytes = found.info.size_bytes;
-        Some((found, size_bytes))
-    }
-}
-
 async fn serve_client(gateway: Rc<Gateway>, stream: Rc<dyn Stream>) {
     let host = &gateway.shared.host;
     let exports = Exports(&gateway);
-    let handshake = Box::pin(host.timeout(HANDSHAKE_WITHIN, weir_nbd::negotiate(stream, &exports)));
-    let Session { export: Found { cell, info, ticket }, stream, inbox, dialect } = match handshake.await {
-        Ok(Ok(session)) => session,
-        Ok(Err(error)) => return tracing::debug!(%error, "a handshake ended without an export"),
-        Err(_) => return tracing::info!("a client did not finish its handshake"),
-    };
-    let client = Rc::new(Client::new(stream, dialect, ticket));
+    let origin = stream.origin();
+    let handshake = host.timeout(HANDSHAKE_WITHIN, weir_nbd::negotiate(stream, host.tls(), &exports));
+    let Session { export, stream, inbox, dialect } =
+        match gateway.lobby.hold(origin, Box::pin(handshake)).await {
+            Some(Ok(Ok(session))) => session,
+            Some(Ok(Err(error))) => return tracing::debug!(%error, "a handshake ended without an export"),
+            Some(Err(_)) | None => return tracing::debug!("a client did not finish its handshake"),
+        };
+    let (Found { cell, info, ticket }, account) = export;
+    let client = Rc::new(Client::new(stream, dialect, ticket, account));
     let route = gateway.routes.to(&gateway, &cell, info);
     let writer = client.clone();
     host.spawn(async move {
@@ -91,48 +84,51 @@ async fn take_requests(
     client: &Rc<Client>,
     mut inbox: Inbox,
 ) -> io::Result<()> {
+    // For the write that has just arrived, if it was large.
+    let mut prepaid = None;
     while !client.outbox.is_closed() {
         match client
             .dialect
             .parse(&mut inbox.buffer)
             .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?
         {
+            Parsed::NeedsBytes(bytes) if bytes <= UNCHARGED_WRITE_BYTES => {
+                fill(client, &mut inbox, bytes).await?
+            }
             Parsed::NeedsBytes(bytes) => {
-                let mut fill = pin!(inbox.fill(bytes));
-                poll_fn(|cx| {
-                    let filled = fill.as_mut().poll(cx);
-                    if filled.is_pending() {
-                        client.note_nothing_to_read();
-                    }
-                    filled
-                })
-                .await?;
+                let charge =
+                    Charge::wait_for(gateway, route, client, (bytes - REQUEST_HEADER_BYTES) as u64).await;
+                charge.unless_stalled(fill(client, &mut inbox, bytes)).await.transpose()?;
+                prepaid = Some(charge);
             }
             Parsed::Request(request) => {
-                let bytes = if matches!(request.command, Command::Read | Command::Write(_)) {
-                    request.bytes.into()
-                } else {
-                    0
+                let bytes = match request.command {
+                    Command::Read | Command::Write(_) => request.bytes.into(),
+                    _ => 0,
                 };
-                wait_for_room(gateway, route, client, bytes).await;
+                let held_bytes =
+                    if matches!(request.command, Command::Status { .. }) { STATUS_BYTES } else { bytes };
+                let charge = match prepaid.take() {
+                    Some(charge) => charge,
+                    None => Charge::wait_for(gateway, route, client, held_bytes).await,
+                };
                 let writes =
                     matches!(request.command, Command::Write(_) | Command::Trim | Command::Zero { .. });
                 if writes && client.is_overtaken.get() {
                     break;
                 }
                 client.note_read(bytes);
-                client.budget.take(bytes);
-                gateway.budget.take(bytes);
-                let (owner, route, client) = (gateway.clone(), route.clone(), client.clone());
+                let route = route.clone();
                 gateway.shared.host.spawn(async move {
-                    answer(&route, &client, &route.cell.meter, request).await;
-                    client.budget.give_back(bytes);
-                    owner.budget.give_back(bytes);
+                    answer(&route, &charge.client, &route.cell.meter, request).await;
+                    charge.settle().await;
                 });
             }
             Parsed::Invalid(request, errno, why) => {
-                wait_for_room(gateway, route, client, 0).await;
+                prepaid = None;
+                let charge = Charge::wait_for(gateway, route, client, 0).await;
                 client.dialect.reply_error(&client.outbox, request.cookie, errno, why);
+                gateway.shared.host.spawn(charge.settle());
             }
             Parsed::Disconnect => {
                 client.is_departing.set(true);
@@ -143,15 +139,16 @@ async fn take_requests(
     Err(io::ErrorKind::ConnectionAborted.into())
 }
 
-async fn wait_for_room(gateway: &Gateway, route: &Route, client: &Client, bytes: u64) {
-    let has_own_room = || client.budget.admits(bytes, route.terms.is_capped()) || client.outbox.is_closed();
-    let gateway_has_room = || gateway.budget.admits_from(&client.budget, bytes) || client.outbox.is_closed();
-    if !(has_own_room() && gateway_has_room() && client.outbox.queued_bytes() <= MAX_UNREAD_BYTES) {
-        client.note_held_back();
-        client.outbox.drained_to(MAX_UNREAD_BYTES).await;
-        client.budget.eased.until(has_own_room).await;
-        gateway.budget.eased.until(gateway_has_room).await;
-    }
+async fn fill(client: &Client, inbox: &mut Inbox, bytes: usize) -> io::Result<()> {
+    let mut fill = pin!(inbox.fill(bytes));
+    poll_fn(|cx| {
+        let filled = fill.as_mut().poll(cx);
+        if filled.is_pending() {
+            client.note_nothing_to_read();
+        }
+        filled
+    })
+    .await
 }
 
 async fn answer(route: &Route, client: &Rc<Client>, meter: &Meter, request: weir_nbd::Request) {

@@ -1,8 +1,10 @@
 //! The way in: client connections, and the route from each to its volume's owner, here or elsewhere.
 
 mod budget;
+mod charge;
 mod client;
 mod connection;
+mod exports;
 mod forwarding;
 mod route;
 
@@ -12,6 +14,7 @@ use std::rc::Rc;
 
 pub use budget::Budget;
 pub use connection::serve_clients;
+pub use exports::Accounts;
 pub use forwarding::serve_peers;
 use route::Route;
 use weir_core::{Epoch, VolumeId};

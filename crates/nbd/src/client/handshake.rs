@@ -1,41 +1,73 @@
 //! The client's half of the handshake. It sends all its options at once, to take one round trip.
 
+use std::rc::Rc;
+
 use bytes::{Buf, BufMut, BytesMut};
-use weir_host::{Inbox, Outbox};
+use weir_core::Role;
+use weir_host::net::Stream;
+use weir_host::{Host, Inbox};
 
 use super::ClientError;
 use crate::protocol::{
     Fields, MAX_OPTION_BYTES, allocation, handshake_flag, info, magic, option, option_reply,
 };
+use crate::send::send;
 
 const GREETING_BYTES: usize = 18;
 const REPLY_HEADER_BYTES: usize = 20;
 
-/// Opens `export`, with structured replies and block status if the server has them. Returns its size.
-pub async fn open(inbox: &mut Inbox, outbox: &Outbox, export: &str) -> Result<u64, ClientError> {
+/// Connects, starts TLS if the host has credentials, and opens `export`, with structured replies and block status
+/// if the server has them. Returns its size too.
+pub async fn open(
+    host: &Host,
+    address: &str,
+    export: &str,
+) -> Result<(Rc<dyn Stream>, Inbox, u64), ClientError> {
+    let mut stream = host.connect(address).await?;
+    let mut inbox = Inbox::new(stream.clone());
     let mut greeting = inbox.take(GREETING_BYTES).await?;
     if (greeting.get_u64(), greeting.get_u64()) != (magic::GREETING, magic::OPTION)
         || greeting.get_u16() & handshake_flag::FIXED_NEWSTYLE == 0
     {
         return Err(ClientError::Protocol("it does not speak fixed newstyle NBD"));
     }
-    outbox.put(|out| {
-        let (export, one_query, no_requests) = (counted(export), 1u32.to_be_bytes(), 0u16.to_be_bytes());
-        out.put_u32(handshake_flag::FIXED_NEWSTYLE.into());
-        put_option(out, option::STRUCTURED_REPLY, &[]);
-        put_option(out, option::SET_META_CONTEXT, &[&export, &one_query, &counted(allocation::NAME)]);
-        put_option(out, option::GO, &[&export, &no_requests]);
-    });
+    let mut out = BytesMut::new();
+    out.put_u32(handshake_flag::FIXED_NEWSTYLE.into());
+    if let Some(tls) = host.tls() {
+        put_option(&mut out, option::STARTTLS, &[]);
+        send(&*stream, &out.split()).await?;
+        if !matches!(take_reply(&mut inbox).await?, (option::STARTTLS, option_reply::ACK, _)) {
+            return Err(ClientError::Refused("it offers no TLS".into()));
+        }
+        stream = tls.call(stream, Role::Gateway).await?;
+        inbox = Inbox::new(stream.clone());
+    }
+    let (name, one_query, no_requests) = (counted(export), 1u32.to_be_bytes(), 0u16.to_be_bytes());
+    put_option(&mut out, option::STRUCTURED_REPLY, &[]);
+    put_option(&mut out, option::SET_META_CONTEXT, &[&name, &one_query, &counted(allocation::NAME)]);
+    put_option(&mut out, option::GO, &[&name, &no_requests]);
+    // A server that has hung up may have said why.
+    let sent = send(&*stream, &out).await;
+    let size_bytes = take_size(&mut inbox, export).await?;
+    sent?;
+    Ok((stream, inbox, size_bytes))
+}
 
+/// The option that is answered, the kind of reply, and its body.
+async fn take_reply(inbox: &mut Inbox) -> Result<(u32, u32, BytesMut), ClientError> {
+    let mut header = inbox.take(REPLY_HEADER_BYTES).await?;
+    let (opening, answered) = (header.get_u64(), header.get_u32());
+    let (kind, length) = (header.get_u32(), header.get_u32() as usize);
+    if opening != magic::OPTION_REPLY || length > MAX_OPTION_BYTES {
+        return Err(ClientError::Protocol("a malformed reply to an option"));
+    }
+    Ok((answered, kind, inbox.take(length).await?))
+}
+
+async fn take_size(inbox: &mut Inbox, export: &str) -> Result<u64, ClientError> {
     let mut size_bytes = None;
     loop {
-        let mut header = inbox.take(REPLY_HEADER_BYTES).await?;
-        let (opening, answered) = (header.get_u64(), header.get_u32());
-        let (kind, length) = (header.get_u32(), header.get_u32() as usize);
-        if opening != magic::OPTION_REPLY || length > MAX_OPTION_BYTES {
-            return Err(ClientError::Protocol("a malformed reply to an option"));
-        }
-        let body = inbox.take(length).await?;
+        let (answered, kind, body) = take_reply(inbox).await?;
         let mut fields = Fields(&body);
         match kind {
             // We can do without the other options, and each later reply says which form it has.

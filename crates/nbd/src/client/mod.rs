@@ -71,8 +71,7 @@ struct Outstanding {
 
 impl Client {
     pub async fn connect(host: &Host, address: &str, export: &str) -> Result<Self, ClientError> {
-        let stream = host.connect(address).await?;
-        let mut inbox = Inbox::new(stream.clone());
+        let (stream, mut inbox, size_bytes) = handshake::open(host, address, export).await?;
         let connection = Rc::new(Connection {
             stream,
             outbox: Outbox::default(),
@@ -85,7 +84,6 @@ impl Client {
                 writing.fail(&error.into());
             }
         });
-        let size_bytes = handshake::open(&mut inbox, &connection.outbox, export).await?;
         let reader = host.spawn_scoped(async move {
             loop {
                 if let Err(error) = reading.take_chunk(&mut inbox).await {

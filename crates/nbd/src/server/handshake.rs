@@ -2,13 +2,14 @@
 //!
 //! It is bounded in the size and number of options. The caller bounds its time.
 
-use std::future::poll_fn;
-use std::io::{self, IoSlice};
+use std::io;
 use std::rc::Rc;
 
 use bytes::{Buf, BufMut, BytesMut};
+use weir_core::Identity;
 use weir_host::Inbox;
 use weir_host::net::Stream;
+use weir_host::tls::Tls;
 
 use super::Dialect;
 use super::options::{Ask, Refusal};
@@ -16,6 +17,7 @@ use crate::protocol::{
     MAX_OPTION_BYTES, MAX_PAYLOAD_BYTES, allocation, clipped, export_flag, handshake_flag, info, magic,
     option, option_reply,
 };
+use crate::send::send;
 
 const MAX_OPTIONS: usize = 32;
 /// A client that lists the exports goes on to ask about each.
@@ -26,15 +28,35 @@ const PADDING_BYTES: usize = 124;
 /// Any alignment works, and whole blocks work best.
 const BLOCK_SIZES: [u32; 3] = [1, 4096, MAX_PAYLOAD_BYTES];
 
-/// The exports that one client may see.
+/// The exports, as each client may see them. A client is known only over TLS.
 #[expect(async_fn_in_trait, reason = "servers run on one thread, so no future need be `Send`")]
 pub trait Catalog {
     type Export;
 
-    async fn names(&self) -> Vec<String>;
+    async fn names(&self, client: Option<&Identity>) -> Result<Vec<String>, Unavailable>;
 
     /// An export and its size in bytes. Clients also call for this when they only want to look.
-    async fn find(&self, name: &str) -> Option<(Self::Export, u64)>;
+    async fn find(&self, client: Option<&Identity>, name: &str) -> Result<(Self::Export, u64), Unavailable>;
+}
+
+#[derive(Debug)]
+pub enum Unavailable {
+    Unknown,
+    Refused(String),
+}
+
+impl Unavailable {
+    fn refusal(self, name: &str) -> Refusal {
+        match (self, name) {
+            (Self::Refused(reason), _) => Refusal::new(option_reply::POLICY, reason),
+            (Self::Unknown, "") => {
+                Refusal::new(option_reply::UNKNOWN, "name a volume, as in nbd://ADDRESS/NAME")
+            }
+            (Self::Unknown, _) => {
+                Refusal::new(option_reply::UNKNOWN, format!("there is no volume named {name:?}"))
+            }
+        }
+    }
 }
 
 /// A connection that is ready for requests, some of which may be in the inbox already.
@@ -57,6 +79,8 @@ pub enum HandshakeError {
     OptionTooLong(usize),
     #[error("the client sent too many options")]
     TooManyOptions,
+    #[error("the client went on in plaintext after asking for TLS")]
+    PlaintextAfterStartTls,
     #[error("the client was refused: {0}")]
     Refused(String),
     #[error(transparent)]
@@ -70,13 +94,24 @@ impl From<io::Error> for HandshakeError {
 }
 
 /// Greets a new client, and answers it until it has chosen an export. All is written when this returns.
+///
+/// With `tls`, a client is told nothing until it has started TLS, so no terms are ever agreed in plaintext.
 pub async fn negotiate<C: Catalog>(
-    stream: Rc<dyn Stream>,
+    mut stream: Rc<dyn Stream>,
+    tls: Option<&dyn Tls>,
     catalog: &C,
 ) -> Result<Session<C::Export>, HandshakeError> {
     let mut inbox = Inbox::new(stream.clone());
     let wants_padding = greet(&*stream, &mut inbox).await?;
-    let mut terms = Terms { catalog, wants_padding, structured_replies: false, status_of: None, listed: 0 };
+    let mut terms = Terms {
+        catalog,
+        pending_tls: tls,
+        client: None,
+        wants_padding,
+        structured_replies: false,
+        status_of: None,
+        listed: 0,
+    };
     let mut options = 0;
     while options < MAX_OPTIONS + terms.listed * MAX_OPTIONS_PER_LISTED_EXPORT {
         options += 1;
@@ -96,6 +131,17 @@ pub async fn negotiate<C: Catalog>(
         let sent = send(&*stream, &answer.bytes).await;
         match step {
             Step::Continue => sent?,
+            // Anybody on the way could have put those bytes there.
+            Step::StartTls(_) if !inbox.buffer.is_empty() => {
+                return Err(HandshakeError::PlaintextAfterStartTls);
+            }
+            Step::StartTls(tls) => {
+                sent?;
+                drop(inbox);
+                stream = tls.answer(stream).await?;
+                inbox = Inbox::new(stream.clone());
+                (terms.pending_tls, terms.client) = (None, stream.peer().cloned());
+            }
             Step::Transmit(export, dialect) => {
                 sent?;
                 return Ok(Session { export, stream, inbox, dialect });
@@ -121,17 +167,10 @@ async fn greet(stream: &dyn Stream, inbox: &mut Inbox) -> Result<bool, Handshake
     Ok(taken & u32::from(handshake_flag::NO_ZEROES) == 0)
 }
 
-async fn send(stream: &dyn Stream, mut bytes: &[u8]) -> io::Result<()> {
-    while !bytes.is_empty() {
-        let written = poll_fn(|cx| stream.poll_write(cx, &[IoSlice::new(bytes)])).await?;
-        bytes.advance(written);
-    }
-    Ok(())
-}
-
-/// What to do once an answer is sent. This is where a change of stream, as for TLS, belongs.
-enum Step<E> {
+/// What to do once an answer is sent.
+enum Step<'a, E> {
     Continue,
+    StartTls(&'a dyn Tls),
     Transmit(E, Dialect),
     End(HandshakeError),
 }
@@ -159,6 +198,9 @@ impl Answer {
 /// What has been agreed so far.
 struct Terms<'a, C> {
     catalog: &'a C,
+    /// Required, and not started yet.
+    pending_tls: Option<&'a dyn Tls>,
+    client: Option<Identity>,
     wants_padding: bool,
     structured_replies: bool,
     /// The export for which block status was selected. It does not carry over to another.
@@ -166,8 +208,8 @@ struct Terms<'a, C> {
     listed: usize,
 }
 
-impl<C: Catalog> Terms<'_, C> {
-    async fn consider(&mut self, body: &[u8], answer: &mut Answer) -> Step<C::Export> {
+impl<'a, C: Catalog> Terms<'a, C> {
+    async fn consider(&mut self, body: &[u8], answer: &mut Answer) -> Step<'a, C::Export> {
         if answer.option == option::SET_META_CONTEXT {
             // Even a selection that fails replaces the last.
             self.status_of = None;
@@ -184,7 +226,10 @@ impl<C: Catalog> Terms<'_, C> {
         }
     }
 
-    async fn grant(&mut self, body: &[u8], answer: &mut Answer) -> Result<Step<C::Export>, Refusal> {
+    async fn grant(&mut self, body: &[u8], answer: &mut Answer) -> Result<Step<'a, C::Export>, Refusal> {
+        if self.pending_tls.is_some() && ![option::STARTTLS, option::ABORT].contains(&answer.option) {
+            return Err(Refusal::new(option_reply::TLS_REQUIRED, "this server requires TLS"));
+        }
         let mut step = Step::Continue;
         match Ask::parse(answer.option, body)? {
             Ask::ExportName(name) => {
@@ -195,13 +240,19 @@ impl<C: Catalog> Terms<'_, C> {
             }
             Ask::Abort => step = Step::End(HandshakeError::Left),
             Ask::List => {
-                let names = self.catalog.names().await;
+                let names = self.catalog.names(self.client.as_ref()).await.map_err(|why| why.refusal(""))?;
                 self.listed = names.len();
                 for name in names {
                     answer.put(option_reply::SERVER, &[&(name.len() as u32).to_be_bytes(), name.as_bytes()]);
                 }
             }
-            Ask::StartTls => return Err(Refusal::new(option_reply::POLICY, "this server offers no TLS")),
+            Ask::StartTls if self.client.is_some() => {
+                return Err(Refusal::new(option_reply::INVALID, "TLS has been started already"));
+            }
+            Ask::StartTls => {
+                let unoffered = || Refusal::new(option_reply::POLICY, "this server offers no TLS");
+                step = Step::StartTls(self.pending_tls.ok_or_else(unoffered)?);
+            }
             Ask::Info { export: name, wants_name, go } => {
                 let (export, dialect) = self.find(name).await?;
                 answer.put_info(info::EXPORT, &size_and_flags(dialect));
@@ -231,13 +282,8 @@ impl<C: Catalog> Terms<'_, C> {
     }
 
     async fn find(&self, name: &str) -> Result<(C::Export, Dialect), Refusal> {
-        let (export, size_bytes) = self.catalog.find(name).await.ok_or_else(|| {
-            let reason = match name {
-                "" => "name a volume, as in nbd://ADDRESS/NAME".into(),
-                _ => format!("there is no volume named {name:?}"),
-            };
-            Refusal { kind: option_reply::UNKNOWN, reason }
-        })?;
+        let found = self.catalog.find(self.client.as_ref(), name).await;
+        let (export, size_bytes) = found.map_err(|why| why.refusal(name))?;
         let block_status = self.status_of.as_deref() == Some(name);
         Ok((export, Dialect { size_bytes, structured_replies: self.structured_replies, block_status }))
     }

@@ -5,8 +5,8 @@ mod options;
 mod reply;
 mod request;
 
-pub use handshake::{Catalog, HandshakeError, Session, negotiate};
-pub use request::{Command, Parsed, ProtocolError, Request};
+pub use handshake::{Catalog, HandshakeError, Session, Unavailable, negotiate};
+pub use request::{Command, Parsed, ProtocolError, REQUEST_HEADER_BYTES, Request};
 
 /// What a handshake settled. It parses that connection's requests and words its replies.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

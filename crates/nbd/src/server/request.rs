@@ -6,7 +6,7 @@ use super::Dialect;
 use crate::Errno;
 use crate::protocol::{MAX_PAYLOAD_BYTES, command, command_flag, magic};
 
-const HEADER_BYTES: usize = 28;
+pub const REQUEST_HEADER_BYTES: usize = 28;
 /// To refuse a write we must first take in its data. Beyond this we hang up instead.
 const MAX_REFUSED_BYTES: u32 = MAX_PAYLOAD_BYTES + (1 << 20);
 
@@ -54,8 +54,8 @@ pub enum ProtocolError {
 impl Dialect {
     /// Takes one request off the front of `buffer`, if all of it is there.
     pub fn parse(self, buffer: &mut BytesMut) -> Result<Parsed, ProtocolError> {
-        let Some(mut header) = buffer.get(..HEADER_BYTES) else {
-            return Ok(Parsed::NeedsBytes(HEADER_BYTES));
+        let Some(mut header) = buffer.get(..REQUEST_HEADER_BYTES) else {
+            return Ok(Parsed::NeedsBytes(REQUEST_HEADER_BYTES));
         };
         let (opening, flags, kind) = (header.get_u32(), header.get_u16(), header.get_u16());
         let (cookie, offset, bytes) = (header.get_u64(), header.get_u64(), header.get_u32());
@@ -66,11 +66,11 @@ impl Dialect {
             if bytes > MAX_REFUSED_BYTES {
                 return Err(ProtocolError::WriteTooLong(bytes));
             }
-            if buffer.len() < HEADER_BYTES + bytes as usize {
-                return Ok(Parsed::NeedsBytes(HEADER_BYTES + bytes as usize));
+            if buffer.len() < REQUEST_HEADER_BYTES + bytes as usize {
+                return Ok(Parsed::NeedsBytes(REQUEST_HEADER_BYTES + bytes as usize));
             }
         }
-        buffer.advance(HEADER_BYTES);
+        buffer.advance(REQUEST_HEADER_BYTES);
 
         let request = |command| Request { cookie, offset, bytes, command };
         let request = request(match kind {

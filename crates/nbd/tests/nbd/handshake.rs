@@ -31,7 +31,7 @@ fn say(flags: [u8; 4], options: &[Vec<u8>]) -> (Result<Dialect, HandshakeError>,
     let host = world.host();
     let listener = host.listen("test:1").unwrap();
     let server = async {
-        let session = negotiate(listener.accept().await.unwrap(), &Disks::new(2)).await;
+        let session = negotiate(listener.accept().await.unwrap(), None, &Disks::new(2)).await;
         session.map(|session| session.dialect)
     };
     let client = async {

@@ -6,9 +6,10 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use futures::future::select;
+use weir_core::Identity;
 use weir_host::net::{Listener, Stream};
 use weir_host::{Host, Outbox};
-use weir_nbd::{Catalog, Command, Dialect, Parsed, Request, Session, negotiate};
+use weir_nbd::{Catalog, Command, Dialect, Parsed, Request, Session, Unavailable, negotiate};
 
 pub const SIZE_BYTES: u64 = 1 << 20;
 
@@ -33,7 +34,7 @@ impl Disks {
     }
 
     async fn converse(self, stream: Rc<dyn Stream>) {
-        let Ok(Session { export, stream, mut inbox, dialect }) = negotiate(stream, &self).await else {
+        let Ok(Session { export, stream, mut inbox, dialect }) = negotiate(stream, None, &self).await else {
             return;
         };
         let outbox = Outbox::default();
@@ -58,13 +59,13 @@ impl Disks {
 impl Catalog for Disks {
     type Export = Disk;
 
-    async fn names(&self) -> Vec<String> {
-        (0..self.count).map(|number| format!("disk{number}")).collect()
+    async fn names(&self, _: Option<&Identity>) -> Result<Vec<String>, Unavailable> {
+        Ok((0..self.count).map(|number| format!("disk{number}")).collect())
     }
 
-    async fn find(&self, name: &str) -> Option<(Disk, u64)> {
-        let number: usize = name.strip_prefix("disk")?.parse().ok()?;
-        (number < self.count).then(|| (self.contents.clone(), SIZE_BYTES))
+    async fn find(&self, _: Option<&Identity>, name: &str) -> Result<(Disk, u64), Unavailable> {
+        let exists = (0..self.count).any(|number| name == format!("disk{number}"));
+        exists.then(|| (self.contents.clone(), SIZE_BYTES)).ok_or(Unavailable::Unknown)
     }
 }
 
