@@ -5,6 +5,7 @@
 
 mod client;
 mod commands;
+mod credentials;
 mod files;
 mod local;
 mod roles;
@@ -12,6 +13,7 @@ mod signals;
 mod store;
 mod terminal;
 
+use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
@@ -34,6 +36,10 @@ struct Cli {
     /// With several cells, those of its `weir directory` processes
     #[arg(long, global = true, env = "WEIR_CLUSTER", value_name = "DIR|ADDRESSES", display_order = 100)]
     cluster: Option<String>,
+
+    /// A directory from `weir ca issue`. With it, everything is over mutual TLS
+    #[arg(long, global = true, env = "WEIR_CREDENTIALS", value_name = "DIR", display_order = 100)]
+    credentials: Option<PathBuf>,
 
     /// Print JSON instead of text. A role writes its log as JSON
     #[arg(long, global = true, display_order = 101)]
@@ -74,6 +80,9 @@ enum Command {
     Controller(roles::Controller),
     /// Run the directory of a cluster of several cells
     Directory(roles::Directory),
+    /// Make a certificate authority, and issue credentials. Needs no cluster
+    #[command(subcommand)]
+    Ca(commands::ca::Command),
     /// Back up and restore the metadata
     #[command(subcommand)]
     Metadata(commands::metadata::Command),
@@ -116,6 +125,11 @@ fn main() -> ExitCode {
 
 async fn run(host: Host, cli: Cli) -> Result<()> {
     let output = Output { json: cli.json };
+    let host = match &cli.credentials {
+        // Credentials that have expired must not stand in the way of new ones.
+        Some(directory) if !matches!(cli.command, Command::Ca(_)) => credentials::secure(&host, directory)?,
+        _ => host,
+    };
     let target = || Target::parse(cli.cluster.as_deref());
     let client = || Client::reaching(&host, target()?);
     match cli.command {
@@ -131,10 +145,11 @@ async fn run(host: Host, cli: Cli) -> Result<()> {
         Command::Gateway(role) => role.run(host, output).await,
         Command::Controller(role) => role.run(host, output).await,
         Command::Directory(role) => role.run(host, output).await,
+        Command::Ca(command) => command.run(output),
         Command::Metadata(command) => command.run(&host, target(), output).await,
         Command::Plan(args) => args.run(output),
         Command::Assign(args) => args.run(output),
-        Command::Bench(args) => commands::bench::run(&args, client, output),
+        Command::Bench(args) => commands::bench::run(args, &host, client, output),
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Cli::command(), "weir", &mut script);

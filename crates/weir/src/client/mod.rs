@@ -83,7 +83,7 @@ impl Client {
             Some(addresses) => (addresses, Peer::Directory),
             None => (manifest.controller_addresses(CellId(0)), Peer::OnlyCell),
         };
-        Ok(Self::new(host, &addresses, peer, Some(Rc::new(manifest))))
+        Ok(Self::new(&manifest.as_operator(host)?, &addresses, peer, Some(Rc::new(manifest))))
     }
 
     fn new(host: &Host, addresses: &[String], peer: Peer, local: Option<Rc<Manifest>>) -> Self {
@@ -98,6 +98,12 @@ impl Client {
     /// The gateways' NBD addresses, which only a local cluster's directory can tell.
     pub fn nbd_addresses(&self) -> Vec<String> {
         self.local.as_deref().map(Manifest::nbd_addresses).unwrap_or_default()
+    }
+
+    /// What to give QEMU, for each gateway of a local cluster.
+    pub fn nbd_uris(&self, volume: &str) -> Vec<String> {
+        let scheme = if self.host.tls().is_some() { "nbds" } else { "nbd" };
+        self.nbd_addresses().iter().map(|address| format!("{scheme}://{address}/{volume}")).collect()
     }
 
     /// The status a moment from now.
@@ -115,15 +121,20 @@ impl Client {
     pub async fn ask<C: Call<Reply = Answer<T>>, T>(&self, call: &C) -> Result<T> {
         let complaints = RefCell::new(vec!["no answer".to_owned(); self.controllers.len()]);
         let absent = vec![Cell::new(false); self.controllers.len()];
+        let refusing = vec![Cell::new(false); self.controllers.len()];
         let started = self.host.now();
         let pester = async |index: usize| loop {
             let outcome = self.controllers[index].call(call).await;
             absent[index].set(matches!(outcome, Err(LinkError::Unreachable(_))));
+            refusing[index].set(matches!(outcome, Err(LinkError::Rejected(_) | LinkError::Untrusted(_))));
             complaints.borrow_mut()[index] = match outcome {
                 Ok(Ok(reply)) => return Some(reply),
                 Ok(Err(_)) => "standing by".into(),
                 Err(broken) => broken.to_string(),
             };
+            if refusing.iter().all(Cell::get) {
+                return None;
+            }
             if absent.iter().all(Cell::get) && self.host.now() - started > PATIENCE_WITH_NOBODY {
                 return None;
             }
@@ -143,6 +154,7 @@ impl Client {
         }
         let each = self.controllers.iter().zip(complaints.take());
         let reasons: Vec<_> = each.map(|(link, why)| format!("{}: {why}", link.address())).collect();
-        bail!("no {whom} is active ({})", reasons.join("; "))
+        let trouble = if refusing.iter().all(Cell::get) { "can be asked" } else { "is active" };
+        bail!("no {whom} {trouble} ({})", reasons.join("; "))
     }
 }

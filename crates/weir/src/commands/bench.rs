@@ -2,14 +2,22 @@
 
 use anyhow::Result;
 use weir_bench::Args;
+use weir_host::Host;
 
 use crate::client::Client;
 use crate::terminal::Output;
 
 /// Volumes that are given by URI need no cluster, and need not be Weir's.
-pub fn run(args: &Args, client: impl FnOnce() -> Result<Client>, output: Output) -> Result<()> {
-    let gateways = if args.needs_gateways() { client()?.nbd_addresses() } else { Vec::new() };
-    let report = weir_bench::run(args, &gateways)?;
+pub fn run(
+    mut args: Args,
+    host: &Host,
+    client: impl FnOnce() -> Result<Client>,
+    output: Output,
+) -> Result<()> {
+    let client = args.needs_gateways().then(client).transpose()?;
+    let gateways = client.as_ref().map(Client::nbd_addresses).unwrap_or_default();
+    args.credentials = client.as_ref().map_or(host, Client::host).tls().map(|tls| tls.credentials().clone());
+    let report = weir_bench::run(&args, &gateways)?;
     output.show(&report, || report.to_string().trim_end().into())?;
     Ok(report.verdict()?)
 }

@@ -49,6 +49,12 @@ pub struct CellStore {
 
 impl Command {
     pub async fn run(self, host: &Host, cluster: Result<Target>, output: Output) -> Result<()> {
+        let host = &match &cluster {
+            Ok(Target::Directory(root)) if Manifest::exists(root) => {
+                Manifest::load(root)?.as_operator(host)?
+            }
+            _ => host.clone(),
+        };
         match self {
             Self::Backup { file, store } => back_up(host, &locate(store, cluster)?, &file, output).await,
             Self::Restore { file, store, overwrite, consent } => {

@@ -2,6 +2,7 @@
 
 pub mod assign;
 pub mod bench;
+pub mod ca;
 pub mod extents;
 pub mod metadata;
 pub mod node;

@@ -95,7 +95,7 @@ impl Command {
                 let listed = client.cell_of_volume(&name).await?.ask(&ListVolumes).await?;
                 let found = listed.into_iter().find(|volume| volume.info.name == name).map(Volume::from);
                 let volume = found.with_context(|| format!("there is no volume '{name}'"))?;
-                output.show(&volume, || details(&volume, &client.nbd_addresses()))
+                output.show(&volume, || details(&volume, client.nbd_uris(&volume.name)))
             }
             Self::Grow { name, size } => {
                 let cell = client.cell_of_volume(&name).await?;
@@ -139,8 +139,8 @@ impl Create {
         client.order(&call).await?;
         output.show(&json!({ "created": call.names }), || {
             let created = format!("Created {}: {}, {}.", some_of(&call.names), self.size, call.policy);
-            match (&call.names[..], client.nbd_addresses().first()) {
-                ([name], Some(address)) => format!("{created}\nnbd://{address}/{name}"),
+            match (&call.names[..], client.nbd_uris(&call.names[0]).first()) {
+                ([_], Some(uri)) => format!("{created}\n{uri}"),
                 _ => created,
             }
         })
@@ -246,7 +246,7 @@ fn table(volumes: &[Volume], has_cells: bool) -> String {
     table.to_string()
 }
 
-fn details(volume: &Volume, nbd_addresses: &[String]) -> String {
+fn details(volume: &Volume, uris: Vec<String>) -> String {
     let raw = format!("{}, of which {} is garbage", Size(volume.raw_bytes), Size(volume.garbage_bytes));
     let facts = [
         ("size", Size(volume.size_bytes).to_string()),
@@ -258,7 +258,7 @@ fn details(volume: &Volume, nbd_addresses: &[String]) -> String {
         ("raw space", raw),
         ("extents", format!("{}, of which {} in stripes", volume.extents, volume.striped_extents)),
     ];
-    let exports = nbd_addresses.iter().map(|address| ("export", format!("nbd://{address}/{}", volume.name)));
+    let exports = uris.into_iter().map(|uri| ("export", uri));
     let lines = facts
         .into_iter()
         .chain(exports)

@@ -6,9 +6,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use weir_core::Labels;
+use weir_host::tls::host_name;
 
 use super::manifest::Manifest;
 use super::member::{Member, Role};
+use crate::credentials;
 use crate::store::Location;
 
 pub fn of(member: Member, manifest: &Manifest) -> Result<Command> {
@@ -28,8 +30,9 @@ struct Line(Command);
 
 impl Line {
     fn etcd(&mut self, member: Member, manifest: &Manifest) {
-        let client_url = format!("http://{}", manifest.addresses(member).listen);
-        let peer_url = |member| manifest.addresses(member).second.map(|peer| format!("http://{peer}"));
+        let scheme = if manifest.spec.tls { "https" } else { "http" };
+        let client_url = format!("{scheme}://{}", manifest.addresses(member).listen);
+        let peer_url = |member| manifest.addresses(member).second.map(|peer| format!("{scheme}://{peer}"));
         let members = manifest.members_in(manifest.cell_of(member), Role::Etcd);
         let peers: Vec<_> = members.filter_map(|peer| Some(format!("{peer}={}", peer_url(peer)?))).collect();
         // etcd refuses to start if its environment repeats one of its flags.
@@ -42,6 +45,21 @@ impl Line {
         self.flags("initial-advertise-peer-urls", peer_url(member));
         self.flag("initial-cluster", peers.join(","));
         self.0.args(weir_stores::ETCD_FLAGS);
+        if let Some(directory) = manifest.credentials(member) {
+            for side in ["", "peer-"] {
+                self.flag(
+                    &format!("{side}trusted-ca-file"),
+                    directory.join(credentials::AUTHORITY_CERTIFICATE),
+                );
+                self.flag(&format!("{side}cert-file"), directory.join(credentials::CERTIFICATE));
+                self.flag(&format!("{side}key-file"), directory.join(credentials::KEY));
+                self.0.arg(format!("--{side}client-cert-auth"));
+            }
+            // Without these, any certificate of the cluster would do, even a tenant's.
+            self.flag("client-cert-allowed-hostname", weir_tls::STORE_CLIENT);
+            self.flag("peer-cert-allowed-hostname", host_name(weir_core::Role::Etcd));
+            self.0.arg("--enable-grpc-gateway=false");
+        }
     }
 
     fn controller(&mut self, member: Member, manifest: &Manifest) {
@@ -93,7 +111,8 @@ impl Line {
     }
 
     fn role(&mut self, subcommand: &str, member: Member, manifest: &Manifest) {
-        self.0.arg(subcommand);
+        self.0.arg(subcommand).env_remove("WEIR_CREDENTIALS");
+        self.flags("credentials", manifest.credentials(member));
         self.flag("name", member.to_string());
         self.flag("listen", manifest.addresses(member).listen.to_string());
         self.flags("http", manifest.addresses(member).http.map(|address| address.to_string()));

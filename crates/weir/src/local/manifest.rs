@@ -51,7 +51,7 @@ impl Addresses {
 }
 
 impl Manifest {
-    pub(super) fn exists(root: &Path) -> bool {
+    pub fn exists(root: &Path) -> bool {
         root.join(FILE).exists()
     }
 

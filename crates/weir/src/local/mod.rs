@@ -5,6 +5,7 @@
 //! processes.json   who runs as which process
 //! n0/ c0/ e0/ ...  what each process stores
 //! logs/n0.log ...
+//! tls/             with TLS, the authority and everyone's credentials
 //! run/             the gateways' Unix sockets, and the lock that one `up` or `down` holds at a time
 //! ```
 
@@ -16,6 +17,7 @@ mod member;
 mod process;
 mod roster;
 mod spec;
+mod tls;
 mod up;
 
 pub use down::down;

@@ -37,6 +37,7 @@ pub struct Spec {
     #[serde(with = "humantime_serde")]
     pub encode_after: Option<Duration>,
     pub throttle: bool,
+    pub tls: bool,
     nodes: Vec<NodeGroup>,
 }
 
@@ -50,6 +51,7 @@ impl Default for Spec {
             rebuild_after: None,
             encode_after: None,
             throttle: true,
+            tls: false,
             nodes: Vec::new(),
         }
     }
@@ -164,6 +166,7 @@ impl Spec {
 
     /// A cluster that holds data may gain nodes and gateways, and change its timings. The rest is fixed.
     pub fn check_succeeds(&self, old: &Spec) -> Result<()> {
+        ensure!(self.tls == old.tls, "an existing cluster cannot change tls");
         ensure!(self.metadata == old.metadata, "an existing cluster cannot change its metadata store");
         ensure!(self.cells == old.cells, "an existing local cluster cannot change its number of cells");
         ensure!(

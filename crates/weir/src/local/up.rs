@@ -54,6 +54,7 @@ impl Up {
             Some(spec) => Manifest::create(root, spec, host.random())?,
             None => Manifest::load(root)?,
         };
+        manifest.issue_credentials()?;
         let wanted = self.wanted(&manifest)?;
         let newcomers: Vec<_> = wanted.iter().copied().filter(|&m| roster.process(m).is_none()).collect();
         let absent: Vec<_> =

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use weir_controller::{Config, FailureDomain};
-use weir_core::CellId;
+use weir_core::{CellId, Role};
 use weir_host::Host;
 use weir_observe::Dashboard;
 
@@ -37,6 +37,7 @@ impl Controller {
         let cell = CellId(self.cell.unwrap_or(0));
         let location = self.store.location(Location::prefix_of(cell));
         let location = location.context("a controller needs a store: give --dir or --etcd")?;
+        self.identity.check_exposure(&host, Role::Controller, &[])?;
         super::begin("controller", &self.identity, output)?;
         let probe = self.identity.observed(&host, "controller", Dashboard::OwnCell)?;
         let usual = Config::new(&self.identity.name, &self.identity.listen);

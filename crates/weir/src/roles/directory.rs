@@ -1,6 +1,7 @@
 //! `weir directory`. All that it has revealed is in its store, so any signal may simply end it.
 
 use anyhow::{Context, Result};
+use weir_core::Role;
 use weir_directory::Config;
 use weir_host::Host;
 use weir_observe::Dashboard;
@@ -24,6 +25,7 @@ impl Directory {
     pub async fn run(self, host: Host, output: Output) -> Result<()> {
         let location = self.store.location(Location::DIRECTORY_PREFIX.into());
         let location = location.context("a directory needs a store: give --dir or --etcd")?;
+        self.identity.check_exposure(&host, Role::Controller, &[])?;
         super::begin("directory", &self.identity, output)?;
         let cells: Vec<_> =
             self.cells.iter().map(|cell| cell.split(',').map(String::from).collect()).collect();

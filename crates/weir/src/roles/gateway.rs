@@ -1,6 +1,7 @@
 //! `weir gateway`. Asked to stop, it first hands its volumes back, so that no successor waits out its lease.
 
 use anyhow::Result;
+use weir_core::Role;
 use weir_core::size::Size;
 use weir_gateway::{Cluster, Config};
 use weir_host::Host;
@@ -32,6 +33,7 @@ pub struct Gateway {
 
 impl Gateway {
     pub async fn run(self, host: Host, output: Output) -> Result<()> {
+        self.identity.check_exposure(&host, Role::Gateway, &self.nbd)?;
         super::begin("gateway", &self.identity, output)?;
         let probe = self.identity.observed(&host, "gateway", Dashboard::None)?;
         let config = Config {

@@ -2,6 +2,7 @@
 
 mod controller;
 mod directory;
+mod exposure;
 mod gateway;
 mod node;
 
@@ -38,6 +39,12 @@ struct Identity {
     /// Where to serve /alive, /ready and /metrics, and on a controller or directory the dashboard
     #[arg(long, value_name = "HOST:PORT")]
     http: Option<String>,
+    /// Listen beyond loopback without TLS, trusting everybody on the network
+    #[arg(long)]
+    insecure: bool,
+    /// Serve --http beyond loopback. It is read-only, but has no TLS and asks nobody who they are
+    #[arg(long)]
+    insecure_http: bool,
 }
 
 impl Identity {

@@ -4,6 +4,7 @@ use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
+use weir_core::Role;
 use weir_core::size::Size;
 use weir_host::Host;
 use weir_node::Config;
@@ -50,6 +51,7 @@ pub struct Node {
 
 impl Node {
     pub async fn run(self, host: Host, output: Output) -> Result<()> {
+        self.identity.check_exposure(&host, Role::Node, &[])?;
         super::begin("node", &self.identity, output)?;
         let probe = self.identity.observed(&host, "node", Dashboard::None)?;
         let usual_spindles = (self.capacity.0 / BYTES_PER_SPINDLE).max(1) as u32;

@@ -1,0 +1,40 @@
+//! What a role checks before it listens: that it is who it says, and that it is not open to all by accident.
+
+use std::net::ToSocketAddrs;
+
+use anyhow::{Result, ensure};
+use weir_core::Role;
+use weir_host::Host;
+
+use super::Identity;
+
+impl Identity {
+    /// `others` are the addresses that the role listens on besides `--listen`.
+    pub(super) fn check_exposure(&self, host: &Host, role: Role, others: &[String]) -> Result<()> {
+        // A flag of its own, so that one given for metrics cannot open the volumes when credentials are forgotten.
+        if let Some(address) = self.http.as_deref().filter(|&address| reaches_beyond_loopback(address)) {
+            ensure!(
+                self.insecure_http,
+                "anybody who can reach {address} could see its figures: give --insecure-http"
+            );
+        }
+        if let Some(holder) = host.tls().map(|tls| tls.identity()) {
+            let are_ours = holder.role() == role && holder.name() == self.name;
+            ensure!(are_ours, "the credentials are those of {holder}, not of {role} '{}'", self.name);
+            return Ok(());
+        }
+        for address in others.iter().chain([&self.listen]) {
+            ensure!(
+                self.insecure || !reaches_beyond_loopback(address),
+                "anybody who can reach {address} could read and destroy every volume: give --credentials, or \
+                 --insecure"
+            );
+        }
+        Ok(())
+    }
+}
+
+/// An address that does not resolve fails with a better message when it is listened on.
+fn reaches_beyond_loopback(address: &str) -> bool {
+    !address.contains('/') && address.to_socket_addrs().into_iter().flatten().any(|at| !at.ip().is_loopback())
+}
