@@ -11,6 +11,7 @@ mod launcher;
 mod malformed_nbd;
 mod metadata;
 mod monitoring;
+mod security;
 mod support;
 mod tiering;
 mod volumes;

@@ -1,14 +1,18 @@
 //! Data at rest: written before a fault, and compared after it.
 
+use std::fs;
 use std::ops::Range;
+use std::path::Path;
 
 use weir_core::size::MIB;
+use weir_host::Host;
+use weir_host::tls::Credentials;
 use weir_nbd::{Client, ClientError};
 
 use super::{Cluster, PATIENCE};
 
 impl Cluster {
-    /// Runs `work` on a connection of its own.
+    /// Runs `work` on a connection of its own, as the operator if the cluster has TLS.
     #[track_caller]
     pub fn attach<T>(
         &self,
@@ -17,7 +21,9 @@ impl Cluster {
         work: impl AsyncFnOnce(&Client) -> Result<T, ClientError>,
     ) -> Result<T, ClientError> {
         let address = self.process(gateway)["nbd"].as_str().unwrap().to_owned();
+        let operator = self.path("cluster/tls/operator");
         let outcome = weir_linux::run(async |host| {
+            let host = if operator.exists() { holding(&host, &operator) } else { host };
             let session = async { work(&Client::connect(&host, &address, volume).await?).await };
             host.timeout(PATIENCE, session).await
         });
@@ -52,6 +58,13 @@ impl Cluster {
         });
         read.unwrap();
     }
+}
+
+/// The host, with the credentials in `directory`.
+pub fn holding(host: &Host, directory: &Path) -> Host {
+    let read = |file| fs::read_to_string(directory.join(file)).unwrap();
+    let [authorities, certificate, key] = ["ca-cert.pem", "client-cert.pem", "client-key.pem"].map(read);
+    weir_tls::secure(host, Credentials { authorities, certificate, key }).unwrap()
 }
 
 /// No two words are alike, in one volume or in two.

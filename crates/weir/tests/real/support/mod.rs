@@ -9,7 +9,7 @@ use std::process::{Command, Output};
 use std::time::{Duration, Instant};
 
 pub use cluster::{Cluster, spec};
-pub use data::pattern;
+pub use data::{holding, pattern};
 pub use faults::{items, node};
 pub use load::Load;
 
@@ -18,7 +18,7 @@ pub const PATIENCE: Duration = Duration::from_secs(120);
 
 pub fn weir() -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_weir"));
-    command.env_remove("WEIR_CLUSTER");
+    command.env_remove("WEIR_CLUSTER").env_remove("WEIR_CREDENTIALS");
     command
 }
 

@@ -1,0 +1,145 @@
+//! A client that takes all that it can leaves enough for the others. The numbers are the protocols'.
+
+use std::fs;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use weir_core::Role;
+use weir_core::size::MIB;
+use weir_host::net::Stream;
+use weir_host::{Host, Inbox, Outbox, Task};
+use weir_nbd::Client;
+use weir_wire::node::Probe;
+use weir_wire::rpc::Link;
+
+use super::{holding, on_host, secured};
+use crate::support::{Cluster, pattern};
+
+const READ: u16 = 0;
+const WRITE: u16 = 1;
+const LARGEST: u32 = 32 << 20;
+
+fn allow_many_files() {
+    let files = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: files, maximum: files }).unwrap();
+}
+
+/// Sends as much of `parts` as the peer will take, and keeps the connection open.
+fn send(host: &Host, stream: &Rc<dyn Stream>, parts: &[Bytes]) -> Task {
+    let (outbox, stream) = (Outbox::default(), stream.clone());
+    parts.iter().for_each(|part| outbox.push(part.clone()));
+    host.spawn_scoped(async move { drop(outbox.pump(&*stream).await) })
+}
+
+/// A connection to volume `red`, ready for requests.
+async fn attach(host: &Host, address: &str) -> Rc<dyn Stream> {
+    let plain = host.connect(address).await.unwrap();
+    let _asking = send(host, &plain, &[Bytes::from_static(b"\0\0\0\x03IHAVEOPT\0\0\0\x05\0\0\0\0")]);
+    Inbox::new(plain.clone()).take(18 + 20).await.unwrap();
+    let stream = host.tls().unwrap().call(plain, Role::Gateway).await.unwrap();
+    let _choosing = send(host, &stream, &[Bytes::from_static(b"IHAVEOPT\0\0\0\x01\0\0\0\x03red")]);
+    Inbox::new(stream.clone()).take(10).await.unwrap();
+    stream
+}
+
+fn largest_request(command: u16) -> Bytes {
+    [b"\x25\x60\x95\x13\0\0", &command.to_be_bytes()[..], b"a cookie", &[0; 8], &LARGEST.to_be_bytes()]
+        .concat()
+        .into()
+}
+
+/// Connects, and writes and reads the largest request that there is.
+async fn use_volume(host: &Host, cluster: &Cluster, volume: &str) {
+    let client = Client::connect(host, &cluster.at("g0", "nbd"), volume).await.unwrap();
+    let data = Bytes::from(pattern(volume, 0..LARGEST.into()));
+    client.write(0, data.clone()).await.unwrap();
+    assert!(client.read(0, LARGEST).await.unwrap() == data);
+}
+
+fn peak_mib(cluster: &Cluster, name: &str) -> u64 {
+    let status = fs::read_to_string(format!("/proc/{}/status", cluster.process(name)["pid"])).unwrap();
+    let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+    line.trim_end_matches("kB").trim().parse::<u64>().unwrap() * 1024 / MIB
+}
+
+#[test]
+fn thousands_of_unfinished_handshakes_keep_nobody_out() {
+    allow_many_files();
+    let cluster = secured("");
+    for (process, kind) in [("g0", "nbd"), ("c0", "address")] {
+        on_host(async |host| {
+            let (address, mut silent) = (cluster.at(process, kind), Vec::new());
+            for _ in 0..4500 {
+                silent.push(host.connect(&address).await.unwrap());
+            }
+            use_volume(&holding(host, &cluster.issue("operator", process)), &cluster, "blue").await;
+            cluster.run("status");
+            assert!(Inbox::new(silent[0].clone()).fill(19).await.is_err(), "the oldest has made way");
+        });
+    }
+}
+
+#[test]
+fn a_tenant_that_hoards_memory_and_connections_starves_nobody_and_is_dropped() {
+    allow_many_files();
+    let cluster = secured("");
+    let address = cluster.at("g0", "nbd");
+    on_host(async |host| {
+        let [red, blue] = ["red", "blue"].map(|name| holding(host, &cluster.issue("tenant", name)));
+        use_volume(&red, &cluster, "red").await;
+        let mut streams = Vec::new();
+        for _ in 0..1000 {
+            streams.push(attach(&red, &address).await);
+        }
+        let mut clients = Vec::new();
+        let refusal = loop {
+            match Client::connect(&red, &address, "red").await {
+                Ok(client) => clients.push(client),
+                Err(refusal) => break refusal.to_string(),
+            }
+        };
+        assert!(refusal.contains("1024 connections"), "{refusal}");
+
+        // Taken in, these would pin 3 GiB, and the replies to those 6 GiB.
+        let nearly_a_write = [largest_request(WRITE), vec![1; LARGEST as usize - 1].into()];
+        let unread = [largest_request(READ), largest_request(READ)];
+        let attacks = [&nearly_a_write, &unread].into_iter().cycle();
+        let _hoard: Vec<_> =
+            streams.iter().zip(attacks).take(200).map(|(to, parts)| send(host, to, parts)).collect();
+        while !streams.iter().any(|stream| stream.peer_has_closed()) {
+            use_volume(&blue, &cluster, "blue").await;
+            host.sleep(Duration::from_secs(2)).await;
+        }
+        assert!(peak_mib(&cluster, "g0") < 1024, "{} MiB", peak_mib(&cluster, "g0"));
+    });
+}
+
+#[test]
+fn a_member_that_sends_half_frames_pins_little_and_starves_nobody() {
+    let cluster = secured("");
+    let address = cluster.at("n0", "address");
+    on_host(async |host| {
+        let rogue = holding(host, &cluster.issue("gateway", "rogue"));
+        let (version, bytes) = (weir_wire::rpc::frame::VERSION, (64u32 << 20).to_le_bytes());
+        let header = [&[0, 0, 0, 0, version, 1, 0, 0][..], &[0; 8], &bytes, &[0; 4]].concat();
+        // Taken in, these would pin 4 GiB.
+        let nearly_a_frame = [header.into(), vec![1; 63 << 20].into()];
+        let mut hoard = Vec::new();
+        for _ in 0..64 {
+            let stream = rogue.tls().unwrap().call(host.connect(&address).await.unwrap(), Role::Node).await;
+            hoard.push(send(host, &stream.unwrap(), &nearly_a_frame));
+        }
+        while peak_mib(&cluster, "n0") < 4 * 63 {
+            host.sleep(Duration::from_millis(50)).await;
+        }
+        let refusal = Link::new(&rogue, &address).call(&Probe::Read).await.unwrap_err();
+        assert!(refusal.to_string().contains("64 connections"), "{refusal}");
+
+        let honest = Link::new(&holding(host, &cluster.issue("gateway", "honest")), &address);
+        honest.call(&Probe::Append).await.unwrap().unwrap();
+        use_volume(&holding(host, &cluster.issue("tenant", "blue")), &cluster, "blue").await;
+        assert!(peak_mib(&cluster, "n0") < 512, "{} MiB", peak_mib(&cluster, "n0"));
+    });
+}

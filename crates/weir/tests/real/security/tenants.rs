@@ -1,0 +1,118 @@
+//! What NBD clients can see, most of them clients that we did not write.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use serde_json::Value;
+use weir_core::size::MIB;
+
+use super::{holding, on_host, secured};
+use crate::support::{Cluster, items, pattern, spec, succeed};
+
+fn uri(cluster: &Cluster, credentials: &Path, volume: &str) -> String {
+    format!("nbds://{}/{volume}?tls-certificates={}", cluster.at("g0", "nbd"), credentials.display())
+}
+
+/// `qemu-img` with the words of `line`, and then the volume.
+fn qemu_img(cluster: &Cluster, credentials: &Path, line: &str, volume: &str) -> Command {
+    let address = cluster.at("g0", "nbd");
+    let (host, port) = address.split_once(':').unwrap();
+    let mut command = Command::new("qemu-img");
+    command.current_dir(cluster.path("")).args(line.split_whitespace());
+    command
+        .arg("--object")
+        .arg(format!("tls-creds-x509,id=tls,endpoint=client,dir={}", credentials.display()));
+    command.arg(format!("driver=nbd,host={host},port={port},export={volume},tls-creds=tls"));
+    command
+}
+
+#[track_caller]
+fn complaint(command: &mut Command) -> String {
+    let output = command.output().unwrap();
+    assert!(!output.status.success(), "{command:?} succeeded");
+    String::from_utf8_lossy(&output.stderr).into()
+}
+
+fn listed(cluster: &Cluster, credentials: &Path) -> Vec<String> {
+    let listing = succeed(Command::new("nbdinfo").args(["--list", "--json", &uri(cluster, credentials, "")]));
+    let listing: Value = serde_json::from_str(&listing).unwrap();
+    items(&listing["exports"]).iter().map(|export| export["export-name"].as_str().unwrap().into()).collect()
+}
+
+#[test]
+fn what_qemu_writes_over_tls_libnbd_reads_and_the_other_way_round() {
+    let cluster = secured("");
+    let red = cluster.issue("tenant", "red");
+    let [first, second] = ["first", "second"].map(|name| pattern(name, 0..64 * MIB));
+    fs::write(cluster.path("in"), &first).unwrap();
+    succeed(&mut qemu_img(&cluster, &red, "convert -n -f raw --target-image-opts in", "red"));
+    succeed(Command::new("nbdcopy").arg(uri(&cluster, &red, "red")).arg(cluster.path("out")));
+    assert!(fs::read(cluster.path("out")).unwrap() == first);
+
+    fs::write(cluster.path("in"), &second).unwrap();
+    succeed(Command::new("nbdcopy").arg(cluster.path("in")).arg(uri(&cluster, &red, "red")));
+    succeed(qemu_img(&cluster, &red, "convert -O raw --image-opts", "red").arg("out"));
+    assert!(fs::read(cluster.path("out")).unwrap() == second);
+}
+
+#[test]
+fn a_tenant_lists_and_opens_only_its_own_volumes() {
+    let cluster = secured("");
+    cluster.run("volume create nobodys --size 1MiB");
+    let red = cluster.issue("tenant", "red");
+    assert_eq!(listed(&cluster, &red), ["red"]);
+    assert_eq!(listed(&cluster, &cluster.issue("operator", "ada")), ["blue", "nobodys", "red"]);
+
+    let refusal =
+        |volume| complaint(&mut qemu_img(&cluster, &red, "info --image-opts", volume)).replace(volume, "");
+    assert!(refusal("absent").contains("there is no volume named"));
+    assert_eq!(refusal("blue"), refusal("absent"));
+    assert_eq!(refusal("nobodys"), refusal("absent"));
+}
+
+#[test]
+fn no_volume_opens_without_tls_or_a_certificate_or_with_a_foreign_one_or_a_nodes() {
+    let cluster = secured("");
+    let info =
+        |credentials: &Path| complaint(&mut qemu_img(&cluster, credentials, "info --image-opts", "red"));
+    let socket = format!("nbd+unix:///red?socket={}", cluster.at("g0", "nbd_socket"));
+    for plain in [cluster.uri("g0", "red"), socket] {
+        assert!(complaint(Command::new("qemu-img").args(["info", &plain])).contains("requires TLS"));
+    }
+    // An authority's directory has the certificate to trust, and none to show.
+    info(&cluster.path("cluster/tls/ca"));
+    let forged = cluster.forge("tenant", "red");
+    let own = on_host(async |host| {
+        weir_nbd::Client::connect(&holding(host, &forged), &cluster.at("g0", "nbd"), "red").await.err()
+    });
+    assert!(own.unwrap().to_string().contains("does not trust the authority"));
+    assert!(info(&cluster.issue("node", "red")).contains("node 'red' may not use volumes"));
+
+    let log = fs::read_to_string(cluster.at("g0", "log")).unwrap();
+    assert!(log.contains("peer sent no certificates") && log.contains("from another authority"), "{log}");
+}
+
+#[test]
+fn a_new_volume_never_shows_a_deleted_ones_bytes() {
+    // The volumes add up to more than the nodes have, so each is stored where others were.
+    let cluster = Cluster::start(&spec("tls = true", &[128; 4]));
+    for round in 0..8 {
+        cluster.store("disk", 32, "--tenant red");
+        cluster.verify("g0", "disk");
+        cluster.run("volume delete disk --yes");
+
+        cluster.run("volume create disk --size 32MiB --tenant blue");
+        let mut expected = vec![0; 32 * MIB as usize];
+        let found = cluster.attach("g0", "disk", async |client| {
+            // Parts of blocks, which have to be filled up with something.
+            for offset in (100..expected.len()).step_by(1_000_003) {
+                client.write(offset as u64, vec![7; 300].into()).await?;
+                expected[offset..][..300].fill(7);
+            }
+            client.read(0, 32 * MIB as u32).await
+        });
+        assert!(found.unwrap() == expected, "round {round}");
+        cluster.run("volume delete disk --yes");
+    }
+}
