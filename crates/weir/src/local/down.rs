@@ -41,7 +41,14 @@ pub(super) async fn stop(host: &Host, roster: &Roster, members: &[Member]) -> Re
     let signal = |members: &[Member], signal| {
         members.iter().filter_map(|&member| roster.process(member)).try_for_each(|found| found.signal(signal))
     };
-    for role in [Role::Gateway, Role::Controller, Role::Node, Role::Etcd] {
+    let mut roles = Role::ALL;
+    roles.sort_by_key(|role| match role {
+        Role::Gateway => 0,
+        Role::Controller | Role::Directory => 1,
+        Role::Node => 2,
+        Role::Etcd => 3,
+    });
+    for role in roles {
         let stage: Vec<_> = members.iter().copied().filter(|member| member.role == role).collect();
         // Asked politely, etcd spends seconds passing its leadership to members that are stopping too.
         signal(&stage, if role == Role::Etcd { Signal::KILL } else { Signal::TERM })?;

@@ -87,7 +87,8 @@ impl Drop for Cluster {
         if std::thread::panicking() {
             self.print_logs();
         }
-        // It fails only if the test never made the cluster.
-        let _ = self.command("down").output();
+        let stopped = self.command("down").output().is_ok_and(|down| down.status.success());
+        let never_made = !self.path("cluster/cluster.json").exists();
+        assert!(stopped || never_made || std::thread::panicking(), "`weir down` failed");
     }
 }
