@@ -62,3 +62,18 @@ One at a time, in a hunt from seed 0.
 | Keeping what a closed connection had queued | 8 | A stale read |
 | No collection of orphaned pieces | 0 | Leaked space |
 | No check of a connection's ticket | None in 400 | The gateway's two other guards hide it, so it is left to `an_older_connection_is_closed_once_a_newer_one_has_written_elsewhere` |
+
+## Hunts so far
+
+Each on the code of its moment, on a machine whose load was above its 32 cores.
+
+| Seeds | Jobs | Time | Failed |
+|---|---|---|---|
+| 500 to 2,729 | 12 | 174 s | 2013, since fixed |
+| 2,700 to 4,444 | 12 | 203 s | 2841, since fixed |
+| 4,500 to 6,194 | 8 | 204 s | 5847 |
+
+**Seed 5847 still fails:** a shared volume holds data again after it has been trimmed whole. Its owner was asking
+for room for writes 12 s after every client that wrote had hung up. The likely cause is that a gateway does not
+withdraw the writes that it has forwarded for a client that is gone, so they wait at the owner and a trim
+overtakes them. A link for each writing client, closed with it, would tell the owner.
