@@ -8,6 +8,11 @@ pub const MIB: u64 = 1 << 20;
 pub const GIB: u64 = 1 << 30;
 pub const TIB: u64 = 1 << 40;
 
+/// A slow tier has one spindle for each 4 TB, unless the operator says otherwise.
+pub fn usual_spindles(capacity_bytes: u64) -> u32 {
+    (capacity_bytes / 4_000_000_000_000).max(1) as u32
+}
+
 const BINARY: [(&str, u64); 5] = [("PiB", 1 << 50), ("TiB", TIB), ("GiB", GIB), ("MiB", MIB), ("KiB", KIB)];
 const DECIMAL: [&str; 6] = ["B", "kB", "MB", "GB", "TB", "PB"];
 

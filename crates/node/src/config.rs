@@ -5,7 +5,7 @@ use std::io;
 use weir_core::Labels;
 use weir_core::slot::SLOT_BYTES;
 
-use crate::format::Shape;
+use crate::format::{Shape, Sizes};
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -56,6 +56,11 @@ pub enum StartError {
     Resized { capacity_bytes: u64, flash_bytes: u64, spindles: u32 },
     #[error("the directories are in format {0}, which this release cannot read")]
     Format(u32),
+}
+
+/// Whether a node could be started with these sizes.
+pub fn check_disks(capacity_bytes: u64, flash_bytes: u64, spindles: u32) -> Result<(), StartError> {
+    Sizes::of(Shape { capacity_bytes, flash_bytes, spindles }).map(drop)
 }
 
 /// The part of a slow tier that pieces may fill: a whole number of slots. The rest is for the spindles'

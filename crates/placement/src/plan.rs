@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use weir_core::size::Size;
+use weir_core::size::{Size, usual_spindles};
 use weir_core::{NodeId, Policy, Scheme};
 
 use crate::bound::water_level;
@@ -11,7 +11,6 @@ use crate::{Breakdown, Ledger, Lost, NodeSpec, RepairModel, Standing, Survivor, 
 
 /// About one part in this many of a node's slow tier goes to its own metadata.
 const METADATA_ONE_IN: u64 = 100;
-const BYTES_PER_SPINDLE: u64 = 4_000_000_000_000;
 
 /// The maps are keyed by scheme: `2`, `3`, `4+1` and `4+2`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -45,7 +44,7 @@ impl Plan {
         let spec = |(index, &capacity_bytes): (usize, &u64)| NodeSpec {
             capacity_bytes,
             domain: index.to_string(),
-            spindles: (capacity_bytes / BYTES_PER_SPINDLE).max(1) as u32,
+            spindles: usual_spindles(capacity_bytes),
             standing: Standing::Accepting,
         };
         Self::new(&node_bytes.iter().enumerate().map(spec).collect::<Vec<_>>(), model)

@@ -55,6 +55,8 @@ enum Command {
     Up(local::Up),
     /// Stop a local cluster, and keep its data
     Down,
+    /// Restart a local cluster's processes one at a time, with no error at its clients
+    Restart(local::Restart),
     /// Show free space, redundancy, nodes and warnings
     Status(commands::status::Args),
     /// Watch each volume's use and latency
@@ -70,7 +72,7 @@ enum Command {
     #[command(subcommand_negates_reqs = true, arg_required_else_help = true)]
     Node {
         #[command(subcommand)]
-        action: Option<commands::node::Command>,
+        action: Option<NodeAction>,
         #[command(flatten)]
         role: Option<roles::Node>,
     },
@@ -86,7 +88,7 @@ enum Command {
     /// Back up and restore the metadata
     #[command(subcommand)]
     Metadata(commands::metadata::Command),
-    /// Show what a set of nodes could hold. Needs no cluster
+    /// Show what a set of nodes or the cluster can hold, and what adding or retiring nodes would change
     Plan(commands::plan::Args),
     /// Divide nodes among cells, evenly and with no failure domain split. Needs no cluster
     Assign(commands::assign::Args),
@@ -94,6 +96,14 @@ enum Command {
     Bench(weir_bench::Args),
     /// Print a completion script for a shell
     Completions { shell: clap_complete::Shell },
+}
+
+#[derive(Subcommand)]
+enum NodeAction {
+    #[command(flatten)]
+    Local(local::Disks),
+    #[command(flatten)]
+    Any(commands::node::Command),
 }
 
 fn main() -> ExitCode {
@@ -135,19 +145,23 @@ async fn run(host: Host, cli: Cli) -> Result<()> {
     match cli.command {
         Command::Up(up) => up.run(&host, &target()?.directory()?, output).await,
         Command::Down => local::down(&host, &target()?.directory()?, output).await,
+        Command::Restart(restart) => restart.run(&host, &target()?.directory()?, output).await,
         Command::Status(args) => args.run(&client()?, output).await,
         Command::Top(args) => args.run(&client()?, output).await,
         Command::Volume(command) => command.run(&client()?, output).await,
         Command::Extents => commands::extents::run(&client()?, output).await,
         Command::Scrub(args) => args.run(&client()?, output).await,
-        Command::Node { action: Some(action), .. } => action.run(&client()?, output).await,
+        Command::Node { action: Some(NodeAction::Local(action)), .. } => {
+            action.run(&host, &target()?.directory()?, output).await
+        }
+        Command::Node { action: Some(NodeAction::Any(action)), .. } => action.run(&client()?, output).await,
         Command::Node { role, .. } => role.context("a node needs --dir")?.run(host, output).await,
         Command::Gateway(role) => role.run(host, output).await,
         Command::Controller(role) => role.run(host, output).await,
         Command::Directory(role) => role.run(host, output).await,
         Command::Ca(command) => command.run(output),
         Command::Metadata(command) => command.run(&host, target(), output).await,
-        Command::Plan(args) => args.run(output),
+        Command::Plan(args) => args.run(client, output).await,
         Command::Assign(args) => args.run(output),
         Command::Bench(args) => commands::bench::run(args, &host, client, output),
         Command::Completions { shell } => {

@@ -3,42 +3,48 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use weir_host::Host;
+use weir_host::{Host, Instant};
 
 use crate::control::NotActive;
-use crate::rpc::{Call, Link};
+use crate::rpc::{Call, Link, LinkError};
 
 /// Longer than a controller holds any call of a gateway or node.
 const ATTEMPT: Duration = Duration::from_millis(1500);
 const PAUSE_BETWEEN_ROUNDS: Duration = Duration::from_millis(50);
+/// Only an operator can end a mismatch of versions, so it is said this often, and not asked about in haste.
+const MISMATCH_LOGGED_EVERY: Duration = Duration::from_secs(10);
+const PAUSE_AFTER_MISMATCH: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, thiserror::Error)]
 #[error("no active controller: {address}: {why}")]
 pub struct Unreachable {
     address: String,
     why: String,
+    is_mismatch: bool,
 }
 
 pub struct Controllers {
     host: Host,
     links: Vec<Link>,
     favourite: Cell<usize>,
+    quiet_until: Cell<Instant>,
 }
 
 impl Controllers {
     pub fn new(host: &Host, addresses: &[String]) -> Self {
         assert!(!addresses.is_empty(), "a cell has a controller");
         let links = addresses.iter().map(|address| Link::new(host, address)).collect();
-        Self { host: host.clone(), links, favourite: Cell::new(0) }
+        Self { host: host.clone(), links, favourite: Cell::new(0), quiet_until: Cell::default() }
     }
 
     /// Asks until a controller answers, however long that takes. The call may take effect more than once.
     pub async fn call<C: Call<Reply = Result<T, NotActive>>, T>(&self, call: &C) -> T {
         loop {
-            if let Ok(reply) = self.try_each(call, ATTEMPT).await {
-                return reply;
+            match self.try_each(call, ATTEMPT).await {
+                Ok(reply) => return reply,
+                Err(unreachable) if unreachable.is_mismatch => self.host.sleep(PAUSE_AFTER_MISMATCH).await,
+                Err(_) => self.host.sleep(PAUSE_BETWEEN_ROUNDS).await,
             }
-            self.host.sleep(PAUSE_BETWEEN_ROUNDS).await;
         }
     }
 
@@ -63,7 +69,9 @@ impl Controllers {
     {
         let asked = self.favourite.get();
         let link = &self.links[asked];
-        let why = match self.host.timeout(limit, link.call(call)).await {
+        let outcome = self.host.timeout(limit, link.call(call)).await;
+        let is_mismatch = matches!(outcome, Ok(Err(LinkError::Incompatible(_))));
+        let why = match outcome {
             Ok(Ok(Ok(reply))) => {
                 self.favourite.set(asked);
                 return Ok(reply);
@@ -72,9 +80,13 @@ impl Controllers {
             Ok(Err(broken)) => broken.to_string(),
             Err(silent) => silent.to_string(),
         };
+        if is_mismatch && self.host.now() >= self.quiet_until.get() {
+            self.quiet_until.set(self.host.now() + MISMATCH_LOGGED_EVERY);
+            tracing::error!(controller = link.address(), why, "run the same release of Weir on both");
+        }
         if self.favourite.get() == asked {
             self.favourite.set((asked + 1) % self.links.len());
         }
-        Err(Unreachable { address: link.address().into(), why })
+        Err(Unreachable { address: link.address().into(), why, is_mismatch })
     }
 }

@@ -28,8 +28,9 @@ impl Ledger {
         }
     }
 
-    /// Moves all pieces off the nodes that are gone, and returns the bytes that found no home.
-    fn rebuild_everything(&mut self) -> u64 {
+    /// Moves all pieces off the nodes that are gone, and returns the bytes that found no home. For rehearsals
+    /// only: the ledger no longer knows its extents by the nodes that they were added with.
+    pub fn rebuild_everything(&mut self) -> u64 {
         let mut old_homes = Vec::new();
         let mut damage = Vec::new();
         for (nodes, group) in &self.groups {

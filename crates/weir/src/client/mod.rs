@@ -126,7 +126,10 @@ impl Client {
         let pester = async |index: usize| loop {
             let outcome = self.controllers[index].call(call).await;
             absent[index].set(matches!(outcome, Err(LinkError::Unreachable(_))));
-            refusing[index].set(matches!(outcome, Err(LinkError::Rejected(_) | LinkError::Untrusted(_))));
+            refusing[index].set(matches!(
+                outcome,
+                Err(LinkError::Rejected(_) | LinkError::Untrusted(_) | LinkError::Incompatible(_))
+            ));
             complaints.borrow_mut()[index] = match outcome {
                 Ok(Ok(reply)) => return Some(reply),
                 Ok(Err(_)) => "standing by".into(),

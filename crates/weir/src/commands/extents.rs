@@ -10,13 +10,13 @@ use crate::client::Client;
 use crate::terminal::{Output, Table};
 
 #[derive(Serialize)]
-struct Row {
+pub struct Row {
     id: String,
-    piece_bytes: u64,
-    nodes: Vec<String>,
+    pub piece_bytes: u64,
+    pub nodes: Vec<String>,
 }
 
-async fn list(cell: &Client) -> Result<Vec<Row>> {
+pub async fn list(cell: &Client) -> Result<Vec<Row>> {
     let mut rows = Vec::new();
     let mut after = None;
     loop {

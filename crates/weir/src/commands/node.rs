@@ -96,7 +96,8 @@ impl Command {
     }
 }
 
-async fn until_empty(client: &Client, name: &str) -> Result<()> {
+/// Returns the node as it was last seen.
+pub async fn until_empty(client: &Client, name: &str) -> Result<NodeReport> {
     let progress = Progress::new(format!("Draining {name}"));
     let mut total_bytes = 0;
     loop {
@@ -104,7 +105,7 @@ async fn until_empty(client: &Client, name: &str) -> Result<()> {
         let node = find(&status, name)?;
         ensure!(node.draining, "{name} is no longer being drained");
         if node.used_bytes == 0 {
-            return Ok(());
+            return Ok(node.clone());
         }
         ensure!(
             node.state != NodeState::Lost,

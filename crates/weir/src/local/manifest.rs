@@ -10,7 +10,7 @@ use weir_core::CellId;
 
 use super::addresses::{Allocator, loopback_address};
 use super::member::{Member, Role};
-use super::spec::{Metadata, Spec};
+use super::spec::{Metadata, NodeGroup, Spec};
 use crate::files;
 use crate::store::Location;
 
@@ -82,6 +82,11 @@ impl Manifest {
     pub(super) fn revise(self, spec: Spec) -> Result<Self> {
         spec.check_succeeds(&self.spec)?;
         Self { spec, ..self }.allocate_and_save()
+    }
+
+    /// Adds nodes at the end, or changes the disks of one that has been emptied.
+    pub(super) fn with_nodes(self, change: impl FnOnce(&mut Vec<NodeGroup>)) -> Result<Self> {
+        Self { spec: self.spec.with_nodes(change)?, ..self }.allocate_and_save()
     }
 
     fn allocate_and_save(mut self) -> Result<Self> {

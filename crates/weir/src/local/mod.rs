@@ -6,20 +6,24 @@
 //! n0/ c0/ e0/ ...  what each process stores
 //! logs/n0.log ...
 //! tls/             with TLS, the authority and everyone's credentials
-//! run/             the gateways' Unix sockets, and the lock that one `up` or `down` holds at a time
+//! run/             the gateways' Unix sockets, and the lock that one command holds at a time
 //! ```
 
 mod addresses;
 mod command;
+mod disks;
 mod down;
 mod manifest;
 mod member;
 mod process;
+mod restart;
 mod roster;
 mod spec;
 mod tls;
 mod up;
 
+pub use disks::Command as Disks;
 pub use down::down;
 pub use manifest::Manifest;
+pub use restart::Restart;
 pub use up::Up;

@@ -69,14 +69,14 @@ pub enum Metadata {
 #[serde(deny_unknown_fields)]
 pub struct NodeGroup {
     #[serde(default = "one")]
-    count: u16,
+    pub count: u16,
     pub capacity: Bytes,
     pub flash: Bytes,
     pub spindles: Option<NonZeroU32>,
     pub flash_iops: Option<NonZeroU64>,
     pub flash_bandwidth: Option<Bytes>,
-    machine: Option<String>,
-    rack: Option<String>,
+    pub machine: Option<String>,
+    pub rack: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -184,6 +184,14 @@ impl Spec {
             }
             None => Ok(()),
         }
+    }
+
+    /// `change` gets a group for each node.
+    pub fn with_nodes(&self, change: impl FnOnce(&mut Vec<NodeGroup>)) -> Result<Self> {
+        let mut nodes = self.nodes().map(|node| NodeGroup { count: 1, ..node.clone() }).collect();
+        change(&mut nodes);
+        let spec = Self { nodes, ..self.clone() };
+        spec.check().map(|()| spec)
     }
 
     /// One item for each node.

@@ -11,7 +11,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail};
 use futures::future::{Either, select};
 use weir_host::Host;
-use weir_wire::status::{NodeState, Status};
+use weir_wire::status::{NodeReport, NodeState, Status};
 
 use super::manifest::Manifest;
 use super::member::{Member, Role};
@@ -90,10 +90,14 @@ impl Up {
         if self.detach {
             return Ok(());
         }
-        select(pin!(launch.until_all_have_ended()), interrupted).await;
-        let roster = Roster::lock(root)?;
-        down::stop(host, &roster, &self.wanted(&manifest)?).await?;
-        roster.save(&Manifest::load(root)?)
+        // If ours have all ended, any that run now were started by another command, such as `weir restart`.
+        let is_interrupted =
+            matches!(select(pin!(launch.until_all_have_ended()), interrupted).await, Either::Right(_));
+        let (roster, manifest) = (Roster::lock(root)?, Manifest::load(root)?);
+        if is_interrupted {
+            down::stop(host, &roster, &self.wanted(&manifest)?).await?;
+        }
+        roster.save(&manifest)
     }
 
     fn wanted(&self, manifest: &Manifest) -> Result<Vec<Member>> {
@@ -129,8 +133,21 @@ impl Up {
     }
 }
 
+/// Starts members that are not running, and returns once they listen.
+pub(super) async fn start<'a>(
+    host: &'a Host,
+    manifest: &'a Manifest,
+    roster: &mut Roster,
+    members: &[Member],
+) -> Result<Launch<'a>> {
+    manifest.issue_credentials()?;
+    let mut launch = Launch { host, manifest, children: Vec::new() };
+    launch.spawn_all(members, roster).and(roster.save(manifest))?;
+    launch.until_listening().await.map(|()| launch)
+}
+
 /// The processes that this command starts.
-struct Launch<'a> {
+pub(super) struct Launch<'a> {
     host: &'a Host,
     manifest: &'a Manifest,
     children: Vec<(Member, Child)>,
@@ -185,11 +202,31 @@ impl Launch<'_> {
         self.check_alive()
     }
 
-    async fn until_joined(&mut self, members: &[Member]) -> Result<()> {
+    pub(super) async fn until_joined(&mut self, members: &[Member]) -> Result<()> {
         let client = Client::reaching(self.host, Target::Directory(self.manifest.root().into()))?;
+        self.until_none_is_missing(&client, |status| not_joined(members, status)).await
+    }
+
+    /// For a node that has been stopped so briefly that status may still show it as it was `before`.
+    pub(super) async fn until_back(&mut self, cell: &Client, before: &NodeReport) -> Result<()> {
+        let is_back = |node: &NodeReport| {
+            node.name == before.name && node.incarnation != before.incarnation && node.state == NodeState::Up
+        };
+        let missing = |status: &Status| match status.nodes.iter().any(is_back) {
+            true => Vec::new(),
+            false => vec![before.name.clone()],
+        };
+        self.until_none_is_missing(cell, missing).await
+    }
+
+    async fn until_none_is_missing(
+        &mut self,
+        client: &Client,
+        missing: impl Fn(&Status) -> Vec<String>,
+    ) -> Result<()> {
         let deadline = self.host.now() + PATIENCE;
         loop {
-            let complaint = match client.status().await.map(|status| not_joined(members, &status)) {
+            let complaint = match client.status().await.map(|status| missing(&status)) {
                 Ok(missing) if missing.is_empty() => return Ok(()),
                 Ok(missing) => anyhow!("{} did not join the cluster", some_of(&missing)),
                 Err(error) => error,

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
 use weir_core::Role;
-use weir_core::size::Size;
+use weir_core::size::{Size, usual_spindles};
 use weir_host::Host;
 use weir_node::Config;
 use weir_observe::Dashboard;
@@ -13,8 +13,6 @@ use weir_observe::Dashboard;
 use super::{Identity, Membership};
 use crate::files;
 use crate::terminal::Output;
-
-const BYTES_PER_SPINDLE: u64 = 4_000_000_000_000;
 
 #[derive(clap::Args)]
 #[group(id = "role", args = ["dir"])]
@@ -54,7 +52,6 @@ impl Node {
         self.identity.check_exposure(&host, Role::Node, &[])?;
         super::begin("node", &self.identity, output)?;
         let probe = self.identity.observed(&host, "node", Dashboard::None)?;
-        let usual_spindles = (self.capacity.0 / BYTES_PER_SPINDLE).max(1) as u32;
         let config = Config {
             advertise: self.identity.advertised()?,
             name: self.identity.name,
@@ -63,7 +60,7 @@ impl Node {
             controllers: self.controllers,
             capacity_bytes: self.capacity.0,
             flash_bytes: self.flash.0,
-            spindles: self.spindles.unwrap_or(usual_spindles),
+            spindles: self.spindles.unwrap_or(usual_spindles(self.capacity.0)),
             flash_iops: self.flash_iops,
             flash_bandwidth: self.flash_bandwidth.0,
             throttle: self.throttle,

@@ -2,6 +2,7 @@
 
 mod bench;
 mod cells;
+mod changes;
 mod clients;
 mod commands;
 mod faults;
@@ -11,7 +12,9 @@ mod launcher;
 mod malformed_nbd;
 mod metadata;
 mod monitoring;
+mod plan;
 mod security;
 mod support;
 mod tiering;
+mod versions;
 mod volumes;

@@ -39,6 +39,8 @@ pub enum LinkError {
     /// One end does not accept the other's credentials.
     #[error("{0}")]
     Untrusted(Rc<str>),
+    #[error("{}", FrameError::Version(*.0))]
+    Incompatible(u8),
     #[error("the peer is not reading what it is sent")]
     Congested,
 }
@@ -49,6 +51,7 @@ impl From<FrameError> for LinkError {
             FrameError::Io(error) if error.kind() == io::ErrorKind::PermissionDenied => {
                 LinkError::Untrusted(error.to_string().into())
             }
+            FrameError::Version(version) => LinkError::Incompatible(version),
             _ => LinkError::Broken(error.to_string().into()),
         }
     }

@@ -1,0 +1,68 @@
+//! A running cell's nodes and extents, put through the same ledger that its controller decides with.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result};
+use weir_core::{NodeId, Policy, Scheme};
+use weir_placement::{Ledger, NodeSpec, Nodes, Standing};
+use weir_wire::status::{NodeReport, NodeState};
+
+use super::Node;
+use crate::client::Client;
+use crate::commands::extents;
+
+/// Each extent's nodes, by position, and the size of its pieces.
+pub struct Contents(Vec<(Nodes, u64)>);
+
+pub(super) async fn read(client: &Client, cell: Option<usize>) -> Result<(Vec<Node>, Contents)> {
+    let cells = client.cells().await?;
+    let chosen = cell.or((cells.len() == 1).then_some(0)).and_then(|cell| cells.get(cell));
+    let cell = chosen.with_context(|| format!("which cell? Give --cell, from 0 to {}", cells.len() - 1))?;
+    // In this order, so that the nodes include any that has joined meanwhile.
+    let (extents, reports) = (extents::list(cell).await?, cell.status().await?.nodes);
+
+    let positions: BTreeMap<&String, NodeId> =
+        reports.iter().map(|node| &node.name).zip((0..).map(NodeId)).collect();
+    let homes = |names: &[String]| names.iter().filter_map(|name| positions.get(name).copied()).collect();
+    let contents =
+        Contents(extents.iter().map(|extent| (homes(&extent.nodes), extent.piece_bytes)).collect());
+    Ok((reports.iter().map(describe).collect(), contents))
+}
+
+fn describe(node: &NodeReport) -> Node {
+    let is_gone = node.draining || node.state == NodeState::Lost;
+    let spec = NodeSpec {
+        capacity_bytes: node.capacity_bytes,
+        domain: node.domain.clone(),
+        spindles: node.spindles,
+        standing: if is_gone { Standing::Gone } else { Standing::Accepting },
+    };
+    Node { name: node.name.clone(), spec }
+}
+
+impl Contents {
+    /// What `nodes` would have free, before any rebalancing, once `retired` are drained. Also why they cannot be.
+    pub(super) fn on(&self, nodes: &[Node], retired: &[usize]) -> (BTreeMap<String, u64>, Option<String>) {
+        let mut ledger = Ledger::new(0);
+        for (id, Node { spec, .. }) in (0..).map(NodeId).zip(nodes) {
+            ledger.set_node(
+                id,
+                NodeSpec { capacity_bytes: weir_node::usable_bytes(spec.capacity_bytes), ..spec.clone() },
+            );
+        }
+        self.0.iter().for_each(|(homes, piece_bytes)| ledger.add(homes.iter().copied(), *piece_bytes));
+        ledger.set_largest_piece(ledger.reserves().largest_extent_bytes());
+
+        let mut refusal = None;
+        for &index in retired {
+            let id = NodeId(index as u32);
+            let refused = ledger.can_drain(id).err();
+            refusal =
+                refusal.or(refused.map(|why| format!("{} could not be drained: {why}", nodes[index].name)));
+            ledger.set_standing(id, Standing::Gone);
+        }
+        ledger.rebuild_everything();
+        let free = |copies: u8| (copies.to_string(), ledger.breakdown(Scheme::Copies(copies)).usable_bytes);
+        (Policy::COPIES.map(free).into(), refusal)
+    }
+}

@@ -1,0 +1,141 @@
+//! `weir plan`: what nodes can hold, as given on the command line or as a cluster has them, and what would change that.
+
+mod live;
+mod render;
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, bail, ensure};
+use serde::Serialize;
+use weir_core::size::{Size, usual_spindles};
+use weir_placement::{NodeSpec, Plan, RepairModel, Standing};
+
+use crate::client::Client;
+use crate::terminal::Output;
+
+const MAX_NODES: usize = 10_000;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Each node's slow tier, like 48TB, or 10x4TB for ten alike. 4TB@r1 puts it in failure domain r1 [default:
+    /// the cluster's nodes]
+    #[arg(value_name = "[COUNTx]SIZE[@DOMAIN]", value_parser = Group::parse)]
+    nodes: Vec<Group>,
+    /// Also show the plan with these nodes added
+    #[arg(long, value_name = "[COUNTx]SIZE[@DOMAIN]", value_parser = Group::parse, value_delimiter = ',')]
+    add: Vec<Group>,
+    /// Also show the plan without this node, or without one of this size
+    #[arg(long, value_name = "NAME|SIZE", value_delimiter = ',')]
+    retire: Vec<String>,
+    /// Which cell to plan for, in a cluster that has several
+    #[arg(long, conflicts_with = "nodes")]
+    cell: Option<usize>,
+}
+
+#[derive(Clone)]
+struct Group {
+    count: u16,
+    size: Size,
+    domain: Option<String>,
+}
+
+/// A node that is gone keeps its position, so that positions can stand for nodes before and after a change.
+#[derive(Clone)]
+struct Node {
+    name: String,
+    spec: NodeSpec,
+}
+
+#[derive(Serialize)]
+struct Report {
+    #[serde(flatten)]
+    now: Outlook,
+    /// With `--add` and `--retire`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    after: Option<Outlook>,
+}
+
+#[derive(Serialize)]
+struct Outlook {
+    #[serde(flatten)]
+    plan: Plan,
+    /// Of a live cluster, by number of copies: the new data that it would take beside what it holds.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    free_bytes: Option<BTreeMap<String, u64>>,
+    /// Why a live cluster could not do without the retired nodes.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    refused_because: Option<String>,
+}
+
+impl Args {
+    pub async fn run(self, client: impl FnOnce() -> Result<Client>, output: Output) -> Result<()> {
+        let (nodes, contents) = if self.nodes.is_empty() {
+            let client = client().context("give node sizes, or a cluster")?;
+            let (nodes, contents) = live::read(&client, self.cell).await?;
+            (nodes, Some(contents))
+        } else {
+            (with_added(Vec::new(), &self.nodes, "n")?, None)
+        };
+        let outlook = |nodes: &[Node], retired: &[usize]| {
+            let mut specs: Vec<NodeSpec> = nodes.iter().map(|node| node.spec.clone()).collect();
+            retired.iter().for_each(|&index| specs[index].standing = Standing::Gone);
+            let (free_bytes, refused_because) = contents.as_ref().map(|held| held.on(nodes, retired)).unzip();
+            Outlook {
+                plan: Plan::new(&specs, &RepairModel::default()),
+                free_bytes,
+                refused_because: refused_because.flatten(),
+            }
+        };
+        let mut report = Report { now: outlook(&nodes, &[]), after: None };
+        if !self.add.is_empty() || !self.retire.is_empty() {
+            let retired = choose(&nodes, &self.retire)?;
+            report.after = Some(outlook(&with_added(nodes, &self.add, "new")?, &retired));
+        }
+        output.show(&report, || render::render(&report))
+    }
+}
+
+impl Group {
+    fn parse(text: &str) -> Result<Self> {
+        let (sizes, domain) =
+            text.split_once('@').map_or((text, None), |(sizes, domain)| (sizes, Some(domain.into())));
+        let (count, size) = sizes.split_once('x').unwrap_or(("1", sizes));
+        let count = count.parse().ok().with_context(|| format!("'{count}' is not a number of nodes"))?;
+        Ok(Self { count, size: size.parse()?, domain })
+    }
+}
+
+fn with_added(mut nodes: Vec<Node>, groups: &[Group], prefix: &str) -> Result<Vec<Node>> {
+    let each = groups.iter().flat_map(|group| std::iter::repeat_n(group, group.count.into()));
+    nodes.extend(each.take(MAX_NODES + 1).enumerate().map(|(index, group)| {
+        let name = format!("{prefix}{index}");
+        let spec = NodeSpec {
+            capacity_bytes: group.size.0,
+            // No label that somebody gives has a space in front.
+            domain: group.domain.clone().unwrap_or_else(|| format!(" {name}")),
+            spindles: usual_spindles(group.size.0),
+            standing: Standing::Accepting,
+        };
+        Node { name, spec }
+    }));
+    ensure!((1..=MAX_NODES).contains(&nodes.len()), "a plan is for 1 to {MAX_NODES} nodes");
+    Ok(nodes)
+}
+
+/// The positions of distinct members, each by its name or else by its size.
+fn choose(nodes: &[Node], wanted: &[String]) -> Result<Vec<usize>> {
+    let mut chosen = Vec::new();
+    // Names first, or a size might take a node that is named later.
+    let (sizes, names): (Vec<_>, Vec<_>) = wanted.iter().partition(|text| text.parse::<Size>().is_ok());
+    for text in names.into_iter().chain(sizes) {
+        let left = || {
+            (0..nodes.len()).filter(|at| nodes[*at].spec.standing != Standing::Gone && !chosen.contains(at))
+        };
+        let by_size = || left().find(|&at| text.parse() == Ok(Size(nodes[at].spec.capacity_bytes)));
+        match left().find(|&at| nodes[at].name == *text).or_else(by_size) {
+            Some(at) => chosen.push(at),
+            None => bail!("no node that is left has the name or the size '{text}'"),
+        }
+    }
+    Ok(chosen)
+}

@@ -1,0 +1,170 @@
+//! `weir node add` and `weir node replace`: what an operator of real machines does with a screwdriver.
+
+use std::io;
+use std::num::{NonZeroU16, NonZeroU32};
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use serde_json::json;
+use weir_core::size::{MIB, Size};
+use weir_host::Host;
+use weir_wire::admin::DrainNode;
+
+use super::manifest::Manifest;
+use super::member::{Member, Role};
+use super::roster::Roster;
+use super::spec::{Bytes, NodeGroup};
+use super::{down, up};
+use crate::client::{Client, Target};
+use crate::commands::node::until_empty;
+use crate::signals;
+use crate::terminal::phrase::some_of;
+use crate::terminal::{Consent, Output};
+
+const FLASH_ONE_IN: u64 = 20;
+const LEAST_USUAL_FLASH_BYTES: u64 = 4 * MIB;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Add nodes to a local cluster. Elsewhere, just start them
+    Add(Add),
+    /// Give a local cluster's node new, empty disks, with no dip in redundancy
+    Replace(Replace),
+}
+
+#[derive(clap::Args)]
+pub struct Add {
+    /// The slow tier
+    #[arg(long, value_name = "SIZE")]
+    capacity: Size,
+    /// [default: 5% of the slow tier]
+    #[arg(long, value_name = "SIZE")]
+    flash: Option<Size>,
+    /// [default: one for each 4TB]
+    #[arg(long)]
+    spindles: Option<NonZeroU32>,
+    /// How many alike
+    #[arg(long, default_value = "1")]
+    count: NonZeroU16,
+    /// The machine that they count as being on
+    #[arg(long)]
+    machine: Option<String>,
+    /// The rack that they count as being in
+    #[arg(long)]
+    rack: Option<String>,
+}
+
+#[derive(clap::Args)]
+pub struct Replace {
+    name: String,
+    /// The new slow tier [default: as before]
+    #[arg(long, value_name = "SIZE")]
+    capacity: Option<Size>,
+    /// [default: as before]
+    #[arg(long, value_name = "SIZE")]
+    flash: Option<Size>,
+    /// [default: as before]
+    #[arg(long)]
+    spindles: Option<NonZeroU32>,
+    #[command(flatten)]
+    consent: Consent,
+}
+
+impl Command {
+    pub async fn run(self, host: &Host, root: &Path, output: Output) -> Result<()> {
+        let client = Client::reaching(host, Target::Directory(root.into()))?;
+        match self {
+            Self::Add(add) => add.run(&client, root, output).await,
+            Self::Replace(replace) => replace.run(&client, root, output).await,
+        }
+    }
+}
+
+impl Add {
+    async fn run(self, client: &Client, root: &Path, output: Output) -> Result<()> {
+        let usual_flash_bytes = (self.capacity.0 / FLASH_ONE_IN).max(LEAST_USUAL_FLASH_BYTES);
+        let group = NodeGroup {
+            count: self.count.get(),
+            capacity: Bytes(self.capacity.0),
+            flash: Bytes(self.flash.map_or(usual_flash_bytes, |flash| flash.0)),
+            spindles: self.spindles,
+            flash_iops: None,
+            flash_bandwidth: None,
+            machine: self.machine,
+            rack: self.rack,
+        };
+        check_disks(&group)?;
+        let before = client.status().await?;
+
+        let mut roster = Roster::lock(root)?;
+        let old = Manifest::load(root)?;
+        let first = old.spec.count(Role::Node);
+        let manifest = old.with_nodes(|nodes| nodes.push(group))?;
+        let added: Vec<Member> = manifest.spec.members_of(Role::Node).skip(first).collect();
+        let _not_to_be_cut_short = signals::stop_request()?;
+        up::start(client.host(), &manifest, &mut roster, &added).await?.until_joined(&added).await?;
+
+        let (names, after) =
+            (added.iter().map(Member::to_string).collect::<Vec<_>>(), client.status().await?);
+        output.show(&json!({ "added": names, "free_bytes": after.free_bytes }), || {
+            let change = |(copies, &now): (&String, &u64)| {
+                let earlier = before.free_bytes.get(copies).copied().unwrap_or(0);
+                format!("\nFree with {copies} copies: {}, from {}.", Size(now), Size(earlier))
+            };
+            format!("Added {}.{}", some_of(&names), after.free_bytes.iter().map(change).collect::<String>())
+        })
+    }
+}
+
+impl Replace {
+    /// Every step can be repeated, so the command can be run again wherever it was interrupted.
+    async fn run(self, client: &Client, root: &Path, output: Output) -> Result<()> {
+        let (host, name) = (client.host(), &self.name);
+        let manifest = Manifest::load(root)?;
+        let found = manifest
+            .spec
+            .members_of(Role::Node)
+            .zip(manifest.spec.nodes())
+            .find(|(member, _)| member.to_string() == *name);
+        let (member, old) = found.with_context(|| format!("there is no node '{name}'"))?;
+        let new = NodeGroup {
+            count: 1,
+            capacity: self.capacity.map_or(old.capacity, |size| Bytes(size.0)),
+            flash: self.flash.map_or(old.flash, |size| Bytes(size.0)),
+            spindles: self.spindles.or(old.spindles),
+            ..old.clone()
+        };
+        check_disks(&new)?;
+        self.consent.obtain(&format!("move everything off {name}, and then erase its directories"))?;
+        let cell = client.cell_of_node(name).await?;
+        cell.order(&DrainNode { name: name.clone() }).await?;
+        until_empty(cell, name).await?;
+
+        let mut roster = Roster::lock(root)?;
+        // The lock may have taken a while, and somebody may have taken the node back into service.
+        let drained = until_empty(cell, name).await?;
+        let _not_to_be_cut_short = signals::stop_request()?;
+        down::stop(host, &roster, &[member]).await?;
+        erase(&manifest.directory(member).expect("a node has a directory"))?;
+        let capacity = Size(new.capacity.0);
+        let manifest = Manifest::load(root)?.with_nodes(|nodes| nodes[member.index] = new)?;
+        up::start(host, &manifest, &mut roster, &[member]).await?.until_back(cell, &drained).await?;
+
+        output.show(&json!({ "name": name, "capacity_bytes": capacity.0 }), || {
+            format!("{name} is back in service, with {capacity} of empty disk.")
+        })
+    }
+}
+
+/// Before anything is changed, so that the cluster is not left with a node that cannot start.
+fn check_disks(node: &NodeGroup) -> Result<()> {
+    let spindles = node.spindles.map_or(weir_core::size::usual_spindles(node.capacity.0), NonZeroU32::get);
+    Ok(weir_node::check_disks(node.capacity.0, node.flash.0, spindles)?)
+}
+
+fn erase(directory: &Path) -> Result<()> {
+    match std::fs::remove_dir_all(directory) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        erased => erased.with_context(|| format!("cannot erase {}", directory.display())),
+    }
+}

@@ -1,0 +1,171 @@
+//! `weir restart`: each process in turn, and the next only once the cluster is whole again.
+//!
+//! The new processes run the binary that runs this command, so it is also how a local cluster is upgraded.
+
+use std::path::Path;
+use std::pin::pin;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use futures::future::{Either, select};
+use serde_json::json;
+use weir_core::size::Size;
+use weir_host::Host;
+use weir_wire::admin::{GetStatus, MaintainNode, ResumeNode};
+use weir_wire::status::NodeState;
+
+use super::manifest::Manifest;
+use super::member::{Member, Role};
+use super::process::Life;
+use super::roster::Roster;
+use super::{down, up};
+use crate::client::{Client, Target};
+use crate::signals;
+use crate::store::Location;
+use crate::terminal::phrase::some_of;
+use crate::terminal::{Output, Progress};
+
+/// If this command is killed while a node is down, the node is rebuilt after this long.
+const MAINTENANCE: Duration = Duration::from_secs(300);
+const POLL: Duration = Duration::from_millis(50);
+
+#[derive(clap::Args)]
+pub struct Restart {
+    /// Restart only these, like n0 or g1 [default: all that are running]
+    #[arg(value_name = "NAME")]
+    names: Vec<String>,
+    /// How long to wait for the cluster to be whole, before each step
+    #[arg(long, default_value = "10m", value_name = "DURATION", value_parser = humantime::parse_duration)]
+    give_up_after: Duration,
+}
+
+struct Round<'a> {
+    client: &'a Client,
+    manifest: &'a Manifest,
+    /// Those that were running at the start.
+    running: Vec<Member>,
+    patience: Duration,
+}
+
+impl Restart {
+    pub async fn run(self, host: &Host, root: &Path, output: Output) -> Result<()> {
+        let (manifest, client) =
+            (Manifest::load(root)?, Client::reaching(host, Target::Directory(root.into()))?);
+        let roster = Roster::lock(root)?;
+        let running = manifest.spec.members().filter(|&member| roster.life(member) == Life::Alive).collect();
+        drop(roster);
+        let round = Round { client: &client, manifest: &manifest, running, patience: self.give_up_after };
+        let order = round.order(&self.names).await?;
+        let names: Vec<String> = order.iter().map(Member::to_string).collect();
+
+        // Ctrl-C takes effect between steps, so it leaves no process down.
+        let mut interrupted = pin!(signals::stop_request()?);
+        let progress = Progress::of_steps("Restarting".into());
+        for (done, &member) in order.iter().enumerate() {
+            progress.set(done as u64, order.len() as u64);
+            let step = async {
+                match select(&mut interrupted, pin!(round.until_whole())).await {
+                    Either::Left(_) => bail!("interrupted"),
+                    Either::Right((whole, _)) => whole?,
+                }
+                round.restart(member).await
+            };
+            step.await
+                .map_err(|why| anyhow!("{why:#}. To go on: weir restart {}", names[done..].join(" ")))?;
+        }
+        if let Either::Right((whole, _)) = select(interrupted, pin!(round.until_whole())).await {
+            whole?;
+        }
+        drop(progress);
+        output.show(&json!({ "restarted": names }), || format!("Restarted {}.", some_of(&names)))
+    }
+}
+
+impl Round<'_> {
+    /// By role, and each cell's active controller after those that stand by, so that it fails over only once.
+    async fn order(&self, names: &[String]) -> Result<Vec<Member>> {
+        let mut active = Vec::new();
+        for status in self.client.ask_each(&GetStatus).await? {
+            active.push(status?.active_controller);
+        }
+        if let Some(name) =
+            names.iter().find(|&name| self.running.iter().all(|member| member.to_string() != *name))
+        {
+            bail!("no process '{name}' is running");
+        }
+        if let Some(dead) =
+            self.manifest.spec.members_of(Role::Etcd).find(|member| !self.running.contains(member))
+        {
+            bail!("{dead} is not running, so etcd could not spare another member: start it with `weir up`");
+        }
+        let mut order = self.running.clone();
+        order.retain(|member| names.is_empty() || names.contains(&member.to_string()));
+        order.sort_by_key(|member| (member.role, active.contains(&member.to_string())));
+        Ok(order)
+    }
+
+    async fn restart(&self, member: Member) -> Result<()> {
+        let (host, name) = (self.client.host(), member.to_string());
+        let node = self.client.status().await?.nodes.into_iter().find(|node| node.name == name);
+        // The operator's own maintenance or drain stands in for ours, and must not be ended by it.
+        let is_excused =
+            node.as_ref().is_some_and(|node| node.maintenance_seconds.is_none() && !node.draining);
+        if is_excused {
+            let call = MaintainNode { name: name.clone(), period: MAINTENANCE };
+            self.client.cell_of_node(&name).await?.order(&call).await?;
+        }
+
+        let mut roster = Roster::lock(self.manifest.root())?;
+        // Nodes may have been added or replaced since the last step.
+        let manifest = Manifest::load(self.manifest.root())?;
+        ensure!(roster.life(member) == Life::Alive, "{name} has stopped meanwhile");
+        down::stop(host, &roster, &[member]).await?;
+        let mut launch = up::start(host, &manifest, &mut roster, &[member]).await?;
+        drop(roster);
+
+        if let Some(before) = node {
+            let cell = self.client.cell_of_node(&name).await?;
+            launch.until_back(cell, &before).await?;
+            if is_excused {
+                cell.order(&ResumeNode { name }).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn until_whole(&self) -> Result<()> {
+        let host = self.client.host();
+        let deadline = host.now() + self.patience;
+        loop {
+            match self.check_whole().await {
+                Err(_) if host.now() < deadline => host.sleep(POLL).await,
+                verdict => return verdict.context("the cluster is not whole"),
+            }
+        }
+    }
+
+    async fn check_whole(&self) -> Result<()> {
+        for &member in self.running.iter().filter(|member| member.role == Role::Etcd) {
+            // A member answers a linearizable read only once it has caught up with a leader.
+            let members = vec![self.manifest.addresses(member).listen.to_string()];
+            let store =
+                Location::Etcd { members, prefix: "weir/probe".into() }.open(self.client.host()).await?;
+            store.get("any").await.with_context(|| member.to_string())?;
+        }
+        let status = self.client.status().await?;
+        ensure!(status.degraded_bytes == 0, "{} lacks its full redundancy", Size(status.degraded_bytes));
+        for member in &self.running {
+            let name = member.to_string();
+            let is_ailing = match member.role {
+                // One that has been forgotten is not listed, and nothing depends on it.
+                Role::Node => {
+                    status.nodes.iter().any(|node| node.name == name && node.state != NodeState::Up)
+                }
+                Role::Gateway => !status.gateways.contains(&name),
+                Role::Etcd | Role::Controller | Role::Directory => false,
+            };
+            ensure!(!is_ailing, "{name} is not up");
+        }
+        Ok(())
+    }
+}

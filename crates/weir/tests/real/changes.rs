@@ -1,0 +1,178 @@
+//! A fleet that changes under load: nodes come, get new disks and go away for a while, and everything restarts.
+
+use std::fs;
+use std::process::Stdio;
+use std::time::Duration;
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use weir_core::size::MIB;
+
+use crate::support::{Cluster, Load, eventually, items, node, refuse, spec};
+
+fn free_bytes(status: &Value) -> u64 {
+    status["free_bytes"]["3"].as_u64().unwrap()
+}
+
+/// Runs `work`, and looks at status all the while.
+fn never_degraded(cluster: &Cluster, work: impl FnOnce() + Send) {
+    std::thread::scope(|scope| {
+        let worker = scope.spawn(work);
+        while !worker.is_finished() {
+            assert_eq!(cluster.json("status")["degraded_bytes"], 0);
+        }
+    });
+}
+
+#[test]
+fn new_nodes_add_free_space_at_once_and_more_once_stranded_space_is_rebalanced() {
+    let cluster = Cluster::start(&spec("", &[128; 4]));
+    cluster.store("resting", 80, "--stripe none");
+    let load = Load::start(&cluster, "--stripe none", "");
+    let before = cluster.json("status");
+    assert_eq!(before["rebalance"]["moved_bytes"], 0);
+    assert!(refuse(&mut cluster.command("node add --capacity 1GiB --flash 1KiB")).contains("flash"));
+
+    never_degraded(&cluster, || {
+        let added = cluster.json("node add --count 2 --capacity 512MiB");
+        assert_eq!(added["added"], serde_json::json!(["n4", "n5"]));
+        assert!(free_bytes(&added) > free_bytes(&before) + 32 * MIB, "{added}");
+        cluster.await_status("rebalancing is over", |status| {
+            status["rebalance"]["moved_bytes"] != 0 && status["rebalance"]["gain_bytes"] == 0
+        });
+    });
+    load.finish();
+
+    // Without any move, the new nodes could take only half as much as the old have free: at most 128 MiB.
+    cluster.run("volume delete load-0 load-1 load-2 load-3 --yes");
+    cluster.await_status("the stranded space is free", |status| free_bytes(status) > 140 * MIB);
+    cluster.store("more", 140, "--stripe none");
+    cluster.kill(&["n0", "n4"]);
+    cluster.verify("g0", "resting");
+}
+
+#[test]
+fn a_disk_is_replaced_by_a_larger_one_with_nothing_degraded_though_the_command_is_interrupted() {
+    let cluster = Cluster::start(&spec("", &[128; 5]));
+    cluster.store("resting", 32, "--copies 2");
+    let load = Load::start(&cluster, "--copies 2", "");
+    assert!(refuse(&mut cluster.command("node replace n1 --capacity 256MiB")).contains("--yes"));
+    assert_eq!(node(&cluster.json("status"), "n1")["draining"], false);
+
+    never_degraded(&cluster, || {
+        let replace = "node replace n1 --capacity 256MiB --yes";
+        // While the cluster's lock is held, the command cannot get past the drain.
+        let lock = fs::File::create(cluster.path("cluster/run/lock")).unwrap();
+        lock.lock().unwrap();
+        let mut first_try = cluster.command(replace).spawn().unwrap();
+        cluster.await_status("the drain has begun", |status| node(status, "n1")["draining"] == true);
+        first_try.kill().unwrap();
+        first_try.wait().unwrap();
+        lock.unlock().unwrap();
+        cluster.await_status("the drain goes on", |status| node(status, "n1")["used_bytes"] == 0);
+        cluster.run(replace);
+        cluster.await_status("n1 takes data again", |status| node(status, "n1")["used_bytes"] != 0);
+    });
+    load.finish();
+
+    cluster.run("down");
+    cluster.revive();
+    cluster.await_redundancy(&[]);
+    assert_eq!(node(&cluster.json("status"), "n1")["capacity_bytes"], 256 * MIB);
+    cluster.kill(&["n0"]);
+    cluster.verify("g0", "resting");
+}
+
+#[test]
+fn a_node_in_maintenance_is_not_rebuilt_until_its_time_is_up() {
+    let cluster = Cluster::start(&spec("rebuild_after = \"3s\"", &[128; 5]));
+    cluster.store("resting", 24, "");
+    cluster.store("exposed", 16, "--copies 2");
+    let load = Load::start(&cluster, "", "");
+    let extents_on_n0 = |volume: &str| {
+        let prefix = format!("{}.", cluster.json(&format!("volume show {volume}"))["id"].as_str().unwrap());
+        let is_there = |extent: &&Value| {
+            extent["id"].as_str().unwrap().starts_with(&prefix)
+                && items(&extent["nodes"]).contains(&"n0".into())
+        };
+        items(&cluster.json("extents")).iter().filter(is_there).count()
+    };
+
+    cluster.run("node maintain n0 --for 1h");
+    assert!(cluster.run("status").contains("n0 is in maintenance"));
+    assert!(refuse(&mut cluster.command("node maintain n0 --for 25h")).contains("24 hours"));
+    cluster.kill(&["n0"]);
+    // That happens after `rebuild_after`, when the node would have been lost.
+    eventually("what has no redundancy left is rebuilt", || extents_on_n0("exposed") == 0);
+    assert_eq!(node(&cluster.json("status"), "n0")["state"], "suspect");
+    assert!(extents_on_n0("resting") > 0);
+
+    cluster.revive();
+    cluster.await_redundancy(&[]);
+    cluster.run("node resume n0");
+    assert!(
+        node(&cluster.json("status"), "n0")["maintenance_seconds"].is_null() && extents_on_n0("resting") > 0
+    );
+
+    cluster.run("node maintain n0 --for 5s");
+    cluster.kill(&["n0"]);
+    cluster.await_redundancy(&["n0"]);
+    load.finish();
+    cluster.verify("g0", "exposed");
+}
+
+#[test]
+fn every_process_restarts_in_turn_with_no_error_at_the_clients() {
+    let cluster =
+        Cluster::start(&spec("metadata = \"etcd\"\ngateways = 2\nencode_after = \"2s\"", &[128; 6]));
+    cluster.store("resting", 16, "--copies 2");
+    let load = Load::start(&cluster, "--copies 2", "");
+    let names: Vec<_> = "e0 e1 e2 c0 c1 c2 n0 n1 n2 n3 n4 n5 g0 g1".split(' ').collect();
+    let pids: Vec<Pid> = names.iter().map(|name| cluster.pid(name)).collect();
+
+    std::thread::scope(|scope| {
+        let restart = scope.spawn(|| cluster.run("restart"));
+        while !restart.is_finished() {
+            let status = cluster.json("status");
+            assert!(items(&status["nodes"]).iter().all(|node| node["state"] != "lost"), "{status}");
+        }
+    });
+    assert!(names.iter().zip(pids).all(|(name, old)| cluster.pid(name) != old && cluster.is_alive(name)));
+    assert!(items(&cluster.json("status")["nodes"]).iter().all(|node| node["maintenance_seconds"].is_null()));
+    load.await_progress();
+    load.finish();
+    cluster.verify("g1", "resting");
+}
+
+#[test]
+fn a_restart_waits_for_redundancy_and_when_interrupted_leaves_nothing_down() {
+    let cluster = Cluster::start(&spec("rebuild_after = \"1h\"", &[64; 8]));
+    cluster.store("resting", 16, "--copies 2");
+    let untouched = cluster.pid("c0");
+    cluster.kill(&["n0"]);
+    cluster.await_status("n0 is missed", |status| status["degraded_bytes"] != 0);
+    assert!(refuse(&mut cluster.command("restart --give-up-after 1s")).contains("lacks its full redundancy"));
+    assert_eq!(cluster.pid("c0"), untouched);
+
+    cluster.revive();
+    cluster.await_redundancy(&[]);
+    let first = cluster.pid("n0");
+    let restart =
+        cluster.command("restart n0 n1 n2 n3 n4 n5 n6 n7 g0").stderr(Stdio::piped()).spawn().unwrap();
+    // The command cannot run ahead while we look.
+    let command = Pid::from_child(&restart);
+    eventually("n0's turn has come", || {
+        kill_process(command, Signal::CONT).unwrap();
+        std::thread::sleep(Duration::from_millis(5));
+        kill_process(command, Signal::STOP).unwrap();
+        cluster.pid("n0") != first || !cluster.is_alive("n0")
+    });
+    [Signal::INT, Signal::CONT].into_iter().for_each(|signal| kill_process(command, signal).unwrap());
+    let complaint = String::from_utf8(restart.wait_with_output().unwrap().stderr).unwrap();
+    assert!(
+        complaint.contains("interrupted. To go on: weir restart n") && complaint.ends_with("g0\n"),
+        "{complaint}"
+    );
+    assert!(cluster.pid("n0") != first);
+    cluster.await_redundancy(&[]);
+}

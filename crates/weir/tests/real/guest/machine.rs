@@ -1,0 +1,88 @@
+//! A running QEMU: its console, and its monitor.
+
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader, Write};
+use std::os::unix::net::UnixStream;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Stdio};
+
+use serde_json::{Value, json};
+
+use crate::support::{Cluster, PATIENCE, eventually};
+
+/// Its guest runs the task `stream`. It is killed when dropped.
+pub struct Machine {
+    qemu: Child,
+    console: PathBuf,
+    monitor: BufReader<UnixStream>,
+}
+
+impl Machine {
+    /// With `disk` through `gateway`, in files of `file_kib`.
+    pub fn start(cluster: &Cluster, gateway: &str, initramfs: &Path, file_kib: u32, flags: &[&str]) -> Self {
+        let [console, socket] = ["console", "qmp"].map(|kind| cluster.path(&format!("{gateway}.{kind}")));
+        let drive = format!("{},cache=none,werror=enospc", cluster.uri(gateway, "disk"));
+        let qemu = super::qemu(initramfs, &drive, &format!("stream file_kib={file_kib}"))
+            .args(["-qmp", &format!("unix:{},server=on,wait=off", socket.display())])
+            .args(flags)
+            .stdin(Stdio::piped())
+            .stdout(File::create(&console).unwrap())
+            .spawn()
+            .unwrap();
+        let mut stream = None;
+        eventually("QEMU listens", || {
+            stream = UnixStream::connect(&socket).ok();
+            stream.is_some()
+        });
+        let mut machine = Self { qemu, console, monitor: BufReader::new(stream.unwrap()) };
+        machine.monitor.get_ref().set_read_timeout(Some(PATIENCE)).unwrap();
+        machine.execute("qmp_capabilities", json!({}));
+        machine
+    }
+
+    #[track_caller]
+    pub fn execute(&mut self, command: &str, arguments: Value) -> Value {
+        writeln!(self.monitor.get_mut(), "{}", json!({ "execute": command, "arguments": arguments }))
+            .unwrap();
+        let messages =
+            (&mut self.monitor).lines().map(|line| serde_json::from_str::<Value>(&line.unwrap()).unwrap());
+        let mut replies =
+            messages.inspect(|message| assert!(message.get("error").is_none(), "{command}: {message}"));
+        replies.find_map(|mut message| message.get_mut("return").map(Value::take)).expect("QEMU answers")
+    }
+
+    pub fn state(&mut self) -> Value {
+        self.execute("query-status", json!({}))["status"].take()
+    }
+
+    fn console(&self) -> String {
+        let console = String::from_utf8_lossy(&fs::read(&self.console).unwrap()).into_owned();
+        assert!(!console.contains("I/O error") && !console.contains("Kernel panic"), "{console}");
+        console
+    }
+
+    /// While it ran here.
+    pub fn files_written(&self) -> usize {
+        self.console().matches("wrote a file").count()
+    }
+
+    /// Has the guest stop writing, and read from its disk all that it wrote, wherever it ran then.
+    pub fn finish(mut self) {
+        writeln!(self.qemu.stdin.as_ref().unwrap(), "stop").unwrap();
+        eventually("the guest has ended", || self.qemu.try_wait().unwrap().is_some());
+        assert!(self.console().contains("the guest has finished"), "{}", self.console());
+    }
+}
+
+impl Drop for Machine {
+    fn drop(&mut self) {
+        // It may have ended by itself. Otherwise `timeout` passes the signal on to QEMU.
+        if self.qemu.try_wait().is_ok_and(|ended| ended.is_none()) {
+            let _ = rustix::process::kill_process(
+                rustix::process::Pid::from_child(&self.qemu),
+                rustix::process::Signal::TERM,
+            );
+            let _ = self.qemu.wait();
+        }
+    }
+}
