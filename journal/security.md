@@ -1,0 +1,50 @@
+# Who gets in, and what they can hold
+
+Everything was plaintext and trusted. Reading the gateway showed a second problem: its budget counted a write only once all
+of it had arrived, and a read only until its reply was queued. So each connection could pin 32 MiB with half a write and
+about 72 MiB by not reading, and connections had no bound.
+
+## Decisions
+
+- **TLS is a stream around a stream, and the host says whether there are credentials.** Only the two ends of a call and the
+  NBD handshake ask. A link learns which role to expect from the type of its first call, so no role changed how it connects.
+  Wrapping `connect` and `listen` instead would not do: NBD starts in plaintext, and they do not know the role.
+- **No flush.** rustls buffers, and streams have no flush. A task to flush each connection was the obvious way. Instead a
+  write counts only once its records have left, so the writer that is told to wait is that task.
+- **rustls's buffered interface**, not the unbuffered one, which would save a copy but leaves key updates and partial messages
+  to the caller. The two were not measured against each other. I began on `ring` for its quicker build, found that rustls
+  has deprecated it, and moved to `aws-lc-rs`.
+- **The table of callers is in the list of calls.** A separate `match` would have needed a default, or a test to keep it whole.
+  It cannot tell whose a session or an epoch is, so the controller checks those. It answers as if they had ended, because
+  an honest gateway can hold such numbers after a store is rolled back.
+- **One authority.** etcd trusts every certificate of its authority, which would have given tenants the metadata. A second
+  authority is one more thing to get wrong, so only controllers and operators get the name `metadata.weir`, and etcd is told to
+  insist on it.
+- **A full lobby drops an old handshake, not the new one.** Refusing newcomers lets 4,096 silent sockets lock everyone out.
+- **A stalled client is dropped only while memory is short.** A plain timeout would turn a paused VM into I/O errors.
+  Holding back without dropping would let two tenants fill the gateway for good.
+- **`--insecure-http` is its own flag.** With one flag, a cluster that exports metrics would be one forgotten
+  `--credentials` from serving its volumes to all.
+
+## What TLS costs
+
+One gateway, four unthrottled nodes (2 GiB, 256 MiB of flash) on tmpfs, four 64 MiB volumes of 3 copies, and a new cluster for each
+round, plain and TLS in turn. `weir bench a b c d --threads 2 --warm-up 1s --duration 4s`, with `--depth 32` at 4 KiB and
+`--depth 4 --skew 0` at 1 MiB. Processor time is from `/proc`, and leaves out the client. Twelve cores of a Xeon with VAES,
+**shared with compilers and other clusters** (load average 28 to 62).
+
+| Each of three runs | | A second | For each gateway core | For each core of gateway and nodes |
+|---|---|---|---|---|
+| 4 KiB, 70% reads, thousand op | plain | 53, 78, 55 | 128, 91, 110 | 38.5, 29.2, 35.0 |
+| | TLS | 79, 28, 31 | 83, 65, 85 | 31.6, 22.0, 28.3 |
+| 1 MiB reads, MiB | plain | 564, 882, 922 | 1686, 1277, 1235 | 604, 493, 513 |
+| | TLS | 800, 283, 352 | 904, 575, 795 | 437, 272, 378 |
+| 1 MiB writes, MiB | plain | 274, 148, 130 | 405, 339, 360 | 93, 73, 79 |
+| | TLS | 279, 104, 108 | 283, 237, 235 | 83, 61, 68 |
+
+The rates a second say only how busy the machine was. For each core, TLS was slower in all nine pairs. By the medians it
+costs a gateway 24% at 4 KiB, and 34% to 38% at 1 MiB; with the nodes, 19%, and 14% to 26%. The gateway pays most because it
+decrypts every byte once and encrypts it again for the client or for each copy.
+
+Not measured: what the new accounting costs in plaintext. It adds a third counter to each request, and an alarm to each large
+write or unread reply, and this machine was too noisy to show that.
