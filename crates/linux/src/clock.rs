@@ -4,6 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::io;
 use std::os::fd::OwnedFd;
 use std::task::Waker;
+use std::time::Duration;
 
 use rustix::time::{
     ClockId, DynamicClockId, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec,
@@ -13,6 +14,8 @@ use tokio::io::unix::AsyncFd;
 use weir_host::{AlarmId, Alarms, Instant};
 
 const NANOS_PER_SECOND: u64 = 1_000_000_000;
+/// How late an alarm may be if a loop that has been napping becomes too busy to.
+const BACKSTOP: Duration = Duration::from_millis(1);
 
 /// Leases are counted on this clock because it runs on while the machine is suspended.
 pub fn now() -> Instant {
@@ -27,6 +30,8 @@ pub struct Clock {
     /// Most alarms are timeouts that get cancelled. The timer is left to ring for nothing, which is cheaper
     /// than a system call for each.
     armed_for: Cell<Option<Instant>>,
+    /// While the loop naps, it rings the alarms itself after each nap, and the timer is only a backstop.
+    is_napping: Cell<bool>,
 }
 
 impl Clock {
@@ -35,13 +40,16 @@ impl Clock {
         let timer = rustix::time::timerfd_create(TimerfdClockId::Boottime, flags)?;
         // SAFETY: an `OwnedFd` keeps its one descriptor open until it is dropped.
         let timer = unsafe { AsyncFd::register_with_interest(timer, Interest::READABLE) }?;
-        Ok(Self { timer, alarms: RefCell::default(), armed_for: Cell::new(None) })
+        Ok(Self {
+            timer,
+            alarms: RefCell::default(),
+            armed_for: Cell::new(None),
+            is_napping: Cell::new(false),
+        })
     }
 
     pub fn set(&self, at: Instant, waker: Waker) -> AlarmId {
-        if self.armed_for.get().is_none_or(|armed| at < armed) {
-            self.arm(at);
-        }
+        self.ring_by(self.at_the_latest(at));
         self.alarms.borrow_mut().set(at, waker)
     }
 
@@ -54,14 +62,35 @@ impl Clock {
             // Arming resets the timer's count, so it need not be read.
             rang.clear_ready();
             self.armed_for.set(None);
-            let now = now();
-            let mut alarms = self.alarms.borrow_mut();
-            while let Some(waker) = alarms.pop_due(now) {
-                waker.wake();
-            }
-            if let Some(next) = alarms.earliest() {
-                self.arm(next);
-            }
+            self.ring_due();
+            self.earliest().inspect(|&next| self.ring_by(self.at_the_latest(next)));
+        }
+    }
+
+    /// The thread is about to wait for events, unless this gives it work.
+    pub fn prepare_to_wait(&self, has_napped: bool) {
+        let was_napping = self.is_napping.replace(has_napped);
+        if (was_napping || has_napped) && !self.ring_due() {
+            self.earliest().inspect(|&next| self.ring_by(next));
+        }
+    }
+
+    fn ring_due(&self) -> bool {
+        let (now, mut alarms) = (now(), self.alarms.borrow_mut());
+        std::iter::from_fn(|| alarms.pop_due(now)).map(Waker::wake).count() > 0
+    }
+
+    fn earliest(&self) -> Option<Instant> {
+        self.alarms.borrow().earliest()
+    }
+
+    fn at_the_latest(&self, at: Instant) -> Instant {
+        if self.is_napping.get() { at + BACKSTOP } else { at }
+    }
+
+    fn ring_by(&self, at: Instant) {
+        if self.armed_for.get().is_none_or(|armed| at < armed) {
+            self.arm(at);
         }
     }
 

@@ -2,6 +2,8 @@
 
 mod clock;
 mod disk;
+mod idle;
+mod nap;
 mod socket;
 
 use std::cell::RefCell;
@@ -19,9 +21,14 @@ pub use crate::disk::directory;
 
 /// Runs `main` and the tasks that it spawns on this thread, until `main` returns.
 pub fn run<T>(main: impl AsyncFnOnce(Host) -> T) -> io::Result<T> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .on_thread_park(idle::before_waiting)
+        .build()?;
     tokio::task::LocalSet::new().block_on(&runtime, async {
-        let linux = Rc::new(Linux { clock: Clock::new()?, rng: RefCell::new(SmallRng::from_os_rng()) });
+        let linux =
+            Rc::new(Linux { clock: Rc::new(Clock::new()?), rng: RefCell::new(SmallRng::from_os_rng()) });
+        idle::adopt(&linux.clock);
         let host = Host::new(linux.clone());
         host.spawn(async move { linux.clock.ring_alarms().await });
         Ok(main(host).await)
@@ -29,7 +36,7 @@ pub fn run<T>(main: impl AsyncFnOnce(Host) -> T) -> io::Result<T> {
 }
 
 struct Linux {
-    clock: Clock,
+    clock: Rc<Clock>,
     rng: RefCell<SmallRng>,
 }
 

@@ -111,6 +111,7 @@ impl Stream for Socket {
                         // The socket is empty. Asking again just to hear so would double the system calls.
                         readable.clear_ready_matching(Ready::READABLE);
                     }
+                    crate::idle::note_message();
                     // SAFETY: the kernel has written `received` bytes to the start of the spare capacity.
                     unsafe { into.set_len(into.len() + received) };
                     return Poll::Ready(Ok(received));
