@@ -19,6 +19,7 @@ pub async fn keep_house(gateway: Rc<Gateway>) {
         cells.iter().for_each(|cell| cell.nodes.send_cooled());
         let volumes = gateway.routes.owned();
         volumes.iter().for_each(|volume| volume.tick());
+        shared.host.note_streams(volumes.iter().filter(|volume| volume.unused_for() < TICK).count());
         for cell in &cells {
             let fallen = cell.nodes.take_fallen();
             if !fallen.is_empty() {

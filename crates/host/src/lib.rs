@@ -38,6 +38,10 @@ pub trait Platform: net::Network {
     fn random(&self) -> u64;
     fn spawn_boxed(&self, task: LocalBoxFuture<'static, ()>);
 
+    /// Says how many independent streams of requests the role has been serving. For a crowd, the platform may
+    /// add a fraction of a millisecond to each request to spend less processor time on all.
+    fn note_streams(&self, _streams: usize) {}
+
     /// Whether to do now some optional work that is not due yet, such as a checkpoint. Only the simulator
     /// ever says yes, to reach rare orderings.
     fn nudge(&self) -> bool {

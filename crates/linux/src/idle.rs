@@ -22,6 +22,10 @@ pub fn note_message() {
     MESSAGES.set(MESSAGES.get().saturating_add(1));
 }
 
+pub fn note_streams(streams: usize) {
+    NAPPER.with_borrow_mut(|napper| napper.streams = streams);
+}
+
 pub fn before_waiting() {
     let Some(clock) = CLOCK.with(|own| own.get().cloned()) else { return };
     let nap = NAPPER.with_borrow_mut(|napper| napper.idle(clock::now(), MESSAGES.take()));

@@ -4,6 +4,7 @@ mod clock;
 mod disk;
 mod idle;
 mod nap;
+mod shortcut;
 mod socket;
 
 use std::cell::RefCell;
@@ -51,6 +52,10 @@ impl Platform for Linux {
 
     fn cancel_alarm(&self, alarm: AlarmId) {
         self.clock.cancel(alarm);
+    }
+
+    fn note_streams(&self, streams: usize) {
+        idle::note_streams(streams);
     }
 
     fn random(&self) -> u64 {

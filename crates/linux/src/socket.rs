@@ -4,13 +4,14 @@ use std::io::{self, IoSlice};
 use std::net::{IpAddr, SocketAddr};
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::FileTypeExt;
+use std::pin::pin;
 use std::rc::Rc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::BytesMut;
 use futures::FutureExt;
-use futures::future::LocalBoxFuture;
+use futures::future::{Either, LocalBoxFuture, select};
 use rustix::io::Errno;
 use rustix::net::{RecvFlags, SendAncillaryBuffer, SendFlags, Shutdown, sockopt};
 use tokio::io::Ready;
@@ -18,12 +19,14 @@ use tokio::io::unix::AsyncFd;
 use tokio::net::{TcpListener, TcpStream, UnixListener, UnixStream};
 use weir_host::net::{Listener, Network, Stream};
 
-use crate::Linux;
+use crate::{Linux, shortcut};
 
 /// Thousands of VMs may connect at once, after a restart.
 const BACKLOG: i32 = 4096;
 /// Finds peers that vanished without closing.
 const KEEPALIVE: Duration = Duration::from_secs(30);
+
+const UNIX_BUFFER_BYTES: usize = 2 << 20;
 
 impl Network for Linux {
     fn connect(&self, address: &str) -> LocalBoxFuture<'static, io::Result<Rc<dyn Stream>>> {
@@ -31,6 +34,8 @@ impl Network for Linux {
         Box::pin(async move {
             if address.contains('/') {
                 Socket::unix(UnixStream::connect(address).await?)
+            } else if let Some(shortcut) = shortcut::connect(&address).await {
+                Socket::unix(shortcut)
             } else {
                 Socket::tcp(TcpStream::connect(address).await?)
             }
@@ -45,7 +50,8 @@ impl Network for Linux {
         let listener = std::net::TcpListener::bind(address)?;
         rustix::net::listen(&listener, BACKLOG)?;
         listener.set_nonblocking(true)?;
-        Ok(Box::new(Listening::Tcp(TcpListener::from_std(listener)?)))
+        let shortcut = shortcut::listen(listener.local_addr()?)?;
+        Ok(Box::new(Listening::Tcp(TcpListener::from_std(listener)?, shortcut)))
     }
 }
 
@@ -58,7 +64,7 @@ fn remove_abandoned_socket(path: &str) -> io::Result<()> {
 }
 
 enum Listening {
-    Tcp(TcpListener),
+    Tcp(TcpListener, Option<UnixListener>),
     Unix(UnixListener),
 }
 
@@ -66,7 +72,13 @@ impl Listener for Listening {
     fn accept(&self) -> LocalBoxFuture<'_, io::Result<Rc<dyn Stream>>> {
         Box::pin(async move {
             match self {
-                Listening::Tcp(listener) => Socket::tcp(listener.accept().await?.0),
+                Listening::Tcp(listener, None) => Socket::tcp(listener.accept().await?.0),
+                Listening::Tcp(listener, Some(shortcut)) => {
+                    match select(pin!(listener.accept()), pin!(shortcut.accept())).await {
+                        Either::Left((accepted, _)) => Socket::tcp(accepted?.0),
+                        Either::Right((accepted, _)) => Socket::unix(accepted?.0),
+                    }
+                }
                 Listening::Unix(listener) => Socket::unix(listener.accept().await?.0),
             }
         })
@@ -86,6 +98,8 @@ impl Socket {
     }
 
     fn unix(stream: UnixStream) -> io::Result<Rc<dyn Stream>> {
+        // The kernel grants less if it allows less. Unlike TCP's, this buffer does not grow by itself.
+        sockopt::set_socket_send_buffer_size(&stream, UNIX_BUFFER_BYTES)?;
         Self::adopt(stream.into_std()?.into())
     }
 

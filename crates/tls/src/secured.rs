@@ -52,6 +52,10 @@ impl Platform for Secured {
         self.plain.spawn_boxed(task);
     }
 
+    fn note_streams(&self, streams: usize) {
+        self.plain.note_streams(streams);
+    }
+
     fn nudge(&self) -> bool {
         self.plain.nudge()
     }

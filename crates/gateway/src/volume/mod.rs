@@ -287,6 +287,10 @@ impl Volume {
         self.cell.settings().max_extent_slots.min(own as u32)
     }
 
+    pub fn unused_for(&self) -> Duration {
+        self.host().now() - self.used_at.get()
+    }
+
     pub fn unwritten_for(&self) -> Duration {
         self.host().now() - self.written_at.get()
     }
@@ -300,7 +304,7 @@ impl Volume {
             self.log.stir();
         }
         self.tick_upkeep();
-        if self.host().now() - self.used_at.get() > DORMANT_AFTER && self.map.borrow().pages_in_memory() > 0 {
+        if self.unused_for() > DORMANT_AFTER && self.map.borrow().pages_in_memory() > 0 {
             if self.map.borrow().changed_pages() > 0 {
                 self.upkeep.ask_for_checkpoint();
             }

@@ -70,6 +70,10 @@ impl Journal {
         self.free_cells
     }
 
+    pub fn undrained_pieces(&self) -> usize {
+        self.tails.len()
+    }
+
     pub fn undrained_slots(&self) -> u32 {
         self.slots
     }

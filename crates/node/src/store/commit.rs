@@ -197,6 +197,7 @@ impl Store {
         }
         catalog.journal.drain_for_room(now);
         self.files.devices.dials.journal_fill.set(catalog.journal.fill());
+        self.host.note_streams(catalog.journal.undrained_pieces());
         drop(catalog);
         self.dispatch_drains();
     }
