@@ -64,7 +64,7 @@ function showRepair({ degraded_bytes: left, repaired_bytes: done, redundancy_bou
   }
   progress.value = done / (done + left);
   say("repair-figure", percent(progress.value));
-  say("repair-words", `rebuilt, ${size(left)} to go`);
+  say("repair-words", `rebuilt; ${size(left)} is degraded`);
   say("repair-bound", bound < NO_BOUND_SECONDS ? `Whole within ${within(bound)}, if nothing else fails.` : "The rebuild cannot start. See the warnings.");
 }
 
@@ -103,7 +103,7 @@ function showWater() {
   const copies = { "#2": "2", "#3": "3" }[location.hash] ?? usual;
   for (const link of document.querySelectorAll("nav a")) link.ariaCurrent = link.hash === `#${copies}`;
   say("room", size(latest.free_bytes[copies]));
-  say("room-words", `of new data fits with ${copies} copies, and fills the nodes to the water level`);
+  say("room-words", `of new data fits under it, with ${copies} copies`);
   drawPicture(latest, copies);
 }
 

@@ -1,6 +1,6 @@
 // The water-level picture: a bar for each node, largest first, with one path for each part of all the bars.
 
-import { byId, count, html, percent, shortened, size, sum, svg, unitOf, whole } from "./words.js";
+import { byId, count, html, percent, shortened, size, sum, svg, whole } from "./words.js";
 
 // From the bottom of a bar to its top. The water level lies on top of the free part.
 const PARTS = [
@@ -63,9 +63,7 @@ function layOut(nodes, copies, frame) {
 }
 
 function axis({ left, right, tallest, y }) {
-  const unit = unitOf(tallest / 4);
-  const decade = 10 ** Math.floor(Math.log10(tallest / 6 / unit));
-  const step = unit * decade * [1, 2, 5, 10].find((factor) => unit * decade * factor >= tallest / 6);
+  const step = 2 ** Math.ceil(Math.log2(Math.max(tallest / 6, 1)));
   return Array.from({ length: Math.floor(tallest / step) + 1 }, (_, index) => index * step).flatMap((bytes) => [
     svg("path", { class: "rule", d: `M${left} ${Math.round(y(bytes)) + 0.5}H${right}` }),
     svg("text", { class: "tick", x: left - 8, y: y(bytes) + 4 }, bytes ? size(bytes) : "0"),

@@ -11,11 +11,9 @@ export const count = (value, noun) => `${whole(value)} ${noun}${value === 1 ? ""
 // Rounded down, so that 100% means all.
 export const percent = (share, decimals = 0) => `${(Math.floor(share * 10 ** (2 + decimals)) / 10 ** decimals).toFixed(decimals)}%`;
 
-export const unitOf = (bytes) => 1024 ** Math.floor(Math.log2(Math.max(bytes, 1)) / 10);
-
 export function size(bytes) {
-  const unit = unitOf(bytes);
-  return `${threeDigits(bytes / unit)} ${UNITS[Math.round(Math.log2(unit) / 10)]}`;
+  const power = Math.floor(Math.log2(Math.max(bytes, 1)) / 10);
+  return `${threeDigits(bytes / 1024 ** power)} ${UNITS[power]}`;
 }
 
 export function latency(seconds) {

@@ -6,7 +6,7 @@ use std::process::Stdio;
 
 use serde_json::Value;
 
-use crate::support::{Cluster, Load, PATIENCE, eventually, items, spec, succeed, weir};
+use crate::support::{Cluster, Load, PATIENCE, eventually, items, refuse, spec, succeed, weir};
 
 /// The body. Empty if nothing answers.
 fn get(cluster: &Cluster, name: &str, path: &str) -> String {
@@ -46,7 +46,7 @@ fn nodes_and_gateways_are_alive_but_not_ready_while_they_have_no_controller() {
 
 #[test]
 fn a_standby_is_ready_and_shows_the_dashboard_for_as_long_as_it_has_the_store() {
-    let cluster = Cluster::start(&spec("metadata = \"etcd\"", &[64; 3]));
+    let cluster = Cluster::start(&spec("metadata = \"etcd\"\ntls = true", &[64; 3]));
     let is_standby = |name: &&str| get(&cluster, name, "/ready") == "ready: standing by";
     let mut standby = "";
     eventually("a standby shows the nodes", || {
@@ -90,7 +90,7 @@ fn up_says_where_the_dashboard_is() {
 
 #[test]
 fn the_directorys_dashboard_shows_every_cell_and_names_one_that_is_silent() {
-    let cluster = Cluster::start(&spec("cells = 2", &[64; 6]));
+    let cluster = Cluster::start(&spec("cells = 2\ntls = true", &[64; 6]));
     await_readiness(&cluster, "d0", "ready: active");
     let shown = || serde_json::from_str::<Value>(&get(&cluster, "d0", "/status.json")).unwrap_or_default();
     eventually("all nodes show", || shown()["nodes"].as_array().is_some_and(|nodes| nodes.len() == 6));
@@ -99,6 +99,12 @@ fn the_directorys_dashboard_shows_every_cell_and_names_one_that_is_silent() {
     eventually("the silent cell is named", || {
         shown()["warnings"][0].as_str().is_some_and(|warning| warning.starts_with("cell 1 is left out"))
     });
+}
+
+#[test]
+fn http_beyond_loopback_takes_a_flag_of_its_own() {
+    let line = "gateway --name g9 --controllers 127.0.0.1:1 --listen 127.0.0.1:1 --insecure --http 0.0.0.0:1";
+    assert!(refuse(weir().args(line.split(' '))).contains("--insecure-http"));
 }
 
 #[test]
