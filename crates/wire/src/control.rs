@@ -198,6 +198,8 @@ pub struct Space {
     pub intake: [Intake; 2],
     /// The raw garbage that a volume in use may keep for each raw byte that is live. More makes cleaning cheaper.
     pub garbage_allowance: f32,
+    /// On top of that, it may keep what it makes in this long. A busy volume's extents then die by themselves.
+    pub garbage_grace: Duration,
     /// Writers are waiting, or nearly: give back whatever can be given back, now.
     pub pressed: bool,
 }

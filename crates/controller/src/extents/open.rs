@@ -13,6 +13,8 @@ const MIN_SLOTS: u32 = 16;
 /// Out of the last reserve, a checkpoint or trim gets its wish up to this, and otherwise [`MIN_SLOTS`].
 const SMALL_WISH_SLOTS: u32 = 64;
 
+const QUIET_WAITING_SLOTS: u32 = 8;
+
 impl Cell {
     pub fn open(&mut self, open: Open) -> Result<Opened, Refusal> {
         self.check_owner(open.volume, open.epoch)?;
@@ -24,7 +26,7 @@ impl Cell {
             let least = if open.purpose == Purpose::Writes { Grade::Overwrites } else { Grade::Upkeep };
             return Ok(Opened::Extent {
                 extent,
-                grade: self.grade(policy).max(least),
+                grade: self.grade(policy, &open).max(least),
                 space: self.room.space,
             });
         }
@@ -37,7 +39,7 @@ impl Cell {
         self.set_garbage(id.volume, open.garbage);
         self.judge_room();
 
-        let grade = self.grade(policy);
+        let grade = self.grade(policy, &open);
         let allowed = self.allowed_slots(policy, grade, &open).filter(|_| self.stale_store().is_none());
         let Some((scheme, slots, nodes)) = allowed.and_then(|slots| self.find_homes(policy, slots, &open))
         else {
@@ -60,10 +62,13 @@ impl Cell {
     }
 
     /// The best that a new log extent could be.
-    fn grade(&self, policy: Policy) -> Grade {
+    fn grade(&self, policy: Policy, open: &Open) -> Grade {
         let level = self.room.level(policy.copies());
+        // While busy writers wait for the cleaners, a quiet one need not queue with them.
+        let is_quiet = open.slots <= SMALL_WISH_SLOTS && open.waiting_slots <= QUIET_WAITING_SLOTS;
+        let floor_bytes = level.upkeep_bytes - if is_quiet { level.upkeep_bytes / 8 } else { 0 };
         match level.intake {
-            _ if level.free_bytes <= level.upkeep_bytes => Grade::Upkeep,
+            _ if level.free_bytes <= floor_bytes => Grade::Upkeep,
             Intake::Everything => Grade::NewBlocks,
             Intake::Overwrites => Grade::Overwrites,
             Intake::Paused | Intake::Nothing => Grade::Upkeep,

@@ -32,6 +32,8 @@ const EXHAUSTED_AFTER: Duration = Duration::from_secs(2);
 const WAITING_FOR: Duration = Duration::from_millis(300);
 /// The share of the spare room that garbage may fill. The rest absorbs bursts.
 const GARBAGE_SHARE: f64 = 0.8;
+/// More would save little cleaning, and leave more for a repair to copy.
+const LONGEST_GRACE: Duration = Duration::from_secs(10);
 /// Block maps and checkpoints take this much of what is written.
 const MAP_SHARE: f64 = 0.015;
 
@@ -71,6 +73,11 @@ impl Level {
         self.free_bytes < self.growth_bytes + self.growth_bytes / 2
     }
 
+    /// Zero until twice the growth reserve is free, and one from seven times.
+    fn roominess(&self) -> f64 {
+        ((self.free_bytes as f64 / self.growth_bytes.max(1) as f64 - 2.0) / 5.0).clamp(0.0, 1.0)
+    }
+
     fn is_pressed(&self) -> bool {
         self.free_bytes <= self.upkeep_bytes + (self.growth_bytes - self.upkeep_bytes) / 8
     }
@@ -105,7 +112,12 @@ impl Default for Room {
             exhausted_since: None,
         };
         Self {
-            space: Space { intake: [intake; 2], garbage_allowance: 0.0, pressed: false },
+            space: Space {
+                intake: [intake; 2],
+                garbage_allowance: 0.0,
+                garbage_grace: Duration::ZERO,
+                pressed: false,
+            },
             settings: Settings {
                 encode_after: Duration::ZERO,
                 heat_half_life: Duration::ZERO,
@@ -191,8 +203,10 @@ impl Cell {
 
         let (mut pressed, mut is_tight, mut spare_bytes) =
             (self.now < self.room.waiting_until, false, u64::MAX);
+        let mut garbage_grace = LONGEST_GRACE;
         for copies in self.volumes.copies_in_use() {
             let level = self.room.level(copies);
+            garbage_grace = garbage_grace.min(LONGEST_GRACE.mul_f64(level.roominess()));
             pressed |= level.is_pressed();
             is_tight |= level.is_tight();
             let raw = |bytes: u64| bytes.saturating_mul(copies.into());
@@ -205,7 +219,7 @@ impl Cell {
         let room = &mut self.room;
         let intake = room.levels.map(|level| level.intake);
         self.stirred |= (intake, pressed) != (room.space.intake, room.space.pressed);
-        room.space = Space { intake, garbage_allowance: allowance as f32, pressed };
+        room.space = Space { intake, garbage_allowance: allowance as f32, garbage_grace, pressed };
         room.is_tight = is_tight;
     }
 

@@ -45,7 +45,12 @@ impl Cell {
         // No volume is claimed before the first renewal replaces these.
         let settings =
             Settings { encode_after: Duration::MAX, heat_half_life: Duration::MAX, max_extent_slots: 0 };
-        let space = Space { intake: [Intake::Paused; 2], garbage_allowance: 1.0, pressed: false };
+        let space = Space {
+            intake: [Intake::Paused; 2],
+            garbage_allowance: 1.0,
+            garbage_grace: Duration::ZERO,
+            pressed: false,
+        };
         Self {
             meter: Meter::new(host),
             controllers: Controllers::new(host, controllers),

@@ -13,14 +13,16 @@ mod writer;
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
+use std::time::Duration;
 
 use bytes::Bytes;
+use pace::Pace;
 pub use queue::Need;
 use queue::{Entry, Queue, Submission};
 pub use record::{MAX_TRIM_BLOCKS, Record};
 pub use sealer::keep_sealing;
 use weir_core::{ExtentNumber, Heat, slot};
-use weir_host::Signal;
+use weir_host::{Instant, Signal};
 pub use writer::keep_writing;
 
 use crate::map::Location;
@@ -36,6 +38,7 @@ pub struct Log {
     /// Every record before this is in the map, and none after it.
     applied: Cell<Location>,
     unacknowledged_slots: Cell<u32>,
+    pace: RefCell<Pace>,
     open_extents: Cell<usize>,
     /// The open extents should be sealed as soon as nothing is in flight.
     wants_rest: Cell<bool>,
@@ -53,6 +56,7 @@ impl Log {
             queue: RefCell::new(Some(Queue::default())),
             applied: Cell::new(Location::ORIGIN),
             unacknowledged_slots: Cell::new(0),
+            pace: RefCell::default(),
             open_extents: Cell::new(0),
             wants_rest: Cell::new(false),
             to_close: RefCell::default(),
@@ -93,6 +97,11 @@ impl Log {
     /// Whether every record that was submitted is in the map or has failed.
     pub fn is_quiet(&self) -> bool {
         self.unacknowledged_slots.get() == 0 && self.queue.borrow().as_ref().is_none_or(Queue::is_empty)
+    }
+
+    /// What it would take in `period`, at its recent pace.
+    pub fn slots_in(&self, now: Instant, period: Duration) -> u32 {
+        self.pace.borrow().slots_in(now, period)
     }
 
     pub fn has_open_extents(&self) -> bool {

@@ -32,7 +32,7 @@ impl Pace {
         room_slots < self.slots_in(now, LEAD).min(most)
     }
 
-    fn slots_in(&self, now: Instant, period: Duration) -> u32 {
+    pub fn slots_in(&self, now: Instant, period: Duration) -> u32 {
         (self.decayed(now) * period.div_duration_f32(MEMORY)) as u32
     }
 

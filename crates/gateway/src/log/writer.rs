@@ -16,7 +16,6 @@ use weir_host::{Instant, Sleep};
 use weir_wire::control::{Grade, Intake, Purpose};
 
 use super::WINDOW_SLOTS;
-use super::pace::Pace;
 use super::queue::{Queue, Room};
 use super::tail::{Flight, Tail};
 use crate::cell::Node;
@@ -37,7 +36,6 @@ pub async fn keep_writing(volume: Rc<Volume>) -> Result<(), IoError> {
         tails: VecDeque::new(),
         flights: VecDeque::new(),
         opening: None,
-        pace: Pace::default(),
         progressed_at: Instant::default(),
         setbacks: 0,
         refusals: 0,
@@ -54,7 +52,6 @@ struct Writer {
     tails: VecDeque<Tail>,
     flights: VecDeque<Flight>,
     opening: Option<LocalBoxFuture<'static, Result<Option<Placed>, IoError>>>,
-    pace: Pace,
     progressed_at: Instant,
     /// Failures since the last acknowledgement.
     setbacks: u32,
@@ -153,7 +150,7 @@ impl Writer {
             let (Some(entry), Some(tail)) = (queue.next(room, intake), tail) else {
                 return self.flights.len() > before;
             };
-            self.pace.note(now, entry.count());
+            log.pace.borrow_mut().note(now, entry.count());
             log.unacknowledged_slots.set(log.unacknowledged_slots.get() + entry.count());
             self.flights.push_back(tail.send(entry, now));
         }
@@ -163,7 +160,7 @@ impl Writer {
         let log = &self.volume.log;
         if log.wants_rest.get() && queue.is_empty() && self.flights.is_empty() {
             self.tails.iter_mut().for_each(Tail::close);
-            self.pace = Pace::default();
+            log.pace.take();
             log.wants_rest.set(self.opening.is_some());
         }
         while let Some(tail) = self.tails.pop_front_if(|tail| tail.is_finished()) {
@@ -192,13 +189,13 @@ impl Writer {
         let ahead_of_need = takes_writes
             && !self.flights.is_empty()
             && !volume.cell.space().pressed
-            && self.pace.wants_more_than(now, room(Grade::Overwrites), most);
+            && volume.log.pace.borrow().wants_more_than(now, room(Grade::Overwrites), most);
         let purpose = match () {
             _ if upkeep > 0 && room(Grade::Upkeep) == 0 => Purpose::Upkeep,
             _ if (writes > 0 && room(Grade::Overwrites) == 0) || ahead_of_need => Purpose::Writes,
             _ => return false,
         };
-        let slots = self.pace.extent_slots(now, most).max((upkeep + writes).min(most));
+        let slots = volume.log.pace.borrow().extent_slots(now, most).max((upkeep + writes).min(most));
         let delay = match self.refusals.max(self.setbacks.saturating_sub(1)) {
             0 => Duration::ZERO,
             tries => (RETRY_WHEN_FULL * (1 << (tries - 1).min(MAX_DOUBLINGS))).min(MAX_RETRY_WHEN_FULL),

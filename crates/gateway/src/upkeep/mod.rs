@@ -11,6 +11,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use victims::{Candidate, Census, Terms};
+use weir_core::slot::BLOCK_BYTES;
 use weir_core::{ExtentId, ExtentNumber, VolumeId};
 use weir_host::{Instant, Signal};
 use weir_wire::control::{Garbage, Renew};
@@ -144,8 +145,11 @@ impl Volume {
     async fn take_a_step(self: &Rc<Self>) -> Result<Step, IoError> {
         let (upkeep, space, at_rest) = (&self.upkeep, self.cell.space(), self.is_at_rest());
         let (mut candidates, census) = self.take_census();
-        let allowance =
-            f64::from(space.garbage_allowance).min(if at_rest { ALLOWANCE_AT_REST } else { f64::MAX });
+        let recent_bytes =
+            f64::from(self.log.slots_in(self.host().now(), space.garbage_grace)) * BLOCK_BYTES as f64;
+        let grace = recent_bytes * f64::from(self.info.policy.copies()) / census.live.max(1.0);
+        let allowance = f64::from(space.garbage_allowance);
+        let allowance = if at_rest { allowance.min(ALLOWANCE_AT_REST) } else { allowance + grace };
         let allowance = if self.host().nudge() { 0.0 } else { allowance };
 
         candidates.retain(|extent| !upkeep.troublesome.borrow().contains(&extent.number));
