@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 use weir_core::size::{GIB, MIB};
 use weir_core::{NodeId, Scheme};
 use weir_wire::admin::{GrowVolume, MaintainNode};
@@ -115,6 +117,35 @@ fn a_full_cell_that_gains_two_nodes_is_rebalanced_with_nothing_degraded_and_then
 
     rig.run(30.0);
     assert_eq!((rig.cell.status().rebalance, status.rebalance.gain_bytes), (status.rebalance, 0));
+}
+
+#[test]
+fn rebalancing_gives_way_to_failures_and_maintenance_and_leaks_nothing() {
+    for seed in 0..20 {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let mut rig = Rig::new(&[128; 5]);
+        let (_, owned) = rig.attach(copies(3));
+        rig.fill(owned);
+        (0..2).for_each(|_| rig.add_node(1024));
+        for _ in 0..10 {
+            rig.hold_builds = true;
+            rig.run(3.5);
+            let node = rng.random_range(0..7);
+            match rng.random_range(0..4) {
+                0 => rig.kill(node),
+                1 => rig.wipe(node),
+                2 => _ = maintain(&mut rig, &format!("n{node}"), 3),
+                _ => rig.fail_over(),
+            }
+            rig.run(rng.random_range(0.1..8.0));
+            rig.hold_builds = false;
+            rig.restart(node);
+            rig.run(0.5);
+        }
+        rig.run(60.0);
+        rig.assert_at_rest();
+        assert_eq!(rig.cell.ledger.deficit_bytes(), 0, "seed {seed}");
+    }
 }
 
 #[test]

@@ -48,7 +48,12 @@ impl Cell {
         }
         let guarded = self.schemes_in_use();
         let gain_bytes = guarded.iter().find_map(|kept| self.start_round(kept.scheme, &guarded));
-        self.rebalancing.report.gain_bytes = gain_bytes.unwrap_or(0);
+        let report = &mut self.rebalancing.report;
+        match (std::mem::replace(&mut report.gain_bytes, gain_bytes.unwrap_or(0)), gain_bytes) {
+            (0, Some(gain_bytes)) => tracing::info!(gain_bytes, "rebalancing, to free stranded space"),
+            (1.., None) => tracing::info!(moved_bytes = report.moved_bytes, "rebalancing is over"),
+            _ => {}
+        }
         let pauses = if gain_bytes.is_some() { 1 } else { 1 + self.extents.all.len() / EXTENTS_PER_PAUSE };
         self.rebalancing.not_before = self.now + BETWEEN_ROUNDS * pauses as u32;
     }

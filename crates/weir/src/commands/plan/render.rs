@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use weir_core::size::Size;
+use weir_core::size::{KIB, Size};
 use weir_placement::Plan;
 
 use super::{Outlook, Report};
@@ -49,9 +49,9 @@ fn changes(now: &Plan, after: &Plan) -> Table {
 }
 
 fn difference(old: u64, new: u64, show: fn(u64) -> String) -> String {
-    match new.abs_diff(old) {
-        0 => "none".into(),
-        by => format!("{}{}", if new > old { '+' } else { '-' }, show(by)),
+    match show(new.abs_diff(old)) {
+        by if by == show(0) => "none".into(),
+        by => format!("{}{by}", if new > old { '+' } else { '-' }),
     }
 }
 
@@ -102,5 +102,7 @@ fn capacities(plan: &Plan) -> String {
 
 /// Disks are sold in terabytes. Scaled-down ones are given in binary units.
 fn decimal(bytes: u64) -> String {
+    // A few bytes are what division by the width leaves over.
+    let bytes = if bytes < KIB { 0 } else { bytes };
     if bytes < 100_000_000_000 { Size(bytes).to_string() } else { format!("{:.1} TB", bytes as f64 / 1e12) }
 }
