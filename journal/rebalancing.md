@@ -1,0 +1,46 @@
+# Rebalancing
+
+**Problem.** Placement is as good as it can be for the nodes that exist when an extent is placed. When several nodes
+join a full cluster, new extents still need homes on the old ones, and the new space is partly stranded.
+
+How much, on 50 random clusters of 7 to 12 nodes, filled to 95% and given 1 to 4 more
+(`cargo test -p weir-placement rebalance -- --nocapture`):
+
+| Scheme | Clusters over 1% short of the bound | Worst, with no moves | Worst, rebalanced |
+|---|---|---|---|
+| 2 copies | 0 | 100.0% | 100.0% |
+| 3 copies | 8 | 92.0% | 100.0% |
+| 4+1 | 24 | 69.2% | 100.0% |
+| 4+2 | 31 | 72.6% | 100.0% |
+
+**Options.**
+
+1. *Never move.* The third column.
+2. *Even out the nodes*, as hashing stores do. Not built: in 137 of these 200 cases there is under 1% to gain, and it
+   would move data in all of them. One more node like the rest needs no move at all, because its room is the headroom.
+3. *Move only what raises free bytes.* Chosen.
+
+**How.** Free bytes are set by the set Z of domains with the least slack for its size. Moving a piece from outside Z
+into it adds one piece of slack, unless the extent then covers Z, when it adds nothing. So:
+
+- The slack of a single domain never changes, and gives a ceiling. If free bytes are at the ceiling, there is nothing to
+  do. That is the usual case, and the look took 3 µs on the 64-node fleet with 98,000 extents.
+- Otherwise only extents that lack two domains of Z are candidates. A round rehearses up to 64 moves on the ledger, and
+  keeps those that break no headroom while under way, and lower no scheme in use. It took 2 to 5 ms on that fleet.
+- Where two sets tie, no single move gains, so a round is judged as a whole and cut after its last gain. Every round
+  raises one scheme and lowers none, so rounds come to an end.
+- It starts at a gain of 1% of the bound and stops at a quarter of that. Copies that will be encoded are not moved.
+
+A move is a wound whose piece is still good, so the job, the accounting and the switch are those of a drain. The relief
+of a stuck cell shares that, and stays apart because it must also act when headroom is broken and no move gains.
+
+**On real processes.** Eight throttled nodes of 256 MiB held 800 MiB in 4+2, and four of 1 GiB were added. Nothing had
+moved before that. 607 MiB moved in about 37 s with nothing degraded, and then it stopped. A load of 1,000 op/s had no
+error; its read p99 was 16 ms before and 37 ms during. The machine's load average was about 90 on 32 cores, so those
+latencies settle nothing.
+
+**A surprise.** In that run `free_bytes` did not rise at all: copies already fitted, and the gain was all room for
+stripes. Status therefore reports the gain by itself.
+
+**Left open.** Rounds are 1.5 s apart, which set the pace above; at true size the moves will. Moves use repair's share of
+the spindles, as a drain does, and a lower class has not been tried.
