@@ -25,8 +25,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join_all;
-pub use log::end as log_end;
-pub use map::{Root, Summary, page as map_page};
+pub use log::{Record, end as log_end};
+pub use map::{BlockMap, Location, Root, Summary, page as map_page};
 use tokio::sync::Semaphore;
 use weir_core::Labels;
 use weir_host::{Host, Lobby};

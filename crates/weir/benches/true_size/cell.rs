@@ -1,0 +1,149 @@
+//! A cell that is four fifths full of 4+2 stripes, with three controllers on three etcd members.
+
+use std::rc::Rc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use anyhow::Result;
+use futures::future::try_join_all;
+use rand::Rng;
+use weir_core::size::Size;
+use weir_core::{ExtentNumber, Layout, NodeId, Piece, PieceId, Scheme, VolumeId, slot};
+use weir_host::Host;
+use weir_wire::control::{Extent, ExtentState, Origin};
+use weir_wire::status::Status;
+
+use crate::owner::{Owner, Session};
+use crate::percentiles;
+use crate::rig::{REBUILD_AFTER, Rig};
+
+const VOLUMES: usize = 6000;
+const WRITERS: usize = 256;
+const SPELL: Duration = Duration::from_secs(5);
+/// As long as the identifiers that a controller issues.
+pub const FIRST_PIECE: u64 = 1 << 41;
+
+#[derive(clap::Args)]
+pub struct Flags {
+    #[arg(long, default_value_t = 128)]
+    nodes: usize,
+    /// The data in each extent. They are opened with 1,024, and may be sealed early
+    #[arg(long, default_value_t = 1024)]
+    extent_mib: u32,
+    #[arg(long, default_value_t = 80)]
+    percent_full: u64,
+}
+
+pub async fn run(host: &Host, flags: Flags) -> Result<()> {
+    let rig = Rc::new(Rig::start(host, true, flags.nodes).await?);
+    let volumes = rig.create_volumes(VOLUMES, "--size 1TiB").await?;
+    rig.plant(stripes(&rig, &flags, &volumes)?)?;
+    let started = host.now();
+    let Status { active_controller: active, term: first_term, .. } = rig.status().await;
+    println!("cold start: answering after {:.2?}", host.now() - started);
+    rig.all_up().await;
+    println!("cold start: every inventory compared after {:.2?}", host.now() - started);
+
+    let session = Session::join(&rig).await?;
+    let mut owners = try_join_all(volumes[..WRITERS].iter().map(|&id| session.claim(&rig, id))).await?;
+    // Inventories are taken again after 10 s, and next after 40 more.
+    host.sleep(3 * SPELL).await;
+    let before = rig.cluster.cpu_time(&active)?;
+    host.sleep(SPELL).await;
+    println!("idle: {:.3} cores", (rig.cluster.cpu_time(&active)? - before).div_duration_f64(SPELL));
+    churn(&rig, &active, &mut owners[..1]).await?;
+    churn(&rig, &active, &mut owners).await?;
+    println!("peak memory of the active controller: {}", rig.cluster.peak_memory(&active)?);
+
+    session.longest_gap.take();
+    rig.cluster.kill(&active)?;
+    let killed = host.now();
+    println!("failover: an extent is opened after {:.2?}", owners[0].churn().await?);
+    rig.all_up().await;
+    println!("failover: every inventory compared after {:.2?}", host.now() - killed);
+    println!("failover: longest wait for a renewal {:.2?}", session.longest_gap.take());
+
+    host.sleep(3 * SPELL).await;
+    lose_the_largest(&rig, &session).await;
+    let status = rig.status().await;
+    println!("failovers in all: {}", status.term.0 - first_term.0);
+    println!("peak memory of the successor: {}", rig.cluster.peak_memory(&status.active_controller)?);
+    let file = rig.cluster.0.path().join("e0/member/snap/db").metadata()?;
+    println!("etcd: a file of {}, peak memory {}", Size(file.len()), rig.cluster.peak_memory("e0")?);
+    Ok(())
+}
+
+fn stripes(
+    rig: &Rig,
+    flags: &Flags,
+    volumes: &[VolumeId],
+) -> Result<impl Iterator<Item = (VolumeId, Extent)>> {
+    let (scheme, slots) = (Scheme::Stripe("4+2".parse()?), flags.extent_mib * 256);
+    let usable_bytes: u64 = rig.fleet.nodes.iter().map(|node| node.profile.usable_bytes).sum();
+    let count = usable_bytes / 100 * flags.percent_full / (6 * slot::bytes_of(scheme.piece_slots(slots)));
+    let mut draw = layouts(rig, scheme);
+    Ok((0..count).zip(volumes.iter().cycle()).map(move |(index, &volume)| {
+        let number = ExtentNumber(1 + index / volumes.len() as u64);
+        let layout = draw(FIRST_PIECE + 6 * index);
+        (
+            volume,
+            Extent { number, origin: Origin::Log, state: ExtentState::Sealed { slots }, version: 1, layout },
+        )
+    }))
+}
+
+/// Draws nodes in proportion to their sizes, for pieces that are numbered from the one given.
+pub fn layouts(rig: &Rig, scheme: Scheme) -> impl FnMut(u64) -> Layout + use<> {
+    let nodes = rig.fleet.nodes.iter().zip(0..);
+    let lots: Vec<_> =
+        nodes.flat_map(|(node, id)| vec![NodeId(id); node.profile.spindles as usize]).collect();
+    let mut rng = rig.host.rng();
+    move |first_piece| loop {
+        let piece = |id| Piece { id: PieceId(id), node: lots[rng.random_range(0..lots.len())] };
+        if let Ok(layout) = Layout::new(scheme, (first_piece..).take(scheme.width()).map(piece)) {
+            return layout;
+        }
+    }
+}
+
+async fn churn(rig: &Rig, active: &str, owners: &mut [Owner<'_>]) -> Result<()> {
+    let (writers, before, started) = (owners.len(), rig.cluster.cpu_time(active)?, rig.host.now());
+    let write = async |owner: &mut Owner<'_>| {
+        let mut waits = Vec::new();
+        while rig.host.now() - started < SPELL {
+            waits.push(owner.churn().await?);
+        }
+        anyhow::Ok(waits)
+    };
+    let waits = try_join_all(owners.iter_mut().map(write)).await?.concat();
+    let (took, cpu, extents) =
+        (rig.host.now() - started, rig.cluster.cpu_time(active)? - before, waits.len());
+    println!(
+        "{writers} writing: {:.0} changes a second on {:.2} cores, {:.0?} of CPU for an extent's three; opening {}",
+        3.0 * extents as f64 / took.as_secs_f64(),
+        cpu.div_duration_f64(took),
+        cpu / extents as u32,
+        percentiles(waits),
+    );
+    Ok(())
+}
+
+async fn lose_the_largest(rig: &Rig, session: &Session) {
+    let (victim, common) = (&rig.fleet.nodes[0], &rig.fleet.common);
+    victim.is_silent.store(true, Relaxed);
+    let due = rig.host.now() + REBUILD_AFTER;
+    session.longest_gap.take();
+    while common.first_job_at.get().is_none() {
+        rig.host.sleep(Duration::from_millis(100)).await;
+    }
+    rig.host.sleep(SPELL).await;
+    match common.first_job_at.get() {
+        Some(&at) if at + SPELL < due => println!("repair: a job began before any node was lost"),
+        at => println!(
+            "repair of {} pieces: the first job begins {:.2?} after the loss; longest wait for a renewal {:.2?}",
+            victim.pieces(),
+            at.map_or(Duration::ZERO, |&at| at - due),
+            session.longest_gap.take(),
+        ),
+    }
+}

@@ -1,0 +1,40 @@
+//! Real controllers, stores and gateways on metadata of true size. `docs/scale.md` has the results.
+//!
+//!     cargo bench -p weir --bench true_size -- cell
+//!     cargo bench -p weir --bench true_size -- gateway
+//!
+//! The nodes are stand-ins that hold no data. The stores live in `TMPDIR`.
+
+mod cell;
+mod fragmented;
+mod gateway;
+mod owner;
+mod rig;
+mod stand_in;
+
+use std::time::Duration;
+
+use anyhow::Result;
+use clap::Parser;
+
+#[derive(Parser)]
+enum Bench {
+    /// A full cell on etcd: memory, changes a second, failover and repair planning
+    Cell(cell::Flags),
+    /// One gateway with fragmented volumes: memory, attaching, map misses and takeover
+    Gateway(gateway::Flags),
+}
+
+fn main() -> Result<()> {
+    let bench = Bench::parse_from(std::env::args().filter(|word| word != "--bench"));
+    weir_linux::run(async |host| match bench {
+        Bench::Cell(flags) => cell::run(&host, flags).await,
+        Bench::Gateway(flags) => gateway::run(&host, flags).await,
+    })?
+}
+
+fn percentiles(mut waits: Vec<Duration>) -> String {
+    waits.sort();
+    let [p50, p99, worst] = [50, 99, 100].map(|percent| waits[(waits.len() - 1) * percent / 100]);
+    format!("p50 {p50:.2?}, p99 {p99:.2?}, worst {worst:.2?}")
+}

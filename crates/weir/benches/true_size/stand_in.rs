@@ -1,0 +1,223 @@
+//! Nodes that speak the real protocol, keep what is written in memory, and make up what was planted.
+//!
+//! A write is acknowledged at once. A read takes the time that the design gives for flash, or for a spindle.
+//! Nothing is ever promoted, and no job ever ends.
+
+use std::collections::HashMap;
+use std::net::TcpListener;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+use std::time::Duration;
+
+use anyhow::Result;
+use bytes::{Bytes, BytesMut};
+use futures::future::join_all;
+use weir_core::slot::{self, SLOT_BYTES};
+use weir_core::{DiskId, Incarnation, PieceId};
+use weir_host::{Host, Instant};
+use weir_wire::control::{Heartbeat, NodeProfile, PULSE};
+use weir_wire::node::{Fenced, Holding, Holdings, JournalRoom, NodeCall, NodeError, Read, Scrubbed};
+use weir_wire::{Controllers, rpc};
+
+use crate::fragmented::Fragmented;
+
+const THREADS: usize = 6;
+const TERABYTE: u64 = 1_000_000_000_000;
+const ANSWER_LIMIT: Duration = Duration::from_millis(500);
+
+pub struct Fleet {
+    pub nodes: Vec<Arc<StandIn>>,
+    pub common: Arc<Common>,
+}
+
+#[derive(Default)]
+pub struct Common {
+    /// What planted pieces hold.
+    pub content: OnceLock<Fragmented>,
+    pub reads_from_spindles: AtomicBool,
+    pub first_job_at: OnceLock<Instant>,
+}
+
+pub struct StandIn {
+    pub profile: NodeProfile,
+    /// It sends no heartbeats.
+    pub is_silent: AtomicBool,
+    common: Arc<Common>,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    lengths: HashMap<PieceId, u32>,
+    written: HashMap<PieceId, Vec<u8>>,
+    /// When each spindle will be free.
+    spindles: Vec<Instant>,
+}
+
+impl Fleet {
+    pub async fn start(
+        host: &Host,
+        terabytes: impl Iterator<Item = u64>,
+        controllers: &[String],
+    ) -> Result<Self> {
+        let (common, enrolment) = (Arc::<Common>::default(), Controllers::new(host, controllers));
+        // An address of their own, so that nobody else takes the ports before they do.
+        let [b, c, d, ..] = host.random().to_le_bytes().map(|byte| byte % 250 + 1);
+        let (mut nodes, mut sockets) = (Vec::new(), Vec::new());
+        for (index, size) in terabytes.enumerate() {
+            let socket = TcpListener::bind(format!("127.{b}.{c}.{d}:0"))?;
+            let capacity_bytes = size * TERABYTE / 100 * 95;
+            let profile = NodeProfile {
+                name: format!("n{index}"),
+                address: socket.local_addr()?.to_string(),
+                labels: Default::default(),
+                capacity_bytes,
+                usable_bytes: weir_node::usable_bytes(capacity_bytes),
+                flash_bytes: size * TERABYTE / 20,
+                spindles: size as u32 / 4,
+            };
+            let state =
+                Mutex::new(State { spindles: vec![host.now(); size as usize / 4], ..State::default() });
+            let node = Arc::new(StandIn { profile, is_silent: false.into(), common: common.clone(), state });
+            enrolment.call(&node.heartbeat()).await?;
+            nodes.push(node);
+            sockets.push(socket);
+        }
+        drop(sockets);
+        for first in 0..THREADS {
+            let share: Vec<_> = nodes.iter().skip(first).step_by(THREADS).cloned().collect();
+            let controllers = controllers.to_vec();
+            std::thread::spawn(move || {
+                weir_linux::run(async |host| {
+                    join_all(share.iter().map(|node| node.live(&host, &controllers))).await
+                })
+            });
+        }
+        Ok(Self { nodes, common })
+    }
+}
+
+impl StandIn {
+    pub fn plant(&self, piece: PieceId, slots: u32) {
+        self.state().lengths.insert(piece, slots);
+    }
+
+    pub fn pieces(&self) -> usize {
+        self.state().lengths.len()
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("no thread has panicked")
+    }
+
+    fn heartbeat(&self) -> Heartbeat {
+        let (seen, counters, load, damaged, trouble) = Default::default();
+        let (profile, disk, incarnation) = (self.profile.clone(), DiskId(1), Incarnation(1));
+        Heartbeat { profile, disk, incarnation, seen, counters, load, damaged, trouble }
+    }
+
+    async fn live(self: &Arc<Self>, host: &Host, controllers: &[String]) {
+        let listener = host.listen(&self.profile.address).expect("the port was free just now");
+        let (node, serving) = (self.clone(), host.clone());
+        host.spawn(rpc::serve(host.clone(), listener, move |call, slots| {
+            node.answer(&serving, call, &slots)
+        }));
+        let controllers = Controllers::new(host, controllers);
+        host.sleep(PULSE.mul_f64((host.random() % 1000) as f64 / 1000.0)).await;
+        while !self.is_silent.load(Relaxed) {
+            let next = host.now() + PULSE;
+            let _ = controllers.try_each(&self.heartbeat(), ANSWER_LIMIT).await;
+            host.sleep_until(next).await;
+        }
+        std::future::pending().await
+    }
+
+    fn answer(&self, host: &Host, call: NodeCall, slots: &[u8]) {
+        let mut state = self.state();
+        match call {
+            NodeCall::Append(call, to) => {
+                to.reply(state.write(call.piece, call.at, slots).map(|()| JournalRoom::Ample))
+            }
+            NodeCall::Put(call, to) => to.reply(state.write(call.piece, call.at, slots)),
+            NodeCall::Mend(call, to) => to.reply(state.write(call.piece, call.at, slots)),
+            NodeCall::Fence(call, to) => {
+                let slots = state.lengths.get(&call.piece).copied().unwrap_or(0);
+                to.reply(Ok(Fenced { slots, acknowledged_slots: 0, witness: true }));
+            }
+            NodeCall::Read(read, to) => {
+                let (done, slots) =
+                    (host.sleep_until(self.finish_time(host, &mut state, read)), self.read(&state, read));
+                host.spawn(async move {
+                    done.await;
+                    match slots {
+                        Some(slots) => to.reply_with(Ok(()), slots),
+                        None => to.reply(Err(NodeError::Absent)),
+                    }
+                });
+            }
+            NodeCall::Inventory(_, to) => {
+                let holding =
+                    |(&piece, &slots)| Holding { piece, slots, reserved_slots: slots, damaged: false };
+                let pieces = state.lengths.iter().map(holding).collect();
+                to.reply(Ok(Holdings { disk: DiskId(1), incarnation: Incarnation(1), pieces }));
+            }
+            NodeCall::Settle(call, to) => {
+                state.lengths.extend(call.seal);
+                for piece in call.delete {
+                    state.lengths.remove(&piece);
+                    state.written.remove(&piece);
+                }
+                to.reply(Ok(Vec::new()));
+            }
+            NodeCall::Build(..) => _ = self.common.first_job_at.set(host.now()),
+            NodeCall::Scrub(call, to) => {
+                to.reply(Ok(Scrubbed {
+                    resume_after: call.after,
+                    read_bytes: call.budget_bytes,
+                    damaged: Vec::new(),
+                }));
+            }
+            NodeCall::CheckParity(_, to) => to.reply(Ok(Vec::new())),
+            NodeCall::TakeHeat(_, to) => to.reply(Vec::new()),
+            NodeCall::Probe(_, to) => to.reply(Ok(())),
+            NodeCall::Warm(_, to) => to.reply(()),
+            NodeCall::Cool(_, to) => to.reply(()),
+            NodeCall::Limp(_, to) => to.reply(()),
+        }
+    }
+
+    fn read(&self, state: &State, Read { piece, at, count, .. }: Read) -> Option<Bytes> {
+        if let Some(written) = state.written.get(&piece) {
+            let range = at as usize * SLOT_BYTES..(at + count) as usize * SLOT_BYTES;
+            return written.get(range).map(Bytes::copy_from_slice);
+        }
+        let (content, mut slots) = (self.common.content.get()?, BytesMut::new());
+        state.lengths.get(&piece)?;
+        (at..at + count).for_each(|slot| content.push_slot(&mut slots, piece, slot));
+        Some(slots.freeze())
+    }
+
+    fn finish_time(&self, host: &Host, state: &mut State, read: Read) -> Instant {
+        let bytes = slot::bytes_of(read.count) as f64;
+        if !self.common.reads_from_spindles.load(Relaxed) {
+            return host.now() + Duration::from_secs_f64(100e-6 + bytes / 500e6);
+        }
+        let positioning = Duration::from_micros(2000 + host.random() % 12_000);
+        let spindle = (read.piece.0 / 4) as usize % state.spindles.len();
+        let free_at = &mut state.spindles[spindle];
+        *free_at = host.now().max(*free_at) + positioning + Duration::from_secs_f64(bytes / 180e6);
+        *free_at
+    }
+}
+
+impl State {
+    fn write(&mut self, piece: PieceId, at: u32, slots: &[u8]) -> Result<(), NodeError> {
+        let written = self.written.entry(piece).or_default();
+        if written.len() != at as usize * SLOT_BYTES {
+            return Err(NodeError::Closed);
+        }
+        written.extend_from_slice(slots);
+        self.lengths.insert(piece, slot::count(written));
+        Ok(())
+    }
+}
