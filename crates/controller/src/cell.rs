@@ -17,10 +17,11 @@ use weir_wire::node::{Build, CheckParity, Scrub};
 use weir_wire::status::Counters;
 
 use crate::Config;
+use crate::estate::Estate;
 use crate::extents::{Extents, PieceIds, Room};
 use crate::membership::{History, Nodes, Settlement, Trust};
 use crate::ownership::{Session, Volumes};
-use crate::records::{self, CellRecord, Change, Key, Records};
+use crate::records::{self, CellRecord, Change, Key};
 use crate::upkeep::{Encoding, JobId, Jobs, Rebalancing, Repairs, Scrubbing};
 
 /// How often the shell calls [`Cell::tick`].
@@ -78,8 +79,9 @@ pub struct Cell {
 }
 
 impl Cell {
-    /// Begins a term. The records must have passed [`Records::check`].
-    pub fn new(config: Config, records: Records, reign: Reign, now: Instant, mut rng: SmallRng) -> Self {
+    /// Begins a term. The records must have passed [`records::Records::check`].
+    pub fn new(config: Config, estate: Estate, reign: Reign, now: Instant, mut rng: SmallRng) -> Self {
+        let Estate { records, ledger, pieces, .. } = estate;
         let Reign { term, stamp, history } = reign;
         let is_new = records.cell.is_none();
         let record = records.cell.unwrap_or(CellRecord { id: config.cell, ..CellRecord::default() });
@@ -97,7 +99,7 @@ impl Cell {
             nodes: Nodes::default(),
             volumes: Volumes::default(),
             extents: Extents::default(),
-            ledger: Ledger::new(0),
+            ledger,
             room: Room::default(),
             jobs: Jobs::default(),
             repairs: Repairs::default(),
@@ -113,9 +115,9 @@ impl Cell {
         if is_new {
             cell.save_cell();
         }
-        records.nodes.into_values().for_each(|node| cell.inherit_node(node));
+        records.nodes.into_values().zip(pieces).for_each(|(node, pieces)| cell.inherit_node(node, pieces));
         records.volumes.into_values().for_each(|volume| cell.add_volume(volume));
-        records.extents.into_iter().for_each(|(id, extent)| cell.add_extent(id, extent));
+        cell.inherit_extents(records.extents);
         cell.measure_members();
         cell.dispatch();
         cell

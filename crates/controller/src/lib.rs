@@ -3,7 +3,7 @@
 //! One is active, and the others stand by. All that it decides is decided by a state machine, `cell`, which does
 //! no I/O and is spread over these folders:
 //!
-//! - `records`: what is durable.
+//! - `records`: what is durable. `estate` keeps it ready on a standby.
 //! - `membership`: nodes, their health, and their inventories.
 //! - `ownership`: volumes, sessions, leases and claims.
 //! - `extents`: opening, sealing and deleting, and the room that is left.
@@ -14,6 +14,7 @@
 
 mod cell;
 mod config;
+mod estate;
 mod extents;
 mod membership;
 mod ownership;

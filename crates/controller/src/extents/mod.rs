@@ -61,15 +61,37 @@ pub fn raw_bytes(scheme: Scheme, slots: u32) -> u64 {
 }
 
 impl Cell {
+    /// Begins a term. The ledger and the nodes know of these already, and most need no second look.
+    pub fn inherit_extents(&mut self, all: BTreeMap<ExtentId, Extent>) {
+        let (mut encodable, mut unsound) = (Vec::new(), Vec::new());
+        for (&id, extent) in &all {
+            self.tally_in(id, extent);
+            let is_replicated = matches!(extent.layout.scheme(), Scheme::Copies(_));
+            if is_replicated && self.volumes[id.volume].record.info.policy.stripe().is_some() {
+                encodable.push(id);
+            }
+            if !self.is_sound(extent) {
+                unsound.push(id);
+            }
+        }
+        self.extents.all = all;
+        encodable.into_iter().for_each(|id| self.consider_for_encoding(id, self.now));
+        unsound.into_iter().for_each(|id| self.assess(id));
+    }
+
+    fn tally_in(&mut self, id: ExtentId, extent: &Extent) {
+        self.tally(id.volume, extent, |total, amount| *total += amount);
+        let next = &mut self.volumes[id.volume].record.next_extent;
+        next.0 = next.0.max(id.number.0.saturating_add(1));
+    }
+
     /// Counts an extent that is in the store already.
     pub fn add_extent(&mut self, id: ExtentId, extent: Extent) {
         self.ledger.add(extent.layout.nodes(), piece_bytes(&extent));
         for piece in extent.layout.pieces() {
             self.nodes[piece.node].pieces.insert(piece.id, id);
         }
-        self.tally(id.volume, &extent, |total, amount| *total += amount);
-        let next = &mut self.volumes[id.volume].record.next_extent;
-        next.0 = next.0.max(id.number.0.saturating_add(1));
+        self.tally_in(id, &extent);
         self.extents.all.insert(id, extent);
         self.consider_for_encoding(id, self.now);
         self.assess(id);

@@ -12,7 +12,7 @@ use crate::cell::Cell;
 use crate::records::NodeRecord;
 
 /// Far more than a cell should have. It bounds what a stream of made-up names can cost.
-const MAX_NODES: usize = 2048;
+pub const MAX_NODES: usize = 2048;
 const MAX_NODE_BYTES: u64 = 4096 * TIB;
 const MAX_SPINDLES: u32 = 4096;
 const MAX_TEXT_BYTES: usize = 255;

@@ -20,6 +20,12 @@ use crate::cell::{Cell, Chore};
 const RETRY: Duration = Duration::from_millis(200);
 const FIRST_REPEAT: Duration = Duration::from_secs(10);
 const LONGEST_REPEAT: Duration = Duration::from_secs(3600);
+/// Inventories are asked for at this pace, which is slower than they are compared. All of a full cell's at once
+/// would keep the controller from answering for so long that it would be replaced.
+const TIME_PER_PIECE: Duration = Duration::from_nanos(1500);
+/// How far ahead of that pace they may be. A node that is waiting to be up again goes first.
+const BURST: Duration = Duration::from_millis(150);
+const BURST_FOR_RETURNING: Duration = Duration::from_millis(400);
 
 #[derive(Default)]
 pub struct Progress {
@@ -69,7 +75,11 @@ impl Cell {
     pub(super) fn start_inventory(&mut self, id: NodeId) {
         let node = &self.nodes[id];
         let is_due = node.inventory.too_new.is_none() && node.inventory.due <= self.now;
-        if is_due && node.answers(self.now) && self.stale_store().is_none() {
+        let has_time =
+            self.nodes.compared_by <= self.now + if node.is_up() { BURST } else { BURST_FOR_RETURNING };
+        if is_due && has_time && node.answers(self.now) && self.stale_store().is_none() {
+            self.nodes.compared_by =
+                self.nodes.compared_by.max(self.now) + TIME_PER_PIECE * node.pieces.len() as u32;
             let progress = &mut self.nodes[id].inventory;
             progress.serial += 1;
             progress.too_new = Some(FxHashSet::default());
@@ -106,7 +116,10 @@ impl Cell {
     }
 
     fn judge_pieces(&mut self, id: NodeId, held: &FxHashMap<PieceId, Holding>, too_new: &FxHashSet<PieceId>) {
-        let named: Vec<_> = self.nodes[id].pieces.iter().map(|(&piece, &extent)| (piece, extent)).collect();
+        let mut named: Vec<_> =
+            self.nodes[id].pieces.iter().map(|(&piece, &extent)| (piece, extent)).collect();
+        // In the order of the table, most of each search is in the cache.
+        named.sort_unstable_by_key(|&(_, extent)| extent);
         for (piece, extent_id) in named.into_iter().filter(|(piece, _)| !too_new.contains(piece)) {
             let extent = &self.extents.all[&extent_id];
             let ExtentState::Sealed { slots } = extent.state else { continue };

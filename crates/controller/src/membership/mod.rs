@@ -12,6 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
+pub use heartbeat::MAX_NODES;
 use rustc_hash::{FxHashMap, FxHashSet};
 pub use settle::Settlement;
 pub use trust::{History, Trust};
@@ -112,6 +113,8 @@ impl Node {
 
 #[derive(Default)]
 pub struct Nodes {
+    /// When the inventories that have been asked for should all have been compared.
+    compared_by: Instant,
     all: Vec<Node>,
     by_name: FxHashMap<String, NodeId>,
     /// Rises with every change that gateways can see.
@@ -165,9 +168,10 @@ impl IndexMut<NodeId> for Nodes {
 
 impl Cell {
     /// A node of an earlier term is taken to be as it was, so that a failover disturbs no write.
-    pub fn inherit_node(&mut self, record: NodeRecord) {
+    pub fn inherit_node(&mut self, record: NodeRecord, pieces: FxHashMap<PieceId, ExtentId>) {
         let state = if record.lost { NodeState::Lost } else { NodeState::Up };
         let id = self.add_node(record, state);
+        self.nodes[id].pieces = pieces;
         self.nodes[id].last_heard += FAILOVER_GRACE;
     }
 

@@ -4,6 +4,8 @@ use std::fmt;
 
 use weir_core::{CellId, ExtentId, ExtentNumber, NodeId, PieceId, SessionId, VolumeId};
 
+use super::RecordError;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Key {
     Cell,
@@ -16,6 +18,11 @@ pub enum Key {
 }
 
 impl Key {
+    pub fn read(bytes: &[u8]) -> Result<Key, RecordError> {
+        let name = String::from_utf8_lossy(bytes);
+        Key::parse(&name).ok_or_else(|| RecordError::UnknownKey(name.into()))
+    }
+
     pub fn parse(text: &str) -> Option<Key> {
         let volume = |text: &str| {
             let (cell, serial) = text.split_once('.')?;

@@ -116,14 +116,16 @@ pub struct Records {
 
 impl Records {
     pub fn apply(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<(), RecordError> {
+        self.set(Key::read(key)?, value)
+    }
+
+    pub fn set(&mut self, key: Key, value: Option<&[u8]>) -> Result<(), RecordError> {
         fn set<K: Ord, V>(table: &mut BTreeMap<K, V>, id: K, record: Option<V>) {
             match record {
                 Some(record) => table.insert(id, record),
                 None => table.remove(&id),
             };
         }
-        let name = String::from_utf8_lossy(key);
-        let key = Key::parse(&name).ok_or_else(|| RecordError::UnknownKey(name.into()))?;
         match key {
             Key::Cell => self.cell = decode(key, value)?,
             Key::Issued(first) => set(&mut self.issued, first, decode(key, value)?),

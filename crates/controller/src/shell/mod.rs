@@ -24,7 +24,8 @@ use weir_wire::vitals::{Figures, Probe, Vitals};
 use self::office::Office;
 use crate::Config;
 use crate::cell::Cell;
-use crate::records::{RecordError, Records};
+use crate::estate::Estate;
+use crate::records::RecordError;
 
 /// Beyond this many calls waiting for the store, callers are sent away to try again.
 const MAX_CALLS_HELD: usize = 65_536;
@@ -65,11 +66,11 @@ pub async fn run_probed(
     let probed = (desk.clone(), replica.clone());
     probe.attach(move || vitals(&probed.0, &probed.1));
     loop {
-        let mut standby = Standby::default();
+        let mut standby = Standby { estate: Estate::new(config.failure_domain), trouble: None };
         let leadership = replica.campaign(&mut standby).await;
-        let records = standby.into_records(config.cell)?;
-        tracing::info!(term = %leadership.term(), extents = records.extents.len(), "now the active controller");
-        let office = Office::take(&host, config.clone(), records, leadership);
+        let estate = standby.into_estate(config.cell)?;
+        tracing::info!(term = %leadership.term(), extents = estate.records.extents.len(), "now the active controller");
+        let office = Office::take(&host, config.clone(), estate, leadership);
         desk.office.replace(Some(office.clone()));
         office.hold().await;
         desk.office.replace(None);
@@ -86,19 +87,18 @@ fn vitals(desk: &Desk, replica: &Replica) -> Vitals {
 }
 
 /// Decodes changes as they are committed, so that taking over needs no reading.
-#[derive(Default)]
 struct Standby {
-    records: Records,
+    estate: Estate,
     trouble: Option<RecordError>,
 }
 
 impl Follower for Standby {
     fn reset(&mut self) {
-        *self = Self::default();
+        *self = Self { estate: self.estate.emptied(), trouble: None };
     }
 
     fn apply(&mut self, key: &[u8], value: Option<&[u8]>) {
-        if let Err(error) = self.records.apply(key, value) {
+        if let Err(error) = self.estate.apply(key, value) {
             self.trouble.get_or_insert(error);
         }
     }
@@ -106,11 +106,11 @@ impl Follower for Standby {
 
 impl Standby {
     /// A controller that cannot read every record would take the pieces of the others for rubbish.
-    fn into_records(self, expected: CellId) -> Result<Records, StartError> {
-        self.trouble.map_or_else(|| self.records.check(), Err)?;
-        match &self.records.cell {
+    fn into_estate(self, expected: CellId) -> Result<Estate, StartError> {
+        self.trouble.map_or_else(|| self.estate.records.check(), Err)?;
+        match &self.estate.records.cell {
             Some(cell) if cell.id != expected => Err(StartError::WrongCell { found: cell.id, expected }),
-            _ => Ok(self.records),
+            _ => Ok(self.estate),
         }
     }
 }

@@ -15,7 +15,7 @@ use weir_wire::rpc::Link;
 use super::chores;
 use crate::Config;
 use crate::cell::{Cell, Reign, TICK};
-use crate::records::Records;
+use crate::estate::Estate;
 
 pub struct Office {
     pub host: Host,
@@ -27,11 +27,11 @@ pub struct Office {
 }
 
 impl Office {
-    pub fn take(host: &Host, config: Config, records: Records, leadership: Leadership) -> Rc<Self> {
+    pub fn take(host: &Host, config: Config, estate: Estate, leadership: Leadership) -> Rc<Self> {
         let witness = leadership.clone();
         let history = Box::new(move |seen| witness.follows(seen));
         let reign = Reign { term: leadership.term(), stamp: leadership.stamp(), history };
-        let cell = RefCell::new(Cell::new(config, records, reign, host.now(), host.rng()));
+        let cell = RefCell::new(Cell::new(config, estate, reign, host.now(), host.rng()));
         Rc::new(Self {
             host: host.clone(),
             leadership,

@@ -71,7 +71,8 @@ fn begin_term(config: Config, store: &Store, term: Term, now: Instant) -> Cell {
     // As the real store does, it tells its own reigns from those of a history that it has lost.
     let (before, stamp) = (store.stamp, Stamp { reign: ReignId(term.0), ..store.stamp });
     let history = Box::new(move |seen: Stamp| seen.reign == stamp.reign || before.follows(seen));
-    Cell::new(config, records, Reign { term, stamp, history }, now, SmallRng::seed_from_u64(term.0))
+    let estate = crate::estate::Estate::of(records, config.failure_domain);
+    Cell::new(config, estate, Reign { term, stamp, history }, now, SmallRng::seed_from_u64(term.0))
 }
 
 impl Rig {

@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -16,6 +17,10 @@ use weir_wire::control::{Extent, ExtentState};
 
 use crate::cell::Cell;
 use crate::extents::{is_open, piece_bytes, slots};
+
+/// Planning all of a 48 TB node in one step would keep the controller silent for so long that it would be replaced.
+const MAX_PLANNED_AT_ONCE: usize = 32_768;
+const BETWEEN_PLANS: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Move {
@@ -59,6 +64,7 @@ pub struct Repairs {
     /// Until when only extents with no redundancy left are repaired.
     pub damped_until: Option<Instant>,
     pub(super) next_review: Instant,
+    next_plan: Instant,
     pub(super) is_relieving: bool,
 }
 
@@ -78,6 +84,11 @@ impl Cell {
         };
         let pieces = extent.layout.pieces().iter().enumerate();
         pieces.filter(|&(index, &piece)| self.is_good(piece) && !has_restarted(index, piece.node)).count()
+    }
+
+    pub fn is_sound(&self, extent: &Extent) -> bool {
+        let pieces = extent.layout.pieces();
+        self.good_pieces(extent) == pieces.len() && !pieces.iter().any(|&piece| self.must_move(extent, piece))
     }
 
     fn must_move(&self, extent: &Extent, piece: Piece) -> bool {
@@ -214,11 +225,15 @@ impl Cell {
 
     /// Finds homes for all pieces that lack one, together: one at a time could strand some on a full cluster.
     pub fn plan_repairs(&mut self) {
-        if self.repairs.unplanned.is_empty() {
+        if self.repairs.unplanned.is_empty() || self.now < self.repairs.next_plan {
             return;
         }
         let mut ids: Vec<ExtentId> = take(&mut self.repairs.unplanned).into_iter().collect();
         ids.sort_by_cached_key(|id| self.repairs.wounds[id].spare);
+        if ids.len() > MAX_PLANNED_AT_ONCE {
+            self.repairs.unplanned.extend(ids.drain(MAX_PLANNED_AT_ONCE..));
+            self.repairs.next_plan = self.now + BETWEEN_PLANS;
+        }
         let needs: Vec<(Moves, Vec<Piece>)> = ids.iter().map(|&id| self.plan_in_place(id)).collect();
         let damage = ids.iter().zip(&needs).map(|(id, (moves, homeless))| {
             let extent = &self.extents.all[id];

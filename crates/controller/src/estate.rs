@@ -1,0 +1,89 @@
+//! What a standby keeps ready for its term: the records, and the two accounts that are slow to work out.
+//!
+//! On a full cell they take longer to build than the other controllers wait for a new leader. So they are kept
+//! up to date change by change, and taking over only moves them.
+
+use rustc_hash::FxHashMap;
+use weir_core::{ExtentId, NodeId, PieceId};
+use weir_placement::{Ledger, NodeSpec, Standing};
+use weir_wire::control::Extent;
+
+use crate::FailureDomain;
+use crate::extents::piece_bytes;
+use crate::membership::MAX_NODES;
+use crate::records::{Key, RecordError, Records};
+
+pub struct Estate {
+    pub records: Records,
+    /// It has every extent, and of each node only the failure domain.
+    pub ledger: Ledger,
+    /// By node.
+    pub pieces: Vec<FxHashMap<PieceId, ExtentId>>,
+    failure_domain: FailureDomain,
+}
+
+impl Estate {
+    pub fn new(failure_domain: FailureDomain) -> Self {
+        let pieces = vec![FxHashMap::default(); MAX_NODES];
+        Self { records: Records::default(), ledger: Ledger::new(0), pieces, failure_domain }
+    }
+
+    #[cfg(test)]
+    pub fn of(records: Records, failure_domain: FailureDomain) -> Self {
+        let mut estate = Self { records: records.clone(), ..Self::new(failure_domain) };
+        records.nodes.keys().for_each(|&node| estate.locate(node));
+        records.extents.keys().for_each(|&id| estate.count_in(id));
+        estate
+    }
+
+    pub fn emptied(&self) -> Self {
+        Self::new(self.failure_domain)
+    }
+
+    pub fn apply(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<(), RecordError> {
+        let key = Key::read(key)?;
+        if let Key::Extent(id) = key {
+            self.count_out(id);
+        }
+        let applied = self.records.set(key, value);
+        match key {
+            Key::Node(node) if !fits(node) => return Err(RecordError::Dangling(key)),
+            Key::Node(node) => self.locate(node),
+            Key::Extent(id) => self.count_in(id),
+            _ => {}
+        }
+        applied
+    }
+
+    fn locate(&mut self, node: NodeId) {
+        let Some(profile) = self.records.nodes.get(&node).map(|record| &record.profile) else { return };
+        let domain = self.failure_domain.of(profile).unwrap_or(&profile.name).into();
+        self.ledger
+            .set_node(node, NodeSpec { capacity_bytes: 0, domain, spindles: 1, standing: Standing::Gone });
+    }
+
+    fn count_in(&mut self, id: ExtentId) {
+        let Some(extent) = countable(&self.records, id) else { return };
+        self.ledger.add(extent.layout.nodes(), piece_bytes(extent));
+        for piece in extent.layout.pieces() {
+            self.pieces[piece.node.0 as usize].insert(piece.id, id);
+        }
+    }
+
+    fn count_out(&mut self, id: ExtentId) {
+        let Some(extent) = countable(&self.records, id) else { return };
+        self.ledger.remove(extent.layout.nodes(), piece_bytes(extent));
+        for piece in extent.layout.pieces() {
+            self.pieces[piece.node.0 as usize].remove(&piece.id);
+        }
+    }
+}
+
+fn fits(node: NodeId) -> bool {
+    (node.0 as usize) < MAX_NODES
+}
+
+/// One that is on a node which cannot exist is left out. [`Records::check`] refuses it.
+fn countable(records: &Records, id: ExtentId) -> Option<&Extent> {
+    records.extents.get(&id).filter(|extent| extent.layout.nodes().all(fits))
+}
