@@ -82,13 +82,16 @@ async fn replay(volume: &Volume, from: Location, ended: &[Ended]) -> Result<Vec<
     {
         slices.extend(slices_of(number, if number == from.extent() { from.slot() } else { 0 }..known.slots));
     }
-    let read = async |(at, count)| Ok((at, volume.fetch_surely(at, count, Class::Client).await?));
-    let mut slices = stream::iter(slices).map(read).buffered(READS_AT_ONCE);
-    let mut thin = Vec::new();
-    while let Some((first, slots)) = slices.try_next().await? {
+    // The slices load their leaves side by side. One at a time, each would wait for two seeks of its own.
+    let read = async |(at, count)| {
+        let slots = volume.fetch_surely(at, count, Class::Client).await?;
         let records = slots.chunks(SLOT_BYTES).map(|slot| Record::of(slot, volume.info.id));
         let records = records.collect::<Option<Vec<Record>>>().ok_or(IoError::Unreadable)?;
-        let _holds = volume.hold_each(records.iter().map(Record::blocks)).await?;
+        Ok((at, slots, volume.hold_each(records.iter().map(Record::blocks)).await?))
+    };
+    let mut slices = stream::iter(slices).map(read).buffered(READS_AT_ONCE);
+    let mut thin = Vec::new();
+    while let Some((first, slots, _holds)) = slices.try_next().await? {
         volume.apply(&slots, first, &[]);
         if let Some(end) = ended.iter().find(|end| end.number == first.extent()) {
             let each = (0..).map(|index| first.plus(index)).zip(slots.chunks(SLOT_BYTES));
