@@ -1,5 +1,6 @@
 //! A cell that is four fifths full of 4+2 stripes, with three controllers on three etcd members.
 
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -56,15 +57,22 @@ pub async fn run(host: &Host, flags: Flags) -> Result<()> {
     println!("peak memory of the active controller: {}", rig.cluster.peak_memory(&active)?);
 
     session.longest_gap.take();
+    let spent = ["c0", "c1", "c2"].into_iter().map(|name| Ok((name, rig.cluster.cpu_time(name)?)));
+    let spent = spent.collect::<Result<BTreeMap<_, _>>>()?;
     rig.cluster.kill(&active)?;
     let killed = host.now();
-    println!("failover: an extent is opened after {:.2?}", owners[0].churn().await?);
+    let took = owners[0].churn().await?;
+    let successor = rig.status().await.active_controller;
+    let cpu = rig.cluster.cpu_time(&successor)? - spent[&*successor];
+    println!("failover: an extent is opened after {took:.2?}, and {cpu:.2?} of the successor's CPU");
     rig.all_up().await;
     println!("failover: every inventory compared after {:.2?}", host.now() - killed);
     println!("failover: longest wait for a renewal {:.2?}", session.longest_gap.take());
 
     host.sleep(3 * SPELL).await;
+    let before = rig.cluster.cpu_time(&successor)?;
     lose_the_largest(&rig, &session).await;
+    println!("repair: {:.2?} of CPU from the silence on", rig.cluster.cpu_time(&successor)? - before);
     let status = rig.status().await;
     println!("failovers in all: {}", status.term.0 - first_term.0);
     println!("peak memory of the successor: {}", rig.cluster.peak_memory(&status.active_controller)?);
