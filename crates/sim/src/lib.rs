@@ -9,8 +9,10 @@
 //! | No acknowledged write is lost | `storm` destroys as much as the policy tolerates, and everything is read back |
 //! | Every read returns the latest acknowledged write | `check::history` |
 //! | Writes are refused, not co-located | `check::placement`, and `guest::connection` for the form of a refusal |
+//! | With several cells, a name is in one at most, and a call creates all of its volumes or none | [`run_cells`] |
 //! | Redundancy returns within the stated bound | `check::redundancy`, and `check::space` for what is left over |
 
+mod cells;
 mod chance;
 mod check;
 mod cluster;
@@ -18,6 +20,7 @@ mod guest;
 mod run;
 mod storm;
 
+pub use cells::run_cells;
 pub use cluster::{Cluster, Machine, Shape};
 pub use guest::{Guest, Outcome, Tally, Volume};
 pub use run::{Report, replay_command, run};

@@ -179,7 +179,8 @@ impl<'a> Storm<'a> {
     }
 
     fn strike(&mut self, fault: Fault, victim: Machine) {
-        let Cluster { world, store, shape, .. } = self.cluster;
+        let Cluster { world, shape, .. } = self.cluster;
+        let store = &self.cluster.stores[0];
         let (name, other) = (victim.to_string(), self.any_machine().to_string());
         tracing::info!("striking with {fault:?}");
         let remedy = match fault {
@@ -325,7 +326,8 @@ impl<'a> Storm<'a> {
 
     /// Lets time pass, and applies the remedies that fall due.
     fn pass(&mut self, duration: Duration) {
-        let Cluster { world, store, disks, .. } = self.cluster;
+        let Cluster { world, disks, .. } = self.cluster;
+        let store = &self.cluster.stores[0];
         let end = world.elapsed() + duration;
         while let Some((due, remedy)) = self.remedies.pop_if(|(due, _)| *due <= end) {
             world.run_for(due.saturating_sub(world.elapsed()));

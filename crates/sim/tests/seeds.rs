@@ -1,6 +1,6 @@
 use std::ops::Range;
 
-use weir_sim::{replay_command, run};
+use weir_sim::{replay_command, run, run_cells};
 
 fn keep_every_promise(seeds: Range<u64>) {
     for seed in seeds {
@@ -14,6 +14,13 @@ fn the_same_seed_gives_the_same_run() {
         assert_eq!(run(seed), run(seed));
     }
     assert_ne!(run(0).digest, run(1).digest);
+}
+
+#[test]
+fn clusters_of_several_cells_keep_every_promise() {
+    for seed in 0..20 {
+        assert!(std::panic::catch_unwind(|| run_cells(seed)).is_ok(), "seed {seed} of `run_cells`");
+    }
 }
 
 /// A test for each range, so that they share the cores.

@@ -65,7 +65,7 @@ impl Cluster {
         let host = self.world.host();
         let link = Link::new(&host, &Machine::Node(node).address());
         self.wait("an inventory", async {
-            let backup = weir_metastore::backup(&host, self.store.connect(&host, "test")).await;
+            let backup = weir_metastore::backup(&host, self.stores[0].connect(&host, "test")).await;
             let Ok(Some(Backup { stamp, .. })) = backup else { return false };
             matches!(link.call(&Inventory { stamp }).await, Ok(Ok(holdings)) if holdings.pieces.is_empty())
         })

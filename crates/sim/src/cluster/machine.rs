@@ -5,7 +5,7 @@ use std::fmt;
 use futures::FutureExt;
 use futures::channel::oneshot;
 use weir_controller::FailureDomain;
-use weir_core::Labels;
+use weir_core::{CellId, Labels};
 use weir_world::Process;
 
 use super::Cluster;
@@ -13,6 +13,7 @@ use super::Cluster;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Machine {
     Controller(usize),
+    Directory(usize),
     Node(usize),
     Gateway(usize),
 }
@@ -21,6 +22,7 @@ impl fmt::Display for Machine {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Machine::Controller(number) => write!(f, "c{number}"),
+            Machine::Directory(number) => write!(f, "d{number}"),
             Machine::Node(number) => write!(f, "n{number}"),
             Machine::Gateway(number) => write!(f, "g{number}"),
         }
@@ -51,16 +53,20 @@ impl Cluster {
         tracing::info!("starting {machine}");
         let process = self.world.start(&machine.to_string());
         match machine {
-            Machine::Controller(_) => self.launch_controller(machine, &process),
+            Machine::Controller(number) => self.launch_controller(number, &process),
+            Machine::Directory(_) => self.launch_directory(machine, &process),
             Machine::Node(number) => self.launch_node(number, &process),
             Machine::Gateway(number) => self.launch_gateway(number, &process),
         }
         process
     }
 
-    fn launch_controller(&self, machine: Machine, process: &Process) {
-        let shape = &self.shape;
+    fn launch_controller(&self, number: usize, process: &Process) {
+        let (shape, machine) = (&self.shape, Machine::Controller(number));
+        let cell = number / shape.controllers;
         let config = weir_controller::Config {
+            cell: CellId(cell as u16),
+            has_directory: shape.cells > 1,
             rebuild_after: shape.rebuild_after,
             encode_after: shape.encode_after,
             failure_domain: if shape.nodes_per_machine > 1 {
@@ -71,8 +77,20 @@ impl Cluster {
             max_extent_slots: Some(shape.max_extent_slots),
             ..weir_controller::Config::new(process.name(), &machine.address())
         };
-        let store = self.store.connect(&process.host(), process.name());
+        let store = self.stores[cell].connect(&process.host(), process.name());
         let running = weir_controller::run(process.host(), config, store);
+        process.spawn(async move {
+            let Err(error) = running.await;
+            panic!("{machine} gave up: {error}");
+        });
+    }
+
+    fn launch_directory(&self, machine: Machine, process: &Process) {
+        let cells = (0..self.shape.cells).map(|cell| self.shape.controller_addresses(cell)).collect();
+        let config =
+            weir_directory::Config { listen: machine.address(), advertise: machine.address(), cells };
+        let store = self.stores[self.shape.cells].connect(&process.host(), process.name());
+        let running = weir_directory::run(process.host(), config, store);
         process.spawn(async move {
             let Err(error) = running.await;
             panic!("{machine} gave up: {error}");
@@ -85,7 +103,7 @@ impl Cluster {
             name: machine.to_string(),
             listen: machine.address(),
             advertise: machine.address(),
-            controllers: shape.controller_addresses(),
+            controllers: shape.controller_addresses(shape.cell_of(number)),
             labels: on_machine(shape.domain_of(number)),
             capacity_bytes: shape.capacities[number],
             flash_bytes: shape.flash_bytes,
@@ -109,7 +127,10 @@ impl Cluster {
             nbd: vec![machine.nbd_address()],
             listen: machine.address(),
             advertised: machine.address(),
-            cluster: weir_gateway::Cluster::Controllers(self.shape.controller_addresses()),
+            cluster: match self.shape.cells {
+                1 => weir_gateway::Cluster::Controllers(self.shape.front_addresses()),
+                _ => weir_gateway::Cluster::Directory(self.shape.front_addresses()),
+            },
             labels: on_machine(number),
             map_cache_bytes: self.shape.map_cache_bytes,
         };

@@ -22,13 +22,16 @@ const LOOK_EVERY: Duration = Duration::from_millis(200);
 
 pub struct Cluster {
     pub shape: Shape,
-    pub store: MemoryStore,
+    /// Each cell's, and then the directory's.
+    pub stores: Vec<MemoryStore>,
     /// Each node's slow tier and flash.
     pub disks: Vec<[Disk; 2]>,
     processes: RefCell<BTreeMap<Machine, Process>>,
     /// Dropping one tells its gateway to stop.
     stop_buttons: RefCell<BTreeMap<usize, oneshot::Sender<()>>>,
-    controllers: Controllers,
+    /// The directory, or the only cell.
+    front: Controllers,
+    cells: Vec<Controllers>,
     pub world: World,
 }
 
@@ -37,11 +40,14 @@ impl Cluster {
     pub fn new(seed: u64, shape: Shape) -> Self {
         let world = World::new(seed);
         let cluster = Self {
-            store: MemoryStore::default(),
+            stores: (0..=shape.cells).map(|_| MemoryStore::default()).collect(),
             disks: (0..shape.nodes()).map(|_| [world.disk(), world.disk()]).collect(),
             processes: RefCell::default(),
             stop_buttons: RefCell::default(),
-            controllers: Controllers::new(&world.host(), &shape.controller_addresses()),
+            front: Controllers::new(&world.host(), &shape.front_addresses()),
+            cells: (0..shape.cells)
+                .map(|cell| Controllers::new(&world.host(), &shape.controller_addresses(cell)))
+                .collect(),
             shape,
             world,
         };
@@ -103,7 +109,7 @@ impl Cluster {
     /// Ends every fault, and starts whatever is not running.
     pub fn heal(&self) {
         self.world.heal();
-        self.store.set_faults(|faults| *faults = Default::default());
+        self.stores.iter().for_each(|store| store.set_faults(|faults| *faults = Default::default()));
         self.disks.iter().flatten().for_each(|disk| disk.set_faults(DiskFaults::default()));
         self.shape.machines().into_iter().for_each(|machine| self.revive(machine));
     }

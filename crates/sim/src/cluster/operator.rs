@@ -20,14 +20,34 @@ use crate::Volume;
 const GLANCE: Duration = Duration::from_millis(100);
 
 impl Cluster {
+    /// Asks the first cell.
     #[track_caller]
     pub fn ask<C: Call<Reply = Answer<T>>, T>(&self, call: &C) -> T {
-        self.wait("an active controller", self.controllers.call(call))
+        self.ask_cell(0, call)
+    }
+
+    #[track_caller]
+    pub fn ask_cell<C: Call<Reply = Answer<T>>, T>(&self, cell: usize, call: &C) -> T {
+        self.wait("an active controller", self.cells[cell].call(call))
+    }
+
+    /// For the calls that go to the directory, if there is one.
+    #[track_caller]
+    pub fn ask_front<C: Call<Reply = Answer<T>>, T>(&self, call: &C) -> T {
+        if self.shape.cells == 1 {
+            self.ask(call)
+        } else {
+            self.wait("an active directory", self.front.call(call))
+        }
+    }
+
+    pub fn volumes(&self) -> Vec<VolumeReport> {
+        (0..self.shape.cells).flat_map(|cell| self.ask_cell(cell, &ListVolumes)).collect()
     }
 
     /// As [`Cluster::ask`], for when there may be no active controller.
     pub(crate) fn try_ask<C: Call<Reply = Answer<T>>, T>(&self, call: &C) -> Option<T> {
-        self.world.try_block_on(GLANCE, self.controllers.call(call))
+        self.world.try_block_on(GLANCE, self.cells[0].call(call))
     }
 
     pub fn create_volume(&self, name: &str, blocks: u32, policy: Policy, shared: bool) -> Rc<Volume> {
@@ -41,18 +61,18 @@ impl Cluster {
             shared,
             tenant: None,
         };
-        self.ask(&create).expect("a volume that the cluster can hold");
+        self.ask_front(&create).expect("a volume that the cluster can hold");
         Rc::new(Volume::new(&host, name, blocks, policy, shared))
     }
 
     pub fn delete_volume(&self, volume: &Volume) {
         // A repeat finds it gone, so only the list tells whether it worked.
-        let outcome = self.ask(&DeleteVolumes { names: vec![volume.name.clone()] });
-        assert!(self.ask(&ListVolumes).iter().all(|left| left.info.name != volume.name), "{outcome:?}");
+        let outcome = self.ask_front(&DeleteVolumes { names: vec![volume.name.clone()] });
+        assert!(self.volumes().iter().all(|left| left.info.name != volume.name), "{outcome:?}");
     }
 
     pub fn report_on(&self, volume: &Volume) -> VolumeReport {
-        self.ask(&ListVolumes)
+        self.volumes()
             .into_iter()
             .find(|report| report.info.name == volume.name)
             .expect("a volume that exists")
@@ -61,11 +81,14 @@ impl Cluster {
     /// Waits until the node has been missed, since one that is up is not given up.
     pub fn forget(&self, node: usize) {
         let forget = ForgetNode { name: Machine::Node(node).to_string() };
-        self.wait_until("a node to be forgotten", || self.ask(&forget).is_ok());
+        self.wait_until("a node to be forgotten", || {
+            self.ask_cell(self.shape.cell_of(node), &forget).is_ok()
+        });
     }
 
     pub fn status(&self) -> Status {
-        self.ask(&GetStatus)
+        let mut cells: Vec<_> = (0..self.shape.cells).map(|cell| self.ask_cell(cell, &GetStatus)).collect();
+        if cells.len() == 1 { cells.remove(0) } else { Status::of_cells(cells.iter().enumerate()) }
     }
 
     pub fn active_controller(&self) -> Machine {
@@ -73,9 +96,13 @@ impl Cluster {
     }
 
     pub fn extents(&self) -> Vec<ExtentReport> {
+        (0..self.shape.cells).flat_map(|cell| self.extents_of(cell)).collect()
+    }
+
+    fn extents_of(&self, cell: usize) -> Vec<ExtentReport> {
         let mut extents: Vec<ExtentReport> = Vec::new();
         loop {
-            let page = self.ask(&ListExtents { after: extents.last().map(|extent| extent.id) });
+            let page = self.ask_cell(cell, &ListExtents { after: extents.last().map(|extent| extent.id) });
             if page.is_empty() {
                 return extents;
             }
@@ -90,8 +117,10 @@ impl Cluster {
 
     #[track_caller]
     pub fn scrub(&self) {
-        let pass = self.ask(&StartScrub);
-        self.wait_until("a scrub", || self.status().scrub.finished_pass >= pass);
+        for cell in 0..self.shape.cells {
+            let pass = self.ask_cell(cell, &StartScrub);
+            self.wait_until("a scrub", || self.ask_cell(cell, &GetStatus).scrub.finished_pass >= pass);
+        }
     }
 
     /// Waits until status has every node as up, but for those that are `away`, and none of those.

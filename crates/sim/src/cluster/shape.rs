@@ -20,7 +20,10 @@ pub struct Shape {
     pub throttle: bool,
     pub gateways: usize,
     pub map_cache_bytes: u64,
+    /// Of each cell. A cluster of several has as many directory processes.
     pub controllers: usize,
+    /// Failure domains are dealt to them in turn.
+    pub cells: usize,
     pub max_extent_slots: u32,
     pub rebuild_after: Duration,
     pub encode_after: Duration,
@@ -38,6 +41,7 @@ impl Shape {
             gateways: 2,
             map_cache_bytes: MIB,
             controllers: 1,
+            cells: 1,
             max_extent_slots: 64,
             rebuild_after: Duration::from_secs(5),
             encode_after: Duration::from_secs(3600),
@@ -63,6 +67,7 @@ impl Shape {
             gateways: rng.random_range(1..=3),
             map_cache_bytes: rng.one_of([4096, MIB]),
             controllers: rng.one_of([1, 3]),
+            cells: 1,
             max_extent_slots: if tight { rng.one_of([16, 32]) } else { rng.one_of([16, 64, 256]) },
             rebuild_after: Duration::from_secs(rng.one_of([2, 5, 20])),
             encode_after: Duration::from_millis(rng.one_of([300, 1000, 5000, 3_600_000])),
@@ -71,15 +76,37 @@ impl Shape {
 
     /// Controllers first.
     pub fn machines(&self) -> Vec<Machine> {
-        let controllers = (0..self.controllers).map(Machine::Controller);
+        let controllers = (0..self.cells).flat_map(|cell| self.controllers_of(cell));
         controllers
+            .chain(self.directories())
             .chain((0..self.nodes()).map(Machine::Node))
             .chain((0..self.gateways).map(Machine::Gateway))
             .collect()
     }
 
-    pub(crate) fn controller_addresses(&self) -> Vec<String> {
-        (0..self.controllers).map(|number| Machine::Controller(number).address()).collect()
+    pub fn controllers_of(&self, cell: usize) -> impl Iterator<Item = Machine> + use<> {
+        (cell * self.controllers..(cell + 1) * self.controllers).map(Machine::Controller)
+    }
+
+    pub fn directories(&self) -> impl Iterator<Item = Machine> + use<> {
+        (0..if self.cells > 1 { self.controllers } else { 0 }).map(Machine::Directory)
+    }
+
+    pub(crate) fn controller_addresses(&self, cell: usize) -> Vec<String> {
+        self.controllers_of(cell).map(Machine::address).collect()
+    }
+
+    /// Of whoever creates and finds volumes.
+    pub(crate) fn front_addresses(&self) -> Vec<String> {
+        if self.cells > 1 {
+            self.directories().map(Machine::address).collect()
+        } else {
+            self.controller_addresses(0)
+        }
+    }
+
+    pub fn cell_of(&self, node: usize) -> usize {
+        self.domain_of(node) % self.cells
     }
 
     pub fn nodes(&self) -> usize {

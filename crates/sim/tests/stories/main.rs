@@ -3,6 +3,7 @@
 //! Every read is checked against the whole history of its volume, so `verify` needs no expected value.
 
 mod capacity;
+mod cells;
 mod cleaning;
 mod encoding;
 mod ownership;

@@ -85,7 +85,7 @@ fn a_failover_of_the_controller_drops_no_connection() {
     cluster.process(cluster.active_controller()).pause();
     guest.write(0..300);
     cluster.heal();
-    cluster.store.set_faults(|faults| faults.down = true);
+    cluster.stores[0].set_faults(|faults| faults.down = true);
     cluster.world.run_for(3 * LEASE);
     cluster.heal();
     guest.verify(0..300);
@@ -174,17 +174,17 @@ fn an_empty_or_rolled_back_store_is_refused_and_deletes_nothing() {
         let cluster = Cluster::new(1, Shape::roomy(4));
         let volume = replicated(&cluster, 2, 400);
         cluster.attach(&volume, 0).write(0..100);
-        let old = if is_emptied { Default::default() } else { cluster.store.image() };
+        let old = if is_emptied { Default::default() } else { cluster.stores[0].image() };
         cluster.attach(&volume, 0).write(50..400);
         cluster.settle();
         cluster.black_out();
-        let current = cluster.store.image();
-        cluster.store.replace(old);
+        let current = cluster.stores[0].image();
+        cluster.stores[0].replace(old);
         cluster.heal();
         cluster.world.run_for(60 * SECOND);
 
         cluster.black_out();
-        cluster.store.replace(current);
+        cluster.stores[0].replace(current);
         cluster.heal();
         cluster.attach(&volume, 0).verify(0..400);
     }

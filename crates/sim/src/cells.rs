@@ -1,0 +1,123 @@
+//! One seed with several cells: operators race to create and delete the same few names, and guests keep writing,
+//! while directories, controllers and their stores fail.
+//!
+//! What goes wrong inside a cell is left to [`run`](crate::run).
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+use std::time::Duration;
+
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use weir_core::Policy;
+use weir_core::slot::BLOCK_BYTES;
+use weir_host::Host;
+use weir_wire::Controllers;
+use weir_wire::admin::{CreateVolumes, DeleteVolumes};
+use weir_wire::control::ListNames;
+
+use crate::chance::Chance;
+use crate::guest::{Habits, Workload};
+use crate::{Cluster, Machine, Shape};
+
+const OPERATORS: usize = 3;
+const NAMES_PER_CALL: usize = 4;
+/// Few, so that each is created and deleted many times.
+const CONTESTED_GROUPS: usize = 3;
+
+/// For each group of names, whether its creation was confirmed. Contested groups are not listed.
+type Orders = Rc<RefCell<BTreeMap<String, bool>>>;
+
+/// Panics if a promise is broken.
+pub fn run_cells(seed: u64) {
+    let rng = &mut SmallRng::seed_from_u64(seed);
+    let (cells, controllers) = (rng.random_range(2..=3), rng.one_of([1, 3]));
+    let cluster =
+        Cluster::new(rng.random(), Shape { cells, controllers, gateways: 3, ..Shape::roomy(4 * cells) });
+    let (host, orders) = (cluster.world.host(), Orders::default());
+    let volumes: Vec<_> =
+        (0..cells).map(|n| cluster.create_volume(&format!("v{n}"), 64, policy(), false)).collect();
+    let workloads: Vec<_> =
+        volumes.iter().map(|v| Workload::start(&host, v, 3, Habits::random(rng))).collect();
+    let operate =
+        |_| host.spawn_scoped(operate(host.clone(), cluster.shape.front_addresses(), orders.clone()));
+    let operators: Vec<_> = (0..OPERATORS).map(operate).collect();
+
+    for _ in 0..30 {
+        strike(&cluster, rng);
+        workloads.iter().for_each(Workload::burst);
+        cluster.world.run_for(rng.duration_up_to(Duration::from_secs(4)));
+        if rng.random_bool(0.4) {
+            cluster.heal();
+        }
+    }
+    drop((operators, workloads));
+    cluster.heal();
+    cluster.settle();
+    check_names(&cluster, &orders.borrow());
+    volumes.iter().for_each(|volume| cluster.read_back(volume, rng.random_range(0..3)));
+}
+
+fn policy() -> Policy {
+    Policy::new(3, None).expect("a usual policy")
+}
+
+/// Each call is for a whole group of names, whose size is drawn afresh so that a mixture of two calls shows.
+async fn operate(host: Host, directory: Vec<String>, orders: Orders) {
+    let (directory, rng) = (Controllers::new(&host, &directory), &mut host.rng());
+    loop {
+        let (request, is_contested) = (rng.random(), rng.random_bool(0.9));
+        let group = if is_contested { rng.random_range(0..CONTESTED_GROUPS as u64) } else { request };
+        let names: Vec<_> = (0..NAMES_PER_CALL).map(|index| format!("g{group}-{index}")).collect();
+        if is_contested && rng.random() {
+            let _ = directory.call(&DeleteVolumes { names }).await;
+        } else {
+            let size_bytes = rng.random_range(1..=1000) * BLOCK_BYTES as u64;
+            let create =
+                CreateVolumes { request, names, size_bytes, policy: policy(), shared: false, tenant: None };
+            let is_confirmed = directory.call(&create).await.is_ok();
+            orders.borrow_mut().extend((!is_contested).then(|| (format!("g{group}"), is_confirmed)));
+        }
+        host.sleep(rng.duration_up_to(Duration::from_millis(400))).await;
+    }
+}
+
+fn strike(cluster: &Cluster, rng: &mut SmallRng) {
+    let mut machines = cluster.shape.machines();
+    machines.retain(|machine| !matches!(machine, Machine::Node(_)));
+    let directories: Vec<_> = cluster.shape.directories().collect();
+    let [directory, other] = [&directories, &machines].map(|from| *from.choose(rng).expect("there are some"));
+    let (victim, store) =
+        (rng.one_of([directory, other]), cluster.stores.choose(rng).expect("there are some"));
+    match rng.random_range(0..7) {
+        0 => cluster.restart(victim),
+        1 => cluster.process(victim).lose_power(),
+        2 => cluster.process(victim).pause(),
+        3 | 4 if directory != other => cluster.partition(directory, other),
+        5 => store.set_faults(|faults| faults.unknown_percent = 20),
+        _ => store.set_faults(|faults| faults.down = true),
+    }
+}
+
+fn check_names(cluster: &Cluster, orders: &BTreeMap<String, bool>) {
+    cluster.wait_until("the cells to hold the directory's names, each once", || {
+        let mut held: Vec<_> = cluster.volumes().into_iter().map(|volume| volume.info.name).collect();
+        held.sort();
+        held == cluster.ask_front(&ListNames)
+    });
+    let mut groups = BTreeMap::<String, Vec<u64>>::new();
+    for info in cluster.volumes().into_iter().map(|volume| volume.info) {
+        if let Some((group, _)) = info.name.split_once('-') {
+            groups.entry(group.into()).or_default().push(info.size_bytes);
+        }
+    }
+    for (group, sizes) in &groups {
+        let is_whole = sizes.len() == NAMES_PER_CALL && BTreeSet::from_iter(sizes).len() == 1;
+        assert!(is_whole, "{group} is not the work of one whole call: it has the sizes {sizes:?}");
+    }
+    for (group, &is_confirmed) in orders {
+        assert!(!is_confirmed || groups.contains_key(group), "{group} was created, and is gone");
+    }
+}

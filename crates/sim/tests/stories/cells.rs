@@ -1,0 +1,84 @@
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use weir_core::{CellId, Policy};
+use weir_sim::Machine::{Controller, Directory, Gateway, Node};
+use weir_sim::{Cluster, Shape, Volume};
+use weir_wire::admin::{CreateVolumes, ExtentReport, ListVolumes};
+use weir_wire::directory::{Amend, TakeCensus};
+
+use crate::SECOND;
+
+/// With a volume in each cell, in the cells' order.
+fn cells<const N: usize>(gateways: usize) -> (Cluster, [Rc<Volume>; N]) {
+    let cluster = Cluster::new(1, Shape { cells: N, gateways, ..Shape::roomy(5 * N) });
+    let volumes = std::array::from_fn(|cell| {
+        let volume = cluster.create_volume(&format!("v{cell}"), 8, Policy::new(3, None).unwrap(), false);
+        assert_eq!(cluster.report_on(&volume).info.id.cell, CellId(cell as u16));
+        volume
+    });
+    (cluster, volumes)
+}
+
+#[test]
+fn a_cell_that_is_down_holds_up_neither_the_guests_of_another_nor_new_volumes() {
+    let (cluster, [stricken, spared]) = cells(2);
+    let guests = [&stricken, &spared].map(|volume| cluster.attach(volume, 0));
+    guests.iter().for_each(|guest| guest.write(0..8));
+    cluster.process(Controller(0)).pause();
+    (0..10).step_by(2).for_each(|node| cluster.process(Node(node)).lose_power());
+    drop(guests[0].begin_write(0..8));
+    cluster.world.run_for(20 * SECOND);
+
+    guests[1].write(0..4);
+    cluster.attach(&spared, 1).verify(0..8);
+    let new = cluster.create_volume("new", 8, Policy::new(3, None).unwrap(), false);
+    cluster.attach(&new, 0).write(0..8);
+    cluster.heal();
+    cluster.read_back(&stricken, 1);
+}
+
+#[test]
+fn without_the_directory_guests_go_on_reconnect_and_migrate() {
+    let (cluster, volumes) = cells::<2>(2);
+    let guests = volumes.each_ref().map(|volume| cluster.attach(volume, 0));
+    cluster.process(Directory(0)).lose_power();
+    cluster.world.run_for(20 * SECOND);
+
+    guests.iter().for_each(|guest| guest.write(0..8));
+    for (volume, gateway) in volumes.iter().flat_map(|volume| [(volume, 0), (volume, 1)]) {
+        cluster.attach(volume, gateway).write(0..4);
+        cluster.read_back(volume, gateway);
+    }
+}
+
+#[test]
+fn a_gateway_that_no_client_has_used_adopts_the_volumes_of_every_cell() {
+    let (cluster, volumes) = cells::<3>(1);
+    volumes.iter().for_each(|volume| cluster.attach(volume, 0).write(0..8));
+    cluster.restart(Gateway(0));
+    cluster.world.run_for(SECOND);
+    cluster.process(Directory(0)).lose_power();
+
+    // Only an owner can seal the open extents, without which they cannot be repaired.
+    let first_home = |extent: &ExtentReport| extent.nodes[0][1..].parse().unwrap();
+    let victims: BTreeMap<_, usize> =
+        cluster.extents().iter().map(|extent| (extent.id.volume, first_home(extent))).collect();
+    victims.into_values().for_each(|node| cluster.destroy(node));
+    cluster.world.run_for(30 * SECOND);
+    assert_eq!(cluster.status().degraded_bytes, 0);
+}
+
+#[test]
+fn an_order_from_before_the_last_census_creates_nothing() {
+    let (cluster, _volumes) = cells::<2>(1);
+    let census = || cluster.ask_cell(1, &TakeCensus { cell: CellId(1) }).unwrap();
+    let (policy, names) = (Policy::new(3, None).unwrap(), vec!["late".into()]);
+    let create = CreateVolumes { request: 1, names, size_bytes: 4096, policy, shared: false, tenant: None };
+    let late = Amend { permit: census().permit, create: vec![create], delete: Vec::new() };
+    census();
+    cluster.restart(Controller(1));
+
+    assert!(cluster.ask_cell(1, &late).is_err());
+    assert_eq!(cluster.ask_cell(1, &ListVolumes).len(), 1);
+}
