@@ -16,7 +16,7 @@ use weir_nbd::Client;
 use weir_wire::Controllers;
 use weir_wire::admin::CreateVolumes;
 use weir_wire::control::Lookup;
-use weir_wire::forward::{Forward, Operation};
+use weir_wire::forward::{Forward, NextRound, Operation};
 use weir_wire::rpc::Link;
 use weir_world::World;
 
@@ -46,8 +46,9 @@ fuzz_target!(|steps: Vec<Step>| {
         let volume = controllers.call(&Lookup { name: "v".into() }).await.unwrap().0.id;
         let client = Client::connect(&world.host(), NBD, "v").await.unwrap();
         client.write(0, "owned".into()).await.unwrap();
-        let survey = Forward { volume, epoch: Epoch(1), operation: Operation::Survey, offset: 0, bytes: 1 };
-        let link = Link::new(&world.host(), PEERS);
+        let (link, epoch) = (Link::new(&world.host(), PEERS), Epoch(1));
+        let round = link.call(&NextRound { volume, epoch }).await.unwrap().unwrap();
+        let survey = Forward { volume, epoch, round, operation: Operation::Survey, offset: 0, bytes: 1 };
         link.call_with(&survey, checksummed(&[])).await.unwrap().0.expect("the models are accepted");
         (client, survey)
     });
@@ -55,7 +56,8 @@ fuzz_target!(|steps: Vec<Step>| {
     let write = Forward { operation: Operation::Write, bytes: BODY_BYTES as u32, ..survey };
     let others =
         [Operation::Read, Operation::Trim, Operation::Zero].map(|operation| Forward { operation, ..survey });
-    let models: Vec<_> = [survey, write].iter().chain(&others).map(model).collect();
+    let mut models: Vec<_> = [survey, write].iter().chain(&others).map(model).collect();
+    models.push(model(&NextRound { volume: survey.volume, epoch: survey.epoch }));
     perform(&world, PEERS, &models, &steps);
 
     world.block_on(client.read(0, client.size_bytes() as u32)).unwrap();

@@ -28,6 +28,8 @@ pub struct Client {
     pub ticket: Ticket,
     /// The epoch under which the controller has let this connection write.
     pub writes_under: Cell<Option<Epoch>>,
+    /// On a shared volume, the epoch in which a round has been begun for it. Locked while one is asked for.
+    pub has_round_in: tokio::sync::Mutex<Option<Epoch>>,
     /// It has said goodbye, so what it sent before is still wanted even if it has closed its end.
     pub is_departing: Cell<bool>,
     /// Set while requests may be lying unread because we held back, with the bytes read since.
@@ -54,6 +56,7 @@ impl Client {
             account,
             ticket,
             writes_under,
+            has_round_in: Default::default(),
             is_departing,
             backlog,
             caught_up,

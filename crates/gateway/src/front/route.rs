@@ -2,6 +2,7 @@
 //!
 //! A connection's first write is cleared with the controller, which moves the ownership here, or says that a
 //! newer connection has written elsewhere. Reads, and a shared volume's writes, go to whoever the owner is.
+//! There, a connection's first write waits for a new round, which shuts out what older connections have left.
 
 use std::cell::{self, RefCell};
 use std::rc::{Rc, Weak};
@@ -11,7 +12,7 @@ use bytes::Bytes;
 use weir_core::{Epoch, Ticket};
 use weir_host::{Host, Instant};
 use weir_wire::control::{Claim, Claimed, Release, VolumeInfo};
-use weir_wire::forward::Operation;
+use weir_wire::forward::{NextRound, Operation, Round};
 use weir_wire::rpc::Link;
 
 use super::client::Client;
@@ -44,13 +45,15 @@ pub struct Route {
     turn: tokio::sync::Mutex<()>,
     ask_again_at: cell::Cell<Instant>,
     owner_trusted_until: cell::Cell<Instant>,
+    /// The latest that we have heard of, from an owner elsewhere.
+    round: cell::Cell<Round>,
     clients: RefCell<Vec<Rc<Client>>>,
     is_shut: cell::Cell<bool>,
 }
 
 impl Route {
     pub fn new(gateway: &Rc<Gateway>, cell: Rc<Cell>, info: VolumeInfo) -> Self {
-        let (terms, turn, ask_again_at, owner_trusted_until, clients, is_shut) = Default::default();
+        let (terms, turn, ask_again_at, owner_trusted_until, round, clients, is_shut) = Default::default();
         Self {
             gateway: Rc::downgrade(gateway),
             cell,
@@ -60,6 +63,7 @@ impl Route {
             turn,
             ask_again_at,
             owner_trusted_until,
+            round,
             clients,
             is_shut,
         }
@@ -90,10 +94,17 @@ impl Route {
 
     pub(super) fn see_off(&self, client: &Rc<Client>) {
         self.clients.borrow_mut().retain(|other| !Rc::ptr_eq(other, client));
+        if let Owner::Elsewhere(link, epoch) = &*self.owner.borrow()
+            && self.info.shared
+            && !client.budget.is_idle()
+        {
+            // Withdraws its writes, for the sake of a client that goes on over a connection it already had.
+            drop(link.call(&NextRound { volume: self.info.id, epoch: *epoch }));
+        }
     }
 
     pub(super) async fn execute(&self, client: &Rc<Client>, request: &Request) -> Result<Reply, IoError> {
-        let writes = !matches!(request.operation, Operation::Read | Operation::Survey);
+        let writes = request.operation.writes();
         let needs_ticket = writes && !self.info.shared;
         let mut pause = FIRST_RETRY;
         loop {
@@ -101,7 +112,10 @@ impl Route {
                 Owner::Unknown => Box::pin(self.find_owner(client, needs_ticket)).await?,
                 usable => usable,
             };
+            let lacks_round = writes && self.info.shared && !Box::pin(self.get_round(client, &owner)).await?;
+            let (id, round) = (self.info.id, self.round.get());
             match owner {
+                _ if lacks_round => {}
                 Owner::Here(volume) => match volume.execute(request, client.clone()).await {
                     Err(IoError::Closed) if !writes => {}
                     outcome => return outcome,
@@ -115,14 +129,14 @@ impl Route {
                         bytes: 1,
                         data: Bytes::new(),
                     };
-                    if Box::pin(forwarding::forward(&link, self.info.id, epoch, &survey)).await.is_ok() {
+                    if Box::pin(forwarding::forward(&link, id, epoch, round, &survey)).await.is_ok() {
                         self.trust_owner()?;
                         continue;
                     }
                     self.forget_owner(epoch);
                 }
                 Owner::Elsewhere(link, epoch) if !(writes && client.has_hung_up()) => {
-                    match Box::pin(forwarding::forward(&link, self.info.id, epoch, request)).await {
+                    match Box::pin(forwarding::forward(&link, id, epoch, round, request)).await {
                         Ok(outcome) => {
                             // The lease was checked elsewhere, so nothing here has noted the time.
                             self.cell.meter.read_clock();
@@ -131,6 +145,10 @@ impl Route {
                         }
                         // Sent again, it might be applied twice, with another client's write in between.
                         Err(Undelivered::Perhaps) if writes => return Err(IoError::Closed),
+                        Err(Undelivered::Outdated(round)) => {
+                            Box::pin(self.learn(round)).await?;
+                            continue;
+                        }
                         Err(_) => self.forget_owner(epoch),
                     }
                 }
@@ -142,6 +160,38 @@ impl Route {
             self.gateway()?.shared.host.sleep(pause).await;
             pause = (2 * pause).min(LONGEST_RETRY);
         }
+    }
+
+    /// Has `owner` begin a round for this connection, unless it has already. Returns whether it has.
+    async fn get_round(&self, client: &Client, owner: &Owner) -> Result<bool, IoError> {
+        let epoch = match owner {
+            Owner::Unknown => return Ok(false),
+            Owner::Here(volume) => volume.epoch,
+            Owner::Elsewhere(_, epoch) => *epoch,
+        };
+        let mut has_round_in = client.has_round_in.lock().await;
+        match owner {
+            _ if *has_round_in == Some(epoch) => {}
+            Owner::Here(volume) => volume.rounds.begin_next().await,
+            Owner::Elsewhere(link, _) if self.is_owner_elsewhere(epoch) => {
+                let Ok(Ok(round)) = link.call(&NextRound { volume: self.info.id, epoch }).await else {
+                    self.forget_owner(epoch);
+                    return Ok(false);
+                };
+                self.trust_owner()?;
+                self.learn(round).await?;
+            }
+            Owner::Elsewhere(..) | Owner::Unknown => return Ok(false),
+        }
+        *has_round_in = Some(epoch);
+        Ok(true)
+    }
+
+    /// Pauses first, so that any hang-up that came before the news has been noticed by the time it is used.
+    async fn learn(&self, round: Round) -> Result<(), IoError> {
+        self.gateway()?.shared.host.sleep(FIRST_RETRY).await;
+        self.round.set(round);
+        Ok(())
     }
 
     fn trusts_owner(&self) -> Result<bool, IoError> {
@@ -164,9 +214,12 @@ impl Route {
         }
     }
 
+    fn is_owner_elsewhere(&self, under: Epoch) -> bool {
+        matches!(*self.owner.borrow(), Owner::Elsewhere(_, epoch) if epoch == under)
+    }
+
     fn forget_owner(&self, failed: Epoch) {
-        let is_current = matches!(*self.owner.borrow(), Owner::Elsewhere(_, epoch) if epoch == failed);
-        if is_current {
+        if self.is_owner_elsewhere(failed) {
             self.owner.replace(Owner::Unknown);
         }
     }

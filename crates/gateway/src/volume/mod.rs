@@ -9,6 +9,7 @@ mod control;
 mod extents;
 mod pages;
 mod range_locks;
+mod rounds;
 mod takeover;
 mod tally;
 mod terms;
@@ -23,6 +24,8 @@ use bytes::Bytes;
 pub use control::Placed;
 pub use extents::{Extents, Known, Stage};
 use range_locks::RangeLocks;
+pub use rounds::Permit;
+use rounds::Rounds;
 use smallvec::SmallVec;
 use tally::Tally;
 pub use terms::Terms;
@@ -62,6 +65,9 @@ pub enum IoError {
 pub trait Caller {
     /// A caller that has given up may be writing elsewhere by now, so what it left must not be applied.
     fn has_hung_up(&self) -> bool;
+
+    /// Some of the write is entering the log, and cannot be taken back.
+    fn note_logged(&self) {}
 }
 
 /// Within the volume, and not empty.
@@ -109,6 +115,7 @@ pub struct Volume {
     pub log: Log,
     pub upkeep: Upkeep,
     pub read_ahead: ReadAhead,
+    pub rounds: Rc<Rounds>,
     loading: pages::Loading,
     locks: RangeLocks,
 
@@ -141,6 +148,7 @@ impl Volume {
             log: Log::new(),
             upkeep: Upkeep::default(),
             read_ahead: ReadAhead::default(),
+            rounds: Rounds::new(attachment.epoch),
             loading: pages::Loading::default(),
             locks: RangeLocks::default(),
             used_at: now.into(),

@@ -2,7 +2,6 @@
 //!
 //! The only error that a client may get is ENOSPC, and only for a request that needs space.
 
-use std::cell::Cell;
 use std::rc::Rc;
 
 use futures::FutureExt;
@@ -40,9 +39,14 @@ pub struct Connection {
 impl Connection {
     /// None if the gateway is down, or goes down.
     pub async fn open(host: &Host, volume: &Rc<Volume>, gateway: usize) -> Option<Self> {
-        let lifetime = Rc::new(Lifetime { gateway, opened: volume.now(), closed: Cell::new(None) });
+        let opened = volume.now();
         match Client::connect(host, &Machine::Gateway(gateway).nbd_address(), &volume.name).await {
-            Ok(client) => Some(Self { client, volume: volume.clone(), lifetime }),
+            Ok(client) => {
+                let (first_wrote, closed) = Default::default();
+                let lifetime =
+                    Rc::new(Lifetime { gateway, opened, established: volume.now(), first_wrote, closed });
+                Some(Self { client, volume: volume.clone(), lifetime })
+            }
             Err(ClientError::Disconnected(_)) => None,
             Err(error) => panic!("g{gateway} would not open {}: {error}", volume.name),
         }
@@ -69,6 +73,7 @@ impl Connection {
 
     pub fn change(&self, change: Change, cells: Cells) -> impl Future<Output = Outcome> + use<> {
         let (volume, gateway) = (self.volume.clone(), self.lifetime.gateway);
+        let is_superseded = volume.has_moved_on_from(&self.lifetime);
         let id = volume.send(&self.lifetime, cells.clone(), change == Change::Write);
         let (offset, bytes) = (cells::offset_of(cells.start), cells::bytes_in(&cells));
         tracing::trace!(volume = volume.name, gateway, ?cells, ?id, "sending {change:?}");
@@ -85,6 +90,11 @@ impl Connection {
             let mut tally = volume.tally.borrow_mut();
             let outcome = match answer {
                 Ok(()) => {
+                    assert!(
+                        !is_superseded,
+                        "g{gateway} let a superseded connection write to {}",
+                        volume.name
+                    );
                     volume.acknowledge(id, cells);
                     tally.acknowledged += 1;
                     Outcome::Done

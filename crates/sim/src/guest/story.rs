@@ -77,8 +77,7 @@ impl Guest<'_> {
 
     #[track_caller]
     pub fn trim(&self, blocks: Range<u32>) {
-        let trimmed = self.connection.change(Change::Trim, cells::of_blocks(blocks));
-        assert_eq!(self.cluster.wait("a trim", trimmed), Outcome::Done);
+        assert_eq!(self.cluster.wait("a trim", self.begin_trim(blocks)), Outcome::Done);
     }
 
     #[track_caller]
@@ -96,6 +95,10 @@ impl Guest<'_> {
 
     pub fn begin_write(&self, blocks: Range<u32>) -> impl Future<Output = Outcome> + use<> {
         self.connection.change(Change::Write, cells::of_blocks(blocks))
+    }
+
+    pub fn begin_trim(&self, blocks: Range<u32>) -> impl Future<Output = Outcome> + use<> {
+        self.connection.change(Change::Trim, cells::of_blocks(blocks))
     }
 
     pub fn begin_read(&self, blocks: Range<u32>) -> impl Future<Output = Outcome> + use<> {

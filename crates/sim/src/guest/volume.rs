@@ -1,6 +1,7 @@
 //! All that the clients of one volume have done and seen.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -29,6 +30,8 @@ pub struct Volume {
     histories: RefCell<Vec<History>>,
     /// By write identifier, from 1.
     senders: RefCell<Vec<Rc<Lifetime>>>,
+    /// For each gateway, when the newest connection was opened that has had a write acknowledged through it.
+    newest_writers: RefCell<BTreeMap<usize, Moment>>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -42,7 +45,10 @@ pub struct Tally {
 /// Of one connection.
 pub(super) struct Lifetime {
     pub gateway: usize,
+    /// Before and after its handshake.
     pub opened: Moment,
+    pub established: Moment,
+    pub first_wrote: OnceCell<Moment>,
     pub closed: Cell<Option<Moment>>,
 }
 
@@ -61,6 +67,7 @@ impl Volume {
             events: Cell::new(0),
             histories: RefCell::new(vec![History::default(); (blocks * CELLS_PER_BLOCK) as usize]),
             senders: RefCell::default(),
+            newest_writers: RefCell::default(),
         }
     }
 
@@ -80,6 +87,7 @@ impl Volume {
     pub(super) fn send(&self, sender: &Rc<Lifetime>, cells: Cells, has_data: bool) -> WriteId {
         self.senders.borrow_mut().push(sender.clone());
         let (id, now) = (WriteId(self.senders.borrow().len() as u32), self.now());
+        sender.first_wrote.get_or_init(|| now);
         self.check_each(cells, |_, history| {
             history.send(id, if has_data { Value::Of(id) } else { Value::Zeros }, now);
             Ok(())
@@ -92,7 +100,17 @@ impl Volume {
         let sender_of = |write: WriteId| &senders[write.0 as usize - 1];
         let fences = |other| self.supersedes(sender_of(id), sender_of(other));
         self.check_each(cells, |_, history| history.acknowledge(id, now, fences));
+        let Lifetime { gateway, opened, .. } = **sender_of(id);
+        let mut newest_writers = self.newest_writers.borrow_mut();
+        let newest = newest_writers.entry(gateway).or_default();
+        *newest = opened.max(*newest);
         self.acknowledged.raise();
+    }
+
+    /// Whether a newer connection has written through another gateway, so that `connection` must write no more.
+    pub(super) fn has_moved_on_from(&self, connection: &Lifetime) -> bool {
+        let is_newer = |(&gateway, &opened)| gateway != connection.gateway && opened > connection.established;
+        !self.shared && self.newest_writers.borrow().iter().any(is_newer)
     }
 
     pub(super) fn refuse(&self, id: WriteId, cells: Cells) {
@@ -121,13 +139,13 @@ impl Volume {
 
     /// Whether what is left in the `older` connection must not land on a write of the `newer`.
     ///
-    /// A gateway cannot tell a client's second connection from its replacement, except by the close. And a
-    /// shared volume's clients are strangers to each other.
+    /// A gateway cannot tell a client's second connection from its replacement, except by the close, or by its
+    /// coming through another gateway if the volume is not shared.
     fn supersedes(&self, newer: &Lifetime, older: &Lifetime) -> bool {
-        let Some(closed) = older.closed.get().filter(|&closed| closed < newer.opened) else { return false };
-        let close_is_known =
-            !self.closes_may_be_late.get() && closed.time + CLOSE_ARRIVES_WITHIN < newer.opened.time;
-        !self.shared && (newer.gateway != older.gateway || close_is_known)
+        let Some(closed) = older.closed.get() else { return false };
+        let close_is_known = !self.closes_may_be_late.get()
+            && newer.first_wrote.get().is_some_and(|first| closed.time + CLOSE_ARRIVES_WITHIN < first.time);
+        close_is_known || (!self.shared && closed < newer.opened && newer.gateway != older.gateway)
     }
 
     fn check_each(&self, cells: Cells, mut check: impl FnMut(u32, &mut History) -> Result<(), Anomaly>) {

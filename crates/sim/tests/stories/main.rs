@@ -7,6 +7,7 @@ mod cells;
 mod cleaning;
 mod encoding;
 mod ownership;
+mod sharing;
 
 use std::rc::Rc;
 use std::time::Duration;

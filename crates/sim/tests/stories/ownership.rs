@@ -1,4 +1,3 @@
-use weir_core::Policy;
 use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Outcome, Shape};
 use weir_wire::control::LEASE;
@@ -225,17 +224,6 @@ fn an_older_connection_is_closed_once_a_newer_one_has_written_elsewhere() {
 }
 
 #[test]
-fn a_shared_volume_is_one_disk_through_every_gateway() {
-    let cluster = Cluster::new(1, Shape { gateways: 3, ..Shape::roomy(4) });
-    let volume = cluster.create_volume("disk", 8, Policy::new(3, None).unwrap(), true);
-    let guests = [0, 1, 2].map(|gateway| cluster.attach(&volume, gateway));
-    for turn in 0..9 {
-        guests[turn % 3].write(0..8);
-        guests[(turn + 1) % 3].verify(0..8);
-    }
-}
-
-#[test]
 fn the_open_extent_of_a_dead_gateway_is_repaired_though_nobody_attaches_the_volume() {
     let cluster = Cluster::new(1, Shape::roomy(5));
     let volume = replicated(&cluster, 2, 8);
@@ -263,18 +251,4 @@ fn a_volume_is_read_though_too_few_nodes_are_left_to_write_on() {
 
     homes[..2].iter().for_each(|&node| cluster.forget(node));
     cluster.attach(&volume, 1).verify(0..8);
-}
-
-#[test]
-fn an_owner_that_restarted_long_ago_costs_a_shared_volume_no_connection() {
-    let cluster = Cluster::new(1, Shape::roomy(4));
-    let volume = cluster.create_volume("disk", 8, Policy::new(3, None).unwrap(), true);
-    cluster.attach(&volume, 0).write(0..8);
-    let forwarded = cluster.attach(&volume, 1);
-    forwarded.write(0..8);
-    cluster.process(Gateway(0)).lose_power();
-    cluster.heal();
-    cluster.settle();
-
-    forwarded.write(0..8);
 }

@@ -1,0 +1,92 @@
+use std::rc::Rc;
+
+use weir_core::Policy;
+use weir_sim::Machine::{Gateway, Node};
+use weir_sim::{Cluster, Outcome, Shape, Volume};
+
+use crate::{MILLISECOND, SECOND};
+
+/// Of three gateways, the first is its owner.
+fn shared_volume(seed: u64) -> (Cluster, Rc<Volume>) {
+    let cluster = Cluster::new(seed, Shape { gateways: 3, ..Shape::roomy(4) });
+    let volume = cluster.create_volume("disk", 400, Policy::new(3, None).unwrap(), true);
+    cluster.attach(&volume, 0).write(0..8);
+    (cluster, volume)
+}
+
+#[test]
+fn a_shared_volume_is_one_disk_through_every_gateway() {
+    let (cluster, volume) = shared_volume(1);
+    let guests = [0, 1, 2].map(|gateway| cluster.attach(&volume, gateway));
+    for turn in 0..9 {
+        guests[turn % 3].write(0..8);
+        guests[(turn + 1) % 3].verify(0..8);
+    }
+}
+
+#[test]
+fn an_owner_that_restarted_long_ago_costs_a_shared_volume_no_connection() {
+    let (cluster, volume) = shared_volume(1);
+    let forwarded = cluster.attach(&volume, 1);
+    forwarded.write(0..8);
+    cluster.process(Gateway(0)).lose_power();
+    cluster.heal();
+    cluster.settle();
+
+    forwarded.write(0..8);
+}
+
+#[test]
+fn a_forwarded_write_that_the_network_holds_up_does_not_land_on_that_of_a_new_connection() {
+    for gateway in [0, 2] {
+        let (cluster, volume) = shared_volume(1);
+        let abandoned = cluster.attach(&volume, 1);
+        abandoned.write(0..8);
+        cluster.partition(Gateway(0), Gateway(1));
+        abandoned.leave_write(0..8);
+        drop(abandoned);
+        cluster.world.run_for(200 * MILLISECOND);
+
+        let guest = cluster.attach(&volume, gateway);
+        guest.write(0..8);
+        cluster.heal();
+        cluster.world.run_for(5 * SECOND);
+        guest.verify(0..8);
+    }
+}
+
+/// The forwarder is frozen as its client hangs up, so it cannot withdraw anything.
+#[test]
+fn a_forwarded_write_that_waits_at_the_owner_does_not_land_on_the_trim_of_a_new_connection() {
+    for seed in 0..6 {
+        let (cluster, volume) = shared_volume(seed);
+        let abandoned = cluster.attach(&volume, 1);
+        abandoned.write(0..8);
+        (0..4).for_each(|node| cluster.process(Node(node)).pause());
+        (0..30).for_each(|_| abandoned.leave_write(0..40));
+        cluster.process(Gateway(1)).pause();
+        drop(abandoned);
+        cluster.world.run_for(200 * MILLISECOND);
+
+        let guest = cluster.attach(&volume, seed as usize % 2 * 2);
+        let trim = guest.begin_trim(0..40);
+        cluster.world.run_for(10 * MILLISECOND);
+        (0..4).for_each(|node| cluster.revive(Node(node)));
+        assert_eq!(cluster.wait("the trim", trim), Outcome::Done);
+        cluster.heal();
+        cluster.world.run_for(5 * SECOND);
+        guest.verify(0..40);
+    }
+}
+
+#[test]
+fn forwarded_writes_whose_client_is_still_there_outlast_the_arrival_of_other_clients() {
+    let (cluster, volume) = shared_volume(1);
+    let steady = cluster.attach(&volume, 1);
+    for turn in 0..20 {
+        let writes: Vec<_> = (0..10).map(|part| steady.begin_write(part * 40..part * 40 + 40)).collect();
+        cluster.attach(&volume, turn % 3).write(0..8);
+        writes.into_iter().for_each(|write| assert_eq!(cluster.wait("a write", write), Outcome::Done));
+        steady.verify(0..400);
+    }
+}
