@@ -62,15 +62,21 @@ pub async fn end_extent(volume: &Volume, extent: &Extent, incarnations: &[Incarn
     let kept = copies.into_iter().zip(&answers).filter(|(_, answer)| **answer != Answer::WrittenOff);
     let (copies, mut lengths): (Vec<Copy>, Vec<Option<u32>>) =
         kept.map(|(copy, answer)| (copy, answer.fenced().map(|fenced| fenced.slots))).unzip();
-    let end = even_out(&copies, &mut lengths, end).await;
+    let fenced = answers.iter().filter_map(Answer::fenced);
+    let acknowledged = fenced.map(|copy| copy.acknowledged_slots).max().unwrap_or(0);
+    let found = end;
+    let end = even_out(&copies, &mut lengths, acknowledged, found).await;
+    if end < found {
+        tracing::warn!(
+            volume = volume.info.name,
+            extent = %extent.number,
+            dropped_slots = found - end,
+            "the log is cut at a slot that no copy has intact, and that is not known to have been acknowledged"
+        );
+    }
     let lacking = copies.into_iter().zip(lengths).filter(|&(_, length)| length < Some(end));
     let lacking: Vec<Rc<Node>> = lacking.map(|(copy, _)| copy.node).collect();
-    let acknowledged = answers.iter().filter_map(Answer::fenced).map(|copy| copy.acknowledged_slots).max();
-    let thin_from = if lacking.is_empty() {
-        end
-    } else {
-        acknowledged.unwrap_or(0).max(end.saturating_sub(WINDOW_SLOTS))
-    };
+    let thin_from = if lacking.is_empty() { end } else { acknowledged.max(end.saturating_sub(WINDOW_SLOTS)) };
     Ended { number: extent.number, slots: end, thin_from, lacking }
 }
 
@@ -89,9 +95,9 @@ async fn fence(volume: &Volume, copy: &Copy) -> Answer {
     }
 }
 
-/// Brings short copies up to `end`. Returns the end of the valid log.
+/// Brings short copies up to `end`. Returns the end of the valid log, which is not before `acknowledged`.
 /// A copy that is further behind than an unacknowledged tail can be is left to repair.
-async fn even_out(copies: &[Copy], lengths: &mut [Option<u32>], end: u32) -> u32 {
+async fn even_out(copies: &[Copy], lengths: &mut [Option<u32>], acknowledged: u32, end: u32) -> u32 {
     let within_reach = |length: &u32| (end.saturating_sub(WINDOW_SLOTS)..end).contains(length);
     let mut step = MEND_SLOTS;
     while let Some(at) = lengths.iter().flatten().copied().filter(within_reach).min() {
@@ -107,8 +113,9 @@ async fn even_out(copies: &[Copy], lengths: &mut [Option<u32>], end: u32) -> u32
                 continue;
             }
             // Every copy has answered, and each either lacks the slot or has it damaged: the longest valid log
-            // ends here. Had it been acknowledged, that would be as many faults as there are copies.
-            Err(Unread::Damaged) if !lengths.contains(&None) => return at,
+            // ends here. Had it been acknowledged, that would be as many faults as there are copies. Where that
+            // is known to be so, the replay fails instead, and status says why.
+            Err(Unread::Damaged) if at >= acknowledged && !lengths.contains(&None) => return at,
             Err(_) => break,
         };
         for (copy, length) in copies.iter().zip(&mut *lengths).filter(|(_, length)| **length == Some(at)) {

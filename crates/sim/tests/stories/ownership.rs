@@ -153,6 +153,25 @@ fn a_takeover_waits_and_says_why_while_the_only_copy_in_reach_may_be_short() {
 }
 
 #[test]
+fn a_takeover_with_one_copy_wiped_and_the_other_rotten_says_so_rather_than_go_back_in_time() {
+    let cluster = Cluster::new(1, Shape::roomy(4));
+    let volume = replicated(&cluster, 2, 400);
+    let guest = cluster.attach(&volume, 0);
+    (0..8).for_each(|block| guest.write(block..block + 1));
+    let homes = cluster.first_homes();
+    cluster.process(Gateway(0)).crash();
+    cluster.destroy(homes[0]);
+    cluster.heal();
+    cluster.wait_until("the volume to be given up for now", || {
+        cluster.disks[homes[1]].iter().for_each(|disk| (0..200).for_each(|_| disk.flip_random_bit()));
+        cluster.status().warnings.iter().any(|warning| warning.contains("cannot be attached"))
+    });
+
+    let guest = cluster.attach(&volume, 1);
+    assert_eq!(cluster.world.try_block_on(30 * SECOND, guest.begin_read(0..8)), None);
+}
+
+#[test]
 fn forgetting_a_node_lets_a_takeover_go_on_without_it() {
     let cluster = Cluster::new(1, Shape::roomy(4));
     let volume = replicated(&cluster, 2, 8);
