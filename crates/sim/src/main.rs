@@ -11,6 +11,9 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// A seed that takes this long is spinning.
 const SEED_LIMIT: Duration = Duration::from_secs(120);
 
