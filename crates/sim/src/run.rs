@@ -29,6 +29,7 @@ pub struct Report {
     pub volumes: Vec<Tally>,
     /// Since the last change of controller.
     pub counters: Counters,
+    pub rebalanced_bytes: u64,
 }
 
 pub fn replay_command(seed: u64) -> String {
@@ -47,7 +48,13 @@ pub fn run(seed: u64) -> Report {
 
     let cluster = Cluster::new(rng.random(), shape);
     cluster.world.adjust(|current| *current = conditions);
-    let volumes = create_volumes(&cluster, rng, tight);
+    // Nodes that stand aside until the others are full are as good as added then, and the cell must rebalance.
+    let spare_domains = cluster.shape.domains() - Shape::FEWEST_DOMAINS;
+    let late_domains = if tight { rng.one_of([0, 1, 3]).min(spare_domains) } else { 0 };
+    for node in 0..late_domains * cluster.shape.nodes_per_machine {
+        assert!(cluster.drain(node), "an empty node can be drained");
+    }
+    let volumes = create_volumes(&cluster, rng, tight, cluster.shape.domains() - late_domains);
     let gateways = cluster.shape.gateways;
     for volume in &volumes {
         let share = if tight { rng.one_of([0.7, 1.0]) } else { rng.one_of([0.0, 0.3]) };
@@ -61,6 +68,8 @@ pub fn run(seed: u64) -> Report {
         cluster.check_headroom();
     }
 
+    cluster.resume_all();
+
     let host = cluster.world.host();
     let start_load = |volume| Workload::start(&host, volume, gateways, Habits::random(rng));
     let workloads: Vec<Workload> = volumes.iter().map(start_load).collect();
@@ -70,8 +79,10 @@ pub fn run(seed: u64) -> Report {
         cluster.check_headroom();
     }
     let mut storm = Storm::new(&cluster, &volumes, &workloads, faults);
-    if rng.random_bool(0.2) {
-        storm.lose_a_node();
+    match rng.random_range(0..10) {
+        0 | 1 => storm.lose_a_node(),
+        2 => storm.retire_a_node(),
+        _ => {}
     }
     for _ in 0..rng.random_range(1..=2) {
         storm.rage(rng.random_range(1..=24));
@@ -88,9 +99,11 @@ pub fn run(seed: u64) -> Report {
     drop(workloads);
 
     finish(&cluster, &volumes, rng);
+    let status = cluster.status();
     Report {
         volumes: volumes.iter().map(|volume| volume.tally()).collect(),
-        counters: cluster.status().counters,
+        counters: status.counters,
+        rebalanced_bytes: status.rebalance.moved_bytes,
         simulated: cluster.world.elapsed(),
         digest: cluster.world.digest(),
     }
@@ -131,12 +144,12 @@ fn random_conditions(rng: &mut SmallRng) -> Conditions {
 }
 
 /// A tight cluster's volumes add up to about what it can hold, or more.
-fn create_volumes(cluster: &Cluster, rng: &mut SmallRng, tight: bool) -> Vec<Rc<Volume>> {
+fn create_volumes(cluster: &Cluster, rng: &mut SmallRng, tight: bool, domains: usize) -> Vec<Rc<Volume>> {
     let (count, usual_copies) = (rng.random_range(1..=3), rng.one_of([2, 3]));
     let create = |number| {
         let copies = if rng.random_bool(0.8) { usual_copies } else { rng.one_of([2, 3]) };
         let stripe = Stripe::new(rng.one_of([2, 2, 3, 4]), copies - 1).ok();
-        let stripe = stripe.filter(|stripe| stripe.width() < cluster.shape.domains() && rng.random_bool(0.8));
+        let stripe = stripe.filter(|stripe| stripe.width() < domains && rng.random_bool(0.8));
         let policy = Policy::new(copies, stripe).expect("the stripe is as strong as the copies");
         let blocks = if tight {
             let free_blocks = cluster.status().free_bytes[&copies.to_string()] / BLOCK_BYTES as u64;

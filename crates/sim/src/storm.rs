@@ -38,6 +38,12 @@ pub enum Fault {
     ConnectionReset,
     /// No fault, but it races with everything.
     Scrub,
+    /// No fault either. It may be called off halfway.
+    Drain,
+    /// The node goes down for it, and may overstay.
+    Maintenance,
+    /// Half the nodes or more vanish at once, so that repair is damped.
+    MassFailure,
     Limp,
     StoreDown,
     StoreCutOff,
@@ -52,13 +58,16 @@ pub enum Fault {
 }
 
 impl Fault {
-    pub const ALL: [Fault; 21] = {
+    pub const ALL: [Fault; 24] = {
         use Fault::*;
         [
             Crash,
             LeaseLapse,
             Stop,
             Scrub,
+            Drain,
+            Maintenance,
+            MassFailure,
             Limp,
             PowerLoss,
             Pause,
@@ -82,6 +91,7 @@ impl Fault {
 
 enum Remedy {
     Revive(Machine),
+    Resume(usize),
     HealNetwork,
     HealStore,
     HealDisks(usize),
@@ -140,6 +150,7 @@ impl<'a> Storm<'a> {
             self.cluster.process(Machine::Node(node)).lose_power();
         }
         self.cluster.heal();
+        self.cluster.resume_all();
         std::mem::take(&mut self.limping)
             .into_iter()
             .for_each(|node| self.cluster.restart(Machine::Node(node)));
@@ -151,6 +162,7 @@ impl<'a> Storm<'a> {
         self.black_out();
         self.remedies.clear();
         self.cluster.heal();
+        self.cluster.resume_all();
         self.harmed.iter().for_each(|&node| self.cluster.destroy(node));
         self.harmed.iter().for_each(|&node| self.cluster.forget(node));
         for volume in self.volumes {
@@ -169,6 +181,18 @@ impl<'a> Storm<'a> {
             self.cluster.destroy(node);
         }
         self.calm();
+    }
+
+    /// Drains one node of a healthy cluster under load. Destroying it afterwards is no harm.
+    pub fn retire_a_node(&mut self) {
+        let node = self.any_node();
+        self.stir();
+        if self.cluster.drain(node) {
+            self.cluster.wait_until_empty(node);
+            self.cluster.destroy(node);
+            self.destroy_and_read_back();
+            self.calm();
+        }
     }
 
     /// Gets requests under way.
@@ -230,6 +254,32 @@ impl<'a> Storm<'a> {
             Fault::Scrub => {
                 self.cluster.try_ask(&StartScrub);
                 return;
+            }
+            Fault::Drain => {
+                let node = self.any_node();
+                self.cluster.try_drain(node);
+                Remedy::Resume(node)
+            }
+            Fault::Maintenance => {
+                let node = self.any_node();
+                self.cluster.try_maintain(node, Duration::from_secs(self.rng.one_of([1, 8, 600])));
+                self.prescribe(Remedy::Resume(node));
+                self.stir();
+                self.cluster.process(Machine::Node(node)).lose_power();
+                Remedy::Revive(Machine::Node(node))
+            }
+            Fault::MassFailure => {
+                let count = self.rng.random_range(shape.nodes().div_ceil(2).max(3)..=shape.nodes());
+                let is_the_network = self.rng.random();
+                for node in (0..shape.nodes()).map(Machine::Node).choose_multiple(&mut self.rng, count) {
+                    if is_the_network {
+                        shape.machines().into_iter().for_each(|other| self.cluster.partition(node, other));
+                    } else {
+                        self.cluster.process(node).lose_power();
+                        self.prescribe(Remedy::Revive(node));
+                    }
+                }
+                Remedy::HealNetwork
             }
             Fault::Limp => {
                 let (node, added_latency) =
@@ -333,6 +383,7 @@ impl<'a> Storm<'a> {
             world.run_for(due.saturating_sub(world.elapsed()));
             match remedy {
                 Remedy::Revive(machine) => self.cluster.revive(machine),
+                Remedy::Resume(node) => self.cluster.try_resume(node),
                 Remedy::HealNetwork => world.heal(),
                 Remedy::HealStore => store.set_faults(|faults| *faults = Default::default()),
                 Remedy::HealDisks(node) => {

@@ -46,6 +46,9 @@ impl Office {
         let office = self.clone();
         let _clock = self.host.spawn_scoped(async move {
             loop {
+                if office.host.nudge() {
+                    office.decide(Cell::hurry_encoding);
+                }
                 office.decide(Cell::tick);
                 // Also clears out the waiters that have since timed out.
                 office.stirred.raise();

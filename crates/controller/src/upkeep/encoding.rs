@@ -95,6 +95,15 @@ impl Cell {
         queue.gain_bytes -= gain_bytes(policy, slots(&self.extents.all[&id]));
     }
 
+    /// Takes the youngest extent for cold, since it is the likeliest to be rewritten or cleaned meanwhile.
+    pub fn hurry_encoding(&mut self) {
+        let youngest = self.encoding.queues.values().filter_map(|queue| queue.waiting.last()).max();
+        if let Some(&(_, id)) = youngest {
+            self.withdraw_from_encoding(id);
+            self.consider_for_encoding(id, Instant::default());
+        }
+    }
+
     /// The extent's wound has closed without a repair.
     pub(super) fn resume_encoding(&mut self, id: ExtentId) {
         if self.encoding.set_aside.remove(&id) {

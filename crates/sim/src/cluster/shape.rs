@@ -30,6 +30,9 @@ pub struct Shape {
 }
 
 impl Shape {
+    /// Three copies, and a place to rebuild one.
+    pub(crate) const FEWEST_DOMAINS: usize = 4;
+
     /// Nodes of these sizes, two gateways and one controller.
     pub fn of_mebibytes(sizes: &[u64]) -> Self {
         Self {
@@ -55,7 +58,8 @@ impl Shape {
     /// A `tight` cluster is small enough to fill.
     pub(crate) fn random(rng: &mut SmallRng, tight: bool) -> Self {
         let nodes_per_machine = rng.one_of([1, 1, 1, 1, 2]);
-        let nodes = nodes_per_machine * rng.random_range(4..=if nodes_per_machine == 1 { 9 } else { 5 });
+        let nodes = nodes_per_machine
+            * rng.random_range(Self::FEWEST_DOMAINS..=if nodes_per_machine == 1 { 9 } else { 5 });
         let (least_bytes, skew) = (if tight { 2 * MIB } else { 32 * MIB }, rng.one_of([0.0, 0.2, 0.5]));
         let mut capacity = || least_bytes * if rng.random_bool(skew) { rng.one_of([2, 3, 12]) } else { 1 };
         Self {

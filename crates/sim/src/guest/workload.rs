@@ -115,7 +115,11 @@ impl Vm {
         loop {
             let gateway = if stays_home { self.home.get() } else { rng.random_range(0..self.gateways) };
             let opening = Connection::open(&self.host, &self.volume, gateway);
-            if let Ok(Some(connection)) = self.host.timeout(self.habits.patience, opening).await {
+            let mut opened = self.host.timeout(self.habits.patience, opening).await.ok().flatten();
+            if let Some(unused) = opened.take_if(|_| rng.random_bool(self.habits.migration_rate)) {
+                left_behind = Some(self.host.spawn_scoped(self.clone().dawdle(unused, writes)));
+            }
+            if let Some(connection) = opened {
                 let moves_asked = self.moves_asked.get();
                 while self.burst(&connection, writes, &mut rng).await {
                     if self.moves_asked.get() > moves_asked || rng.random_bool(self.habits.migration_rate) {
@@ -140,6 +144,12 @@ impl Vm {
         while self.burst(&connection, writes, &mut rng).await {
             self.rest(&mut rng).await;
         }
+    }
+
+    /// The destination of a migration that was called off, which starts up all the same.
+    async fn dawdle(self: Rc<Self>, connection: Connection, writes: bool) {
+        self.rest(&mut self.host.rng()).await;
+        self.linger(connection, writes).await;
     }
 
     async fn rest(&self, rng: &mut SmallRng) {
