@@ -1,21 +1,21 @@
 //! Runs seeds of the simulator.
 
-use std::io::Read;
 use std::num::NonZero;
-use std::process::{Command, ExitCode, Stdio};
+use std::os::unix::process::ExitStatusExt;
+use std::process::{Command, ExitCode, Output, Stdio};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::mpsc;
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use clap::Parser;
+use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// A seed that takes this long is spinning.
-const SEED_LIMIT: Duration = Duration::from_secs(120);
+/// A seed that takes this long is spinning. By the wall clock, a busy machine would fail sound seeds.
+const SEED_CPU_SECONDS: u64 = 120;
 
 /// Runs whole Weir clusters under faults, each from a seed, and checks every promise.
 #[derive(Parser)]
@@ -98,19 +98,16 @@ fn run_apart(seed: u64) -> Result<(), String> {
         command.args(["seed", &seed.to_string()]).env("RUST_BACKTRACE", "0");
         command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn()
     };
-    let mut child = std::env::current_exe().and_then(spawn).map_err(|error| error.to_string())?;
-    let (mut stderr, (ended, complaint)) = (child.stderr.take().expect("it is piped"), mpsc::channel());
-    thread::spawn(move || {
-        let mut text = String::new();
-        let _ = stderr.read_to_string(&mut text);
-        ended.send(text)
-    });
-    let complaint = complaint.recv_timeout(SEED_LIMIT).unwrap_or_else(|_| {
-        let _ = child.kill();
-        format!("still running after {SEED_LIMIT:?}")
-    });
-    match child.wait() {
-        Ok(status) if status.success() => Ok(()),
-        _ => Err(complaint),
+    let child = std::env::current_exe().and_then(spawn).map_err(|error| error.to_string())?;
+    let limit = Rlimit { current: Some(SEED_CPU_SECONDS), maximum: Some(SEED_CPU_SECONDS) };
+    let limited = prlimit(Some(Pid::from_child(&child)), Resource::Cpu, limit);
+    limited.expect("a process may lower its child's limits");
+    let Output { status, stderr, .. } = child.wait_with_output().map_err(|error| error.to_string())?;
+    match status.signal() {
+        _ if status.success() => Ok(()),
+        Some(signal) if signal == Signal::KILL.as_raw() => {
+            Err(format!("killed: out of memory, or still running after {SEED_CPU_SECONDS} s of CPU time"))
+        }
+        _ => Err(format!("{status}\n{}", String::from_utf8_lossy(&stderr))),
     }
 }
