@@ -1,7 +1,7 @@
 use std::rc::Rc;
 
 use weir_core::Policy;
-use weir_sim::Machine::{Gateway, Node};
+use weir_sim::Machine::{Controller, Gateway};
 use weir_sim::{Cluster, Outcome, Shape, Volume};
 
 use crate::{MILLISECOND, SECOND};
@@ -62,17 +62,20 @@ fn a_forwarded_write_that_waits_at_the_owner_does_not_land_on_the_trim_of_a_new_
         let (cluster, volume) = shared_volume(seed);
         let abandoned = cluster.attach(&volume, 1);
         abandoned.write(0..8);
-        (0..4).for_each(|node| cluster.process(Node(node)).pause());
+        let guest = cluster.attach(&volume, seed as usize % 2 * 2);
+        guest.verify(0..8);
+        // No extent can be opened, so the writes queue, and a trim goes ahead of queued writes.
+        cluster.process(Controller(0)).pause();
         (0..30).for_each(|_| abandoned.leave_write(0..40));
         cluster.process(Gateway(1)).pause();
         drop(abandoned);
         cluster.world.run_for(200 * MILLISECOND);
 
-        let guest = cluster.attach(&volume, seed as usize % 2 * 2);
         let trim = guest.begin_trim(0..40);
         cluster.world.run_for(10 * MILLISECOND);
-        (0..4).for_each(|node| cluster.revive(Node(node)));
+        cluster.revive(Controller(0));
         assert_eq!(cluster.wait("the trim", trim), Outcome::Done);
+        cluster.world.run_for(SECOND);
         cluster.heal();
         cluster.world.run_for(5 * SECOND);
         guest.verify(0..40);
