@@ -39,11 +39,7 @@ pub async fn attach(volume: Rc<Volume>, attachment: Attachment) -> Result<(), Io
 async fn recover(volume: &Rc<Volume>, attachment: Attachment) -> Result<(), IoError> {
     let Root::V1 { replay_from, summary } =
         Root::decode(&attachment.checkpoint).map_err(|_| IoError::Unreadable)?;
-    let open = attachment.extents.iter().filter_map(|extent| match &extent.state {
-        ExtentState::Open { incarnations, .. } => Some(end_extent(volume, extent, incarnations)),
-        ExtentState::Sealed { .. } => None,
-    });
-    let mut ended = join_all(open).await;
+    let mut ended = end_open_extents(volume, &attachment).await;
     for end in &mut ended {
         volume.extents.set_length(end.number, end.slots);
         // A checkpoint is committed only after its summary, and all before that, has been acknowledged.
@@ -64,7 +60,10 @@ async fn recover(volume: &Rc<Volume>, attachment: Attachment) -> Result<(), IoEr
     volume.start(log::keep_writing(volume.clone()));
     volume.start(log::keep_sealing(volume.clone()));
     if !thin.is_empty() {
-        select(pin!(thicken(volume, thin)), pin!(watch_lacking(volume, &ended))).await.factor_first().0?;
+        select(pin!(thicken(volume, thin)), pin!(watch_lacking(volume, &attachment)))
+            .await
+            .factor_first()
+            .0?;
     }
     // Only now, so that a successor who interrupts us knows that the tails are still in doubt.
     if !ended.is_empty() {
@@ -72,6 +71,14 @@ async fn recover(volume: &Rc<Volume>, attachment: Attachment) -> Result<(), IoEr
         ended.iter().for_each(|end| volume.extents.settle(end.number));
     }
     Ok(())
+}
+
+async fn end_open_extents(volume: &Volume, attachment: &Attachment) -> Vec<Ended> {
+    let open = attachment.extents.iter().filter_map(|extent| match &extent.state {
+        ExtentState::Open { incarnations, .. } => Some(end_extent(volume, extent, incarnations)),
+        ExtentState::Sealed { .. } => None,
+    });
+    join_all(open).await
 }
 
 /// Returns the replayed slots that may lack their full count of copies.
@@ -120,18 +127,20 @@ async fn thicken(volume: &Rc<Volume>, thin: Vec<(Location, Bytes)>) -> Result<()
     volume.checkpoint().await
 }
 
-/// With too few nodes or too little room, the tail cannot be written again. Says so, and has the volume
-/// attached afresh once the operator has given up a node that lacks it.
-async fn watch_lacking(volume: &Volume, ended: &[Ended]) -> Result<(), IoError> {
-    let lacking = || ended.iter().flat_map(|end| &end.lacking);
-    while !lacking().any(|node| node.is_forgotten()) {
+/// With too few nodes or too little room, the tail cannot be written again. Says so, and keeps trying to even out
+/// the copies. Has the volume attached afresh once each node that lacked the tail has it, or has been given up.
+async fn watch_lacking(volume: &Volume, attachment: &Attachment) -> Result<(), IoError> {
+    loop {
         volume.host().sleep(SAY_EVERY).await;
-        for node in lacking() {
+        let ended = end_open_extents(volume, attachment).await;
+        if ended.iter().all(|end| end.lacking.is_empty()) {
+            return Err(IoError::Closed);
+        }
+        for node in ended.iter().flat_map(|end| &end.lacking) {
             volume.say_waiting(format!(
                 "has nowhere to put a copy of its last writes, which {} lacks: start the node, add one, or give it up with `weir node forget`",
                 node.name()
             ));
         }
     }
-    Err(IoError::Closed)
 }

@@ -271,3 +271,23 @@ fn a_volume_is_read_though_too_few_nodes_are_left_to_write_on() {
     homes[..2].iter().for_each(|&node| cluster.forget(node));
     cluster.attach(&volume, 1).verify(0..8);
 }
+
+#[test]
+fn a_takeover_with_too_few_nodes_to_write_on_goes_on_when_the_copy_that_it_missed_returns() {
+    let cluster = Cluster::new(1, Shape::roomy(4));
+    let volume = replicated(&cluster, 3, 8);
+    cluster.attach(&volume, 0).write(0..8);
+    let homes = cluster.first_homes();
+    cluster.process(Gateway(0)).crash();
+    cluster.process(Node(homes[0])).lose_power();
+    for node in (0..4).filter(|node| !homes[..2].contains(node)) {
+        cluster.destroy(node);
+        cluster.forget(node);
+    }
+    cluster.wait_until("status to say what would help", || {
+        cluster.status().warnings.iter().any(|warning| warning.contains("start the node"))
+    });
+
+    cluster.revive(Node(homes[0]));
+    cluster.attach(&volume, 1).verify(0..8);
+}
