@@ -12,7 +12,6 @@ use weir_core::size::Size;
 use weir_core::{ExtentNumber, Layout, NodeId, Piece, PieceId, Scheme, VolumeId, slot};
 use weir_host::Host;
 use weir_wire::control::{Extent, ExtentState, Origin};
-use weir_wire::status::Status;
 
 use crate::owner::{Owner, Session};
 use crate::percentiles;
@@ -40,7 +39,7 @@ pub async fn run(host: &Host, flags: Flags) -> Result<()> {
     let volumes = rig.create_volumes(VOLUMES, "--size 1TiB").await?;
     rig.plant(stripes(&rig, &flags, &volumes)?)?;
     let started = host.now();
-    let Status { active_controller: active, term: first_term, .. } = rig.status().await;
+    let first_term = rig.status().await.term;
     println!("cold start: answering after {:.2?}", host.now() - started);
     rig.all_up().await;
     println!("cold start: every inventory compared after {:.2?}", host.now() - started);
@@ -49,6 +48,7 @@ pub async fn run(host: &Host, flags: Flags) -> Result<()> {
     let mut owners = try_join_all(volumes[..WRITERS].iter().map(|&id| session.claim(&rig, id))).await?;
     // Inventories are taken again after 10 s, and next after 40 more.
     host.sleep(3 * SPELL).await;
+    let active = rig.status().await.active_controller;
     let before = rig.cluster.cpu_time(&active)?;
     host.sleep(SPELL).await;
     println!("idle: {:.3} cores", (rig.cluster.cpu_time(&active)? - before).div_duration_f64(SPELL));
