@@ -1,7 +1,7 @@
 //! Map pages, in memory and as they are stored.
 //!
 //! A stored page is a list of runs, so it takes about ten bytes for a mebibyte that was written in order and
-//! about 1.3 KiB for one that is wholly fragmented. As many as fit share a slot. Each names itself, so a
+//! about 1.5 KiB for one that is wholly fragmented. As many as fit share a slot. Each names itself, so a
 //! parent needs only the slot's location.
 
 use serde::{Deserialize, Serialize};

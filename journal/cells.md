@@ -1,0 +1,45 @@
+# Cells
+
+[`docs/scale.md`](../docs/scale.md) has the figures. One controller served 1,024 nodes on a tenth of a core, so
+heartbeats were the wrong worry. Cells are needed for the number of extents, and to bound what one failure reaches.
+
+## One name, two stores
+
+| Option | Why not |
+|---|---|
+| Hash names to cells | Ignores room, and a new cell would move names |
+| No records: ask every cell before creating | One cell that is down would stop all creation |
+| Record the name, create it, and undo if a cell fails | The undoing could delete a volume that a guest has written to, and a late repeat could create one whose name has been given away |
+| **Record the whole call, and roll forward** | Chosen |
+
+A late order is stopped by a census, which spends one of the cell's volume serials. An order names the serial that it
+expects, so the cell needed no new record. The same census refills an empty directory. None of the others was built.
+
+The directory is a process of its own. Inside cell 0's controllers, that cell's failure would have affected the others.
+
+## Which cell
+
+Thin volumes take no room when they are made, so by free bytes alone 4,000 go to one cell. Free bytes less promised
+bytes prefers a full cell to an empty one that has promised too much. Their ratio does neither. Its cost is that a huge
+volume which stays empty keeps new ones away.
+
+## Adoption
+
+A cell that no gateway has joined cannot have its open extents sealed. Having the directory appoint gateways would make
+repair depend on it. So each gateway visits one other cell a second, and joins if that has fewer than two.
+
+## True size broke the failover
+
+The first run of a full cell never got a controller. Each leader built its ledger and its index of 9 million pieces in one
+step, and was replaced as "never active" before it had finished. It had an eighth of a core, which made that easy to see.
+Comparing all inventories at once, and planning a whole repair, were steps of the same kind.
+
+| Step | Now |
+|---|---|
+| Ledger and index | Kept up to date on standbys, which now take as much memory as the leader. Taking over costs 0.6 s of CPU |
+| Inventories | Paced at 1.5 µs a piece, with returning nodes first |
+| Repair plans | 32,768 extents at a time, most endangered first. A later slice cannot move what an earlier one placed |
+
+Longer timeouts would have slowed every failover, and failed again at the next size.
+
+`weir down` at first left directory processes running, because it had its own list of roles.
