@@ -5,8 +5,8 @@
 //! whose threads start on demand and end when idle.
 
 use std::fs::{self, OpenOptions};
-use std::io::{self, IoSlice, IoSliceMut};
-use std::os::unix::fs::FileExt;
+use std::io::{self, IoSlice};
+use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
 use std::sync::Arc;
@@ -14,7 +14,7 @@ use std::sync::Arc;
 use bytes::{Bytes, BytesMut};
 use futures::future::LocalBoxFuture;
 use rustix::fs::{Advice, FallocateFlags};
-use rustix::io::{Errno, ReadWriteFlags};
+use rustix::io::Errno;
 use smallvec::SmallVec;
 use weir_host::disk::{Directory, File};
 
@@ -78,13 +78,16 @@ impl RealFile {
 impl File for RealFile {
     fn read(&self, offset: u64, bytes: usize) -> LocalBoxFuture<'_, io::Result<BytesMut>> {
         Box::pin(async move {
-            let mut buffer = BytesMut::zeroed(bytes);
-            let cached = if self.in_memory { 0 } else { read_cached(&self.file, offset, &mut buffer) };
-            if cached == bytes {
-                return Ok(buffer);
+            let mut buffer = BytesMut::with_capacity(bytes);
+            if !self.in_memory {
+                // Whatever the page cache holds. An error is left for the blocking read to meet again.
+                let _ = read_more(&self.file, offset, bytes, &mut buffer, libc::RWF_NOWAIT);
+                if buffer.len() == bytes {
+                    return Ok(buffer);
+                }
             }
             self.may_block(move |file| {
-                read_to_end(file, offset + cached as u64, &mut buffer[cached..])?;
+                read_rest(file, offset, bytes, &mut buffer)?;
                 Ok(buffer)
             })
             .await
@@ -118,20 +121,33 @@ impl File for RealFile {
     }
 }
 
-/// Reads as much as the page cache holds. An error is left for the blocking read to meet again.
-fn read_cached(file: &fs::File, offset: u64, into: &mut [u8]) -> usize {
-    rustix::io::preadv2(file, &mut [IoSliceMut::new(into)], offset, ReadWriteFlags::NOWAIT).unwrap_or(0)
+/// Reads on in the `bytes` at `offset`, of which `into` holds the start. Its room is not zeroed first, which
+/// would cost half as much as the read.
+fn read_more(
+    file: &fs::File,
+    offset: u64,
+    bytes: usize,
+    into: &mut BytesMut,
+    flags: libc::c_int,
+) -> io::Result<usize> {
+    let filled = into.len();
+    let offset = i64::try_from(offset + filled as u64).map_err(io::Error::other)?;
+    let room = &mut into.spare_capacity_mut()[..bytes - filled];
+    let room = libc::iovec { iov_base: room.as_mut_ptr().cast(), iov_len: room.len() };
+    // SAFETY: `room` is memory that `into` owns, and the kernel only writes to it.
+    let read = unsafe { libc::preadv2(file.as_raw_fd(), &room, 1, offset, flags) };
+    let read = usize::try_from(read).map_err(|_| io::Error::last_os_error())?;
+    // SAFETY: the kernel has written `read` bytes to the start of the spare capacity.
+    unsafe { into.set_len(filled + read) };
+    Ok(read)
 }
 
-/// Leaves alone the part of `into` that lies beyond the end of the file.
-fn read_to_end(file: &fs::File, offset: u64, into: &mut [u8]) -> io::Result<()> {
-    let mut filled = 0;
-    while filled < into.len() {
-        match file.read_at(&mut into[filled..], offset + filled as u64) {
-            Ok(0) => break,
-            Ok(bytes) => filled += bytes,
-            Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
-            Err(error) => return Err(error),
+fn read_rest(file: &fs::File, offset: u64, bytes: usize, into: &mut BytesMut) -> io::Result<()> {
+    while into.len() < bytes {
+        match read_more(file, offset, bytes, into, 0) {
+            Ok(0) => into.resize(bytes, 0),
+            Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error),
+            _ => {}
         }
     }
     Ok(())

@@ -3,9 +3,9 @@
 //! On disk, a slot's checksum is XORed with a mask drawn from the disk's identity, the piece and the index.
 //! What an earlier occupant left behind therefore fails like any other damage, and costs no space to detect.
 
-use bytes::{Buf, BufMut, BytesMut};
-use weir_core::slot::{self, BODY_BYTES, SLOT_BYTES};
-use weir_core::{DiskId, PieceId};
+use bytes::{Buf, BufMut, Bytes, BytesMut};
+use weir_core::slot::{BODY_BYTES, SLOT_BYTES};
+use weir_core::{DiskId, PieceId, checksum};
 
 /// A cell of the journal: a bound slot, then its piece and its index.
 pub const CELL_BYTES: usize = SLOT_BYTES + 12;
@@ -23,18 +23,41 @@ impl Binding {
         }
     }
 
-    pub fn bound(self, piece: PieceId, first: u32, slots: &[u8]) -> BytesMut {
-        let mut copy = BytesMut::from(slots);
-        self.toggle(piece, first, &mut copy);
-        copy
+    /// Plain slots as bound ones, in parts for one write. The bodies are not copied.
+    pub fn bound(self, piece: PieceId, first: u32, slots: &Bytes) -> Vec<Bytes> {
+        self.with_endings(piece, first, slots, SLOT_BYTES).collect()
     }
 
-    pub fn push_cell(self, cells: &mut BytesMut, piece: PieceId, index: u32, slot: &[u8]) {
-        let start = cells.len();
-        cells.put_slice(slot);
-        self.toggle(piece, index, &mut cells[start..]);
-        cells.put_u64_le(piece.0);
-        cells.put_u32_le(index);
+    /// Plain slots as cells, in two parts each.
+    pub fn cells(self, piece: PieceId, first: u32, slots: &Bytes) -> impl Iterator<Item = Bytes> {
+        self.with_endings(piece, first, slots, CELL_BYTES)
+    }
+
+    /// Each slot's body, and then what follows the body in the first `stored_bytes` of its cell.
+    fn with_endings(
+        self,
+        piece: PieceId,
+        first: u32,
+        slots: &Bytes,
+        stored_bytes: usize,
+    ) -> impl Iterator<Item = Bytes> {
+        const ENDING_BYTES: usize = CELL_BYTES - BODY_BYTES;
+        let mut endings = BytesMut::with_capacity(slots.len() / SLOT_BYTES * ENDING_BYTES);
+        for (index, slot) in (first..).zip(slots.chunks_exact(SLOT_BYTES)) {
+            endings.put_u32_le(self.toggled_sum(piece, index, slot));
+            endings.put_u64_le(piece.0);
+            endings.put_u32_le(index);
+        }
+        let endings = endings.freeze();
+        (0..slots.len() / SLOT_BYTES).flat_map(move |nth| {
+            let (body, ending) = (nth * SLOT_BYTES, nth * ENDING_BYTES);
+            [slots.slice(body..body + BODY_BYTES), endings.slice(ending..ending + stored_bytes - BODY_BYTES)]
+        })
+    }
+
+    /// Checks a bound slot.
+    pub fn is_intact(self, piece: PieceId, index: u32, slot: &[u8]) -> bool {
+        self.toggled_sum(piece, index, slot) == checksum(&slot[..BODY_BYTES])
     }
 
     /// What a cell says that it holds.
@@ -45,7 +68,11 @@ impl Binding {
 
     pub fn cell_is_intact(self, cell: &[u8]) -> bool {
         let (piece, index) = Self::claim_of(cell);
-        slot::is_intact(&self.bound(piece, index, &cell[..SLOT_BYTES]))
+        self.is_intact(piece, index, cell)
+    }
+
+    fn toggled_sum(self, piece: PieceId, index: u32, slot: &[u8]) -> u32 {
+        (&slot[BODY_BYTES..]).get_u32_le() ^ self.base(piece).wrapping_add(index)
     }
 
     /// SplitMix64's finalizer. A checksum would not do: it is linear, like the one that it masks.

@@ -45,14 +45,16 @@ fn a_row_has_its_released_bytes_and_belongs_to_one_disk() {
 
 #[test]
 fn a_cell_has_its_released_bytes_and_passes_only_in_its_own_place() {
-    let (mut plain, mut cell) = (BytesMut::new(), BytesMut::new());
+    let mut plain = BytesMut::new();
     slot::push(&mut plain, b"weir", [1; 12]);
-    Binding(DISK).push_cell(&mut cell, PieceId(2), 3, &plain);
+    let plain = plain.freeze();
+    let cell: Vec<u8> = Binding(DISK).cells(PieceId(2), 3, &plain).flatten().collect();
+    assert_eq!(Binding(DISK).bound(PieceId(2), 3, &plain).concat(), cell[..slot::SLOT_BYTES]);
     assert_eq!(cell[..BODY_BYTES], plain[..BODY_BYTES]);
     assert_eq!(hex(&cell[BODY_BYTES..]), "fb44a232020000000000000003000000");
     assert!(Binding(DISK).cell_is_intact(&cell) && !Binding(DiskId(1)).cell_is_intact(&cell));
     for (piece, index) in [(2, 4), (3, 3)] {
-        assert!(!slot::is_intact(&Binding(DISK).bound(PieceId(piece), index, &cell[..slot::SLOT_BYTES])));
+        assert!(!Binding(DISK).is_intact(PieceId(piece), index, &cell));
     }
 }
 

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 use std::time::Duration;
 
-use bytes::{Buf, Bytes, BytesMut};
+use bytes::Bytes;
 use weir_core::slot::SLOT_BYTES;
 use weir_core::{Heat, PieceId, Stamp};
 use weir_host::Signal;
@@ -16,8 +16,9 @@ use weir_wire::node::NodeError;
 
 use super::Store;
 use super::append::{Appender, Staged};
+use super::files::Write;
 use crate::catalog::Catalog;
-use crate::format::{CELL_BYTES, Label, ROW_BYTES, Row};
+use crate::format::{Label, ROW_BYTES, Row};
 
 /// Client reads of flash queue behind a batch, so it is kept to a millisecond or two.
 const MAX_BATCH_SLOTS: u32 = 256;
@@ -61,7 +62,8 @@ impl Commits {
 
 #[derive(Default)]
 struct Batch {
-    cells: BytesMut,
+    /// Two parts for each slot.
+    cells: Vec<Bytes>,
     slots: Vec<Journaled>,
     /// The calls whose last slot is in this batch or an earlier one.
     calls: Vec<(Staged, Appender)>,
@@ -122,10 +124,10 @@ impl Store {
         // An older store knows nothing of these slots. It must be refused from the moment they are acknowledged.
         let outruns_stamp = !batch.slots.is_empty() && !self.stamp_is_saved();
         let label = (commits.label_asked.take() || probed || outruns_stamp).then(|| self.label());
-        writes.extend(label.map(|label| (0, label.encode())));
-        let mut cells = std::mem::take(&mut batch.cells).freeze();
+        writes.extend(label.map(|label| (0, vec![label.encode()])));
+        let mut cells = std::mem::take(&mut batch.cells).into_iter();
         for run in batch.slots.chunk_by(|one, next| one.cell + 1 == next.cell) {
-            writes.push((self.sizes.cell_offset(run[0].cell), cells.split_to(run.len() * CELL_BYTES)));
+            writes.push((self.sizes.cell_offset(run[0].cell), cells.by_ref().take(2 * run.len()).collect()));
         }
 
         if !writes.is_empty() && self.files.commit(writes).await.is_err() {
@@ -149,12 +151,13 @@ impl Store {
         let (mut queue, mut catalog) = (self.commits.staged.borrow_mut(), self.catalog.borrow_mut());
         let room =
             self.commits.staged_slots.get().min(catalog.journal.free_cells()).min(MAX_BATCH_SLOTS) as usize;
-        let mut batch = Batch { cells: BytesMut::with_capacity(room * CELL_BYTES), ..Batch::default() };
+        let mut batch = Batch { cells: Vec::with_capacity(2 * room), ..Batch::default() };
         while let Some((staged, _)) = queue.front_mut() {
             if let Some(piece) = staged.piece.filter(|_| is_wanted(&catalog, staged)) {
-                for index in staged.indices.by_ref().take(room - batch.slots.len()) {
-                    self.binding().push_cell(&mut batch.cells, piece, index, &staged.slots[..SLOT_BYTES]);
-                    staged.slots.advance(SLOT_BYTES);
+                let count = staged.indices.len().min(room - batch.slots.len());
+                let slots = staged.slots.split_to(count * SLOT_BYTES);
+                batch.cells.extend(self.binding().cells(piece, staged.indices.start, &slots));
+                for index in staged.indices.by_ref().take(count) {
                     let heat = staged.heat.next().unwrap_or_default();
                     batch.slots.push(Journaled { piece, index, cell: catalog.journal.take_cell(), heat });
                 }
@@ -169,12 +172,12 @@ impl Store {
         batch
     }
 
-    fn row_writes(&self, rows: &BTreeMap<u32, Option<Row>>) -> Vec<(u64, Bytes)> {
+    fn row_writes(&self, rows: &BTreeMap<u32, Option<Row>>) -> Vec<Write> {
         let rows: Vec<_> = rows.iter().collect();
         let write = |run: &[(&u32, &Option<Row>)]| {
             let mut bytes = Vec::with_capacity(run.len() * ROW_BYTES);
             run.iter().for_each(|(_, row)| bytes.extend(row.map_or(Row::FREE, |row| row.encode(self.disk))));
-            (self.sizes.row_offset(*run[0].0), bytes.into())
+            (self.sizes.row_offset(*run[0].0), vec![bytes.into()])
         };
         rows.chunk_by(|one, next| one.0 + 1 == *next.0).map(write).collect()
     }

@@ -11,7 +11,6 @@ use std::rc::Rc;
 use bytes::Bytes;
 use futures::future::join_all;
 use weir_core::PieceId;
-use weir_core::slot;
 use weir_host::Signal;
 use weir_wire::node::Class;
 
@@ -35,6 +34,13 @@ struct Move {
     from: Plan,
     to: Span,
     writing: Writing,
+}
+
+struct Moved {
+    from: Plan,
+    /// Bound alike in the journal, on the spindle and in the cache.
+    slots: Vec<Bytes>,
+    damaged: Vec<u32>,
 }
 
 impl Store {
@@ -85,11 +91,17 @@ impl Store {
         let written = join_all(round.into_iter().map(|step| self.write_out(step))).await;
         let written = written.into_iter().collect::<io::Result<Vec<_>>>()?;
         self.files.sync_slow(spindle).await?;
-        for (from, slots) in written {
+        for Moved { from, slots, damaged } in written {
             let entries = self.catalog.borrow_mut().drained(from.piece, from.slots.clone(), self.host.now());
             // In the same step, so that no read finds a warm slot on neither part of flash.
             let heat: Vec<_> = entries.iter().map(|entry| entry.heat).collect();
-            self.carry_heat(from.piece, from.slots.start, &slots, &heat);
+            let reserved = self.reserve_for_warm(from.piece, from.slots.start, &heat);
+            self.fill_cache(reserved, |run| {
+                let wanted = run.first..run.end();
+                let start = (run.first - from.slots.start) as usize;
+                let is_damaged = damaged.iter().any(|index| wanted.contains(index));
+                (!is_damaged).then(|| slots[start..start + wanted.len()].to_vec())
+            });
         }
         self.dispatch_drains();
         self.commits.ask();
@@ -97,13 +109,17 @@ impl Store {
     }
 
     /// A damaged slot is written as it is, and goes on failing its checksum.
-    async fn write_out(&self, Move { from, to, writing }: Move) -> io::Result<(Plan, Bytes)> {
-        let slots = persist(|| self.fetch(&from, Class::Drain)).await?.freeze();
-        if let Some(nth) = slot::first_damaged(&slots) {
-            self.catalog.borrow_mut().mark_damaged(from.piece, to.first + nth as u32);
+    async fn write_out(&self, Move { from, to, writing }: Move) -> io::Result<Moved> {
+        let slots = persist(|| self.fetch_bound(&from, Class::Drain)).await?;
+        let is_damaged = |&index: &u32| {
+            !self.binding().is_intact(from.piece, index, &slots[(index - to.first) as usize])
+        };
+        let damaged: Vec<u32> = from.slots.clone().filter(is_damaged).collect();
+        if let Some(&index) = damaged.first() {
+            self.catalog.borrow_mut().mark_damaged(from.piece, index);
         }
-        self.write_span(from.piece, to, &slots, Class::Drain).await?;
+        self.write_span(to, slots.clone(), Class::Drain).await?;
         drop(writing);
-        Ok((from, slots))
+        Ok(Moved { from, slots, damaged })
     }
 }

@@ -3,7 +3,7 @@
 use std::io;
 use std::ops::Range;
 
-use bytes::{BufMut, BytesMut};
+use bytes::{BufMut, Bytes, BytesMut};
 use smallvec::SmallVec;
 use weir_core::PieceId;
 use weir_core::slot::{SLOT_BYTES, bytes_of};
@@ -89,6 +89,30 @@ impl Store {
     /// Returns the slots unbound and unchecked. A place may have been reused since the plan was made, and
     /// then its slot fails the check.
     pub(super) async fn fetch(&self, plan: &Plan, class: Class) -> io::Result<BytesMut> {
+        let mut parts = self.fetch_parts(plan, class).await?;
+        let mut all = if parts.len() == 1 && parts[0].stride == SLOT_BYTES {
+            parts.remove(0).bytes
+        } else {
+            let mut all = BytesMut::with_capacity(plan.slots.len() * SLOT_BYTES);
+            let cells = parts.iter().flat_map(|part| part.bytes.chunks(part.stride));
+            cells.for_each(|cell| all.put_slice(&cell[..SLOT_BYTES]));
+            all
+        };
+        self.binding().toggle(plan.piece, plan.slots.start, &mut all);
+        Ok(all)
+    }
+
+    /// Returns each slot by itself, still bound and unchecked, without copying any.
+    pub(super) async fn fetch_bound(&self, plan: &Plan, class: Class) -> io::Result<Vec<Bytes>> {
+        let mut slots = Vec::with_capacity(plan.slots.len());
+        for Stored { bytes, stride } in self.fetch_parts(plan, class).await? {
+            let bytes = bytes.freeze();
+            slots.extend((0..bytes.len()).step_by(stride).map(|start| bytes.slice(start..start + SLOT_BYTES)));
+        }
+        Ok(slots)
+    }
+
+    async fn fetch_parts(&self, plan: &Plan, class: Class) -> io::Result<SmallVec<[Stored; 1]>> {
         let on_flash = plan.parts.iter().filter_map(|&(place, slots)| match place {
             Place::Cache { cell } => Some((OnFlash::Cache, bytes_of(cell), bytes_of(slots) as usize)),
             Place::Journal { cell } => {
@@ -104,36 +128,27 @@ impl Store {
         };
         let mut from_flash = from_flash.into_iter();
 
-        let mut all = BytesMut::new();
+        let mut parts = SmallVec::new();
         for &(place, slots) in &plan.parts {
             let bytes = bytes_of(slots) as usize;
-            let part = match place {
-                Place::Cache { .. } => from_flash.next().expect("each part on flash was read"),
-                Place::Journal { .. } => {
-                    without_trailers(from_flash.next().expect("each part on flash was read"))
+            let bytes = match place {
+                Place::Cache { .. } | Place::Journal { .. } => {
+                    from_flash.next().expect("each part on flash was read")
                 }
                 Place::Spindle { spindle, start } => {
                     self.files.read_slow(spindle.into(), class, self.sizes.slot_offset(start), bytes).await?
                 }
                 Place::Nowhere => BytesMut::zeroed(bytes),
             };
-            if plan.parts.len() == 1 {
-                all = part;
-            } else {
-                all.reserve(plan.slots.len() * SLOT_BYTES - all.len());
-                all.put_slice(&part);
-            }
+            let stride = if matches!(place, Place::Journal { .. }) { CELL_BYTES } else { SLOT_BYTES };
+            parts.push(Stored { bytes, stride });
         }
-        self.binding().toggle(plan.piece, plan.slots.start, &mut all);
-        Ok(all)
+        Ok(parts)
     }
 }
 
-fn without_trailers(mut cells: BytesMut) -> BytesMut {
-    let count = cells.len() / CELL_BYTES;
-    for nth in 1..count {
-        cells.copy_within(nth * CELL_BYTES..nth * CELL_BYTES + SLOT_BYTES, nth * SLOT_BYTES);
-    }
-    cells.truncate(count * SLOT_BYTES);
-    cells
+/// Bound slots as they lie in one place.
+struct Stored {
+    bytes: BytesMut,
+    stride: usize,
 }

@@ -28,6 +28,9 @@ pub enum OnFlash {
     Cache,
 }
 
+/// An offset, and the parts that go there one after another.
+pub type Write = (u64, Vec<Bytes>);
+
 pub struct Files {
     pub devices: Rc<Devices>,
     pub health: Health,
@@ -83,10 +86,10 @@ impl Files {
         self.devices.spindles[spindle].access(class, Access::at(offset, bytes), read).await
     }
 
-    pub async fn write_slow(&self, spindle: usize, class: Class, offset: u64, data: Bytes) -> io::Result<()> {
-        let access = Access::at(offset, data.len());
+    pub async fn write_slow(&self, spindle: usize, class: Class, offset: u64, parts: Vec<Bytes>) -> io::Result<()> {
+        let access = Access::at(offset, bytes_in(&parts));
         self.slow_written_bytes.update(|bytes| bytes + access.bytes);
-        let write = self.health.guard(async { self.spindles[spindle].file.write(offset, vec![data]).await });
+        let write = self.health.guard(async { self.spindles[spindle].file.write(offset, parts).await });
         self.devices.spindles[spindle].access(class, access, write).await
     }
 
@@ -126,27 +129,26 @@ impl Files {
     }
 
     /// Writes to the journal's file, and syncs it once.
-    pub async fn commit(&self, mut writes: Vec<(u64, Bytes)>) -> io::Result<()> {
+    pub async fn commit(&self, mut writes: Vec<Write>) -> io::Result<()> {
         let access = self.count_flash_writes(&writes);
         let commit = self.health.guard(async {
             let (last_offset, last) = writes.pop().unwrap_or_default();
-            for (offset, data) in writes {
-                self.journal.write(offset, vec![data]).await?;
-            }
-            self.journal.write_and_sync(last_offset, vec![last]).await
+            write_each(&*self.journal, writes).await?;
+            self.journal.write_and_sync(last_offset, last).await
         });
         self.devices.flash.access(Class::Client, access, commit).await
     }
 
     /// Leaves the sync to the next [`Files::commit`].
     pub async fn write_journal(&self, writes: Vec<(u64, Bytes)>) -> io::Result<()> {
+        let writes: Vec<_> = writes.into_iter().map(|(offset, data)| (offset, vec![data])).collect();
         let access = self.count_flash_writes(&writes);
         let write = self.health.guard(write_each(&*self.journal, writes));
         self.devices.flash.access(Class::Client, access, write).await
     }
 
     /// A failure here loses nothing, so it is not held against the device.
-    pub async fn write_cache(&self, writes: Vec<(u64, Bytes)>) -> io::Result<()> {
+    pub async fn write_cache(&self, writes: Vec<Write>) -> io::Result<()> {
         self.health.check()?;
         let access = self.count_flash_writes(&writes);
         self.devices.flash.access(Class::Drain, access, write_each(&*self.cache, writes)).await
@@ -170,8 +172,8 @@ impl Files {
     }
 
     /// Flash writes whole pages, however little of one has changed.
-    fn count_flash_writes(&self, writes: &[(u64, Bytes)]) -> Access {
-        let bytes = writes.iter().map(|(_, data)| data.len().max(PAGE_BYTES)).sum();
+    fn count_flash_writes(&self, writes: &[Write]) -> Access {
+        let bytes = writes.iter().map(|(_, parts)| bytes_in(parts).max(PAGE_BYTES)).sum();
         self.flash_written_bytes.update(|total| total + bytes as u64);
         Access::scattered(writes.len().max(1), bytes)
     }
@@ -187,9 +189,13 @@ pub async fn persist<T, F: Future<Output = io::Result<T>>>(read: impl Fn() -> F)
     read().await
 }
 
-async fn write_each(file: &dyn File, writes: Vec<(u64, Bytes)>) -> io::Result<()> {
-    for (offset, data) in writes {
-        file.write(offset, vec![data]).await?;
+fn bytes_in(parts: &[Bytes]) -> usize {
+    parts.iter().map(Bytes::len).sum()
+}
+
+async fn write_each(file: &dyn File, writes: Vec<Write>) -> io::Result<()> {
+    for (offset, parts) in writes {
+        file.write(offset, parts).await?;
     }
     Ok(())
 }

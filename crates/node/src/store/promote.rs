@@ -54,6 +54,12 @@ impl Store {
         slots: &Bytes,
         heat: &[Heat],
     ) -> Reserved {
+        let reserved = self.reserve_for_warm(piece, first, heat);
+        self.fill_cache(reserved.clone(), |run| self.bound_if_intact(run, first, slots));
+        reserved
+    }
+
+    pub(super) fn reserve_for_warm(&self, piece: PieceId, first: u32, heat: &[Heat]) -> Reserved {
         let (mut reserved, mut next, now) = (Reserved::new(), first, self.host.now());
         for alike in heat.chunk_by(|one, other| one == other) {
             let run = next..next + alike.len() as u32;
@@ -62,7 +68,6 @@ impl Store {
                 reserved.extend(self.cache.borrow_mut().admit(piece, &[run], alike[0], Motive::Carried, now));
             }
         }
-        self.fill_cache(reserved.clone(), first, Some(slots));
         reserved
     }
 
@@ -98,18 +103,20 @@ impl Store {
         taken
     }
 
-    /// Writes reserved runs from `slots`, which start at index `first`, or gives them up if there are none.
-    pub(super) fn fill_cache(self: &Rc<Self>, reserved: Reserved, first: u32, slots: Option<&Bytes>) {
+    /// A run's share of plain `slots`, which start at index `first`.
+    pub(super) fn bound_if_intact(&self, run: &Run, first: u32, slots: &Bytes) -> Option<Vec<Bytes>> {
+        let start = (run.first - first) as usize * SLOT_BYTES;
+        let slots = slots.slice(start..start + usize::from(run.slots) * SLOT_BYTES);
+        slot::first_damaged(&slots).is_none().then(|| self.binding().bound(run.piece, run.first, &slots))
+    }
+
+    /// Writes reserved runs, or gives them up unless there are `bound` slots for all.
+    pub(super) fn fill_cache(self: &Rc<Self>, reserved: Reserved, bound: impl Fn(&Run) -> Option<Vec<Bytes>>) {
         if reserved.is_empty() {
             return;
         }
-        let bound = |run: &Run| {
-            let start = (run.first - first) as usize * SLOT_BYTES;
-            let slots = &slots?[start..start + usize::from(run.slots) * SLOT_BYTES];
-            let write = || (bytes_of(run.cell), self.binding().bound(run.piece, run.first, slots).freeze());
-            slot::first_damaged(slots).is_none().then(write)
-        };
-        let writes: Option<Vec<_>> = reserved.iter().map(bound).collect();
+        let writes: Option<Vec<_>> =
+            reserved.iter().map(|run| Some((bytes_of(run.cell), bound(run)?))).collect();
         let store = self.clone();
         self.host.spawn(async move {
             let written = match writes {

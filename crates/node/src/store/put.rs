@@ -30,14 +30,7 @@ impl Store {
         }
     }
 
-    pub(super) async fn write_span(
-        &self,
-        piece: PieceId,
-        span: Span,
-        slots: &[u8],
-        class: Class,
-    ) -> io::Result<()> {
-        let bound = self.binding().bound(piece, span.first, slots).freeze();
+    pub(super) async fn write_span(&self, span: Span, bound: Vec<Bytes>, class: Class) -> io::Result<()> {
         self.files.write_slow(span.spindle.into(), class, self.sizes.slot_offset(span.start), bound).await
     }
 
@@ -51,16 +44,11 @@ impl Store {
         Ok((spans, self.start_writing(put.piece)))
     }
 
-    async fn write_part(&self, put: &Put, slots: &[u8], spans: Vec<Span>) -> io::Result<()> {
+    async fn write_part(&self, put: &Put, slots: &Bytes, spans: Vec<Span>) -> io::Result<()> {
         for span in spans {
             let start = (span.first - put.at) as usize * SLOT_BYTES;
-            self.write_span(
-                put.piece,
-                span,
-                &slots[start..start + span.slots as usize * SLOT_BYTES],
-                put.class,
-            )
-            .await?;
+            let slots = slots.slice(start..start + span.slots as usize * SLOT_BYTES);
+            self.write_span(span, self.binding().bound(put.piece, span.first, &slots), put.class).await?;
         }
         Ok(())
     }

@@ -66,7 +66,7 @@ impl Store {
                 _ => Reserved::new(),
             };
             let fetched = self.fetch(&plan, read.class).await.map(|slots| slots.freeze());
-            self.fill_cache(reserved, plan.slots.start, fetched.as_ref().ok());
+            self.fill_cache(reserved, |run| self.bound_if_intact(run, plan.slots.start, fetched.as_ref().ok()?));
             cache_use = CacheUse::None;
             let slots = match fetched {
                 Ok(slots) => slots,

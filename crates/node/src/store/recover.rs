@@ -100,7 +100,7 @@ impl Store {
     /// Here and below, a failed write is remembered by the files.
     async fn label_spindle(&self, spindle: u32) {
         let label = self.spindle_label(spindle).encode();
-        let _ = self.files.write_slow(spindle as usize, Class::Client, 0, label).await;
+        let _ = self.files.write_slow(spindle as usize, Class::Client, 0, vec![label]).await;
         let _ = self.files.sync_slow(spindle as usize).await;
     }
 
