@@ -24,6 +24,12 @@ impl Node {
                     Err(error) => responder.reply(Err(error)),
                 }
             }),
+            NodeCall::Gather(gather, responder) => self.host.spawn(async move {
+                match store.gather(&gather.reads).await {
+                    Ok(slots) => responder.reply_with_parts(Ok(()), slots),
+                    Err(error) => responder.reply(Err(error)),
+                }
+            }),
             NodeCall::Put(put, responder) => self.answer_later(responder, store.put(put, payload)),
             NodeCall::Fence(fence, responder) => self.answer_later(responder, store.fence(fence)),
             NodeCall::Warm(warm, responder) => {

@@ -15,6 +15,7 @@ crate::service! {
         103: Fence by Gateway => Result<Fenced, NodeError>,
         104: Mend by Gateway => Result<(), NodeError>,
         105: Probe by Gateway => Result<(), NodeError>,
+        106: Gather by Gateway => Result<(), NodeError>,
         110: Warm by Gateway => (),
         111: Cool by Gateway => (),
         112: TakeHeat by Node => Vec<(u32, Heat)>,
@@ -111,6 +112,12 @@ pub struct Read {
     pub class: Class,
     /// Without one, the read promotes nothing.
     pub granule: Option<Granule>,
+}
+
+/// Reads of one class, answered together: the payload is their slots in order, and if one fails all do.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Gather {
+    pub reads: Vec<Read>,
 }
 
 /// The slots that share a read's heat and are promoted with it: its live logical neighbours in this piece.

@@ -49,6 +49,12 @@ struct Stretch {
     fetched: Shared<oneshot::Receiver<Result<Bytes, Failure>>>,
 }
 
+impl Stretch {
+    fn holds(&self, first: Location, count: u32) -> bool {
+        self.slots.start <= first && first.plus(count) <= self.slots.end
+    }
+}
+
 impl ReadAhead {
     /// Returns whether the read is part of a sweep, and the blocks that are now worth reading ahead.
     fn follow(&self, blocks: &Range<u64>) -> (bool, Range<u64>) {
@@ -75,6 +81,10 @@ impl ReadAhead {
         (true, from..stream.read_ahead_to)
     }
 
+    pub(super) fn has(&self, first: Location, count: u32) -> bool {
+        self.stretches.borrow().iter().any(|stretch| stretch.holds(first, count))
+    }
+
     pub(super) fn take(
         &self,
         first: Location,
@@ -82,8 +92,7 @@ impl ReadAhead {
     ) -> Option<impl Future<Output = Result<Bytes, Failure>> + use<>> {
         let mut stretches = self.stretches.borrow_mut();
         let end = first.plus(count);
-        let found =
-            stretches.iter().position(|stretch| stretch.slots.start <= first && end <= stretch.slots.end)?;
+        let found = stretches.iter().position(|stretch| stretch.holds(first, count))?;
         let (slots, fetched) = (stretches[found].slots.clone(), stretches[found].fetched.clone());
         if end == slots.end || fetched.peek().is_some_and(|outcome| !matches!(outcome, Ok(Ok(_)))) {
             stretches.remove(found);

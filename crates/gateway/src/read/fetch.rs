@@ -17,7 +17,7 @@ use crate::map::Location;
 use crate::volume::{IoError, Known, Volume};
 
 /// Two seeks of the slowest kind.
-const LATE_AFTER: Duration = Duration::from_millis(30);
+pub(super) const LATE_AFTER: Duration = Duration::from_millis(30);
 /// Long reads are cut up at multiples of this, which a full row of a stripe is too.
 const SLICE_SLOTS: u32 = Geometry::UNIT_SLOTS;
 /// How far a granule's members may lie to either side of the slot that is read.
@@ -179,7 +179,7 @@ impl Volume {
     }
 
     /// It may be for fewer slots than were wanted, where they go on in another piece.
-    fn errand(&self, first: Location, count: u32, want: Want) -> Result<Errand, Failure> {
+    pub(super) fn errand(&self, first: Location, count: u32, want: Want) -> Result<Errand, Failure> {
         let known = self.extents.get(first.extent()).ok_or(Failure::Gone)?;
         let Home { index, piece, node, at, in_order } =
             home_of(&known, first.slot(), &self.cell.nodes).ok_or(Failure::Gone)?;

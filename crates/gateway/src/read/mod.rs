@@ -3,6 +3,7 @@
 mod ahead;
 mod detour;
 mod fetch;
+mod gather;
 mod heat;
 mod retry;
 mod rewarm;
@@ -14,7 +15,6 @@ pub use ahead::ReadAhead;
 use bytes::Bytes;
 use fetch::Failure;
 pub use fetch::{Want, are_intact, slices_of};
-use futures::{StreamExt, TryStreamExt, stream};
 use heat::GRANULE_BLOCKS;
 pub use heat::Sketch;
 pub use retry::Retry;
@@ -30,7 +30,6 @@ use crate::volume::{IoError, Parts, Volume};
 
 const BLOCK: u64 = BLOCK_BYTES as u64;
 const MAX_RUN_BLOCKS: u32 = 256;
-const RUNS_AT_ONCE: usize = 64;
 const MAX_SPANS: usize = 4096;
 
 pub static ZEROS: [u8; MAX_RUN_BLOCKS as usize * BLOCK_BYTES] = [0; _];
@@ -51,6 +50,15 @@ struct Run {
 impl Run {
     fn blocks(&self) -> Range<u64> {
         self.block..self.block + u64::from(self.count)
+    }
+
+    /// What is left without its first `count` blocks, if anything.
+    fn after(&self, count: u32) -> Option<Run> {
+        (count < self.count).then(|| Run {
+            block: self.block + u64::from(count),
+            count: self.count - count,
+            location: self.location.map(|first| first.plus(count)),
+        })
     }
 }
 
@@ -92,8 +100,7 @@ impl Volume {
         if let [only] = *runs {
             return self.read_run(only, may_promote).await;
         }
-        let reads = stream::iter(runs).map(|&run| self.read_run(run, may_promote)).buffered(RUNS_AT_ONCE);
-        Box::pin(reads.try_concat()).await
+        Box::pin(self.read_together(runs, may_promote)).await
     }
 
     async fn runs_of(&self, blocks: Range<u64>) -> Result<SmallVec<[Run; 2]>, IoError> {
@@ -117,8 +124,7 @@ impl Volume {
         let Some(first) = run.location else {
             return Ok(Parts::from_iter([Bytes::from_static(&ZEROS[..run.count as usize * BLOCK_BYTES])]));
         };
-        let want =
-            if may_promote { self.want_granule_of(run.block, first) } else { Want::plain(Class::Client) };
+        let want = self.want_for(run.block, first, may_promote);
         let fetched = match self.read_ahead.take(first, run.count) {
             Some(early) => Box::pin(early).await,
             None => self.fetch(first, run.count, want).await,
@@ -139,8 +145,11 @@ impl Volume {
     }
 
     /// Names the block's neighbours that one seek would also bring in.
-    fn want_granule_of(&self, block: u64, at: Location) -> Want {
+    fn want_for(&self, block: u64, at: Location, may_promote: bool) -> Want {
         let mut want = Want::plain(Class::Client);
+        if !may_promote {
+            return want;
+        }
         want.heat = self.shared.heat.borrow().of(self.info.id, block);
         if let Ok(Some(leaf)) = self.map.borrow().page(PageKey::Leaf(block / page::FANOUT)) {
             let first = (block % page::FANOUT / GRANULE_BLOCKS * GRANULE_BLOCKS) as usize;

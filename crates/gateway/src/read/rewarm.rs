@@ -38,7 +38,7 @@ pub async fn rewarm(volumes: Vec<Rc<Volume>>, fallen: Vec<NodeId>) {
     let read = async |(_, volume, block): (Heat, &Rc<Volume>, u64)| {
         let found = volume.map.borrow().locate(block);
         if let (Ok(Some(at)), false) = (found, volume.is_closed()) {
-            let _ = volume.fetch(at, 1, volume.want_granule_of(block, at)).await;
+            let _ = volume.fetch(at, 1, volume.want_for(block, at, true)).await;
         }
     };
     stream::iter(hot).for_each_concurrent(READS_AT_ONCE, read).await;

@@ -111,9 +111,8 @@ impl Store {
     /// A damaged slot is written as it is, and goes on failing its checksum.
     async fn write_out(&self, Move { from, to, writing }: Move) -> io::Result<Moved> {
         let slots = persist(|| self.fetch_bound(&from, Class::Drain)).await?;
-        let is_damaged = |&index: &u32| {
-            !self.binding().is_intact(from.piece, index, &slots[(index - to.first) as usize])
-        };
+        let is_damaged =
+            |&index: &u32| !self.binding().is_intact(from.piece, index, &slots[(index - to.first) as usize]);
         let damaged: Vec<u32> = from.slots.clone().filter(is_damaged).collect();
         if let Some(&index) = damaged.first() {
             self.catalog.borrow_mut().mark_damaged(from.piece, index);

@@ -70,6 +70,12 @@ impl Plan {
         self.parts.iter().find(holds_it).map_or(Place::Nowhere, |&(place, _)| place)
     }
 
+    pub fn covers(&self, other: &Plan) -> bool {
+        self.piece == other.piece
+            && self.slots.start <= other.slots.start
+            && other.slots.end <= self.slots.end
+    }
+
     pub fn needs_spindle(&self) -> bool {
         self.parts.iter().any(|(place, _)| matches!(place, Place::Spindle { .. }))
     }
@@ -107,7 +113,8 @@ impl Store {
         let mut slots = Vec::with_capacity(plan.slots.len());
         for Stored { bytes, stride } in self.fetch_parts(plan, class).await? {
             let bytes = bytes.freeze();
-            slots.extend((0..bytes.len()).step_by(stride).map(|start| bytes.slice(start..start + SLOT_BYTES)));
+            slots
+                .extend((0..bytes.len()).step_by(stride).map(|start| bytes.slice(start..start + SLOT_BYTES)));
         }
         Ok(slots)
     }

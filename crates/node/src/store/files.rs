@@ -86,7 +86,13 @@ impl Files {
         self.devices.spindles[spindle].access(class, Access::at(offset, bytes), read).await
     }
 
-    pub async fn write_slow(&self, spindle: usize, class: Class, offset: u64, parts: Vec<Bytes>) -> io::Result<()> {
+    pub async fn write_slow(
+        &self,
+        spindle: usize,
+        class: Class,
+        offset: u64,
+        parts: Vec<Bytes>,
+    ) -> io::Result<()> {
         let access = Access::at(offset, bytes_in(&parts));
         self.slow_written_bytes.update(|bytes| bytes + access.bytes);
         let write = self.health.guard(async { self.spindles[spindle].file.write(offset, parts).await });

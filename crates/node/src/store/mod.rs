@@ -8,6 +8,7 @@ mod commit;
 mod drain;
 mod fetch;
 mod files;
+mod gather;
 mod promote;
 mod put;
 mod read;

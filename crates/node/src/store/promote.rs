@@ -111,7 +111,11 @@ impl Store {
     }
 
     /// Writes reserved runs, or gives them up unless there are `bound` slots for all.
-    pub(super) fn fill_cache(self: &Rc<Self>, reserved: Reserved, bound: impl Fn(&Run) -> Option<Vec<Bytes>>) {
+    pub(super) fn fill_cache(
+        self: &Rc<Self>,
+        reserved: Reserved,
+        bound: impl Fn(&Run) -> Option<Vec<Bytes>>,
+    ) {
         if reserved.is_empty() {
             return;
         }

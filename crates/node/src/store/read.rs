@@ -66,7 +66,9 @@ impl Store {
                 _ => Reserved::new(),
             };
             let fetched = self.fetch(&plan, read.class).await.map(|slots| slots.freeze());
-            self.fill_cache(reserved, |run| self.bound_if_intact(run, plan.slots.start, fetched.as_ref().ok()?));
+            self.fill_cache(reserved, |run| {
+                self.bound_if_intact(run, plan.slots.start, fetched.as_ref().ok()?)
+            });
             cache_use = CacheUse::None;
             let slots = match fetched {
                 Ok(slots) => slots,
@@ -90,7 +92,7 @@ impl Store {
     }
 
     /// None if it is worth waiting for the cache.
-    fn plan(
+    pub(super) fn plan(
         &self,
         id: PieceId,
         slots: Range<u32>,
@@ -142,7 +144,7 @@ impl Store {
         }
     }
 
-    fn count_read(&self, class: Class, missed: bool) {
+    pub(super) fn count_read(&self, class: Class, missed: bool) {
         if class == Class::Client {
             self.cache.borrow_mut().count_client_read();
             let mut counters = self.counters.borrow_mut();

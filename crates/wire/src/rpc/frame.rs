@@ -82,6 +82,12 @@ pub fn decode<T: DeserializeOwned>(message: &[u8]) -> Result<T, FrameError> {
 }
 
 pub fn send(outbox: &Outbox, head: Head, message: &impl Serialize, payload: Bytes) {
+    send_head(outbox, head, message, payload.len());
+    outbox.push(payload);
+}
+
+/// The payload must be queued next.
+pub fn send_head(outbox: &Outbox, head: Head, message: &impl Serialize, payload_bytes: usize) {
     outbox.put(|out| {
         let start = out.len();
         out.put_u32_le(0);
@@ -89,7 +95,7 @@ pub fn send(outbox: &Outbox, head: Head, message: &impl Serialize, payload: Byte
         out.put_u16_le(head.method);
         out.put_u64_le(head.call);
         out.put_u32_le(0);
-        out.put_u32_le(payload.len() as u32);
+        out.put_u32_le(payload_bytes as u32);
         postcard::to_io(message, (&mut *out).writer()).expect("messages are plain data");
         let frame = &mut out[start..];
         let message_bytes = (frame.len() - HEADER_BYTES) as u32;
@@ -97,7 +103,6 @@ pub fn send(outbox: &Outbox, head: Head, message: &impl Serialize, payload: Byte
         let sum = checksum(&frame[4..]);
         frame[..4].copy_from_slice(&sum.to_le_bytes());
     });
-    outbox.push(payload);
 }
 
 pub enum Parsed {

@@ -86,12 +86,18 @@ impl<C: Call> Responder<C> {
     }
 
     pub fn reply_with(self, reply: C::Reply, payload: Bytes) {
-        frame::send(
-            &self.0.line.outbox,
-            Head { kind: Kind::Reply, method: C::METHOD, call: self.0.call },
-            &reply,
-            payload,
-        );
+        frame::send(&self.0.line.outbox, self.head(), &reply, payload);
+    }
+
+    /// The caller gets the parts as one payload.
+    pub fn reply_with_parts(self, reply: C::Reply, parts: Vec<Bytes>) {
+        let outbox = &self.0.line.outbox;
+        frame::send_head(outbox, self.head(), &reply, parts.iter().map(Bytes::len).sum());
+        parts.into_iter().for_each(|part| outbox.push(part));
+    }
+
+    fn head(&self) -> Head {
+        Head { kind: Kind::Reply, method: C::METHOD, call: self.0.call }
     }
 
     pub fn caller_is_gone(&self) -> bool {

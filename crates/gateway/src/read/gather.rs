@@ -1,0 +1,138 @@
+//! Reading many runs with one call to each node.
+//!
+//! After random writes a long read is a hundred runs or more, and a call costs more than a short run's bytes.
+//! Only the healthy case is handled here: at any trouble, each run goes on by itself.
+
+use std::pin::pin;
+use std::rc::Rc;
+
+use bytes::Bytes;
+use futures::future::{LocalBoxFuture, Shared, try_join_all};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use weir_core::Geometry;
+use weir_core::slot::SLOT_BYTES;
+use weir_wire::node::Gather;
+
+use super::fetch::{Errand, Failure, LATE_AFTER};
+use super::{Run, Want, are_intact};
+use crate::cell::Node;
+use crate::map::Location;
+use crate::volume::{Parts, Volume};
+
+/// A node's thread reads and checks all of a call in one step.
+const MAX_BATCH_SLOTS: u32 = Geometry::UNIT_SLOTS;
+const CALLS_AT_ONCE: usize = 64;
+
+/// A run that lies in one piece.
+struct Share {
+    /// Its place in the reply to the client.
+    nth: usize,
+    run: Run,
+    first: Location,
+    want: Want,
+    errand: Errand,
+}
+
+struct Batch {
+    node: Rc<Node>,
+    slots: u32,
+    shares: Vec<Share>,
+}
+
+type Answer = Shared<LocalBoxFuture<'static, Option<Bytes>>>;
+type Placed = Vec<(usize, Parts)>;
+
+impl Volume {
+    pub(super) async fn read_together(
+        &self,
+        runs: &[Run],
+        may_promote: bool,
+    ) -> Result<Parts, (Location, Failure)> {
+        let (batches, loners) = self.sort_by_node(runs, may_promote);
+        let together = batches.into_iter().map(|batch| self.read_batch(batch).boxed_local());
+        let alone = loners.into_iter().map(|(nth, run)| {
+            self.read_run(run, may_promote).map(move |read| Ok(vec![(nth, read?)])).boxed_local()
+        });
+        let mut placed: Placed =
+            stream::iter(together.chain(alone)).buffer_unordered(CALLS_AT_ONCE).try_concat().await?;
+        placed.sort_unstable_by_key(|&(nth, _)| nth);
+        Ok(placed.into_iter().flat_map(|(_, parts)| parts).collect())
+    }
+
+    /// Also returns the runs that no healthy node is to be asked for.
+    fn sort_by_node(&self, runs: &[Run], may_promote: bool) -> (Vec<Batch>, Vec<(usize, Run)>) {
+        let (mut batches, mut loners) = (Vec::<Batch>::new(), Vec::new());
+        let (mut runs, mut rest) = (runs.iter().copied(), None);
+        for nth in 0.. {
+            let Some(run) = rest.take().or_else(|| runs.next()) else { break };
+            let Some(share) = self.share_of(nth, run, may_promote) else {
+                loners.push((nth, run));
+                continue;
+            };
+            let (node, slots) = (&share.errand.node, share.run.count);
+            rest = run.after(slots);
+            match batches.iter_mut().rfind(|batch| batch.node.id == node.id) {
+                Some(batch) if batch.slots + slots <= MAX_BATCH_SLOTS => {
+                    batch.slots += slots;
+                    batch.shares.push(share);
+                }
+                _ => batches.push(Batch { node: node.clone(), slots, shares: vec![share] }),
+            }
+        }
+        (batches, loners)
+    }
+
+    /// As much of the start of a run as is in one piece.
+    fn share_of(&self, nth: usize, run: Run, may_promote: bool) -> Option<Share> {
+        let first = run.location.filter(|&first| !self.read_ahead.has(first, run.count))?;
+        let want = self.want_for(run.block, first, may_promote);
+        let errand = self.errand(first, run.count, want).ok().filter(|errand| !errand.node.is_out())?;
+        Some(Share { nth, run: Run { count: errand.read.count, ..run }, first, want, errand })
+    }
+
+    async fn read_batch(&self, Batch { node, slots, shares }: Batch) -> Result<Placed, (Location, Failure)> {
+        shares.iter().for_each(|_| self.cell.nodes.note_read());
+        let call = Gather { reads: shares.iter().map(|share| share.errand.read).collect() };
+        let checked = node.call(&call, Bytes::new()).map(move |reply| match reply {
+            Ok((Ok(()), all)) if are_intact(&all, slots) => Some(all),
+            _ => None,
+        });
+        let answer: Answer = checked.boxed_local().shared();
+        let starts = shares.iter().scan(0, |end, share| Some(std::mem::replace(end, *end + share.bytes())));
+        let shares = shares.iter().zip(starts);
+        let place = |share: &Share, slots: Result<Bytes, Failure>| {
+            let blocks = slots.and_then(|slots| self.blocks_in(&slots, share.run));
+            blocks.map(|blocks| (share.nth, blocks)).map_err(|failure| (share.first, failure))
+        };
+        if let Ok(Some(all)) = self.host().timeout(LATE_AFTER, answer.clone()).await {
+            return shares.map(|(share, start)| place(share, Ok(share.cut_from(&all, start)))).collect();
+        }
+        let salvage = async |(share, start)| place(share, self.salvage(share, start, &answer).await);
+        try_join_all(shares.map(salvage)).await
+    }
+
+    /// While the call is only late it is not made again, which would add to the load of a busy disk.
+    async fn salvage(&self, share: &Share, start: usize, answer: &Answer) -> Result<Bytes, Failure> {
+        if answer.peek().is_none() {
+            let direct =
+                pin!(answer.clone().map(|all| Ok(share.cut_from(&all.ok_or(Failure::OutOfReach)?, start))));
+            if let Ok(slots) = self.read_late(share.first, &share.errand, direct).await {
+                return Ok(slots);
+            }
+        }
+        match answer.peek() {
+            Some(Some(all)) => Ok(share.cut_from(all, start)),
+            _ => self.fetch(share.first, share.run.count, share.want).await,
+        }
+    }
+}
+
+impl Share {
+    fn bytes(&self) -> usize {
+        self.run.count as usize * SLOT_BYTES
+    }
+
+    fn cut_from(&self, all: &Bytes, start: usize) -> Bytes {
+        all.slice(start..start + self.bytes())
+    }
+}
