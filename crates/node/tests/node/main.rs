@@ -4,4 +4,5 @@ mod calls;
 mod crashes;
 mod damage;
 mod flash;
+mod gather;
 mod rig;

@@ -1,0 +1,77 @@
+//! Several reads in one call.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use weir_core::{Heat, PieceId};
+use weir_wire::node::*;
+
+use crate::rig::*;
+
+/// Returns how long it took. Panics on a wrong answer. Without heat, it promotes nothing.
+fn gather(rig: &Rig, wanted: &[(u64, Range<u32>)], heat: Option<Heat>) -> Result<Duration, NodeError> {
+    let read = |(piece, indices): &(u64, Range<u32>)| Read {
+        piece: PieceId(*piece),
+        at: indices.start,
+        count: indices.len() as u32,
+        class: Class::Client,
+        granule: heat.map(|heat| Granule { heat, first: indices.start, members: 0b111 }),
+    };
+    let (call, started) = (Gather { reads: wanted.iter().map(read).collect() }, rig.world.elapsed());
+    let (outcome, got) = rig.world.block_on(rig.link.call_with(&call, Bytes::new())).unwrap();
+    outcome?;
+    let expected: Vec<_> = wanted.iter().map(|(piece, indices)| slots(*piece, indices.clone())).collect();
+    assert!(got == expected.concat(), "{wanted:?} are wrong");
+    Ok(rig.world.elapsed() - started)
+}
+
+#[test]
+fn slots_come_in_the_order_asked_from_wherever_they_are() {
+    let rig = Rig::small(1);
+    rig.put(1, 200).unwrap();
+    rig.put(2, 20).unwrap();
+    rig.append(3, 64, 0..10).unwrap();
+    rig.read_with(1, 12..14, Some(Granule { heat: Heat(5), first: 12, members: 0 })).unwrap();
+    let wanted = [(1, 150..152), (3, 7..9), (1, 13..20), (2, 0..20), (1, 12..13), (1, 5..15), (3, 0..1)];
+    for heat in [None, Some(Heat(5)), None] {
+        gather(&rig, &wanted, heat).unwrap();
+    }
+}
+
+#[test]
+fn misses_that_lie_close_share_one_seek_and_are_promoted_with_their_granules() {
+    let rig = Rig::new(1, config(16, 2048, true));
+    rig.put(1, 128).unwrap();
+    let every_eighth = |skipped| Vec::from_iter((skipped..128).step_by(8).map(|at| (1, at..at + 1)));
+    // A seek takes 2 to 14 ms, and there are sixteen reads.
+    assert!(gather(&rig, &every_eighth(0), Some(Heat(5))).unwrap() < Duration::from_millis(20));
+    rig.world.run_for(SECOND / 10);
+    assert!(gather(&rig, &every_eighth(2), None).unwrap() < Duration::from_millis(2));
+    assert_eq!(rig.next_heartbeat().counters.promoted_bytes, weir_core::slot::bytes_of(48));
+}
+
+#[test]
+fn damage_fails_a_call_only_if_no_place_has_a_slot_that_it_wants() {
+    let rig = Rig::small(1);
+    rig.put(1, 20).unwrap();
+    gather(&rig, &[(1, 10..11)], Some(Heat(5))).unwrap();
+    rig.world.run_for(SECOND / 10);
+    rig.flash.flip_bit("cache", 100);
+    let (file, offset) = rig.slow.find(needle(1, 2).as_bytes()).remove(0);
+    rig.slow.flip_bit(&file, offset);
+    gather(&rig, &[(1, 0..2), (1, 3..5), (1, 10..11)], None).unwrap();
+    assert_eq!(gather(&rig, &[(1, 0..1), (1, 2..3)], None), Err(NodeError::Damaged { at: 2 }));
+}
+
+#[test]
+fn numbers_out_of_range_get_errors() {
+    let rig = Rig::small(1);
+    rig.put(1, 8).unwrap();
+    let max = u32::MAX;
+    for wanted in [&[][..], &[(1, 0..0)], &[(1, max - 1..max)], &[(1, 0..max), (1, 0..2)]] {
+        assert_eq!(gather(&rig, wanted, None), Err(NodeError::Invalid));
+    }
+    assert_eq!(gather(&rig, &[(1, 0..1), (1, 7..9)], None), Err(NodeError::Short { slots: 8 }));
+    assert_eq!(gather(&rig, &[(1, 0..1), (2, 0..1)], None), Err(NodeError::Absent));
+}
