@@ -1,7 +1,7 @@
 //! Real files.
 //!
 //! Handing work to another thread costs more than most reads and writes, so whatever memory can serve is done
-//! on the spot. Syncs, reads that must wait for the device and large writes go to tokio's blocking pool,
+//! on the spot. Syncs, reads that must wait for the device and large transfers go to tokio's blocking pool,
 //! whose threads start on demand and end when idle.
 
 use std::fs::{self, OpenOptions};
@@ -20,6 +20,8 @@ use weir_host::disk::{Directory, File};
 
 /// A larger write would hold up the event loop for longer than a hand-off takes.
 const MAX_INLINE_WRITE_BYTES: usize = 256 << 10;
+/// A client waits for a read, so one of 1 MiB is still spared the hand-off.
+const MAX_INLINE_READ_BYTES: usize = 3 << 19;
 /// Linux takes no more in one call.
 const MAX_PARTS: usize = 1024;
 
@@ -63,13 +65,10 @@ struct RealFile {
 }
 
 impl RealFile {
-    async fn may_block<T: Send + 'static>(
+    async fn hand_off<T: Send + 'static>(
         &self,
         work: impl FnOnce(&fs::File) -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
-        if self.in_memory {
-            return work(&self.file);
-        }
         let file = self.file.clone();
         tokio::task::spawn_blocking(move || work(&file)).await?
     }
@@ -79,18 +78,17 @@ impl File for RealFile {
     fn read(&self, offset: u64, bytes: usize) -> LocalBoxFuture<'_, io::Result<BytesMut>> {
         Box::pin(async move {
             let mut buffer = BytesMut::with_capacity(bytes);
-            if !self.in_memory {
+            if bytes <= MAX_INLINE_READ_BYTES {
+                if self.in_memory {
+                    return read_rest(&self.file, offset, bytes, &mut buffer).map(|()| buffer);
+                }
                 // Whatever the page cache holds. An error is left for the blocking read to meet again.
                 let _ = read_more(&self.file, offset, bytes, &mut buffer, libc::RWF_NOWAIT);
                 if buffer.len() == bytes {
                     return Ok(buffer);
                 }
             }
-            self.may_block(move |file| {
-                read_rest(file, offset, bytes, &mut buffer)?;
-                Ok(buffer)
-            })
-            .await
+            self.hand_off(move |file| read_rest(file, offset, bytes, &mut buffer).map(|()| buffer)).await
         })
     }
 
@@ -99,7 +97,7 @@ impl File for RealFile {
             if parts.iter().map(Bytes::len).sum::<usize>() <= MAX_INLINE_WRITE_BYTES {
                 return write_all(&self.file, offset, &parts);
             }
-            self.may_block(move |file| write_all(file, offset, &parts)).await
+            self.hand_off(move |file| write_all(file, offset, &parts)).await
         })
     }
 
@@ -108,21 +106,19 @@ impl File for RealFile {
     }
 
     fn write_and_sync(&self, offset: u64, parts: Vec<Bytes>) -> LocalBoxFuture<'_, io::Result<()>> {
-        let in_memory = self.in_memory;
-        Box::pin(self.may_block(move |file| {
-            write_all(file, offset, &parts)?;
-            if in_memory { Ok(()) } else { sync(file) }
-        }))
+        if self.in_memory {
+            return self.write(offset, parts);
+        }
+        Box::pin(self.hand_off(move |file| write_all(file, offset, &parts).and_then(|()| sync(file))))
     }
 
     fn discard(&self, offset: u64, bytes: u64) -> LocalBoxFuture<'_, io::Result<()>> {
         let punch = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-        Box::pin(self.may_block(move |file| Ok(rustix::fs::fallocate(file, punch, offset, bytes)?)))
+        Box::pin(self.hand_off(move |file| Ok(rustix::fs::fallocate(file, punch, offset, bytes)?)))
     }
 }
 
-/// Reads on in the `bytes` at `offset`, of which `into` holds the start. Its room is not zeroed first, which
-/// would cost half as much as the read.
+/// Reads on in the `bytes` at `offset`, of which `into` holds the start. Its room is not zeroed first.
 fn read_more(
     file: &fs::File,
     offset: u64,

@@ -157,7 +157,7 @@ impl Files {
     pub async fn write_cache(&self, writes: Vec<Write>) -> io::Result<()> {
         self.health.check()?;
         let access = self.count_flash_writes(&writes);
-        self.devices.flash.access(Class::Drain, access, write_each(&*self.cache, writes)).await
+        self.devices.flash.access(Class::Drain, access, write_each(&*self.cache, joined(writes))).await
     }
 
     /// Shows that both directories can take new blocks, which rewriting old ones does not.
@@ -197,6 +197,19 @@ pub async fn persist<T, F: Future<Output = io::Result<T>>>(read: impl Fn() -> F)
 
 fn bytes_in(parts: &[Bytes]) -> usize {
     parts.iter().map(Bytes::len).sum()
+}
+
+/// Makes one write of those that continue each other.
+fn joined(writes: Vec<Write>) -> Vec<Write> {
+    let (mut joined, mut end) = (Vec::<Write>::new(), 0);
+    for (offset, parts) in writes {
+        let continues = std::mem::replace(&mut end, offset + bytes_in(&parts) as u64) == offset;
+        match joined.last_mut() {
+            Some((_, earlier)) if continues => earlier.extend(parts),
+            _ => joined.push((offset, parts)),
+        }
+    }
+    joined
 }
 
 async fn write_each(file: &dyn File, writes: Vec<Write>) -> io::Result<()> {
