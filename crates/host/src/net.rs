@@ -5,8 +5,9 @@ use std::net::IpAddr;
 use std::rc::Rc;
 use std::task::{Context, Poll};
 
-use bytes::BytesMut;
+use bytes::{Bytes, BytesMut};
 use futures::future::LocalBoxFuture;
+use smallvec::SmallVec;
 use weir_core::Identity;
 
 /// An address is `HOST:PORT`, or the path of a Unix socket if it has a slash in it.
@@ -33,6 +34,11 @@ pub trait Stream {
     /// After `Pending`, the next call must begin with the same bytes.
     fn poll_write(&self, cx: &mut Context<'_>, parts: &[IoSlice<'_>]) -> Poll<io::Result<usize>>;
 
+    /// The same, but a platform may go on writing between polls. So `Pending` is followed by this call again.
+    fn poll_write_shared(&self, cx: &mut Context<'_>, parts: &[Bytes]) -> Poll<io::Result<usize>> {
+        self.poll_write(cx, &slices_of(parts))
+    }
+
     /// Whether the peer is known to have hung up, even if some of what it sent is still unread.
     fn peer_has_closed(&self) -> bool;
 
@@ -48,4 +54,8 @@ pub trait Stream {
     fn peer(&self) -> Option<&Identity> {
         None
     }
+}
+
+pub fn slices_of(parts: &[Bytes]) -> SmallVec<[IoSlice<'_>; 32]> {
+    parts.iter().map(|part| IoSlice::new(part)).collect()
 }

@@ -6,11 +6,10 @@
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::future::poll_fn;
-use std::io::{self, IoSlice};
+use std::io;
 use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, Bytes, BytesMut};
-use smallvec::SmallVec;
 
 use crate::Signal;
 use crate::net::Stream;
@@ -111,13 +110,12 @@ impl Outbox {
     fn poll_write_some(&self, cx: &mut Context<'_>, stream: &dyn Stream) -> Poll<io::Result<()>> {
         self.end_tail();
         let mut parts = self.parts.borrow_mut();
-        let slices: SmallVec<[_; 32]> = parts.iter().take(MAX_PARTS).map(|part| IoSlice::new(part)).collect();
-        let Poll::Ready(written) = stream.poll_write(cx, &slices) else {
+        let first = parts.make_contiguous();
+        let Poll::Ready(written) = stream.poll_write_shared(cx, &first[..first.len().min(MAX_PARTS)]) else {
             self.is_blocked.set(true);
             self.filled.register(cx); // to hear of a close
             return Poll::Pending;
         };
-        drop(slices);
         let mut written = written?;
         self.times_unblocked.set(self.times_unblocked.get() + u64::from(self.is_blocked.take()));
         self.queued_bytes.set(self.queued_bytes.get() - written);

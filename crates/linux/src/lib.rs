@@ -4,6 +4,7 @@ mod clock;
 mod disk;
 mod idle;
 mod nap;
+mod ration;
 mod shortcut;
 mod socket;
 

@@ -1,24 +1,28 @@
 //! TCP and Unix sockets.
 
+use std::cell::RefCell;
 use std::io::{self, IoSlice};
 use std::net::{IpAddr, SocketAddr};
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::FileTypeExt;
 use std::pin::pin;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use bytes::BytesMut;
+use bytes::{Bytes, BytesMut};
 use futures::FutureExt;
 use futures::future::{Either, LocalBoxFuture, select};
 use rustix::io::Errno;
 use rustix::net::{RecvFlags, SendAncillaryBuffer, SendFlags, Shutdown, sockopt};
-use tokio::io::Ready;
 use tokio::io::unix::AsyncFd;
+use tokio::io::{Interest, Ready};
 use tokio::net::{TcpListener, TcpStream, UnixListener, UnixStream};
-use weir_host::net::{Listener, Network, Stream};
+use tokio::task::JoinHandle;
+use weir_host::net::{Listener, Network, Stream, slices_of};
 
+use crate::ration::Ration;
 use crate::{Linux, shortcut};
 
 /// Thousands of VMs may connect at once, after a restart.
@@ -27,6 +31,9 @@ const BACKLOG: i32 = 4096;
 const KEEPALIVE: Duration = Duration::from_secs(30);
 
 const UNIX_BUFFER_BYTES: usize = 2 << 20;
+/// A larger send goes to tokio's blocking pool. Copying it would hold up the event loop for longer than a
+/// hand-off takes, and the copies of a large append can then be sent side by side.
+const MAX_INLINE_SEND_BYTES: usize = 256 << 10;
 
 impl Network for Linux {
     fn connect(&self, address: &str) -> LocalBoxFuture<'static, io::Result<Rc<dyn Stream>>> {
@@ -85,8 +92,16 @@ impl Listener for Listening {
     }
 }
 
+type Sent = Result<usize, Errno>;
+
 struct Socket {
-    fd: AsyncFd<OwnedFd>,
+    /// Watched for reading only. A Unix socket announces room each time that its peer takes a buffer, and
+    /// waking us for that would cost the peer dearly.
+    fd: AsyncFd<Arc<OwnedFd>>,
+    /// A duplicate that is watched for room, while there is none.
+    full: RefCell<Option<AsyncFd<Arc<OwnedFd>>>>,
+    handed_off: RefCell<Option<JoinHandle<Sent>>>,
+    reads: Ration,
 }
 
 impl Socket {
@@ -104,9 +119,39 @@ impl Socket {
     }
 
     fn adopt(fd: OwnedFd) -> io::Result<Rc<dyn Stream>> {
-        // SAFETY: an `OwnedFd` keeps its one descriptor open until it is dropped.
-        Ok(Rc::new(Self { fd: unsafe { AsyncFd::register(fd) }? }))
+        let (full, handed_off, reads) = Default::default();
+        Ok(Rc::new(Self { fd: watch(fd, Interest::READABLE)?, full, handed_off, reads }))
     }
+
+    /// Repeats `attempt` whenever there may be room, until it has found some.
+    fn poll_send(
+        &self,
+        cx: &mut Context<'_>,
+        mut attempt: impl FnMut(&mut Context<'_>) -> Poll<Sent>,
+    ) -> Poll<io::Result<usize>> {
+        let mut full = self.full.borrow_mut();
+        loop {
+            if let Some(watched) = &*full {
+                ready!(watched.poll_write_ready(cx))?.retain_ready();
+                *full = None;
+            }
+            match ready!(attempt(cx)) {
+                // Room that has been made since the attempt is reported as soon as the watch begins.
+                Err(Errno::AGAIN) => *full = Some(watch(self.fd.get_ref().try_clone()?, Interest::WRITABLE)?),
+                Err(Errno::INTR) => {}
+                sent => return Poll::Ready(Ok(sent?)),
+            }
+        }
+    }
+}
+
+fn watch(fd: OwnedFd, interest: Interest) -> io::Result<AsyncFd<Arc<OwnedFd>>> {
+    // SAFETY: an `OwnedFd` keeps its one descriptor open until it is dropped.
+    Ok(unsafe { AsyncFd::register_with_interest(Arc::new(fd), interest) }?)
+}
+
+fn send(fd: &OwnedFd, parts: &[IoSlice<'_>]) -> Sent {
+    rustix::net::sendmsg(fd, parts, &mut SendAncillaryBuffer::default(), SendFlags::NOSIGNAL)
 }
 
 impl Stream for Socket {
@@ -118,8 +163,10 @@ impl Stream for Socket {
     ) -> Poll<io::Result<usize>> {
         loop {
             let mut readable = ready!(self.fd.poll_read_ready(cx))?;
+            let allowance = ready!(self.reads.poll_allowance(cx));
             into.reserve(wanted_bytes.max(1));
-            match rustix::net::recv(&self.fd, into.spare_capacity_mut(), RecvFlags::empty()) {
+            let room = allowance.min(into.capacity() - into.len());
+            match rustix::net::recv(&self.fd, &mut into.spare_capacity_mut()[..room], RecvFlags::empty()) {
                 Ok(((_, unfilled), received)) => {
                     if !unfilled.is_empty() {
                         // The socket is empty. Asking again just to hear so would double the system calls.
@@ -128,6 +175,7 @@ impl Stream for Socket {
                     crate::idle::note_message();
                     // SAFETY: the kernel has written `received` bytes to the start of the spare capacity.
                     unsafe { into.set_len(into.len() + received) };
+                    self.reads.spend(received);
                     return Poll::Ready(Ok(received));
                 }
                 Err(Errno::AGAIN) => readable.clear_ready(),
@@ -138,19 +186,23 @@ impl Stream for Socket {
     }
 
     fn poll_write(&self, cx: &mut Context<'_>, parts: &[IoSlice<'_>]) -> Poll<io::Result<usize>> {
-        loop {
-            let mut writable = ready!(self.fd.poll_write_ready(cx))?;
-            match rustix::net::sendmsg(
-                &self.fd,
-                parts,
-                &mut SendAncillaryBuffer::default(),
-                SendFlags::NOSIGNAL,
-            ) {
-                Err(Errno::AGAIN) => writable.clear_ready(),
-                Err(Errno::INTR) => {}
-                sent => return Poll::Ready(Ok(sent?)),
-            }
+        self.poll_send(cx, |_| Poll::Ready(send(self.fd.get_ref(), parts)))
+    }
+
+    fn poll_write_shared(&self, cx: &mut Context<'_>, parts: &[Bytes]) -> Poll<io::Result<usize>> {
+        let mut handed_off = self.handed_off.borrow_mut();
+        if handed_off.is_none() && parts.iter().map(Bytes::len).sum::<usize>() <= MAX_INLINE_SEND_BYTES {
+            return self.poll_write(cx, &slices_of(parts));
         }
+        self.poll_send(cx, |cx| {
+            let sending = handed_off.get_or_insert_with(|| {
+                let (fd, parts) = (self.fd.get_ref().clone(), parts.to_vec());
+                tokio::task::spawn_blocking(move || send(&fd, &slices_of(&parts)))
+            });
+            let sent = ready!(sending.poll_unpin(cx));
+            *handed_off = None;
+            Poll::Ready(sent.unwrap_or(Err(Errno::CANCELED)))
+        })
     }
 
     fn peer_has_closed(&self) -> bool {
@@ -165,5 +217,34 @@ impl Stream for Socket {
 
     fn origin(&self) -> Option<IpAddr> {
         Some(SocketAddr::try_from(rustix::net::getpeername(&self.fd).ok()??).ok()?.ip())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use weir_host::{Inbox, Outbox};
+
+    use super::*;
+
+    #[test]
+    fn large_and_small_sends_arrive_in_order_through_a_socket_that_keeps_filling() {
+        let story = async |host: weir_host::Host| {
+            let (near, far) = UnixStream::pair().unwrap();
+            let (near, mut inbox) = (Socket::unix(near).unwrap(), Inbox::new(Socket::unix(far).unwrap()));
+            let outbox = Rc::new(Outbox::default());
+            let pumped = outbox.clone();
+            host.spawn(async move { pumped.pump(&*near).await.unwrap() });
+            for burst in [&[10, 9 << 20, 1, 300 << 10][..], &[7], &[200 << 10; 60], &[4096; 3000]] {
+                let parts = burst.iter().enumerate().map(|(nth, &bytes)| Bytes::from(vec![nth as u8; bytes]));
+                parts.clone().for_each(|part| outbox.push(part));
+                host.sleep(Duration::from_millis(20)).await;
+                for part in parts {
+                    assert!(inbox.take(part.len()).await.unwrap() == part);
+                }
+            }
+            outbox.close();
+            assert!(inbox.take(1).await.is_err());
+        };
+        crate::run(story).unwrap();
     }
 }
