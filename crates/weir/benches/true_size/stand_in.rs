@@ -155,6 +155,18 @@ impl StandIn {
                     }
                 });
             }
+            NodeCall::Gather(call, to) => {
+                let last = call.reads.iter().map(|&read| self.finish_time(host, &mut state, read)).max();
+                let done = host.sleep_until(last.unwrap_or_default());
+                let slots: Option<Vec<_>> = call.reads.iter().map(|&read| self.read(&state, read)).collect();
+                host.spawn(async move {
+                    done.await;
+                    match slots {
+                        Some(slots) => to.reply_with_parts(Ok(()), slots),
+                        None => to.reply(Err(NodeError::Absent)),
+                    }
+                });
+            }
             NodeCall::Inventory(_, to) => {
                 let holding =
                     |(&piece, &slots)| Holding { piece, slots, reserved_slots: slots, damaged: false };
