@@ -26,6 +26,11 @@ pub fn note_streams(streams: usize) {
     NAPPER.with_borrow_mut(|napper| napper.streams = streams);
 }
 
+/// Whether the thread has little time to spare.
+pub fn is_stretched() -> bool {
+    NAPPER.with_borrow(|napper| napper.is_stretched)
+}
+
 pub fn before_waiting() {
     let Some(clock) = CLOCK.with(|own| own.get().cloned()) else { return };
     let nap = NAPPER.with_borrow_mut(|napper| napper.idle(clock::now(), MESSAGES.take()));

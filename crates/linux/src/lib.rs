@@ -1,6 +1,7 @@
 //! The real host: one thread that runs tokio, with timers as fine as flash needs.
 
 mod clock;
+mod courier;
 mod disk;
 mod idle;
 mod nap;
@@ -26,8 +27,8 @@ pub fn run<T>(main: impl AsyncFnOnce(Host) -> T) -> io::Result<T> {
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .on_thread_park(idle::before_waiting)
-        .build()?;
-    tokio::task::LocalSet::new().block_on(&runtime, async {
+        .build_local(Default::default())?;
+    runtime.block_on(async {
         let linux =
             Rc::new(Linux { clock: Rc::new(Clock::new()?), rng: RefCell::new(SmallRng::from_os_rng()) });
         idle::adopt(&linux.clock);

@@ -16,6 +16,8 @@ const MESSAGES_PER_NAP: f32 = 8.0;
 const LONGEST_NAP: Duration = Duration::from_micros(300);
 /// Sleeping for less than this costs more than it saves.
 const SHORTEST_NAP: Duration = Duration::from_micros(40);
+/// With messages further apart, a long turn of the loop was spent waiting and not working.
+const STRETCHED_GAP: Duration = Duration::from_micros(60);
 const CROWD: usize = 32;
 /// Turns of the loop between decisions.
 const TURNS_PER_VERDICT: u32 = 32;
@@ -23,6 +25,8 @@ const TURNS_PER_VERDICT: u32 = 32;
 #[derive(Default)]
 pub struct Napper {
     pub streams: usize,
+    /// Even with naps, the loop is working most of the time.
+    pub is_stretched: bool,
     nap: Option<Duration>,
     since: Instant,
     turns: u32,
@@ -43,7 +47,10 @@ impl Napper {
     fn judge(&mut self, now: Instant) {
         self.turns = 0;
         let messages = std::mem::take(&mut self.messages).max(1);
-        let gap = (now - std::mem::replace(&mut self.since, now)) / messages;
+        let elapsed = now - std::mem::replace(&mut self.since, now);
+        let gap = elapsed / messages;
+        self.is_stretched =
+            gap < STRETCHED_GAP && self.nap.is_some_and(|nap| elapsed > 3 * nap * TURNS_PER_VERDICT);
         let nap = gap.mul_f32(MESSAGES_PER_NAP).clamp(SHORTEST_NAP, LONGEST_NAP);
         self.nap = (self.streams >= CROWD && gap < LONGEST_NAP).then_some(nap);
     }

@@ -19,11 +19,11 @@ use rustix::net::{RecvFlags, SendAncillaryBuffer, SendFlags, Shutdown, sockopt};
 use tokio::io::unix::AsyncFd;
 use tokio::io::{Interest, Ready};
 use tokio::net::{TcpListener, TcpStream, UnixListener, UnixStream};
-use tokio::task::JoinHandle;
+use tokio::sync::oneshot;
 use weir_host::net::{Listener, Network, Stream, slices_of};
 
 use crate::ration::Ration;
-use crate::{Linux, shortcut};
+use crate::{Linux, courier, idle, shortcut};
 
 /// Thousands of VMs may connect at once, after a restart.
 const BACKLOG: i32 = 4096;
@@ -100,7 +100,7 @@ struct Socket {
     fd: AsyncFd<Arc<OwnedFd>>,
     /// A duplicate that is watched for room, while there is none.
     full: RefCell<Option<AsyncFd<Arc<OwnedFd>>>>,
-    handed_off: RefCell<Option<JoinHandle<Sent>>>,
+    handed_off: RefCell<Option<oneshot::Receiver<Sent>>>,
     reads: Ration,
 }
 
@@ -172,7 +172,7 @@ impl Stream for Socket {
                         // The socket is empty. Asking again just to hear so would double the system calls.
                         readable.clear_ready_matching(Ready::READABLE);
                     }
-                    crate::idle::note_message();
+                    idle::note_message();
                     // SAFETY: the kernel has written `received` bytes to the start of the spare capacity.
                     unsafe { into.set_len(into.len() + received) };
                     self.reads.spend(received);
@@ -191,13 +191,21 @@ impl Stream for Socket {
 
     fn poll_write_shared(&self, cx: &mut Context<'_>, parts: &[Bytes]) -> Poll<io::Result<usize>> {
         let mut handed_off = self.handed_off.borrow_mut();
-        if handed_off.is_none() && parts.iter().map(Bytes::len).sum::<usize>() <= MAX_INLINE_SEND_BYTES {
+        let is_large = parts.iter().map(Bytes::len).sum::<usize>() > MAX_INLINE_SEND_BYTES;
+        if handed_off.is_none() && !is_large && !idle::is_stretched() {
             return self.poll_write(cx, &slices_of(parts));
         }
         self.poll_send(cx, |cx| {
             let sending = handed_off.get_or_insert_with(|| {
                 let (fd, parts) = (self.fd.get_ref().clone(), parts.to_vec());
-                tokio::task::spawn_blocking(move || send(&fd, &slices_of(&parts)))
+                let (done, sent) = oneshot::channel();
+                let errand = move || _ = done.send(send(&fd, &slices_of(&parts)));
+                if is_large {
+                    drop(tokio::task::spawn_blocking(errand))
+                } else {
+                    courier::run(errand)
+                }
+                sent
             });
             let sent = ready!(sending.poll_unpin(cx));
             *handed_off = None;
