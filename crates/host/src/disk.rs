@@ -9,6 +9,9 @@ use std::rc::Rc;
 use bytes::{Bytes, BytesMut};
 use futures::future::LocalBoxFuture;
 
+/// An offset, and the parts that go there one after another.
+pub type Write = (u64, Vec<Bytes>);
+
 pub trait Directory {
     /// Opens a file, first creating it durably, and the directory too, if it is missing.
     fn open(&self, name: &str) -> io::Result<Rc<dyn File>>;
@@ -23,10 +26,13 @@ pub trait File {
 
     fn sync(&self) -> LocalBoxFuture<'_, io::Result<()>>;
 
-    /// A write and then a sync, which a platform may do in one step.
-    fn write_and_sync(&self, offset: u64, parts: Vec<Bytes>) -> LocalBoxFuture<'_, io::Result<()>> {
+    /// Writes and then a sync, which a platform may do in one step. Nothing else may be writing to the file, so
+    /// that the platform is free to write again what lies between them.
+    fn commit(&self, writes: Vec<Write>) -> LocalBoxFuture<'_, io::Result<()>> {
         Box::pin(async move {
-            self.write(offset, parts).await?;
+            for (offset, parts) in writes {
+                self.write(offset, parts).await?;
+            }
             self.sync().await
         })
     }

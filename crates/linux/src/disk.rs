@@ -16,12 +16,14 @@ use futures::future::LocalBoxFuture;
 use rustix::fs::{Advice, FallocateFlags};
 use rustix::io::Errno;
 use smallvec::SmallVec;
-use weir_host::disk::{Directory, File};
+use weir_host::disk::{Directory, File, Write};
 
 /// A larger write would hold up the event loop for longer than a hand-off takes.
 const MAX_INLINE_WRITE_BYTES: usize = 256 << 10;
 /// A client waits for a read, so one of 1 MiB is still spared the hand-off.
 const MAX_INLINE_READ_BYTES: usize = 3 << 19;
+/// A disk writes this much more in the time that one more request takes.
+const MAX_BRIDGED_BYTES: u64 = 26 << 10;
 /// Linux takes no more in one call.
 const MAX_PARTS: usize = 1024;
 
@@ -102,14 +104,19 @@ impl File for RealFile {
     }
 
     fn sync(&self) -> LocalBoxFuture<'_, io::Result<()>> {
-        self.write_and_sync(0, Vec::new())
+        self.commit(Vec::new())
     }
 
-    fn write_and_sync(&self, offset: u64, parts: Vec<Bytes>) -> LocalBoxFuture<'_, io::Result<()>> {
-        if self.in_memory {
-            return self.write(offset, parts);
-        }
-        Box::pin(self.hand_off(move |file| write_all(file, offset, &parts).and_then(|()| sync(file))))
+    fn commit(&self, writes: Vec<Write>) -> LocalBoxFuture<'_, io::Result<()>> {
+        Box::pin(async move {
+            if self.in_memory {
+                for (offset, parts) in writes {
+                    self.write(offset, parts).await?;
+                }
+                return Ok(());
+            }
+            self.hand_off(move |file| write_bridged(file, writes).and_then(|()| sync(file))).await
+        })
     }
 
     fn discard(&self, offset: u64, bytes: u64) -> LocalBoxFuture<'_, io::Result<()>> {
@@ -167,6 +174,25 @@ fn write_all(file: &fs::File, mut offset: u64, parts: &[Bytes]) -> io::Result<()
     Ok(())
 }
 
+/// Fills small gaps between writes with what is there already, so that the device gets one request and not many.
+fn write_bridged(file: &fs::File, mut writes: Vec<Write>) -> io::Result<()> {
+    writes.sort_by_key(|(offset, _)| *offset);
+    let end = |(offset, parts): &Write| offset + parts.iter().map(|part| part.len() as u64).sum::<u64>();
+    let are_near = |one: &Write, next: &Write| (end(one)..=end(one) + MAX_BRIDGED_BYTES).contains(&next.0);
+    for near in writes.chunk_by(are_near) {
+        let mut parts = near[0].1.clone();
+        for (one, next) in near.iter().zip(&near[1..]) {
+            let gap_bytes = (next.0 - end(one)) as usize;
+            let mut gap = BytesMut::with_capacity(gap_bytes);
+            read_rest(file, end(one), gap_bytes, &mut gap)?;
+            parts.push(gap.freeze());
+            parts.extend_from_slice(&next.1);
+        }
+        write_all(file, near[0].0, &parts)?;
+    }
+    Ok(())
+}
+
 fn sync(file: &fs::File) -> io::Result<()> {
     file.sync_data().inspect_err(|_| {
         // Linux marks the pages that it failed to write as clean. Recovery must see the device, not them.
@@ -185,10 +211,14 @@ mod tests {
             let story = async |_| {
                 let file = directory(scratch.path().join("made/on/demand")).open("file").unwrap();
                 let parts: Vec<_> = (0..3000).map(|part| Bytes::from(vec![part as u8; 100])).collect();
-                file.write_and_sync(8192, parts.clone()).await.unwrap();
+                file.commit(vec![(8192, parts.clone())]).await.unwrap();
 
                 let whole = [vec![0; 8192], parts.concat(), vec![0; 50]].concat();
                 assert_eq!(file.read(0, whole.len()).await.unwrap(), whole);
+                file.commit(vec![(9000, vec![parts[8].slice(8..)]), (8192, vec![parts[0].clone()])])
+                    .await
+                    .unwrap();
+                assert_eq!(file.read(0, whole.len()).await.unwrap(), whole, "what lay between has changed");
                 file.discard(8192, 4096).await.unwrap();
                 assert_eq!(file.read(8192, 4096).await.unwrap(), vec![0; 4096]);
             };

@@ -9,7 +9,7 @@
 //! let world = World::new(7);
 //! let (disk, node) = (world.disk(), world.start("node"));
 //! let file = node.mount(&disk).open("journal").unwrap();
-//! world.block_on(file.write_and_sync(0, vec!["kept".into()])).unwrap();
+//! world.block_on(file.commit(vec![(0, vec!["kept".into()])])).unwrap();
 //! node.lose_power();
 //! world.run_for(Duration::from_secs(3600));
 //!

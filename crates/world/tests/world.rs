@@ -126,7 +126,7 @@ fn a_power_loss_keeps_what_was_synced_and_loses_keeps_or_tears_the_rest() {
         let world = World::new(seed);
         let (disk, node) = (world.disk(), world.start("node"));
         let file = node.mount(&disk).open("f").unwrap();
-        world.block_on(file.write_and_sync(0, vec![vec![1; 8192].into()])).unwrap();
+        world.block_on(file.commit(vec![(0, vec![vec![1; 8192].into()])])).unwrap();
         world.block_on(file.write(4096, vec![vec![2; 4096].into()])).unwrap();
         node.lose_power();
         let file = world.start("node").mount(&disk).open("f").unwrap();

@@ -8,6 +8,7 @@ use std::rc::Rc;
 use bytes::{Bytes, BytesMut};
 use smallvec::SmallVec;
 use weir_host::Signal;
+pub use weir_host::disk::Write;
 use weir_host::disk::{Directory, File};
 use weir_wire::node::Class;
 
@@ -27,9 +28,6 @@ pub enum OnFlash {
     Journal,
     Cache,
 }
-
-/// An offset, and the parts that go there one after another.
-pub type Write = (u64, Vec<Bytes>);
 
 pub struct Files {
     pub devices: Rc<Devices>,
@@ -135,13 +133,9 @@ impl Files {
     }
 
     /// Writes to the journal's file, and syncs it once.
-    pub async fn commit(&self, mut writes: Vec<Write>) -> io::Result<()> {
+    pub async fn commit(&self, writes: Vec<Write>) -> io::Result<()> {
         let access = self.count_flash_writes(&writes);
-        let commit = self.health.guard(async {
-            let (last_offset, last) = writes.pop().unwrap_or_default();
-            write_each(&*self.journal, writes).await?;
-            self.journal.write_and_sync(last_offset, last).await
-        });
+        let commit = self.health.guard(async { self.journal.commit(writes).await });
         self.devices.flash.access(Class::Client, access, commit).await
     }
 
@@ -167,7 +161,7 @@ impl Files {
         for (directory, device) in tiers {
             let file = directory.open("trial")?;
             let trial = async {
-                let written = file.write_and_sync(0, vec![vec![0xff; TRIAL_BYTES].into()]).await;
+                let written = file.commit(vec![(0, vec![vec![0xff; TRIAL_BYTES].into()])]).await;
                 // Some file systems cannot discard. The trial is small enough to stay.
                 let _ = file.discard(0, TRIAL_BYTES as u64).await;
                 written
