@@ -21,6 +21,13 @@ impl Cluster {
         assert_eq!(domain, None, "a failure domain could not be rebuilt\n{}", self.describe());
     }
 
+    /// Whether any one more domain could be rebuilt on the rest, now that `dead` has been.
+    pub fn has_headroom_without(&self, dead: usize) -> bool {
+        let mut survivors = Placement::of(&self.shape, &self.extents());
+        survivors.close(self.shape.domain_of(dead));
+        survivors.irreparable_domain().is_none()
+    }
+
     /// In a cluster at rest, half of the space that status offers must be accepted.
     #[track_caller]
     pub(crate) fn check_free_space(&self, volume: &Rc<Volume>, gateway: usize) {

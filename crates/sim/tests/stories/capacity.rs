@@ -75,15 +75,25 @@ fn a_full_cluster_of_stripes_can_be_overwritten() {
 
 #[test]
 fn a_full_cluster_rebuilds_its_largest_node_and_then_refuses_even_overwrites() {
-    let (cluster, volume, blocks) = filled(small(&[24, 12, 4, 4, 4]), copies(2));
-    cluster.destroy(0);
-    cluster.settle();
-    let guest = cluster.attach(&volume, 0);
-    assert_eq!(guest.try_write(0..1), Outcome::NoSpace);
-    guest.trim(1..2);
+    let shapes = [
+        (&[24, 12, 4, 4, 4][..], 2),
+        (&[24, 24, 6, 2, 2, 2, 2], 2),
+        (&[24, 4, 4, 4, 4], 2),
+        (&[8, 8, 4, 4, 4], 3),
+    ];
+    for (sizes, count) in shapes {
+        let (cluster, volume, blocks) = filled(small(sizes), copies(count));
+        cluster.check_headroom();
+        cluster.destroy(0);
+        cluster.settle();
+        assert!(!cluster.has_headroom_without(0), "there is no reason to refuse on {sizes:?}");
+        let guest = cluster.attach(&volume, 0);
+        assert_eq!(guest.try_write(0..1), Outcome::NoSpace);
+        guest.trim(1..2);
 
-    cluster.destroy(1);
-    guest.verify(0..blocks);
+        (1..count.into()).for_each(|node| cluster.destroy(node));
+        guest.verify(0..blocks);
+    }
 }
 
 #[test]

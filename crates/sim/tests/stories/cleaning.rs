@@ -76,14 +76,17 @@ fn a_slow_read_outlives_the_cleaning_of_its_extent() {
 
 #[test]
 fn garbage_is_cleaned_even_if_its_gateway_has_died() {
-    let cluster = Cluster::new(1, Shape::of_mebibytes(&[8; 4]));
-    let volume = replicated(&cluster, 2, 1024);
-    let guest = cluster.attach(&volume, 0);
-    guest.write(0..1024);
-    guest.trim(16..1024);
-    cluster.process(Gateway(0)).lose_power();
+    for (node_mebibytes, fills_up) in [(8, false), (4, true)] {
+        let cluster = Cluster::new(1, Shape::of_mebibytes(&[node_mebibytes; 4]));
+        let volume = replicated(&cluster, 2, 1024);
+        let guest = cluster.attach(&volume, 0);
+        let blocks = guest.fill(1024);
+        assert_eq!(blocks < 1024, fills_up);
+        guest.trim(16..1024);
+        cluster.process(Gateway(0)).lose_power();
 
-    let a_tenth = 2 * 1024 * BLOCK_BYTES as u64 / 10;
-    cluster.wait_until("the space to come back", || cluster.report_on(&volume).raw_bytes < a_tenth);
-    cluster.attach(&volume, 1).verify(0..1024);
+        let a_tenth = 2 * u64::from(blocks) * BLOCK_BYTES as u64 / 10;
+        cluster.wait_until("the space to come back", || cluster.report_on(&volume).raw_bytes < a_tenth);
+        cluster.attach(&volume, 1).verify(0..1024);
+    }
 }
