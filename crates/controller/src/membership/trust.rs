@@ -3,6 +3,7 @@
 //! An empty, foreign or rolled-back store would take live pieces for rubbish. Nodes and gateways remember how
 //! far the real one had come. One such witness stops all grants, repairs and deletions, on every node. And
 //! since the first nodes to call may be those that remember least, a term changes no disk until all have spoken.
+//! A gateway that has restarted remembers nothing, so it is given no volume until enough nodes have.
 
 use std::time::Duration;
 
@@ -63,6 +64,14 @@ impl Cell {
                  Bring back the right store or restore a backup, or stop {witness} if it belongs elsewhere."
             )
         })
+    }
+
+    /// Whether a rollback would have come to light by now. A majority will do, so that one dead node does not
+    /// hold up every attachment after a failover. Once the silent are suspect any one will do, but never none.
+    pub fn has_heard_enough_nodes(&self) -> bool {
+        let heard = self.nodes.iter().filter(|(_, node)| node.heard).count();
+        let awaited = self.nodes.iter().filter(|(_, node)| !node.heard && node.is_up()).count();
+        heard > awaited
     }
 
     pub fn may_change_disks(&mut self) -> bool {

@@ -83,6 +83,9 @@ impl Cell {
             None if is_kept_for_another => return Ok(Claimed::Wait),
             None => {}
         }
+        if !self.has_heard_enough_nodes() {
+            return Ok(Claimed::Wait);
+        }
         Ok(Claimed::Granted(self.grant(id, session, writer)))
     }
 

@@ -65,6 +65,13 @@ impl Cell {
     }
 
     fn warn_of_gateways(&self, warnings: &mut Vec<String>) {
+        if !self.volumes.all.is_empty() && !self.has_heard_enough_nodes() {
+            warnings.push(
+                "No volume can be attached until nodes have confirmed that the metadata store is current. \
+                 Start them, or let them reach the controller."
+                    .into(),
+            );
+        }
         let live = || self.sessions.values().filter(|session| session.steady_for(self.now).is_some());
         let waits = live().flat_map(|session| session.waits.iter().map(|wait| (&session.record.name, wait)));
         warnings.extend(waits.take(MAX_GATEWAY_WAITS).map(|(gateway, wait)| format!("{gateway}: {wait}")));

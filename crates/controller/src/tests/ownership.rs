@@ -127,6 +127,7 @@ fn a_successor_gets_the_checkpoint_and_the_log_but_not_the_cleaners_unfinished_w
     rig.take_over(session, owned.volume, None);
     rig.fail_over();
 
+    rig.hear_nodes();
     let Claimed::Granted(attachment) = rig.claim(session, owned.volume, None) else { panic!("not granted") };
     assert_eq!((attachment.checkpoint, attachment.extents), (late.checkpoint, vec![log]));
     assert!(attachment.next_extent > cleaned.number);

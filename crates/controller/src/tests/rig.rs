@@ -156,16 +156,20 @@ impl Rig {
     pub fn run(&mut self, seconds: f64) {
         for _ in 0..(seconds / TICK.as_secs_f64()).round() as u64 {
             self.cell.advance(self.cell.now + TICK, self.store.stamp);
-            for node in self.nodes.iter_mut().filter(|node| node.is_alive) {
-                if let Ok(welcome) = self.cell.heartbeat(node.beat.clone()) {
-                    node.beat.seen = Some(welcome.stamp);
-                }
-            }
+            self.hear_nodes();
             for session in self.gateways.keys().copied().collect::<Vec<_>>() {
                 let _ = self.renew(session);
             }
             self.cell.tick();
             self.flush();
+        }
+    }
+
+    pub fn hear_nodes(&mut self) {
+        for node in self.nodes.iter_mut().filter(|node| node.is_alive) {
+            if let Ok(welcome) = self.cell.heartbeat(node.beat.clone()) {
+                node.beat.seen = Some(welcome.stamp);
+            }
         }
     }
 
@@ -310,6 +314,9 @@ impl Rig {
     }
 
     pub fn take_over(&mut self, session: SessionId, volume: VolumeId, writer: Option<Ticket>) -> Owned {
+        if !self.cell.has_heard_enough_nodes() {
+            self.hear_nodes();
+        }
         match self.claim(session, volume, writer) {
             Claimed::Granted(attachment) => Owned { volume, epoch: attachment.epoch },
             other => panic!("not granted: {other:?}"),

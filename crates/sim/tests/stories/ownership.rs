@@ -209,6 +209,35 @@ fn an_empty_or_rolled_back_store_is_refused_and_deletes_nothing() {
 }
 
 #[test]
+fn a_rolled_back_store_serves_no_old_data_to_a_gateway_that_is_up_before_the_nodes_are_heard() {
+    for are_cut_off in [false, true] {
+        let cluster = Cluster::new(1, Shape::roomy(4));
+        let volume = replicated(&cluster, 2, 400);
+        cluster.attach(&volume, 0).write(0..400);
+        cluster.stop_gateway(0);
+        let old = cluster.stores[0].image();
+        cluster.attach(&volume, 1).write(0..8);
+        cluster.settle();
+        cluster.black_out();
+        cluster.stores[0].replace(old);
+
+        if are_cut_off {
+            (0..4).for_each(|node| cluster.partition(Controller(0), Node(node)));
+            (0..4).for_each(|node| cluster.revive(Node(node)));
+        }
+        cluster.revive(Controller(0));
+        cluster.revive(Gateway(0));
+        cluster.world.run_for(100 * MILLISECOND);
+        let guest = cluster.attach(&volume, 0);
+        let mut read = Box::pin(guest.begin_read(0..8));
+        assert_eq!(cluster.world.try_block_on(20 * SECOND, &mut read), None);
+        assert!(cluster.status().warnings.iter().any(|warning| warning.contains("store is current")));
+        cluster.heal();
+        assert_eq!(cluster.world.try_block_on(20 * SECOND, &mut read), None);
+    }
+}
+
+#[test]
 fn what_a_closed_connection_had_queued_does_not_land_on_a_later_write() {
     for seed in 0..10 {
         let cluster = Cluster::new(seed, Shape::roomy(4));

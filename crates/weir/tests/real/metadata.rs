@@ -3,6 +3,10 @@
 use std::fs;
 use std::path::Path;
 use std::process::Command;
+use std::time::Duration;
+
+use serde_json::Value;
+use weir_nbd::Client;
 
 use crate::support::{Cluster, items, refuse, spec, succeed};
 
@@ -16,19 +20,46 @@ fn copy_directory(from: &Path, to: &Path) {
     succeed(Command::new("cp").arg("-a").args([from, to]));
 }
 
+/// Neither a read nor a write is answered, in far longer than they take on a sound cluster.
+#[track_caller]
+fn assert_not_served(cluster: &Cluster) {
+    let address = cluster.process("g0")["nbd"].as_str().unwrap().to_owned();
+    for writes in [false, true] {
+        let outcome = weir_linux::run(async |host| {
+            let request = async {
+                let client = Client::connect(&host, &address, "early").await?;
+                match writes {
+                    true => client.write(0, vec![1; 4096].into()).await,
+                    false => client.read(0, 4096).await.map(drop),
+                }
+            };
+            host.timeout(Duration::from_secs(2), request).await
+        });
+        assert!(!matches!(outcome.unwrap(), Ok(Ok(()))), "a store that is not current was believed");
+    }
+}
+
 /// Starts everything on the store that `c0` has now, sees it refused, and then puts back the one in `true`.
 fn assert_refused_and_harmless(cluster: &Cluster, diagnosis: &str) {
-    cluster.revive();
-    cluster.await_status("status says what is wrong, and counts on no node", |status| {
+    let is_refused = |status: &Value| {
         items(&status["warnings"]).iter().any(|warning| warning.as_str().unwrap().contains(diagnosis))
             && items(&status["nodes"]).iter().all(|node| node["state"] != "up")
-    });
+    };
+    // The gateway remembers nothing, and asks before any node can speak up.
+    cluster.run("up --detach c0 g0");
+    assert_not_served(cluster);
+    cluster.revive();
+    cluster.await_status("status says what is wrong, and counts on no node", is_refused);
+    assert_not_served(cluster);
+    assert!(is_refused(&cluster.json("status")), "the refusal did not last");
 
     cluster.run("down");
     fs::remove_dir_all(cluster.directory("c0")).unwrap();
     fs::rename(cluster.path("true"), cluster.directory("c0")).unwrap();
     cluster.revive();
     cluster.await_redundancy(&[]);
+    // Repair would hide the deletion of one copy.
+    assert_eq!(cluster.json("status")["counters"]["pieces_rebuilt"], 0);
 }
 
 #[test]
