@@ -1,0 +1,63 @@
+# An independent audit
+
+**Problem.** Every test had been written by an author of the code that it tests. An independent audit listed
+[the promises](../docs/promises.md), and tried to break them with a checker that shares no code with Weir.
+
+## On one machine
+
+Ten scenarios on real processes, with throttles and flash on, and stripes in all but the two about copies. The
+machine's load was about twice its 32 cores or more, so nothing here says anything about speed.
+
+| Tried | Checked, besides every read |
+|---|---|
+| Two nodes destroyed under 4+2. During their repair a controller, a gateway, an etcd member and two more nodes fail. Then two more are destroyed | |
+| Nodes frozen as a write is acknowledged. Everything stopped at once and two of three copies wiped, for each pair of four nodes | The bytes are in three nodes' files |
+| Three power cuts under ext4, two of them during recovery, and two disks lost | |
+| Full clusters of 4+1 and 4+2, overwritten through crashes, then losing their largest node | Headroom at every sample |
+| A drain through the deaths of the controller, the drained node and a receiver | |
+| Two nodes flapping nine times. Old, rotten and empty disks, each with a takeover | |
+| Shared volumes and hand-overs every 0.4 s, while gateways die and freeze and etcd loses its majority | No late write |
+| The largest node rebuilt under load | |
+
+There was no wrong answer in 383,065 aligned requests and 238,728 unaligned ones, which raced within blocks. No
+extent was co-located or narrow in 1,437 samples. Twelve recoveries lasted long enough to be held to their stated
+bounds, and the closest had 8.9 s to spare.
+
+## On 9 two-core VMs
+
+Eight nodes, three gateways, three controllers and three etcd members, each started with flags, and one client
+with 1,200 requests a second on 4+2 volumes. Partitions cut off the active controller, gateways and up to three
+machines, some one way only. Then all servers lost power, and one with a node, a controller and an etcd member was
+destroyed. In two runs no acknowledged write was lost, no request failed, and no extent was co-located.
+
+## Found
+
+1. **A rolled-back store served old data.** A restarted gateway remembers nothing. If it claimed a volume before any
+   node had spoken to the controller, it got the old checkpoint, and read stale blocks once the nodes were up.
+   The tests started everything together, and never read during the refusal. It was found by reading why they
+   passed, and shown in the simulator. Now no volume is granted until a majority of nodes has been heard, or any one
+   after the rest are suspect. Waiting for all would let one dead node delay every attachment after a failover.
+2. **Abandoned writes landed late on shared volumes:** 285 blocks in the first run's partitions. The simulator had
+   just found the same in forwarded writes. With its fix, [rounds](../docs/abandoned-writes.md), the second run had
+   none through all faults among the servers.
+3. **They still do if the client itself is cut off from its gateway:** 98 blocks, after two one-way partitions of
+   10 s. Volumes that are not shared had none. A gateway cannot tell that a new connection replaces the old one, so
+   this stays, as a stated exception.
+4. **Just after a failover, status is too cheerful.** For up to 4 s, nodes that have not been heard show as suspect
+   while `degraded_bytes` is zero. Not changed.
+5. **Not explained:** in both runs a volume stalled for 23 s. In the second, that began as three of eight nodes were
+   cut off for 16 s. The 16 s are expected under 4+2, and the rest is not.
+
+## Tests that had been changed after they failed
+
+Their first versions were mostly not kept, so each was judged by what its name claims.
+
+| Test | Verdict | Now |
+|---|---|---|
+| Refusal of an empty or rolled-back store | Too weak. It looked only at status, and repair would have hidden a deleted copy | No read or write is served, before or after the nodes start. The refusal lasts, and nothing is rebuilt |
+| Garbage of a dead gateway, on larger nodes | Sound: nodes of 4 MiB take only 704 of its 1,024 blocks | Also runs on those, filled |
+| A full cluster refuses even overwrites | The dropped assertion was wrong, as it counted a dead node's room. But without it nothing showed that the refusal was needed | Asserts it for the survivors, on four shapes |
+
+## Not tried
+
+Five etcd members, several cells, TLS, clock skew on real machines, and anything at true size.
