@@ -23,6 +23,9 @@ There was no wrong answer in 383,065 aligned requests and 238,728 unaligned ones
 extent was co-located or narrow in 1,437 samples. Twelve recoveries lasted long enough to be held to their stated
 bounds, and the closest had 8.9 s to spare.
 
+After the fixes below, the scenarios were run again on a debug build, and nine passed. The tenth was itself wrong: it
+kept one of four nodes frozen for 22 s, so that node was lost and writes were rightly refused. That part now has five nodes.
+
 ## On 9 two-core VMs
 
 Eight nodes, three gateways, three controllers and three etcd members, each started with flags, and one client
