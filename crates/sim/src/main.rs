@@ -21,7 +21,12 @@ const SEED_CPU_SECONDS: u64 = 120;
 #[derive(Parser)]
 enum Arguments {
     /// Runs one seed. Set WEIR_LOG to `info`, `debug` or `trace` to follow it in virtual time.
-    Seed { seed: u64 },
+    Seed {
+        seed: u64,
+        /// Several cells under a directory, instead of one cell.
+        #[arg(long)]
+        cells: bool,
+    },
     /// Runs a range of seeds, and prints how to replay each one that fails.
     Hunt(Hunt),
 }
@@ -41,16 +46,18 @@ struct Hunt {
     /// By default, one for each core.
     #[arg(long)]
     jobs: Option<NonZero<usize>>,
+    /// Several cells under a directory, instead of one cell.
+    #[arg(long)]
+    cells: bool,
 }
 
 fn main() -> ExitCode {
     match Arguments::parse() {
-        Arguments::Seed { seed } => {
-            println!("{:?}", weir_sim::run(seed));
-            ExitCode::SUCCESS
-        }
-        Arguments::Hunt(hunt) => hunt.run(),
+        Arguments::Seed { seed, cells: false } => println!("{:?}", weir_sim::run(seed)),
+        Arguments::Seed { seed, cells: true } => weir_sim::run_cells(seed),
+        Arguments::Hunt(hunt) => return hunt.run(),
     }
+    ExitCode::SUCCESS
 }
 
 impl Hunt {
@@ -66,13 +73,14 @@ impl Hunt {
             let places = std::iter::repeat_with(|| next.fetch_add(1, Relaxed));
             for place in places.take_while(|&place| place < self.count && goes_on()) {
                 let seed = self.from.wrapping_add(place);
-                match run_apart(seed) {
+                match run_apart(seed, self.cells) {
                     Ok(()) => clean.fetch_add(1, Relaxed),
                     Err(why) => {
                         println!(
-                            "seed {seed} FAILED: {}\nreplay: {}\n",
+                            "seed {seed} FAILED: {}\nreplay: {}{}\n",
                             why.trim(),
-                            weir_sim::replay_command(seed)
+                            weir_sim::replay_command(seed),
+                            if self.cells { " --cells" } else { "" }
                         );
                         failures.fetch_add(1, Relaxed)
                     }
@@ -92,10 +100,10 @@ impl Hunt {
 }
 
 /// In a process of its own, so that the hunt outlives an abort or an endless loop.
-fn run_apart(seed: u64) -> Result<(), String> {
+fn run_apart(seed: u64, cells: bool) -> Result<(), String> {
     let spawn = |program| {
         let mut command = Command::new(program);
-        command.args(["seed", &seed.to_string()]).env("RUST_BACKTRACE", "0");
+        command.args(["seed", &seed.to_string()]).args(cells.then_some("--cells")).env("RUST_BACKTRACE", "0");
         command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn()
     };
     let child = std::env::current_exe().and_then(spawn).map_err(|error| error.to_string())?;
