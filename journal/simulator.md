@@ -21,10 +21,9 @@ the cluster, its clients and its checkers.
 
 ## What it does not check
 
-- A write left in an abandoned connection may land late on a shared volume, or if the client returns to the same
-  gateway before its close has arrived there. No gateway could tell, so the checker allows both.
-- Nothing is limited by CPU or bandwidth. Drains and cells are left to other tests, and a store is rolled back
-  only in a story.
+- A write left in an abandoned connection may land late where [no gateway could tell](../docs/abandoned-writes.md).
+- Nothing is limited by CPU or bandwidth. A store is rolled back only in a story. Several cells have seeds of
+  their own (`--cells`), which leave the nodes alone.
 - Extents have 16 to 256 slots, so reserves are thinner and padding weighs more than in any real cell.
 
 ## Bugs found
@@ -41,39 +40,51 @@ overwrote full clusters and trimmed at the end. Seeds are as they were then; eac
 | 2116 | New blocks were let in against room returning to large nodes, which lifts no level, and stripes' padding took the rest of the reserve. My first guess, that encoding itself lowered the level, was wrong | `copies_that_await_deletion_on_large_nodes_are_not_taken_for_room_to_grow` |
 | 2013 | A two-copy volume grew into the reserves of three-copy ones, whose upkeep then broke the headroom | `a_volume_of_two_copies_does_not_grow_into_the_reserves_of_one_with_three` |
 | 2841 | The first write forwarded over a link to a long-restarted owner cost its client the connection | `an_owner_that_restarted_long_ago_costs_a_shared_volume_no_connection` |
+| 5847 | A shared volume held data again after a trim. A forwarded write could outlive its client, and be overtaken at the owner or on the way there | `a_forwarded_write_that_waits_at_the_owner_does_not_land_on_the_trim_of_a_new_connection` |
+| 183 | A takeover tried only once to even out its copies. With too few nodes to write on, reads hung beside a node that was up | `a_takeover_with_too_few_nodes_to_write_on_goes_on_when_the_copy_that_it_missed_returns` |
 
-None of them lost data or gave a wrong answer.
+Only 5847 could give a wrong answer. The seeds changed along with its fix, so it is the story that shows the cause.
+Withdrawing a write when its client hangs up is not enough, since the forwarder may be frozen or cut off. A timed
+permit for each write would cost every one a round trip, and make new connections wait out a frozen forwarder.
+[Rounds](../docs/abandoned-writes.md#rounds) need neither, so only they were built.
 
 ## Planted bugs
 
-One at a time, in a hunt from seed 0.
+Each is a patch in `crates/sim/plants`. `scripts/plant` applies them one at a time, and hunts from seed 0.
 
-| Bug | First seed to fail | How |
+| Patch | First seed to fail | How |
 |---|---|---|
-| Acknowledging once any copy has answered | 15 | A stale read |
-| No sync of the journal | 0 | A stale read |
-| No sync after a drain | 0 | Redundancy missed its bound |
-| Sealing at the shortest copy | 3 | A stale read |
-| No check of the lease | 34 | A stale read. It had passed 400 seeds, until migrating clients left readers behind and leases were made to lapse |
-| Adopting a moved block unconditionally | 1 | A stale read |
-| Repairing onto a sibling's node, with the layout's own check removed | 0 | Pieces share a domain |
-| Copies deleted while the new pieces are not synced | 18 | Redundancy missed its bound; in seed 21, lost data |
-| A layout switched though its version has changed or its job was abandoned | 2 | Leaked space |
-| Keeping what a closed connection had queued | 8 | A stale read |
-| No collection of orphaned pieces | 0 | Leaked space |
-| No check of a connection's ticket | None in 400 | The gateway's two other guards hide it, so it is left to `an_older_connection_is_closed_once_a_newer_one_has_written_elsewhere` |
+| `early-acknowledgement` | 1 | A stale read |
+| `unsynced-journal` | 0 | Lost data |
+| `unsynced-drain` | 0 | Redundancy missed its bound |
+| `unsynced-pieces` | 2 | Redundancy missed its bound; in seed 7, lost data |
+| `shortest-copy` | 1 | A read hung; in seed 3, a stale read |
+| `no-lease` | 43 | A stale read. It had passed 400 seeds, until migrating clients left readers behind and leases were made to lapse |
+| `blind-adoption` | 1 | A stale read |
+| `sibling-repair` | 1 | Pieces share a domain |
+| `blind-switch` | 1 | Leaked space |
+| `closed-connection` | 1 | A stale read |
+| `orphans` | 1 | Leaked space |
+| `no-ticket` | 5 | A superseded connection wrote. It had passed 400 seeds, until the checker asked for that outright and clients left unused connections behind |
+| `no-rounds` | 253 | An abandoned write landed late |
 
 ## Hunts so far
 
-Each on the code of its moment, on a machine whose load was above its 32 cores.
+Each on the code of its moment, on a machine whose load was two or three times its 32 cores.
 
-| Seeds | Jobs | Time | Failed |
+| Commit | Seeds | Clean | Failed |
 |---|---|---|---|
-| 500 to 2,729 | 12 | 174 s | 2013, since fixed |
-| 2,700 to 4,444 | 12 | 203 s | 2841, since fixed |
-| 4,500 to 6,194 | 8 | 204 s | 5847 |
+| | 500 to 2,729 | 2,229 | 2013, since fixed |
+| | 2,700 to 4,444 | 1,744 | 2841, since fixed |
+| 7811956 | 4,500 to 6,194 | 1,694 | 5847, the reason for rounds |
+| With rounds, drains and mass failures | 0 to 367 | 366 | 133 and 179, by the wall clock only |
+| With several cells too | 175 to 199, 400 to 2,091 | 1,716 | 183, since fixed |
+| 5eb19c2 | 0 to 199, 2,100 to 4,018 | 2,119 | |
+| 5eb19c2 | 0 to 182, with `--cells` | 183 | |
+| cdee3a7 | 0 to 199, 5,000 to 7,516 | 2,717 | |
 
-**Seed 5847 still fails:** a shared volume holds data again after it has been trimmed whole. Its owner was asking
-for room for writes 12 s after every client that wrote had hung up. The likely cause is that a gateway does not
-withdraw the writes that it has forwarded for a client that is gone, so they wait at the owner and a trim
-overtakes them. A link for each writing client, closed with it, would tell the owner.
+Seeds 133 and 179 need 13 s and 15 s of CPU, and were given a tenth of a core. The limit of 120 s is now on CPU time.
+
+The first 40 seeds took 0.74 s of CPU each, with a long tail. A profile had 18% in copying bytes, 17% in the C
+library's allocator and 5% in the history checker. The allocator was the only easy part, and is now mimalloc. The
+machine was too busy to time the gain.
