@@ -27,6 +27,9 @@ const REST_AFTER: Duration = Duration::from_secs(10);
 const REST_AFTER_WHEN_PRESSED: Duration = Duration::from_millis(500);
 const ALLOWANCE_AT_REST: f64 = 0.08;
 const BETWEEN_LOOKS: Duration = Duration::from_millis(10);
+/// Volumes that come to rest together would otherwise take the disks and the gateway from those in use.
+const REST_PER_TIDYING: u32 = 4;
+const LONGEST_STEP: Duration = Duration::from_millis(500);
 const AFTER_A_SETBACK: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
@@ -99,8 +102,10 @@ pub async fn keep_up(volume: Rc<Volume>) -> Result<(), IoError> {
     upkeep.checkpointed_at.set(volume.host().now());
     loop {
         upkeep.stirred.set(false);
+        let began = volume.host().now();
         let pause = match Box::pin(volume.take_a_step()).await? {
             Step::Done => continue,
+            Step::Tidied => (volume.host().now() - began).min(LONGEST_STEP) * REST_PER_TIDYING,
             Step::Setback => AFTER_A_SETBACK,
             Step::NothingDue => {
                 upkeep.signal.until(|| upkeep.stirred.get()).await;
@@ -113,6 +118,8 @@ pub async fn keep_up(volume: Rc<Volume>) -> Result<(), IoError> {
 
 enum Step {
     Done,
+    /// Work was done that nobody is waiting for.
+    Tidied,
     Setback,
     NothingDue,
 }
@@ -182,10 +189,13 @@ impl Volume {
             }
         }
         self.checkpoint().await?;
-        if self.is_at_rest() {
-            self.log.rest();
+        if !self.is_at_rest() {
+            return Ok(Step::Done);
         }
-        Ok(Step::Done)
+        self.log.rest();
+        let is_urgent =
+            self.cell.space().pressed || census.scattered > f64::from(space.garbage_allowance) * census.live;
+        Ok(if is_urgent { Step::Done } else { Step::Tidied })
     }
 
     /// Also brings up to date what the controller is told.
