@@ -35,6 +35,8 @@ const UNIX_BUFFER_BYTES: usize = 2 << 20;
 /// hand-off takes, and the copies of a large append can then be sent side by side.
 const MAX_INLINE_SEND_BYTES: usize = 256 << 10;
 
+const LANDING_BYTES: usize = 64 << 10;
+
 impl Network for Linux {
     fn connect(&self, address: &str) -> LocalBoxFuture<'static, io::Result<Rc<dyn Stream>>> {
         let address = address.to_owned();
@@ -150,6 +152,31 @@ fn watch(fd: OwnedFd, interest: Interest) -> io::Result<AsyncFd<Arc<OwnedFd>>> {
     Ok(unsafe { AsyncFd::register_with_interest(Arc::new(fd), interest) }?)
 }
 
+/// Appends to `into`. Returns how much it got, and how much it had room for.
+fn receive(
+    fd: &OwnedFd,
+    into: &mut BytesMut,
+    wanted_bytes: usize,
+    most_bytes: usize,
+) -> Result<(usize, usize), Errno> {
+    thread_local!(static LANDING: RefCell<Vec<u8>> = RefCell::new(vec![0; LANDING_BYTES]));
+    if into.capacity() == 0 {
+        // Most of what arrives is small. Copying it from a buffer that is always in the processor's cache costs
+        // less than making room for the most that could come.
+        return LANDING.with_borrow_mut(|landing| {
+            let (received, _) = rustix::net::recv(fd, &mut landing[..], RecvFlags::empty())?;
+            *into = BytesMut::from(&landing[..received]);
+            Ok((received, LANDING_BYTES))
+        });
+    }
+    into.reserve(wanted_bytes);
+    let room = most_bytes.min(into.capacity() - into.len());
+    let (_, received) = rustix::net::recv(fd, &mut into.spare_capacity_mut()[..room], RecvFlags::empty())?;
+    // SAFETY: the kernel has written `received` bytes to the start of the spare capacity.
+    unsafe { into.set_len(into.len() + received) };
+    Ok((received, room))
+}
+
 fn send(fd: &OwnedFd, parts: &[IoSlice<'_>]) -> Sent {
     rustix::net::sendmsg(fd, parts, &mut SendAncillaryBuffer::default(), SendFlags::NOSIGNAL)
 }
@@ -164,17 +191,13 @@ impl Stream for Socket {
         loop {
             let mut readable = ready!(self.fd.poll_read_ready(cx))?;
             let allowance = ready!(self.reads.poll_allowance(cx));
-            into.reserve(wanted_bytes.max(1));
-            let room = allowance.min(into.capacity() - into.len());
-            match rustix::net::recv(&self.fd, &mut into.spare_capacity_mut()[..room], RecvFlags::empty()) {
-                Ok(((_, unfilled), received)) => {
-                    if !unfilled.is_empty() {
+            match receive(self.fd.get_ref(), into, wanted_bytes.max(1), allowance) {
+                Ok((received, room)) => {
+                    if received < room {
                         // The socket is empty. Asking again just to hear so would double the system calls.
                         readable.clear_ready_matching(Ready::READABLE);
                     }
                     idle::note_message();
-                    // SAFETY: the kernel has written `received` bytes to the start of the spare capacity.
-                    unsafe { into.set_len(into.len() + received) };
                     self.reads.spend(received);
                     return Poll::Ready(Ok(received));
                 }
