@@ -35,7 +35,7 @@ use weir_wire::status::Counters;
 use weir_wire::vitals::{Figures, Probe, Vitals};
 
 use crate::cell::Atlas;
-use crate::front::{Accounts, Budget, Routes};
+use crate::front::{Accounts, Budget, LoneClient, Routes};
 use crate::read::Sketch;
 
 /// How long a gateway that is told to stop spends on handing its volumes back.
@@ -89,6 +89,7 @@ struct Gateway {
     atlas: Atlas,
     routes: Routes,
     budget: Budget,
+    lone_client: LoneClient,
     accounts: Accounts,
     lobby: Lobby,
 }
@@ -133,8 +134,8 @@ pub async fn run_probed(
         config,
     });
     let atlas = Atlas::new(&host, &shared.config.cluster);
-    let (routes, budget, accounts, lobby) = Default::default();
-    let gateway = Rc::new(Gateway { shared, atlas, routes, budget, accounts, lobby });
+    let (routes, budget, accounts, lobby, lone_client) = Default::default();
+    let gateway = Rc::new(Gateway { shared, atlas, routes, budget, accounts, lobby, lone_client });
 
     let probed = gateway.clone();
     probe.attach(move || probed.vitals());

@@ -42,6 +42,9 @@ pub trait Platform: net::Network {
     /// add a fraction of a millisecond to each request to spend less processor time on all.
     fn note_streams(&self, _streams: usize) {}
 
+    /// Says that a message is expected by then, and is worth polling for.
+    fn stay_awake_until(&self, _until: Instant) {}
+
     /// Whether to do now some optional work that is not due yet, such as a checkpoint. Only the simulator
     /// ever says yes, to reach rare orderings.
     fn nudge(&self) -> bool {

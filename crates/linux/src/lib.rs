@@ -8,6 +8,7 @@ mod nap;
 mod ration;
 mod shortcut;
 mod socket;
+mod vigil;
 
 use std::cell::RefCell;
 use std::io;
@@ -21,6 +22,7 @@ use weir_host::{AlarmId, Host, Instant, Platform};
 
 use crate::clock::Clock;
 pub use crate::disk::directory;
+use crate::vigil::Vigil;
 
 /// Runs `main` and the tasks that it spawns on this thread, until `main` returns.
 pub fn run<T>(main: impl AsyncFnOnce(Host) -> T) -> io::Result<T> {
@@ -29,10 +31,15 @@ pub fn run<T>(main: impl AsyncFnOnce(Host) -> T) -> io::Result<T> {
         .on_thread_park(idle::before_waiting)
         .build_local(Default::default())?;
     runtime.block_on(async {
-        let linux =
-            Rc::new(Linux { clock: Rc::new(Clock::new()?), rng: RefCell::new(SmallRng::from_os_rng()) });
+        let linux = Rc::new(Linux {
+            clock: Rc::new(Clock::new()?),
+            vigil: Vigil::default(),
+            rng: RefCell::new(SmallRng::from_os_rng()),
+        });
         idle::adopt(&linux.clock);
         let host = Host::new(linux.clone());
+        let watcher = linux.clone();
+        host.spawn(async move { watcher.vigil.keep().await });
         host.spawn(async move { linux.clock.ring_alarms().await });
         Ok(main(host).await)
     })
@@ -40,6 +47,7 @@ pub fn run<T>(main: impl AsyncFnOnce(Host) -> T) -> io::Result<T> {
 
 struct Linux {
     clock: Rc<Clock>,
+    vigil: Vigil,
     rng: RefCell<SmallRng>,
 }
 
@@ -58,6 +66,10 @@ impl Platform for Linux {
 
     fn note_streams(&self, streams: usize) {
         idle::note_streams(streams);
+    }
+
+    fn stay_awake_until(&self, until: Instant) {
+        self.vigil.extend(until);
     }
 
     fn random(&self) -> u64 {

@@ -16,7 +16,7 @@ const PATIENCE_WHEN_SHORT: Duration = Duration::from_secs(15);
 
 /// Given back when dropped.
 pub struct Charge {
-    gateway: Rc<Gateway>,
+    pub gateway: Rc<Gateway>,
     pub client: Rc<Client>,
     bytes: u64,
 }

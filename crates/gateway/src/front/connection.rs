@@ -18,7 +18,6 @@ use super::exports::Exports;
 use super::route::Route;
 use crate::Gateway;
 use crate::cell::Found;
-use crate::cell::Meter;
 use crate::volume::{IoError, Reply, Request};
 
 /// Long enough to outlast the absence of a controller, since it takes one to find a volume.
@@ -120,7 +119,7 @@ async fn take_requests(
                 client.note_read(bytes);
                 let route = route.clone();
                 gateway.shared.host.spawn(async move {
-                    answer(&route, &charge.client, &route.cell.meter, request).await;
+                    answer(&charge.gateway, &route, &charge.client, request).await;
                     charge.settle().await;
                 });
             }
@@ -151,7 +150,7 @@ async fn fill(client: &Client, inbox: &mut Inbox, bytes: usize) -> io::Result<()
     .await
 }
 
-async fn answer(route: &Route, client: &Rc<Client>, meter: &Meter, request: weir_nbd::Request) {
+async fn answer(gateway: &Gateway, route: &Route, client: &Rc<Client>, request: weir_nbd::Request) {
     let (dialect, outbox) = (client.dialect, &client.outbox);
     let weir_nbd::Request { cookie, offset, bytes, command } = request;
     let most_spans = if matches!(command, Command::Status { only_one: true }) { 1 } else { usize::MAX };
@@ -164,8 +163,11 @@ async fn answer(route: &Route, client: &Rc<Client>, meter: &Meter, request: weir
         Command::Zero { keep_allocated: true } => (Operation::Zero, Bytes::new()),
         Command::Status { .. } => (Operation::Survey, Bytes::new()),
     };
+    let (meter, host) = (&route.cell.meter, &gateway.shared.host);
     let started = meter.read_clock();
+    gateway.lone_client.note_request(host, started);
     let outcome = route.execute(client, &Request { operation, offset, bytes, data }).await;
+    gateway.lone_client.note_answer(host, meter.last_reading());
     if outcome.is_ok() {
         meter.record(operation, started);
     }

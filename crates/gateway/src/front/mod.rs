@@ -6,6 +6,7 @@ mod client;
 mod connection;
 mod exports;
 mod forwarding;
+mod lone_client;
 mod route;
 
 use std::cell::RefCell;
@@ -16,6 +17,7 @@ pub use budget::Budget;
 pub use connection::serve_clients;
 pub use exports::Accounts;
 pub use forwarding::serve_peers;
+pub use lone_client::LoneClient;
 use route::Route;
 use weir_core::{Epoch, VolumeId};
 use weir_wire::control::{Release, VolumeInfo};
