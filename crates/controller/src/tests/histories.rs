@@ -15,8 +15,9 @@ const NODES: usize = 10;
 
 #[test]
 fn whatever_happens_the_cell_comes_to_rest_with_nothing_lost_or_leaked() {
-    for seed in 0..100 {
-        println!("seed {seed}");
+    // Maintenance also calls off drains, and takes turns from the passing of time. So each seed runs both ways.
+    for (seed, has_maintenance) in (0..100).flat_map(|seed| [(seed, false), (seed, true)]) {
+        println!("seed {seed}, with maintenance: {has_maintenance}");
         let mut rng = SmallRng::seed_from_u64(seed);
         let sizes: Vec<u64> = (0..NODES).map(|_| rng.random_range(24..96)).collect();
         let mut rig = Rig::new(&sizes);
@@ -49,11 +50,11 @@ fn whatever_happens_the_cell_comes_to_rest_with_nothing_lost_or_leaked() {
                 (74, _) => owned = rig.take_over(session, owned.volume, None),
                 (75, _) => _ = rig.cell.start_scrub(),
                 (76, _) => _ = rig.cell.drain_node("n2"),
-                (77, _) => {
+                (77, _) if has_maintenance => {
                     let period = Duration::from_secs(rng.random_range(1..20));
                     _ = rig.cell.maintain_node(MaintainNode { name: format!("n{node}"), period });
                 }
-                (78, _) => _ = rig.cell.resume_node(&format!("n{node}")),
+                (78, _) if has_maintenance => _ = rig.cell.resume_node(&format!("n{node}")),
                 _ => rig.run(rng.random_range(0.1..2.0)),
             }
         }
