@@ -76,6 +76,31 @@ fn a_rolled_back_store_hands_no_old_checkpoint_to_a_gateway_that_knows_better() 
 }
 
 #[test]
+fn a_new_controller_grants_a_volume_as_soon_as_most_nodes_have_spoken_and_no_sooner() {
+    let mut rig = Rig::new(&[64; 4]);
+    let (session, owned) = rig.attach(copies(2));
+    rig.fail_over();
+    for node in 0..3 {
+        assert!(matches!(rig.claim(session, owned.volume, None), Claimed::Wait), "{node} of 4 have spoken");
+        rig.cell.heartbeat(rig.nodes[node].beat.clone()).unwrap();
+    }
+    assert!(matches!(rig.claim(session, owned.volume, None), Claimed::Granted(_)));
+}
+
+#[test]
+fn once_the_silent_nodes_are_suspect_one_node_is_enough_for_a_grant_but_none_is_not() {
+    let mut rig = Rig::new(&[64; 4]);
+    let (session, owned) = rig.attach(copies(2));
+    (0..4).for_each(|node| rig.kill(node));
+    rig.fail_over();
+    rig.run(60.0);
+    assert!(matches!(rig.claim(session, owned.volume, None), Claimed::Wait));
+    rig.restart(0);
+    rig.hear_nodes();
+    assert!(matches!(rig.claim(session, owned.volume, None), Claimed::Granted(_)));
+}
+
+#[test]
 fn a_live_owner_hands_over_and_the_volume_is_kept_for_the_writer_that_asked() {
     let mut rig = Rig::new(&[64; 3]);
     let (old, owned) = rig.attach(copies(2));
