@@ -5,17 +5,20 @@ use std::os::unix::process::ExitStatusExt;
 use std::process::{Command, ExitCode, Output, Stdio};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::mpsc;
 use std::thread;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use clap::Parser;
-use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
+use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, prlimit};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// A seed that takes this long is spinning. By the wall clock, a busy machine would fail sound seeds.
 const SEED_CPU_SECONDS: u64 = 120;
+/// A seed that is blocked uses no CPU time, and would hold up the hunt for ever.
+const SEED_WALL_LIMIT: Duration = Duration::from_secs(10 * SEED_CPU_SECONDS);
 
 /// Runs whole Weir clusters under faults, each from a seed, and checks every promise.
 #[derive(Parser)]
@@ -108,9 +111,14 @@ fn run_apart(seed: u64, cells: bool) -> Result<(), String> {
     };
     let child = std::env::current_exe().and_then(spawn).map_err(|error| error.to_string())?;
     let limit = Rlimit { current: Some(SEED_CPU_SECONDS), maximum: Some(SEED_CPU_SECONDS) };
-    let limited = prlimit(Some(Pid::from_child(&child)), Resource::Cpu, limit);
-    limited.expect("a process may lower its child's limits");
-    let Output { status, stderr, .. } = child.wait_with_output().map_err(|error| error.to_string())?;
+    let (pid, (ended, output)) = (Pid::from_child(&child), mpsc::channel());
+    prlimit(Some(pid), Resource::Cpu, limit).expect("a process may lower its child's limits");
+    thread::spawn(move || ended.send(child.wait_with_output()));
+    let Ok(output) = output.recv_timeout(SEED_WALL_LIMIT) else {
+        let _ = kill_process(pid, Signal::KILL);
+        return Err(format!("killed: still there after {SEED_WALL_LIMIT:?}"));
+    };
+    let Output { status, stderr, .. } = output.map_err(|error| error.to_string())?;
     match status.signal() {
         _ if status.success() => Ok(()),
         Some(signal) if signal == Signal::KILL.as_raw() => {
