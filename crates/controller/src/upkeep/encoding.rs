@@ -148,11 +148,12 @@ impl Cell {
         let running = self.jobs.running(Kind::Encode);
         let has_room =
             running == 0 || level.free_bytes > 2 * level.last_bytes() || self.room.deficit_bytes > 0;
-        let lanes = self.nodes.iter().filter(|(_, node)| node.is_up()).map(|(id, _)| self.encode_slots(id));
+        let lanes = self.nodes.iter().filter(|(_, node)| node.is_up()).map(|(id, _)| self.encode_lanes(id));
         (has_room && 2 * running < lanes.sum()).then_some(id)
     }
 
-    fn encode_slots(&self, node: NodeId) -> usize {
+    /// How many encodings a node runs at once.
+    fn encode_lanes(&self, node: NodeId) -> usize {
         self.nodes[node].spindles().clamp(JOBS_PER_NODE.0, JOBS_PER_NODE.1)
     }
 
@@ -170,7 +171,7 @@ impl Cell {
         };
         // A node with a copy reads it locally. Failing that, a target at least writes one piece locally.
         let idlest = |nodes: &[NodeId]| {
-            let load = |node| self.jobs.running_on(node, Kind::Encode) * 100 / self.encode_slots(node);
+            let load = |node| self.jobs.running_on(node, Kind::Encode) * 100 / self.encode_lanes(node);
             nodes.iter().copied().filter(|&node| load(node) < 100).min_by_key(|&node| load(node))
         };
         let Some(runner) = idlest(&old_nodes).or_else(|| idlest(&nodes)) else { return false };

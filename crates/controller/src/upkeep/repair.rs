@@ -30,7 +30,8 @@ const MASS_FAILURE_SHARE: f64 = 0.25;
 /// In multiples of `rebuild_after`, from when they vanished.
 const DAMPED_FOR: u32 = 6;
 
-pub(super) fn repair_slots(node: &Node) -> usize {
+/// How many repairs a node runs at once.
+pub(super) fn repair_lanes(node: &Node) -> usize {
     (node.spindles() * JOBS_PER_SPINDLE).clamp(JOBS_PER_NODE.0, JOBS_PER_NODE.1)
 }
 
@@ -86,7 +87,7 @@ impl Cell {
         let most_spare = if self.repairs.damped_until.is_some() { 0 } else { i8::MAX };
         let runners: Vec<NodeId> = self.repairs.ready.keys().copied().collect();
         for runner in runners {
-            while self.jobs.running_on(runner, Kind::Repair) < repair_slots(&self.nodes[runner]) {
+            while self.jobs.running_on(runner, Kind::Repair) < repair_lanes(&self.nodes[runner]) {
                 let queue = self.repairs.ready.entry(runner).or_default();
                 let Some(&(spare, id)) = queue.first().filter(|(spare, _)| *spare <= most_spare) else {
                     break;
