@@ -98,7 +98,7 @@ impl Volume {
                 let granule = errand.read.granule.filter(|_| errand.node.is_out());
                 siblings.iter_mut().for_each(|copy| copy.read.granule = granule);
                 siblings.sort_by_key(|copy| copy.node.rank());
-                Ok(self.gather(siblings, 1).await?.remove(0).1)
+                Ok(self.run_until_enough(siblings, 1).await?.remove(0).1)
             }
             Scheme::Stripe(stripe) => {
                 let turn = (errand.read.piece.0 + u64::from(errand.read.at / STAND_IN_STRETCH))
@@ -134,7 +134,7 @@ impl Volume {
         for sibling in &mut siblings {
             sibling.read = Read { at: span.start, count: span.len() as u32, granule: None, ..sibling.read };
         }
-        let have = match self.gather(siblings.clone(), stripe.data()).await {
+        let have = match self.run_until_enough(siblings.clone(), stripe.data()).await {
             Err(Failure::Damaged) if span.len() > count as usize => {
                 let narrow = Errand { read: Read { granule: None, ..errand.read }, ..errand.clone() };
                 return Box::pin(self.read_from_stripe(stripe, &narrow, siblings)).await;
@@ -152,7 +152,11 @@ impl Volume {
 
     /// Runs errands in order until `needed` have succeeded. One more starts for each that fails or whose node
     /// stops responding.
-    async fn gather(&self, errands: Vec<Errand>, needed: usize) -> Result<Vec<(usize, Bytes)>, Failure> {
+    async fn run_until_enough(
+        &self,
+        errands: Vec<Errand>,
+        needed: usize,
+    ) -> Result<Vec<(usize, Bytes)>, Failure> {
         enum Event {
             Answered(usize, Result<Bytes, Failure>),
             Stalled(usize),

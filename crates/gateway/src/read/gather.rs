@@ -40,7 +40,8 @@ struct Batch {
 }
 
 type Answer = Shared<LocalBoxFuture<'static, Option<Bytes>>>;
-type Placed = Vec<(usize, Parts)>;
+/// Blocks that have been read, each run with its place in the reply to the client.
+type Numbered = Vec<(usize, Parts)>;
 
 impl Volume {
     pub(super) async fn read_together(
@@ -53,10 +54,10 @@ impl Volume {
         let alone = loners.into_iter().map(|(nth, run)| {
             self.read_run(run, may_promote).map(move |read| Ok(vec![(nth, read?)])).boxed_local()
         });
-        let mut placed: Placed =
+        let mut numbered: Numbered =
             stream::iter(together.chain(alone)).buffer_unordered(CALLS_AT_ONCE).try_concat().await?;
-        placed.sort_unstable_by_key(|&(nth, _)| nth);
-        Ok(placed.into_iter().flat_map(|(_, parts)| parts).collect())
+        numbered.sort_unstable_by_key(|&(nth, _)| nth);
+        Ok(numbered.into_iter().flat_map(|(_, parts)| parts).collect())
     }
 
     /// Also returns the runs that no healthy node is to be asked for.
@@ -90,7 +91,10 @@ impl Volume {
         Some(Share { nth, run: Run { count: errand.read.count, ..run }, first, want, errand })
     }
 
-    async fn read_batch(&self, Batch { node, slots, shares }: Batch) -> Result<Placed, (Location, Failure)> {
+    async fn read_batch(
+        &self,
+        Batch { node, slots, shares }: Batch,
+    ) -> Result<Numbered, (Location, Failure)> {
         shares.iter().for_each(|_| self.cell.nodes.note_read());
         let call = Gather { reads: shares.iter().map(|share| share.errand.read).collect() };
         let checked = node.call(&call, Bytes::new()).map(move |reply| match reply {

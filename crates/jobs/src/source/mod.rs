@@ -80,12 +80,12 @@ impl<'a> Reader<'a> {
 
     /// The same range of each of the `wanted` pieces, copied where it can be and otherwise decoded.
     pub async fn pieces(&self, wanted: &[usize], range: Range<u32>) -> Result<Vec<Bytes>, JobError> {
-        self.gather(wanted, range, |offers| choice::any_way(self.source.scheme, wanted, offers)).await
+        self.assemble(wanted, range, |offers| choice::any_way(self.source.scheme, wanted, offers)).await
     }
 
     /// As [`Self::pieces`], but no piece stands in for another.
     pub async fn as_stored(&self, wanted: &[usize], range: Range<u32>) -> Result<Vec<Bytes>, JobError> {
-        self.gather(wanted, range, |offers| choice::as_stored(wanted, &offers)).await
+        self.assemble(wanted, range, |offers| choice::as_stored(wanted, &offers)).await
     }
 
     /// Where a piece is, unless its node has been slow to answer.
@@ -93,7 +93,7 @@ impl<'a> Reader<'a> {
         self.source.pieces[piece].1.as_deref().filter(|_| self.standings.borrow()[piece].strikes == 0)
     }
 
-    async fn gather(
+    async fn assemble(
         &self,
         wanted: &[usize],
         mut range: Range<u32>,
