@@ -10,6 +10,7 @@
 //! | `upkeep` | Checkpoints and cleaning |
 //! | `cell` | Finding cells; in each, the lease, and what is known of the nodes and their space |
 
+mod blocks;
 mod cell;
 mod front;
 mod housekeeping;

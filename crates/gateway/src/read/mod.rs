@@ -21,23 +21,15 @@ pub use retry::Retry;
 pub use rewarm::rewarm;
 use smallvec::SmallVec;
 use weir_core::slot::{BLOCK_BYTES, SLOT_BYTES};
-use weir_wire::forward::Span;
 use weir_wire::node::Class;
 
+use crate::blocks::{BLOCK, ZEROS, blocks_of};
 use crate::log::Record;
 use crate::map::{Location, PageKey, page};
 use crate::volume::{IoError, Parts, Volume};
 
-const BLOCK: u64 = BLOCK_BYTES as u64;
-const MAX_RUN_BLOCKS: u32 = 256;
-const MAX_SPANS: usize = 4096;
-
-pub static ZEROS: [u8; MAX_RUN_BLOCKS as usize * BLOCK_BYTES] = [0; _];
-
-/// The blocks that a range of bytes touches.
-pub fn blocks_of(bytes: &Range<u64>) -> Range<u64> {
-    bytes.start / BLOCK..bytes.end.div_ceil(BLOCK)
-}
+/// So that a run of holes is one slice of [`ZEROS`].
+const MAX_RUN_BLOCKS: u32 = (ZEROS.len() / BLOCK_BYTES) as u32;
 
 /// Consecutive blocks that are in consecutive slots, or are all holes.
 #[derive(Clone, Copy)]
@@ -159,23 +151,5 @@ impl Volume {
                 .for_each(|other| want.add_neighbour(at, *other));
         }
         want
-    }
-
-    /// Which parts of a range are holes. It may stop short.
-    pub async fn survey(&self, range: Range<u64>) -> Result<Vec<Span>, IoError> {
-        let (mut spans, mut at) = (Vec::<Span>::new(), range.start);
-        while at < range.end && spans.len() < MAX_SPANS {
-            let block = at / BLOCK;
-            let allocated = self.locate(block).await?.is_some();
-            let is_empty_leaf = self.map.borrow().page(PageKey::Leaf(block / page::FANOUT)) == Ok(None);
-            let end = (block + 1).next_multiple_of(if is_empty_leaf { page::FANOUT } else { 1 }) * BLOCK;
-            let bytes = (end.min(range.end) - at) as u32;
-            match spans.last_mut() {
-                Some(span) if span.allocated == allocated => span.bytes += bytes,
-                _ => spans.push(Span { bytes, allocated }),
-            }
-            at += u64::from(bytes);
-        }
-        Ok(spans)
     }
 }

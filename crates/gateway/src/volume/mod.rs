@@ -10,6 +10,7 @@ mod extents;
 mod pages;
 mod range_locks;
 mod rounds;
+mod survey;
 mod takeover;
 mod tally;
 mod terms;

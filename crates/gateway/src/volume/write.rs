@@ -8,11 +8,9 @@ use weir_core::Heat;
 use weir_core::slot::{BLOCK_BYTES, SLOT_BYTES};
 
 use super::{Caller, IoError, Volume};
+use crate::blocks::{BLOCK, ZEROS, blocks_of, cut_at_multiples};
 use crate::log::{MAX_TRIM_BLOCKS, Need, Record};
 use crate::map::{Location, PageKey, leaves_of, page};
-use crate::read::{ZEROS, blocks_of};
-
-const BLOCK: u64 = BLOCK_BYTES as u64;
 
 impl Volume {
     pub(super) async fn write(
@@ -148,12 +146,4 @@ impl Volume {
             self.upkeep.note_record();
         }
     }
-}
-
-fn cut_at_multiples(range: Range<u64>, step: u64) -> impl Iterator<Item = Range<u64>> {
-    let parts =
-        (range.start / step..range.end.div_ceil(step)).map(move |part| part * step..(part + 1) * step);
-    parts
-        .map(move |part| part.start.max(range.start)..part.end.min(range.end))
-        .filter(|part| !part.is_empty())
 }
