@@ -1,7 +1,7 @@
 //! One volume, for as long as this gateway owns it under one epoch.
 //!
-//! Once closed it stays closed, and owning the volume again means attaching afresh. Nothing is answered
-//! without a look at the lease: sealed extents answer anyone, so only that stops a deposed owner.
+//! Once closed it stays closed, and owning the volume again means attaching afresh. This file is its
+//! life from attaching to closing. Every read and write starts in `request`.
 
 mod attach;
 mod bucket;
@@ -9,6 +9,7 @@ mod control;
 mod extents;
 mod pages;
 mod range_locks;
+mod request;
 mod rounds;
 mod survey;
 mod takeover;
@@ -21,20 +22,18 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use bytes::Bytes;
 pub use control::Placed;
 pub use extents::{Extents, Known, Stage};
 use range_locks::RangeLocks;
+pub use request::{Caller, IoError, Parts, Reply, Request};
 pub use rounds::Permit;
 use rounds::Rounds;
-use smallvec::SmallVec;
 use tally::Tally;
 pub use terms::Terms;
 use weir_core::slot::{BLOCK_BYTES, MAX_EXTENT_SLOTS};
 use weir_core::{Epoch, SessionId};
 use weir_host::{Host, Instant, Signal, Task};
 use weir_wire::control::{Activity, Attachment, Intake, Renew, VolumeInfo};
-use weir_wire::forward::{Operation, Span};
 
 use crate::Shared;
 use crate::cell::Cell;
@@ -50,44 +49,6 @@ const TIDY_WITHIN: Duration = Duration::from_secs(1);
 /// Extents are no larger than this share of their volume, or one rewrite of it would all be in one.
 const EXTENTS_PER_VOLUME: u64 = 4;
 const SMALLEST_EXTENT_LIMIT: u64 = 64;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum IoError {
-    /// A write may or may not have happened.
-    #[error("this gateway no longer owns the volume")]
-    Closed,
-    #[error("the cluster is out of space; see `weir status`")]
-    NoSpace,
-    #[error("the data has been lost with more pieces than its policy survives")]
-    Unreadable,
-}
-
-/// Whoever waits for a write.
-pub trait Caller {
-    /// A caller that has given up may be writing elsewhere by now, so what it left must not be applied.
-    fn has_hung_up(&self) -> bool;
-
-    /// Some of the write is entering the log, and cannot be taken back.
-    fn note_logged(&self) {}
-}
-
-/// Within the volume, and not empty.
-#[derive(Clone)]
-pub struct Request {
-    pub operation: Operation,
-    pub offset: u64,
-    pub bytes: u32,
-    /// Of a write.
-    pub data: Bytes,
-}
-
-pub type Parts = SmallVec<[Bytes; 2]>;
-
-pub enum Reply {
-    Done,
-    Data(Parts),
-    Spans(Vec<Span>),
-}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
@@ -229,52 +190,6 @@ impl Volume {
             let _ = self.host().timeout(TIDY_WITHIN, tidy).await;
         }
         self.close();
-    }
-
-    pub async fn execute(
-        self: &Rc<Self>,
-        request: &Request,
-        caller: Rc<dyn Caller>,
-    ) -> Result<Reply, IoError> {
-        let arrived = self.host().now();
-        self.phase_changed.until(|| self.phase.get() != Phase::Attaching).await;
-        // A survey is not a guest's I/O, and is neither capped nor counted.
-        let moved_bytes = match request.operation {
-            Operation::Read | Operation::Write | Operation::Zero => Some(u64::from(request.bytes)),
-            Operation::Trim => Some(0),
-            Operation::Survey => None,
-        };
-        let was_capped = match moved_bytes.filter(|_| self.terms.is_capped()) {
-            Some(bytes) => Box::pin(self.wait_for_caps(bytes, &*caller)).await?,
-            None => false,
-        };
-        if !self.takes_requests() {
-            return Err(IoError::Closed);
-        }
-        self.used_at.set(arrived);
-        let range = request.offset..request.offset + u64::from(request.bytes);
-        let outcome = match request.operation {
-            Operation::Read => self.read(range).await.map(Reply::Data),
-            Operation::Write => self.write(range, &request.data, &caller).await.map(|()| Reply::Done),
-            Operation::Survey => Box::pin(self.survey(range)).await.map(Reply::Spans),
-            Operation::Zero => Box::pin(self.write_zeros(range, &caller)).await.map(|()| Reply::Done),
-            Operation::Trim => Box::pin(self.trim(range, &caller)).await.map(|()| Reply::Done),
-        };
-        let is_settled = || self.is_closed() || self.cell.leased_session() == Some(self.session);
-        self.cell.lease_changed.until(is_settled).await;
-        self.check_open()?;
-        if let Some(bytes) = moved_bytes.filter(|_| outcome.is_ok()) {
-            let took = self.cell.meter.last_reading() - arrived;
-            self.tally.count(request.operation == Operation::Read, bytes, took, was_capped);
-        }
-        outcome
-    }
-
-    /// Returns whether it had to wait.
-    async fn wait_for_caps(&self, bytes: u64, caller: &dyn Caller) -> Result<bool, IoError> {
-        let is_wanted = || self.takes_requests() && !caller.has_hung_up();
-        let has_waited = self.terms.take_turn(self.host(), bytes, is_wanted).await;
-        is_wanted().then_some(has_waited).ok_or(IoError::Closed)
     }
 
     /// What it has answered in the `elapsed` time since it was last asked. None if it has been idle.

@@ -1,0 +1,98 @@
+//! A request's way through a volume: the wait for attachment and caps, the operation, and then the lease.
+//!
+//! Nothing is answered without a look at the lease: sealed extents answer anyone, so only that stops a deposed
+//! owner.
+
+use std::rc::Rc;
+
+use bytes::Bytes;
+use smallvec::SmallVec;
+use weir_wire::forward::{Operation, Span};
+
+use super::{Phase, Volume};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum IoError {
+    /// A write may or may not have happened.
+    #[error("this gateway no longer owns the volume")]
+    Closed,
+    #[error("the cluster is out of space; see `weir status`")]
+    NoSpace,
+    #[error("the data has been lost with more pieces than its policy survives")]
+    Unreadable,
+}
+
+/// Whoever waits for a write.
+pub trait Caller {
+    /// A caller that has given up may be writing elsewhere by now, so what it left must not be applied.
+    fn has_hung_up(&self) -> bool;
+
+    /// Some of the write is entering the log, and cannot be taken back.
+    fn note_logged(&self) {}
+}
+
+/// Within the volume, and not empty.
+#[derive(Clone)]
+pub struct Request {
+    pub operation: Operation,
+    pub offset: u64,
+    pub bytes: u32,
+    /// Of a write.
+    pub data: Bytes,
+}
+
+pub type Parts = SmallVec<[Bytes; 2]>;
+
+pub enum Reply {
+    Done,
+    Data(Parts),
+    Spans(Vec<Span>),
+}
+
+impl Volume {
+    pub async fn execute(
+        self: &Rc<Self>,
+        request: &Request,
+        caller: Rc<dyn Caller>,
+    ) -> Result<Reply, IoError> {
+        let arrived = self.host().now();
+        self.phase_changed.until(|| self.phase.get() != Phase::Attaching).await;
+        // A survey is not a guest's I/O, and is neither capped nor counted.
+        let moved_bytes = match request.operation {
+            Operation::Read | Operation::Write | Operation::Zero => Some(u64::from(request.bytes)),
+            Operation::Trim => Some(0),
+            Operation::Survey => None,
+        };
+        let was_capped = match moved_bytes.filter(|_| self.terms.is_capped()) {
+            Some(bytes) => Box::pin(self.wait_for_caps(bytes, &*caller)).await?,
+            None => false,
+        };
+        if !self.takes_requests() {
+            return Err(IoError::Closed);
+        }
+        self.used_at.set(arrived);
+        let range = request.offset..request.offset + u64::from(request.bytes);
+        let outcome = match request.operation {
+            Operation::Read => self.read(range).await.map(Reply::Data),
+            Operation::Write => self.write(range, &request.data, &caller).await.map(|()| Reply::Done),
+            Operation::Survey => Box::pin(self.survey(range)).await.map(Reply::Spans),
+            Operation::Zero => Box::pin(self.write_zeros(range, &caller)).await.map(|()| Reply::Done),
+            Operation::Trim => Box::pin(self.trim(range, &caller)).await.map(|()| Reply::Done),
+        };
+        let is_settled = || self.is_closed() || self.cell.leased_session() == Some(self.session);
+        self.cell.lease_changed.until(is_settled).await;
+        self.check_open()?;
+        if let Some(bytes) = moved_bytes.filter(|_| outcome.is_ok()) {
+            let took = self.cell.meter.last_reading() - arrived;
+            self.tally.count(request.operation == Operation::Read, bytes, took, was_capped);
+        }
+        outcome
+    }
+
+    /// Returns whether it had to wait.
+    async fn wait_for_caps(&self, bytes: u64, caller: &dyn Caller) -> Result<bool, IoError> {
+        let is_wanted = || self.takes_requests() && !caller.has_hung_up();
+        let has_waited = self.terms.take_turn(self.host(), bytes, is_wanted).await;
+        is_wanted().then_some(has_waited).ok_or(IoError::Closed)
+    }
+}
