@@ -48,6 +48,12 @@ pub async fn forward(
     }
 }
 
+/// Tries the link with a request that changes nothing, and so can safely be repeated.
+pub async fn owner_answers(link: &Link, volume: VolumeId, epoch: Epoch, round: Round, offset: u64) -> bool {
+    let survey = Request { operation: Operation::Survey, offset, bytes: 1, data: Bytes::new() };
+    forward(link, volume, epoch, round, &survey).await.is_ok()
+}
+
 pub async fn serve_peers(gateway: Rc<Gateway>, listener: Box<dyn Listener>) {
     let host = gateway.shared.host.clone();
     let handle = move |call, payload| {

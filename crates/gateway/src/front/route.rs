@@ -8,11 +8,10 @@ use std::cell::{self, RefCell};
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use bytes::Bytes;
 use weir_core::{Epoch, Ticket};
 use weir_host::{Host, Instant};
 use weir_wire::control::{Claim, Claimed, Release, VolumeInfo};
-use weir_wire::forward::{NextRound, Operation, Round};
+use weir_wire::forward::{NextRound, Round};
 use weir_wire::rpc::Link;
 
 use super::client::Client;
@@ -121,15 +120,9 @@ impl Route {
                     outcome => return outcome,
                 },
                 // An idle link may be dead without knowing it, and a write lost in it costs the client its
-                // connection. So a request that can safely be repeated goes first.
+                // connection. So the link is tried first.
                 Owner::Elsewhere(link, epoch) if writes && !self.trusts_owner()? => {
-                    let survey = Request {
-                        operation: Operation::Survey,
-                        offset: request.offset,
-                        bytes: 1,
-                        data: Bytes::new(),
-                    };
-                    if Box::pin(forwarding::forward(&link, id, epoch, round, &survey)).await.is_ok() {
+                    if Box::pin(forwarding::owner_answers(&link, id, epoch, round, request.offset)).await {
                         self.trust_owner()?;
                         continue;
                     }
