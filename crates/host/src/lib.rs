@@ -4,6 +4,7 @@
 //! reaches the outside only through here, which is what lets a seed replay a whole cluster.
 
 mod alarms;
+mod backoff;
 pub mod disk;
 mod inbox;
 mod lobby;
@@ -20,6 +21,7 @@ use std::task::Waker;
 use std::time::Duration;
 
 pub use alarms::{AlarmId, Alarms};
+pub use backoff::Backoff;
 use futures::FutureExt;
 use futures::future::{AbortHandle, LocalBoxFuture, abortable};
 pub use inbox::Inbox;

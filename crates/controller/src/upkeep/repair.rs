@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use weir_core::{ExtentId, Layout, NodeId, Piece, Scheme};
+use weir_host::Backoff;
 use weir_wire::control::News;
 use weir_wire::status::NodeState;
 
@@ -17,8 +18,7 @@ use crate::membership::Node;
 
 const JOBS_PER_SPINDLE: usize = 2;
 const JOBS_PER_NODE: (usize, usize) = (4, 32);
-const FIRST_BACKOFF: Duration = Duration::from_millis(100);
-const LONGEST_BACKOFF: Duration = Duration::from_secs(5);
+const BACKOFF: Backoff = Backoff { first: Duration::from_millis(100), longest: Duration::from_secs(5) };
 /// After this many failures that were a target's fault, the piece is planned anew.
 const FAILURES_PER_TARGET: u32 = 3;
 /// How often stranded pieces are planned again, and owners are reminded of open extents.
@@ -136,7 +136,7 @@ impl Cell {
     /// `culprit` is the target to blame, unless it was the sources that failed.
     pub(super) fn repair_failed(&mut self, id: ExtentId, culprit: Option<NodeId>) {
         let Some(wound) = self.repairs.wounds.get_mut(&id) else { return };
-        wound.not_before = self.now + (FIRST_BACKOFF * (1 << wound.failures.min(8))).min(LONGEST_BACKOFF);
+        wound.not_before = self.now + BACKOFF.after(wound.failures);
         wound.failures = wound.failures.saturating_add(1);
         self.repairs.backing_off.insert((wound.not_before, id));
         if culprit.is_some() && wound.failures.is_multiple_of(FAILURES_PER_TARGET) {

@@ -9,7 +9,7 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use weir_core::{Epoch, Ticket};
-use weir_host::{Host, Instant};
+use weir_host::{Backoff, Host, Instant};
 use weir_wire::control::{Claim, Claimed, Release, VolumeInfo};
 use weir_wire::forward::{NextRound, Round};
 use weir_wire::rpc::Link;
@@ -24,8 +24,7 @@ use crate::volume::{Caller, IoError, Reply, Request, Terms, Volume};
 const BETWEEN_CLAIMS: Duration = Duration::from_millis(20);
 /// No machine restarts sooner.
 const OWNER_TRUSTED_FOR: Duration = Duration::from_secs(1);
-const FIRST_RETRY: Duration = Duration::from_millis(2);
-const LONGEST_RETRY: Duration = Duration::from_millis(200);
+const BACKOFF: Backoff = Backoff { first: Duration::from_millis(2), longest: Duration::from_millis(200) };
 
 #[derive(Clone)]
 enum Owner {
@@ -105,7 +104,7 @@ impl Route {
     pub(super) async fn execute(&self, client: &Rc<Client>, request: &Request) -> Result<Reply, IoError> {
         let writes = request.operation.writes();
         let needs_ticket = writes && !self.info.shared;
-        let mut pause = FIRST_RETRY;
+        let mut pauses = 0;
         loop {
             let owner = match self.usable_owner(client, needs_ticket) {
                 Owner::Unknown => Box::pin(self.find_owner(client, needs_ticket)).await?,
@@ -150,8 +149,8 @@ impl Route {
             if client.has_hung_up() {
                 return Err(IoError::Closed);
             }
-            self.gateway()?.shared.host.sleep(pause).await;
-            pause = (2 * pause).min(LONGEST_RETRY);
+            self.gateway()?.shared.host.sleep(BACKOFF.after(pauses)).await;
+            pauses = pauses.saturating_add(1);
         }
     }
 
@@ -182,7 +181,7 @@ impl Route {
 
     /// Pauses first, so that any hang-up that came before the news has been noticed by the time it is used.
     async fn learn(&self, round: Round) -> Result<(), IoError> {
-        self.gateway()?.shared.host.sleep(FIRST_RETRY).await;
+        self.gateway()?.shared.host.sleep(BACKOFF.first).await;
         self.round.set(round);
         Ok(())
     }

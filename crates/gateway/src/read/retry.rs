@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
+use weir_host::Backoff;
+
 use super::fetch::Failure;
 use crate::map::Location;
 use crate::volume::{IoError, Volume};
 
-const FIRST_PAUSE: Duration = Duration::from_millis(2);
-const LONGEST_PAUSE: Duration = Duration::from_millis(250);
+const BACKOFF: Backoff = Backoff { first: Duration::from_millis(2), longest: Duration::from_millis(250) };
 /// A controller that is away must not hold up a read that a returning node could answer.
 const REFRESH_WITHIN: Duration = Duration::from_millis(500);
 /// Data is lost when every piece of its current layout has said so this many times in a row.
@@ -38,7 +39,7 @@ impl Retry {
         if self.failures > DENIALS_FOR_LOSS {
             volume.say_waiting("has reads waiting for nodes that are out of reach: start them again".into());
         }
-        volume.host().sleep((FIRST_PAUSE * (1 << (self.failures - 2).min(8))).min(LONGEST_PAUSE)).await;
+        volume.host().sleep(BACKOFF.after(self.failures - 2)).await;
         volume.check_open()
     }
 }

@@ -5,14 +5,13 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use weir_host::Host;
+use weir_host::{Backoff, Host};
 
 use super::{Reply, Store, StoreError, Transaction};
 
 /// Several etcd elections. Every lease has run out by then, so a leader that gives up loses little.
 const PATIENCE: Duration = Duration::from_secs(15);
-const FIRST_PAUSE: Duration = Duration::from_millis(2);
-const LONGEST_PAUSE: Duration = Duration::from_millis(100);
+const BACKOFF: Backoff = Backoff { first: Duration::from_millis(2), longest: Duration::from_millis(100) };
 
 #[derive(Clone)]
 pub struct Patient {
@@ -61,17 +60,17 @@ impl Patient {
 
     async fn persist<'a, T>(&self, mut attempt: impl FnMut() -> Reply<'a, T>) -> Result<T, StoreError> {
         let give_up_at = self.host.now() + PATIENCE;
-        let mut pause = FIRST_PAUSE;
+        let mut pauses = 0;
         loop {
             match attempt().await {
                 // Never on the first failure: it may be this process that was held up.
-                Err(error) if pause == FIRST_PAUSE || self.host.now() < give_up_at => {
+                Err(error) if pauses == 0 || self.host.now() < give_up_at => {
                     tracing::debug!(%error, "asking again");
                 }
                 outcome => return outcome,
             }
-            self.host.sleep(pause).await;
-            pause = LONGEST_PAUSE.min(pause * 2);
+            self.host.sleep(BACKOFF.after(pauses)).await;
+            pauses += 1;
         }
     }
 }
