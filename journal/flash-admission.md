@@ -5,7 +5,7 @@ must not churn. Two things are ours to choose: the rule that admits a miss, and 
 
 ## Measured on a running cluster
 
-The scenario `flash`, with one thing changed at a time. The figures are the nodes' own counts of misses and of
+The three loads below, in turn, with one thing changed at a time. The figures are the nodes' own counts of misses and of
 promoted bytes, which a busy machine does not disturb. One run each. Flash holds 223 MiB of promoted data.
 
 | Rule, granule | Warm-up, 60 s: misses | Uniform over 1.3x flash, 15 s: misses / promoted | Hot set moves, 60 s: misses |

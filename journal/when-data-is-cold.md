@@ -4,7 +4,7 @@ Sealed bytes never change, so encoding the wrong extent is never unsafe. It only
 cleaned soon after. The controller sees no blocks, and so needs a rule that takes little knowledge.
 
 An extent is encoded once it has been sealed for `encode_after`, unless its owner has reported it as dying, or it
-has fewer than 16 slots. These were chosen by argument. None of the alternatives has been measured.
+has fewer than 32 slots. These were chosen by argument. None of the alternatives has been measured.
 
 | Option | Why not |
 |---|---|
