@@ -1,0 +1,50 @@
+# Journal
+
+One entry for each key decision: the problem, the options with their numbers, and the wrong guesses.
+
+## The aim, and how near we are
+
+- [main-job](main-job.md): the job that Weir is for, and the one number that it is measured by
+- [baseline](baseline.md): what Weir is compared with, and how
+- [real-disk](real-disk.md): measurements on a real disk
+- [many-machines](many-machines.md): a cluster on separate machines
+
+## Volumes
+
+- [log-or-in-place](log-or-in-place.md): why a volume is a log of sealed extents
+- [block-map](block-map.md): a map too large for memory, kept in the volume's own log
+- [cleaning](cleaning.md): getting back the space of overwritten blocks
+- [slow-nodes](slow-nodes.md): what clients' requests do when a node is slow
+- [large-requests](large-requests.md): long reads and writes on a fragmented volume
+
+## Nodes
+
+- [node-disk-layout](node-disk-layout.md): spans, the table and the journal
+- [flash-admission](flash-admission.md): what goes to flash, and in what size
+- [wake-ups](wake-ups.md): when a role's thread sleeps, and what waking it costs
+
+## Space and redundancy
+
+- [placement](placement.md): choosing among unequal nodes, and admitting only what could be rebuilt
+- [space-accounting](space-accounting.md): who stops first when space runs out
+- [when-data-is-cold](when-data-is-cold.md): when copies become a stripe
+- [codec](codec.md): the choice of a Reed-Solomon library
+- [repair](repair.md): planning a rebuild so that no piece is stranded
+- [jobs](jobs.md): which piece a job reads, and how it keeps out of clients' way
+- [rebalancing](rebalancing.md): moving only what frees stranded space
+
+## Control and operation
+
+- [metadata-store](metadata-store.md): a log of batches on etcd or a file, and failover
+- [cells](cells.md): growing past one controller
+- [security](security.md): mutual TLS, and bounds on what a client can hold
+- [monitoring](monitoring.md): metrics and a dashboard that cannot hold up a role
+- [launcher](launcher.md): a whole cluster on one machine
+
+## Finding out whether it is right
+
+- [simulator](simulator.md): whole clusters from a seed, planted bugs, and what the hunts found
+- [takeover-model](takeover-model.md): every ordering of sealing, fencing and takeover
+- [fuzzing](fuzzing.md): getting behind the checksums
+- [audit](audit.md): an independent attempt to break each promise
+- [review](review.md): the code as a newcomer reads it, and tests that were changed after they failed

@@ -1,0 +1,35 @@
+# The code as a newcomer reads it
+
+**Problem.** Each part had been read only by its author. Someone who wrote none of it followed a write, a read, an
+encoding and a repair from end to end, and read the takeover and the cleaner. That showed no wrong answer or loss.
+The rest, such as the command line, placement and TLS, was not read. No file was over 600 lines, and no crate depended
+the wrong way.
+
+## Reshaped, with no change of behaviour
+
+| Where the path wandered | Now |
+|---|---|
+| The function that every request passes, with its check of the lease, lay amid a volume's life cycle | `volume/request.rs` |
+| Writes took their block arithmetic from the read path, which also held block status | `blocks.rs` and `volume/survey.rs` |
+| A "slot" was also a job that a node may run at once | Those are lanes |
+| "Gather" meant three things on the read path | It is only the node's call |
+| Pauses that double were written out wherever they were needed | `Backoff`, for those of reads, routing, repair and the store |
+
+## Left as it is
+
+- **"Cell" has three meanings:** a group of nodes, a place for a slot on a node's flash, and Rust's own type. The
+  second runs through the node's code and its written format, and is the one to rename.
+- **The controller's `Cell` and the gateway's `Volume` each have methods in many files.** Each is the one owner of
+  its state, which is worth more than small types would be. But the folders, not the compiler, keep them in order.
+- **The controller and the directory each have a `Desk`** that turns calls away while they stand by. The ten lines
+  differ in when a call takes effect, which matters to the controller.
+- **The log's writer and the takeover each list an extent's copies** with their incarnations, in nearly the same way.
+
+## Tests that had been changed after they failed
+
+| Change | As strict? | Now |
+|---|---|---|
+| Three controller tests let nodes speak before they expect a grant after a failover | Their assertions are whole, and the wait is the fix itself. But the rig asks the controller whether to deliver heartbeats, so nothing said how long the wait may be | Two tests pin it from both sides: three of four nodes and not two, and later one but never none |
+| A seed's limit of 120 s is on CPU time, not wall time | For a seed that spins, yes. One that blocks would have hung the hunt for ever | It also fails after 20 minutes of wall time |
+| Maintenance joined the controller's random histories | No. The new steps draw random numbers and call off drains, so the first hundred histories were no longer run | Each seed runs with and without |
+| The audit counts a write's copies on five nodes, not four | The failure was the test's: with one of four nodes lost, three copies must be refused. But with five, fewer writes meet the frozen node | It also runs on four, frozen for one write at a time. All 16 writes were on three nodes |
