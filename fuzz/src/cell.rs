@@ -66,6 +66,15 @@ impl Ownership {
 
     pub fn open(&self, number: ExtentNumber) -> Open {
         let Self { volume, epoch, .. } = *self;
-        Open { volume, epoch, number, purpose: Purpose::Writes, slots: 8, waiting_slots: 0, avoid: vec![], garbage: Garbage(0) }
+        Open {
+            volume,
+            epoch,
+            number,
+            purpose: Purpose::Writes,
+            slots: 8,
+            waiting_slots: 0,
+            avoid: vec![],
+            garbage: Garbage(0),
+        }
     }
 }
