@@ -90,7 +90,7 @@ async fn inflict(world: &World, disks: &[Disk; 2], damages: &[Damage<'_>]) {
                 (row(to), [&fields[..], &checksum(&salted).to_le_bytes()].concat())
             }
         };
-        file(place).write_and_sync(place.offset.into(), vec![bytes.into()]).await.unwrap();
+        file(place).commit(vec![(place.offset.into(), vec![bytes.into()])]).await.unwrap();
     }
 }
 
