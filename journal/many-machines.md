@@ -1,0 +1,31 @@
+# Many machines
+
+The figures are in [docs/scale.md](../docs/scale.md). This is how they were taken, and what they taught.
+
+## Spreading one skew over many load generators
+
+A generator for each machine, each with its own Zipf law over 47 volumes, is not Harrowgate's load: no volume would be
+nearly as hot as the hottest there. So the 3,000 weights (exponent 1.3, capped at 4%) were worked out once, and dealt, heaviest first, to the
+machine with the least load that still had fewer than 47 volumes. The outside load checker got two small additions, neither in
+its checks: it takes the weights as given, and prints each second's histogram, so that percentiles are of all reads together.
+
+Node directories were in memory, behind the usual throttles, and etcd was on disk. CPU is from `/proc`, and control traffic from
+the kernel's byte counts on the controllers' lasting connections. It includes gateways' calls, and leaves out etcd and TCP's headers.
+
+## The rebuild hurts more than the loss
+
+A silent cut was expected to be the hard part, since nothing resets the connections. It was not. Reads over 10 ms, by second from the cut, at 300,000 op/s:
+
+| -1 | 0 | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 0.5% | 3.0% | 7.6% | 1.1% | 1.1% | 2.1% | **35%** | **23%** | 3.2% | 1.9% | 1.3% |
+
+The node was declared lost at 5 s, and by 6.3 s, 3,342 of its 3,445 pieces were rebuilt: over 2 GB of extents, read across the
+network in little more than a second. The echo's p99 went from 5 to 12 ms, the median gateway's read p99 to 71 ms, and two
+gateways' to 1.2 s. Meanwhile the machines' busy cores rose only from 98 to 105 of 256.
+
+Repair finished with 13 s of its bound to spare, so there is room to pace it. That was not tried. Nor is it shown which queue
+the reads waited in: the tunnels, a node's flash, or the spindles.
+
+At 144,000 op/s the same cut gave 1.5%, so no rate was found at which the target holds through a rebuild. That run came later on the
+same cluster, with another 48 TB node, and without the load of the machine that was cut off.
