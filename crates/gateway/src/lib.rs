@@ -17,6 +17,7 @@ mod housekeeping;
 mod log;
 mod map;
 mod read;
+mod under_way;
 mod upkeep;
 mod volume;
 

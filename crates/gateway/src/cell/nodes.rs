@@ -62,9 +62,9 @@ impl Nodes {
         views.into_iter().for_each(|view| self.get(view.id).update(view, &self.here));
     }
 
-    /// The nodes that were out at the last two calls as well, and not at the one before.
+    /// The nodes that were out at the last call as well, and not at the one before.
     pub fn take_fallen(&self) -> Vec<NodeId> {
-        self.known.borrow().values().filter(|node| node.count_if_out() == 3).map(|node| node.id).collect()
+        self.known.borrow().values().filter(|node| node.count_if_out() == 2).map(|node| node.id).collect()
     }
 
     /// The nodes that new extents should not be on.

@@ -120,15 +120,22 @@ impl Volume {
         let Read { piece, at, count, granule, .. } = errand.read;
         let stand_in =
             granule.filter(|_| errand.node.is_out()).map(|granule| (siblings[0].node.clone(), granule));
-        let mut span = at..at + count;
+        let (mut span, mut _turn) = (at..at + count, None);
         if let Some((node, granule)) = &stand_in {
+            if granule.members != 0 {
+                span.start = span.start.min(granule.first + granule.members.trailing_zeros());
+                span.end = span.end.max(granule.first + u32::BITS - granule.members.leading_zeros());
+            }
             let ask = Errand { node: node.clone(), ..errand.clone() };
             if let Some(Ok(slots)) = node.while_responsive(ask.run()).await {
                 return Ok(slots);
             }
-            if granule.members != 0 {
-                span.start = span.start.min(granule.first + granule.members.trailing_zeros());
-                span.end = span.end.max(granule.first + u32::BITS - granule.members.leading_zeros());
+            // The readers of a hot granule would otherwise all queue at the same few spindles.
+            _turn = self.decoding.begin_or_await((piece, span.start)).await;
+            if _turn.is_none()
+                && let Some(Ok(slots)) = node.while_responsive(ask.run()).await
+            {
+                return Ok(slots);
             }
         }
         for sibling in &mut siblings {

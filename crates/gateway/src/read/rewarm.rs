@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use weir_core::{Geometry, Heat, NodeId, Scheme};
+use weir_wire::node::Class;
 
 use super::heat::GRANULE_BLOCKS;
 use crate::map::{Location, PageKey, page};
@@ -18,7 +19,7 @@ const READS_AT_ONCE: usize = 12;
 const LEAVES_BETWEEN_PAUSES: usize = 64;
 const PAUSE: Duration = Duration::from_micros(200);
 
-/// Reads the hottest first. The read itself promotes, on whichever node now serves the block.
+/// Reads the hottest first, behind clients and drains. The read itself promotes, on whichever node now serves the block.
 pub async fn rewarm(volumes: Vec<Rc<Volume>>, fallen: Vec<NodeId>) {
     let mut hot = Vec::new();
     let leaves = volumes.iter().flat_map(|volume| {
@@ -38,7 +39,9 @@ pub async fn rewarm(volumes: Vec<Rc<Volume>>, fallen: Vec<NodeId>) {
     let read = async |(_, volume, block): (Heat, &Rc<Volume>, u64)| {
         let found = volume.map.borrow().locate(block);
         if let (Ok(Some(at)), false) = (found, volume.is_closed()) {
-            let _ = volume.fetch(at, 1, volume.want_for(block, at, true)).await;
+            let mut want = volume.want_for(block, at, true);
+            want.class = Class::Repair;
+            let _ = volume.fetch(at, 1, want).await;
         }
     };
     stream::iter(hot).for_each_concurrent(READS_AT_ONCE, read).await;

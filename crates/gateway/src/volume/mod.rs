@@ -31,7 +31,7 @@ use rounds::Rounds;
 use tally::Tally;
 pub use terms::Terms;
 use weir_core::slot::{BLOCK_BYTES, MAX_EXTENT_SLOTS};
-use weir_core::{Epoch, SessionId};
+use weir_core::{Epoch, PieceId, SessionId};
 use weir_host::{Host, Instant, Signal, Task};
 use weir_wire::control::{Activity, Attachment, Intake, Renew, VolumeInfo};
 
@@ -40,6 +40,7 @@ use crate::cell::Cell;
 use crate::log::Log;
 use crate::map::BlockMap;
 use crate::read::ReadAhead;
+use crate::under_way::UnderWay;
 use crate::upkeep::Upkeep;
 
 /// A volume that nobody has used for this long gives back the memory of its map.
@@ -78,6 +79,8 @@ pub struct Volume {
     pub upkeep: Upkeep,
     pub read_ahead: ReadAhead,
     pub rounds: Rc<Rounds>,
+    /// The granules of pieces out of reach that are being decoded, by their first slot.
+    pub decoding: UnderWay<(PieceId, u32)>,
     loading: pages::Loading,
     locks: RangeLocks,
 
@@ -111,6 +114,7 @@ impl Volume {
             upkeep: Upkeep::default(),
             read_ahead: ReadAhead::default(),
             rounds: Rounds::new(attachment.epoch),
+            decoding: UnderWay::default(),
             loading: pages::Loading::default(),
             locks: RangeLocks::default(),
             used_at: now.into(),

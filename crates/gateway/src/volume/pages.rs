@@ -1,37 +1,25 @@
 //! Reading the map's pages when they are needed.
 
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
 use std::ops::Range;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use rustc_hash::FxHashSet;
 use weir_core::Heat;
 use weir_core::slot::BLOCK_BYTES;
-use weir_host::Signal;
 use weir_wire::node::Class;
 
 use super::{IoError, Volume};
 use crate::map::{Hold, Location, Missing, PageKey, leaves_of, page};
 use crate::read::{Retry, Want};
+use crate::under_way::UnderWay;
 
 const MAX_LOADS_AT_ONCE: usize = 32;
 
 #[derive(Default)]
 pub struct Loading {
-    pages: RefCell<FxHashSet<PageKey>>,
-    finished: Signal,
+    pages: UnderWay<PageKey>,
     /// Whether pages have been evicted to make room, and so are likely to be read back.
     under_pressure: Cell<bool>,
-}
-
-/// Lets others try when a load ends, however it ends.
-struct Turn<'a>(&'a Loading, PageKey);
-
-impl Drop for Turn<'_> {
-    fn drop(&mut self) {
-        self.0.pages.borrow_mut().remove(&self.1);
-        self.0.finished.raise();
-    }
 }
 
 impl Volume {
@@ -63,12 +51,7 @@ impl Volume {
 
     /// Returns when it is worth looking at the map again.
     pub async fn load(&self, missing: Missing) -> Result<(), IoError> {
-        let loading = &self.loading;
-        if !loading.pages.borrow_mut().insert(missing.key) {
-            loading.finished.until(|| !loading.pages.borrow().contains(&missing.key)).await;
-            return Ok(());
-        }
-        let _turn = Turn(loading, missing.key);
+        let Some(_turn) = self.loading.pages.begin_or_await(missing.key).await else { return Ok(()) };
         let mut retry = Retry::default();
         while self.map.borrow().page(missing.key).err() == Some(missing) {
             match self.fetch(missing.location, 1, Want::map_page(self.page_heat(), Class::Client)).await {

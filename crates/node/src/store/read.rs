@@ -48,7 +48,7 @@ impl Store {
         read: Read,
         mut cache_use: CacheUse,
     ) -> Result<Bytes, NodeError> {
-        let granule = read.granule.filter(|_| read.class == Class::Client);
+        let granule = read.granule.filter(|_| matches!(read.class, Class::Client | Class::Repair));
         let (wanted, heat) = (read.at..read.at + read.count, granule.map(|granule| granule.heat));
         let (mut missed, mut read_failed) = (false, false);
         loop {

@@ -1,0 +1,39 @@
+//! Lets one task do a piece of work that many want at once, while the others wait for it.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+
+use weir_host::Signal;
+
+pub struct UnderWay<K> {
+    keys: RefCell<BTreeSet<K>>,
+    ended: Signal,
+}
+
+/// Lets the others go on when it is dropped, however the work ended.
+#[must_use]
+pub struct Turn<'a, K: Ord>(&'a UnderWay<K>, K);
+
+impl<K> Default for UnderWay<K> {
+    fn default() -> Self {
+        Self { keys: RefCell::default(), ended: Signal::default() }
+    }
+}
+
+impl<K: Ord + Copy> UnderWay<K> {
+    /// None if another task had the turn, once that has ended.
+    pub async fn begin_or_await(&self, key: K) -> Option<Turn<'_, K>> {
+        if self.keys.borrow_mut().insert(key) {
+            return Some(Turn(self, key));
+        }
+        self.ended.until(|| !self.keys.borrow().contains(&key)).await;
+        None
+    }
+}
+
+impl<K: Ord> Drop for Turn<'_, K> {
+    fn drop(&mut self) {
+        self.0.keys.borrow_mut().remove(&self.1);
+        self.0.ended.raise();
+    }
+}
