@@ -50,7 +50,7 @@ impl Napper {
         let elapsed = now - std::mem::replace(&mut self.since, now);
         let gap = elapsed / messages;
         self.is_stretched =
-            gap < STRETCHED_GAP && self.nap.is_some_and(|nap| elapsed > 3 * nap * TURNS_PER_VERDICT);
+            gap < STRETCHED_GAP && self.nap.is_some_and(|nap| elapsed > 2 * nap * TURNS_PER_VERDICT);
         let nap = gap.mul_f32(MESSAGES_PER_NAP).clamp(SHORTEST_NAP, LONGEST_NAP);
         self.nap = (self.streams >= CROWD && gap < LONGEST_NAP).then_some(nap);
     }
