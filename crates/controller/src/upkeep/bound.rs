@@ -8,7 +8,7 @@ use weir_placement::{Lost, RepairModel, Survivor};
 use weir_wire::control::{LEASE, LEASE_MARGIN};
 use weir_wire::status::NodeState;
 
-use super::repair::repair_lanes;
+use super::repair::SPINDLES_PER_PACED_JOB;
 use crate::cell::Cell;
 use crate::extents::piece_bytes;
 use crate::membership::Node;
@@ -92,7 +92,8 @@ impl Cell {
         };
         let survivors: Vec<Survivor> = up().map(|(id, _)| survivor(id)).collect();
         let jobs: f64 = lost.values().map(|work| work.1).sum();
-        let lanes: usize = up().map(|(_, node)| repair_lanes(node)).sum();
+        // Clients may come at any moment, so the promise is for a paced repair.
+        let lanes = up().map(|(_, node)| node.spindles()).sum::<usize>() / SPINDLES_PER_PACED_JOB;
         let lost = lost.into_iter().map(|(scheme, work)| Lost {
             scheme,
             bytes: work.0 as u64,

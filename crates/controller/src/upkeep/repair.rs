@@ -18,6 +18,10 @@ use crate::membership::Node;
 
 const JOBS_PER_SPINDLE: usize = 2;
 const JOBS_PER_NODE: (usize, usize) = (4, 32);
+/// A scheduler puts clients first at a spindle, but a rebuild at full speed also fills the network and the
+/// processors. So while there are clients, extents that could lose another piece are repaired this few at a time.
+pub(super) const SPINDLES_PER_PACED_JOB: usize = 6;
+const PACED_FOR: Duration = Duration::from_secs(2);
 const BACKOFF: Backoff = Backoff { first: Duration::from_millis(100), longest: Duration::from_secs(5) };
 /// After this many failures that were a target's fault, the piece is planned anew.
 const FAILURES_PER_TARGET: u32 = 3;
@@ -31,13 +35,21 @@ const MASS_FAILURE_SHARE: f64 = 0.25;
 const DAMPED_FOR: u32 = 6;
 
 /// How many repairs a node runs at once.
-pub(super) fn repair_lanes(node: &Node) -> usize {
-    (node.spindles() * JOBS_PER_SPINDLE).clamp(JOBS_PER_NODE.0, JOBS_PER_NODE.1)
+fn repair_lanes(node: &Node, is_paced: bool) -> usize {
+    if is_paced {
+        node.spindles().div_ceil(SPINDLES_PER_PACED_JOB)
+    } else {
+        (node.spindles() * JOBS_PER_SPINDLE).clamp(JOBS_PER_NODE.0, JOBS_PER_NODE.1)
+    }
 }
 
 impl Cell {
     pub fn watch_repairs(&mut self) {
         self.detect_mass_failure();
+        let requests = self.counters.client_reads.saturating_add(self.counters.client_writes);
+        if std::mem::replace(&mut self.repairs.client_requests, requests) != requests {
+            self.repairs.paced_until = self.now + PACED_FOR;
+        }
         while let Some(&(_, id)) = self.repairs.backing_off.first().filter(|(at, _)| *at <= self.now) {
             self.repairs.backing_off.pop_first();
             self.queue_repair(id);
@@ -87,11 +99,15 @@ impl Cell {
         let most_spare = if self.repairs.damped_until.is_some() { 0 } else { i8::MAX };
         let runners: Vec<NodeId> = self.repairs.ready.keys().copied().collect();
         for runner in runners {
-            while self.jobs.running_on(runner, Kind::Repair) < repair_lanes(&self.nodes[runner]) {
+            loop {
                 let queue = self.repairs.ready.entry(runner).or_default();
                 let Some(&(spare, id)) = queue.first().filter(|(spare, _)| *spare <= most_spare) else {
                     break;
                 };
+                let is_paced = spare > 0 && self.now < self.repairs.paced_until;
+                if self.jobs.running_on(runner, Kind::Repair) >= repair_lanes(&self.nodes[runner], is_paced) {
+                    break;
+                }
                 queue.pop_first();
                 if self.can_repair(id, spare, runner) {
                     let layout = self.repaired_layout(id);

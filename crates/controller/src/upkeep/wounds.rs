@@ -64,6 +64,9 @@ pub struct Repairs {
     /// Until when only extents with no redundancy left are repaired.
     pub damped_until: Option<Instant>,
     pub(super) next_review: Instant,
+    /// How many the clients had made at the last look, and until when they are taken to be active.
+    pub(super) client_requests: u64,
+    pub(super) paced_until: Instant,
     next_plan: Instant,
     pub(super) is_relieving: bool,
 }
