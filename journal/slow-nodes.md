@@ -29,3 +29,10 @@ one decode.
 
 Repair at full speed then did more harm than the death: see [many machines](many-machines.md). It is now paced while there are
 clients, except for extents with no redundancy left.
+
+## A spare that kept a rebuild from finishing
+
+One run took 49 s to be whole, against a stated 38 s, and was whole just when its volumes came to rest. Reading the code showed a
+way: a spare extent on the dead node was sealed only if it was first or last in its log's queue. A nearly full cluster hands out small
+extents, so the fill had left slow volumes with several spares. Spoilt spares are now sealed wherever they are. The run's
+state was not kept, so that this was its cause is inferred, not observed.

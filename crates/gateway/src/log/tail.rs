@@ -1,5 +1,6 @@
 //! An extent that the log has open, and the appends on their way to it.
 
+use std::collections::VecDeque;
 use std::rc::Rc;
 use std::task::{Context, Poll};
 use std::time::Duration;
@@ -118,6 +119,16 @@ impl Tail {
     }
 }
 
+/// Removes the extents that were closed before they took anything, wherever they are. Until it is sealed such an
+/// extent cannot be repaired, and the ones before it may take minutes to fill.
+pub fn take_spoilt_spares(tails: &mut VecDeque<Tail>) -> Vec<Tail> {
+    let mut spoilt = Vec::new();
+    while let Some(at) = tails.iter().position(|tail| tail.is_finished() && tail.acknowledged == 0) {
+        spoilt.extend(tails.remove(at));
+    }
+    spoilt
+}
+
 /// One append to every copy.
 pub struct Flight {
     pub entry: Entry,
@@ -154,5 +165,27 @@ impl Flight {
 
     pub fn laggards(&self) -> Vec<Rc<Node>> {
         self.unanswered.iter().map(|(node, _)| node.clone()).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_spoilt_spare_is_given_up_even_between_two_good_extents() {
+        let tail = |(number, sent, closed)| Tail {
+            number: ExtentNumber(number),
+            grade: Grade::NewBlocks,
+            acknowledged: sent,
+            sent,
+            capacity: 64,
+            closed,
+            opened_at: Instant::default(),
+            copies: SmallVec::new(),
+        };
+        let mut tails = VecDeque::from([(1, 5, false), (2, 0, true), (3, 0, false)].map(tail));
+        let spoilt: Vec<u64> = take_spoilt_spares(&mut tails).iter().map(|tail| tail.number.0).collect();
+        assert_eq!((spoilt, tails.len()), (vec![2], 2));
     }
 }

@@ -17,7 +17,7 @@ use weir_wire::control::{Grade, Intake, Purpose};
 
 use super::WINDOW_SLOTS;
 use super::queue::{Queue, Room};
-use super::tail::{Flight, Tail};
+use super::tail::{Flight, Tail, take_spoilt_spares};
 use crate::cell::Node;
 use crate::volume::{IoError, Placed, Volume};
 
@@ -168,8 +168,7 @@ impl Writer {
             log.to_seal.borrow_mut().push((tail.number, tail.acknowledged));
             log.for_sealer.raise();
         }
-        // A spare that has gone bad must not wait behind an extent that is filling slowly.
-        while let Some(spare) = self.tails.pop_back_if(|tail| tail.is_finished() && tail.acknowledged == 0) {
+        for spare in take_spoilt_spares(&mut self.tails) {
             log.to_seal.borrow_mut().push((spare.number, 0));
             log.for_sealer.raise();
         }
