@@ -29,3 +29,15 @@ the reads waited in: the tunnels, a node's flash, or the spindles.
 
 At 144,000 op/s the same cut gave 1.5%, so no rate was found at which the target holds through a rebuild. That run came later on the
 same cluster, with another 48 TB node, and without the load of the machine that was cut off.
+
+## 1,000 nodes
+
+The plan was 250 machines, and then 1,000. Only 125 could be had, so each ran eight nodes, and the smaller clusters did too, side by side on the same VMs.
+
+The smaller clusters were run twice. The first time, a mistake in the script killed one machine in each, and five in the largest, in
+the middle of the load. No answer was wrong, but those were no steady figures, and the plot has the second run's.
+
+- Reads over 10 ms at 1,000 nodes and 300,000 op/s were 1.0% in one run and 3.5% half a minute later, before any fault. The echo's share
+  over 10 ms went from 0.4% to 1.5%. So on these VMs a single p99 says little.
+- For three seconds of the takeovers, status said of two volumes that they needed a cut-off node, and advised `weir node forget`.
+  Both messages then went away by themselves. Advice to give up a node should wait until waiting has failed.
