@@ -1,5 +1,6 @@
 //! Becoming able to serve a volume: end its open extents, read its checkpoint, and replay the log after it.
 
+use std::cmp::Ordering;
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
@@ -44,7 +45,14 @@ async fn recover(volume: &Rc<Volume>, attachment: Attachment) -> Result<(), IoEr
         volume.extents.set_length(end.number, end.slots);
         // A checkpoint is committed only after its summary, and all before that, has been acknowledged.
         let checkpointed = summary.iter().filter(|at| at.extent() == end.number).map(|at| at.slot() + 1);
-        end.thin_from = checkpointed.fold(end.thin_from, u32::max).min(end.slots);
+        // What is not replayed is not written again, so it may not be cut off: the checkpoint may refer to it.
+        // An earlier takeover, interrupted before its seal, may have found less of the tail in doubt than we do.
+        let unreplayed = match end.number.cmp(&replay_from.extent()) {
+            Ordering::Less => end.slots,
+            Ordering::Equal => replay_from.slot(),
+            Ordering::Greater => 0,
+        };
+        end.thin_from = checkpointed.fold(end.thin_from.max(unreplayed), u32::max).min(end.slots);
     }
 
     if !summary.is_empty() {
