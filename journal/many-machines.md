@@ -41,3 +41,20 @@ the middle of the load. No answer was wrong, but those were no steady figures, a
   over 10 ms went from 0.4% to 1.5%. So on these VMs a single p99 says little.
 - For three seconds of the takeovers, status said of two volumes that they needed a cut-off node, and advised `weir node forget`.
   Both messages then went away by themselves. Advice to give up a node should wait until waiting has failed.
+
+## 100,000 seeds
+
+The 125 VMs then ran simulator seeds 1,000,000 to 1,099,999, on the commit "Record Harrowgate on 64 machines". 99,988 were clean.
+
+| Seeds | Failure | |
+|---|---|---|
+| 1051576, 1081747, 1084760, 1089700 | **Data lost** | Fixed |
+| 1021318, 1084520, 1089895, 1099451 | A read waited for 120 s | Not explained |
+| 1007932, 1078916 | A count of blocks against the free bytes reported | Not explained |
+| 1073820 | The redundancy bound passed with data still degraded | Not explained |
+| 1076593 | A node was given more than it can hold | Not explained |
+
+In the four, the map pointed past an extent's end, or into one that was gone, and no node had denied anything. A takeover cuts off the
+doubtful tail of the log once it has written the replayed part of it again. By our reading, one was interrupted between its checkpoint and its seal, and the next
+found more of the tail in doubt, replayed none of it, and cut it off all the same. Now only what was replayed may be cut. With that change alone
+the four seeds pass. It has no story of its own yet.
