@@ -34,6 +34,12 @@ impl Cell {
             return Err(Refusal::Invalid(why));
         }
 
+        // This may have been sent before the node was forgotten, by a process that has died since. Gateways would
+        // wait for it again. One that is alive proves it by bringing the stamp back with its next heartbeat.
+        if beat.seen.is_none() && known.is_some_and(|id| self.nodes[id].record.forgotten) {
+            return Ok(Welcome { stamp: self.stamp, settings: self.room.settings, reconciled: false });
+        }
+
         let id = known.unwrap_or_else(|| self.enrol(&beat));
         let record = &self.nodes[id].record;
         if (record.incarnation, record.disk, &record.profile) != (beat.incarnation, beat.disk, &beat.profile)

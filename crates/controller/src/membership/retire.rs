@@ -50,6 +50,7 @@ impl Cell {
         if node.is_up() && !node.pieces.is_empty() {
             return Err(format!("{name} is up and holds data: drain it, or stop it first"));
         }
+        tracing::warn!(node = name, "a node has been forgotten");
         node.record.forgotten = true;
         node.record.maintenance = None;
         node.inventory.outdate();

@@ -184,6 +184,19 @@ fn a_forgotten_node_is_rebuilt_at_once_and_may_return_only_empty() {
 }
 
 #[test]
+fn a_heartbeat_that_was_on_its_way_from_an_empty_disk_does_not_bring_back_a_forgotten_node() {
+    let mut rig = Rig::new(&[64; 4]);
+    rig.wipe(0);
+    let last_beat = rig.nodes[0].beat.clone();
+    rig.kill(0);
+    rig.run(2.0);
+    rig.cell.forget_node("n0").unwrap();
+    rig.cell.heartbeat(last_beat).unwrap();
+    rig.run(1.0);
+    assert!(rig.cell.nodes.views()[0].forgotten);
+}
+
+#[test]
 fn a_scrub_finishes_without_a_dead_node_and_what_it_found_is_degraded_by_then() {
     let mut rig = Rig::new(&[64; 8]);
     let (_, owned) = rig.attach(striped(2));
