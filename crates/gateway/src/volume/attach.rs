@@ -8,6 +8,7 @@ use std::time::Duration;
 use bytes::{Bytes, BytesMut};
 use futures::future::{join_all, select};
 use futures::{StreamExt, TryStreamExt, stream};
+use weir_core::ExtentNumber;
 use weir_core::slot::{BLOCK_BYTES, SLOT_BYTES};
 use weir_wire::control::{Attachment, ExtentState, Origin};
 use weir_wire::node::Class;
@@ -43,16 +44,7 @@ async fn recover(volume: &Rc<Volume>, attachment: Attachment) -> Result<(), IoEr
     let mut ended = end_open_extents(volume, &attachment).await;
     for end in &mut ended {
         volume.extents.set_length(end.number, end.slots);
-        // A checkpoint is committed only after its summary, and all before that, has been acknowledged.
-        let checkpointed = summary.iter().filter(|at| at.extent() == end.number).map(|at| at.slot() + 1);
-        // What is not replayed is not written again, so it may not be cut off: the checkpoint may refer to it.
-        // An earlier takeover, interrupted before its seal, may have found less of the tail in doubt than we do.
-        let unreplayed = match end.number.cmp(&replay_from.extent()) {
-            Ordering::Less => end.slots,
-            Ordering::Equal => replay_from.slot(),
-            Ordering::Greater => 0,
-        };
-        end.thin_from = checkpointed.fold(end.thin_from.max(unreplayed), u32::max).min(end.slots);
+        end.thin_from = end.thin_from.max(checkpointed_slots(end.number, &summary)).min(end.slots);
     }
 
     if !summary.is_empty() {
@@ -79,6 +71,16 @@ async fn recover(volume: &Rc<Volume>, attachment: Attachment) -> Result<(), IoEr
         ended.iter().for_each(|end| volume.extents.settle(end.number));
     }
     Ok(())
+}
+
+/// How much of an extent the last checkpoint may refer to, for blocks or for its own pages. That much must not be
+/// cut off, whatever the copies say. It is everything up to the summary, which is written last.
+fn checkpointed_slots(extent: ExtentNumber, summary: &[Location]) -> u32 {
+    summary.last().map_or(0, |last| match extent.cmp(&last.extent()) {
+        Ordering::Less => u32::MAX,
+        Ordering::Equal => last.slot() + 1,
+        Ordering::Greater => 0,
+    })
 }
 
 async fn end_open_extents(volume: &Volume, attachment: &Attachment) -> Vec<Ended> {
@@ -150,5 +152,18 @@ async fn watch_lacking(volume: &Volume, attachment: &Attachment) -> Result<(), I
                 node.name()
             ));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_takeover_cuts_off_nothing_that_lies_before_the_last_summary() {
+        let summary = [Location::new(ExtentNumber(5), 63), Location::new(ExtentNumber(7), 2)];
+        let kept = [4, 5, 6, 7, 8].map(|extent| checkpointed_slots(ExtentNumber(extent), &summary));
+        assert_eq!(kept, [u32::MAX, u32::MAX, u32::MAX, 3, 0]);
+        assert_eq!(checkpointed_slots(ExtentNumber(1), &[]), 0);
     }
 }
