@@ -13,7 +13,7 @@ use weir_wire::control::{ExtentState, Grade};
 use weir_wire::node::Append;
 use weir_wire::rpc::Pending;
 
-use super::queue::Entry;
+use super::queue::{Entry, Need};
 use crate::cell::{Node, Nodes};
 use crate::map::Location;
 use crate::volume::Placed;
@@ -23,6 +23,9 @@ const VIEW_LAG: Duration = Duration::from_secs(1);
 
 /// An extent is not left for a mere backlog until it holds this much.
 const WORTH_SEALING_SLOTS: u32 = 64;
+
+/// Longer than a checkpoint takes.
+const HOARDING_AFTER: Duration = Duration::from_millis(300);
 
 struct Copy {
     piece: PieceId,
@@ -39,6 +42,7 @@ pub struct Tail {
     sent: u32,
     capacity: u32,
     closed: bool,
+    has_taken_writes: bool,
     opened_at: Instant,
     copies: SmallVec<[Copy; 3]>,
 }
@@ -57,7 +61,17 @@ impl Tail {
                 unavoidable: placed.avoided.contains(&piece.node),
             });
         let (number, grade, copies) = (placed.extent.number, placed.grade, copies.collect());
-        Self { number, grade, acknowledged: 0, sent: 0, capacity, closed: false, opened_at: now, copies }
+        Self {
+            number,
+            grade,
+            acknowledged: 0,
+            sent: 0,
+            capacity,
+            closed: false,
+            has_taken_writes: false,
+            opened_at: now,
+            copies,
+        }
     }
 
     pub fn room(&self) -> u32 {
@@ -84,6 +98,11 @@ impl Tail {
 
     pub fn could_avoid(&self, node: NodeId) -> bool {
         self.copies.iter().any(|copy| copy.node.id == node && !copy.unavoidable)
+    }
+
+    /// Whether it keeps room that new blocks may not use, and that no overwrite has wanted.
+    pub fn is_hoarding(&self, now: Instant) -> bool {
+        self.grade < Grade::NewBlocks && !self.has_taken_writes && now - self.opened_at > HOARDING_AFTER
     }
 
     /// Whether the log would do better in another extent.
@@ -115,6 +134,7 @@ impl Tail {
         let unanswered = self.copies.iter().enumerate().map(append).collect();
         let at = Location::new(self.number, self.sent);
         self.sent += entry.count();
+        self.has_taken_writes |= entry.need != Need::Upkeep;
         Flight { entry, at, sent_at: now, unanswered }
     }
 }
@@ -181,6 +201,7 @@ mod tests {
             sent,
             capacity: 64,
             closed,
+            has_taken_writes: false,
             opened_at: Instant::default(),
             copies: SmallVec::new(),
         };

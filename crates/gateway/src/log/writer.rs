@@ -141,6 +141,10 @@ impl Writer {
             .iter_mut()
             .filter(|tail| tail.is_ailing(&self.volume.cell.nodes, now) || unwanted.contains(&tail.number))
             .for_each(Tail::close);
+        if intake == Intake::Overwrites {
+            // The room in these may be all that keeps new blocks from being accepted.
+            self.tails.iter_mut().filter(|tail| tail.is_hoarding(now)).for_each(Tail::close);
+        }
         let before = self.flights.len();
         loop {
             let tail = self.tails.iter_mut().find(|tail| tail.room() > 0);
