@@ -52,6 +52,11 @@ pub struct ListExtents {
     pub after: Option<ExtentId>,
 }
 
+impl ListExtents {
+    /// A page with fewer was the last when it was read.
+    pub const PER_PAGE: usize = 4096;
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ExtentReport {
     pub id: ExtentId,

@@ -14,13 +14,11 @@ use std::ops::Bound;
 pub use piece_ids::PieceIds;
 pub use room::Room;
 use weir_core::{ExtentId, ExtentNumber, Scheme, VolumeId, slot};
-use weir_wire::admin::ExtentReport;
+use weir_wire::admin::{ExtentReport, ListExtents};
 use weir_wire::control::{Extent, ExtentState};
 
 use crate::cell::Cell;
 use crate::records::{self, Key};
-
-const LISTED_PER_PAGE: usize = 4096;
 
 #[derive(Default)]
 pub struct Extents {
@@ -132,7 +130,7 @@ impl Cell {
             piece_bytes: piece_bytes(extent),
             nodes: extent.layout.nodes().map(|node| self.nodes[node].name().into()).collect(),
         };
-        self.extents.after(after).take(LISTED_PER_PAGE).map(report).collect()
+        self.extents.after(after).take(ListExtents::PER_PAGE).map(report).collect()
     }
 
     fn tally(&mut self, volume: VolumeId, extent: &Extent, change: impl Fn(&mut u64, u64)) {

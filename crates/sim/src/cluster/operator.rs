@@ -99,14 +99,18 @@ impl Cluster {
         (0..self.shape.cells).flat_map(|cell| self.extents_of(cell)).collect()
     }
 
+    /// As of one moment, if they fit a page. What follows a short page has been opened since, perhaps in room that
+    /// the listed extents have given up. It is still asked for, so that recorded seeds keep their timing.
     fn extents_of(&self, cell: usize) -> Vec<ExtentReport> {
-        let mut extents: Vec<ExtentReport> = Vec::new();
+        let (mut extents, mut after, mut is_complete) = (Vec::new(), None, false);
         loop {
-            let page = self.ask_cell(cell, &ListExtents { after: extents.last().map(|extent| extent.id) });
-            if page.is_empty() {
-                return extents;
+            let page = self.ask_cell(cell, &ListExtents { after });
+            let Some(last) = page.last() else { return extents };
+            after = Some(last.id);
+            if !is_complete {
+                is_complete = page.len() < ListExtents::PER_PAGE;
+                extents.extend(page);
             }
-            extents.extend(page);
         }
     }
 
