@@ -286,6 +286,9 @@ impl Route {
                     .iter()
                     .filter(|client| client.writes_under.get().is_some())
                     .for_each(|client| client.close());
+                if !self.is_shut.get() {
+                    volume.let_recovery_end().await;
+                }
                 volume.leave().await;
                 self.owner.replace(Owner::Unknown);
             }

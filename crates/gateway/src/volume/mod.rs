@@ -47,6 +47,8 @@ use crate::upkeep::Upkeep;
 const DORMANT_AFTER: Duration = Duration::from_secs(60);
 /// A hand-over waits no longer for a last checkpoint. The next owner can do without.
 const TIDY_WITHIN: Duration = Duration::from_secs(1);
+/// Nor longer than this for a recovery, which may be waiting for a node that the next owner can reach.
+const RECOVER_WITHIN: Duration = Duration::from_secs(3);
 /// Extents are no larger than this share of their volume, or one rewrite of it would all be in one.
 const EXTENTS_PER_VOLUME: u64 = 4;
 const SMALLEST_EXTENT_LIMIT: u64 = 64;
@@ -177,6 +179,15 @@ impl Volume {
         self.log.close();
         self.read_ahead.clear();
         self.cell.lease_changed.raise();
+    }
+
+    /// Gives a recovery that is under way time to end, so that a checkpoint can save the next owner from
+    /// repeating it. Otherwise a client that changes gateways faster than the log is replayed is never served.
+    pub async fn let_recovery_end(&self) {
+        if self.phase.get() == Phase::Attaching {
+            let ended = self.phase_changed.until(|| self.phase.get() != Phase::Attaching);
+            let _ = self.host().timeout(RECOVER_WITHIN, ended).await;
+        }
     }
 
     /// Closes, after leaving as little as it can for the next owner to recover.

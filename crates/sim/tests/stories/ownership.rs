@@ -1,6 +1,7 @@
 use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Outcome, Shape};
 use weir_wire::control::LEASE;
+use weir_world::Latency;
 
 use crate::{MILLISECOND, SECOND, replicated};
 
@@ -37,6 +38,25 @@ fn a_live_owner_hands_over_without_its_lease_being_waited_out() {
     assert!(cluster.world.elapsed() - began < LEASE / 2);
     assert_eq!(cluster.report_on(&volume).owner.unwrap(), "g1");
     destination.verify(0..8);
+}
+
+#[test]
+fn a_client_that_changes_gateways_faster_than_the_log_is_replayed_does_not_keep_the_volume_from_being_read() {
+    let cluster = Cluster::new(1, Shape { gateways: 3, max_extent_slots: 16, ..Shape::roomy(6) });
+    let volume = replicated(&cluster, 2, 6000);
+    cluster.attach(&volume, 0).write(0..6000);
+    cluster.restart(Gateway(0));
+    let slow = Latency::between(10 * MILLISECOND, 11 * MILLISECOND);
+    cluster.world.adjust(|conditions| conditions.network_latency = slow);
+
+    let reader = cluster.attach(&volume, 2);
+    let mut read = Box::pin(reader.begin_read(0..8));
+    let outcome = (0..200).find_map(|round| {
+        let restless = cluster.attach(&volume, round % 2);
+        restless.leave_write(8..9);
+        cluster.world.try_block_on(150 * MILLISECOND, &mut read)
+    });
+    assert_eq!(outcome, Some(Outcome::Done));
 }
 
 #[test]
