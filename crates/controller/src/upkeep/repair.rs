@@ -20,7 +20,9 @@ const JOBS_PER_SPINDLE: usize = 2;
 const JOBS_PER_NODE: (usize, usize) = (4, 32);
 /// A scheduler puts clients first at a spindle, but a rebuild at full speed also fills the network and the
 /// processors. So while there are clients, extents that could lose another piece are repaired this few at a time.
-pub(super) const SPINDLES_PER_PACED_JOB: usize = 6;
+///
+/// A job that makes a copy keeps two spindles busy, so with any fewer jobs the stated bound would lose its slack.
+pub(super) const SPINDLES_PER_PACED_JOB: usize = 2;
 const PACED_FOR: Duration = Duration::from_secs(2);
 const BACKOFF: Backoff = Backoff { first: Duration::from_millis(100), longest: Duration::from_secs(5) };
 /// After this many failures that were a target's fault, the piece is planned anew.
