@@ -64,3 +64,16 @@ Their first versions were mostly not kept, so each was judged by what its name c
 ## Not tried
 
 Five etcd members, several cells, TLS, clock skew on real machines, and anything at true size.
+
+## Repeated at 35b62f7
+
+A second independent audit ran the same twelve scenarios once, and the run on nine two-core VMs. Eleven scenarios and the VMs passed.
+
+- **Open: 30 stale blocks on shared volumes,** from 0.4 s after a frozen gateway woke. Abandoned writes probably landed late, as
+  [described](../docs/abandoned-writes.md), but 54 directed attempts did not reproduce it, so another cause is not ruled out. Letting a
+  round end by the owner's clock, after a second or so, should close the described case.
+- **Paced repair broke the bound:** under saturating reads, 3 copies took 88 s against a stated 59 s. Pacing had been added to the bound's
+  overhead and not to its work. It now allows a job for every two spindles, not six.
+- The stall of 22 s on the VMs recurred. A recovery that is aborted by each hand-over has since been fixed, and may be its cause.
+
+The audit has not been repeated since these changes.

@@ -49,12 +49,15 @@ The 125 VMs then ran simulator seeds 1,000,000 to 1,099,999, on the commit "Reco
 | Seeds | Failure | |
 |---|---|---|
 | 1051576, 1081747, 1084760, 1089700 | **Data lost** | Fixed |
-| 1021318, 1084520, 1089895, 1099451 | A read waited for 120 s | Not explained |
-| 1007932, 1078916 | A count of blocks against the free bytes reported | Not explained |
-| 1073820 | The redundancy bound passed with data still degraded | Not explained |
-| 1076593 | A node was given more than it can hold | Not explained |
+| 1021318, 1099451 | A read waited for 120 s | Fixed: a heartbeat on its way from a dead node undid `node forget` |
+| 1084520 | The same | The same race, by its trace. Not replayed against the fix |
+| 1089895 | The same | Fixed: a client that kept changing gateways aborted every recovery. One of over 3 s can still be kept from ending |
+| 1073820 | The redundancy bound passed with data still degraded | The same livelock, by its trace. Not replayed against the fix that landed |
+| 1007932, 1078916 | ENOSPC for 0.1 to 0.2 s, though free bytes were reported | **Open.** The unwritten room in open extents counts as used |
+| 1076593 | A node was given more than it can hold | The checker listed extents across a change. Its correction awaits an independent check |
 
 In the four, the map pointed past an extent's end, or into one that was gone, and no node had denied anything. A takeover cuts off the
 doubtful tail of the log once it has written the replayed part of it again. By our reading, one was interrupted between its checkpoint and its seal, and the next
 found more of the tail in doubt, replayed none of it, and cut it off all the same. Now only what was replayed may be cut. With that change alone
-the four seeds pass. It has no story of its own yet.
+the four seeds pass. Reviewing that showed a second way: the checkpoint's own pages may lie in an extent that is still open. Nothing before the
+last summary is cut now, the four seeds pass with that too, and a unit test pins the rule. It has no story of its own yet.

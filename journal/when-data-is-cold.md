@@ -21,3 +21,8 @@ has fewer than 32 slots. These were chosen by argument. None of the alternatives
 - **The copies outlive the switch** by 200 ms, or by 1 s if the owner has not confirmed the news, so that reads under
   way finish and the owner can carry the copies' heat over. When writers are waiting they go at once.
 - The job runs on a node that has a copy, which saves sending the whole extent across the network.
+
+## Write amplification, measured
+
+At a quarter of the main job, with 3 copies and then 4+2, clients write 92 MB a second and the slow tier takes 310: 3.4 bytes for each.
+Data that is written once and then encoded costs 4.5, by arithmetic. See also [cleaning](cleaning.md).
