@@ -54,7 +54,7 @@ The 125 VMs then ran simulator seeds 1,000,000 to 1,099,999, on the commit "Reco
 | 1089895 | The same | Fixed: a client that kept changing gateways aborted every recovery. One of over 3 s can still be kept from ending |
 | 1073820 | The redundancy bound passed with data still degraded | The same livelock, by its trace. Not replayed against the fix that landed |
 | 1007932, 1078916 | ENOSPC for 0.1 to 0.2 s, though free bytes were reported | **Open.** The unwritten room in open extents counts as used |
-| 1076593 | A node was given more than it can hold | The checker listed extents across a change. Its correction awaits an independent check |
+| 1076593 | A node was given more than it can hold | The checker listed extents across a change. Corrected, and checked independently |
 
 In the four, the map pointed past an extent's end, or into one that was gone, and no node had denied anything. A takeover cuts off the
 doubtful tail of the log once it has written the replayed part of it again. By our reading, one was interrupted between its checkpoint and its seal, and the next
