@@ -88,3 +88,8 @@ Seeds 133 and 179 need 13 s and 15 s of CPU, and were given a tenth of a core. T
 The first 40 seeds took 0.74 s of CPU each, with a long tail. A profile had 18% in copying bytes, 17% in the C
 library's allocator and 5% in the history checker. The allocator was the only easy part, and is now mimalloc. The
 machine was too busy to time the gain.
+
+## 10,000 seeds at 2954a52
+
+Seeds 2,000,000 to 2,009,999: 9,999 were clean. Seed 2005367 got ENOSPC on a nearly full cluster where it expected none. That looks like
+the open fault in [many machines](many-machines.md#100000-seeds), and has not been traced.
