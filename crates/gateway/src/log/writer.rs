@@ -12,7 +12,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 use weir_core::{ExtentNumber, NodeId};
-use weir_host::{Instant, Sleep};
+use weir_host::{Backoff, Instant, Sleep};
 use weir_wire::control::{Grade, Intake, Purpose};
 
 use super::WINDOW_SLOTS;
@@ -22,8 +22,8 @@ use crate::cell::Node;
 use crate::volume::{IoError, Placed, Volume};
 
 const MAX_APPEND_SLOTS: u32 = 256;
-const RETRY_WHEN_FULL: Duration = Duration::from_millis(5);
-const MAX_RETRY_WHEN_FULL: Duration = Duration::from_millis(80);
+/// Between openings that were refused, or whose extents took nothing.
+const BACKOFF: Backoff = Backoff { first: Duration::from_millis(5), longest: Duration::from_millis(80) };
 /// Patience doubles with each extent in a row that takes nothing, up to this many times.
 const MAX_DOUBLINGS: u32 = 5;
 /// A node that is working through a backlog is waited for this long. Leaving sooner would only send the same
@@ -199,10 +199,8 @@ impl Writer {
             _ => return false,
         };
         let slots = volume.log.pace.borrow().extent_slots(now, most).max((upkeep + writes).min(most));
-        let delay = match self.refusals.max(self.setbacks.saturating_sub(1)) {
-            0 => Duration::ZERO,
-            tries => (RETRY_WHEN_FULL * (1 << (tries - 1).min(MAX_DOUBLINGS))).min(MAX_RETRY_WHEN_FULL),
-        };
+        let failures = self.refusals.max(self.setbacks.saturating_sub(1));
+        let delay = failures.checked_sub(1).map_or(Duration::ZERO, |earlier| BACKOFF.after(earlier));
         let blamed = self.blamed.clone();
         self.opening = Some(Box::pin(async move {
             volume.host().sleep(delay).await;
