@@ -3,6 +3,7 @@
 //! A record is acknowledged once it, and all before it, is durable on every copy. It enters the map at that
 //! moment, so the map always equals a replay of a prefix of the log.
 
+mod copy;
 pub mod end;
 mod pace;
 mod queue;
@@ -16,6 +17,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
+pub use copy::OpenCopy;
 use pace::Pace;
 pub use queue::Need;
 use queue::{Entry, Queue, Submission};

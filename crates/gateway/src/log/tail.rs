@@ -7,12 +7,13 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use smallvec::SmallVec;
-use weir_core::{ExtentNumber, Incarnation, NodeId, PieceId};
+use weir_core::{ExtentNumber, NodeId};
 use weir_host::Instant;
 use weir_wire::control::{ExtentState, Grade};
 use weir_wire::node::Append;
 use weir_wire::rpc::Pending;
 
+use super::OpenCopy;
 use super::queue::{Entry, Need};
 use crate::cell::{Node, Nodes};
 use crate::map::Location;
@@ -27,14 +28,6 @@ const WORTH_SEALING_SLOTS: u32 = 64;
 /// Longer than a checkpoint takes.
 const HOARDING_AFTER: Duration = Duration::from_millis(300);
 
-struct Copy {
-    piece: PieceId,
-    node: Rc<Node>,
-    incarnation: Incarnation,
-    /// We asked to avoid this node, and there was no other.
-    unavoidable: bool,
-}
-
 pub struct Tail {
     pub number: ExtentNumber,
     pub grade: Grade,
@@ -44,33 +37,28 @@ pub struct Tail {
     closed: bool,
     has_taken_writes: bool,
     opened_at: Instant,
-    copies: SmallVec<[Copy; 3]>,
+    copies: SmallVec<[OpenCopy; 3]>,
+    /// The nodes that we asked not to have. It has a copy on one only if there was no other.
+    avoided: Vec<NodeId>,
 }
 
 impl Tail {
     pub fn new(placed: &Placed, nodes: &Nodes, now: Instant) -> Self {
-        let (capacity, incarnations) = match &placed.extent.state {
-            ExtentState::Open { capacity_slots, incarnations } => (*capacity_slots, &incarnations[..]),
-            ExtentState::Sealed { .. } => (0, &[][..]),
+        let capacity = match placed.extent.state {
+            ExtentState::Open { capacity_slots, .. } => capacity_slots,
+            ExtentState::Sealed { .. } => 0,
         };
-        let copies =
-            placed.extent.layout.pieces().iter().zip(incarnations).map(|(piece, &incarnation)| Copy {
-                piece: piece.id,
-                node: nodes.get(piece.node),
-                incarnation,
-                unavoidable: placed.avoided.contains(&piece.node),
-            });
-        let (number, grade, copies) = (placed.extent.number, placed.grade, copies.collect());
         Self {
-            number,
-            grade,
+            number: placed.extent.number,
+            grade: placed.grade,
             acknowledged: 0,
             sent: 0,
             capacity,
             closed: false,
             has_taken_writes: false,
             opened_at: now,
-            copies,
+            copies: OpenCopy::all_of(&placed.extent, nodes).collect(),
+            avoided: placed.avoided.clone(),
         }
     }
 
@@ -97,7 +85,7 @@ impl Tail {
     }
 
     pub fn could_avoid(&self, node: NodeId) -> bool {
-        self.copies.iter().any(|copy| copy.node.id == node && !copy.unavoidable)
+        self.uses(node) && !self.avoided.contains(&node)
     }
 
     /// Whether it keeps room that new blocks may not use, and that no overwrite has wanted.
@@ -111,7 +99,7 @@ impl Tail {
         self.copies.iter().any(|copy| {
             let is_behind =
                 || self.sent >= WORTH_SEALING_SLOTS && copy.node.is_behind(now) && nodes.most_keep_up();
-            (!copy.unavoidable && (copy.node.is_known_stuck() || is_behind()))
+            (!self.avoided.contains(&copy.node.id) && (copy.node.is_known_stuck() || is_behind()))
                 || (view_is_newer && !copy.node.takes_appends_as(copy.incarnation))
         })
     }
@@ -120,7 +108,7 @@ impl Tail {
         // Only the copy that this gateway will read from is told what is hot.
         let reader =
             self.copies.iter().enumerate().min_by_key(|(_, copy)| copy.node.rank()).map(|(at, _)| at);
-        let append = |(index, copy): (usize, &Copy)| {
+        let append = |(index, copy): (usize, &OpenCopy)| {
             let call = Append {
                 piece: copy.piece,
                 incarnation: copy.incarnation,
@@ -204,6 +192,7 @@ mod tests {
             has_taken_writes: false,
             opened_at: Instant::default(),
             copies: SmallVec::new(),
+            avoided: Vec::new(),
         };
         let mut tails = VecDeque::from([(1, 5, false), (2, 0, true), (3, 0, false)].map(tail));
         let spoilt: Vec<u64> = take_spoilt_spares(&mut tails).iter().map(|tail| tail.number.0).collect();

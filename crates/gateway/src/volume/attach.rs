@@ -84,11 +84,8 @@ fn checkpointed_slots(extent: ExtentNumber, summary: &[Location]) -> u32 {
 }
 
 async fn end_open_extents(volume: &Volume, attachment: &Attachment) -> Vec<Ended> {
-    let open = attachment.extents.iter().filter_map(|extent| match &extent.state {
-        ExtentState::Open { incarnations, .. } => Some(end_extent(volume, extent, incarnations)),
-        ExtentState::Sealed { .. } => None,
-    });
-    join_all(open).await
+    let open = attachment.extents.iter().filter(|extent| matches!(extent.state, ExtentState::Open { .. }));
+    join_all(open.map(|extent| end_extent(volume, extent))).await
 }
 
 /// Returns the replayed slots that may lack their full count of copies.

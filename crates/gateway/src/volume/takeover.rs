@@ -5,14 +5,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use weir_core::{ExtentNumber, Incarnation, PieceId};
+use weir_core::ExtentNumber;
 use weir_wire::control::Extent;
 use weir_wire::node::{Class, Fence, Mend, NodeError, Read};
 
 use super::Volume;
 use crate::cell::Node;
-use crate::log::WINDOW_SLOTS;
 use crate::log::end::{Answer, find_end};
+use crate::log::{OpenCopy, WINDOW_SLOTS};
 
 const RETRY: Duration = Duration::from_millis(100);
 const MEND_SLOTS: u32 = 256;
@@ -26,20 +26,8 @@ pub struct Ended {
     pub lacking: Vec<Rc<Node>>,
 }
 
-struct Copy {
-    piece: PieceId,
-    node: Rc<Node>,
-    incarnation: Incarnation,
-}
-
-pub async fn end_extent(volume: &Volume, extent: &Extent, incarnations: &[Incarnation]) -> Ended {
-    let copies: Vec<Copy> = (extent.layout.pieces().iter().zip(incarnations))
-        .map(|(piece, &incarnation)| Copy {
-            piece: piece.id,
-            node: volume.cell.nodes.get(piece.node),
-            incarnation,
-        })
-        .collect();
+pub async fn end_extent(volume: &Volume, extent: &Extent) -> Ended {
+    let copies: Vec<OpenCopy> = OpenCopy::all_of(extent, &volume.cell.nodes).collect();
     let mut answers = vec![Answer::Silent; copies.len()];
     let end = loop {
         let asked = copies.iter().zip(&answers).map(async |(copy, &answer)| match answer {
@@ -60,7 +48,7 @@ pub async fn end_extent(volume: &Volume, extent: &Extent, incarnations: &[Incarn
 
     // A copy that is written off lacks the tail no more than it lacks the rest, which is repair's business.
     let kept = copies.into_iter().zip(&answers).filter(|(_, answer)| **answer != Answer::WrittenOff);
-    let (copies, mut lengths): (Vec<Copy>, Vec<Option<u32>>) =
+    let (copies, mut lengths): (Vec<OpenCopy>, Vec<Option<u32>>) =
         kept.map(|(copy, answer)| (copy, answer.fenced().map(|fenced| fenced.slots))).unzip();
     let fenced = answers.iter().filter_map(Answer::fenced);
     let acknowledged = fenced.map(|copy| copy.acknowledged_slots).max().unwrap_or(0);
@@ -80,7 +68,7 @@ pub async fn end_extent(volume: &Volume, extent: &Extent, incarnations: &[Incarn
     Ended { number: extent.number, slots: end, thin_from, lacking }
 }
 
-async fn fence(volume: &Volume, copy: &Copy) -> Answer {
+async fn fence(volume: &Volume, copy: &OpenCopy) -> Answer {
     if copy.node.is_forgotten() {
         return Answer::WrittenOff;
     }
@@ -97,7 +85,7 @@ async fn fence(volume: &Volume, copy: &Copy) -> Answer {
 
 /// Brings short copies up to `end`. Returns the end of the valid log, which is not before `acknowledged`.
 /// A copy that is further behind than an unacknowledged tail can be is left to repair.
-async fn even_out(copies: &[Copy], lengths: &mut [Option<u32>], acknowledged: u32, end: u32) -> u32 {
+async fn even_out(copies: &[OpenCopy], lengths: &mut [Option<u32>], acknowledged: u32, end: u32) -> u32 {
     let within_reach = |length: &u32| (end.saturating_sub(WINDOW_SLOTS)..end).contains(length);
     let mut step = MEND_SLOTS;
     while let Some(at) = lengths.iter().flatten().copied().filter(within_reach).min() {
@@ -132,7 +120,7 @@ enum Unread {
     OutOfReach,
 }
 
-async fn read_any(copies: impl Iterator<Item = &Copy>, at: u32, count: u32) -> Result<Bytes, Unread> {
+async fn read_any(copies: impl Iterator<Item = &OpenCopy>, at: u32, count: u32) -> Result<Bytes, Unread> {
     let mut why = Unread::Damaged;
     for copy in copies {
         let read = Read { piece: copy.piece, at, count, class: Class::Client, granule: None };

@@ -1,0 +1,27 @@
+//! The copies of an open extent, as both its writer and whoever takes over from it address them.
+
+use std::rc::Rc;
+
+use weir_core::{Incarnation, PieceId};
+use weir_wire::control::{Extent, ExtentState};
+
+use crate::cell::{Node, Nodes};
+
+pub struct OpenCopy {
+    pub piece: PieceId,
+    pub node: Rc<Node>,
+    /// The node's, when the extent was opened. No other takes appends, or can vouch for the copy's length.
+    pub incarnation: Incarnation,
+}
+
+impl OpenCopy {
+    /// In layout order. A sealed extent has none.
+    pub fn all_of(extent: &Extent, nodes: &Nodes) -> impl Iterator<Item = Self> {
+        let incarnations = match &extent.state {
+            ExtentState::Open { incarnations, .. } => &incarnations[..],
+            ExtentState::Sealed { .. } => &[],
+        };
+        let pieces = extent.layout.pieces().iter().zip(incarnations);
+        pieces.map(|(piece, &incarnation)| Self { piece: piece.id, node: nodes.get(piece.node), incarnation })
+    }
+}
