@@ -36,3 +36,10 @@ and would pay that on every call, so it asks them all and takes the first answer
 The first three rows are `cargo bench -p weir --bench idle_memory`; the others are three alternating runs of
 `weir bench` on eight unthrottled nodes. The gain in CPU is within this machine's noise. mimalloc was kept because
 what it holds after a burst is steady, while glibc once stayed above the 20 MiB goal.
+
+## Jobs that outlive their command
+
+`weir restart` and `weir node replace` stopped at Ctrl-C or a closed terminal, and had to be given again. They cannot belong to
+the controller, as drains do: it cannot start processes, and it is among those restarted. Recording the steps for the next
+command to resume would still leave the job waiting for a person. So the command runs itself again in another process group,
+and only reads what that reports. It starts nothing that it was not asked to, so there is still no supervisor.

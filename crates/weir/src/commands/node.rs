@@ -9,7 +9,7 @@ use weir_wire::admin::{DrainNode, ForgetNode, MaintainNode, ResumeNode, Throttle
 use weir_wire::status::{NodeReport, NodeState, Status};
 
 use crate::client::Client;
-use crate::terminal::{Consent, Output, Progress};
+use crate::terminal::{Consent, Output, Progress, Standing, Unit};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -64,7 +64,8 @@ impl Command {
             Self::Drain { name, wait } => {
                 client.order(&DrainNode { name: name.clone() }).await?;
                 if wait {
-                    until_empty(client, &name).await?;
+                    let progress = Progress::default();
+                    until_empty(client, &name, |standing| progress.show(standing)).await?;
                 }
                 output.show(&json!({ "name": name, "drained": wait }), || match wait {
                     true => format!("{name} holds nothing now. Stop it, and then start it on an empty disk or run `weir node forget {name}`."),
@@ -97,9 +98,8 @@ impl Command {
 }
 
 /// Returns the node as it was last seen.
-pub async fn until_empty(client: &Client, name: &str) -> Result<NodeReport> {
-    let progress = Progress::new(format!("Draining {name}"));
-    let mut total_bytes = 0;
+pub async fn until_empty(client: &Client, name: &str, tell: impl Fn(Standing)) -> Result<NodeReport> {
+    let (mut total, mut left) = (0, 0);
     loop {
         let status = client.next_status().await?;
         let node = find(&status, name)?;
@@ -111,8 +111,15 @@ pub async fn until_empty(client: &Client, name: &str) -> Result<NodeReport> {
             node.state != NodeState::Lost,
             "{name} was lost while draining: its pieces are being rebuilt"
         );
-        total_bytes = node.used_bytes.max(total_bytes);
-        progress.set(total_bytes - node.used_bytes, total_bytes);
+        if node.used_bytes != left {
+            (total, left) = (node.used_bytes.max(total), node.used_bytes);
+            tell(Standing {
+                doing: format!("Draining {name}"),
+                done: total - left,
+                total,
+                unit: Unit::Bytes,
+            });
+        }
     }
 }
 

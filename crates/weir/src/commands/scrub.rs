@@ -10,7 +10,7 @@ use weir_wire::status::ScrubReport;
 
 use crate::client::Client;
 use crate::terminal::phrase::count;
-use crate::terminal::{Output, Progress};
+use crate::terminal::{Output, Progress, Standing, Unit};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -28,12 +28,13 @@ impl Args {
                 .show(&json!({ "pass": pass }), || "Scrubbing. `weir status` shows how far.".into());
         }
         let cells = client.cells().await?;
-        let (progress, reports) = (Progress::new("Scrubbing".into()), vec![Cell::default(); cells.len()]);
+        let (progress, reports) = (Progress::default(), vec![Cell::default(); cells.len()]);
         let sum = || reports.iter().map(Cell::get).reduce(ScrubReport::plus).unwrap_or_default();
         let passes = cells.into_iter().zip(&reports).map(|(cell, last)| {
             whole_pass(cell, |report| {
                 last.set(report);
-                progress.set(sum().checked_bytes, sum().total_bytes);
+                let (done, total) = (sum().checked_bytes, sum().total_bytes);
+                progress.show(Standing { doing: "Scrubbing".into(), done, total, unit: Unit::Bytes });
             })
         });
         // A cell that is down does not keep the others from being scrubbed.

@@ -10,6 +10,7 @@ use weir_core::size::{MIB, Size};
 use weir_host::Host;
 use weir_wire::admin::DrainNode;
 
+use super::job::{self, Job, Summary};
 use super::manifest::Manifest;
 use super::member::{Member, Role};
 use super::roster::Roster;
@@ -117,9 +118,8 @@ impl Add {
 }
 
 impl Replace {
-    /// Every step can be repeated, so the command can be run again wherever it was interrupted.
     async fn run(self, client: &Client, root: &Path, output: Output) -> Result<()> {
-        let (host, name) = (client.host(), &self.name);
+        let name = &self.name;
         let manifest = Manifest::load(root)?;
         let found = manifest
             .spec
@@ -135,25 +135,35 @@ impl Replace {
             ..old.clone()
         };
         check_disks(&new)?;
-        self.consent.obtain(&format!("move everything off {name}, and then erase its directories"))?;
-        let cell = client.cell_of_node(name).await?;
-        cell.order(&DrainNode { name: name.clone() }).await?;
-        until_empty(cell, name).await?;
-
-        let mut roster = Roster::lock(root)?;
-        // The lock may have taken a while, and somebody may have taken the node back into service.
-        let drained = until_empty(cell, name).await?;
-        let _not_to_be_cut_short = signals::stop_request()?;
-        down::stop(host, &roster, &[member]).await?;
-        erase(&manifest.directory(member).expect("a node has a directory"))?;
-        let capacity = Size(new.capacity.0);
-        let manifest = Manifest::load(root)?.with_nodes(|nodes| nodes[member.index] = new)?;
-        up::start(host, &manifest, &mut roster, &[member]).await?.until_back(cell, &drained).await?;
-
-        output.show(&json!({ "name": name, "capacity_bytes": capacity.0 }), || {
-            format!("{name} is back in service, with {capacity} of empty disk.")
-        })
+        if !job::is_worker() {
+            self.consent.obtain(&format!("move everything off {name}, and then erase its directories"))?;
+        }
+        let job = Job { root, name: format!("replace-{name}") };
+        let work = replace(client, &manifest, member, new.clone());
+        job.run(client.host(), &new, work, &format!("weir node resume {name}"), output).await
     }
+}
+
+/// Every step can be repeated, so the job can be given again wherever it was cut short.
+async fn replace(client: &Client, manifest: &Manifest, member: Member, new: NodeGroup) -> Result<Summary> {
+    let (host, root, name) = (client.host(), manifest.root(), &member.to_string());
+    let cell = client.cell_of_node(name).await?;
+    cell.order(&DrainNode { name: name.clone() }).await?;
+    until_empty(cell, name, job::report).await?;
+
+    let mut roster = Roster::lock(root)?;
+    // The lock may have taken a while, and somebody may have taken the node back into service.
+    let drained = until_empty(cell, name, job::report).await?;
+    let _not_to_be_cut_short = signals::stop_request()?;
+    down::stop(host, &roster, &[member]).await?;
+    erase(&manifest.directory(member).expect("a node has a directory"))?;
+    let capacity = Size(new.capacity.0);
+    let manifest = Manifest::load(root)?.with_nodes(|nodes| nodes[member.index] = new)?;
+    up::start(host, &manifest, &mut roster, &[member]).await?.until_back(cell, &drained).await?;
+    Ok(Summary {
+        json: json!({ "name": name, "capacity_bytes": capacity.0 }),
+        text: format!("{name} is back in service, with {capacity} of empty disk."),
+    })
 }
 
 /// Before anything is changed, so that the cluster is not left with a node that cannot start.

@@ -8,6 +8,7 @@ use rustix::process::Signal;
 use serde_json::json;
 use weir_host::Host;
 
+use super::job;
 use super::manifest::Manifest;
 use super::member::{Member, Role};
 use super::process::Life;
@@ -24,6 +25,7 @@ const POLL: Duration = Duration::from_millis(5);
 pub async fn down(host: &Host, root: &Path, output: Output) -> Result<()> {
     let manifest = Manifest::load(root)?;
     let roster = Roster::lock(root)?;
+    job::end_all(root)?;
     let running = manifest.spec.members().filter(|&member| roster.life(member) != Life::Gone);
     let running: Vec<_> = running.collect();
     stop(host, &roster, &running).await?;

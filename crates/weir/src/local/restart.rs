@@ -14,6 +14,7 @@ use weir_host::Host;
 use weir_wire::admin::{GetStatus, MaintainNode, ResumeNode};
 use weir_wire::status::NodeState;
 
+use super::job::{self, Job, Summary};
 use super::manifest::Manifest;
 use super::member::{Member, Role};
 use super::process::Life;
@@ -23,9 +24,9 @@ use crate::client::{Client, Target};
 use crate::signals;
 use crate::store::Location;
 use crate::terminal::phrase::some_of;
-use crate::terminal::{Output, Progress};
+use crate::terminal::{Output, Standing, Unit};
 
-/// If this command is killed while a node is down, the node is rebuilt after this long.
+/// If the job is killed while a node is down, the node is rebuilt after this long.
 const MAINTENANCE: Duration = Duration::from_secs(300);
 const POLL: Duration = Duration::from_millis(50);
 
@@ -37,6 +38,9 @@ pub struct Restart {
     /// How long to wait for the cluster to be whole, before each step
     #[arg(long, default_value = "10m", value_name = "DURATION", value_parser = humantime::parse_duration)]
     give_up_after: Duration,
+    /// Call off the restart that is under way, once the process whose turn it is has come back
+    #[arg(long, conflicts_with = "names")]
+    cancel: bool,
 }
 
 struct Round<'a> {
@@ -49,6 +53,18 @@ struct Round<'a> {
 
 impl Restart {
     pub async fn run(self, host: &Host, root: &Path, output: Output) -> Result<()> {
+        Manifest::load(root)?;
+        let job = Job { root, name: "restart".into() };
+        if self.cancel {
+            let last_words = job.cancel(host).await?;
+            return output.show(&json!({ "outcome": last_words }), || last_words.clone());
+        }
+        job.run(host, &self.names, self.work(host, root), "weir restart --cancel", output).await
+    }
+
+    async fn work(&self, host: &Host, root: &Path) -> Result<Summary> {
+        // It takes effect between steps, so it leaves no process down.
+        let mut cancelled = pin!(signals::stop_request()?);
         let (manifest, client) =
             (Manifest::load(root)?, Client::reaching(host, Target::Directory(root.into()))?);
         let roster = Roster::lock(root)?;
@@ -58,14 +74,12 @@ impl Restart {
         let order = round.order(&self.names).await?;
         let names: Vec<String> = order.iter().map(Member::to_string).collect();
 
-        // Ctrl-C takes effect between steps, so it leaves no process down.
-        let mut interrupted = pin!(signals::stop_request()?);
-        let progress = Progress::of_steps("Restarting".into());
         for (done, &member) in order.iter().enumerate() {
-            progress.set(done as u64, order.len() as u64);
+            let (doing, total) = (format!("Restarting {member}"), order.len() as u64);
+            job::report(Standing { doing, done: done as u64, total, unit: Unit::Steps });
             let step = async {
-                match select(&mut interrupted, pin!(round.until_whole())).await {
-                    Either::Left(_) => bail!("interrupted"),
+                match select(&mut cancelled, pin!(round.until_whole())).await {
+                    Either::Left(_) => bail!("the restart was called off"),
                     Either::Right((whole, _)) => whole?,
                 }
                 round.restart(member).await
@@ -73,11 +87,10 @@ impl Restart {
             step.await
                 .map_err(|why| anyhow!("{why:#}. To go on: weir restart {}", names[done..].join(" ")))?;
         }
-        if let Either::Right((whole, _)) = select(interrupted, pin!(round.until_whole())).await {
+        if let Either::Right((whole, _)) = select(cancelled, pin!(round.until_whole())).await {
             whole?;
         }
-        drop(progress);
-        output.show(&json!({ "restarted": names }), || format!("Restarted {}.", some_of(&names)))
+        Ok(Summary { json: json!({ "restarted": names }), text: format!("Restarted {}.", some_of(&names)) })
     }
 }
 

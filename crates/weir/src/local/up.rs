@@ -18,7 +18,7 @@ use super::member::{Member, Role};
 use super::process::{Life, Process};
 use super::roster::Roster;
 use super::spec::Spec;
-use super::{command, down};
+use super::{command, down, job};
 use crate::client::{Client, Target};
 use crate::terminal::phrase::{count, some_of};
 use crate::terminal::{self, Output};
@@ -95,6 +95,7 @@ impl Up {
             matches!(select(pin!(launch.until_all_have_ended()), interrupted).await, Either::Right(_));
         let (roster, manifest) = (Roster::lock(root)?, Manifest::load(root)?);
         if is_interrupted {
+            job::end_all(root)?;
             down::stop(host, &roster, &self.wanted(&manifest)?).await?;
         }
         roster.save(&manifest)

@@ -9,7 +9,7 @@ use std::io::{self, IsTerminal, Write};
 
 use anstyle::{AnsiColor, Style};
 use anyhow::{Context, Result, bail, ensure};
-pub use progress::Progress;
+pub use progress::{Progress, Standing, Unit};
 use serde::Serialize;
 pub use table::Table;
 

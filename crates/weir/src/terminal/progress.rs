@@ -1,26 +1,43 @@
 //! A bar for a long job. It is drawn only on a terminal, and goes away when dropped.
 
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use serde::{Deserialize, Serialize};
+
+/// How far a job is.
+#[derive(Serialize, Deserialize)]
+pub struct Standing {
+    pub doing: String,
+    pub done: u64,
+    pub total: u64,
+    pub unit: Unit,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Unit {
+    Bytes,
+    Steps,
+}
 
 pub struct Progress(ProgressBar);
 
+impl Default for Progress {
+    fn default() -> Self {
+        Self(ProgressBar::new(0).with_finish(ProgressFinish::AndClear))
+    }
+}
+
 impl Progress {
-    pub fn new(job: String) -> Self {
-        Self::styled(job, "{msg} {bar:40.blue} {bytes} of {total_bytes}, {elapsed}")
-    }
-
-    /// For a job that is counted in steps, and not in bytes.
-    pub fn of_steps(job: String) -> Self {
-        Self::styled(job, "{msg} {bar:40.blue} {pos} of {len}, {elapsed}")
-    }
-
-    fn styled(job: String, template: &str) -> Self {
-        let style = ProgressStyle::with_template(template).expect("the template is valid");
-        Self(ProgressBar::new(0).with_style(style).with_message(job).with_finish(ProgressFinish::AndClear))
-    }
-
-    pub fn set(&self, done: u64, total: u64) {
-        self.0.set_length(total);
-        self.0.set_position(done);
+    pub fn show(&self, standing: Standing) {
+        let template = match standing.unit {
+            Unit::Bytes => "{msg} {bar:40.blue} {bytes} of {total_bytes}, {elapsed}",
+            Unit::Steps => "{msg} {bar:40.blue} {pos} of {len}, {elapsed}",
+        };
+        self.0.set_style(ProgressStyle::with_template(template).expect("the template is valid"));
+        self.0.update(|bar| {
+            bar.set_len(standing.total);
+            bar.set_pos(standing.done);
+        });
+        self.0.set_message(standing.doing);
     }
 }

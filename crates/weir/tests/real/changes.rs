@@ -1,17 +1,32 @@
 //! A fleet that changes under load: nodes come, get new disks and go away for a while, and everything restarts.
 
 use std::fs;
-use std::process::Stdio;
-use std::time::Duration;
+use std::os::unix::process::CommandExt;
+use std::process::{Child, Stdio};
+use std::time::{Duration, Instant};
 
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal, kill_process, kill_process_group};
 use serde_json::Value;
 use weir_core::size::MIB;
 
-use crate::support::{Cluster, Load, eventually, items, node, refuse, spec};
+use crate::support::{Cluster, Load, PATIENCE, eventually, items, node, refuse, spec};
 
 fn free_bytes(status: &Value) -> u64 {
     status["free_bytes"]["3"].as_u64().unwrap()
+}
+
+/// Waits until there is one, other than `earlier`.
+fn restart_worker(cluster: &Cluster, earlier: Option<Pid>) -> Pid {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        assert!(Instant::now() < deadline, "no job has begun");
+        let record = fs::read(cluster.path("cluster/run/jobs/restart")).unwrap_or_default();
+        let record: Value = serde_json::from_slice(&record).unwrap_or_default();
+        match record["worker"]["pid"].as_i64().and_then(|pid| Pid::from_raw(pid as i32)) {
+            Some(pid) if Some(pid) != earlier => return pid,
+            _ => std::thread::sleep(Duration::from_millis(1)),
+        }
+    }
 }
 
 /// Runs `work`, and looks at status all the while.
@@ -61,16 +76,20 @@ fn a_disk_is_replaced_by_a_larger_one_with_nothing_degraded_though_the_command_i
 
     never_degraded(&cluster, || {
         let replace = "node replace n1 --capacity 256MiB --yes";
-        // While the cluster's lock is held, the command cannot get past the drain.
+        // While the cluster's lock is held, the job cannot get past the drain.
         let lock = fs::File::create(cluster.path("cluster/run/lock")).unwrap();
         lock.lock().unwrap();
-        let mut first_try = cluster.command(replace).spawn().unwrap();
+        let mut command = cluster.command(replace).spawn().unwrap();
         cluster.await_status("the drain has begun", |status| node(status, "n1")["draining"] == true);
-        first_try.kill().unwrap();
-        first_try.wait().unwrap();
-        lock.unlock().unwrap();
+        command.kill().unwrap();
+        command.wait().unwrap();
+        assert!(
+            refuse(&mut cluster.command("node replace n1 --yes"))
+                .contains("a different replace-n1 is under way")
+        );
         cluster.await_status("the drain goes on", |status| node(status, "n1")["used_bytes"] == 0);
-        cluster.run(replace);
+        lock.unlock().unwrap();
+        cluster.await_status("the swap follows", |status| node(status, "n1")["capacity_bytes"] == 256 * MIB);
         cluster.await_status("n1 takes data again", |status| node(status, "n1")["used_bytes"] != 0);
     });
     load.finish();
@@ -145,7 +164,7 @@ fn every_process_restarts_in_turn_with_no_error_at_the_clients() {
 }
 
 #[test]
-fn a_restart_waits_for_redundancy_and_when_interrupted_leaves_nothing_down() {
+fn a_restart_waits_for_redundancy_and_when_called_off_leaves_nothing_down() {
     let cluster = Cluster::start(&spec("rebuild_after = \"1h\"", &[64; 8]));
     cluster.store("resting", 16, "--copies 2");
     let untouched = cluster.pid("c0");
@@ -156,23 +175,62 @@ fn a_restart_waits_for_redundancy_and_when_interrupted_leaves_nothing_down() {
 
     cluster.revive();
     cluster.await_redundancy(&[]);
-    let first = cluster.pid("n0");
+    let (first, earlier) = (cluster.pid("n0"), restart_worker(&cluster, None));
     let restart =
         cluster.command("restart n0 n1 n2 n3 n4 n5 n6 n7 g0").stderr(Stdio::piped()).spawn().unwrap();
-    // The command cannot run ahead while we look.
-    let command = Pid::from_child(&restart);
+    // The job cannot run ahead while we look.
+    let worker = restart_worker(&cluster, Some(earlier));
     eventually("n0's turn has come", || {
-        kill_process(command, Signal::CONT).unwrap();
+        kill_process(worker, Signal::CONT).unwrap();
         std::thread::sleep(Duration::from_millis(5));
-        kill_process(command, Signal::STOP).unwrap();
+        kill_process(worker, Signal::STOP).unwrap();
         cluster.pid("n0") != first || !cluster.is_alive("n0")
     });
-    [Signal::INT, Signal::CONT].into_iter().for_each(|signal| kill_process(command, signal).unwrap());
+    [Signal::TERM, Signal::CONT].into_iter().for_each(|signal| kill_process(worker, signal).unwrap());
     let complaint = String::from_utf8(restart.wait_with_output().unwrap().stderr).unwrap();
     assert!(
-        complaint.contains("interrupted. To go on: weir restart n") && complaint.ends_with("g0\n"),
+        complaint.contains("called off. To go on: weir restart n") && complaint.ends_with("g0\n"),
         "{complaint}"
     );
     assert!(cluster.pid("n0") != first);
     cluster.await_redundancy(&[]);
+}
+
+/// n0 is down, so the restart of n1 and g0 has to wait. Returns once it has said so.
+fn with_a_restart_that_waits() -> (Cluster, Child) {
+    let cluster = Cluster::start(&spec("rebuild_after = \"1h\"", &[64; 4]));
+    cluster.store("resting", 16, "");
+    cluster.kill(&["n0"]);
+    cluster.await_status("n0 is missed", |status| status["degraded_bytes"] != 0);
+    let command = cluster.command("restart n1 g0").stderr(Stdio::piped()).process_group(0).spawn().unwrap();
+    eventually("the job reports", || {
+        fs::read_to_string(cluster.path("cluster/logs/restart.log"))
+            .is_ok_and(|log| log.contains("Restarting n1"))
+    });
+    (cluster, command)
+}
+
+#[test]
+fn a_restart_goes_on_when_its_command_is_interrupted() {
+    let (cluster, command) = with_a_restart_that_waits();
+    let gateway = cluster.pid("g0");
+    kill_process_group(Pid::from_child(&command), Signal::INT).unwrap();
+    let complaint = String::from_utf8(command.wait_with_output().unwrap().stderr).unwrap();
+    assert!(complaint.contains("the job goes on"), "{complaint}");
+    assert!(refuse(&mut cluster.command("restart n2")).contains("a different restart is under way"));
+
+    cluster.revive();
+    eventually("the last has had its turn", || cluster.pid("g0") != gateway);
+    cluster.await_redundancy(&[]);
+}
+
+#[test]
+fn a_restart_ends_when_it_is_called_off_or_the_cluster_is_stopped() {
+    for (line, words) in [("restart --cancel", "To go on: weir restart n1 g0"), ("down", "cut short")] {
+        let (cluster, command) = with_a_restart_that_waits();
+        cluster.run(line);
+        let complaint = String::from_utf8(command.wait_with_output().unwrap().stderr).unwrap();
+        assert!(complaint.contains(words), "{complaint}");
+        assert!(refuse(&mut cluster.command("restart --cancel")).contains("no restart is under way"));
+    }
 }

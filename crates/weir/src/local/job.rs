@@ -1,0 +1,184 @@
+//! A long job on a local cluster, which goes on whatever becomes of the command that asked for it.
+//!
+//! The command runs itself again as a **worker**, away from the terminal, and only follows what that reports. The same
+//! command given meanwhile follows it too. A worker lasts until its job is over or called off, or the cluster is stopped.
+//!
+//! ```text
+//! run/jobs/NAME   the worker, and what it was asked
+//! logs/NAME.log   what it reports, a line at a time
+//! ```
+
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::pin::pin;
+use std::process::{Command, Stdio};
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use futures::future::{Either, select};
+use rustix::process::Signal;
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+use weir_host::Host;
+
+use super::process::{Life, Process};
+use crate::terminal::{self, Output, Progress, Standing};
+use crate::{files, signals};
+
+/// In a worker's environment.
+const WORKER: &str = "WEIR_WORKER";
+const RECORDS: &str = "run/jobs";
+const POLL: Duration = Duration::from_millis(50);
+
+pub struct Job<'a> {
+    pub root: &'a Path,
+    /// Only one job of a name runs at a time.
+    pub name: String,
+}
+
+/// What a job's command prints in the end.
+#[derive(Serialize, Deserialize)]
+pub struct Summary {
+    pub json: Value,
+    pub text: String,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Report {
+    Standing(Standing),
+    Done(Summary),
+    Failed(String),
+}
+
+#[derive(Serialize, Deserialize)]
+struct Record {
+    worker: Process,
+    order: Value,
+}
+
+pub fn is_worker() -> bool {
+    std::env::var_os(WORKER).is_some()
+}
+
+/// For a worker, to say how far it is.
+pub fn report(standing: Standing) {
+    // A log that cannot be written is no reason to leave a job half done.
+    drop(Report::Standing(standing).write());
+}
+
+/// Ends every worker. The caller holds the roster, so none is between stopping a process and starting it again.
+pub fn end_all(root: &Path) -> Result<()> {
+    for entry in fs::read_dir(root.join(RECORDS)).into_iter().flatten().flatten() {
+        running(&entry.path()).map_or(Ok(()), |record| record.worker.signal(Signal::KILL))?;
+    }
+    Ok(())
+}
+
+impl Job<'_> {
+    /// Only a worker polls `work`. `order` is all that decides what the work does, and `to_cancel` is the command for that.
+    pub async fn run(
+        &self,
+        host: &Host,
+        order: &impl Serialize,
+        work: impl Future<Output = Result<Summary>>,
+        to_cancel: &str,
+        output: Output,
+    ) -> Result<()> {
+        if is_worker() {
+            return work.await.map_or_else(|why| Report::Failed(format!("{why:#}")), Report::Done).write();
+        }
+        let interrupted = pin!(signals::stop_request()?);
+        let (worker, log) = self.start_or_join(serde_json::to_value(order)?, to_cancel)?;
+        match select(pin!(self.follow(host, &worker, log)), interrupted).await {
+            Either::Left((summary, _)) => summary.and_then(|done| output.show(&done.json, || done.text)),
+            Either::Right(_) => {
+                bail!(
+                    "interrupted, but the job goes on: the same command follows it, and `{to_cancel}` calls it off"
+                )
+            }
+        }
+    }
+
+    /// Asks the worker to stop, and returns the job's last words once it has.
+    pub async fn cancel(&self, host: &Host) -> Result<String> {
+        let record = running(&self.record()).with_context(|| format!("no {} is under way", self.name))?;
+        let log = File::open(self.log())?;
+        record.worker.signal(Signal::TERM)?;
+        Ok(self.follow(host, &record.worker, log).await.map_or_else(|why| why.to_string(), |done| done.text))
+    }
+
+    fn start_or_join(&self, order: Value, to_cancel: &str) -> Result<(Process, File)> {
+        let records = self.root.join(RECORDS);
+        files::create_directory(&records)?;
+        let _lock = File::open(&records).and_then(|directory| directory.lock().map(|()| directory))?;
+        let record = match running(&self.record()) {
+            Some(record) => record,
+            None => {
+                let worker = self.spawn().context("cannot start the job")?;
+                let record = Record { worker, order: order.clone() };
+                files::replace(&self.record(), &serde_json::to_vec(&record)?)?;
+                record
+            }
+        };
+        ensure!(
+            record.order == order,
+            "a different {} is under way: wait for it, or run `{to_cancel}`",
+            self.name
+        );
+        Ok((record.worker, File::open(self.log())?))
+    }
+
+    fn spawn(&self) -> Result<Process> {
+        // A new file, since somebody may still be reading the last job's.
+        files::replace(&self.log(), b"")?;
+        let log = File::options().append(true).open(self.log())?;
+        let mut command = Command::new(std::env::current_exe()?);
+        command.args(std::env::args_os().skip(1)).env(WORKER, "1");
+        command.process_group(0).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        Process::identify(command.spawn()?.id())
+    }
+
+    /// Until the worker has ended, so that the next command starts a job of its own.
+    async fn follow(&self, host: &Host, worker: &Process, log: File) -> Result<Summary> {
+        let (mut log, mut line, progress) = (BufReader::new(log), String::new(), Progress::default());
+        let mut outcome = Err(anyhow!("the job was cut short: see {}", self.log().display()));
+        loop {
+            // Before reading, so that its last words are not missed.
+            let has_ended = worker.life() == Life::Gone;
+            while log.read_line(&mut line)? > 0 && line.ends_with('\n') {
+                match serde_json::from_str(&std::mem::take(&mut line)) {
+                    Ok(Report::Standing(standing)) => progress.show(standing),
+                    Ok(Report::Done(summary)) => outcome = Ok(summary),
+                    Ok(Report::Failed(why)) => outcome = Err(anyhow!(why)),
+                    Err(_) => {}
+                }
+            }
+            if has_ended {
+                return outcome;
+            }
+            host.sleep(POLL).await;
+        }
+    }
+
+    fn record(&self) -> PathBuf {
+        self.root.join(RECORDS).join(&self.name)
+    }
+
+    fn log(&self) -> PathBuf {
+        self.root.join(format!("logs/{}.log", self.name))
+    }
+}
+
+impl Report {
+    fn write(&self) -> Result<()> {
+        terminal::print(&format!("{}\n", serde_json::to_string(self)?))
+    }
+}
+
+fn running(record: &Path) -> Option<Record> {
+    let record: Record = serde_json::from_slice(&fs::read(record).ok()?).ok()?;
+    (record.worker.life() == Life::Alive).then_some(record)
+}
