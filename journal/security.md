@@ -48,3 +48,15 @@ decrypts every byte once and encrypts it again for the client or for each copy.
 
 Not measured: what the new accounting costs in plaintext. It adds a third counter to each request, and an alarm to each large
 write or unread reply, and this machine was too noisy to show that.
+
+## Revoking
+
+At first the only answer to a leaked key was a new authority, with three rounds of restarts.
+
+- **A signed list in a file, beside the credentials.** etcd, QEMU and libnbd all read that form, and it needs no running cluster.
+  Keeping the list at the controller would save copying it to each machine. But the controller is what a stolen operator's key
+  commands, each cell has its own, and etcd would need the file anyway. Short lifetimes would need the authority on line.
+- **The authority keeps a copy of what it issues,** so a key is revoked by its holder's name. Whoever has lost a key has
+  often lost the certificate with it.
+- **Open connections are closed.** An NBD connection lasts as long as its VM, so checking only handshakes would leave a thief in.
+  They are matched by serial number, since verifying thousands of signatures again would stall the role's one thread.

@@ -17,9 +17,13 @@ pub trait Tls {
 
     fn answer(&self, stream: Rc<dyn Stream>) -> LocalBoxFuture<'_, io::Result<Rc<dyn Stream>>>;
 
+    /// Takes this list in place of [`Credentials::revocations`], and closes the streams whose peers are in it.
+    /// Returns how many those were.
+    fn revoke(&self, list: &str) -> io::Result<usize>;
+
     fn identity(&self) -> &Identity;
 
-    /// For libraries and threads that make connections of their own.
+    /// For libraries and threads that make connections of their own. They are as they were at the start.
     fn credentials(&self) -> &Credentials;
 }
 
@@ -28,6 +32,8 @@ pub trait Tls {
 pub struct Credentials {
     /// The certificates of the authorities that are trusted.
     pub authorities: String,
+    /// Their lists of the certificates that they have taken back.
+    pub revocations: Option<String>,
     pub certificate: String,
     pub key: String,
 }

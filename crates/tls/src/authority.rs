@@ -4,19 +4,21 @@ use std::time::Duration;
 
 use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
 use rcgen::{
-    BasicConstraints, CertificateParams, DistinguishedName, DnType, IsCa, Issuer, KeyPair, KeyUsagePurpose,
-    SanType,
+    BasicConstraints, CertificateParams, CertificateRevocationListParams, DistinguishedName, DnType, IsCa,
+    Issuer, KeyIdMethod, KeyPair, KeyUsagePurpose, RevokedCertParams, SanType, SerialNumber,
 };
 use rustls::pki_types::ServerName;
 use time::OffsetDateTime;
 use weir_core::{Identity, Role};
 use weir_host::tls::{Credentials, DOMAIN};
 
-use crate::certificate;
+use crate::certificate::{self, Issued};
 use crate::endpoint::{CredentialsError, Endpoint};
 
 /// A certificate is good at once, even on a machine whose clock is behind.
 const BACKDATED: Duration = Duration::from_secs(24 * 3600);
+/// A list stands until it is replaced: were it to lapse, QEMU would refuse every gateway.
+const LIST_LIFETIME: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
 
 #[derive(Debug, thiserror::Error)]
 pub enum AuthorityError {
@@ -69,16 +71,42 @@ impl Authority {
         params.extended_key_usages =
             if certificate::is_server(role) { vec![ServerAuth, ClientAuth] } else { vec![ClientAuth] };
 
-        let (own_key, key) = (KeyPair::from_pem(&self.key)?, KeyPair::generate()?);
-        let signed = dated(params, lifetime)?.signed_by(&key, &Issuer::new(own_params(&own_key), own_key))?;
+        let key = KeyPair::generate()?;
+        let signed = dated(params, lifetime)?.signed_by(&key, &self.issuer()?)?;
         let credentials = Credentials {
             authorities: self.certificate.clone(),
+            revocations: None,
             certificate: signed.pem(),
             key: key.serialize_pem(),
         };
         // This finds an authority that has expired, or whose key is another's.
         Endpoint::check(&credentials)?;
         Ok(credentials)
+    }
+
+    /// `revoked` must be all that have ever been.
+    pub fn revocation_list(&self, revoked: &[Issued]) -> Result<String, AuthorityError> {
+        let since = OffsetDateTime::now_utc() - BACKDATED;
+        let entry = |issued: &Issued| RevokedCertParams {
+            serial_number: SerialNumber::from_slice(&issued.serial),
+            revocation_time: since,
+            reason_code: None,
+            invalidity_date: None,
+        };
+        let list = CertificateRevocationListParams {
+            this_update: since,
+            next_update: since + LIST_LIFETIME,
+            crl_number: (revoked.len() as u64 + 1).into(),
+            issuing_distribution_point: None,
+            revoked_certs: revoked.iter().map(entry).collect(),
+            key_identifier_method: KeyIdMethod::Sha256,
+        };
+        Ok(list.signed_by(&self.issuer()?)?.pem()?)
+    }
+
+    fn issuer(&self) -> Result<Issuer<'static, KeyPair>, AuthorityError> {
+        let key = KeyPair::from_pem(&self.key)?;
+        Ok(Issuer::new(own_params(&key), key))
     }
 }
 

@@ -8,12 +8,37 @@
 //! | Host names and addresses | As the operator asks | QEMU, libnbd and etcd's peers |
 
 use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
 use weir_core::{Identity, Role};
 use weir_host::tls::host_name;
+
+use crate::endpoint::CredentialsError;
 
 /// For etcd's `--client-cert-allowed-hostname`.
 pub const STORE_CLIENT: &str = "metadata.weir";
 const SCHEME: &str = "weir://";
+
+/// A certificate, as its authority remembers it.
+pub struct Issued {
+    pub pem: String,
+    pub holder: Identity,
+    pub serial: Vec<u8>,
+}
+
+impl Issued {
+    pub fn parse(pem: &str) -> Result<Self, CredentialsError> {
+        let certificate = decode(pem)?;
+        let serial =
+            webpki::EndEntityCert::try_from(&certificate).ok().map(|parsed| parsed.serial().to_vec());
+        let (holder, serial) = identity(&certificate).zip(serial).ok_or(CredentialsError::Nameless)?;
+        Ok(Self { pem: pem.into(), holder, serial })
+    }
+}
+
+pub fn decode(pem: &str) -> Result<CertificateDer<'static>, CredentialsError> {
+    CertificateDer::from_pem_slice(pem.as_bytes())
+        .map_err(|error| CredentialsError::Pem("certificate", error))
+}
 
 pub fn uri(identity: &Identity) -> String {
     format!("{SCHEME}{}/{}", identity.role(), identity.name())

@@ -1,17 +1,17 @@
 //! One process's credentials, made ready for handshakes in both directions.
 
+use std::cell::{Cell, RefCell};
 use std::io;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::LocalBoxFuture;
-use rustls::client::Resumption;
+use rustls::client::{Resumption, WebPkiServerVerifier};
 use rustls::crypto::CryptoProvider;
 use rustls::crypto::aws_lc_rs::{self, cipher_suite};
 use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
-use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{NoServerSessionStorage, VerifierBuilderError, WebPkiClientVerifier};
 use rustls::{ClientConfig, ClientConnection, RootCertStore, ServerConfig, ServerConnection};
 use tokio::sync::Mutex;
@@ -21,7 +21,8 @@ use weir_host::net::Stream;
 use weir_host::tls::{Credentials, Tls, host_name};
 
 use crate::certificate;
-use crate::stream::TlsStream;
+use crate::revocation::Revocations;
+use crate::stream::{self, TlsStream};
 
 /// Anybody can make a server sign, on the thread that serves everybody else. This caps the share of its time.
 const BETWEEN_HANDSHAKES: Duration = Duration::from_micros(500);
@@ -34,6 +35,10 @@ pub enum CredentialsError {
     NoAuthority(#[from] VerifierBuilderError),
     #[error("the certificate names no role: it was not issued by Weir")]
     Nameless,
+    #[error("the revocation list is empty or damaged")]
+    RevocationList,
+    #[error("the certificate has been revoked")]
+    Revoked,
     #[error(transparent)]
     Invalid(#[from] rustls::Error),
 }
@@ -41,21 +46,28 @@ pub enum CredentialsError {
 pub struct Endpoint {
     host: Host,
     credentials: Credentials,
-    identity: Identity,
-    client: Arc<ClientConfig>,
-    server: Arc<ServerConfig>,
+    own: Parsed,
+    terms: RefCell<Terms>,
+    /// Every stream whose handshake is over, so that those of a revoked peer can be closed.
+    streams: RefCell<Vec<Weak<TlsStream>>>,
     turn: Mutex<()>,
-    refusals: std::cell::Cell<u64>,
+    refusals: Cell<u64>,
 }
 
 /// Credentials that are valid now, by their own authority.
 struct Parsed {
     provider: Arc<CryptoProvider>,
     roots: Arc<RootCertStore>,
-    verifier: Arc<dyn ClientCertVerifier>,
     certificate: CertificateDer<'static>,
     key: PrivateKeyDer<'static>,
     identity: Identity,
+}
+
+/// Whom a handshake accepts. They change with each revocation list.
+struct Terms {
+    revocations: Revocations,
+    client: Arc<ClientConfig>,
+    server: Arc<ServerConfig>,
 }
 
 impl Parsed {
@@ -65,15 +77,39 @@ impl Parsed {
         for authority in CertificateDer::pem_slice_iter(credentials.authorities.as_bytes()) {
             roots.add(authority.map_err(malformed("authority's certificate"))?)?;
         }
-        let certificate = CertificateDer::from_pem_slice(credentials.certificate.as_bytes())
-            .map_err(malformed("certificate"))?;
+        let certificate = certificate::decode(&credentials.certificate)?;
         let key = PrivateKeyDer::from_pem_slice(credentials.key.as_bytes()).map_err(malformed("key"))?;
         let (provider, roots) = (Arc::new(provider()), Arc::new(roots));
         let verifier =
             WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?;
         verifier.verify_client_cert(&certificate, &[], UnixTime::now())?;
         let identity = certificate::identity(&certificate).ok_or(CredentialsError::Nameless)?;
-        Ok(Self { provider, roots, verifier, certificate, key, identity })
+        Ok(Self { provider, roots, certificate, key, identity })
+    }
+
+    /// No session is ever resumed, so every connection checks a certificate and nothing is kept for strangers.
+    /// An authority that has given no list has revoked nothing.
+    fn terms(&self, revocations: Revocations) -> Result<Terms, CredentialsError> {
+        let Self { provider, roots, certificate, key, .. } = self;
+        let of_servers = WebPkiServerVerifier::builder_with_provider(roots.clone(), provider.clone())
+            .with_crls(revocations.encoded.clone())
+            .allow_unknown_revocation_status();
+        let of_clients = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone())
+            .with_crls(revocations.encoded.clone())
+            .allow_unknown_revocation_status();
+        let mut client = ClientConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_webpki_verifier(of_servers.build()?)
+            .with_client_auth_cert(vec![certificate.clone()], key.clone_key())?;
+        client.resumption = Resumption::disabled();
+        let mut server = ServerConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_client_cert_verifier(of_clients.build()?)
+            .with_single_cert(vec![certificate.clone()], key.clone_key())?;
+        server.ignore_client_order = true;
+        server.send_tls13_tickets = 0;
+        server.session_storage = Arc::new(NoServerSessionStorage {});
+        Ok(Terms { revocations, client: client.into(), server: server.into() })
     }
 }
 
@@ -92,23 +128,32 @@ impl Endpoint {
         Parsed::from(credentials).map(drop)
     }
 
-    /// No session is ever resumed, so every connection checks a certificate and nothing is kept for strangers.
     pub fn new(host: &Host, credentials: Credentials) -> Result<Self, CredentialsError> {
-        let Parsed { provider, roots, verifier, certificate, key, identity } = Parsed::from(&credentials)?;
-        let mut client = ClientConfig::builder_with_provider(provider.clone())
-            .with_protocol_versions(&[&rustls::version::TLS13])?
-            .with_root_certificates(roots)
-            .with_client_auth_cert(vec![certificate.clone()], key.clone_key())?;
-        client.resumption = Resumption::disabled();
-        let mut server = ServerConfig::builder_with_provider(provider)
-            .with_protocol_versions(&[&rustls::version::TLS13])?
-            .with_client_cert_verifier(verifier)
-            .with_single_cert(vec![certificate], key)?;
-        server.ignore_client_order = true;
-        server.send_tls13_tickets = 0;
-        server.session_storage = Arc::new(NoServerSessionStorage {});
-        let (client, server, (turn, refusals)) = (client.into(), server.into(), Default::default());
-        Ok(Self { host: host.clone(), credentials, identity, client, server, turn, refusals })
+        let own = Parsed::from(&credentials)?;
+        let revocations = credentials.revocations.as_deref().map(Revocations::parse);
+        let terms = own.terms(revocations.transpose()?.unwrap_or_default())?;
+        if terms.revocations.include(&own.certificate) {
+            return Err(CredentialsError::Revoked);
+        }
+        let (streams, turn, refusals) = Default::default();
+        Ok(Self { host: host.clone(), credentials, own, terms: terms.into(), streams, turn, refusals })
+    }
+
+    async fn shake_hands(&self, stream: TlsStream) -> io::Result<Rc<dyn Stream>> {
+        let stream = Rc::new(stream.shake_hands().await?);
+        // A handshake goes by the list that there was when it began.
+        if stream.peer_is_among(&self.terms.borrow().revocations) {
+            return Err(stream::denied(stream::PEER_IS_REVOKED));
+        }
+        let mut streams = self.streams.borrow_mut();
+        if streams.len() == streams.capacity() {
+            streams.retain(|stream| stream.strong_count() > 0);
+            let open = streams.len();
+            // So that the next sweep is as many handshakes away as it has work.
+            streams.reserve(open);
+        }
+        streams.push(Rc::downgrade(&stream));
+        Ok(stream)
     }
 
     /// Ever more rarely, so that a stranger cannot fill the log.
@@ -126,21 +171,23 @@ impl Tls for Endpoint {
     fn call(&self, stream: Rc<dyn Stream>, server: Role) -> LocalBoxFuture<'_, io::Result<Rc<dyn Stream>>> {
         Box::pin(async move {
             let name = ServerName::try_from(host_name(server)).map_err(io::Error::other)?;
-            let session = ClientConnection::new(self.client.clone(), name).map_err(io::Error::other)?;
-            TlsStream::new(stream, session.into()).shake_hands().await
+            let config = self.terms.borrow().client.clone();
+            let session = ClientConnection::new(config, name).map_err(io::Error::other)?;
+            self.shake_hands(TlsStream::new(stream, session.into())).await
         })
     }
 
     fn answer(&self, stream: Rc<dyn Stream>) -> LocalBoxFuture<'_, io::Result<Rc<dyn Stream>>> {
         Box::pin(async move {
-            let session = ServerConnection::new(self.server.clone()).map_err(io::Error::other)?;
+            let config = self.terms.borrow().server.clone();
+            let session = ServerConnection::new(config).map_err(io::Error::other)?;
             let secured = TlsStream::new(stream.clone(), session.into());
             // Connections that say nothing take no turn.
             secured.until_spoken_to().await?;
             let turn = self.turn.lock().await;
             self.host.sleep(BETWEEN_HANDSHAKES).await;
             drop(turn);
-            secured.shake_hands().await.inspect_err(|error| {
+            self.shake_hands(secured).await.inspect_err(|error| {
                 if error.kind() == io::ErrorKind::PermissionDenied {
                     self.note_refusal(&*stream, error);
                 }
@@ -148,8 +195,19 @@ impl Tls for Endpoint {
         })
     }
 
+    fn revoke(&self, list: &str) -> io::Result<usize> {
+        let terms = Revocations::parse(list).and_then(|parsed| self.own.terms(parsed));
+        let terms = terms.map_err(io::Error::other)?;
+        let is_revoked = |stream: &Rc<TlsStream>| stream.peer_is_among(&terms.revocations);
+        let revoked: Vec<_> =
+            self.streams.borrow().iter().filter_map(Weak::upgrade).filter(is_revoked).collect();
+        self.terms.replace(terms);
+        revoked.iter().for_each(|stream| stream.close());
+        Ok(revoked.len())
+    }
+
     fn identity(&self) -> &Identity {
-        &self.identity
+        &self.own.identity
     }
 
     fn credentials(&self) -> &Credentials {

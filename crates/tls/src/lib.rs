@@ -6,10 +6,11 @@
 mod authority;
 mod certificate;
 mod endpoint;
+mod revocation;
 mod secured;
 mod stream;
 
 pub use authority::{Authority, AuthorityError};
-pub use certificate::STORE_CLIENT;
+pub use certificate::{Issued, STORE_CLIENT};
 pub use endpoint::CredentialsError;
 pub use secured::secure;

@@ -16,11 +16,14 @@ use weir_core::Identity;
 use weir_host::net::Stream;
 
 use crate::certificate;
+use crate::revocation::Revocations;
 
 /// Taken from the stream below at a time, and encrypted ahead of it.
 const BATCH_BYTES: usize = 128 << 10;
 /// Several times what a handshake needs. It is all that a stranger can make us hold.
 const MAX_HANDSHAKE_BYTES: usize = 16 << 10;
+
+pub const PEER_IS_REVOKED: &str = "the peer's certificate has been revoked";
 
 pub struct TlsStream {
     below: Rc<dyn Stream>,
@@ -47,7 +50,7 @@ impl TlsStream {
         }
     }
 
-    pub async fn shake_hands(self) -> io::Result<Rc<dyn Stream>> {
+    pub async fn shake_hands(self) -> io::Result<Self> {
         let mut received_bytes = 0;
         loop {
             poll_fn(|cx| self.poll_send(cx)).await?;
@@ -65,7 +68,12 @@ impl TlsStream {
         let peer =
             self.session.borrow().peer_certificates().and_then(<[_]>::first).and_then(certificate::identity);
         let peer = peer.ok_or_else(|| denied("the peer's certificate names no role"))?;
-        Ok(Rc::new(Self { peer: peer.into(), ..self }))
+        Ok(Self { peer: peer.into(), ..self })
+    }
+
+    pub fn peer_is_among(&self, revocations: &Revocations) -> bool {
+        let session = self.session.borrow();
+        session.peer_certificates().and_then(<[_]>::first).is_some_and(|peer| revocations.include(peer))
     }
 
     fn poll_receive(&self, cx: &mut Context<'_>, wanted_bytes: usize) -> Poll<io::Result<usize>> {
@@ -203,7 +211,7 @@ impl Write for Polled<'_, '_> {
     }
 }
 
-fn denied(why: impl Into<String>) -> io::Error {
+pub fn denied(why: impl Into<String>) -> io::Error {
     io::Error::new(io::ErrorKind::PermissionDenied, why.into())
 }
 
@@ -218,6 +226,10 @@ fn explain(error: &Error) -> String {
         }
         Error::AlertReceived(AlertDescription::UnknownCA) => {
             "the peer does not trust the authority of our certificate".into()
+        }
+        Error::InvalidCertificate(CertificateError::Revoked) => PEER_IS_REVOKED.into(),
+        Error::AlertReceived(AlertDescription::CertificateRevoked) => {
+            "our certificate has been revoked".into()
         }
         Error::InvalidMessage(_) => "the peer does not speak TLS".into(),
         other => format!("TLS failed: {other}"),

@@ -3,6 +3,7 @@
 //! [`roles`] runs a node, gateway, controller or directory. [`local`] launches a whole cluster of those on one machine.
 //! [`commands`] are what an operator asks of a running cluster.
 
+mod authority;
 mod client;
 mod commands;
 mod credentials;
@@ -82,7 +83,7 @@ enum Command {
     Controller(roles::Controller),
     /// Run the directory of a cluster of several cells
     Directory(roles::Directory),
-    /// Make a certificate authority, and issue credentials. Needs no cluster
+    /// Make a certificate authority, and issue and revoke credentials. Needs no cluster
     #[command(subcommand)]
     Ca(commands::ca::Command),
     /// Back up and restore the metadata

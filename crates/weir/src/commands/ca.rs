@@ -6,10 +6,12 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use serde_json::json;
 use weir_core::{Identity, Role};
-use weir_tls::Authority;
+use weir_tls::Issued;
 
+use crate::authority::Home;
 use crate::credentials;
-use crate::terminal::Output;
+use crate::terminal::phrase::count;
+use crate::terminal::{Consent, Output};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -22,6 +24,8 @@ pub enum Command {
     },
     /// Issue credentials, as a directory for --credentials, QEMU or libnbd
     Issue(Issue),
+    /// Take back every certificate that has been issued to somebody
+    Revoke(Revoke),
 }
 
 #[derive(clap::Args)]
@@ -46,16 +50,31 @@ pub struct Issue {
     renew: bool,
 }
 
+#[derive(clap::Args)]
+pub struct Revoke {
+    role: Role,
+    name: String,
+    /// The authority's directory
+    #[arg(long, value_name = "DIR")]
+    ca: PathBuf,
+    /// Spare these credentials, such as the ones that have just replaced those that leaked
+    #[arg(long, value_name = "DIR")]
+    keep: Option<PathBuf>,
+    #[command(flatten)]
+    consent: Consent,
+}
+
 impl Command {
     pub fn run(self, output: Output) -> Result<()> {
         match self {
             Self::Create { directory, valid_for } => {
-                credentials::save_authority(&directory, &Authority::create(valid_for)?)?;
+                Home::create(&directory, valid_for)?;
                 output.show(&json!({ "authority": directory }), || {
                     format!("Made an authority in {}. Keep its key off the cluster.", directory.display())
                 })
             }
             Self::Issue(issue) => issue.run(output),
+            Self::Revoke(revoke) => revoke.run(output),
         }
     }
 }
@@ -64,10 +83,36 @@ impl Issue {
     fn run(self, output: Output) -> Result<()> {
         let (identity, out) = (Identity::new(self.role, &self.name)?, &self.out);
         ensure!(self.renew || !credentials::are_in(out), "{} holds credentials: give --renew", out.display());
-        let issued = credentials::load_authority(&self.ca)?.issue(&identity, &self.hosts, self.valid_for)?;
-        credentials::save(out, &issued)?;
+        Home::open(&self.ca)?.issue(&identity, &self.hosts, self.valid_for, out)?;
         output.show(&json!({ "role": self.role.name(), "name": self.name, "credentials": out }), || {
             format!("Issued credentials to {identity}, in {}.", out.display())
+        })
+    }
+}
+
+impl Revoke {
+    fn run(self, output: Output) -> Result<()> {
+        let (holder, home) = (Identity::new(self.role, &self.name)?, Home::open(&self.ca)?);
+        let mut doomed = home.issued_to(&holder)?;
+        if let Some(directory) = &self.keep {
+            let kept = Issued::parse(&credentials::read(directory, credentials::CERTIFICATE)?)?;
+            ensure!(
+                kept.holder == holder,
+                "{} holds the credentials of {}",
+                directory.display(),
+                kept.holder
+            );
+            doomed.retain(|issued| issued.serial != kept.serial);
+        }
+        ensure!(!doomed.is_empty(), "{holder} has no certificate to revoke");
+        let what = format!("{} of {holder}", count(doomed.len(), "certificate"));
+        self.consent.obtain(&format!("revoke {what} for good"))?;
+        let list = home.revoke(&doomed)?;
+        output.show(&json!({ "revoked": doomed.len(), "list": list }), || {
+            format!(
+                "Revoked {what}.\nTo put that in force, copy {} into every process's credentials. None needs a restart.",
+                list.display()
+            )
         })
     }
 }

@@ -55,6 +55,9 @@ impl Line {
                 self.flag(&format!("{side}key-file"), directory.join(credentials::KEY));
                 self.0.arg(format!("--{side}client-cert-auth"));
             }
+            for side in ["client", "peer"] {
+                self.flag(&format!("{side}-crl-file"), directory.join(credentials::REVOCATIONS));
+            }
             // Without these, any certificate of the cluster would do, even a tenant's.
             self.flag("client-cert-allowed-hostname", weir_tls::STORE_CLIENT);
             self.flag("peer-cert-allowed-hostname", host_name(weir_core::Role::Etcd));

@@ -7,10 +7,10 @@ use std::time::Duration;
 use anyhow::Result;
 use weir_core::{Identity, Role};
 use weir_host::Host;
-use weir_tls::Authority;
 
 use super::manifest::Manifest;
 use super::member::{self, Member};
+use crate::authority::Home;
 use crate::credentials;
 
 const LIFETIME: Duration = Duration::from_secs(20 * 365 * 24 * 3600);
@@ -36,16 +36,16 @@ impl Manifest {
     /// Makes whatever is missing.
     pub(super) fn issue_credentials(&self) -> Result<()> {
         let Some(home) = self.credentials_of("ca") else { return Ok(()) };
-        if !credentials::holds_authority(&home) {
-            credentials::save_authority(&home, &Authority::create(LIFETIME)?)?;
+        if !Home::is_at(&home) {
+            Home::create(&home, LIFETIME)?;
         }
-        let authority = credentials::load_authority(&home)?;
+        let authority = Home::open(&home)?;
         let issue = |role, name: &str, hosts: &[String]| {
             let directory = home.with_file_name(name);
             if credentials::are_in(&directory) {
                 return Ok(());
             }
-            credentials::save(&directory, &authority.issue(&Identity::new(role, name)?, hosts, LIFETIME)?)
+            authority.issue(&Identity::new(role, name)?, hosts, LIFETIME, &directory)
         };
         for member in self.spec.members() {
             let addresses = self.addresses(member);

@@ -2,6 +2,7 @@
 
 mod hostile;
 mod refusals;
+mod revocation;
 mod tenants;
 
 use std::fs;

@@ -14,15 +14,26 @@ use weir_wire::rpc::{Link, LinkError};
 use super::{holding, on_host, secured};
 use crate::support::{Cluster, eventually, refuse, spec, succeed, weir};
 
-fn status(cluster: &Cluster, process: &str, credentials: Option<&Path>) -> Command {
+pub fn status(cluster: &Cluster, process: &str, credentials: Option<&Path>) -> Command {
     let mut command = weir();
     command.args(["status", "--cluster", &cluster.at(process, "address")]);
     command.envs(credentials.map(|directory| ("WEIR_CREDENTIALS", directory)));
     command
 }
 
+pub fn etcd_lets_in(cluster: &Cluster, credentials: Option<&Path>) -> bool {
+    let mut curl = Command::new("curl");
+    curl.args(["--silent", "--fail", "--noproxy", "*", "--cacert"])
+        .arg(cluster.path("cluster/tls/ca/ca-cert.pem"));
+    if let Some(directory) = credentials {
+        curl.arg("--cert").arg(directory.join("client-cert.pem"));
+        curl.arg("--key").arg(directory.join("client-key.pem"));
+    }
+    curl.arg(format!("https://{}/version", cluster.at("e0", "address"))).output().unwrap().status.success()
+}
+
 #[track_caller]
-fn assert_says(complaint: impl ToString, words: &str) {
+pub fn assert_says(complaint: impl ToString, words: &str) {
     assert!(complaint.to_string().contains(words), "{}", complaint.to_string());
 }
 
@@ -129,20 +140,7 @@ fn keys_are_for_their_owner_alone_and_are_never_replaced_by_accident() {
 fn etcd_lets_in_controllers_and_operators_and_nobody_else() {
     let cluster = secured("metadata = \"etcd\"");
     succeed(cluster.command("metadata backup").arg(cluster.path("backup")));
-    let is_let_in = |credentials: Option<&Path>| {
-        let mut curl = Command::new("curl");
-        curl.args(["--silent", "--fail", "--noproxy", "*", "--cacert"])
-            .arg(cluster.path("cluster/tls/ca/ca-cert.pem"));
-        if let Some(directory) = credentials {
-            curl.arg("--cert").arg(directory.join("client-cert.pem"));
-            curl.arg("--key").arg(directory.join("client-key.pem"));
-        }
-        curl.arg(format!("https://{}/version", cluster.at("e0", "address")))
-            .output()
-            .unwrap()
-            .status
-            .success()
-    };
+    let is_let_in = |credentials: Option<&Path>| etcd_lets_in(&cluster, credentials);
     assert!(is_let_in(Some(&cluster.issue("operator", "ada"))));
     assert!(!is_let_in(None));
     assert!(!is_let_in(Some(&cluster.forge("controller", "c0"))));

@@ -15,7 +15,7 @@ fn uri(cluster: &Cluster, credentials: &Path, volume: &str) -> String {
 }
 
 /// `qemu-img` with the words of `line`, and then the volume.
-fn qemu_img(cluster: &Cluster, credentials: &Path, line: &str, volume: &str) -> Command {
+pub fn qemu_img(cluster: &Cluster, credentials: &Path, line: &str, volume: &str) -> Command {
     let address = cluster.at("g0", "nbd");
     let (host, port) = address.split_once(':').unwrap();
     let mut command = Command::new("qemu-img");
@@ -28,7 +28,7 @@ fn qemu_img(cluster: &Cluster, credentials: &Path, line: &str, volume: &str) -> 
 }
 
 #[track_caller]
-fn complaint(command: &mut Command) -> String {
+pub fn complaint(command: &mut Command) -> String {
     let output = command.output().unwrap();
     assert!(!output.status.success(), "{command:?} succeeded");
     String::from_utf8_lossy(&output.stderr).into()

@@ -64,7 +64,7 @@ impl Cluster {
 pub fn holding(host: &Host, directory: &Path) -> Host {
     let read = |file| fs::read_to_string(directory.join(file)).unwrap();
     let [authorities, certificate, key] = ["ca-cert.pem", "client-cert.pem", "client-key.pem"].map(read);
-    weir_tls::secure(host, Credentials { authorities, certificate, key }).unwrap()
+    weir_tls::secure(host, Credentials { authorities, revocations: None, certificate, key }).unwrap()
 }
 
 /// No two words are alike, in one volume or in two.

@@ -1,0 +1,34 @@
+//! An authority's list of the certificates that it has taken back.
+
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, CertificateRevocationListDer};
+use webpki::{CertRevocationList, EndEntityCert, OwnedCertRevocationList};
+
+use crate::endpoint::CredentialsError;
+
+/// One list for each authority that has given one.
+#[derive(Default)]
+pub struct Revocations {
+    pub encoded: Vec<CertificateRevocationListDer<'static>>,
+    lists: Vec<CertRevocationList<'static>>,
+}
+
+impl Revocations {
+    /// Text with no list in it is an error, so that a file that was cut short does not let everybody back in.
+    pub fn parse(pem: &str) -> Result<Self, CredentialsError> {
+        let encoded = CertificateRevocationListDer::pem_slice_iter(pem.as_bytes())
+            .collect::<Result<Vec<_>, _>>()
+            .map_err(|error| CredentialsError::Pem("revocation list", error))?;
+        let lists = encoded.iter().map(|der| OwnedCertRevocationList::from_der(der).ok().map(Into::into));
+        match lists.collect::<Option<Vec<_>>>() {
+            Some(lists) if !lists.is_empty() => Ok(Self { encoded, lists }),
+            _ => Err(CredentialsError::RevocationList),
+        }
+    }
+
+    /// Checks no signature, so it is quick enough to ask about every open connection at once.
+    pub fn include(&self, certificate: &CertificateDer<'_>) -> bool {
+        let Ok(parsed) = EndEntityCert::try_from(certificate) else { return false };
+        self.lists.iter().any(|list| matches!(list.find_serial(parsed.serial()), Ok(Some(_))))
+    }
+}

@@ -1,0 +1,97 @@
+//! A certificate authority as a directory.
+//!
+//! ```text
+//! ca-cert.pem, ca-key.pem
+//! ca-crl.pem          the list of what is in revoked/, for every holder of credentials
+//! issued/SERIAL.pem   each certificate that has been issued, so that it can be revoked once its holder has lost it
+//! revoked/SERIAL.pem
+//! ```
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use weir_core::Identity;
+use weir_tls::{Authority, Issued};
+
+use crate::credentials::{self, AUTHORITY_CERTIFICATE, REVOCATIONS, read};
+use crate::files;
+
+const KEY: &str = "ca-key.pem";
+const ISSUED: &str = "issued";
+const REVOKED: &str = "revoked";
+
+pub struct Home {
+    directory: PathBuf,
+    authority: Authority,
+    _lock: fs::File,
+}
+
+impl Home {
+    pub fn is_at(directory: &Path) -> bool {
+        directory.join(KEY).exists()
+    }
+
+    pub fn create(directory: &Path, lifetime: Duration) -> Result<()> {
+        let is_taken = Self::is_at(directory) || credentials::are_in(directory);
+        ensure!(!is_taken, "{} holds a key already", directory.display());
+        let authority = Authority::create(lifetime)?;
+        files::create_directory(&std::path::absolute(directory)?)?;
+        files::replace(&directory.join(AUTHORITY_CERTIFICATE), authority.certificate.as_bytes())?;
+        files::replace_secret(&directory.join(KEY), authority.key.as_bytes())
+    }
+
+    /// Waits for any other command that has it open, so that neither's list lacks what the other revoked.
+    pub fn open(directory: &Path) -> Result<Self> {
+        let authority =
+            Authority { certificate: read(directory, AUTHORITY_CERTIFICATE)?, key: read(directory, KEY)? };
+        let directory = std::path::absolute(directory)?;
+        let lock = fs::File::open(&directory).and_then(|file| file.lock().map(|()| file));
+        let lock = lock.with_context(|| format!("cannot lock {}", directory.display()))?;
+        for shelf in [ISSUED, REVOKED] {
+            files::create_directory(&directory.join(shelf))?;
+        }
+        Ok(Self { directory, authority, _lock: lock })
+    }
+
+    pub fn issue(&self, to: &Identity, hosts: &[String], lifetime: Duration, out: &Path) -> Result<()> {
+        ensure!(!Self::is_at(out), "{} holds an authority's key, which must not travel", out.display());
+        let mut credentials = self.authority.issue(to, hosts, lifetime)?;
+        credentials.revocations = Some(self.authority.revocation_list(&self.shelved(REVOKED)?)?);
+        // First, so that no certificate is out that could not be revoked.
+        self.shelve(ISSUED, &Issued::parse(&credentials.certificate)?)?;
+        credentials::save(out, &credentials)
+    }
+
+    /// Those that are revoked already are among them.
+    pub fn issued_to(&self, holder: &Identity) -> Result<Vec<Issued>> {
+        Ok(self.shelved(ISSUED)?.into_iter().filter(|issued| issued.holder == *holder).collect())
+    }
+
+    /// Returns where the new list is.
+    pub fn revoke(&self, certificates: &[Issued]) -> Result<PathBuf> {
+        certificates.iter().try_for_each(|certificate| self.shelve(REVOKED, certificate))?;
+        let path = self.directory.join(REVOCATIONS);
+        files::replace(&path, self.authority.revocation_list(&self.shelved(REVOKED)?)?.as_bytes())?;
+        Ok(path)
+    }
+
+    fn shelve(&self, shelf: &str, certificate: &Issued) -> Result<()> {
+        let serial: String = certificate.serial.iter().map(|byte| format!("{byte:02x}")).collect();
+        files::replace(&self.directory.join(format!("{shelf}/{serial}.pem")), certificate.pem.as_bytes())
+    }
+
+    fn shelved(&self, shelf: &str) -> Result<Vec<Issued>> {
+        let shelf = self.directory.join(shelf);
+        let mut certificates = Vec::new();
+        for entry in fs::read_dir(&shelf).with_context(|| format!("cannot list {}", shelf.display()))? {
+            let name = entry?.file_name().to_string_lossy().into_owned();
+            if name.ends_with(".pem") {
+                let parsed = Issued::parse(&read(&shelf, &name)?);
+                certificates.push(parsed.with_context(|| shelf.join(name).display().to_string())?);
+            }
+        }
+        Ok(certificates)
+    }
+}
