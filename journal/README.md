@@ -15,6 +15,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [block-map](block-map.md): a map too large for memory, kept in the volume's own log
 - [cleaning](cleaning.md): getting back the space of overwritten blocks
 - [slow-nodes](slow-nodes.md): what clients' requests do when a node is slow
+- [abandoned-writes](abandoned-writes.md): keeping a write that was given up on from landing late
 - [large-requests](large-requests.md): long reads and writes on a fragmented volume
 
 ## Nodes

@@ -41,11 +41,11 @@ destroyed. In two runs no acknowledged write was lost, no request failed, and no
    passed, and shown in the simulator. Now no volume is granted until a majority of nodes has been heard, or any one
    after the rest are suspect. Waiting for all would let one dead node delay every attachment after a failover.
 2. **Abandoned writes landed late on shared volumes:** 285 blocks in the first run's partitions. The simulator had
-   just found the same in forwarded writes. With its fix, [rounds](../docs/abandoned-writes.md), the second run had
+   just found the same in forwarded writes. With its fix, [rounds](abandoned-writes.md), the second run had
    none through all faults among the servers.
 3. **They still do if the client itself is cut off from its gateway:** 98 blocks, after two one-way partitions of
    10 s. Volumes that are not shared had none. A gateway cannot tell that a new connection replaces the old one, so
-   this stays, as a stated exception.
+   this was left as a stated exception, and [narrowed later](abandoned-writes.md).
 4. **Just after a failover, status is too cheerful.** For up to 4 s, nodes that have not been heard show as suspect
    while `degraded_bytes` is zero. Not changed.
 5. **Not explained:** in both runs a volume stalled for 23 s. In the second, that began as three of eight nodes were
@@ -69,9 +69,7 @@ Five etcd members, several cells, TLS, clock skew on real machines, and anything
 
 A second independent audit ran the same twelve scenarios once, and the run on nine two-core VMs. Eleven scenarios and the VMs passed.
 
-- **Open: 30 stale blocks on shared volumes,** from 0.4 s after a frozen gateway woke. Abandoned writes probably landed late, as
-  [described](../docs/abandoned-writes.md), but 54 directed attempts did not reproduce it, so another cause is not ruled out. Letting a
-  round end by the owner's clock, after a second or so, should close the described case.
+- **30 stale blocks on shared volumes,** from 0.4 s after a frozen gateway woke. Abandoned writes had landed late. [Since reproduced and fixed](abandoned-writes.md).
 - **Paced repair broke the bound:** under saturating reads, 3 copies took 88 s against a stated 59 s. Pacing had been added to the bound's
   overhead and not to its work. It now allows a job for every two spindles, not six, and the same probe then kept the bound, with 4 s to spare.
 - The stall of 22 s on the VMs recurred. A recovery that is aborted by each hand-over has since been fixed, and may be its cause.

@@ -44,9 +44,7 @@ overwrote full clusters and trimmed at the end. Seeds are as they were then; eac
 | 183 | A takeover tried only once to even out its copies. With too few nodes to write on, reads hung beside a node that was up | `a_takeover_with_too_few_nodes_to_write_on_goes_on_when_the_copy_that_it_missed_returns` |
 
 Only 5847 could give a wrong answer. The seeds changed along with its fix, so it is the story that shows the cause.
-Withdrawing a write when its client hangs up is not enough, since the forwarder may be frozen or cut off. A timed
-permit for each write would cost every one a round trip, and make new connections wait out a frozen forwarder.
-[Rounds](../docs/abandoned-writes.md#rounds) need neither, so only they were built.
+[Its fix](abandoned-writes.md) took two attempts.
 
 ## Planted bugs
 
@@ -66,7 +64,7 @@ Each is a patch in `crates/sim/plants`. `scripts/plant` applies them one at a ti
 | `closed-connection` | 1 | A stale read |
 | `orphans` | 1 | Leaked space |
 | `no-ticket` | 5 | A superseded connection wrote. It had passed 400 seeds, until the checker asked for that outright and clients left unused connections behind |
-| `no-rounds` | 253 | An abandoned write landed late |
+| `no-rounds`, now `no-rivals` | 253 | An abandoned write landed late |
 
 ## Hunts so far
 

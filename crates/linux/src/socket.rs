@@ -14,7 +14,8 @@ use std::time::Duration;
 use bytes::{Bytes, BytesMut};
 use futures::FutureExt;
 use futures::future::{Either, LocalBoxFuture, select};
-use rustix::io::Errno;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::{Errno, retry_on_intr};
 use rustix::net::{RecvFlags, SendAncillaryBuffer, SendFlags, Shutdown, sockopt};
 use tokio::io::unix::AsyncFd;
 use tokio::io::{Interest, Ready};
@@ -237,8 +238,9 @@ impl Stream for Socket {
     }
 
     fn peer_has_closed(&self) -> bool {
-        let readable = self.fd.readable().now_or_never();
-        matches!(readable, Some(Ok(guard)) if guard.ready().is_read_closed())
+        // What the runtime last heard may be from before this process was paused, so the kernel is asked.
+        let mut socket = [PollFd::new(&self.fd, PollFlags::RDHUP)];
+        retry_on_intr(|| poll(&mut socket, Some(&Timespec::default()))) != Ok(0)
     }
 
     fn close(&self) {
@@ -253,9 +255,24 @@ impl Stream for Socket {
 
 #[cfg(test)]
 mod tests {
+    use std::os::fd::AsFd;
+
     use weir_host::{Inbox, Outbox};
 
     use super::*;
+
+    #[test]
+    fn a_hang_up_is_seen_without_a_turn_of_the_event_loop() {
+        let story = async |_| {
+            let (near, far) = UnixStream::pair().unwrap();
+            let near = Socket::unix(near).unwrap();
+            send(&far.as_fd().try_clone_to_owned().unwrap(), &[IoSlice::new(b"unread")]).unwrap();
+            assert!(!near.peer_has_closed());
+            drop(far);
+            assert!(near.peer_has_closed());
+        };
+        crate::run(story).unwrap();
+    }
 
     #[test]
     fn large_and_small_sends_arrive_in_order_through_a_socket_that_keeps_filling() {

@@ -1,27 +1,38 @@
 //! What a volume's owner answers for other gateways.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
-use weir_core::{Epoch, VolumeId};
+use weir_core::{Epoch, Ticket, VolumeId};
 
 crate::service! {
     GatewayCall at Gateway {
-        200: Forward by Gateway => Result<Vec<Span>, ForwardError>,
-        201: NextRound by Gateway => Result<Round, ForwardError>,
+        200: Forward by Gateway => Result<Forwarded, ForwardError>,
     }
 }
 
-/// A part of an owner's epoch. A forwarded write enters the log only in the round that it names.
+/// How many writes a shared volume's owner had received.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Round {
+pub struct Mark {
     pub epoch: Epoch,
-    pub number: u64,
+    pub writes: u64,
 }
 
-/// Answered once no forwarded write of an earlier round can enter the log any more.
+/// The connection that a request came from.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct NextRound {
-    pub volume: VolumeId,
-    pub epoch: Epoch,
+pub struct Writer {
+    pub ticket: Ticket,
+    /// Heard of before the client was last seen to be there.
+    pub mark: Mark,
+}
+
+/// Another connection has, or may have, written some of the same bytes since a write's mark.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rival {
+    /// As it is now.
+    pub mark: Mark,
+    /// How long ago, at least. None if it would have been under an earlier owner.
+    pub age: Option<Duration>,
 }
 
 /// Payloads, either way, are plain bytes followed by their CRC-32C.
@@ -29,11 +40,17 @@ pub struct NextRound {
 pub struct Forward {
     pub volume: VolumeId,
     pub epoch: Epoch,
-    /// The last that the caller had heard of before it saw that its client was still there. Reads ignore it.
-    pub round: Round,
+    /// Reads ignore it.
+    pub writer: Writer,
     pub operation: Operation,
     pub offset: u64,
     pub bytes: u32,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Forwarded {
+    pub mark: Mark,
+    pub spans: Vec<Span>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,6 +86,6 @@ pub enum ForwardError {
     NoSpace,
     Unreadable,
     Invalid,
-    /// Nothing was done, because this round has begun. Send it again if its client is still there.
-    Outdated(Round),
+    /// Nothing was done. Send it again if its client is still there.
+    TurnedBack(Rival),
 }

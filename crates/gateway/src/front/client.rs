@@ -7,10 +7,11 @@ use std::time::Duration;
 use futures::FutureExt;
 use weir_core::{Epoch, Ticket};
 use weir_host::net::Stream;
-use weir_host::{Host, Outbox, Seat, Signal};
+use weir_host::{Host, Instant, Outbox, Seat, Signal};
 use weir_nbd::Dialect;
 
 use super::Budget;
+use super::doubt::Doubt;
 use super::exports::{Account, Party};
 use crate::volume::Caller;
 
@@ -28,8 +29,7 @@ pub struct Client {
     pub ticket: Ticket,
     /// The epoch under which the controller has let this connection write.
     pub writes_under: Cell<Option<Epoch>>,
-    /// On a shared volume, the epoch in which a round has been begun for it. Locked while one is asked for.
-    pub has_round_in: tokio::sync::Mutex<Option<Epoch>>,
+    pub doubt: Doubt,
     /// It has said goodbye, so what it sent before is still wanted even if it has closed its end.
     pub is_departing: Cell<bool>,
     /// Set while requests may be lying unread because we held back, with the bytes read since.
@@ -45,6 +45,7 @@ impl Client {
         dialect: Dialect,
         ticket: Ticket,
         account: Seat<Party, Account>,
+        now: Instant,
     ) -> Self {
         let (outbox, budget, writes_under, is_departing, backlog, caught_up, is_overtaken) =
             Default::default();
@@ -56,7 +57,7 @@ impl Client {
             account,
             ticket,
             writes_under,
-            has_round_in: Default::default(),
+            doubt: Doubt::new(now),
             is_departing,
             backlog,
             caught_up,

@@ -53,7 +53,7 @@ async fn serve_client(gateway: Rc<Gateway>, stream: Rc<dyn Stream>) {
             Some(Err(_)) | None => return tracing::debug!("a client did not finish its handshake"),
         };
     let (Found { cell, info, ticket }, account) = export;
-    let client = Rc::new(Client::new(stream, dialect, ticket, account));
+    let client = Rc::new(Client::new(stream, dialect, ticket, account, host.now()));
     let route = gateway.routes.to(&gateway, &cell, info);
     let writer = client.clone();
     host.spawn(async move {
@@ -166,7 +166,7 @@ async fn answer(gateway: &Gateway, route: &Route, client: &Rc<Client>, request: 
     let (meter, host) = (&route.cell.meter, &gateway.shared.host);
     let started = meter.read_clock();
     gateway.lone_client.note_request(host, started);
-    let outcome = route.execute(client, &Request { operation, offset, bytes, data }).await;
+    let outcome = route.execute(client, &Request { operation, offset, bytes, data }, started).await;
     gateway.lone_client.note_answer(host, meter.last_reading());
     if outcome.is_ok() {
         meter.record(operation, started);

@@ -5,42 +5,46 @@ use std::rc::Rc;
 use bytes::{BufMut, Bytes, BytesMut};
 use weir_core::{Epoch, VolumeId, checksum};
 use weir_host::net::Listener;
-use weir_wire::forward::{Forward, ForwardError, GatewayCall, NextRound, Operation, Round, Span};
+use weir_wire::forward::{Forward, ForwardError, Forwarded, GatewayCall, Mark, Operation, Rival, Writer};
 use weir_wire::rpc::{self, Link, LinkError, Replier};
 
 use super::route::Route;
 use crate::Gateway;
-use crate::volume::{Caller, IoError, Parts, Permit, Reply, Request, Volume};
+use crate::volume::{Caller, IoError, Parts, Reply, Request, Volume};
 
 /// Why there is no answer.
 pub enum Undelivered {
     /// Nothing was done.
     Certainly,
-    /// Nothing was done, because this round has begun.
-    Outdated(Round),
+    /// Nothing was done, for fear of landing on a later write.
+    TurnedBack(Rival),
     Perhaps,
 }
 
+/// An answer comes with the owner's latest mark.
 pub async fn forward(
     link: &Link,
     volume: VolumeId,
     epoch: Epoch,
-    round: Round,
+    writer: Writer,
     request: &Request,
-) -> Result<Result<Reply, IoError>, Undelivered> {
+) -> Result<Result<(Reply, Mark), IoError>, Undelivered> {
     let Request { operation, offset, bytes, .. } = *request;
-    let call = Forward { volume, epoch, round, operation, offset, bytes };
+    let call = Forward { volume, epoch, writer, operation, offset, bytes };
     match link.call_with(&call, with_checksum(std::slice::from_ref(&request.data))).await {
-        Ok((Ok(spans), payload)) => Ok(Ok(match operation {
-            Operation::Read => {
-                Reply::Data(Parts::from_iter([verified(payload, bytes).ok_or(Undelivered::Perhaps)?]))
-            }
-            Operation::Survey => Reply::Spans(spans),
-            Operation::Write | Operation::Trim | Operation::Zero => Reply::Done,
-        })),
+        Ok((Ok(Forwarded { mark, spans }), payload)) => {
+            let reply = match operation {
+                Operation::Read => {
+                    Reply::Data(Parts::from_iter([verified(payload, bytes).ok_or(Undelivered::Perhaps)?]))
+                }
+                Operation::Survey => Reply::Spans(spans),
+                Operation::Write | Operation::Trim | Operation::Zero => Reply::Done,
+            };
+            Ok(Ok((reply, mark)))
+        }
         Ok((Err(ForwardError::NoSpace), _)) => Ok(Err(IoError::NoSpace)),
         Ok((Err(ForwardError::Unreadable), _)) => Ok(Err(IoError::Unreadable)),
-        Ok((Err(ForwardError::Outdated(round)), _)) => Err(Undelivered::Outdated(round)),
+        Ok((Err(ForwardError::TurnedBack(rival)), _)) => Err(Undelivered::TurnedBack(rival)),
         Ok((Err(ForwardError::NotOwner | ForwardError::Invalid), _)) | Err(LinkError::Unreachable(_)) => {
             Err(Undelivered::Certainly)
         }
@@ -49,50 +53,29 @@ pub async fn forward(
 }
 
 /// Tries the link with a request that changes nothing, and so can safely be repeated.
-pub async fn owner_answers(link: &Link, volume: VolumeId, epoch: Epoch, round: Round, offset: u64) -> bool {
+pub async fn owner_answers(link: &Link, volume: VolumeId, epoch: Epoch, writer: Writer, offset: u64) -> bool {
     let survey = Request { operation: Operation::Survey, offset, bytes: 1, data: Bytes::new() };
-    forward(link, volume, epoch, round, &survey).await.is_ok()
+    forward(link, volume, epoch, writer, &survey).await.is_ok()
 }
 
 pub async fn serve_peers(gateway: Rc<Gateway>, listener: Box<dyn Listener>) {
     let host = gateway.shared.host.clone();
-    let handle = move |call, payload| {
+    let handle = move |GatewayCall::Forward(call, responder), payload| {
         let owner = gateway.clone();
         gateway.shared.host.spawn(async move {
-            match call {
-                GatewayCall::Forward(call, responder) => {
-                    match answer(&owner, call, payload, responder.replier()).await {
-                        Ok((spans, payload)) => responder.reply_with(Ok(spans), payload),
-                        Err(error) => responder.reply(Err(error)),
-                    }
-                }
-                GatewayCall::NextRound(call, responder) => responder.reply(next_round(&owner, call).await),
+            match answer(&owner, call, payload, responder.replier()).await {
+                Ok((forwarded, payload)) => responder.reply_with(Ok(forwarded), payload),
+                Err(error) => responder.reply(Err(error)),
             }
         });
     };
     rpc::serve(host, listener, handle).await;
 }
 
-/// The gateway that waits for one request.
-struct Forwarder {
-    replier: Replier,
-    /// Of a write.
-    permit: Option<Permit>,
-}
-
-impl Forwarder {
-    fn is_outdated(&self) -> bool {
-        self.permit.as_ref().is_some_and(Permit::has_lapsed)
-    }
-}
-
-impl Caller for Forwarder {
+/// The gateway that waits for a request.
+impl Caller for Replier {
     fn has_hung_up(&self) -> bool {
-        self.replier.caller_is_gone() || self.is_outdated()
-    }
-
-    fn note_logged(&self) {
-        self.permit.iter().for_each(Permit::note_used);
+        self.caller_is_gone()
     }
 }
 
@@ -102,18 +85,12 @@ fn owned(gateway: &Gateway, id: VolumeId, epoch: Epoch) -> Result<(Rc<Route>, Rc
     Ok((route, volume.ok_or(ForwardError::NotOwner)?))
 }
 
-async fn next_round(gateway: &Gateway, call: NextRound) -> Result<Round, ForwardError> {
-    let (_, volume) = owned(gateway, call.volume, call.epoch)?;
-    volume.rounds.begin_next().await;
-    Ok(volume.rounds.current())
-}
-
 async fn answer(
     gateway: &Gateway,
     call: Forward,
     payload: Bytes,
     replier: Replier,
-) -> Result<(Vec<Span>, Bytes), ForwardError> {
+) -> Result<(Forwarded, Bytes), ForwardError> {
     let Forward { operation, offset, bytes, .. } = call;
     let (route, volume) = owned(gateway, call.volume, call.epoch)?;
     if !volume.info.shared && !route.has_clients() {
@@ -134,17 +111,17 @@ async fn answer(
     };
     let data = verified(payload, if operation == Operation::Write { bytes } else { 0 });
     let data = data.filter(|_| is_within && is_allowed).ok_or(ForwardError::Invalid)?;
-    let permit = operation.writes().then(|| volume.rounds.permit(call.round));
-    let caller = Rc::new(Forwarder { replier, permit });
-    match volume.execute(&Request { operation, offset, bytes, data }, caller.clone()).await {
-        Ok(Reply::Done) => Ok(Default::default()),
-        Ok(Reply::Data(parts)) => Ok((Vec::new(), with_checksum(&parts))),
-        Ok(Reply::Spans(spans)) => Ok((spans, Bytes::new())),
-        Err(IoError::Closed) if caller.is_outdated() => Err(ForwardError::Outdated(volume.rounds.current())),
-        Err(IoError::Closed) => Err(ForwardError::Interrupted),
-        Err(IoError::NoSpace) => Err(ForwardError::NoSpace),
-        Err(IoError::Unreadable) => Err(ForwardError::Unreadable),
-    }
+    let request = Request { operation, offset, bytes, data };
+    let outcome = volume.execute(&request, call.writer, Rc::new(replier)).await;
+    let (spans, payload) = match outcome.map_err(ForwardError::TurnedBack)? {
+        Ok(Reply::Done) => Default::default(),
+        Ok(Reply::Data(parts)) => (Vec::new(), with_checksum(&parts)),
+        Ok(Reply::Spans(spans)) => (spans, Bytes::new()),
+        Err(IoError::Closed) => return Err(ForwardError::Interrupted),
+        Err(IoError::NoSpace) => return Err(ForwardError::NoSpace),
+        Err(IoError::Unreadable) => return Err(ForwardError::Unreadable),
+    };
+    Ok((Forwarded { mark: volume.turns.mark(), spans }, payload))
 }
 
 fn with_checksum(parts: &[Bytes]) -> Bytes {

@@ -4,6 +4,7 @@ mod budget;
 mod charge;
 mod client;
 mod connection;
+mod doubt;
 mod exports;
 mod forwarding;
 mod lone_client;

@@ -2,7 +2,6 @@
 //!
 //! A connection's first write is cleared with the controller, which moves the ownership here, or says that a
 //! newer connection has written elsewhere. Reads, and a shared volume's writes, go to whoever the owner is.
-//! There, a connection's first write waits for a new round, which shuts out what older connections have left.
 
 use std::cell::{self, RefCell};
 use std::rc::{Rc, Weak};
@@ -11,10 +10,11 @@ use std::time::Duration;
 use weir_core::{Epoch, Ticket};
 use weir_host::{Backoff, Host, Instant};
 use weir_wire::control::{Claim, Claimed, Release, VolumeInfo};
-use weir_wire::forward::{NextRound, Round};
+use weir_wire::forward::{Mark, Rival, Writer};
 use weir_wire::rpc::Link;
 
 use super::client::Client;
+use super::doubt;
 use super::forwarding::{self, Undelivered};
 use crate::Gateway;
 use crate::cell::Cell;
@@ -44,14 +44,14 @@ pub struct Route {
     ask_again_at: cell::Cell<Instant>,
     owner_trusted_until: cell::Cell<Instant>,
     /// The latest that we have heard of, from an owner elsewhere.
-    round: cell::Cell<Round>,
+    mark: cell::Cell<Mark>,
     clients: RefCell<Vec<Rc<Client>>>,
     is_shut: cell::Cell<bool>,
 }
 
 impl Route {
     pub fn new(gateway: &Rc<Gateway>, cell: Rc<Cell>, info: VolumeInfo) -> Self {
-        let (terms, turn, ask_again_at, owner_trusted_until, round, clients, is_shut) = Default::default();
+        let (terms, turn, ask_again_at, owner_trusted_until, mark, clients, is_shut) = Default::default();
         Self {
             gateway: Rc::downgrade(gateway),
             cell,
@@ -61,7 +61,7 @@ impl Route {
             turn,
             ask_again_at,
             owner_trusted_until,
-            round,
+            mark,
             clients,
             is_shut,
         }
@@ -85,6 +85,7 @@ impl Route {
     pub(super) async fn welcome(&self, host: &Host, client: &Rc<Client>) {
         let older = self.clients.borrow().clone();
         self.clients.borrow_mut().push(client.clone());
+        older.iter().for_each(|older| older.doubt.note_newcomer());
         for older in older {
             older.backlog_taken_in(host).await;
         }
@@ -92,17 +93,41 @@ impl Route {
 
     pub(super) fn see_off(&self, client: &Rc<Client>) {
         self.clients.borrow_mut().retain(|other| !Rc::ptr_eq(other, client));
-        if let Owner::Elsewhere(link, epoch) = &*self.owner.borrow()
-            && self.info.shared
-            && !client.budget.is_idle()
-        {
-            // Withdraws its writes, for the sake of a client that goes on over a connection it already had.
-            drop(link.call(&NextRound { volume: self.info.id, epoch: *epoch }));
+    }
+
+    pub(super) async fn execute(
+        &self,
+        client: &Rc<Client>,
+        request: &Request,
+        arrived: Instant,
+    ) -> Result<Reply, IoError> {
+        let mut writer =
+            Writer { ticket: client.ticket, mark: client.doubt.note_request(arrived, self.mark()) };
+        if request.operation.writes() && !self.info.shared && client.doubt.may_have_been_replaced() {
+            Box::pin(client.doubt.wait_out(&self.gateway()?.shared.host)).await;
+        }
+        loop {
+            let rival = match self.deliver(client, writer, request).await? {
+                Ok(reply) => return Ok(reply),
+                Err(rival) => rival,
+            };
+            let gateway = self.gateway()?;
+            if doubt::may_have_succeeded(&rival, gateway.shared.host.now() - arrived) {
+                return Err(IoError::Closed);
+            }
+            writer.mark = rival.mark;
+            Box::pin(client.doubt.wait_out(&gateway.shared.host)).await;
         }
     }
 
-    pub(super) async fn execute(&self, client: &Rc<Client>, request: &Request) -> Result<Reply, IoError> {
-        let writes = request.operation.writes();
+    /// Takes a request to the owner, whoever that comes to be.
+    async fn deliver(
+        &self,
+        client: &Rc<Client>,
+        writer: Writer,
+        request: &Request,
+    ) -> Result<Result<Reply, Rival>, IoError> {
+        let (id, writes) = (self.info.id, request.operation.writes());
         let needs_ticket = writes && !self.info.shared;
         let mut pauses = 0;
         loop {
@@ -110,37 +135,34 @@ impl Route {
                 Owner::Unknown => Box::pin(self.find_owner(client, needs_ticket)).await?,
                 usable => usable,
             };
-            let lacks_round = writes && self.info.shared && !Box::pin(self.get_round(client, &owner)).await?;
-            let (id, round) = (self.info.id, self.round.get());
             match owner {
-                _ if lacks_round => {}
-                Owner::Here(volume) => match volume.execute(request, client.clone()).await {
-                    Err(IoError::Closed) if !writes => {}
-                    outcome => return outcome,
+                Owner::Here(volume) => match volume.execute(request, writer, client.clone()).await {
+                    Ok(Err(IoError::Closed)) if !writes => {}
+                    Ok(outcome) => return outcome.map(Ok),
+                    Err(rival) => return Ok(Err(rival)),
                 },
                 // An idle link may be dead without knowing it, and a write lost in it costs the client its
                 // connection. So the link is tried first.
                 Owner::Elsewhere(link, epoch) if writes && !self.trusts_owner()? => {
-                    if Box::pin(forwarding::owner_answers(&link, id, epoch, round, request.offset)).await {
+                    if Box::pin(forwarding::owner_answers(&link, id, epoch, writer, request.offset)).await {
                         self.trust_owner()?;
                         continue;
                     }
                     self.forget_owner(epoch);
                 }
                 Owner::Elsewhere(link, epoch) if !(writes && client.has_hung_up()) => {
-                    match Box::pin(forwarding::forward(&link, id, epoch, round, request)).await {
+                    match Box::pin(forwarding::forward(&link, id, epoch, writer, request)).await {
                         Ok(outcome) => {
                             // The lease was checked elsewhere, so nothing here has noted the time.
                             self.cell.meter.read_clock();
                             self.trust_owner()?;
-                            return outcome;
+                            let (reply, mark) = outcome?;
+                            self.mark.update(|heard| heard.max(mark));
+                            return Ok(Ok(reply));
                         }
                         // Sent again, it might be applied twice, with another client's write in between.
                         Err(Undelivered::Perhaps) if writes => return Err(IoError::Closed),
-                        Err(Undelivered::Outdated(round)) => {
-                            Box::pin(self.learn(round)).await?;
-                            continue;
-                        }
+                        Err(Undelivered::TurnedBack(rival)) => return Ok(Err(rival)),
                         Err(_) => self.forget_owner(epoch),
                     }
                 }
@@ -154,36 +176,11 @@ impl Route {
         }
     }
 
-    /// Has `owner` begin a round for this connection, unless it has already. Returns whether it has.
-    async fn get_round(&self, client: &Client, owner: &Owner) -> Result<bool, IoError> {
-        let epoch = match owner {
-            Owner::Unknown => return Ok(false),
-            Owner::Here(volume) => volume.epoch,
-            Owner::Elsewhere(_, epoch) => *epoch,
-        };
-        let mut has_round_in = client.has_round_in.lock().await;
-        match owner {
-            _ if *has_round_in == Some(epoch) => {}
-            Owner::Here(volume) => volume.rounds.begin_next().await,
-            Owner::Elsewhere(link, _) if self.is_owner_elsewhere(epoch) => {
-                let Ok(Ok(round)) = link.call(&NextRound { volume: self.info.id, epoch }).await else {
-                    self.forget_owner(epoch);
-                    return Ok(false);
-                };
-                self.trust_owner()?;
-                self.learn(round).await?;
-            }
-            Owner::Elsewhere(..) | Owner::Unknown => return Ok(false),
+    fn mark(&self) -> Mark {
+        match &*self.owner.borrow() {
+            Owner::Here(volume) => volume.turns.mark(),
+            Owner::Elsewhere(..) | Owner::Unknown => self.mark.get(),
         }
-        *has_round_in = Some(epoch);
-        Ok(true)
-    }
-
-    /// Pauses first, so that any hang-up that came before the news has been noticed by the time it is used.
-    async fn learn(&self, round: Round) -> Result<(), IoError> {
-        self.gateway()?.shared.host.sleep(BACKOFF.first).await;
-        self.round.set(round);
-        Ok(())
     }
 
     fn trusts_owner(&self) -> Result<bool, IoError> {

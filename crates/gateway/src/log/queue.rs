@@ -150,7 +150,6 @@ impl Queue {
         let mut entry =
             if front.count() > room.slots { front.split_to(room.slots) } else { lane.pop_front()? };
         entry.was_sent = true;
-        entry.submission.caller.iter().for_each(|caller| caller.note_logged());
         Some(entry)
     }
 }

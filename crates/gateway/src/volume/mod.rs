@@ -10,11 +10,11 @@ mod extents;
 mod pages;
 mod range_locks;
 mod request;
-mod rounds;
 mod survey;
 mod takeover;
 mod tally;
 mod terms;
+mod turns;
 mod write;
 
 use std::cell::{self, RefCell};
@@ -26,10 +26,9 @@ pub use control::Placed;
 pub use extents::{Extents, Known, Stage};
 use range_locks::RangeLocks;
 pub use request::{Caller, IoError, Parts, Reply, Request};
-pub use rounds::Permit;
-use rounds::Rounds;
 use tally::Tally;
 pub use terms::Terms;
+use turns::Turns;
 use weir_core::slot::{BLOCK_BYTES, MAX_EXTENT_SLOTS};
 use weir_core::{Epoch, PieceId, SessionId};
 use weir_host::{Host, Instant, Signal, Task};
@@ -80,11 +79,11 @@ pub struct Volume {
     pub log: Log,
     pub upkeep: Upkeep,
     pub read_ahead: ReadAhead,
-    pub rounds: Rc<Rounds>,
+    pub turns: Turns,
     /// The granules of pieces out of reach that are being decoded, by their first slot.
     pub decoding: UnderWay<(PieceId, u32)>,
     loading: pages::Loading,
-    locks: RangeLocks,
+    locks: Rc<RangeLocks>,
 
     used_at: cell::Cell<Instant>,
     written_at: cell::Cell<Instant>,
@@ -115,10 +114,10 @@ impl Volume {
             log: Log::new(),
             upkeep: Upkeep::default(),
             read_ahead: ReadAhead::default(),
-            rounds: Rounds::new(attachment.epoch),
+            turns: Turns::new(attachment.epoch),
             decoding: UnderWay::default(),
             loading: pages::Loading::default(),
-            locks: RangeLocks::default(),
+            locks: Rc::default(),
             used_at: now.into(),
             written_at: now.into(),
             waits: RefCell::default(),

@@ -1,55 +1,70 @@
-//! Keeps other writes away from blocks that are being read, patched and written back.
+//! Keeps other writes away from a range, as from blocks that are being read, patched and written back.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::rc::Rc;
 
 use weir_host::Signal;
 
-/// Granted in order of asking. Writes of whole blocks never wait for each other.
+/// Granted in order of asking. Locks that are not exclusive never wait for each other.
 #[derive(Default)]
 pub struct RangeLocks {
     asked: RefCell<BTreeMap<u64, Lock>>,
     serial: Cell<u64>,
-    patches: Cell<usize>,
+    exclusive: Cell<usize>,
     released: Signal,
 }
 
 struct Lock {
-    blocks: Range<u64>,
-    is_patch: bool,
+    range: Range<u64>,
+    is_exclusive: bool,
 }
 
+/// A place in the line, and in time the lock. Dropping it gives up either.
 #[must_use]
-pub struct Locked<'a> {
-    locks: &'a RangeLocks,
+pub struct Place {
+    locks: Rc<RangeLocks>,
     serial: u64,
 }
 
+pub fn overlap(one: &Range<u64>, other: &Range<u64>) -> bool {
+    one.start < other.end && other.start < one.end
+}
+
 impl RangeLocks {
-    pub async fn lock(&self, blocks: Range<u64>, is_patch: bool) -> Locked<'_> {
+    pub fn line_up(self: &Rc<Self>, range: Range<u64>, is_exclusive: bool) -> Place {
         let serial = self.serial.replace(self.serial.get() + 1);
-        self.asked.borrow_mut().insert(serial, Lock { blocks: blocks.clone(), is_patch });
-        self.patches.set(self.patches.get() + usize::from(is_patch));
-        let locked = Locked { locks: self, serial };
-        let is_in_the_way = |earlier: &Lock| {
-            (is_patch || earlier.is_patch)
-                && earlier.blocks.start < blocks.end
-                && blocks.start < earlier.blocks.end
+        self.asked.borrow_mut().insert(serial, Lock { range, is_exclusive });
+        self.exclusive.update(|locks| locks + usize::from(is_exclusive));
+        Place { locks: self.clone(), serial }
+    }
+
+    pub async fn lock(self: &Rc<Self>, range: Range<u64>, is_exclusive: bool) -> Place {
+        self.line_up(range, is_exclusive).granted().await
+    }
+
+    fn is_clear_for(&self, serial: u64) -> bool {
+        let asked = self.asked.borrow();
+        let clash = |one: &Lock, other: &Lock| {
+            (one.is_exclusive || other.is_exclusive) && overlap(&one.range, &other.range)
         };
-        let is_clear = || {
-            self.patches.get() == 0
-                || !self.asked.borrow().range(..serial).any(|(_, lock)| is_in_the_way(lock))
-        };
-        self.released.until(is_clear).await;
-        locked
+        self.exclusive.get() == 0
+            || !asked.range(..serial).any(|(_, earlier)| clash(earlier, &asked[&serial]))
     }
 }
 
-impl Drop for Locked<'_> {
+impl Place {
+    pub async fn granted(self) -> Self {
+        self.locks.released.until(|| self.locks.is_clear_for(self.serial)).await;
+        self
+    }
+}
+
+impl Drop for Place {
     fn drop(&mut self) {
-        let was_patch = self.locks.asked.borrow_mut().remove(&self.serial).is_some_and(|lock| lock.is_patch);
-        self.locks.patches.set(self.locks.patches.get() - usize::from(was_patch));
+        let lock = self.locks.asked.borrow_mut().remove(&self.serial);
+        self.locks.exclusive.update(|locks| locks - usize::from(lock.is_some_and(|lock| lock.is_exclusive)));
         self.locks.released.raise();
     }
 }

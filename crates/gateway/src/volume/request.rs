@@ -3,11 +3,12 @@
 //! Nothing is answered without a look at the lease: sealed extents answer anyone, so only that stops a deposed
 //! owner.
 
+use std::ops::Range;
 use std::rc::Rc;
 
 use bytes::Bytes;
 use smallvec::SmallVec;
-use weir_wire::forward::{Operation, Span};
+use weir_wire::forward::{Operation, Rival, Span, Writer};
 
 use super::{Phase, Volume};
 
@@ -26,9 +27,6 @@ pub enum IoError {
 pub trait Caller {
     /// A caller that has given up may be writing elsewhere by now, so what it left must not be applied.
     fn has_hung_up(&self) -> bool;
-
-    /// Some of the write is entering the log, and cannot be taken back.
-    fn note_logged(&self) {}
 }
 
 /// Within the volume, and not empty.
@@ -41,6 +39,12 @@ pub struct Request {
     pub data: Bytes,
 }
 
+impl Request {
+    fn range(&self) -> Range<u64> {
+        self.offset..self.offset + u64::from(self.bytes)
+    }
+}
+
 pub type Parts = SmallVec<[Bytes; 2]>;
 
 pub enum Reply {
@@ -50,11 +54,21 @@ pub enum Reply {
 }
 
 impl Volume {
+    /// The outer error means that nothing was done.
     pub async fn execute(
         self: &Rc<Self>,
         request: &Request,
+        writer: Writer,
         caller: Rc<dyn Caller>,
-    ) -> Result<Reply, IoError> {
+    ) -> Result<Result<Reply, IoError>, Rival> {
+        let _turn = match self.info.shared && request.operation.writes() {
+            true => Some(self.turns.line_up(self.host(), request.range(), writer)?.granted().await),
+            false => None,
+        };
+        Ok(self.carry_out(request, caller).await)
+    }
+
+    async fn carry_out(self: &Rc<Self>, request: &Request, caller: Rc<dyn Caller>) -> Result<Reply, IoError> {
         let arrived = self.host().now();
         self.phase_changed.until(|| self.phase.get() != Phase::Attaching).await;
         // A survey is not a guest's I/O, and is neither capped nor counted.
@@ -71,7 +85,7 @@ impl Volume {
             return Err(IoError::Closed);
         }
         self.used_at.set(arrived);
-        let range = request.offset..request.offset + u64::from(request.bytes);
+        let range = request.range();
         let outcome = match request.operation {
             Operation::Read => self.read(range).await.map(Reply::Data),
             Operation::Write => self.write(range, &request.data, &caller).await.map(|()| Reply::Done),

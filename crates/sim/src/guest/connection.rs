@@ -42,9 +42,8 @@ impl Connection {
         let opened = volume.now();
         match Client::connect(host, &Machine::Gateway(gateway).nbd_address(), &volume.name).await {
             Ok(client) => {
-                let (first_wrote, closed) = Default::default();
                 let lifetime =
-                    Rc::new(Lifetime { gateway, opened, established: volume.now(), first_wrote, closed });
+                    Rc::new(Lifetime { gateway, opened, established: volume.now(), closed: None.into() });
                 Some(Self { client, volume: volume.clone(), lifetime })
             }
             Err(ClientError::Disconnected(_)) => None,

@@ -1,6 +1,6 @@
 //! All that the clients of one volume have done and seen.
 
-use std::cell::{Cell, OnceCell, RefCell};
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
@@ -28,8 +28,8 @@ pub struct Volume {
     salt: u32,
     events: Cell<u64>,
     histories: RefCell<Vec<History>>,
-    /// By write identifier, from 1.
-    senders: RefCell<Vec<Rc<Lifetime>>>,
+    /// Who sent each write, and when. By identifier, from 1.
+    senders: RefCell<Vec<(Rc<Lifetime>, Moment)>>,
     /// For each gateway, when the newest connection was opened that has had a write acknowledged through it.
     newest_writers: RefCell<BTreeMap<usize, Moment>>,
 }
@@ -48,7 +48,6 @@ pub(super) struct Lifetime {
     /// Before and after its handshake.
     pub opened: Moment,
     pub established: Moment,
-    pub first_wrote: OnceCell<Moment>,
     pub closed: Cell<Option<Moment>>,
 }
 
@@ -85,9 +84,9 @@ impl Volume {
     }
 
     pub(super) fn send(&self, sender: &Rc<Lifetime>, cells: Cells, has_data: bool) -> WriteId {
-        self.senders.borrow_mut().push(sender.clone());
-        let (id, now) = (WriteId(self.senders.borrow().len() as u32), self.now());
-        sender.first_wrote.get_or_init(|| now);
+        let now = self.now();
+        self.senders.borrow_mut().push((sender.clone(), now));
+        let id = WriteId(self.senders.borrow().len() as u32);
         self.check_each(cells, |_, history| {
             history.send(id, if has_data { Value::Of(id) } else { Value::Zeros }, now);
             Ok(())
@@ -98,9 +97,10 @@ impl Volume {
     pub(super) fn acknowledge(&self, id: WriteId, cells: Cells) {
         let (senders, now) = (self.senders.borrow(), self.now());
         let sender_of = |write: WriteId| &senders[write.0 as usize - 1];
-        let fences = |other| self.supersedes(sender_of(id), sender_of(other));
+        let (sender, sent) = sender_of(id);
+        let fences = |other| self.supersedes(sender, *sent, &sender_of(other).0);
         self.check_each(cells, |_, history| history.acknowledge(id, now, fences));
-        let Lifetime { gateway, opened, .. } = **sender_of(id);
+        let Lifetime { gateway, opened, .. } = **sender;
         let mut newest_writers = self.newest_writers.borrow_mut();
         let newest = newest_writers.entry(gateway).or_default();
         *newest = opened.max(*newest);
@@ -137,14 +137,13 @@ impl Volume {
         });
     }
 
-    /// Whether what is left in the `older` connection must not land on a write of the `newer`.
+    /// Whether what is left in the `older` connection must not land on what the `newer` had `sent`.
     ///
     /// A gateway cannot tell a client's second connection from its replacement, except by the close, or by its
     /// coming through another gateway if the volume is not shared.
-    fn supersedes(&self, newer: &Lifetime, older: &Lifetime) -> bool {
+    fn supersedes(&self, newer: &Lifetime, sent: Moment, older: &Lifetime) -> bool {
         let Some(closed) = older.closed.get() else { return false };
-        let close_is_known = !self.closes_may_be_late.get()
-            && newer.first_wrote.get().is_some_and(|first| closed.time + CLOSE_ARRIVES_WITHIN < first.time);
+        let close_is_known = !self.closes_may_be_late.get() && closed.time + CLOSE_ARRIVES_WITHIN < sent.time;
         close_is_known || (!self.shared && closed < newer.opened && newer.gateway != older.gateway)
     }
 

@@ -1,8 +1,11 @@
+use std::pin::pin;
 use std::rc::Rc;
 
+use futures::FutureExt;
 use weir_core::Policy;
 use weir_sim::Machine::{Controller, Gateway};
 use weir_sim::{Cluster, Outcome, Shape, Volume};
+use weir_world::Latency;
 
 use crate::{MILLISECOND, SECOND};
 
@@ -91,5 +94,82 @@ fn forwarded_writes_whose_client_is_still_there_outlast_the_arrival_of_other_cli
         cluster.attach(&volume, turn % 3).write(0..8);
         writes.into_iter().for_each(|write| assert_eq!(cluster.wait("a write", write), Outcome::Done));
         steady.verify(0..400);
+    }
+}
+
+/// Its write was on the way when the gateway was cut off from everyone, the client included.
+#[test]
+fn a_write_held_up_with_its_gateway_does_not_land_on_one_through_an_old_connection() {
+    for seed in 0..12 {
+        let (cluster, volume) = shared_volume(seed);
+        let [abandoned, other] = [1, seed as usize % 2 * 2].map(|gateway| cluster.attach(&volume, gateway));
+        abandoned.write(0..8);
+        other.write(8..16);
+        cluster.partition(Gateway(0), Gateway(1));
+        abandoned.leave_write(0..8);
+        cluster.world.partition_one_way("test", &Gateway(1).to_string());
+        cluster.world.run_for(1200 * MILLISECOND);
+        drop(abandoned);
+        cluster.world.run_for(200 * MILLISECOND);
+
+        other.write(0..8);
+        cluster.heal();
+        cluster.world.run_for(5 * SECOND);
+        other.verify(0..8);
+    }
+}
+
+#[test]
+fn a_write_held_up_before_it_reaches_its_gateway_does_not_land_on_a_later_one() {
+    for seed in 0..24 {
+        let (cluster, volume) = shared_volume(seed);
+        let gateway = seed as usize % 2;
+        let [abandoned, other] = [gateway, 2].map(|gateway| cluster.attach(&volume, gateway));
+        abandoned.write(0..8);
+        other.write(8..16);
+        cluster.world.partition_one_way("test", &Gateway(gateway).to_string());
+        abandoned.leave_write(0..1);
+        cluster.world.run_for(2 * SECOND);
+        drop(abandoned);
+        cluster.world.run_for(200 * MILLISECOND);
+
+        other.write(0..8);
+        cluster.heal();
+        cluster.world.run_for(5 * SECOND);
+        other.verify(0..8);
+    }
+}
+
+#[test]
+fn a_forwarded_write_gets_its_turn_at_blocks_that_the_owner_s_own_client_keeps_rewriting() {
+    let (cluster, volume) = shared_volume(1);
+    cluster.world.adjust(|world| world.network_latency = Latency::between(2 * MILLISECOND, 3 * MILLISECOND));
+    let [near, far] = [0, 1].map(|gateway| cluster.attach(&volume, gateway));
+    let mut forwarded = pin!(far.begin_write(0..16));
+    let outcome = (0..400).find_map(|turn| {
+        near.leave_write(turn % 16..turn % 16 + 1);
+        forwarded.as_mut().now_or_never()
+    });
+    assert_eq!(outcome, Some(Outcome::Done));
+}
+
+#[test]
+fn a_write_held_up_on_the_way_does_not_land_after_its_client_has_returned_to_the_same_gateway() {
+    for seed in 0..24 {
+        let cluster = Cluster::new(seed, Shape::roomy(4));
+        let volume = cluster.create_volume("disk", 400, Policy::new(3, None).unwrap(), seed % 2 == 0);
+        let abandoned = cluster.attach(&volume, 0);
+        abandoned.write(0..8);
+        cluster.world.partition_one_way("test", &Gateway(0).to_string());
+        abandoned.leave_write(0..1);
+        cluster.world.run_for(2 * SECOND);
+        drop(abandoned);
+        cluster.world.run_for(200 * MILLISECOND);
+        cluster.heal();
+
+        let guest = cluster.attach(&volume, 0);
+        guest.write(0..8);
+        cluster.world.run_for(SECOND);
+        guest.verify(0..8);
     }
 }

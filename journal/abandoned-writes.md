@@ -1,0 +1,25 @@
+# Writes that land late
+
+**The problem.** On a shared volume, a write whose client had given up could land on that client's next one. The simulator found it
+first. After the first fix, an independent audit still saw 30 stale blocks as a frozen gateway woke, and 98 after a client was cut off.
+
+54 attempts to reproduce the 30 by freezing a gateway all failed, since the freeze must fall in the microseconds between the
+gateway's look at its client and its send. Delaying that one system call with `strace` reproduced it 8 times in 8, and 0 in 8 after the fix.
+Our other suspect, that the runtime's idea of a closed socket is stale after a freeze, is true but was not shown to do harm. It is fixed too.
+
+| Option | Result |
+|---|---|
+| Withdraw a write when its client hangs up | Not enough: the forwarder may be frozen |
+| **Rounds.** Each connection's first write shuts out all that is in flight | Built, and removed. It misses a client that goes on over a connection that it already had, as multipath does |
+| End a round by the owner's clock too | Not built. It only shortens the window, since the look may come just before the hang-up |
+| Marks, checked when a write's turn comes | Built. Every write that had waited in line was turned back, and each abandoned one kept its turn for 50 ms. In seed 119 a trim waited 73 s |
+| **Marks, checked on arrival** | Kept. Places are kept side by side, and waiting in line costs nothing |
+
+**The wrong guess** was that the owner had to learn *that a client had moved*. It only has to know whether the same bytes were
+written since the gateway last looked. That is both stricter and less code: no round trip to begin a round, and no permits in the log.
+
+The 98 blocks were first written off as unavoidable, since the hang-up itself was late. But a late hang-up follows a silence, and comes
+within a retransmission of its data, so waiting 250 ms catches it. That also covers a client that returns to the same gateway, on any
+volume. [The rules, and what is left](../docs/abandoned-writes.md).
+
+Each of the four rules was taken out in turn, and a story failed for each.
