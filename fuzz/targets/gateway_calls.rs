@@ -5,8 +5,8 @@ use std::future::pending;
 use std::time::Duration;
 
 use libfuzzer_sys::fuzz_target;
-use weir_core::Epoch;
 use weir_core::slot::BODY_BYTES;
+use weir_core::{Epoch, Ticket};
 use weir_fuzz::calls::{Step, checksummed, model, perform};
 use weir_fuzz::cell::{create, start_controller, start_nodes};
 use weir_fuzz::node::CONTROLLER;
@@ -16,7 +16,7 @@ use weir_nbd::Client;
 use weir_wire::Controllers;
 use weir_wire::admin::CreateVolumes;
 use weir_wire::control::Lookup;
-use weir_wire::forward::{Forward, NextRound, Operation};
+use weir_wire::forward::{Forward, Mark, Operation, Writer};
 use weir_wire::rpc::Link;
 use weir_world::World;
 
@@ -47,8 +47,8 @@ fuzz_target!(|steps: Vec<Step>| {
         let client = Client::connect(&world.host(), NBD, "v").await.unwrap();
         client.write(0, "owned".into()).await.unwrap();
         let (link, epoch) = (Link::new(&world.host(), PEERS), Epoch(1));
-        let round = link.call(&NextRound { volume, epoch }).await.unwrap().unwrap();
-        let survey = Forward { volume, epoch, round, operation: Operation::Survey, offset: 0, bytes: 1 };
+        let writer = Writer { ticket: Ticket(0), mark: Mark { epoch, writes: 1 } };
+        let survey = Forward { volume, epoch, writer, operation: Operation::Survey, offset: 0, bytes: 1 };
         link.call_with(&survey, checksummed(&[])).await.unwrap().0.expect("the models are accepted");
         (client, survey)
     });
@@ -56,8 +56,7 @@ fuzz_target!(|steps: Vec<Step>| {
     let write = Forward { operation: Operation::Write, bytes: BODY_BYTES as u32, ..survey };
     let others =
         [Operation::Read, Operation::Trim, Operation::Zero].map(|operation| Forward { operation, ..survey });
-    let mut models: Vec<_> = [survey, write].iter().chain(&others).map(model).collect();
-    models.push(model(&NextRound { volume: survey.volume, epoch: survey.epoch }));
+    let models: Vec<_> = [survey, write].iter().chain(&others).map(model).collect();
     perform(&world, PEERS, &models, &steps);
 
     world.block_on(client.read(0, client.size_bytes() as u32)).unwrap();
