@@ -41,7 +41,7 @@ A model of the main job's reads at a quarter of its size (750 volumes, 32 KiB gr
 On the cluster, going from 5 samples and a half-life of 10 to 40 s to 16 samples and 60 s took misses from about 495
 to about 440 a second, of 52,500 reads. A quarter of the rest are in granules that rewrites have split among extents.
 
-We expected the strict rule to matter here too. It hardly applies: rewrites free cells all the time, free cells go
+We expected the strict rule to matter here too. It hardly applies: rewrites free berths all the time, free berths go
 to anyone, and nine misses in ten are promoted. In the model that is no worse (0.63% against 0.66%).
 
 ## Why promotion leaves the slow copy in place

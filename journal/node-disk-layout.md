@@ -21,11 +21,11 @@ Two guesses were wrong, and the simulated disk showed both:
 - "Two copies of the label are enough." Random flips hit both within 40 seeds, which cost the whole node. It now
   fills its page with eight.
 
-## The journal: cells that stay where they are
+## The journal: berths that stay where they are
 
 At peak a node has hundreds of open pieces, most getting a few slots a second, and a drain costs a seek however
 little it moves. A plain ring drains every piece every lap. Carrying tails forward avoids that by copying them.
-Cells that name their own piece and index need neither: the head steps over those still in use. The cost is that
+Berths that name their own piece and index need neither: the head steps over those still in use. The cost is that
 one commit may be several writes before its one sync.
 
 Share of spindle time spent draining, in the simulator: 12 spindles, 154 MiB of flash, 8,000 appends a second to 270

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | `format` | The bytes on disk |
 //! | `device` | The stand-in disks and their schedulers |
-//! | `catalog` | Pieces, their space and the journal's cells. Pure |
+//! | `catalog` | Pieces, their space and the journal's berths. Pure |
 //! | `cache` | What is promoted to flash. Pure |
 //! | `store` | The I/O around those two: commit, drain, read, recovery |
 

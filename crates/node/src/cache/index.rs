@@ -1,4 +1,4 @@
-//! Which slots are in which cells of the cache file. It lives in memory only.
+//! Which slots are in which berths of the cache file. It lives in memory only.
 //!
 //! An entry is a run of slots that are consecutive both in their piece and in the file, so that a granule
 //! costs one entry and one request.
@@ -20,9 +20,9 @@ pub type Key = (PieceId, u32);
 pub struct Run {
     pub piece: PieceId,
     pub first: u32,
-    pub cell: u32,
+    pub berth: u32,
     pub slots: u8,
-    /// Its cells have not been written yet.
+    /// Its berths have not been written yet.
     pub filling: bool,
     pub heat: Heat,
     /// When `heat` was true, in the cache's ticks.
@@ -41,7 +41,7 @@ impl Run {
     fn within(&self, slots: Range<u32>) -> Run {
         let first = slots.start.clamp(self.first, self.end());
         let end = slots.end.clamp(first, self.end());
-        Run { first, slots: (end - first) as u8, cell: self.cell + (first - self.first), ..*self }
+        Run { first, slots: (end - first) as u8, berth: self.berth + (first - self.first), ..*self }
     }
 }
 
@@ -53,15 +53,15 @@ pub struct Index {
 }
 
 impl Index {
-    pub fn new(cells: u32) -> Self {
-        Self { runs: Vec::new(), positions: BTreeMap::new(), free: FreeRuns::new(cells) }
+    pub fn new(berths: u32) -> Self {
+        Self { runs: Vec::new(), positions: BTreeMap::new(), free: FreeRuns::new(berths) }
     }
 
     pub fn runs(&self) -> &[Run] {
         &self.runs
     }
 
-    pub fn free_cells(&self) -> u32 {
+    pub fn free_berths(&self) -> u32 {
         self.free.total()
     }
 
@@ -77,16 +77,16 @@ impl Index {
         near.filter(|run| run.end() > slots.start).collect()
     }
 
-    /// Finds cells for as many of `like`'s slots as lie together. There must be a free one.
+    /// Finds berths for as many of `like`'s slots as lie together. There must be a free one.
     pub fn place(&mut self, like: Run) -> Run {
-        let cells = self.free.take(like.slots.into());
-        assert!(!cells.is_empty(), "the cache is full");
-        let run = Run { cell: cells.start, slots: cells.len() as u8, ..like };
+        let berths = self.free.take(like.slots.into());
+        assert!(!berths.is_empty(), "the cache is full");
+        let run = Run { berth: berths.start, slots: berths.len() as u8, ..like };
         self.insert(run);
         run
     }
 
-    /// Frees the cells of `slots`. A run that has others too is cut down, or in two.
+    /// Frees the berths of `slots`. A run that has others too is cut down, or in two.
     pub fn remove(&mut self, piece: PieceId, slots: Range<u32>) {
         for run in self.overlapping(piece, slots.clone()) {
             let position = self.positions.remove(&run.key()).expect("it was just found");
@@ -95,7 +95,7 @@ impl Index {
                 self.positions.insert(moved.key(), position);
             }
             let freed = run.within(slots.clone());
-            self.free.give_back(freed.cell..freed.cell + u32::from(freed.slots));
+            self.free.give_back(freed.berth..freed.berth + u32::from(freed.slots));
             self.insert(run.within(0..slots.start));
             self.insert(run.within(slots.end..u32::MAX));
         }

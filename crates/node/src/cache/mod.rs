@@ -4,7 +4,7 @@
 //! anyone. After that a miss must be more than twice as hot as what it would evict, and promotions are
 //! rationed, which is what keeps a working set larger than flash from churning.
 //!
-//! The cache may be wrong about what a cell holds. That costs a read from the spindle, and nothing else.
+//! The cache may be wrong about what a berth holds. That costs a read from the spindle, and nothing else.
 
 mod index;
 #[cfg(test)]
@@ -32,7 +32,7 @@ const MAX_DEMOTED: usize = 8192;
 const MAX_FILLING_SLOTS: u32 = 8192;
 /// The index is bounded, at about 64 bytes a run: 12 MiB for each 50 GB of flash, and at least this.
 const MIN_RUN_LIMIT: u32 = 1 << 20;
-const CELLS_PER_RUN_LIMIT: u32 = 64;
+const BERTHS_PER_RUN_LIMIT: u32 = 64;
 /// Heat is dated in units of 2^24 ns, which wrap after two years.
 const TICK_SHIFT: u32 = 24;
 /// Until the controller has said.
@@ -50,14 +50,14 @@ pub enum Motive {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Found {
-    Ready { cell: u32, slots: u32 },
+    Ready { berth: u32, slots: u32 },
     Filling,
     Nothing,
 }
 
 pub struct Cache {
     index: Index,
-    cells: u32,
+    berths: u32,
     rng: SmallRng,
     half_life_ticks: u32,
     /// Reads that have not yet paid for a promotion.
@@ -71,10 +71,10 @@ fn ticks(now: Instant) -> u32 {
 }
 
 impl Cache {
-    pub fn new(cells: u32, rng: SmallRng) -> Self {
+    pub fn new(berths: u32, rng: SmallRng) -> Self {
         let (half_life_ticks, budget, demoted, filling_slots) = Default::default();
-        let index = Index::new(cells);
-        let mut cache = Self { index, cells, rng, half_life_ticks, budget, demoted, filling_slots };
+        let index = Index::new(berths);
+        let mut cache = Self { index, berths, rng, half_life_ticks, budget, demoted, filling_slots };
         cache.set_half_life(ASSUMED_HALF_LIFE);
         cache
     }
@@ -84,7 +84,7 @@ impl Cache {
     }
 
     pub fn cached_slots(&self) -> u32 {
-        self.cells - self.index.free_cells()
+        self.berths - self.index.free_berths()
     }
 
     pub fn count_client_read(&mut self) {
@@ -99,11 +99,11 @@ impl Cache {
         }
         match run.filling {
             true => Found::Filling,
-            false => Found::Ready { cell: run.cell + (index - run.first), slots: run.end() - index },
+            false => Found::Ready { berth: run.berth + (index - run.first), slots: run.end() - index },
         }
     }
 
-    /// Reserves cells for all of `wanted` that is not here yet, or for none of it. The ranges do not overlap.
+    /// Reserves berths for all of `wanted` that is not here yet, or for none of it. The ranges do not overlap.
     /// Each run must be passed to [`Cache::filled`].
     pub fn admit(
         &mut self,
@@ -125,7 +125,7 @@ impl Cache {
         for Range { start: mut first, end } in missing {
             while first < end {
                 let slots = (end - first).min(MAX_RUN_SLOTS) as u8;
-                let like = Run { piece, first, cell: 0, slots, filling: true, heat, heated_at: ticks(now) };
+                let like = Run { piece, first, berth: 0, slots, filling: true, heat, heated_at: ticks(now) };
                 let run = self.index.place(like);
                 first = run.end();
                 reserved.push(run);
@@ -139,7 +139,7 @@ impl Cache {
     pub fn filled(&mut self, reserved: Run, written: bool) {
         self.filling_slots -= u32::from(reserved.slots);
         for left in self.index.overlapping(reserved.piece, reserved.first..reserved.end()) {
-            if left.cell.wrapping_sub(left.first) != reserved.cell.wrapping_sub(reserved.first) {
+            if left.berth.wrapping_sub(left.first) != reserved.berth.wrapping_sub(reserved.first) {
                 continue; // dropped and admitted again since
             } else if !written {
                 self.forget(left.piece, left.first..left.end());
@@ -190,8 +190,8 @@ impl Cache {
 
     /// Evicts enough, or nothing.
     fn make_room(&mut self, slots: u32, heat: Heat, motive: Motive, now: Instant) -> bool {
-        let run_limit = MIN_RUN_LIMIT.max(self.cells / CELLS_PER_RUN_LIMIT) as usize;
-        let mut room = if self.index.runs().len() < run_limit { self.index.free_cells() } else { 0 };
+        let run_limit = MIN_RUN_LIMIT.max(self.berths / BERTHS_PER_RUN_LIMIT) as usize;
+        let mut room = if self.index.runs().len() < run_limit { self.index.free_berths() } else { 0 };
         if room >= slots {
             return true;
         }

@@ -113,13 +113,13 @@ fn slots_whose_heat_was_taken_serve_on_and_go_first() {
 }
 
 #[test]
-fn a_dead_slot_gives_up_its_cell_and_its_neighbours_keep_theirs() {
+fn a_dead_slot_gives_up_its_berth_and_its_neighbours_keep_theirs() {
     let mut cache = full_of(Heat(5), 1);
     cache.forget(PIECE, 3..4);
     let found = [0, 3, 5].map(|index| cache.find(PIECE, index, None, START));
     assert_eq!(
         found,
-        [Found::Ready { cell: 0, slots: 3 }, Found::Nothing, Found::Ready { cell: 5, slots: 3 }]
+        [Found::Ready { berth: 0, slots: 3 }, Found::Nothing, Found::Ready { berth: 5, slots: 3 }]
     );
     assert_eq!(cache.cached_slots(), GRANULE - 1);
 }

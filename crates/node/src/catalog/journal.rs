@@ -1,6 +1,6 @@
-//! Which cells of the journal hold what, and which pieces to drain next.
+//! Which berths of the journal hold what, and which pieces to drain next.
 //!
-//! Cells describe themselves, so they need no order. The head sweeps round the file and steps over those in
+//! Berths describe themselves, so they need no order. The head sweeps round the file and steps over those in
 //! use, which lets a slow piece's few slots stay for many laps without being copied or drained.
 //!
 //! A drain costs one seek however little it moves. For a given journal size the seeks are fewest when each
@@ -17,7 +17,7 @@ use weir_host::Instant;
 use weir_wire::node::JournalRoom;
 
 /// Above this fill, pieces are drained until the lower one is reached. The rest absorbs bursts, and keeps
-/// the free cells ahead of the head in runs.
+/// the free berths ahead of the head in runs.
 const HIGH_FILL: f32 = 0.62;
 const LOW_FILL: f32 = 0.5;
 /// The drain is falling behind.
@@ -28,7 +28,7 @@ const RIPE_SLOTS: u32 = 256;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Entry {
     /// None if recovery did not find the slot.
-    pub cell: Option<u32>,
+    pub berth: Option<u32>,
     /// If warm, the slot moves to the cache when it is drained.
     pub heat: Heat,
 }
@@ -43,7 +43,7 @@ struct Tail {
 
 pub struct Journal {
     in_use: Vec<bool>,
-    free_cells: u32,
+    free_berths: u32,
     head: usize,
     tails: FxHashMap<PieceId, Tail>,
     /// The sum of the tails, and of their pledges.
@@ -53,11 +53,11 @@ pub struct Journal {
 }
 
 impl Journal {
-    pub fn new(cells: u32) -> Self {
+    pub fn new(berths: u32) -> Self {
         let (head, tails, slots, pledged_slots, due) = Default::default();
         Self {
-            in_use: vec![false; cells as usize],
-            free_cells: cells,
+            in_use: vec![false; berths as usize],
+            free_berths: berths,
             head,
             tails,
             slots,
@@ -66,8 +66,8 @@ impl Journal {
         }
     }
 
-    pub fn free_cells(&self) -> u32 {
-        self.free_cells
+    pub fn free_berths(&self) -> u32 {
+        self.free_berths
     }
 
     pub fn undrained_pieces(&self) -> usize {
@@ -79,33 +79,33 @@ impl Journal {
     }
 
     pub fn fill(&self) -> f32 {
-        1.0 - self.free_cells as f32 / self.in_use.len() as f32
+        1.0 - self.free_berths as f32 / self.in_use.len() as f32
     }
 
     pub fn room(&self) -> JournalRoom {
         if self.fill() > CROWDED_FILL { JournalRoom::Crowded } else { JournalRoom::Ample }
     }
 
-    pub fn take_cell(&mut self) -> u32 {
-        assert!(self.free_cells > 0, "the journal is full");
+    pub fn take_berth(&mut self) -> u32 {
+        assert!(self.free_berths > 0, "the journal is full");
         while self.in_use[self.head] {
             self.head = (self.head + 1) % self.in_use.len();
         }
-        self.claim_cell(self.head as u32);
-        let cell = self.head as u32;
+        self.claim_berth(self.head as u32);
+        let berth = self.head as u32;
         self.head = (self.head + 1) % self.in_use.len();
-        cell
+        berth
     }
 
-    pub fn claim_cell(&mut self, cell: u32) {
-        assert!(!std::mem::replace(&mut self.in_use[cell as usize], true), "cell {cell} is taken twice");
-        self.free_cells -= 1;
+    pub fn claim_berth(&mut self, berth: u32) {
+        assert!(!std::mem::replace(&mut self.in_use[berth as usize], true), "berth {berth} is taken twice");
+        self.free_berths -= 1;
     }
 
-    pub fn release_cells(&mut self, cells: impl IntoIterator<Item = u32>) {
-        for cell in cells {
-            assert!(std::mem::take(&mut self.in_use[cell as usize]), "cell {cell} is freed twice");
-            self.free_cells += 1;
+    pub fn release_berths(&mut self, berths: impl IntoIterator<Item = u32>) {
+        for berth in berths {
+            assert!(std::mem::take(&mut self.in_use[berth as usize]), "berth {berth} is freed twice");
+            self.free_berths += 1;
         }
     }
 
@@ -132,10 +132,10 @@ impl Journal {
             self.tails.remove(&piece);
         }
         self.slots -= dropped.len() as u32;
-        self.release_cells(dropped.iter().filter_map(|entry| entry.cell));
+        self.release_berths(dropped.iter().filter_map(|entry| entry.berth));
     }
 
-    /// Ends a drain, and returns the entries that it moved. Their cells are still in use.
+    /// Ends a drain, and returns the entries that it moved. Their berths are still in use.
     pub fn pop_drained(&mut self, piece: PieceId, slots: u32, now: Instant) -> Vec<Entry> {
         let Some(tail) = self.tails.get_mut(&piece) else { return Vec::new() };
         let drained = tail.entries.drain(..slots as usize).collect();

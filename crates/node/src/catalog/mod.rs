@@ -41,7 +41,7 @@ pub struct Changes {
     /// None frees the row.
     pub rows: BTreeMap<u32, Option<Row>>,
     /// Free once those rows are durable.
-    pub drained_cells: Vec<u32>,
+    pub drained_berths: Vec<u32>,
 }
 
 /// Space that no piece has any more, but that an old row or a write under way may still point at.
@@ -55,7 +55,7 @@ pub struct Vacated {
 impl Catalog {
     pub fn new(sizes: &Sizes) -> Self {
         let (pieces, damaged, fenced, deleted, changes) = Default::default();
-        let (space, journal) = (Space::new(sizes), Journal::new(sizes.journal_cells));
+        let (space, journal) = (Space::new(sizes), Journal::new(sizes.journal_berths));
         Self { pieces, damaged, space, journal, fenced, deleted, changes }
     }
 
@@ -149,14 +149,14 @@ impl Catalog {
     }
 
     /// Notes that a slot is durable in the journal, unless it has been cut off meanwhile.
-    pub fn journaled(&mut self, id: PieceId, index: u32, cell: u32, heat: Heat, now: Instant) {
+    pub fn journaled(&mut self, id: PieceId, index: u32, berth: u32, heat: Heat, now: Instant) {
         match self.pieces.get_mut(&id).filter(|piece| piece.length == index && index < piece.accepted) {
             Some(piece) => {
                 piece.length += 1;
-                self.journal.push(id, Entry { cell: Some(cell), heat }, now);
+                self.journal.push(id, Entry { berth: Some(berth), heat }, now);
                 self.journal.drain_if_ripe(id, piece.may_grow());
             }
-            None => self.journal.release_cells([cell]),
+            None => self.journal.release_berths([berth]),
         }
     }
 
@@ -168,7 +168,7 @@ impl Catalog {
         piece.drained = slots.end.min(piece.length);
         let entries = self.journal.pop_drained(id, piece.drained - slots.start, now);
         self.journal.drain_if_ripe(id, piece.may_grow());
-        self.changes.drained_cells.extend(entries.iter().filter_map(|entry| entry.cell));
+        self.changes.drained_berths.extend(entries.iter().filter_map(|entry| entry.berth));
         self.record(id, slots);
         entries
     }

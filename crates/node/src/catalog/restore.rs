@@ -1,6 +1,6 @@
-//! Rebuilds the catalog from whatever rows and cells have survived.
+//! Rebuilds the catalog from whatever rows and berths have survived.
 //!
-//! A crash may keep any of one commit's rows and not the others, and damage may take any row or cell. So a
+//! A crash may keep any of one commit's rows and not the others, and damage may take any row or berth. So a
 //! piece is the longest prefix that its rows describe, and the rest of them are freed.
 
 use std::collections::BTreeMap;
@@ -49,24 +49,24 @@ impl Catalog {
         }
     }
 
-    /// Whether a cell that holds this slot would be of any use. Most cells are left over from drained slots.
+    /// Whether a berth that holds this slot would be of any use. Most berths are left over from drained slots.
     pub fn lacks(&self, id: PieceId, index: u32) -> bool {
         self.pieces.get(&id).is_some_and(|piece| (piece.drained..piece.capacity()).contains(&index))
     }
 
     /// An unsealed piece ends at the first slot that is missing. A sealed one knows its length, so it is
     /// damaged instead, and keeps the slots beyond.
-    pub fn restore_cells(&mut self, cells: &BTreeMap<(PieceId, u32), u32>, now: Instant) {
+    pub fn restore_berths(&mut self, berths: &BTreeMap<(PieceId, u32), u32>, now: Instant) {
         let mut gaps = Vec::new();
         for (&id, piece) in &mut self.pieces {
             for index in piece.drained..piece.capacity() {
-                let cell = cells.get(&(id, index)).copied();
-                match cell {
-                    Some(cell) => self.journal.claim_cell(cell),
+                let berth = berths.get(&(id, index)).copied();
+                match berth {
+                    Some(berth) => self.journal.claim_berth(berth),
                     None if piece.state == State::Sealed => gaps.push((id, index)),
                     None => break,
                 }
-                self.journal.push(id, Entry { cell, heat: Heat::COLD }, now);
+                self.journal.push(id, Entry { berth, heat: Heat::COLD }, now);
                 (piece.length, piece.accepted) = (index + 1, index + 1);
             }
             self.journal.drain_if_ripe(id, false);

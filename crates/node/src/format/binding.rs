@@ -7,8 +7,8 @@ use bytes::{Buf, BufMut, Bytes, BytesMut};
 use weir_core::slot::{BODY_BYTES, SLOT_BYTES};
 use weir_core::{DiskId, PieceId, checksum};
 
-/// A cell of the journal: a bound slot, then its piece and its index.
-pub const CELL_BYTES: usize = SLOT_BYTES + 12;
+/// A berth of the journal: a bound slot, then its piece and its index.
+pub const BERTH_BYTES: usize = SLOT_BYTES + 12;
 
 #[derive(Clone, Copy)]
 pub struct Binding(pub DiskId);
@@ -28,12 +28,12 @@ impl Binding {
         self.with_endings(piece, first, slots, SLOT_BYTES).collect()
     }
 
-    /// Plain slots as cells, in two parts each.
-    pub fn cells(self, piece: PieceId, first: u32, slots: &Bytes) -> impl Iterator<Item = Bytes> {
-        self.with_endings(piece, first, slots, CELL_BYTES)
+    /// Plain slots as berths, in two parts each.
+    pub fn berths(self, piece: PieceId, first: u32, slots: &Bytes) -> impl Iterator<Item = Bytes> {
+        self.with_endings(piece, first, slots, BERTH_BYTES)
     }
 
-    /// Each slot's body, and then what follows the body in the first `stored_bytes` of its cell.
+    /// Each slot's body, and then what follows the body in the first `stored_bytes` of its berth.
     fn with_endings(
         self,
         piece: PieceId,
@@ -41,7 +41,7 @@ impl Binding {
         slots: &Bytes,
         stored_bytes: usize,
     ) -> impl Iterator<Item = Bytes> {
-        const ENDING_BYTES: usize = CELL_BYTES - BODY_BYTES;
+        const ENDING_BYTES: usize = BERTH_BYTES - BODY_BYTES;
         let mut endings = BytesMut::with_capacity(slots.len() / SLOT_BYTES * ENDING_BYTES);
         for (index, slot) in (first..).zip(slots.chunks_exact(SLOT_BYTES)) {
             endings.put_u32_le(self.toggled_sum(piece, index, slot));
@@ -60,15 +60,15 @@ impl Binding {
         self.toggled_sum(piece, index, slot) == checksum(&slot[..BODY_BYTES])
     }
 
-    /// What a cell says that it holds.
-    pub fn claim_of(cell: &[u8]) -> (PieceId, u32) {
-        let mut trailer = &cell[SLOT_BYTES..];
+    /// What a berth says that it holds.
+    pub fn claim_of(berth: &[u8]) -> (PieceId, u32) {
+        let mut trailer = &berth[SLOT_BYTES..];
         (PieceId(trailer.get_u64_le()), trailer.get_u32_le())
     }
 
-    pub fn cell_is_intact(self, cell: &[u8]) -> bool {
-        let (piece, index) = Self::claim_of(cell);
-        self.is_intact(piece, index, cell)
+    pub fn berth_is_intact(self, berth: &[u8]) -> bool {
+        let (piece, index) = Self::claim_of(berth);
+        self.is_intact(piece, index, berth)
     }
 
     fn toggled_sum(self, piece: PieceId, index: u32, slot: &[u8]) -> u32 {

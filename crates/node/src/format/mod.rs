@@ -7,7 +7,7 @@ mod sizes;
 #[cfg(test)]
 mod tests;
 
-pub use binding::{Binding, CELL_BYTES};
+pub use binding::{BERTH_BYTES, Binding};
 pub use label::{LABEL_BYTES, Label, Shape};
 pub use row::{ROW_BYTES, Row};
 pub use sizes::{PAGE_BYTES, Sizes};

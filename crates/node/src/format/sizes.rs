@@ -2,7 +2,7 @@
 
 use weir_core::slot::{SLOT_BYTES, bytes_of};
 
-use super::{CELL_BYTES, ROW_BYTES, Shape};
+use super::{BERTH_BYTES, ROW_BYTES, Shape};
 use crate::{StartError, usable_bytes};
 
 pub const PAGE_BYTES: usize = 4096;
@@ -22,8 +22,8 @@ const AMPLE_ROWS: u64 = 8192;
 pub struct Sizes {
     pub shape: Shape,
     pub rows: u32,
-    pub journal_cells: u32,
-    pub cache_cells: u32,
+    pub journal_berths: u32,
+    pub cache_berths: u32,
     slots: u64,
 }
 
@@ -57,8 +57,8 @@ impl Sizes {
         Ok(Self {
             shape,
             rows: rows as u32,
-            journal_cells: (journal_bytes / CELL_BYTES as u64) as u32,
-            cache_cells: u32::try_from(cache_bytes / SLOT_BYTES as u64).unwrap_or(u32::MAX),
+            journal_berths: (journal_bytes / BERTH_BYTES as u64) as u32,
+            cache_berths: u32::try_from(cache_bytes / SLOT_BYTES as u64).unwrap_or(u32::MAX),
             slots,
         })
     }
@@ -77,7 +77,7 @@ impl Sizes {
         PAGE + u64::from(row) * ROW_BYTES as u64
     }
 
-    pub fn cell_offset(&self, cell: u32) -> u64 {
-        self.row_offset(self.rows) + u64::from(cell) * CELL_BYTES as u64
+    pub fn berth_offset(&self, berth: u32) -> u64 {
+        self.row_offset(self.rows) + u64::from(berth) * BERTH_BYTES as u64
     }
 }

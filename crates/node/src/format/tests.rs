@@ -44,26 +44,26 @@ fn a_row_has_its_released_bytes_and_belongs_to_one_disk() {
 }
 
 #[test]
-fn a_cell_has_its_released_bytes_and_passes_only_in_its_own_place() {
+fn a_berth_has_its_released_bytes_and_passes_only_in_its_own_place() {
     let mut plain = BytesMut::new();
     slot::push(&mut plain, b"weir", [1; 12]);
     let plain = plain.freeze();
-    let cell: Vec<u8> = Binding(DISK).cells(PieceId(2), 3, &plain).flatten().collect();
-    assert_eq!(Binding(DISK).bound(PieceId(2), 3, &plain).concat(), cell[..slot::SLOT_BYTES]);
-    assert_eq!(cell[..BODY_BYTES], plain[..BODY_BYTES]);
-    assert_eq!(hex(&cell[BODY_BYTES..]), "fb44a232020000000000000003000000");
-    assert!(Binding(DISK).cell_is_intact(&cell) && !Binding(DiskId(1)).cell_is_intact(&cell));
+    let berth: Vec<u8> = Binding(DISK).berths(PieceId(2), 3, &plain).flatten().collect();
+    assert_eq!(Binding(DISK).bound(PieceId(2), 3, &plain).concat(), berth[..slot::SLOT_BYTES]);
+    assert_eq!(berth[..BODY_BYTES], plain[..BODY_BYTES]);
+    assert_eq!(hex(&berth[BODY_BYTES..]), "fb44a232020000000000000003000000");
+    assert!(Binding(DISK).berth_is_intact(&berth) && !Binding(DiskId(1)).berth_is_intact(&berth));
     for (piece, index) in [(2, 4), (3, 3)] {
-        assert!(!Binding(DISK).is_intact(PieceId(piece), index, &cell));
+        assert!(!Binding(DISK).is_intact(PieceId(piece), index, &berth));
     }
 }
 
 #[test]
 fn everything_lies_at_its_released_offset() {
     let sizes = Sizes::of(SHAPE).unwrap();
-    let found = [sizes.rows, sizes.journal_cells, sizes.slots_on(0), sizes.slots_on(1)];
+    let found = [sizes.rows, sizes.journal_berths, sizes.slots_on(0), sizes.slots_on(1)];
     assert_eq!(found, [8192, 396, 30944, 30945]);
-    assert_eq!([sizes.row_offset(1), sizes.cell_offset(1), sizes.slot_offset(1)], [4160, 532_508, 8208]);
+    assert_eq!([sizes.row_offset(1), sizes.berth_offset(1), sizes.slot_offset(1)], [4160, 532_508, 8208]);
 }
 
 #[test]
@@ -81,7 +81,8 @@ fn the_files_fit_their_caps_and_little_is_held_back() {
         assert_eq!(slots().map(bytes_of).sum::<u64>(), usable_bytes(capacity_bytes));
         assert!(usable_bytes(capacity_bytes) > capacity_bytes / 100 * 99);
         assert!(
-            pages(sizes.cell_offset(sizes.journal_cells)) + pages(bytes_of(sizes.cache_cells)) <= flash_bytes
+            pages(sizes.berth_offset(sizes.journal_berths)) + pages(bytes_of(sizes.cache_berths))
+                <= flash_bytes
         );
     }
 }

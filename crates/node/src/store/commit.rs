@@ -63,7 +63,7 @@ impl Commits {
 #[derive(Default)]
 struct Batch {
     /// Two parts for each slot.
-    cells: Vec<Bytes>,
+    berths: Vec<Bytes>,
     slots: Vec<Journaled>,
     /// The calls whose last slot is in this batch or an earlier one.
     calls: Vec<(Staged, Appender)>,
@@ -72,7 +72,7 @@ struct Batch {
 struct Journaled {
     piece: PieceId,
     index: u32,
-    cell: u32,
+    berth: u32,
     heat: Heat,
 }
 
@@ -98,7 +98,7 @@ impl Store {
     pub(super) async fn commit_for_ever(self: Rc<Self>) {
         let commits = &self.commits;
         let can_append =
-            || !commits.staged.borrow().is_empty() && self.catalog.borrow().journal.free_cells() > 0;
+            || !commits.staged.borrow().is_empty() && self.catalog.borrow().journal.free_berths() > 0;
         while !self.files.health.has_failed() {
             commits.work.until(|| commits.asked.get() || can_append()).await;
             self.commit_once().await;
@@ -125,9 +125,10 @@ impl Store {
         let outruns_stamp = !batch.slots.is_empty() && !self.stamp_is_saved();
         let label = (commits.label_asked.take() || probed || outruns_stamp).then(|| self.label());
         writes.extend(label.map(|label| (0, vec![label.encode()])));
-        let mut cells = std::mem::take(&mut batch.cells).into_iter();
-        for run in batch.slots.chunk_by(|one, next| one.cell + 1 == next.cell) {
-            writes.push((self.sizes.cell_offset(run[0].cell), cells.by_ref().take(2 * run.len()).collect()));
+        let mut berths = std::mem::take(&mut batch.berths).into_iter();
+        for run in batch.slots.chunk_by(|one, next| one.berth + 1 == next.berth) {
+            writes
+                .push((self.sizes.berth_offset(run[0].berth), berths.by_ref().take(2 * run.len()).collect()));
         }
 
         if !writes.is_empty() && self.files.commit(writes).await.is_err() {
@@ -137,7 +138,7 @@ impl Store {
         if let Some(label) = label {
             commits.saved_stamp.set(label.seen);
         }
-        self.apply(batch, changes.drained_cells);
+        self.apply(batch, changes.drained_berths);
         commits.ended_count.update(|count| count + 1);
         commits.ended.raise();
     }
@@ -150,16 +151,16 @@ impl Store {
     fn next_batch(&self) -> Batch {
         let (mut queue, mut catalog) = (self.commits.staged.borrow_mut(), self.catalog.borrow_mut());
         let room =
-            self.commits.staged_slots.get().min(catalog.journal.free_cells()).min(MAX_BATCH_SLOTS) as usize;
-        let mut batch = Batch { cells: Vec::with_capacity(2 * room), ..Batch::default() };
+            self.commits.staged_slots.get().min(catalog.journal.free_berths()).min(MAX_BATCH_SLOTS) as usize;
+        let mut batch = Batch { berths: Vec::with_capacity(2 * room), ..Batch::default() };
         while let Some((staged, _)) = queue.front_mut() {
             if let Some(piece) = staged.piece.filter(|_| is_wanted(&catalog, staged)) {
                 let count = staged.indices.len().min(room - batch.slots.len());
                 let slots = staged.slots.split_to(count * SLOT_BYTES);
-                batch.cells.extend(self.binding().cells(piece, staged.indices.start, &slots));
+                batch.berths.extend(self.binding().berths(piece, staged.indices.start, &slots));
                 for index in staged.indices.by_ref().take(count) {
                     let heat = staged.heat.next().unwrap_or_default();
-                    batch.slots.push(Journaled { piece, index, cell: catalog.journal.take_cell(), heat });
+                    batch.slots.push(Journaled { piece, index, berth: catalog.journal.take_berth(), heat });
                 }
                 if !staged.indices.is_empty() {
                     break;
@@ -182,11 +183,11 @@ impl Store {
         rows.chunk_by(|one, next| one.0 + 1 == *next.0).map(write).collect()
     }
 
-    fn apply(&self, batch: Batch, drained_cells: Vec<u32>) {
+    fn apply(&self, batch: Batch, drained_berths: Vec<u32>) {
         let (mut catalog, now) = (self.catalog.borrow_mut(), self.host.now());
-        catalog.journal.release_cells(drained_cells);
-        for Journaled { piece, index, cell, heat } in batch.slots {
-            catalog.journaled(piece, index, cell, heat, now);
+        catalog.journal.release_berths(drained_berths);
+        for Journaled { piece, index, berth, heat } in batch.slots {
+            catalog.journaled(piece, index, berth, heat, now);
         }
         for (staged, call) in batch.calls {
             call.reply(if is_wanted(&catalog, &staged) {

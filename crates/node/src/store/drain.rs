@@ -1,6 +1,6 @@
 //! Moves slots from the journal to the spindles: one task for each spindle, and one sync for several pieces.
 //!
-//! The order is data, sync, row, commit, and only then are the cells free. A crash at any point leaves each
+//! The order is data, sync, row, commit, and only then are the berths free. A crash at any point leaves each
 //! slot in at least one place that the table knows.
 
 use std::cell::RefCell;
@@ -19,7 +19,7 @@ use super::files::persist;
 use super::{Store, Writing};
 use crate::catalog::{Piece, Span};
 
-/// A round's cells stay in use until its last write ends, so it is kept short.
+/// A round's berths stay in use until its last write ends, so it is kept short.
 const MAX_ROUND_PIECES: usize = 6;
 const MAX_ROUND_SLOTS: u32 = 1024;
 

@@ -12,15 +12,15 @@ use weir_wire::node::Class;
 use super::Store;
 use super::files::OnFlash;
 use crate::catalog::{Entry, Span};
-use crate::format::CELL_BYTES;
+use crate::format::BERTH_BYTES;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Place {
     Cache {
-        cell: u32,
+        berth: u32,
     },
     Journal {
-        cell: u32,
+        berth: u32,
     },
     Spindle {
         spindle: u16,
@@ -58,7 +58,7 @@ impl Plan {
     }
 
     pub fn push_entry(&mut self, entry: Entry) {
-        self.push(entry.cell.map_or(Place::Nowhere, |cell| Place::Journal { cell }), 1);
+        self.push(entry.berth.map_or(Place::Nowhere, |berth| Place::Journal { berth }), 1);
     }
 
     pub fn place_of(&self, index: u32) -> Place {
@@ -84,8 +84,8 @@ impl Plan {
 impl Place {
     fn follows(self, earlier: Place, slots: u32) -> bool {
         match (earlier, self) {
-            (Place::Cache { cell }, Place::Cache { cell: next })
-            | (Place::Journal { cell }, Place::Journal { cell: next }) => cell + slots == next,
+            (Place::Cache { berth }, Place::Cache { berth: next })
+            | (Place::Journal { berth }, Place::Journal { berth: next }) => berth + slots == next,
             _ => false,
         }
     }
@@ -100,8 +100,8 @@ impl Store {
             parts.remove(0).bytes
         } else {
             let mut all = BytesMut::with_capacity(plan.slots.len() * SLOT_BYTES);
-            let cells = parts.iter().flat_map(|part| part.bytes.chunks(part.stride));
-            cells.for_each(|cell| all.put_slice(&cell[..SLOT_BYTES]));
+            let berths = parts.iter().flat_map(|part| part.bytes.chunks(part.stride));
+            berths.for_each(|berth| all.put_slice(&berth[..SLOT_BYTES]));
             all
         };
         self.binding().toggle(plan.piece, plan.slots.start, &mut all);
@@ -121,9 +121,9 @@ impl Store {
 
     async fn fetch_parts(&self, plan: &Plan, class: Class) -> io::Result<SmallVec<[Stored; 1]>> {
         let on_flash = plan.parts.iter().filter_map(|&(place, slots)| match place {
-            Place::Cache { cell } => Some((OnFlash::Cache, bytes_of(cell), bytes_of(slots) as usize)),
-            Place::Journal { cell } => {
-                Some((OnFlash::Journal, self.sizes.cell_offset(cell), slots as usize * CELL_BYTES))
+            Place::Cache { berth } => Some((OnFlash::Cache, bytes_of(berth), bytes_of(slots) as usize)),
+            Place::Journal { berth } => {
+                Some((OnFlash::Journal, self.sizes.berth_offset(berth), slots as usize * BERTH_BYTES))
             }
             Place::Spindle { .. } | Place::Nowhere => None,
         });
@@ -147,7 +147,7 @@ impl Store {
                 }
                 Place::Nowhere => BytesMut::zeroed(bytes),
             };
-            let stride = if matches!(place, Place::Journal { .. }) { CELL_BYTES } else { SLOT_BYTES };
+            let stride = if matches!(place, Place::Journal { .. }) { BERTH_BYTES } else { SLOT_BYTES };
             parts.push(Stored { bytes, stride });
         }
         Ok(parts)

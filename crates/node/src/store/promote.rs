@@ -120,7 +120,7 @@ impl Store {
             return;
         }
         let writes: Option<Vec<_>> =
-            reserved.iter().map(|run| Some((bytes_of(run.cell), bound(run)?))).collect();
+            reserved.iter().map(|run| Some((bytes_of(run.berth), bound(run)?))).collect();
         let store = self.clone();
         self.host.spawn(async move {
             let written = match writes {

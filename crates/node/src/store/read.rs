@@ -106,8 +106,8 @@ impl Store {
             let next = plan.slots.end;
             let found =
                 if cache_use == CacheUse::None { Found::Nothing } else { cache.find(id, next, heat, now) };
-            if let Found::Ready { cell, slots: ready } = found {
-                plan.push(Place::Cache { cell }, ready.min(slots.end - next));
+            if let Found::Ready { berth, slots: ready } = found {
+                plan.push(Place::Cache { berth }, ready.min(slots.end - next));
             } else if let Some(entry) = catalog.journal_entry(id, next) {
                 entry.heat = heat.unwrap_or(entry.heat);
                 plan.push_entry(*entry);

@@ -1,7 +1,7 @@
 //! Opens a store from whatever the directories hold.
 //!
 //! What can be read is not necessarily durable: it may never have been synced, or its sync may have failed.
-//! So every row and cell that is kept is written again, and synced before anything is vouched for.
+//! So every row and berth that is kept is written again, and synced before anything is vouched for.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -20,10 +20,10 @@ use crate::StartError;
 use crate::cache::Cache;
 use crate::catalog::Catalog;
 use crate::device::Devices;
-use crate::format::{Binding, CELL_BYTES, LABEL_BYTES, Label, PAGE_BYTES, ROW_BYTES, Row, Shape, Sizes};
+use crate::format::{BERTH_BYTES, Binding, LABEL_BYTES, Label, PAGE_BYTES, ROW_BYTES, Row, Shape, Sizes};
 
 const SCAN_ROWS: u32 = 32 << 10;
-const SCAN_CELLS: u32 = 256;
+const SCAN_BERTHS: u32 = 256;
 
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
@@ -57,7 +57,7 @@ impl Store {
             incarnation: Incarnation(host.random()),
             files,
             catalog: RefCell::new(Catalog::new(&sizes)),
-            cache: RefCell::new(Cache::new(sizes.cache_cells, host.rng())),
+            cache: RefCell::new(Cache::new(sizes.cache_berths, host.rng())),
             commits: Default::default(),
             drains: (0..sizes.shape.spindles).map(|_| Default::default()).collect(),
             writing: Default::default(),
@@ -71,7 +71,7 @@ impl Store {
         });
         if label.is_some() {
             store.recover_rows().await?;
-            store.recover_cells().await?;
+            store.recover_berths().await?;
         }
         store.commits.ask_with_label();
         store.commit_once().await;
@@ -126,24 +126,24 @@ impl Store {
         Ok(())
     }
 
-    async fn recover_cells(&self) -> io::Result<()> {
+    async fn recover_berths(&self) -> io::Result<()> {
         let mut found = BTreeMap::new();
-        for first in (0..self.sizes.journal_cells).step_by(SCAN_CELLS as usize) {
+        for first in (0..self.sizes.journal_berths).step_by(SCAN_BERTHS as usize) {
             let (offset, count) =
-                (self.sizes.cell_offset(first), SCAN_CELLS.min(self.sizes.journal_cells - first));
-            let cells = read_journal(&self.files, offset, count as usize * CELL_BYTES).await?;
-            let keep = |nth, cell: &[u8]| {
-                let (piece, index) = Binding::claim_of(cell);
+                (self.sizes.berth_offset(first), SCAN_BERTHS.min(self.sizes.journal_berths - first));
+            let berths = read_journal(&self.files, offset, count as usize * BERTH_BYTES).await?;
+            let keep = |nth, berth: &[u8]| {
+                let (piece, index) = Binding::claim_of(berth);
                 let is_needed =
-                    self.catalog.borrow().lacks(piece, index) && self.binding().cell_is_intact(cell);
+                    self.catalog.borrow().lacks(piece, index) && self.binding().berth_is_intact(berth);
                 if is_needed {
                     found.insert((piece, index), first + nth);
                 }
                 is_needed
             };
-            self.write_again(offset, &cells, CELL_BYTES, keep).await;
+            self.write_again(offset, &berths, BERTH_BYTES, keep).await;
         }
-        self.catalog.borrow_mut().restore_cells(&found, self.host.now());
+        self.catalog.borrow_mut().restore_berths(&found, self.host.now());
         Ok(())
     }
 
