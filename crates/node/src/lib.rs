@@ -8,12 +8,11 @@
 //! | `cache` | What is promoted to flash. Pure |
 //! | `store` | The I/O around those two: commit, drain, read, recovery |
 
-mod cache;
+pub mod cache;
 mod catalog;
 mod config;
 mod device;
 mod format;
-mod free_runs;
 mod heartbeat;
 mod jobs;
 mod serve;

@@ -6,18 +6,25 @@
 //!
 //! The cache may be wrong about what a berth holds. That costs a read from the spindle, and nothing else.
 
+mod chunked;
+mod fading;
 mod index;
+mod ranks;
+mod run;
 #[cfg(test)]
 mod tests;
+mod vacancies;
+mod window;
 
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-pub use index::Run;
-use index::{Index, Key, MAX_RUN_SLOTS};
-use rand::Rng;
+use fading::{Clock, Tick};
+use index::Index;
 use rand::rngs::SmallRng;
+pub use run::Run;
+use run::{Key, MAX_RUN_SLOTS};
 use smallvec::SmallVec;
 use weir_core::{Heat, PieceId};
 use weir_host::Instant;
@@ -30,11 +37,11 @@ const MAX_SAVED_PROMOTIONS: u32 = 2000;
 const MAX_DEMOTED: usize = 8192;
 /// Bounds the memory of data on its way to the cache.
 const MAX_FILLING_SLOTS: u32 = 8192;
-/// The index is bounded, at about 64 bytes a run: 12 MiB for each 50 GB of flash, and at least this.
-const MIN_RUN_LIMIT: u32 = 1 << 20;
-const BERTHS_PER_RUN_LIMIT: u32 = 64;
-/// Heat is dated in units of 2^24 ns, which wrap after two years.
-const TICK_SHIFT: u32 = 24;
+/// The index may have the memory of a run for each granule that fits, a little more for its windows,
+/// and at least 32 MiB.
+const BERTHS_PER_GRANULE: u32 = 8;
+const BERTHS_PER_SPARE_RUN: u32 = 128;
+const MIN_INDEX_RUNS: u32 = 1 << 22;
 /// Until the controller has said.
 const ASSUMED_HALF_LIFE: Duration = Duration::from_secs(60);
 
@@ -59,28 +66,22 @@ pub struct Cache {
     index: Index,
     berths: u32,
     rng: SmallRng,
-    half_life_ticks: u32,
+    clock: Clock,
     /// Reads that have not yet paid for a promotion.
     budget: u32,
     demoted: VecDeque<Key>,
     filling_slots: u32,
 }
 
-fn ticks(now: Instant) -> u32 {
-    (now.0 >> TICK_SHIFT) as u32
-}
-
 impl Cache {
     pub fn new(berths: u32, rng: SmallRng) -> Self {
-        let (half_life_ticks, budget, demoted, filling_slots) = Default::default();
-        let index = Index::new(berths);
-        let mut cache = Self { index, berths, rng, half_life_ticks, budget, demoted, filling_slots };
-        cache.set_half_life(ASSUMED_HALF_LIFE);
-        cache
+        let runs = berths / BERTHS_PER_GRANULE + berths / BERTHS_PER_SPARE_RUN;
+        let (index, clock) = (Index::new(berths, runs.max(MIN_INDEX_RUNS)), Clock::new(ASSUMED_HALF_LIFE));
+        Self { index, berths, rng, clock, budget: 0, demoted: VecDeque::new(), filling_slots: 0 }
     }
 
-    pub fn set_half_life(&mut self, half_life: Duration) {
-        self.half_life_ticks = (half_life.as_nanos() >> TICK_SHIFT).clamp(1, u32::MAX.into()) as u32;
+    pub fn set_half_life(&mut self, half_life: Duration, now: Instant) {
+        self.clock.set_half_life(half_life, now);
     }
 
     pub fn cached_slots(&self) -> u32 {
@@ -93,10 +94,12 @@ impl Cache {
 
     /// Looks for a slot and those that follow it, and notes their heat if the reader knows it.
     pub fn find(&mut self, piece: PieceId, index: u32, heat: Option<Heat>, now: Instant) -> Found {
-        let Some(run) = self.index.run_at(piece, index) else { return Found::Nothing };
-        if let Some(heat) = heat {
-            (run.heat, run.heated_at) = (heat, ticks(now));
-        }
+        let note = |run: &mut Run| {
+            if let Some(heat) = heat {
+                (run.heat, run.heated_at) = (heat, self.clock.tick(now));
+            }
+        };
+        let Some(run) = self.index.update(piece, index, note) else { return Found::Nothing };
         match run.filling {
             true => Found::Filling,
             false => Found::Ready { berth: run.berth + (index - run.first), slots: run.end() - index },
@@ -113,7 +116,7 @@ impl Cache {
         motive: Motive,
         now: Instant,
     ) -> Reserved {
-        let missing = self.missing(piece, wanted);
+        let (missing, now) = (self.missing(piece, wanted), self.clock.tick(now));
         let slots: u32 = missing.iter().map(|range| range.end - range.start).sum();
         let mut reserved = Reserved::new();
         if slots == 0
@@ -125,13 +128,14 @@ impl Cache {
         for Range { start: mut first, end } in missing {
             while first < end {
                 let slots = (end - first).min(MAX_RUN_SLOTS) as u8;
-                let like = Run { piece, first, berth: 0, slots, filling: true, heat, heated_at: ticks(now) };
+                let like = Run { piece, first, berth: 0, slots, filling: true, heat, heated_at: now };
                 let run = self.index.place(like);
                 first = run.end();
                 reserved.push(run);
             }
         }
         self.filling_slots += slots;
+        self.shed_excess(now);
         reserved
     }
 
@@ -143,8 +147,8 @@ impl Cache {
                 continue; // dropped and admitted again since
             } else if !written {
                 self.forget(left.piece, left.first..left.end());
-            } else if let Some(run) = self.index.run_at(left.piece, left.first) {
-                run.filling = false;
+            } else {
+                self.index.update(left.piece, left.first, |run| run.filling = false);
             }
         }
     }
@@ -158,7 +162,7 @@ impl Cache {
         let mut taken = Vec::new();
         for run in self.index.overlapping(piece, 0..u32::MAX) {
             // Having a place is worth passing on, even when its heat has faded.
-            let heat = self.heat_of(&run, now).max(Heat(1));
+            let heat = run.heat_at(self.clock.tick(now)).max(Heat(1));
             taken.extend((run.first..run.end()).map(|index| (index, heat)));
             self.find(piece, run.first, Some(Heat::COLD), now);
             if self.demoted.len() == MAX_DEMOTED {
@@ -167,11 +171,6 @@ impl Cache {
             self.demoted.push_back(run.key());
         }
         taken
-    }
-
-    fn heat_of(&self, run: &Run, now: Instant) -> Heat {
-        let halvings = ticks(now).wrapping_sub(run.heated_at) / self.half_life_ticks;
-        Heat(run.heat.0.checked_shr(halvings).unwrap_or(0))
     }
 
     fn missing(&self, piece: PieceId, wanted: &[Range<u32>]) -> SmallVec<[Range<u32>; 4]> {
@@ -189,9 +188,8 @@ impl Cache {
     }
 
     /// Evicts enough, or nothing.
-    fn make_room(&mut self, slots: u32, heat: Heat, motive: Motive, now: Instant) -> bool {
-        let run_limit = MIN_RUN_LIMIT.max(self.berths / BERTHS_PER_RUN_LIMIT) as usize;
-        let mut room = if self.index.runs().len() < run_limit { self.index.free_berths() } else { 0 };
+    fn make_room(&mut self, slots: u32, heat: Heat, motive: Motive, now: Tick) -> bool {
+        let mut room = if self.index.is_full() { 0 } else { self.index.free_berths() };
         if room >= slots {
             return true;
         }
@@ -210,7 +208,7 @@ impl Cache {
         let mut victims = SmallVec::<[Run; 4]>::new();
         while room < slots {
             let victim = self.next_demoted().or_else(|| self.sample(&victims, now));
-            let Some(victim) = victim.filter(|victim| beats(self.heat_of(victim, now))) else { return false };
+            let Some(victim) = victim.filter(|victim| beats(victim.heat_at(now))) else { return false };
             if victims.iter().all(|chosen| chosen.key() != victim.key()) {
                 room += u32::from(victim.slots);
                 victims.push(victim);
@@ -221,25 +219,29 @@ impl Cache {
         true
     }
 
+    /// What was admitted may have taken more runs than were evicted for it.
+    fn shed_excess(&mut self, now: Tick) {
+        while self.index.excess() > 0
+            && let Some(victim) = self.sample(&[], now)
+        {
+            self.forget(victim.piece, victim.first..victim.end());
+        }
+    }
+
     /// Skips those that have gone, or have been read again.
     fn next_demoted(&mut self) -> Option<Run> {
         while let Some((piece, first)) = self.demoted.pop_front() {
-            if let Some(run) =
-                self.index.run_at(piece, first).filter(|run| run.heat == Heat::COLD && !run.filling)
-            {
-                return Some(*run);
+            let found = self.index.overlapping(piece, first..first + 1);
+            if let Some(&run) = found.iter().find(|run| run.heat == Heat::COLD && !run.filling) {
+                return Some(run);
             }
         }
         None
     }
 
-    fn sample(&mut self, chosen: &[Run], now: Instant) -> Option<Run> {
-        let runs = self.index.runs();
-        if runs.is_empty() {
-            return None;
-        }
-        let drawn: [_; SAMPLES] = std::array::from_fn(|_| runs[self.rng.random_range(0..runs.len())]);
+    fn sample(&mut self, chosen: &[Run], now: Tick) -> Option<Run> {
+        let drawn = (0..SAMPLES).filter_map(|_| self.index.draw(&mut self.rng));
         let is_eligible = |run: &Run| !run.filling && chosen.iter().all(|other| other.key() != run.key());
-        drawn.into_iter().filter(is_eligible).min_by_key(|run| self.heat_of(run, now))
+        drawn.filter(is_eligible).min_by_key(|run| run.heat_at(now))
     }
 }

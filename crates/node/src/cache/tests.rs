@@ -1,6 +1,8 @@
-use rand::SeedableRng;
+use std::collections::BTreeMap;
+
 use rand::distr::Distribution;
 use rand::distr::weighted::WeightedIndex;
+use rand::{Rng, SeedableRng};
 
 use super::*;
 
@@ -122,4 +124,63 @@ fn a_dead_slot_gives_up_its_berth_and_its_neighbours_keep_theirs() {
         [Found::Ready { berth: 0, slots: 3 }, Found::Nothing, Found::Ready { berth: 5, slots: 3 }]
     );
     assert_eq!(cache.cached_slots(), GRANULE - 1);
+}
+
+#[test]
+fn short_runs_stop_at_the_memory_of_the_index_though_berths_are_free() {
+    let mut cache = Cache { index: Index::new(8000, 100), ..cache(1000) };
+    for granule in 0..1000 {
+        let (first, heat) = (granule * GRANULE, Heat((granule / 4) as u8));
+        let scattered = [first..first + 3, first + 4..first + 5, first + 6..first + 7];
+        let reserved = cache.admit(PIECE, &scattered, heat, Motive::Carried, START);
+        reserved.iter().for_each(|&run| cache.filled(run, true));
+        cache.forget(PIECE, first + 1..first + 2);
+        assert!(cache.index.overlapping(PIECE, 0..u32::MAX).len() <= 100);
+    }
+    assert!(cache.cached_slots() > 50);
+}
+
+#[test]
+fn the_index_agrees_with_a_map_of_single_slots() {
+    const BERTHS: u32 = 700;
+    let (mut index, mut rng) = (Index::new(BERTHS, u32::MAX), SmallRng::seed_from_u64(3));
+    let mut model = BTreeMap::<Key, Run>::new();
+    let singles = |run: Run| (run.first..run.end()).map(move |slot| run.within(slot..slot + 1));
+    for step in 0..20_000 {
+        let (piece, now) = (PieceId(rng.random_range(0..7)), step / 50);
+        let first = run::WINDOW_SLOTS - 100 + rng.random_range(0..200);
+        let (slots, heat) = (first..first + rng.random_range(0..40), Heat(rng.random()));
+        match rng.random_range(0..100) {
+            0 => {
+                index.remove(piece, 0..u32::MAX);
+                model.retain(|key, _| key.0 != piece);
+            }
+            1..20 => {
+                index.remove(piece, slots.clone());
+                model.retain(|key, _| key.0 != piece || !slots.contains(&key.1));
+            }
+            20..40 => {
+                let run = index.update(piece, first, |run| (run.heat, run.heated_at) = (heat, now));
+                assert_eq!(run.is_some(), model.contains_key(&(piece, first)));
+                model.extend(run.into_iter().flat_map(singles).map(|slot| (slot.key(), slot)));
+            }
+            _ => {
+                let slots = slots.take_while(|&slot| !model.contains_key(&(piece, slot))).count() as u8;
+                if slots > 0 && index.free_berths() > 0 {
+                    let like =
+                        Run { piece, first, berth: 0, slots, filling: rng.random(), heat, heated_at: now };
+                    model.extend(singles(index.place(like)).map(|slot| (slot.key(), slot)));
+                }
+            }
+        }
+        let seen = |slot: Run| (slot.key(), slot.berth, slot.filling, slot.heat_at(now));
+        let expected = model.range((piece, 0)..(piece, u32::MAX)).map(|(_, &slot)| seen(slot));
+        assert!(index.overlapping(piece, 0..u32::MAX).into_iter().flat_map(singles).map(seen).eq(expected));
+        assert_eq!(index.free_berths() as usize, BERTHS as usize - model.len());
+    }
+
+    let mut drawn = BTreeMap::<Key, u32>::new();
+    let runs: usize = (0..7).map(|piece| index.overlapping(PieceId(piece), 0..u32::MAX).len()).sum();
+    (0..runs * 1000).for_each(|_| *drawn.entry(index.draw(&mut rng).unwrap().key()).or_default() += 1);
+    assert!(drawn.len() == runs && drawn.values().all(|times| (850..1150).contains(times)), "{drawn:?}");
 }

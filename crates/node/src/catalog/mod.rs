@@ -3,6 +3,7 @@
 //! The catalog runs ahead of the table on flash: it collects the rows that have changed, and the store
 //! writes them with its next commit. Nothing that an old row points at is reused before then.
 
+mod free_runs;
 mod journal;
 mod piece;
 mod restore;

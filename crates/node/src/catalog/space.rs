@@ -2,9 +2,9 @@
 
 use smallvec::SmallVec;
 
+use super::free_runs::FreeRuns;
 use super::piece::{Span, Spans};
 use crate::format::Sizes;
-use crate::free_runs::FreeRuns;
 
 pub struct Space {
     spindles: Vec<FreeRuns>,

@@ -102,7 +102,7 @@ impl Store {
     pub fn welcome(&self, welcome: Welcome, seen: Option<Stamp>) {
         if seen.is_none_or(|seen| welcome.stamp.follows(seen)) {
             let _ = self.see(welcome.stamp);
-            self.cache.borrow_mut().set_half_life(welcome.settings.heat_half_life);
+            self.cache.borrow_mut().set_half_life(welcome.settings.heat_half_life, self.host.now());
             self.reconciled.set(self.reconciled.get() || welcome.reconciled);
         }
     }

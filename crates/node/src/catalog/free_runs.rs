@@ -1,4 +1,4 @@
-//! Free space as runs of units, found by place or by size. Spindles and the cache both allocate from one.
+//! Free space as runs of units, found by place or by size. Each spindle has one.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;

@@ -1,0 +1,38 @@
+//! Counts for a row of bins, as a Fenwick tree. It finds the nth item of them all, so that one can be drawn fairly.
+
+#[derive(Default)]
+pub struct Ranks {
+    /// Counting from one, node `n` sums the `lowest_bit(n)` bins that end with bin `n`.
+    sums: Vec<u32>,
+}
+
+fn lowest_bit(node: usize) -> usize {
+    1 << node.trailing_zeros()
+}
+
+impl Ranks {
+    pub fn push_empty_bin(&mut self) {
+        let node = self.sums.len() + 1;
+        let children = (0..node.trailing_zeros()).map(|level| self.sums[node - (1 << level) - 1]);
+        self.sums.push(children.sum());
+    }
+
+    pub fn add(&mut self, bin: usize, items: i32) {
+        let mut node = bin + 1;
+        while let Some(sum) = self.sums.get_mut(node - 1) {
+            *sum = sum.checked_add_signed(items).expect("a bin gives up only what it has");
+            node += lowest_bit(node);
+        }
+    }
+
+    /// The bin of the nth item, and its position there.
+    pub fn locate(&self, mut nth: u32) -> (usize, usize) {
+        let mut bin = 0;
+        for level in (0..usize::BITS - self.sums.len().leading_zeros()).rev() {
+            if let Some(&sum) = self.sums.get(bin + (1 << level) - 1).filter(|&&sum| sum <= nth) {
+                (bin, nth) = (bin + (1 << level), nth - sum);
+            }
+        }
+        (bin, nth as usize)
+    }
+}
