@@ -60,4 +60,4 @@ In the four, the map pointed past an extent's end, or into one that was gone, an
 doubtful tail of the log once it has written the replayed part of it again. By our reading, one was interrupted between its checkpoint and its seal, and the next
 found more of the tail in doubt, replayed none of it, and cut it off all the same. Now only what was replayed may be cut. With that change alone
 the four seeds pass. Reviewing that showed a second way: the checkpoint's own pages may lie in an extent that is still open. Nothing before the
-last summary is cut now, the four seeds pass with that too, and a unit test pins the rule. It has no story of its own yet.
+last summary is cut now, the four seeds pass with that too, and a unit test pins the rule. A story and [a model](takeover-model.md#the-cut-which-that-model-left-out) followed.

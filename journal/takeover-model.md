@@ -17,4 +17,19 @@ enough to serve from: the witness may hold slots that were never acknowledged an
 reader has seen them they must not vanish. A successor has to mend every copy that is not written off, or give
 those slots their full count some other way. Acknowledged slots are safe either way.
 
-Leases, the order of several open extents, and the replay are not modelled. They are the simulator's to check.
+## The cut, which that model left out
+
+The gateway chose "some other way": it writes the doubtful tail again, takes a checkpoint, and seals the extent short. The
+model went on sealing at the end, so it could not see the [loss of data](many-machines.md#100000-seeds) that four seeds in 100,000 found
+there. A second model, `Cut`, now has a log of several extents, checkpoints in three steps, the replay, and two takeovers that
+may each doubt any part of each open extent. It calls the gateway's `checkpointed_slots`, and has 944,921 states.
+
+| Never cut off | What breaks | Steps |
+|---|---|---|
+| The summary (the first rule) | A block that only the checkpoint refers to | 9 |
+| That, and what is not replayed (the first fix) | A page of the map in an extent before the summary's, which the next checkpoint leaves where it is | 11 |
+| All up to the summary | Nothing | |
+
+Our first version wrote every page at every checkpoint, and so found nothing wrong with the first fix.
+
+Leases are not modelled. They are the simulator's to check.

@@ -7,10 +7,14 @@
 //! - There are no leases. A deposed owner goes on appending and acknowledging for as long as nodes let it.
 //! - A node that has been written off may still be alive, and take the old owner's appends.
 //! - Copies are interchangeable, so states that differ only in their order are one.
+//!
+//! That is [`Takeover`]. [`Cut`] has what follows when a copy stays out of reach, for a log of several extents.
 
 mod copy;
+mod cut;
 mod promise;
 mod takeover;
 
+pub use cut::{Cut, KEEPS_BLOCKS, KEEPS_CHECKPOINT, Spares};
 pub use promise::{KEEPS_ACKNOWLEDGED, NOTHING_ACKNOWLEDGED_LATER, SEALED_SLOTS_SURVIVE};
 pub use takeover::{Flaw, Takeover};

@@ -3,7 +3,12 @@
 //! The end must not be before the last acknowledged slot. A witness has every such slot, and knows that it
 //! does. Any other copy may have been wiped, rolled back or damaged, and then looks merely short.
 
+use std::cmp::Ordering;
+
+use weir_core::ExtentNumber;
 use weir_wire::node::Fenced;
+
+use crate::map::Location;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Answer {
@@ -28,6 +33,16 @@ pub fn find_end(answers: &[Answer]) -> Option<u32> {
     shortest_witness.or_else(|| (!answers.contains(&Answer::Silent)).then(longest))
 }
 
+/// How much of an extent the last checkpoint may refer to, for blocks or for its own pages. That much must not be
+/// cut off, whatever the copies say. It is everything up to the summary, which is written last.
+pub fn checkpointed_slots(extent: ExtentNumber, summary: &[Location]) -> u32 {
+    summary.last().map_or(0, |last| match extent.cmp(&last.extent()) {
+        Ordering::Less => u32::MAX,
+        Ordering::Equal => last.slot() + 1,
+        Ordering::Greater => 0,
+    })
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -50,5 +65,13 @@ mod tests {
     fn without_a_witness_a_silent_copy_is_waited_for_until_it_is_written_off() {
         assert_eq!(find_end(&[copy(4, false), Answer::Silent]), None);
         assert_eq!(find_end(&[copy(4, false), Answer::WrittenOff]), Some(4));
+    }
+
+    #[test]
+    fn a_takeover_cuts_off_nothing_that_lies_before_the_last_summary() {
+        let summary = [Location::new(ExtentNumber(5), 63), Location::new(ExtentNumber(7), 2)];
+        let kept = [4, 5, 6, 7, 8].map(|extent| checkpointed_slots(ExtentNumber(extent), &summary));
+        assert_eq!(kept, [u32::MAX, u32::MAX, u32::MAX, 3, 0]);
+        assert_eq!(checkpointed_slots(ExtentNumber(1), &[]), 0);
     }
 }

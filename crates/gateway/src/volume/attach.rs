@@ -1,6 +1,5 @@
 //! Becoming able to serve a volume: end its open extents, read its checkpoint, and replay the log after it.
 
-use std::cmp::Ordering;
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
@@ -8,13 +7,13 @@ use std::time::Duration;
 use bytes::{Bytes, BytesMut};
 use futures::future::{join_all, select};
 use futures::{StreamExt, TryStreamExt, stream};
-use weir_core::ExtentNumber;
 use weir_core::slot::{BLOCK_BYTES, SLOT_BYTES};
 use weir_wire::control::{Attachment, ExtentState, Origin};
 use weir_wire::node::Class;
 
 use super::takeover::{Ended, end_extent};
 use super::{IoError, Phase, Volume};
+use crate::log::end::checkpointed_slots;
 use crate::log::{self, Need, Record};
 use crate::map::{BlockMap, Location, Root, Summary};
 use crate::read::slices_of;
@@ -71,16 +70,6 @@ async fn recover(volume: &Rc<Volume>, attachment: Attachment) -> Result<(), IoEr
         ended.iter().for_each(|end| volume.extents.settle(end.number));
     }
     Ok(())
-}
-
-/// How much of an extent the last checkpoint may refer to, for blocks or for its own pages. That much must not be
-/// cut off, whatever the copies say. It is everything up to the summary, which is written last.
-fn checkpointed_slots(extent: ExtentNumber, summary: &[Location]) -> u32 {
-    summary.last().map_or(0, |last| match extent.cmp(&last.extent()) {
-        Ordering::Less => u32::MAX,
-        Ordering::Equal => last.slot() + 1,
-        Ordering::Greater => 0,
-    })
 }
 
 async fn end_open_extents(volume: &Volume, attachment: &Attachment) -> Vec<Ended> {
@@ -149,18 +138,5 @@ async fn watch_lacking(volume: &Volume, attachment: &Attachment) -> Result<(), I
                 node.name()
             ));
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_takeover_cuts_off_nothing_that_lies_before_the_last_summary() {
-        let summary = [Location::new(ExtentNumber(5), 63), Location::new(ExtentNumber(7), 2)];
-        let kept = [4, 5, 6, 7, 8].map(|extent| checkpointed_slots(ExtentNumber(extent), &summary));
-        assert_eq!(kept, [u32::MAX, u32::MAX, u32::MAX, 3, 0]);
-        assert_eq!(checkpointed_slots(ExtentNumber(1), &[]), 0);
     }
 }

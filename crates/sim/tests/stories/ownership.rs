@@ -1,6 +1,6 @@
 use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Outcome, Shape};
-use weir_wire::control::LEASE;
+use weir_wire::control::{LEASE, LEASE_MARGIN};
 use weir_world::Latency;
 
 use crate::{MILLISECOND, SECOND, replicated};
@@ -339,4 +339,43 @@ fn a_takeover_with_too_few_nodes_to_write_on_goes_on_when_the_copy_that_it_misse
 
     cluster.revive(Node(homes[0]));
     cluster.attach(&volume, 1).verify(0..8);
+}
+
+/// The first successor hears only from the copy that knows the first write to be acknowledged, so its checkpoint
+/// leaves that write where it is. The second hears only from the other copy, and doubts it.
+#[test]
+fn a_takeover_that_interrupts_another_cuts_off_nothing_that_its_checkpoint_needs() {
+    let mut interruptions = 0;
+    for step in 0.. {
+        let cluster = Cluster::new(1, Shape { gateways: 3, rebuild_after: 600 * SECOND, ..Shape::roomy(5) });
+        let volume = replicated(&cluster, 2, 400);
+        cluster
+            .world
+            .adjust(|conditions| conditions.network_latency = Latency::between(MILLISECOND, MILLISECOND));
+        let guest = cluster.attach(&volume, 0);
+        guest.write(0..4);
+        let (first, homes) = (cluster.extents()[0].id, cluster.first_homes());
+        let is_uncut =
+            || cluster.extents().iter().any(|extent| extent.id == first && extent.piece_bytes > 5 << 12);
+        cluster.partition(Gateway(0), Node(homes[1]));
+        guest.leave_write(4..8);
+        cluster.world.run_for(5 * MILLISECOND);
+        cluster.process(Gateway(0)).lose_power();
+
+        cluster.partition(Gateway(1), Node(homes[1]));
+        cluster.partition(Gateway(2), Node(homes[0]));
+        let reader = cluster.attach(&volume, 1);
+        cluster.world.run_for(LEASE + LEASE_MARGIN + 200 * MILLISECOND);
+        drop(reader.begin_read(0..1));
+        // The silent copy is given a second.
+        cluster.world.run_for(SECOND + step * MILLISECOND);
+        cluster.process(Gateway(1)).lose_power();
+        cluster.world.run_for(SECOND);
+        if !is_uncut() {
+            break;
+        }
+        interruptions += u32::from(cluster.report_on(&volume).stored_bytes > 0);
+        cluster.attach(&volume, 2).verify(0..8);
+    }
+    assert!(interruptions > 0, "no takeover died between its checkpoint and its seal");
 }
