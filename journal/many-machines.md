@@ -51,7 +51,7 @@ The 125 VMs then ran simulator seeds 1,000,000 to 1,099,999, on the commit "Reco
 | 1051576, 1081747, 1084760, 1089700 | **Data lost** | Fixed |
 | 1021318, 1099451 | A read waited for 120 s | Fixed: a heartbeat on its way from a dead node undid `node forget` |
 | 1084520 | The same | The same race, by its trace. Not replayed against the fix |
-| 1089895 | The same | Fixed: a client that kept changing gateways aborted every recovery. One of over 3 s can still be kept from ending |
+| 1089895 | The same | Fixed: a client that kept changing gateways aborted every recovery. Recoveries of over 3 s were [fixed later](hand-over.md) |
 | 1073820 | The redundancy bound passed with data still degraded | The same livelock, by its trace. Not replayed against the fix that landed |
 | 1007932, 1078916 | ENOSPC for 0.1 to 0.2 s, though free bytes were reported | **Open.** The unwritten room in open extents counts as used |
 | 1076593 | A node was given more than it can hold | The checker listed extents across a change. Corrected, and checked independently |

@@ -22,5 +22,5 @@ mod storm;
 
 pub use cells::run_cells;
 pub use cluster::{Cluster, Machine, Shape};
-pub use guest::{Guest, Outcome, Tally, Volume};
+pub use guest::{Guest, Outcome, Roamer, Tally, Volume};
 pub use run::{Report, replay_command, run};

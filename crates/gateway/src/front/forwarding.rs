@@ -95,8 +95,13 @@ async fn answer(
     let (route, volume) = owned(gateway, call.volume, call.epoch)?;
     if !volume.info.shared && !route.has_clients() {
         // The reader has moved, so its volume follows it, and its hot set after that.
-        route.hand_over(call.epoch).await;
-        return Err(ForwardError::NotOwner);
+        let hand_over = async move { route.hand_over(call.epoch).await };
+        if !volume.is_recovering() {
+            hand_over.await;
+            return Err(ForwardError::NotOwner);
+        }
+        // Unless the recovery is stuck, it is answered first. The volume may be promised to a writer.
+        gateway.shared.host.spawn(hand_over);
     }
     let is_within =
         bytes > 0 && offset.checked_add(bytes.into()).is_some_and(|end| end <= volume.terms.size_bytes());

@@ -41,6 +41,7 @@ pub struct Route {
     owner: RefCell<Owner>,
     /// Held for each claim and release, so that we never give up an epoch that we are about to hear of.
     turn: tokio::sync::Mutex<()>,
+    released: cell::Cell<Option<Epoch>>,
     ask_again_at: cell::Cell<Instant>,
     owner_trusted_until: cell::Cell<Instant>,
     /// The latest that we have heard of, from an owner elsewhere.
@@ -59,6 +60,7 @@ impl Route {
             terms,
             owner: RefCell::new(Owner::Unknown),
             turn,
+            released: None.into(),
             ask_again_at,
             owner_trusted_until,
             mark,
@@ -274,8 +276,11 @@ impl Route {
 
     /// Gives up `epoch`, and any earlier one that we hold.
     pub async fn hand_over(&self, epoch: Epoch) {
+        let released_before = self.released.get();
         let _turn = self.turn.lock().await;
         match self.owned() {
+            // However many asked while the volume was leaving, one release answers them all.
+            _ if self.released.get() == Some(epoch) && released_before != Some(epoch) => return,
             Some(volume) if volume.epoch > epoch => return,
             Some(volume) => {
                 self.clients
@@ -283,15 +288,13 @@ impl Route {
                     .iter()
                     .filter(|client| client.writes_under.get().is_some())
                     .for_each(|client| client.close());
-                if !self.is_shut.get() {
-                    volume.let_recovery_end().await;
-                }
                 volume.leave().await;
                 self.owner.replace(Owner::Unknown);
             }
             None => {}
         }
         self.cell.controllers.call(&Release { volume: self.info.id, epoch }).await;
+        self.released.set(Some(epoch));
     }
 
     /// The gateway is stopping.
@@ -299,6 +302,7 @@ impl Route {
         self.is_shut.set(true);
         self.close_clients();
         if let Some(volume) = self.owned() {
+            volume.leave_in_haste().await;
             self.hand_over(volume.epoch).await;
         }
     }

@@ -108,6 +108,7 @@ impl Writer {
 
             let (volume, log) = (&self.volume, &self.volume.log);
             volume.apply(&entry.slots, at, &entry.heat);
+            volume.note_progress();
             log.applied.set(at.plus(entry.count()));
             log.unacknowledged_slots.set(log.unacknowledged_slots.get() - entry.count());
             volume.cell.nodes.note_append(now - sent_at.max(self.progressed_at));

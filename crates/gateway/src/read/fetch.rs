@@ -172,7 +172,10 @@ impl Volume {
         let mut retry = Retry::default();
         loop {
             match self.fetch(first, count, Want::plain(class)).await {
-                Ok(slots) => return Ok(slots),
+                Ok(slots) => {
+                    self.note_progress();
+                    return Ok(slots);
+                }
                 Err(failure) => retry.after(self, first, failure).await?,
             }
         }

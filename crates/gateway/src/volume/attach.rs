@@ -41,6 +41,7 @@ async fn recover(volume: &Rc<Volume>, attachment: Attachment) -> Result<(), IoEr
     let Root::V1 { replay_from, summary } =
         Root::decode(&attachment.checkpoint).map_err(|_| IoError::Unreadable)?;
     let mut ended = end_open_extents(volume, &attachment).await;
+    volume.note_progress();
     for end in &mut ended {
         volume.extents.set_length(end.number, end.slots);
         end.thin_from = end.thin_from.max(checkpointed_slots(end.number, &summary)).min(end.slots);

@@ -1,12 +1,13 @@
 //! One volume, for as long as this gateway owns it under one epoch.
 //!
 //! Once closed it stays closed, and owning the volume again means attaching afresh. This file is its
-//! life from attaching to closing. Every read and write starts in `request`.
+//! life from attaching to closing, which `attach` begins and `leave` ends. Every read and write starts in `request`.
 
 mod attach;
 mod bucket;
 mod control;
 mod extents;
+mod leave;
 mod pages;
 mod range_locks;
 mod request;
@@ -44,10 +45,6 @@ use crate::upkeep::Upkeep;
 
 /// A volume that nobody has used for this long gives back the memory of its map.
 const DORMANT_AFTER: Duration = Duration::from_secs(60);
-/// A hand-over waits no longer for a last checkpoint. The next owner can do without.
-const TIDY_WITHIN: Duration = Duration::from_secs(1);
-/// Nor longer than this for a recovery, which may be waiting for a node that the next owner can reach.
-const RECOVER_WITHIN: Duration = Duration::from_secs(3);
 /// Extents are no larger than this share of their volume, or one rewrite of it would all be in one.
 const EXTENTS_PER_VOLUME: u64 = 4;
 const SMALLEST_EXTENT_LIMIT: u64 = 64;
@@ -72,6 +69,10 @@ pub struct Volume {
     session: SessionId,
     phase: cell::Cell<Phase>,
     phase_changed: Signal,
+    /// When it entered its phase, or took the last step towards the next.
+    progressed_at: cell::Cell<Instant>,
+    /// Shared by the requests that arrived while it was attaching, until they are answered.
+    early_requests: tokio::sync::RwLock<()>,
     tasks: RefCell<Vec<Task>>,
 
     pub extents: Extents,
@@ -109,6 +110,8 @@ impl Volume {
             epoch: attachment.epoch,
             phase: Phase::Attaching.into(),
             phase_changed: Signal::default(),
+            progressed_at: now.into(),
+            early_requests: Default::default(),
             tasks: RefCell::default(),
             map: RefCell::default(),
             log: Log::new(),
@@ -151,6 +154,7 @@ impl Volume {
     fn enter(&self, phase: Phase) {
         if !self.is_closed() {
             self.phase.set(phase);
+            self.progressed_at.set(self.host().now());
             self.phase_changed.raise();
         }
     }
@@ -178,32 +182,6 @@ impl Volume {
         self.log.close();
         self.read_ahead.clear();
         self.cell.lease_changed.raise();
-    }
-
-    /// Gives a recovery that is under way time to end, so that a checkpoint can save the next owner from
-    /// repeating it. Otherwise a client that changes gateways faster than the log is replayed is never served.
-    pub async fn let_recovery_end(&self) {
-        if self.phase.get() == Phase::Attaching {
-            let ended = self.phase_changed.until(|| self.phase.get() != Phase::Attaching);
-            let _ = self.host().timeout(RECOVER_WITHIN, ended).await;
-        }
-    }
-
-    /// Closes, after leaving as little as it can for the next owner to recover.
-    pub async fn leave(self: &Rc<Self>) {
-        if self.phase.get() == Phase::Serving {
-            self.enter(Phase::Leaving);
-            let tidy = async {
-                if self.upkeep.has_unsaved_records() {
-                    self.checkpoint().await?;
-                }
-                self.log.rest();
-                self.log.all_sealed().await;
-                Ok::<(), IoError>(())
-            };
-            let _ = self.host().timeout(TIDY_WITHIN, tidy).await;
-        }
-        self.close();
     }
 
     /// What it has answered in the `elapsed` time since it was last asked. None if it has been idle.

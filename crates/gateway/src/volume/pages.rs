@@ -56,6 +56,7 @@ impl Volume {
         while self.map.borrow().page(missing.key).err() == Some(missing) {
             match self.fetch(missing.location, 1, Want::map_page(self.page_heat(), Class::Client)).await {
                 Ok(slot) => {
+                    self.note_progress();
                     let pages = page::unpack(&slot[..BLOCK_BYTES]).map_err(|_| IoError::Unreadable)?;
                     let page =
                         pages.iter().find(|page| page.key == missing.key).ok_or(IoError::Unreadable)?;

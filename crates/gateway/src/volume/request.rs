@@ -10,7 +10,7 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 use weir_wire::forward::{Operation, Rival, Span, Writer};
 
-use super::{Phase, Volume};
+use super::Volume;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum IoError {
@@ -70,7 +70,11 @@ impl Volume {
 
     async fn carry_out(self: &Rc<Self>, request: &Request, caller: Rc<dyn Caller>) -> Result<Reply, IoError> {
         let arrived = self.host().now();
-        self.phase_changed.until(|| self.phase.get() != Phase::Attaching).await;
+        let early = self.is_recovering().then(|| self.early_requests.try_read());
+        self.phase_changed.until(|| !self.is_recovering()).await;
+        if early.is_some() && caller.has_hung_up() {
+            return Err(IoError::Closed);
+        }
         // A survey is not a guest's I/O, and is neither capped nor counted.
         let moved_bytes = match request.operation {
             Operation::Read | Operation::Write | Operation::Zero => Some(u64::from(request.bytes)),

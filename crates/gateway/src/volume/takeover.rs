@@ -53,7 +53,7 @@ pub async fn end_extent(volume: &Volume, extent: &Extent) -> Ended {
     let fenced = answers.iter().filter_map(Answer::fenced);
     let acknowledged = fenced.map(|copy| copy.acknowledged_slots).max().unwrap_or(0);
     let found = end;
-    let end = even_out(&copies, &mut lengths, acknowledged, found).await;
+    let end = even_out(volume, &copies, &mut lengths, acknowledged, found).await;
     if end < found {
         tracing::warn!(
             volume = volume.info.name,
@@ -85,7 +85,13 @@ async fn fence(volume: &Volume, copy: &OpenCopy) -> Answer {
 
 /// Brings short copies up to `end`. Returns the end of the valid log, which is not before `acknowledged`.
 /// A copy that is further behind than an unacknowledged tail can be is left to repair.
-async fn even_out(copies: &[OpenCopy], lengths: &mut [Option<u32>], acknowledged: u32, end: u32) -> u32 {
+async fn even_out(
+    volume: &Volume,
+    copies: &[OpenCopy],
+    lengths: &mut [Option<u32>],
+    acknowledged: u32,
+    end: u32,
+) -> u32 {
     let within_reach = |length: &u32| (end.saturating_sub(WINDOW_SLOTS)..end).contains(length);
     let mut step = MEND_SLOTS;
     while let Some(at) = lengths.iter().flatten().copied().filter(within_reach).min() {
@@ -110,6 +116,7 @@ async fn even_out(copies: &[OpenCopy], lengths: &mut [Option<u32>], acknowledged
             let mend = copy.node.call(&Mend { piece: copy.piece, capacity_slots: end, at }, slots.clone());
             *length =
                 matches!(copy.node.while_responsive(mend).await, Some(Ok((Ok(()), _)))).then_some(at + count);
+            length.inspect(|_| volume.note_progress());
         }
     }
     end

@@ -2,11 +2,13 @@
 
 pub mod cells;
 mod connection;
+mod roamer;
 mod story;
 mod volume;
 mod workload;
 
 pub use connection::{Change, Connection, Outcome};
+pub use roamer::Roamer;
 pub use story::Guest;
 pub use volume::{Tally, Volume};
 pub use workload::{Habits, Workload};

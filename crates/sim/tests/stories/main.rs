@@ -6,6 +6,7 @@ mod capacity;
 mod cells;
 mod cleaning;
 mod encoding;
+mod hand_over;
 mod ownership;
 mod sharing;
 

@@ -1,0 +1,78 @@
+//! A client with paths through several gateways, as multipath has: it takes the next whenever a request is overdue.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::try_join_all;
+use rand::Rng;
+use weir_host::{Host, Instant, Task};
+
+use super::{Change, Connection, Outcome, Volume, cells};
+use crate::Cluster;
+
+const DEPTH: usize = 16;
+const THINKS_FOR: Duration = Duration::from_millis(300);
+const BETWEEN_PATHS: Duration = Duration::from_millis(10);
+
+/// It reads and writes single blocks at random, until it is dropped.
+pub struct Roamer {
+    vm: Rc<Vm>,
+    _task: Task,
+}
+
+struct Vm {
+    host: Host,
+    volume: Rc<Volume>,
+    patience: Duration,
+    written_at: Cell<Instant>,
+}
+
+impl Cluster {
+    pub fn roam(&self, volume: &Rc<Volume>, gateways: &[usize], patience: Duration) -> Roamer {
+        let host = self.world.host();
+        let vm = Rc::new(Vm { volume: volume.clone(), patience, written_at: host.now().into(), host });
+        let paths = Vec::from(gateways).into_iter().cycle();
+        Roamer { _task: vm.host.spawn_scoped(vm.clone().run(paths)), vm }
+    }
+}
+
+impl Roamer {
+    /// The time since a write of its was last acknowledged.
+    pub fn stalled_for(&self) -> Duration {
+        self.vm.host.now() - self.vm.written_at.get()
+    }
+}
+
+impl Vm {
+    async fn run(self: Rc<Self>, paths: impl Iterator<Item = usize>) {
+        for gateway in paths {
+            tracing::info!(volume = self.volume.name, gateway, "a client takes another path");
+            let opening = Connection::open(&self.host, &self.volume, gateway);
+            if let Ok(Some(connection)) = self.host.timeout(self.patience, opening).await {
+                let _ = try_join_all((0..DEPTH).map(|_| self.keep_asking(&connection))).await;
+            }
+            self.host.sleep(BETWEEN_PATHS).await;
+        }
+    }
+
+    /// Fails once the path is to be given up.
+    async fn keep_asking(&self, connection: &Connection) -> Result<(), ()> {
+        let mut rng = self.host.rng();
+        loop {
+            let (block, writes) = (rng.random_range(0..self.volume.blocks), rng.random());
+            let cells = cells::of_blocks(block..block + 1);
+            let request = match writes {
+                true => connection.change(Change::Write, cells).left_future(),
+                false => connection.read(cells).right_future(),
+            };
+            match self.host.timeout(self.patience, request).await {
+                Ok(Outcome::Done) if writes => self.written_at.set(self.host.now()),
+                Ok(Outcome::Done | Outcome::NoSpace) => {}
+                Ok(Outcome::Disconnected) | Err(_) => return Err(()),
+            }
+            self.host.sleep(THINKS_FOR.mul_f64(2.0 * rng.random::<f64>())).await;
+        }
+    }
+}

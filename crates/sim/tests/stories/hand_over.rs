@@ -1,0 +1,74 @@
+//! An owner that is asked for its volume while it is still recovering it.
+
+use std::rc::Rc;
+
+use weir_sim::Machine::{Gateway, Node};
+use weir_sim::{Cluster, Guest, Outcome, Shape, Volume};
+use weir_world::Latency;
+
+use crate::{MILLISECOND, SECOND, replicated};
+
+/// Its owner has died. With no checkpoint, and a slow network, the replay takes many seconds.
+fn with_a_long_recovery() -> (Cluster, Rc<Volume>) {
+    let cluster = Cluster::new(1, Shape { gateways: 4, max_extent_slots: 4, ..Shape::roomy(6) });
+    let volume = replicated(&cluster, 2, 8000);
+    cluster.attach(&volume, 3).write(0..8000);
+    cluster.process(Gateway(3)).crash();
+    let slow = Latency::between(20 * MILLISECOND, 21 * MILLISECOND);
+    cluster.world.adjust(|conditions| conditions.network_latency = slow);
+    (cluster, volume)
+}
+
+/// Has g0 begin the recovery, and returns a second into it.
+fn begin_recovery<'a>(cluster: &'a Cluster, volume: &Rc<Volume>) -> Guest<'a> {
+    let client = cluster.attach(volume, 0);
+    client.leave_write(8..9);
+    cluster.wait_until("g0 to be the owner", || cluster.report_on(volume).owner.as_deref() == Some("g0"));
+    cluster.world.run_for(SECOND);
+    client
+}
+
+#[test]
+fn a_client_that_keeps_changing_gateways_is_served_however_long_the_recovery_takes() {
+    let (cluster, volume) = with_a_long_recovery();
+    let restless = cluster.roam(&volume, &[0, 1], SECOND);
+    cluster.world.run_for(11 * SECOND);
+    assert!(restless.stalled_for() > 10 * SECOND, "the recovery is too short to show anything");
+    cluster.wait_until("a write to be acknowledged", || restless.stalled_for() < SECOND);
+}
+
+#[test]
+fn a_reader_is_served_though_every_owner_is_asked_to_leave_before_it_is_ready() {
+    let (cluster, volume) = with_a_long_recovery();
+    let _restless = cluster.roam(&volume, &[0, 1], 150 * MILLISECOND);
+    cluster.wait_until("a new owner", || cluster.report_on(&volume).owner.is_some_and(|owner| owner != "g3"));
+    cluster.attach(&volume, 2).verify(0..64);
+}
+
+#[test]
+fn an_owner_whose_recovery_is_stuck_gives_way_to_one_that_reaches_the_nodes() {
+    let (cluster, volume) = with_a_long_recovery();
+    let _client = begin_recovery(&cluster, &volume);
+    (0..6).for_each(|node| cluster.partition(Gateway(0), Node(node)));
+    cluster
+        .world
+        .adjust(|conditions| conditions.network_latency = Latency::between(MILLISECOND, MILLISECOND));
+
+    let successor = cluster.attach(&volume, 1);
+    assert_eq!(cluster.world.try_block_on(10 * SECOND, successor.begin_write(0..8)), Some(Outcome::Done));
+}
+
+#[test]
+fn an_owner_that_dies_while_it_is_waited_for_is_replaced_when_its_lease_ends() {
+    let (cluster, volume) = with_a_long_recovery();
+    let _client = begin_recovery(&cluster, &volume);
+    let successor = cluster.attach(&volume, 1);
+    let mut write = Box::pin(successor.begin_write(0..8));
+    assert_eq!(cluster.world.try_block_on(SECOND, &mut write), None);
+
+    cluster.process(Gateway(0)).lose_power();
+    cluster
+        .world
+        .adjust(|conditions| conditions.network_latency = Latency::between(MILLISECOND, MILLISECOND));
+    assert_eq!(cluster.world.try_block_on(10 * SECOND, write), Some(Outcome::Done));
+}
