@@ -103,6 +103,18 @@ fn a_disk_is_replaced_by_a_larger_one_with_nothing_degraded_though_the_command_i
 }
 
 #[test]
+fn a_drain_goes_on_when_its_command_is_killed() {
+    let cluster = Cluster::start(&spec("", &[128; 5]));
+    cluster.store("resting", 32, "");
+    cluster.run("node throttle n1 --add-latency 100ms");
+    let mut command = cluster.command("node drain n1 --wait").spawn().unwrap();
+    cluster.await_status("the drain has begun", |status| node(status, "n1")["draining"] == true);
+    command.kill().unwrap();
+    command.wait().unwrap();
+    cluster.await_status("the drain is over", |status| node(status, "n1")["used_bytes"] == 0);
+}
+
+#[test]
 fn a_node_in_maintenance_is_not_rebuilt_until_its_time_is_up() {
     let cluster = Cluster::start(&spec("rebuild_after = \"3s\"", &[128; 5]));
     cluster.store("resting", 24, "");

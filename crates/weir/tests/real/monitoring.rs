@@ -1,12 +1,13 @@
 //! Health, metrics, logs and JSON, as real processes give them.
 
+use std::fs::{self, File};
 use std::io::{Read, Write};
 use std::net::TcpStream;
-use std::process::Stdio;
+use std::process::{Command, Stdio};
 
 use serde_json::Value;
 
-use crate::support::{Cluster, Load, PATIENCE, eventually, items, refuse, spec, succeed, weir};
+use crate::support::{Cluster, Load, PATIENCE, eventually, items, refuse, spec, succeed, unpacked, weir};
 
 /// The body. Empty if nothing answers.
 fn get(cluster: &Cluster, name: &str, path: &str) -> String {
@@ -81,6 +82,34 @@ fn clients_requests_show_in_status_and_in_every_roles_metrics() {
 }
 
 #[test]
+fn promtool_and_chromium_accept_what_a_loaded_cluster_serves_while_a_node_is_lost() {
+    let cluster = Cluster::start(&spec("rebuild_after = \"1s\"", &[128; 5]));
+    let load = Load::start(&cluster, "--copies 2", "");
+    cluster.kill(&["n4"]);
+    cluster.await_redundancy(&["n4"]);
+    for name in ["c0", "g0", "n0"] {
+        let (metrics, file) = (get(&cluster, name, "/metrics"), cluster.path("metrics"));
+        assert!(metrics.contains("weir_ready"), "{metrics}");
+        fs::write(&file, metrics + "\n").unwrap();
+        succeed(
+            Command::new(unpacked("promtool")).args(["check", "metrics"]).stdin(File::open(file).unwrap()),
+        );
+    }
+
+    let mut chromium = Command::new("chromium");
+    chromium.args("--headless --no-sandbox --disable-gpu --no-proxy-server".split(' '));
+    chromium.args(["--disable-background-networking", "--virtual-time-budget=1000", "--dump-dom"]);
+    chromium.arg(format!("--user-data-dir={}", cluster.path("profile").display()));
+    chromium.arg(format!("http://{}/", cluster.process("c0")["http"].as_str().unwrap()));
+    eventually("the page shows the loss", || {
+        let page = succeed(&mut chromium);
+        assert!(!page.contains("NaN") && !page.contains("undefined"), "{page}");
+        page.contains(">n0<") && page.contains(">lost<")
+    });
+    load.finish();
+}
+
+#[test]
 fn up_says_where_the_dashboard_is() {
     let cluster = Cluster::start(&spec("", &[64; 3]));
     let address = cluster.process("c0")["http"].as_str().unwrap().to_owned();
@@ -122,7 +151,9 @@ fn with_json_a_roles_log_is_one_object_a_line_down_to_its_last_error() {
 #[test]
 fn commands_answer_in_json() {
     let cluster = Cluster::start(&spec("", &[64; 4]));
-    let backup = format!("metadata backup {}", cluster.path("backup").display());
+    let home = cluster.path("").display().to_string();
+    let backup = format!("metadata backup {home}/backup");
+    let restore = format!("metadata restore {home}/backup --overwrite --yes");
     for line in [
         "up --detach",
         "volume create disk --size 1MiB --copies 2",
@@ -137,10 +168,20 @@ fn commands_answer_in_json() {
         "scrub --wait",
         "plan 4x4TB",
         "node throttle n0 --add-latency 0ms",
+        "node maintain n0",
+        "node resume n0",
+        "node add --capacity 64MiB",
+        "node replace n4 --yes",
+        "restart n0",
         "node drain n3 --wait",
+        "node forget n3 --yes",
         "volume delete disk --yes",
         "down",
         &backup,
+        &restore,
+        &format!("ca create {home}/ca"),
+        &format!("ca issue tenant red --ca {home}/ca --out {home}/red"),
+        &format!("ca revoke tenant red --ca {home}/ca --yes"),
     ] {
         let answer = cluster.json(line);
         assert!(answer.is_object() || items(&answer).iter().all(Value::is_object), "{line}: {answer}");

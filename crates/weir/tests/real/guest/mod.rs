@@ -2,22 +2,16 @@
 
 mod machine;
 
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
-use std::{env, fs};
 
 use machine::Machine;
 use serde_json::json;
 
-use crate::support::{Cluster, eventually, spec, succeed};
+use crate::support::{Cluster, eventually, spec, succeed, unpacked};
 
-/// Where `scripts/install-tools` unpacks QEMU, the kernel and busybox.
-fn unpacked() -> PathBuf {
-    let cache = env::var_os("XDG_CACHE_HOME").filter(|cache| !cache.is_empty()).map(PathBuf::from);
-    let guest = cache.unwrap_or_else(|| env::home_dir().unwrap().join(".cache")).join("weir/guest-1");
-    assert!(guest.exists(), "{} is missing: run scripts/install-tools", guest.display());
-    guest
-}
+const GUEST: &str = "guest-1";
 
 fn make_initramfs(at: &Path) {
     let archive = |directory: PathBuf, names: &str| {
@@ -25,7 +19,7 @@ fn make_initramfs(at: &Path) {
         succeed(Command::new("sh").args(["-ec", &script]).arg(at).current_dir(directory));
     };
     fs::write(at, "").unwrap();
-    archive(unpacked().join("root"), ".");
+    archive(unpacked(GUEST).join("root"), ".");
     archive(Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/real/guest"), "init");
 }
 
@@ -33,9 +27,9 @@ fn make_initramfs(at: &Path) {
 fn qemu(initramfs: &Path, drive: &str, task: &str) -> Command {
     let mut qemu = Command::new("timeout");
     qemu.arg("10m")
-        .arg(unpacked().join("qemu"))
+        .arg(unpacked(GUEST).join("qemu"))
         .args("-accel tcg -m 256 -nodefaults -display none -serial stdio -no-reboot".split(' '))
-        .args([Path::new("-kernel"), &unpacked().join("vmlinuz"), Path::new("-initrd"), initramfs])
+        .args([Path::new("-kernel"), &unpacked(GUEST).join("vmlinuz"), Path::new("-initrd"), initramfs])
         .args(["-append", &format!("console=ttyS0 quiet panic=-1 task={task}")])
         .args(["-drive", &format!("file={drive},format=raw,if=virtio,discard=unmap")]);
     qemu

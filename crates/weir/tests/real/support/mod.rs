@@ -5,6 +5,8 @@ mod data;
 mod faults;
 mod load;
 
+use std::env;
+use std::path::PathBuf;
 use std::process::{Command, Output};
 use std::time::{Duration, Instant};
 
@@ -20,6 +22,14 @@ pub fn weir() -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_weir"));
     command.env_remove("WEIR_CLUSTER").env_remove("WEIR_CREDENTIALS");
     command
+}
+
+/// Something that `scripts/install-tools` has unpacked instead of installing.
+pub fn unpacked(name: &str) -> PathBuf {
+    let cache = env::var_os("XDG_CACHE_HOME").filter(|cache| !cache.is_empty()).map(PathBuf::from);
+    let path = cache.unwrap_or_else(|| env::home_dir().unwrap().join(".cache")).join("weir").join(name);
+    assert!(path.exists(), "{} is missing: run scripts/install-tools", path.display());
+    path
 }
 
 /// Runs a command that must succeed, and returns what it printed.
