@@ -204,14 +204,15 @@ pub struct Space {
     pub pressed: bool,
 }
 
+/// What a gateway may write without asking. It may be out of date, so only [`Opened::Full`] refuses a write.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Intake {
     Everything,
-    /// New blocks get ENOSPC, except in an extent that was opened for them.
+    /// New blocks go only into an extent that was opened for them.
     Overwrites,
     /// Headroom is short, and cleaning or encoding will soon restore it. Writes wait, even for open extents.
     Paused,
-    /// Headroom cannot be met. Every write gets ENOSPC.
+    /// Headroom cannot be met, and no write is taken.
     Nothing,
 }
 
@@ -369,6 +370,8 @@ pub enum Purpose {
     Upkeep,
     /// The cleaner's output, out of the last reserve. If `cold`, a stripe where the policy and the cell allow.
     Cleaning { cold: bool },
+    /// The log has client writes that the intake rules out. It gets room for new blocks, or none.
+    Growth,
 }
 
 /// What a log extent may take. Each grade includes those before it.
@@ -388,6 +391,10 @@ pub enum Opened {
     },
     /// There is no room just now.
     Wait {
+        space: Space,
+    },
+    /// For [`Purpose::Growth`]: the writes that `space` rules out, and that were waiting already, get ENOSPC.
+    Full {
         space: Space,
     },
 }

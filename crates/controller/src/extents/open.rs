@@ -15,6 +15,14 @@ const SMALL_WISH_SLOTS: u32 = 64;
 
 const QUIET_WAITING_SLOTS: u32 = 8;
 
+fn least_grade(purpose: Purpose) -> Grade {
+    match purpose {
+        Purpose::Growth => Grade::NewBlocks,
+        Purpose::Writes => Grade::Overwrites,
+        Purpose::Upkeep | Purpose::Cleaning { .. } => Grade::Upkeep,
+    }
+}
+
 impl Cell {
     pub fn open(&mut self, open: Open) -> Result<Opened, Refusal> {
         self.check_owner(open.volume, open.epoch)?;
@@ -23,10 +31,9 @@ impl Cell {
         let next = next.ok_or_else(|| Refusal::Invalid(format!("extent {id} is empty or out of range")))?;
         let policy = self.volumes[id.volume].record.info.policy;
         if let Some(extent) = self.extents.all.get(&id).cloned() {
-            let least = if open.purpose == Purpose::Writes { Grade::Overwrites } else { Grade::Upkeep };
             return Ok(Opened::Extent {
                 extent,
-                grade: self.grade(policy, &open).max(least),
+                grade: self.grade(policy, &open).max(least_grade(open.purpose)),
                 space: self.room.space,
             });
         }
@@ -39,6 +46,9 @@ impl Cell {
         self.set_garbage(id.volume, open.garbage);
         self.judge_room();
 
+        if open.purpose == Purpose::Growth && self.refuses_growth(policy) {
+            return Ok(Opened::Full { space: self.room.space });
+        }
         let grade = self.grade(policy, &open);
         let allowed = self.allowed_slots(policy, grade, &open).filter(|_| self.stale_store().is_none());
         let Some((scheme, slots, nodes)) = allowed.and_then(|slots| self.find_homes(policy, slots, &open))
@@ -58,6 +68,7 @@ impl Cell {
         self.put_extent(id, extent.clone());
         self.counters.extents_opened += 1;
         self.judge_room();
+        tracing::debug!(%id, purpose = ?open.purpose, slots, waiting = open.waiting_slots, ?grade, "opened an extent");
         Ok(Opened::Extent { extent, grade, space: self.room.space })
     }
 
@@ -85,7 +96,7 @@ impl Cell {
             (Purpose::Cleaning { .. }, _) if self.placement_mode(policy) == Mode::RoomOnly => Some(wish),
             (Purpose::Cleaning { .. }, _) => (level.free_bytes > level.last_bytes())
                 .then(|| part_of(level.free_bytes - level.last_bytes(), 2)),
-            (Purpose::Writes, Grade::Upkeep) => None,
+            _ if grade < least_grade(open.purpose) => None,
             (Purpose::Upkeep, Grade::Upkeep) => Some(if wish <= SMALL_WISH_SLOTS { wish } else { MIN_SLOTS }),
             // If every volume opened one now, they would take no more than what is there for them.
             _ => {
@@ -99,8 +110,8 @@ impl Cell {
 
     /// Gives way on the nodes to avoid, then on the stripe, then on the size.
     fn find_homes(&mut self, policy: Policy, most_slots: u32, open: &Open) -> Option<(Scheme, u32, Nodes)> {
-        let mode =
-            if open.purpose == Purpose::Writes { Mode::KeepHeadroom } else { self.placement_mode(policy) };
+        let is_for_clients = least_grade(open.purpose) > Grade::Upkeep;
+        let mode = if is_for_clients { Mode::KeepHeadroom } else { self.placement_mode(policy) };
         let is_cold = open.purpose == Purpose::Cleaning { cold: true };
         let stripe = self.stripe_for(policy, most_slots).filter(|_| is_cold);
         let copies = Scheme::Copies(policy.copies());

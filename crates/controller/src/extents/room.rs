@@ -3,7 +3,7 @@
 //! ```text
 //!   free bytes
 //!     |  everything
-//!     +- growth reserve    new blocks get ENOSPC, once garbage could not lift us above this either
+//!     +- growth reserve    new blocks get ENOSPC, once garbage and idle extents could not lift us above this
 //!     |  overwrites
 //!     +- upkeep reserve    client writes wait
 //!     |  cleaning and encoding
@@ -47,6 +47,10 @@ pub struct Level {
     /// Since when headroom has been short without getting better, and by how much.
     shortage: Option<(Instant, u64)>,
     exhausted_since: Option<Instant>,
+    /// New blocks would be taken if all the room in open extents turned out to be unwritten.
+    could_grow: bool,
+    /// Since when new blocks have been asked for, without the intake ever allowing them.
+    growth_wanted_since: Option<Instant>,
 }
 
 impl Level {
@@ -110,6 +114,8 @@ impl Default for Room {
             intake,
             shortage: None,
             exhausted_since: None,
+            could_grow: false,
+            growth_wanted_since: None,
         };
         Self {
             space: Space {
@@ -137,7 +143,11 @@ impl Default for Room {
 
 impl Room {
     pub fn level(&self, copies: u8) -> &Level {
-        &self.levels[usize::from(copies - Policy::COPIES[0])]
+        &self.levels[Self::index_of(copies)]
+    }
+
+    fn index_of(copies: u8) -> usize {
+        usize::from(copies - Policy::COPIES[0])
     }
 
     /// For any policy that a volume has.
@@ -195,10 +205,15 @@ impl Cell {
             self.room.levels[index] = self.judge_level(copies);
         }
 
-        let wider_is_full =
-            self.wider_level(Policy::COPIES[0]).is_some_and(|wider| wider.intake != Intake::Everything);
-        if wider_is_full && self.room.levels[0].intake == Intake::Everything {
-            self.room.levels[0].intake = Intake::Overwrites;
+        if let Some(&wider) = self.wider_level(Policy::COPIES[0]) {
+            let narrow = &mut self.room.levels[0];
+            narrow.could_grow &= wider.could_grow;
+            if wider.intake != Intake::Everything && narrow.intake == Intake::Everything {
+                narrow.intake = Intake::Overwrites;
+            }
+        }
+        for level in self.room.levels.iter_mut().filter(|level| level.intake == Intake::Everything) {
+            level.growth_wanted_since = None;
         }
 
         let (mut pressed, mut is_tight, mut spare_bytes) =
@@ -275,6 +290,7 @@ impl Cell {
             let may_grow = level.free_bytes > level.growth_bytes
                 || with(returning_bytes - self.unsettled_where_ample()) > level.growth_bytes;
             level.intake = if may_grow { Intake::Everything } else { Intake::Overwrites };
+            level.could_grow = with(returning_bytes + self.extents.open_raw_bytes) > level.growth_bytes;
             level.shortage = None;
             return level;
         }
@@ -290,14 +306,37 @@ impl Cell {
         let must_wait = is_patient || self.repairs_await_nodes() || self.stale_store().is_some();
         level.intake = if must_wait { Intake::Paused } else { Intake::Nothing };
         level.shortage = Some((since, least_bytes));
+        level.could_grow = false;
         level
+    }
+
+    /// Whether writes that the intake rules out must be refused now. Open extents count at their full size, and
+    /// may have taken room that status had just offered. So their owners are first pressed to seal the idle ones.
+    pub(super) fn refuses_growth(&mut self, policy: Policy) -> bool {
+        let level = &mut self.room.levels[Room::index_of(policy.copies())];
+        match level.intake {
+            Intake::Everything | Intake::Paused => false,
+            Intake::Nothing => true,
+            Intake::Overwrites => {
+                let since = *level.growth_wanted_since.get_or_insert(self.now);
+                let is_patient = level.could_grow && self.now - since < PATIENCE;
+                if is_patient {
+                    self.press();
+                }
+                !is_patient
+            }
+        }
+    }
+
+    fn press(&mut self) {
+        self.room.waiting_until = self.now + WAITING_FOR;
+        self.dispatch();
     }
 
     /// An extent could not be opened. That presses the cleaners, unless it was nodes that were lacking.
     pub(super) fn note_waiting(&mut self, policy: Policy) {
         if self.room.level(policy.copies()).is_tight() {
-            self.room.waiting_until = self.now + WAITING_FOR;
-            self.dispatch();
+            self.press();
         }
     }
 

@@ -1,7 +1,7 @@
 use weir_core::size::MIB;
 use weir_core::{NodeId, Scheme};
 use weir_placement::bound_bytes;
-use weir_wire::control::{Garbage, Grade, Intake, Purpose};
+use weir_wire::control::{Garbage, Grade, Intake, Opened, Purpose};
 use weir_wire::status::NodeSpace;
 
 use super::rig::*;
@@ -158,4 +158,35 @@ fn a_full_cluster_rebuilds_its_largest_node_and_then_refuses_writes_until_it_gro
     rig.add_node(2000);
     rig.run(0.2);
     assert_eq!(intake(&rig), Intake::Everything);
+}
+
+#[test]
+fn new_blocks_wait_for_the_room_in_open_extents_but_not_for_ever() {
+    let mut rig = Rig::new(&[256; 4]);
+    let (_, owned) = rig.attach(copies(2));
+    let ask = |rig: &mut Rig| {
+        let call = rig.open_call(owned, Purpose::Growth);
+        rig.cell.open(call).unwrap()
+    };
+    let mut open = Vec::new();
+    while intake(&rig) == Intake::Everything {
+        open.push(rig.open(owned, Purpose::Writes).unwrap().0);
+    }
+    rig.run(10.0);
+    assert!(matches!(ask(&mut rig), Opened::Wait { space } if space.pressed));
+    rig.seal(owned, open.pop().unwrap().number, 0).unwrap();
+    assert!(matches!(ask(&mut rig), Opened::Extent { grade: Grade::NewBlocks, .. }));
+
+    assert!(matches!(ask(&mut rig), Opened::Wait { .. }));
+    rig.run(3.0);
+    assert!(matches!(ask(&mut rig), Opened::Full { .. }));
+}
+
+#[test]
+fn with_no_extent_open_a_full_cell_refuses_new_blocks_at_once() {
+    let mut rig = Rig::new(&[256; 4]);
+    let (_, owned) = rig.attach(copies(2));
+    rig.fill(owned);
+    let call = rig.open_call(owned, Purpose::Growth);
+    assert!(matches!(rig.cell.open(call), Ok(Opened::Full { space }) if !space.pressed));
 }

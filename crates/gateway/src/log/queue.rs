@@ -22,6 +22,15 @@ pub enum Need {
     NewBlocks,
 }
 
+impl Need {
+    fn is_ruled_out_by(self, intake: Intake) -> bool {
+        matches!(
+            (self, intake),
+            (Need::NewBlocks, Intake::Overwrites) | (Need::NewBlocks | Need::Overwrite, Intake::Nothing)
+        )
+    }
+}
+
 /// One call's records, however the log splits them up.
 pub struct Submission {
     /// Its records are dropped if it hangs up before they are sent.
@@ -97,6 +106,8 @@ impl Drop for Entry {
 pub struct Queue {
     upkeep: VecDeque<Entry>,
     writes: VecDeque<Entry>,
+    /// How many of the writes have come since the controller was last asked for room.
+    newcomers: usize,
 }
 
 /// The extent that the next slots would go to.
@@ -108,7 +119,12 @@ pub struct Room {
 
 impl Queue {
     pub fn push(&mut self, entry: Entry) {
-        if entry.need == Need::Upkeep { &mut self.upkeep } else { &mut self.writes }.push_back(entry);
+        if entry.need == Need::Upkeep {
+            self.upkeep.push_back(entry);
+        } else {
+            self.writes.push_back(entry);
+            self.newcomers = self.writes.len().min(self.newcomers + 1);
+        }
     }
 
     /// Takes back entries that were sent and not acknowledged. They go first, in the same order.
@@ -128,23 +144,32 @@ impl Queue {
         self.upkeep.is_empty() && self.writes.is_empty()
     }
 
-    /// The next slots that may go into `room`. On the way it fails what never may.
+    /// Whether the next write can go on only with the controller's leave.
+    pub fn is_held_up(&self, grade: Option<Grade>, intake: Intake) -> bool {
+        let has_grant = grade == Some(Grade::NewBlocks) && intake != Intake::Nothing;
+        !has_grant && self.writes.front().is_some_and(|write| write.need.is_ruled_out_by(intake))
+    }
+
+    pub fn note_asking(&mut self) {
+        self.newcomers = 0;
+    }
+
+    /// Fails the writes that the controller's answer rules out. It says nothing of those that came after the question.
+    pub fn refuse(&mut self, intake: Intake) {
+        let asked = self.writes.len().saturating_sub(self.newcomers);
+        let refused = self.writes.range_mut(..asked).filter(|write| write.need.is_ruled_out_by(intake));
+        refused.for_each(|write| write.settle(Err(IoError::NoSpace)));
+        self.writes.retain(|write| write.count() > 0);
+    }
+
+    /// The next slots that may go into `room`.
     pub fn next(&mut self, room: Option<Room>, intake: Intake) -> Option<Entry> {
         while self.upkeep.pop_front_if(|entry| entry.is_abandoned()).is_some() {}
-        while let Some(write) = self.writes.front_mut() {
-            let has_grant = room.is_some_and(|room| room.grade == Grade::NewBlocks);
-            match intake {
-                _ if write.is_abandoned() => {}
-                Intake::Nothing => write.settle(Err(IoError::NoSpace)),
-                Intake::Overwrites if write.need == Need::NewBlocks && !has_grant => {
-                    write.settle(Err(IoError::NoSpace))
-                }
-                _ => break,
-            }
-            self.writes.pop_front();
-        }
+        while self.writes.pop_front_if(|entry| entry.is_abandoned()).is_some() {}
         let room = room.filter(|room| room.slots > 0)?;
-        let takes_writes = room.grade > Grade::Upkeep && intake != Intake::Paused;
+        let takes_writes = room.grade > Grade::Upkeep
+            && intake != Intake::Paused
+            && !self.is_held_up(Some(room.grade), intake);
         let lane = if takes_writes && self.upkeep.is_empty() { &mut self.writes } else { &mut self.upkeep };
         let front = lane.front_mut()?;
         let mut entry =

@@ -19,7 +19,7 @@ use super::WINDOW_SLOTS;
 use super::queue::{Queue, Room};
 use super::tail::{Flight, Tail, take_spoilt_spares};
 use crate::cell::Node;
-use crate::volume::{IoError, Placed, Volume};
+use crate::volume::{IoError, NoRoom, Placed, Volume};
 
 const MAX_APPEND_SLOTS: u32 = 256;
 /// Between openings that were refused, or whose extents took nothing.
@@ -46,12 +46,14 @@ pub async fn keep_writing(volume: Rc<Volume>) -> Result<(), IoError> {
     poll_fn(|cx| writer.poll(cx)).await
 }
 
+type Opening = LocalBoxFuture<'static, Result<Result<Placed, NoRoom>, IoError>>;
+
 struct Writer {
     volume: Rc<Volume>,
     /// In log order: those that wait for acknowledgements, the one being filled, and a spare.
     tails: VecDeque<Tail>,
     flights: VecDeque<Flight>,
-    opening: Option<LocalBoxFuture<'static, Result<Option<Placed>, IoError>>>,
+    opening: Option<Opening>,
     progressed_at: Instant,
     /// Failures since the last acknowledgement.
     setbacks: u32,
@@ -68,9 +70,12 @@ impl Writer {
         volume.log.for_writer.register(cx);
         loop {
             let now = volume.host().now();
-            self.take_opened(cx, now)?;
+            let refusal = self.take_opened(cx, now)?;
             let mut queue = volume.log.queue.borrow_mut();
             let queue = queue.as_mut().ok_or(IoError::Closed)?;
+            if let Some(intake) = refusal {
+                queue.refuse(intake);
+            }
             self.take_answers(cx, queue, now);
             let sent = self.send(queue, now);
             self.retire_finished(queue);
@@ -80,20 +85,23 @@ impl Writer {
         }
     }
 
-    fn take_opened(&mut self, cx: &mut Context<'_>, now: Instant) -> Result<(), IoError> {
+    /// Returns the intake, if the controller has answered that the cell is full.
+    fn take_opened(&mut self, cx: &mut Context<'_>, now: Instant) -> Result<Option<Intake>, IoError> {
         let Some(Poll::Ready(opened)) = self.opening.as_mut().map(|opening| opening.poll_unpin(cx)) else {
-            return Ok(());
+            return Ok(None);
         };
         self.opening = None;
-        let Some(placed) = opened? else {
-            self.refusals += 1;
-            return Ok(());
+        let opened = opened?;
+        self.refusals = if let Err(NoRoom::JustNow) = opened { self.refusals + 1 } else { 0 };
+        let placed = match opened {
+            Ok(placed) => placed,
+            Err(NoRoom::JustNow) => return Ok(None),
+            Err(NoRoom::Full(intake)) => return Ok(Some(intake)),
         };
-        self.refusals = 0;
         // An extent that takes only upkeep must not keep writes from one that takes them too.
         self.tails.iter_mut().filter(|tail| tail.grade == Grade::Upkeep).for_each(Tail::close);
         self.tails.push_back(Tail::new(&placed, &self.volume.cell.nodes, now));
-        Ok(())
+        Ok(None)
     }
 
     fn take_answers(&mut self, cx: &mut Context<'_>, queue: &mut Queue, now: Instant) {
@@ -136,7 +144,8 @@ impl Writer {
     }
 
     fn send(&mut self, queue: &mut Queue, now: Instant) -> bool {
-        let (log, intake) = (&self.volume.log, self.volume.intake());
+        let volume = self.volume.clone();
+        let (log, intake) = (&volume.log, volume.intake());
         let unwanted = log.to_close.take();
         self.tails
             .iter_mut()
@@ -153,12 +162,30 @@ impl Writer {
             let most = if window_is_open { MAX_APPEND_SLOTS } else { 0 };
             let room = tail.as_ref().map(|tail| Room { grade: tail.grade, slots: tail.room().min(most) });
             let (Some(entry), Some(tail)) = (queue.next(room, intake), tail) else {
+                if self.make_way(queue, intake) {
+                    continue;
+                }
                 return self.flights.len() > before;
             };
             log.pace.borrow_mut().note(now, entry.count());
             log.unacknowledged_slots.set(log.unacknowledged_slots.get() + entry.count());
             self.flights.push_back(tail.send(entry, now));
         }
+    }
+
+    fn current_grade(&self) -> Option<Grade> {
+        self.tails.iter().find(|tail| tail.room() > 0).map(|tail| tail.grade)
+    }
+
+    /// Leaves an extent that new blocks may not use, if the next will take them, or if its room may be what they
+    /// are waiting for. Returns whether it did.
+    fn make_way(&mut self, queue: &Queue, intake: Intake) -> bool {
+        if intake != Intake::Overwrites || !queue.is_held_up(self.current_grade(), intake) {
+            return false;
+        }
+        let has_grant = self.tails.iter().any(|tail| tail.grade == Grade::NewBlocks && tail.room() > 0);
+        let current = self.tails.iter_mut().find(|tail| tail.room() > 0);
+        current.filter(|_| has_grant || self.refusals > 0).map(Tail::close).is_some()
     }
 
     fn retire_finished(&mut self, queue: &Queue) {
@@ -181,7 +208,7 @@ impl Writer {
         log.sealed.raise();
     }
 
-    fn open_if_needed(&mut self, queue: &Queue, now: Instant) -> bool {
+    fn open_if_needed(&mut self, queue: &mut Queue, now: Instant) -> bool {
         if self.opening.is_some() {
             return false;
         }
@@ -189,6 +216,7 @@ impl Writer {
         let room = |least| self.tails.iter().filter(|tail| tail.grade >= least).map(Tail::room).sum::<u32>();
         let (most, intake) = (volume.max_extent_slots(), volume.intake());
         let takes_writes = matches!(intake, Intake::Everything | Intake::Overwrites);
+        let is_held_up = queue.is_held_up(self.current_grade(), intake);
         let (upkeep, writes) = (queue.upkeep_slots(), if takes_writes { queue.write_slots() } else { 0 });
         let ahead_of_need = takes_writes
             && !self.flights.is_empty()
@@ -196,6 +224,7 @@ impl Writer {
             && volume.log.pace.borrow().wants_more_than(now, room(Grade::Overwrites), most);
         let purpose = match () {
             _ if upkeep > 0 && room(Grade::Upkeep) == 0 => Purpose::Upkeep,
+            _ if is_held_up => Purpose::Growth,
             _ if (writes > 0 && room(Grade::Overwrites) == 0) || ahead_of_need => Purpose::Writes,
             _ => return false,
         };
@@ -203,6 +232,7 @@ impl Writer {
         let failures = self.refusals.max(self.setbacks.saturating_sub(1));
         let delay = failures.checked_sub(1).map_or(Duration::ZERO, |earlier| BACKOFF.after(earlier));
         let blamed = self.blamed.clone();
+        queue.note_asking();
         self.opening = Some(Box::pin(async move {
             volume.host().sleep(delay).await;
             volume.open(purpose, slots, upkeep + writes, blamed).await

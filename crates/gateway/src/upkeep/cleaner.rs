@@ -169,7 +169,7 @@ impl Round<'_> {
             none => {
                 let cold = self.age >= volume.cell.settings().encode_after || volume.cell.space().pressed;
                 let placed =
-                    volume.open(Purpose::Cleaning { cold }, self.slots_to_come, 0, Vec::new()).await?;
+                    volume.open(Purpose::Cleaning { cold }, self.slots_to_come, 0, Vec::new()).await?.ok();
                 none.insert(Output::new(&placed.ok_or(Stop::Setback)?.extent, &volume.cell.nodes))
             }
         };

@@ -6,7 +6,7 @@ use futures::future::{Either, select};
 use weir_core::slot::MAX_EXTENT_SLOTS;
 use weir_core::{ExtentId, ExtentNumber, NodeId};
 use weir_wire::control::{
-    Answer, Describe, Extent, ExtentState, Grade, Open, Opened, Origin, Purpose, Refusal, Seal,
+    Answer, Describe, Extent, ExtentState, Grade, Intake, Open, Opened, Origin, Purpose, Refusal, Seal,
 };
 use weir_wire::rpc::Call;
 
@@ -18,6 +18,12 @@ pub struct Placed {
     pub grade: Grade,
     /// The nodes that we asked not to have.
     pub avoided: Vec<NodeId>,
+}
+
+pub enum NoRoom {
+    JustNow,
+    /// Writes that this rules out must be refused.
+    Full(Intake),
 }
 
 impl Volume {
@@ -40,14 +46,13 @@ impl Volume {
         })
     }
 
-    /// None if there is no room just now.
     pub async fn open(
         &self,
         purpose: Purpose,
         slots: u32,
         waiting_slots: u32,
         mut avoid: Vec<NodeId>,
-    ) -> Result<Option<Placed>, IoError> {
+    ) -> Result<Result<Placed, NoRoom>, IoError> {
         let _in_turn = self.extents.opening.lock().await;
         avoid.extend(self.cell.nodes.to_avoid());
         let (volume, epoch, number) = (self.info.id, self.epoch, self.extents.take_number());
@@ -67,15 +72,19 @@ impl Volume {
                 let is_sound = matches!(&extent.state, ExtentState::Open { capacity_slots, incarnations }
                     if *capacity_slots <= MAX_EXTENT_SLOTS && incarnations.len() == extent.layout.pieces().len());
                 if !is_sound || extent.number != number {
-                    return Ok(None);
+                    return Ok(Err(NoRoom::JustNow));
                 }
                 self.extents.insert(&extent, self.host().now());
-                Ok(Some(Placed { extent, grade, avoided: open.avoid }))
+                Ok(Ok(Placed { extent, grade, avoided: open.avoid }))
             }
             Opened::Wait { space } => {
                 self.cell.hear_of(space);
                 self.upkeep.stir();
-                Ok(None)
+                Ok(Err(NoRoom::JustNow))
+            }
+            Opened::Full { space } => {
+                self.cell.hear_of(space);
+                Ok(Err(NoRoom::Full(self.intake())))
             }
         }
     }

@@ -23,7 +23,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-pub use control::Placed;
+pub use control::{NoRoom, Placed};
 pub use extents::{Extents, Known, Stage};
 use range_locks::RangeLocks;
 pub use request::{Caller, IoError, Parts, Reply, Request};

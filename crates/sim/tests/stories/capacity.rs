@@ -2,7 +2,7 @@ use std::rc::Rc;
 
 use weir_core::Policy;
 use weir_core::slot::BLOCK_BYTES;
-use weir_sim::Machine::Node;
+use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Outcome, Shape, Volume};
 use weir_wire::status::NodeState;
 
@@ -172,4 +172,51 @@ fn a_volume_of_two_copies_does_not_grow_into_the_reserves_of_one_with_three() {
     let guest = cluster.attach(&wide, 0);
     (0..blocks).map(|turn| turn * 97 % blocks).for_each(|block| guest.write(block..block + 1));
     cluster.check_headroom();
+}
+
+/// Two volumes, of which the first has filled the cluster until `free_blocks` or a few less are on offer.
+fn nearly_full(free_blocks: u64) -> (Cluster, [Rc<Volume>; 2], u32) {
+    let cluster = Cluster::new(1, small(&[4; 5]));
+    let volumes =
+        ["first", "second"].map(|name| cluster.create_volume(name, PLENTY_OF_BLOCKS, copies(3), false));
+    let mut blocks = 0;
+    while offered_blocks(&cluster) > free_blocks {
+        let more = ((offered_blocks(&cluster) - free_blocks) / 2).max(4) as u32;
+        cluster.attach(&volumes[0], 0).write(blocks..blocks + more);
+        blocks += more;
+        cluster.world.run_for(15 * SECOND);
+    }
+    (cluster, volumes, blocks)
+}
+
+fn offered_blocks(cluster: &Cluster) -> u64 {
+    cluster.status().free_bytes["3"] / BLOCK_BYTES as u64
+}
+
+#[test]
+fn room_that_was_offered_is_not_lost_to_the_unwritten_extents_of_another_volume() {
+    let (cluster, [first, second], blocks) = nearly_full(60);
+    let offered = offered_blocks(&cluster) as u32;
+    cluster.attach(&first, 0).write(blocks..blocks + 16);
+    cluster.world.run_for(SECOND / 10);
+    assert_eq!(offered_blocks(&cluster), 0, "its extent and its spare have taken the rest");
+
+    cluster.attach(&second, 1).write(0..(offered - 16) / 2);
+    cluster.check_headroom();
+}
+
+#[test]
+fn a_gateway_that_has_not_heard_of_new_room_refuses_no_write() {
+    let (cluster, [first, second], blocks) = nearly_full(60);
+    cluster.attach(&first, 0).try_write(blocks..PLENTY_OF_BLOCKS);
+    let guest = cluster.attach(&second, 1);
+    guest.fill(PLENTY_OF_BLOCKS);
+    cluster.partition(Gateway(1), Controller(0));
+    cluster.delete_volume(&first);
+    cluster.wait_until("the room to be offered", || offered_blocks(&cluster) > 100);
+
+    let write = guest.begin_write(1000..1016);
+    cluster.world.run_for(SECOND / 10);
+    cluster.heal();
+    assert_eq!(cluster.wait("the write", write), Outcome::Done);
 }
