@@ -47,7 +47,7 @@ destroyed. In two runs no acknowledged write was lost, no request failed, and no
    10 s. Volumes that are not shared had none. A gateway cannot tell that a new connection replaces the old one, so
    this was left as a stated exception, and [narrowed later](abandoned-writes.md).
 4. **Just after a failover, status is too cheerful.** For up to 4 s, nodes that have not been heard show as suspect
-   while `degraded_bytes` is zero. Not changed.
+   while `degraded_bytes` is zero. Their data now counts as degraded until they have been checked.
 5. **Not explained:** in both runs a volume stalled for 23 s. In the second, that began as three of eight nodes were
    cut off for 16 s. The 16 s are expected under 4+2, and the rest is not.
 

@@ -84,6 +84,16 @@ impl Node {
         self.state == NodeState::Up
     }
 
+    /// A new term writes to the nodes that were up, but cannot vouch for them before their inventories.
+    pub fn is_unchecked(&self) -> bool {
+        self.is_up() && !self.inventory.is_current()
+    }
+
+    /// How long it has left to speak before it is suspect.
+    pub fn grace(&self, now: Instant) -> Duration {
+        self.last_heard + SUSPECT_AFTER - now
+    }
+
     /// Whatever it holds is owed a new home.
     pub fn is_leaving(&self) -> bool {
         self.state == NodeState::Lost || self.record.draining

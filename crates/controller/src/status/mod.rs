@@ -25,7 +25,8 @@ impl Cell {
         let gateways: BTreeSet<&String> = live.map(|session| &session.record.name).collect();
         let listed = self.nodes.iter().filter(|(_, node)| !node.record.forgotten || !node.pieces.is_empty());
         let free = |copies: u8| (copies.to_string(), self.writable_bytes(copies));
-        let bound_seconds = self.redundancy_bound().as_secs_f64().ceil() as u64;
+        let outlook = self.outlook();
+        let bound_seconds = outlook.bound.as_secs_f64().ceil() as u64;
         let space = Policy::COPIES.map(|copies| (copies, self.space_report(copies)));
         let node_spaces = space.map(|(copies, whole)| (copies, self.node_spaces(copies, &whole)));
         let space_of = |id| node_spaces.iter().map(|(copies, all)| (copies.to_string(), all[&id])).collect();
@@ -34,7 +35,7 @@ impl Cell {
             term: self.term,
             free_bytes: Policy::COPIES.map(free).into(),
             space: space.map(|(copies, whole)| (copies.to_string(), whole)).into(),
-            degraded_bytes: self.repairs.degraded_bytes,
+            degraded_bytes: outlook.degraded_bytes,
             redundancy_bound_seconds: bound_seconds.min(LONGEST_BOUND_SECONDS),
             repaired_bytes: if self.repairs.wounds.is_empty() { 0 } else { self.repairs.repaired_bytes },
             rebalance: self.rebalancing.report,
@@ -51,12 +52,10 @@ impl Cell {
     }
 
     fn node_report(&self, id: NodeId, node: &Node, space: BTreeMap<String, NodeSpace>) -> NodeReport {
-        // A new term writes to the nodes that were up, but cannot vouch for them before their inventories.
-        let is_unchecked = node.is_up() && !node.inventory.is_current();
         NodeReport {
             name: node.name().into(),
             domain: node.domain.clone(),
-            state: if is_unchecked { NodeState::Suspect } else { node.state },
+            state: if node.is_unchecked() { NodeState::Suspect } else { node.state },
             draining: node.record.draining,
             maintenance_seconds: node.record.maintenance.map(|left| left.as_secs() + 1),
             incarnation: node.record.incarnation,

@@ -55,6 +55,13 @@ impl Cell {
                 repairs.stranded.len()
             ));
         }
+        let unchecked = self.nodes.iter().filter(|(_, node)| node.is_unchecked() && !node.pieces.is_empty());
+        let unchecked = list(unchecked.map(|(_, node)| node.name()));
+        if !unchecked.is_empty() {
+            warnings.push(format!(
+                "This controller has just taken over. Until it has checked {unchecked}, the data there counts as degraded."
+            ));
+        }
         if let Some(until) = repairs.damped_until {
             warnings.push(format!(
                 "Many nodes vanished at once, which is probably the network. \

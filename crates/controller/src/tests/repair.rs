@@ -219,3 +219,25 @@ fn a_scrub_finishes_without_a_dead_node_and_what_it_found_is_degraded_by_then() 
     rig.run(2.0);
     rig.assert_at_rest();
 }
+
+#[test]
+fn a_new_controller_counts_as_degraded_what_lies_on_nodes_that_it_has_not_checked() {
+    let mut rig = Rig::new(&[64; 5]);
+    let (_, owned) = rig.attach(copies(2));
+    rig.write(owned, 20);
+    rig.kill(0);
+    rig.run(2.0);
+    let degraded_bytes = rig.cell.status().degraded_bytes;
+    rig.fail_over();
+    assert_eq!(rig.cell.status().degraded_bytes, 20 * weir_core::slot::bytes_of(SLOTS));
+    assert!(rig.warns("has just taken over"));
+
+    rig.run(0.5);
+    let bound_seconds = rig.cell.status().redundancy_bound_seconds;
+    for _ in 0..50 {
+        assert_eq!(rig.cell.status().degraded_bytes, degraded_bytes);
+        rig.run(0.1);
+    }
+    rig.run(bound_seconds as f64 - 5.0);
+    rig.assert_at_rest();
+}

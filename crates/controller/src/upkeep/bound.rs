@@ -3,14 +3,15 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use weir_core::{NodeId, Scheme};
+use weir_core::{ExtentId, NodeId, Scheme, slot};
 use weir_placement::{Lost, RepairModel, Survivor};
-use weir_wire::control::{LEASE, LEASE_MARGIN};
+use weir_wire::control::{Extent, LEASE, LEASE_MARGIN};
 use weir_wire::status::NodeState;
 
+use super::Repairs;
 use super::repair::SPINDLES_PER_PACED_JOB;
 use crate::cell::Cell;
-use crate::extents::piece_bytes;
+use crate::extents::{is_open, piece_bytes, slots};
 use crate::membership::Node;
 
 /// A heartbeat's delay in showing a second failure of the same moment, planning, and one round of retries.
@@ -32,48 +33,94 @@ impl Work {
     }
 }
 
+#[derive(Default)]
+pub struct Outlook {
+    /// In the extents that are not known to have their full redundancy.
+    pub degraded_bytes: u64,
+    pub bound: Duration,
+}
+
+/// The extents in doubt, of which one in `step` is weighed.
+#[derive(Default)]
+struct Doubts<'a> {
+    degraded_bytes: u64,
+    has_open: bool,
+    step: usize,
+    sample: Vec<(ExtentId, &'a Extent)>,
+}
+
 impl Cell {
-    pub fn redundancy_bound(&self) -> Duration {
-        if self.repairs.degraded_bytes == 0 {
-            return Duration::ZERO;
+    pub fn outlook(&self) -> Outlook {
+        let is_unchecked = |(_, node): (_, &Node)| node.is_unchecked() && !node.pieces.is_empty();
+        let doubts =
+            if self.nodes.iter().any(is_unchecked) { self.doubts_of_a_new_term() } else { self.wounded() };
+        if doubts.degraded_bytes == 0 {
+            return Outlook::default();
         }
-        self.wait_before_repair().saturating_add(self.time_to_repair()).saturating_add(SLACK)
+        let bound = self.wait_before_repair(&doubts).saturating_add(self.time_to_repair(&doubts));
+        Outlook { degraded_bytes: doubts.degraded_bytes, bound: bound.saturating_add(SLACK) }
     }
 
-    fn wait_before_repair(&self) -> Duration {
-        let suspects = self.nodes.iter().filter(|(_, node)| node.state == NodeState::Suspect);
+    fn wounded(&self) -> Doubts<'_> {
+        let Repairs { wounds, open, degraded_bytes, .. } = &self.repairs;
+        let step = wounds.len().div_ceil(MAX_WOUNDS_WEIGHED).max(1);
+        let degraded = wounds.iter().step_by(step).filter(|(_, wound)| wound.degraded_bytes > 0);
+        let sample = degraded.map(|(id, _)| (*id, &self.extents.all[id])).collect();
+        Doubts { degraded_bytes: *degraded_bytes, has_open: !open.is_empty(), step, sample }
+    }
+
+    /// An unchecked node may have died with the last controller. It causes no wounds, which would start repairs.
+    fn doubts_of_a_new_term(&self) -> Doubts<'_> {
+        let step = self.extents.all.len().div_ceil(MAX_WOUNDS_WEIGHED).max(1);
+        let mut doubts = Doubts { step, ..Doubts::default() };
+        let is_unchecked: Vec<bool> = self.nodes.iter().map(|(_, node)| node.is_unchecked()).collect();
+        let in_doubt = self.extents.all.iter().filter(|(id, extent)| {
+            extent.layout.nodes().any(|node| is_unchecked[node.0 as usize])
+                || self.repairs.wounds.get(id).is_some_and(|wound| wound.degraded_bytes > 0)
+        });
+        for (nth, (&id, extent)) in in_doubt.enumerate() {
+            doubts.degraded_bytes += slot::bytes_of(slots(extent));
+            doubts.has_open |= is_open(extent);
+            doubts.sample.extend((nth % step == 0).then_some((id, extent)));
+        }
+        doubts
+    }
+
+    fn wait_before_repair(&self, doubts: &Doubts) -> Duration {
+        let suspects =
+            self.nodes.iter().filter(|(_, node)| node.state == NodeState::Suspect || node.is_unchecked());
         let wait_for = |node: &Node| {
-            self.config
-                .rebuild_after
-                .saturating_sub(node.downtime)
-                .max(node.record.maintenance.unwrap_or_default())
+            let grace = if node.is_unchecked() { node.grace(self.now) } else { Duration::ZERO };
+            let until_lost = self.config.rebuild_after.saturating_sub(node.downtime).saturating_add(grace);
+            until_lost.max(node.record.maintenance.unwrap_or_default())
         };
         let detection = suspects.map(|(_, node)| wait_for(node)).max();
         let damping = self.repairs.damped_until.map(|until| until - self.now);
-        let sealing = (!self.repairs.open.is_empty()).then_some(LEASE + LEASE_MARGIN + TAKEOVER);
+        let sealing = doubts.has_open.then_some(LEASE + LEASE_MARGIN + TAKEOVER);
         detection.max(damping).max(sealing).unwrap_or_default()
     }
 
     /// Assumes that no absent node returns.
-    fn time_to_repair(&self) -> Duration {
-        let step = self.repairs.wounds.len().div_ceil(MAX_WOUNDS_WEIGHED).max(1);
-        let weight = step as f64;
+    fn time_to_repair(&self, doubts: &Doubts) -> Duration {
+        let weight = doubts.step as f64;
         let mut lost: BTreeMap<Scheme, Work> = BTreeMap::new();
         let mut traffic: BTreeMap<NodeId, Work> = BTreeMap::new();
         let mut unplanned = Work::default();
-        for (id, wound) in
-            self.repairs.wounds.iter().step_by(step).filter(|(_, wound)| wound.degraded_bytes > 0)
-        {
-            let extent = &self.extents.all[id];
+        for (id, extent) in &doubts.sample {
+            let moves = self.repairs.wounds.get(id).map_or(&[][..], |wound| &wound.moves);
             let (scheme, bytes) = (extent.layout.scheme(), piece_bytes(extent));
-            let good = extent.layout.pieces().iter().filter(|&&piece| self.is_good(piece));
+            let good = extent
+                .layout
+                .pieces()
+                .iter()
+                .filter(|&&piece| self.is_good(piece) && !self.nodes[piece.node].is_unchecked());
             let good_count = good.clone().count();
             let missing = scheme.width() - good_count;
             lost.entry(scheme).or_default().add(bytes, weight * missing as f64);
             let read_share = (scheme.data_pieces() as f64 / good_count.max(1) as f64).min(1.0);
             good.for_each(|piece| traffic.entry(piece.node).or_default().add(bytes, weight * read_share));
-            wound.moves.iter().for_each(|planned| traffic.entry(planned.to).or_default().add(bytes, weight));
-            unplanned.add(bytes, weight * missing.saturating_sub(wound.moves.len()) as f64);
+            moves.iter().for_each(|planned| traffic.entry(planned.to).or_default().add(bytes, weight));
+            unplanned.add(bytes, weight * missing.saturating_sub(moves.len()) as f64);
         }
 
         let up = || self.nodes.iter().filter(|(_, node)| node.is_up() || node.answers(self.now));
