@@ -40,7 +40,7 @@ the middle of the load. No answer was wrong, but those were no steady figures, a
 - Reads over 10 ms at 1,000 nodes and 300,000 op/s were 1.0% in one run and 3.5% half a minute later, before any fault. The echo's share
   over 10 ms went from 0.4% to 1.5%. So on these VMs a single p99 says little.
 - For three seconds of the takeovers, status said of two volumes that they needed a cut-off node, and advised `weir node forget`.
-  Both messages then went away by themselves. Advice to give up a node should wait until waiting has failed.
+  Both messages then went away by themselves. That advice now waits until the node is lost.
 
 ## 100,000 seeds
 

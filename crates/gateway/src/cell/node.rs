@@ -103,6 +103,17 @@ impl Node {
         self.viewed(|view| view.state == NodeState::Up)
     }
 
+    /// What to add to a complaint about its absence. Nothing, until it has been waited for in vain.
+    pub fn last_resort(&self) -> String {
+        match self.viewed(|view| view.state == NodeState::Lost) {
+            true => format!(
+                ". If {0} will never return, `weir node forget {0}` gives up what it may hold",
+                self.name()
+            ),
+            false => String::new(),
+        }
+    }
+
     pub fn is_forgotten(&self) -> bool {
         self.viewed(|view| view.forgotten)
     }

@@ -135,8 +135,9 @@ async fn watch_lacking(volume: &Volume, attachment: &Attachment) -> Result<(), I
         }
         for node in ended.iter().flat_map(|end| &end.lacking) {
             volume.say_waiting(format!(
-                "has nowhere to put a copy of its last writes, which {} lacks: start the node, add one, or give it up with `weir node forget`",
-                node.name()
+                "has nowhere to put a copy of its last writes, which {} lacks: start the node, or add one{}",
+                node.name(),
+                node.last_resort()
             ));
         }
     }

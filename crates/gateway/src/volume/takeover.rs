@@ -40,8 +40,9 @@ pub async fn end_extent(volume: &Volume, extent: &Extent) -> Ended {
         }
         let silent = copies.iter().zip(&answers).filter(|(_, answer)| **answer == Answer::Silent);
         volume.say_waiting(format!(
-            "cannot tell where its log ends without {}: start the node, or give up what it may hold with `weir node forget`",
-            silent.map(|(copy, _)| copy.node.name()).collect::<Vec<_>>().join(" and "),
+            "cannot tell where its log ends without {}: start the node{}",
+            silent.clone().map(|(copy, _)| copy.node.name()).collect::<Vec<_>>().join(" and "),
+            silent.map(|(copy, _)| copy.node.last_resort()).collect::<String>(),
         ));
         volume.host().sleep(RETRY).await;
     };

@@ -173,6 +173,42 @@ fn a_takeover_waits_and_says_why_while_the_only_copy_in_reach_may_be_short() {
 }
 
 #[test]
+fn giving_a_node_up_is_advised_only_once_it_has_been_waited_for_in_vain() {
+    let cluster = Cluster::new(1, Shape { rebuild_after: 60 * SECOND, ..Shape::roomy(4) });
+    let volume = replicated(&cluster, 2, 8);
+    cluster.attach(&volume, 0).write(0..8);
+    let away = cluster.first_homes()[0];
+    cluster.black_out();
+    cluster.heal();
+    cluster.process(Node(away)).lose_power();
+    let warns = |words| cluster.status().warnings.iter().any(|warning| warning.contains(words));
+
+    cluster.wait_until("the takeover to wait", || warns("cannot tell where its log ends"));
+    assert!(!warns("weir node forget"));
+    cluster.wait_until("the advice", || warns("weir node forget"));
+}
+
+#[test]
+fn rot_in_one_copy_cuts_no_acknowledged_write_off_the_log_though_every_node_has_restarted() {
+    for seed in 0..10 {
+        let cluster = Cluster::new(seed, Shape::roomy(5));
+        let volume = replicated(&cluster, 3, 32);
+        let guest = cluster.attach(&volume, 0);
+        guest.write(0..1);
+        let homes = cluster.first_homes();
+        let old = cluster.image_of(homes[0]);
+        guest.write(0..32);
+        cluster.black_out();
+        cluster.roll_back(homes[0], &old);
+        cluster.heal();
+        // Only now, or recovery would find the rot first and the copy would look merely short.
+        cluster.world.run_for(SECOND);
+        cluster.disks[homes[1]].iter().for_each(|disk| (0..200).for_each(|_| disk.flip_random_bit()));
+        cluster.attach(&volume, 1).verify(0..32);
+    }
+}
+
+#[test]
 fn a_takeover_with_one_copy_wiped_and_the_other_rotten_says_so_rather_than_go_back_in_time() {
     let cluster = Cluster::new(1, Shape::roomy(4));
     let volume = replicated(&cluster, 2, 400);
