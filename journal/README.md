@@ -37,6 +37,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 
 ## Control and operation
 
+- [rollbacks](rollbacks.md): exposing a store that has lost its last moments
 - [metadata-store](metadata-store.md): a log of batches on etcd or a file, and failover
 - [cells](cells.md): growing past one controller
 - [security](security.md): mutual TLS, and bounds on what a client can hold

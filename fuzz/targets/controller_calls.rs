@@ -30,6 +30,7 @@ fn heartbeat(name: &str) -> Heartbeat {
         disk: DiskId(1),
         incarnation: Incarnation(1),
         seen: None,
+        relayed: Vec::new(),
         counters: Default::default(),
         load: Default::default(),
         damaged: vec![PieceId(1)],

@@ -23,8 +23,24 @@ fuzz_target!(|steps: Vec<Step>| {
     let targets =
         (0..3).map(|index| Target { index, piece: PieceId(10 + u64::from(index)), address: ADDRESS.into() });
     let models = [
-        model(&Append { piece, incarnation, capacity_slots, at: 0, acknowledged_slots: 0, heat: vec![] }),
-        model(&Append { piece, incarnation, capacity_slots, at: 1, acknowledged_slots: 1, heat: vec![heat] }),
+        model(&Append {
+            piece,
+            incarnation,
+            capacity_slots,
+            at: 0,
+            acknowledged_slots: 0,
+            opened: None,
+            heat: vec![],
+        }),
+        model(&Append {
+            piece,
+            incarnation,
+            capacity_slots,
+            at: 1,
+            acknowledged_slots: 1,
+            opened: None,
+            heat: vec![heat],
+        }),
         model(&Put { piece, capacity_slots, at: 0, last: true, class, heat: vec![] }),
         model(&Read { piece, at: 0, count: 1, class, granule: Some(Granule { heat, first: 0, members: 3 }) }),
         model(&Fence { piece, incarnation }),

@@ -53,8 +53,15 @@ fn sound_disks() -> [DiskImage; 2] {
         };
         link.call_with(&put, slots(whole, 0..SLOTS)).await.unwrap().0.unwrap();
         for piece in [sealed, open] {
-            let append =
-                Append { piece, incarnation, capacity_slots: 8, at: 0, acknowledged_slots: 0, heat: vec![] };
+            let append = Append {
+                piece,
+                incarnation,
+                capacity_slots: 8,
+                at: 0,
+                acknowledged_slots: 0,
+                opened: None,
+                heat: vec![],
+            };
             link.call_with(&append, slots(piece, 0..SLOTS)).await.unwrap().0.unwrap();
         }
         link.call(&Settle { stamp: STAMP, seal: vec![(sealed, SLOTS)], delete: vec![] })
@@ -105,8 +112,15 @@ fuzz_target!(|damages: Vec<Damage>| {
     world.block_on(async {
         // New data, in whatever space the node now takes to be free.
         let piece = PieceId(1 << 40);
-        let append =
-            Append { piece, incarnation, capacity_slots: 8, at: 0, acknowledged_slots: 0, heat: vec![] };
+        let append = Append {
+            piece,
+            incarnation,
+            capacity_slots: 8,
+            at: 0,
+            acknowledged_slots: 0,
+            opened: None,
+            heat: vec![],
+        };
         let _ = link.call_with(&append, slots(piece, 0..SLOTS)).await.unwrap();
         world.host().sleep(Duration::from_secs(1)).await;
 

@@ -67,7 +67,8 @@ pub async fn beat_for_ever(node: Rc<Node>) {
             profile: profile.clone(),
             disk: store.disk,
             incarnation: store.incarnation,
-            seen: store.seen(),
+            seen: store.stamps().seen,
+            relayed: store.stamps().relayed().collect(),
             counters: reading.counters,
             load: NodeLoad {
                 cached_bytes: store.cached_bytes(),
@@ -82,7 +83,7 @@ pub async fn beat_for_ever(node: Rc<Node>) {
         let mut answered = false;
         match controllers.try_each(&heartbeat, ANSWER_LIMIT).await {
             Ok(Ok(welcome)) => {
-                store.welcome(welcome, heartbeat.seen);
+                store.welcome(welcome, &heartbeat);
                 node.last_beat.replace(LastBeat {
                     load: heartbeat.load,
                     welcomed_at: Some(reading.at),

@@ -16,6 +16,7 @@ mod format;
 mod heartbeat;
 mod jobs;
 mod serve;
+mod stamps;
 mod store;
 
 use std::cell::RefCell;

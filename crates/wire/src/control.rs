@@ -81,6 +81,8 @@ pub struct Heartbeat {
     pub incarnation: Incarnation,
     /// None on a fresh disk.
     pub seen: Option<Stamp>,
+    /// The stamps that appends have brought, and that no controller has vouched for yet.
+    pub relayed: Vec<Stamp>,
     /// Since this incarnation started.
     pub counters: Counters,
     pub load: NodeLoad,
@@ -303,6 +305,8 @@ pub struct Attachment {
     pub extents: Vec<Extent>,
     /// Higher than that of any extent that the volume has ever had, and at least 1.
     pub next_extent: ExtentNumber,
+    /// A store that has come this far knows of the epoch.
+    pub stamp: Stamp,
 }
 
 /// The caller has stopped serving the volume. It may leave open extents.
@@ -388,15 +392,13 @@ pub enum Opened {
         extent: Extent,
         grade: Grade,
         space: Space,
+        /// A store that has come this far knows of the extent.
+        stamp: Stamp,
     },
     /// There is no room just now.
-    Wait {
-        space: Space,
-    },
+    Wait { space: Space },
     /// For [`Purpose::Growth`]: the writes that `space` rules out, and that were waiting already, get ENOSPC.
-    Full {
-        space: Space,
-    },
+    Full { space: Space },
 }
 
 /// Fixes the lengths of open extents. One sealed at zero is deleted. Extents that are not open are skipped.

@@ -78,6 +78,8 @@ pub struct Append {
     pub at: u32,
     /// How many slots of the extent are known to be durable on every copy.
     pub acknowledged_slots: u32,
+    /// With the append `at` 0: that of [`Opened`](crate::control::Opened). It becomes durable with the slots.
+    pub opened: Option<Stamp>,
     /// One for each slot, or empty. A warm slot keeps its place on flash, outside the promotion budget.
     pub heat: Vec<Heat>,
 }

@@ -35,6 +35,7 @@ impl Cell {
                 extent,
                 grade: self.grade(policy, &open).max(least_grade(open.purpose)),
                 space: self.room.space,
+                stamp: self.stamp,
             });
         }
         let record = &mut self.volumes[id.volume].record;
@@ -69,7 +70,7 @@ impl Cell {
         self.counters.extents_opened += 1;
         self.judge_room();
         tracing::debug!(%id, purpose = ?open.purpose, slots, waiting = open.waiting_slots, ?grade, "opened an extent");
-        Ok(Opened::Extent { extent, grade, space: self.room.space })
+        Ok(Opened::Extent { extent, grade, space: self.room.space, stamp: self.stamp })
     }
 
     /// The best that a new log extent could be.

@@ -26,7 +26,9 @@ const HEAT_HALF_LIFE_SECONDS: (u64, u64) = (60, 24 * 3600);
 impl Cell {
     pub fn heartbeat(&mut self, beat: Heartbeat) -> Result<Welcome, Refusal> {
         let known = self.nodes.named(&beat.profile.name).ok();
-        self.vouch_for_store(&beat.profile.name, beat.seen)?;
+        for &stamp in beat.seen.iter().chain(&beat.relayed) {
+            self.vouch_for_store(&beat.profile.name, Some(stamp))?;
+        }
         if let Err(why) = self.check_identity(known, &beat) {
             if self.nodes.turned_away.len() < MAX_TURNED_AWAY {
                 self.nodes.turned_away.insert(beat.profile.name, (self.now, why.clone()));

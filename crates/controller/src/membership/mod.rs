@@ -47,6 +47,8 @@ pub struct Node {
     pub state: NodeState,
     /// Whether it has been welcomed in this term.
     pub heard: bool,
+    /// Whether it was a member when this term began, and so may have been given writes just before.
+    was_member: bool,
     last_heard: Instant,
     /// Grows while it is not up and shrinks slowly while it is, so that a node that flaps is lost in the end.
     pub downtime: Duration,
@@ -193,6 +195,7 @@ impl Cell {
             domain: String::new(),
             state,
             heard: false,
+            was_member: state == NodeState::Up,
             last_heard: self.now,
             downtime: Duration::ZERO,
             absent_since: self.now,

@@ -5,12 +5,14 @@
 //! since the first nodes to call may be those that remember least, a term changes no disk until all have spoken.
 //! A gateway that has restarted remembers nothing, so it is given no volume until enough nodes have.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use weir_core::Stamp;
 use weir_host::Instant;
 use weir_wire::control::Refusal;
 
+use super::Node;
 use crate::cell::Cell;
 
 /// A caller that knows another store may just be in the wrong cell, so it counts only while it keeps calling.
@@ -66,12 +68,23 @@ impl Cell {
         })
     }
 
-    /// Whether a rollback would have come to light by now. A majority will do, so that one dead node does not
-    /// hold up every attachment after a failover. Once the silent are suspect any one will do, but never none.
-    pub fn has_heard_enough_nodes(&self) -> bool {
+    /// Whether a rollback would have come to light by now, if it lost writes that had this many copies. The last
+    /// writes are known only to the nodes that took them, so the silent must be too few to be all of those.
+    ///
+    /// Any node can expose a longer rollback, but may have been wiped. So it also takes a majority, until the
+    /// silent are suspect, and never none.
+    pub fn has_heard_enough_nodes(&self, copies: u8) -> bool {
         let heard = self.nodes.iter().filter(|(_, node)| node.heard).count();
         let awaited = self.nodes.iter().filter(|(_, node)| !node.heard && node.is_up()).count();
-        heard > awaited
+        let silent_domains: BTreeSet<_> = self.silent_witnesses().map(|node| &node.domain).collect();
+        heard > awaited && silent_domains.len() < copies.into()
+    }
+
+    /// The nodes that may know more than the store. Rebuilding one recovers only what the store knew it to hold,
+    /// so it takes the operator to give one up.
+    pub fn silent_witnesses(&self) -> impl Iterator<Item = &Node> {
+        let nodes = self.nodes.iter().map(|(_, node)| node);
+        nodes.filter(|node| node.was_member && !node.heard && !node.record.forgotten)
     }
 
     pub fn may_change_disks(&mut self) -> bool {

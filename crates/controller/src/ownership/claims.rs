@@ -83,7 +83,7 @@ impl Cell {
             None if is_kept_for_another => return Ok(Claimed::Wait),
             None => {}
         }
-        if !self.has_heard_enough_nodes() {
+        if !self.has_heard_enough_nodes(self.volumes[id].record.info.policy.copies()) {
             return Ok(Claimed::Wait);
         }
         Ok(Claimed::Granted(self.grant(id, session, writer)))
@@ -130,6 +130,7 @@ impl Cell {
         record.writer = writer;
         record.committed = None;
         let attachment = Attachment {
+            stamp: self.stamp,
             info: record.info.clone(),
             epoch: record.epoch,
             checkpoint: record.checkpoint.clone(),

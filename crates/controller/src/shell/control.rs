@@ -6,7 +6,8 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::ready;
 use weir_wire::control::{
-    Answer, Claim, Claimed, ControlCall, Heartbeat, NotActive, PULSE, Refusal, Renew, Renewal, Welcome,
+    Answer, Claim, Claimed, ControlCall, Heartbeat, NotActive, Open, Opened, PULSE, Refusal, Renew, Renewal,
+    Welcome,
 };
 
 use super::office::Office;
@@ -47,7 +48,7 @@ pub fn serve(desk: &Desk, call: ControlCall) {
             office.decide(|cell| cell.release(call));
             office.confirmed(())
         }),
-        ControlCall::Open(call, to) => desk.answer(to, |office| fallible(&office, |cell| cell.open(call))),
+        ControlCall::Open(call, to) => desk.answer(to, |office| open(office, call)),
         // These change nothing if they are repeats, and only a confirmation then shows that the epoch is current.
         ControlCall::Seal(call, to) => {
             desk.answer(to, |office| office.confirmed(office.decide(|cell| cell.seal(call))));
@@ -121,6 +122,22 @@ fn claim(office: Rc<Office>, claim: Claim) -> impl Future<Output = Answer<Result
                 reply = office.decide(|cell| cell.claim(claim));
             }
         }
-        office.confirmed(reply).await
+        let mut reply = office.confirmed(reply).await?;
+        if let Ok(Claimed::Granted(attachment)) = &mut reply {
+            attachment.stamp = office.leadership.stamp();
+        }
+        Ok(reply)
+    }
+}
+
+/// Here and in a grant, the stamp must be from after the commit.
+fn open(office: Rc<Office>, open: Open) -> impl Future<Output = Answer<Result<Opened, Refusal>>> {
+    let reply = fallible(&office, |cell| cell.open(open));
+    async move {
+        let mut reply = reply.await?;
+        if let Ok(Opened::Extent { stamp, .. }) = &mut reply {
+            *stamp = office.leadership.stamp();
+        }
+        Ok(reply)
     }
 }

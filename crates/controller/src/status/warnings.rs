@@ -72,12 +72,17 @@ impl Cell {
     }
 
     fn warn_of_gateways(&self, warnings: &mut Vec<String>) {
-        if !self.volumes.all.is_empty() && !self.has_heard_enough_nodes() {
-            warnings.push(
-                "No volume can be attached until nodes have confirmed that the metadata store is current. \
-                 Start them, or let them reach the controller."
-                    .into(),
-            );
+        for copies in self.volumes.copies_in_use().filter(|&copies| !self.has_heard_enough_nodes(copies)) {
+            let silent = self.nodes.iter().filter(|(_, node)| !node.heard && !node.record.forgotten);
+            let advice = match self.silent_witnesses().any(|node| node.record.lost) {
+                true => " Give up any that will never return with `weir node forget`.",
+                false => "",
+            };
+            warnings.push(format!(
+                "No volume with {copies} copies can be attached until more nodes have confirmed that the metadata \
+                 store is current. Start {}, or let them reach the controller.{advice}",
+                list(silent.map(|(_, node)| node.name()))
+            ));
         }
         let live = || self.sessions.values().filter(|session| session.steady_for(self.now).is_some());
         let waits = live().flat_map(|session| session.waits.iter().map(|wait| (&session.record.name, wait)));

@@ -5,13 +5,27 @@ use std::time::Duration;
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
+use weir_core::SessionId;
 use weir_wire::admin::MaintainNode;
-use weir_wire::control::Purpose;
+use weir_wire::control::{Claimed, Purpose};
 
 use super::rig::*;
 use crate::extents::{is_open, slots};
 
 const NODES: usize = 10;
+
+/// The claim may wait only for three nodes that are dead, and that this term has never heard.
+fn take_over_unless_all_copies_may_be_silent(rig: &mut Rig, session: SessionId, owned: Owned) -> Owned {
+    let silent = rig.cell.nodes.iter().filter(|(id, node)| !node.heard && !rig.nodes[id.0 as usize].is_alive);
+    if silent.count() < 3 {
+        return rig.take_over(session, owned.volume, None);
+    }
+    match rig.claim(session, owned.volume, None) {
+        Claimed::Granted(attachment) => Owned { epoch: attachment.epoch, ..owned },
+        Claimed::Wait => owned,
+        other => panic!("neither granted nor put off: {other:?}"),
+    }
+}
 
 #[test]
 fn whatever_happens_the_cell_comes_to_rest_with_nothing_lost_or_leaked() {
@@ -47,7 +61,7 @@ fn whatever_happens_the_cell_comes_to_rest_with_nothing_lost_or_leaked() {
                 (64..66, _) => rig.wipe(fragile[node % 2]),
                 (66..68, _) => rig.fail_over(),
                 (68..74, _) => rig.hold_builds = rng.random(),
-                (74, _) => owned = rig.take_over(session, owned.volume, None),
+                (74, _) => owned = take_over_unless_all_copies_may_be_silent(&mut rig, session, owned),
                 (75, _) => _ = rig.cell.start_scrub(),
                 (76, _) => _ = rig.cell.drain_node("n2"),
                 (77, _) if has_maintenance => {

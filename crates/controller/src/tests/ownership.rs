@@ -88,16 +88,36 @@ fn a_new_controller_grants_a_volume_as_soon_as_most_nodes_have_spoken_and_no_soo
 }
 
 #[test]
-fn once_the_silent_nodes_are_suspect_one_node_is_enough_for_a_grant_but_none_is_not() {
+fn nodes_that_were_lost_before_the_term_began_hold_up_no_grant_but_one_must_have_spoken() {
     let mut rig = Rig::new(&[64; 4]);
     let (session, owned) = rig.attach(copies(2));
     (0..4).for_each(|node| rig.kill(node));
+    rig.run(60.0);
     rig.fail_over();
     rig.run(60.0);
     assert!(matches!(rig.claim(session, owned.volume, None), Claimed::Wait));
     rig.restart(0);
     rig.hear_nodes();
     assert!(matches!(rig.claim(session, owned.volume, None), Claimed::Granted(_)));
+}
+
+#[test]
+fn no_volume_is_granted_while_the_silent_nodes_could_hold_every_copy_of_its_last_writes() {
+    let mut rig = Rig::new(&[64; 6]);
+    let (session, narrow) = rig.attach(copies(2));
+    let wide = rig.create("wide", copies(3)).unwrap();
+    let homes: Vec<_> = rig.write(narrow, 1)[0].layout.nodes().map(|node| node.0 as usize).collect();
+    homes.iter().for_each(|&node| rig.kill(node));
+    rig.fail_over();
+    rig.run(60.0);
+    assert!(matches!(rig.claim(session, narrow.volume, None), Claimed::Wait));
+    assert!(rig.warns("No volume with 2 copies can be attached"));
+    assert!(matches!(rig.claim(session, wide, None), Claimed::Granted(_)));
+    assert!(rig.warns("weir node forget"));
+
+    rig.restart(homes[0]);
+    rig.hear_nodes();
+    assert!(matches!(rig.claim(session, narrow.volume, None), Claimed::Granted(_)));
 }
 
 #[test]

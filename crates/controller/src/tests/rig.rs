@@ -116,6 +116,7 @@ impl Rig {
             disk: DiskId(index << 32),
             incarnation: Incarnation(index << 32),
             seen: None,
+            relayed: Vec::new(),
             counters: Counters::default(),
             load: NodeLoad::default(),
             damaged: Vec::new(),
@@ -314,7 +315,7 @@ impl Rig {
     }
 
     pub fn take_over(&mut self, session: SessionId, volume: VolumeId, writer: Option<Ticket>) -> Owned {
-        if !self.cell.has_heard_enough_nodes() {
+        if !self.cell.has_heard_enough_nodes(self.cell.volumes[volume].record.info.policy.copies()) {
             self.hear_nodes();
         }
         match self.claim(session, volume, writer) {

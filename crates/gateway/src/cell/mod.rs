@@ -78,6 +78,16 @@ impl Cell {
         self.seen.get()
     }
 
+    /// Takes the stamp of an answer. One that an earlier answer brought is kept if it is newer, or if it came
+    /// after the question was asked and so has not been put to this reign.
+    pub fn see(&self, stamp: Stamp, asked_with: Option<Stamp>) {
+        let is_superseded =
+            |seen: Stamp| stamp.follows(seen) && (stamp.reign == seen.reign || Some(seen) == asked_with);
+        if self.seen().is_none_or(is_superseded) {
+            self.seen.set(Some(stamp));
+        }
+    }
+
     pub fn settings(&self) -> Settings {
         self.settings.get()
     }

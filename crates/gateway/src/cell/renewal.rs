@@ -72,6 +72,7 @@ async fn renew_until_ended(gateway: &Rc<Gateway>, cell: &Rc<Cell>, session: Sess
                 cursor = Some(renewal.cursor);
                 cell.lease.set(Some(Lease { session, until: sent_at + LEASE }));
                 cell.lease_changed.raise();
+                cell.see(renewal.stamp, renew.seen);
                 take_in(gateway, cell, renewal);
             }
             Ok(Err(Refusal::SessionEnded)) => return,
@@ -88,7 +89,6 @@ async fn wait_after(gateway: &Gateway, refusal: Refusal) {
 
 fn take_in(gateway: &Rc<Gateway>, cell: &Rc<Cell>, renewal: Renewal) {
     let (routes, host) = (&gateway.routes, &gateway.shared.host);
-    cell.seen.set(Some(renewal.stamp));
     cell.settings.set(renewal.settings);
     cell.hear_of(renewal.space);
     if let Some(views) = renewal.nodes {

@@ -239,6 +239,9 @@ impl Route {
         let claim = Claim { session, volume: self.info.id, held, writer, seen: cell.seen() };
         let claimed = cell.controllers.call(&claim).await;
         self.gateway()?;
+        if let Ok(Claimed::Granted(attachment)) = &claimed {
+            cell.see(attachment.stamp, claim.seen);
+        }
         let owner = match claimed {
             _ if cell.session() != Some(session) => return Ok(false),
             Ok(Claimed::Wait) | Err(_) => return Ok(false),

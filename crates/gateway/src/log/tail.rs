@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use smallvec::SmallVec;
-use weir_core::{ExtentNumber, NodeId};
+use weir_core::{ExtentNumber, NodeId, Stamp};
 use weir_host::Instant;
 use weir_wire::control::{ExtentState, Grade};
 use weir_wire::node::Append;
@@ -37,6 +37,8 @@ pub struct Tail {
     closed: bool,
     has_taken_writes: bool,
     opened_at: Instant,
+    /// Goes with the first append, so that no store from before the extent can pass for the current one.
+    stamp: Option<Stamp>,
     copies: SmallVec<[OpenCopy; 3]>,
     /// The nodes that we asked not to have. It has a copy on one only if there was no other.
     avoided: Vec<NodeId>,
@@ -57,6 +59,7 @@ impl Tail {
             closed: false,
             has_taken_writes: false,
             opened_at: now,
+            stamp: Some(placed.stamp),
             copies: OpenCopy::all_of(&placed.extent, nodes).collect(),
             avoided: placed.avoided.clone(),
         }
@@ -108,6 +111,7 @@ impl Tail {
         // Only the copy that this gateway will read from is told what is hot.
         let reader =
             self.copies.iter().enumerate().min_by_key(|(_, copy)| copy.node.rank()).map(|(at, _)| at);
+        let opened = self.stamp.take();
         let append = |(index, copy): (usize, &OpenCopy)| {
             let call = Append {
                 piece: copy.piece,
@@ -115,6 +119,7 @@ impl Tail {
                 capacity_slots: self.capacity,
                 at: self.sent,
                 acknowledged_slots: self.acknowledged,
+                opened,
                 heat: if Some(index) == reader { entry.heat.clone() } else { Vec::new() },
             };
             (copy.node.clone(), copy.node.call(&call, entry.slots.clone()))
@@ -191,6 +196,7 @@ mod tests {
             closed,
             has_taken_writes: false,
             opened_at: Instant::default(),
+            stamp: None,
             copies: SmallVec::new(),
             avoided: Vec::new(),
         };

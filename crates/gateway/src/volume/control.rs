@@ -4,7 +4,7 @@ use std::pin::pin;
 
 use futures::future::{Either, select};
 use weir_core::slot::MAX_EXTENT_SLOTS;
-use weir_core::{ExtentId, ExtentNumber, NodeId};
+use weir_core::{ExtentId, ExtentNumber, NodeId, Stamp};
 use weir_wire::control::{
     Answer, Describe, Extent, ExtentState, Grade, Intake, Open, Opened, Origin, Purpose, Refusal, Seal,
 };
@@ -16,6 +16,7 @@ use super::{IoError, Volume};
 pub struct Placed {
     pub extent: Extent,
     pub grade: Grade,
+    pub stamp: Stamp,
     /// The nodes that we asked not to have.
     pub avoided: Vec<NodeId>,
 }
@@ -67,7 +68,7 @@ impl Volume {
             garbage: self.upkeep.garbage(),
         };
         match self.change(&open).await? {
-            Opened::Extent { extent, grade, space } => {
+            Opened::Extent { extent, grade, space, stamp } => {
                 self.cell.hear_of(space);
                 let is_sound = matches!(&extent.state, ExtentState::Open { capacity_slots, incarnations }
                     if *capacity_slots <= MAX_EXTENT_SLOTS && incarnations.len() == extent.layout.pieces().len());
@@ -75,7 +76,7 @@ impl Volume {
                     return Ok(Err(NoRoom::JustNow));
                 }
                 self.extents.insert(&extent, self.host().now());
-                Ok(Ok(Placed { extent, grade, avoided: open.avoid }))
+                Ok(Ok(Placed { extent, grade, stamp, avoided: open.avoid }))
             }
             Opened::Wait { space } => {
                 self.cell.hear_of(space);

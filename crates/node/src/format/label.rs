@@ -4,6 +4,7 @@ use bytes::{Buf, BufMut, Bytes, BytesMut};
 use weir_core::{DiskId, ReignId, Stamp, StoreId, checksum};
 
 use crate::StartError;
+use crate::stamps::Stamps;
 
 const MAGIC: &[u8; 8] = b"WEIRNODE";
 const VERSION: u32 = 1;
@@ -25,8 +26,8 @@ pub struct Label {
     pub shape: Shape,
     /// None on the journal.
     pub spindle: Option<u32>,
-    /// None on spindles.
-    pub seen: Option<Stamp>,
+    /// Empty on spindles.
+    pub stamps: Stamps,
 }
 
 impl Label {
@@ -39,12 +40,8 @@ impl Label {
         sector.put_u64_le(self.shape.flash_bytes);
         sector.put_u32_le(self.shape.spindles);
         sector.put_u32_le(self.spindle.unwrap_or(u32::MAX));
-        if let Some(seen) = self.seen {
-            sector.put_u8(1);
-            sector.put_u64_le(seen.store.0);
-            sector.put_u64_le(seen.revision);
-            sector.put_u64_le(seen.reign.0);
-        }
+        put_stamp(&mut sector, self.stamps.seen);
+        self.stamps.relayed.into_iter().for_each(|stamp| put_stamp(&mut sector, stamp));
         sector.resize(SECTOR_BYTES - 4, 0);
         sector.put_u32_le(checksum(&sector));
         sector.repeat(COPIES).into()
@@ -54,7 +51,7 @@ impl Label {
     pub fn decode(bytes: &[u8]) -> Result<Option<Label>, StartError> {
         let copies = bytes.chunks_exact(SECTOR_BYTES).filter_map(Self::decode_copy);
         let copies: Vec<_> = copies.collect::<Result<_, _>>()?;
-        Ok(copies.into_iter().max_by_key(|label| label.seen.map(|seen| seen.revision)))
+        Ok(copies.into_iter().max_by_key(|label| label.stamps.seen.map(|seen| seen.revision)))
     }
 
     fn decode_copy(sector: &[u8]) -> Option<Result<Label, StartError>> {
@@ -72,11 +69,25 @@ impl Label {
                 spindles: fields.get_u32_le(),
             },
             spindle: Some(fields.get_u32_le()).filter(|&spindle| spindle != u32::MAX),
-            seen: (fields.get_u8() == 1).then(|| Stamp {
-                store: StoreId(fields.get_u64_le()),
-                revision: fields.get_u64_le(),
-                reign: ReignId(fields.get_u64_le()),
-            }),
+            stamps: Stamps {
+                seen: get_stamp(&mut fields),
+                relayed: std::array::from_fn(|_| get_stamp(&mut fields)),
+            },
         }))
     }
+}
+
+fn put_stamp(sector: &mut BytesMut, stamp: Option<Stamp>) {
+    sector.put_u8(stamp.is_some().into());
+    if let Some(Stamp { store, revision, reign }) = stamp {
+        [store.0, revision, reign.0].into_iter().for_each(|field| sector.put_u64_le(field));
+    }
+}
+
+fn get_stamp(fields: &mut &[u8]) -> Option<Stamp> {
+    (fields.get_u8() == 1).then(|| Stamp {
+        store: StoreId(fields.get_u64_le()),
+        revision: fields.get_u64_le(),
+        reign: ReignId(fields.get_u64_le()),
+    })
 }

@@ -5,6 +5,7 @@ use weir_core::slot::{self, BODY_BYTES, bytes_of};
 use weir_core::{DiskId, PieceId, ReignId, Stamp, StoreId};
 
 use super::*;
+use crate::stamps::Stamps;
 use crate::usable_bytes;
 
 const DISK: DiskId = DiskId(0x0123_4567_89ab_cdef);
@@ -17,7 +18,8 @@ fn hex(bytes: &[u8]) -> String {
 #[test]
 fn a_label_has_its_released_bytes_and_survives_damage_to_one_copy() {
     let seen = Some(Stamp { store: StoreId(5), revision: 6, reign: ReignId(7) });
-    let label = Label { disk: DISK, shape: SHAPE, spindle: None, seen };
+    let label =
+        Label { disk: DISK, shape: SHAPE, spindle: None, stamps: Stamps { seen, ..Stamps::default() } };
     let mut bytes = label.encode().to_vec();
     assert_eq!(
         hex(&bytes[..69]),
@@ -30,6 +32,14 @@ fn a_label_has_its_released_bytes_and_survives_damage_to_one_copy() {
         assert_eq!(Label::decode(&bytes).unwrap(), Some(label));
         bytes[at] ^= 0xff;
     }
+}
+
+#[test]
+fn a_label_keeps_the_stamps_that_came_with_appends() {
+    let stamp = |revision| Some(Stamp { store: StoreId(5), revision, reign: ReignId(revision) });
+    let stamps = Stamps { seen: None, relayed: [stamp(1), None, stamp(2), stamp(3)] };
+    let label = Label { disk: DISK, shape: SHAPE, spindle: None, stamps };
+    assert_eq!(Label::decode(&label.encode()).unwrap(), Some(label));
 }
 
 #[test]

@@ -47,6 +47,9 @@ impl Store {
             if append.incarnation != self.incarnation {
                 return Err(NodeError::Closed);
             }
+            if let Some(stamp) = append.opened {
+                self.change_stamps(|stamps| stamps.relay(stamp))?;
+            }
             self.catalog.borrow_mut().accept_append(&append, count)?;
             let indices = append.at..append.at + count;
             Ok(Staged { piece: Some(append.piece), indices, slots, heat: append.heat.into_iter() })

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use weir_core::slot::SLOT_BYTES;
-use weir_core::{Heat, PieceId, Stamp};
+use weir_core::{Heat, PieceId};
 use weir_host::Signal;
 use weir_wire::node::NodeError;
 
@@ -19,6 +19,7 @@ use super::append::{Appender, Staged};
 use super::files::Write;
 use crate::catalog::Catalog;
 use crate::format::{Label, ROW_BYTES, Row};
+use crate::stamps::Stamps;
 
 /// Client reads of flash queue behind a batch, so it is kept to a millisecond or two.
 const MAX_BATCH_SLOTS: u32 = 256;
@@ -29,7 +30,7 @@ pub struct Commits {
     staged_slots: Cell<u32>,
     asked: Cell<bool>,
     label_asked: Cell<bool>,
-    saved_stamp: Cell<Option<Stamp>>,
+    saved_stamps: Cell<Stamps>,
     work: Signal,
     begun_count: Cell<u64>,
     ended_count: Cell<u64>,
@@ -91,8 +92,8 @@ impl Store {
         if self.commits.ended_count.get() == 0 { Err(NodeError::DiskFailed) } else { Ok(()) }
     }
 
-    pub(super) fn stamp_is_saved(&self) -> bool {
-        self.commits.saved_stamp.get() == self.seen.get()
+    pub(super) fn stamps_are_saved(&self) -> bool {
+        self.commits.saved_stamps.get() == self.stamps()
     }
 
     pub(super) async fn commit_for_ever(self: Rc<Self>) {
@@ -122,7 +123,7 @@ impl Store {
         // A probe must wait for a real write, and the label is one that changes nothing.
         let probed = batch.slots.is_empty() && !batch.calls.is_empty();
         // An older store knows nothing of these slots. It must be refused from the moment they are acknowledged.
-        let outruns_stamp = !batch.slots.is_empty() && !self.stamp_is_saved();
+        let outruns_stamp = !batch.slots.is_empty() && !self.stamps_are_saved();
         let label = (commits.label_asked.take() || probed || outruns_stamp).then(|| self.label());
         writes.extend(label.map(|label| (0, vec![label.encode()])));
         let mut berths = std::mem::take(&mut batch.berths).into_iter();
@@ -136,7 +137,7 @@ impl Store {
         }
 
         if let Some(label) = label {
-            commits.saved_stamp.set(label.seen);
+            commits.saved_stamps.set(label.stamps);
         }
         self.apply(batch, changes.drained_berths);
         commits.ended_count.update(|count| count + 1);
@@ -144,7 +145,7 @@ impl Store {
     }
 
     fn label(&self) -> Label {
-        Label { disk: self.disk, shape: self.sizes.shape, spindle: None, seen: self.seen.get() }
+        Label { disk: self.disk, shape: self.sizes.shape, spindle: None, stamps: self.stamps() }
     }
 
     /// An append that is larger than the room there is goes in over several batches.

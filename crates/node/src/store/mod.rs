@@ -28,7 +28,7 @@ use rustc_hash::FxHashMap;
 use weir_core::slot::{self, SLOT_BYTES, bytes_of};
 use weir_core::{DiskId, Heat, Incarnation, PieceId, Stamp};
 use weir_host::{Host, Signal, Task};
-use weir_wire::control::Welcome;
+use weir_wire::control::{Heartbeat, Welcome};
 use weir_wire::node::{MAX_CALL_SLOTS, NodeError};
 use weir_wire::status::Counters;
 
@@ -38,6 +38,7 @@ use self::files::Files;
 use crate::cache::Cache;
 use crate::catalog::Catalog;
 use crate::format::{Binding, Sizes};
+use crate::stamps::Stamps;
 
 /// How often work that nobody waits for is looked for.
 const TIDY_EVERY: Duration = Duration::from_secs(3);
@@ -62,7 +63,7 @@ pub struct Store {
     cache_filled: Signal,
     pending_reads: Pending,
     pending_puts: Pending,
-    seen: Cell<Option<Stamp>>,
+    stamps: Cell<Stamps>,
     reconciled: Cell<bool>,
     counters: RefCell<Counters>,
 }
@@ -89,19 +90,20 @@ impl Store {
         self.refuse_staged();
     }
 
-    pub fn seen(&self) -> Option<Stamp> {
-        self.seen.get()
+    pub fn stamps(&self) -> Stamps {
+        self.stamps.get()
     }
 
     pub fn is_reconciled(&self) -> bool {
         self.reconciled.get()
     }
 
-    /// Takes the answer to a heartbeat that was sent when `seen` was the newest stamp. Calls that have arrived
-    /// since may have brought a newer one, which is nothing against the answer.
-    pub fn welcome(&self, welcome: Welcome, seen: Option<Stamp>) {
-        if seen.is_none_or(|seen| welcome.stamp.follows(seen)) {
+    /// Calls that have arrived since the heartbeat was sent may have brought a newer stamp, which is nothing
+    /// against the answer.
+    pub fn welcome(&self, welcome: Welcome, heartbeat: &Heartbeat) {
+        if heartbeat.seen.is_none_or(|seen| welcome.stamp.follows(seen)) {
             let _ = self.see(welcome.stamp);
+            self.change_stamps(|stamps| stamps.forget_vouched(&heartbeat.relayed));
             self.cache.borrow_mut().set_half_life(welcome.settings.heat_half_life, self.host.now());
             self.reconciled.set(self.reconciled.get() || welcome.reconciled);
         }
@@ -133,13 +135,17 @@ impl Store {
     }
 
     fn see(&self, stamp: Stamp) -> Result<(), NodeError> {
-        match self.seen.get() {
-            Some(seen) if !stamp.follows(seen) => return Err(NodeError::StaleStore),
-            Some(_) => {}
-            None => self.commits.ask_with_label(),
+        if self.stamps().seen.is_none() {
+            self.commits.ask_with_label();
         }
-        self.seen.set(Some(stamp));
-        Ok(())
+        self.change_stamps(|stamps| stamps.see(stamp))
+    }
+
+    fn change_stamps<T>(&self, change: impl FnOnce(&mut Stamps) -> T) -> T {
+        let mut stamps = self.stamps();
+        let outcome = change(&mut stamps);
+        self.stamps.set(stamps);
+        outcome
     }
 
     /// Keeps the piece's space from being reused until the guard is dropped.
@@ -156,7 +162,7 @@ impl Store {
         loop {
             self.catalog.borrow_mut().journal.drain_older_than(MAX_JOURNAL_AGE, self.host.now());
             self.dispatch_drains();
-            if !self.stamp_is_saved() || self.catalog.borrow().has_changes() {
+            if !self.stamps_are_saved() || self.catalog.borrow().has_changes() {
                 self.commits.ask_with_label();
             }
             self.host.sleep(TIDY_EVERY).await;

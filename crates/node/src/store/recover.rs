@@ -21,6 +21,7 @@ use crate::cache::Cache;
 use crate::catalog::Catalog;
 use crate::device::Devices;
 use crate::format::{BERTH_BYTES, Binding, LABEL_BYTES, Label, PAGE_BYTES, ROW_BYTES, Row, Shape, Sizes};
+use crate::stamps::Stamps;
 
 const SCAN_ROWS: u32 = 32 << 10;
 const SCAN_BERTHS: u32 = 256;
@@ -65,7 +66,7 @@ impl Store {
             cache_filled: Default::default(),
             pending_reads: Default::default(),
             pending_puts: Default::default(),
-            seen: Cell::new(label.and_then(|label| label.seen)),
+            stamps: Cell::new(label.map(|label| label.stamps).unwrap_or_default()),
             reconciled: Cell::new(false),
             counters: Default::default(),
         });
@@ -84,12 +85,12 @@ impl Store {
     pub async fn reopen(&self, directories: &Directories) -> Result<Rc<Self>, OpenError> {
         self.files.try_for_room(directories).await?;
         let store = Store::open(&self.host, self.sizes, directories, self.files.devices.clone()).await?;
-        store.seen.set(self.seen().or(store.seen()));
+        store.stamps.set(self.stamps());
         store.trouble().map_or(Ok(store), |trouble| Err(io::Error::other(trouble).into()))
     }
 
     fn spindle_label(&self, spindle: u32) -> Label {
-        Label { disk: self.disk, shape: self.sizes.shape, spindle: Some(spindle), seen: None }
+        Label { disk: self.disk, shape: self.sizes.shape, spindle: Some(spindle), stamps: Stamps::default() }
     }
 
     async fn spindle_is_ours(&self, spindle: u32) -> io::Result<bool> {

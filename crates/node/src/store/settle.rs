@@ -27,7 +27,7 @@ impl Store {
         let (store, allowed) = (self.clone(), self.see(settle.stamp).and_then(|()| self.check_health()));
         async move {
             allowed?;
-            if !settle.delete.is_empty() && !store.stamp_is_saved() {
+            if !settle.delete.is_empty() && !store.stamps_are_saved() {
                 // An older store would count on these pieces. It must be refused from the moment that they go.
                 store.commits.ask_with_label();
                 store.commit().await?;

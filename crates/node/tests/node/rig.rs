@@ -139,8 +139,15 @@ impl Rig {
         heat: Heat,
     ) -> Pending<Append> {
         let (incarnation, at, heat) = (self.incarnation(), indices.start, vec![heat; indices.len()]);
-        let append =
-            Append { piece: PieceId(piece), incarnation, capacity_slots, at, acknowledged_slots: at, heat };
+        let append = Append {
+            piece: PieceId(piece),
+            incarnation,
+            capacity_slots,
+            at,
+            acknowledged_slots: at,
+            opened: None,
+            heat,
+        };
         self.link.call_with(&append, slots(piece, indices))
     }
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use weir_core::Policy;
 use weir_core::slot::BLOCK_BYTES;
+use weir_metastore::Overwrite;
 use weir_wire::admin::{
     CreateVolumes, DeleteVolumes, ExtentReport, ForgetNode, GetStatus, ListExtents, ListVolumes, StartScrub,
     VolumeReport,
@@ -125,6 +126,21 @@ impl Cluster {
             let pass = self.ask_cell(cell, &StartScrub);
             self.wait_until("a scrub", || self.ask_cell(cell, &GetStatus).scrub.finished_pass >= pass);
         }
+    }
+
+    /// Takes a backup of the first cell's store, and restores it there.
+    #[track_caller]
+    pub fn restore_store_from_itself(&self) {
+        let host = self.world.host();
+        let store = self.stores[0].connect(&host, "test");
+        self.wait("a backup and a restore", async {
+            let backup = weir_metastore::backup(&host, store.clone()).await;
+            let mut backup = backup.expect("the store answers").expect("the store is not empty");
+            weir_controller::restore(&mut backup.records).expect("the records are sound");
+            let restored =
+                weir_metastore::restore(&host, store, backup, Overwrite::Anything, Duration::ZERO, |_| ());
+            restored.await.expect("the store answers");
+        });
     }
 
     /// Waits until status has every node as up, but for those that are `away`, and none of those.

@@ -294,6 +294,62 @@ fn a_rolled_back_store_serves_no_old_data_to_a_gateway_that_is_up_before_the_nod
 }
 
 #[test]
+fn a_store_that_is_rolled_back_by_less_than_a_heartbeat_serves_no_old_data() {
+    for are_witnesses_late in [false, true] {
+        let cluster = Cluster::new(1, Shape::roomy(7));
+        let volume = replicated(&cluster, 2, 8);
+        let guest = cluster.attach(&volume, 0);
+        guest.write(0..8);
+        cluster.world.run_for(30 * SECOND);
+        // No node gets an answer to a heartbeat between the image and the blackout.
+        (0..7).for_each(|node| cluster.partition(Controller(0), Node(node)));
+        let (old, known) = (cluster.stores[0].image(), cluster.extents());
+        guest.write(0..8);
+        let mut witnesses = cluster.extents();
+        witnesses.retain(|extent| known.iter().all(|old| old.id != extent.id));
+        cluster.black_out();
+        let current = cluster.stores[0].image();
+        cluster.stores[0].replace(old);
+        cluster.heal();
+
+        let is_witness =
+            |node: &usize| witnesses.iter().any(|extent| extent.nodes.contains(&Node(*node).to_string()));
+        let late = (0..7).filter(is_witness).filter(|_| are_witnesses_late);
+        late.for_each(|node| cluster.partition(Controller(0), Node(node)));
+        let guest = cluster.attach(&volume, 1);
+        let mut read = Box::pin(guest.begin_read(0..8));
+        assert_eq!(cluster.world.try_block_on(10 * SECOND, &mut read), None);
+        cluster.heal();
+        assert_eq!(cluster.world.try_block_on(10 * SECOND, &mut read), None);
+        assert!(cluster.status().warnings.iter().any(|warning| warning.contains("store is older")));
+
+        cluster.black_out();
+        cluster.stores[0].replace(current);
+        // Nodes that believed the old store take this one for a rollback, until it has been restored.
+        cluster.restore_store_from_itself();
+        cluster.heal();
+        cluster.attach(&volume, 0).verify(0..8);
+    }
+}
+
+#[test]
+fn a_gateway_exposes_a_store_that_has_forgotten_giving_it_a_volume() {
+    let cluster = Cluster::new(1, Shape::roomy(4));
+    let volume = replicated(&cluster, 2, 8);
+    cluster.world.run_for(2 * SECOND);
+    (0..4).for_each(|node| cluster.partition(Controller(0), Node(node)));
+    let guest = cluster.attach(&volume, 0);
+    let old = cluster.stores[0].image();
+    guest.verify(0..8);
+    cluster.process(Controller(0)).lose_power();
+    cluster.stores[0].replace(old);
+    cluster.heal();
+    cluster.wait_until("the rollback to come to light", || {
+        cluster.status().warnings.iter().any(|warning| warning.contains("older than one that g0 has seen"))
+    });
+}
+
+#[test]
 fn what_a_closed_connection_had_queued_does_not_land_on_a_later_write() {
     for seed in 0..10 {
         let cluster = Cluster::new(seed, Shape::roomy(4));

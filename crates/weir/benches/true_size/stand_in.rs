@@ -113,7 +113,7 @@ impl StandIn {
     fn heartbeat(&self) -> Heartbeat {
         let (seen, counters, load, damaged, trouble) = Default::default();
         let (profile, disk, incarnation) = (self.profile.clone(), DiskId(1), Incarnation(1));
-        Heartbeat { profile, disk, incarnation, seen, counters, load, damaged, trouble }
+        Heartbeat { profile, disk, incarnation, seen, relayed: Vec::new(), counters, load, damaged, trouble }
     }
 
     async fn live(self: &Arc<Self>, host: &Host, controllers: &[String]) {
