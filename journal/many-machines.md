@@ -53,7 +53,7 @@ The 125 VMs then ran simulator seeds 1,000,000 to 1,099,999, on the commit "Reco
 | 1084520 | The same | The same race, by its trace. Not replayed against the fix |
 | 1089895 | The same | Fixed: a client that kept changing gateways aborted every recovery. Recoveries of over 3 s were [fixed later](hand-over.md) |
 | 1073820 | The redundancy bound passed with data still degraded | The same livelock, by its trace. Not replayed against the fix that landed |
-| 1007932, 1078916 | ENOSPC for 0.1 to 0.2 s, though free bytes were reported | **Open.** The unwritten room in open extents counts as used |
+| 1007932, 1078916 | ENOSPC for 0.1 to 0.2 s, though free bytes were reported | The unwritten room in open extents counted as used. [Fixed](space-accounting.md#enospc-beside-free-bytes), and not replayed against the fix |
 | 1076593 | A node was given more than it can hold | The checker listed extents across a change. Corrected, and checked independently |
 
 In the four, the map pointed past an extent's end, or into one that was gone, and no node had denied anything. A takeover cuts off the

@@ -89,5 +89,5 @@ machine was too busy to time the gain.
 
 ## 10,000 seeds at 2954a52
 
-Seeds 2,000,000 to 2,009,999: 9,999 were clean. Seed 2005367 got ENOSPC on a nearly full cluster where it expected none. That looks like
-the open fault in [many machines](many-machines.md#100000-seeds), and has not been traced.
+Seeds 2,000,000 to 2,009,999: 9,999 were clean. Seed 2005367 got ENOSPC on a nearly full cluster where it expected none. Another volume's
+spare extent had taken the room: see [space accounting](space-accounting.md#enospc-beside-free-bytes).

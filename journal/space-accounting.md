@@ -37,6 +37,18 @@ Except where figures are given, the choices below rest on argument.
 - **If even the last quarter stays gone for 2 s**, upkeep is placed by physical room alone, as it is when headroom
   is broken. The alternative is a cell that cannot record the trim that would free it.
 
+## ENOSPC beside free bytes
+
+Three seeds in 110,000 were refused a write of half of what status had just offered. In the one that I traced, 2005367, status
+offered 29 blocks. One volume then opened a spare extent of 32 slots that it never wrote, and another was refused. Reading the
+code showed a second way: a gateway refused by the intake that it had last heard of, which status can be ahead of.
+
+Counting open extents as free would let new blocks fill the growth reserve. An intake state in which new blocks wait would
+seal everybody's idle extents whenever a full cell crossed the line, even with nobody wanting to grow. So a gateway now **asks**, and only the
+answer refuses a write. If the open extents could make up the difference, the controller presses their owners to seal idle ones, for up to
+3 s from the first such question. After that it refuses at once, until there has been room again. The price is a round trip to the controller for each batch of
+refusals, which the overwrites queued behind them wait for too.
+
 ## The cost of asking
 
 Reading F is a search. It is repeated once a tick, or once the bytes that have moved come to a quarter of the distance

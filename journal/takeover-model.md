@@ -33,3 +33,11 @@ may each doubt any part of each open extent. It calls the gateway's `checkpointe
 Our first version wrote every page at every checkpoint, and so found nothing wrong with the first fix.
 
 Leases are not modelled. They are the simulator's to check.
+
+## A slot that no copy has intact
+
+A takeover also cuts the log at a slot that it cannot read while it evens out the copies, unless a node remembers that the slot was
+acknowledged. Nodes forget that when they restart. The cut is still safe: it is made only when every copy has answered or been
+written off, and each lacks the slot or has it damaged. An acknowledged slot was synced on all of them, and a restart loses nothing
+that was synced, so that takes as many faults as there are copies. Beyond that tolerance the loss shows only in the gateway's log. Never
+cutting would let one rotten, unacknowledged slot keep a volume down. This is argued, not modelled.
