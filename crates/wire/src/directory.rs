@@ -15,7 +15,7 @@ crate::service! {
 
 crate::service! {
     CellCall at Controller {
-        510: GetRoom by Controller => Outcome<Room>,
+        510: GetRoom by Controller | Operator => Outcome<Room>,
         511: TakeCensus by Controller => Outcome<Census>,
         512: Amend by Controller => Outcome<()>,
     }

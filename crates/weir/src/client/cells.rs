@@ -5,7 +5,7 @@ use futures::future::join_all;
 use weir_core::CellId;
 use weir_wire::admin::{GetStatus, ListCells};
 use weir_wire::control::Answer;
-use weir_wire::directory::FindCell;
+use weir_wire::directory::{FindCell, GetRoom};
 use weir_wire::rpc::Call;
 use weir_wire::status::Status;
 
@@ -38,6 +38,13 @@ impl Client {
     pub async fn status(&self) -> Result<Status> {
         let mut cells: Vec<_> = self.ask_each(&GetStatus).await?.into_iter().collect::<Result<_>>()?;
         Ok(if cells.len() == 1 { cells.remove(0) } else { Status::of_cells(cells.iter().enumerate()) })
+    }
+
+    /// Why this cell would turn its directory away, such as for having been started under another number or none.
+    pub async fn objection_to_directory(&self) -> Option<String> {
+        let Peer::Cell(cell) = self.peer else { return None };
+        let why = self.ask(&GetRoom { cell, copies: 2 }).await.ok()?.err()?;
+        Some(format!("The directory cannot use cell {cell}: {why}."))
     }
 
     pub async fn cell_of_node(&self, name: &str) -> Result<&Client> {

@@ -1,6 +1,7 @@
 //! Clusters of several cells.
 
 use std::fs;
+use std::process::Stdio;
 
 use crate::support::{Cluster, items, refuse, spec, succeed, weir};
 
@@ -76,4 +77,22 @@ fn volumes_are_served_without_the_directory_and_it_can_lose_its_store() {
     fs::remove_dir_all(cluster.directory("d0")).unwrap();
     cluster.revive();
     assert!(refuse(&mut cluster.command("volume create v1 --size 1MiB")).contains("'v1' exists"));
+}
+
+#[test]
+fn status_warns_of_a_directory_that_was_given_its_cells_in_the_wrong_order() {
+    let cluster = two_cells("");
+    assert!(!cluster.run("status").contains("The directory cannot use"));
+    cluster.kill(&["d0"]);
+    let address = |name| cluster.process(name)["address"].as_str().unwrap().to_owned();
+    let [own, first, second] = ["d0", "c1", "c0"].map(address);
+    let line =
+        format!("directory --name d0 --listen {own} --controllers {first} --controllers {second} --dir");
+    let mut directory =
+        cluster.command(&line).arg(cluster.path("store")).stderr(Stdio::null()).spawn().unwrap();
+    let status = weir().args(["status", "--cluster", &own]).output().unwrap();
+    directory.kill().unwrap();
+    directory.wait().unwrap();
+    let status = String::from_utf8(status.stdout).unwrap();
+    assert!(status.contains("cannot use cell 0: c1 was not started with --cell 0"), "{status}");
 }

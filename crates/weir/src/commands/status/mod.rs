@@ -5,6 +5,7 @@ mod nodes;
 mod space;
 
 use anyhow::{Result, bail};
+use futures::future::join_all;
 use serde::Serialize;
 use weir_core::size::Size;
 use weir_wire::admin::GetStatus;
@@ -50,6 +51,10 @@ impl Args {
     pub async fn run(self, client: &Client, output: Output) -> Result<()> {
         let mut report = Report::gather(client).await?;
         let status = &mut report.status;
+        let cells = client.cells().await?.into_iter().enumerate();
+        let answering = cells.filter(|&(id, _)| report.cells.get(id).is_none_or(|cell| cell.error.is_none()));
+        let objections = join_all(answering.map(|(_, cell)| cell.objection_to_directory())).await;
+        status.warnings.splice(..0, objections.into_iter().flatten());
         status.nodes.sort_by_cached_key(|node| in_counting_order(&node.name));
         status.gateways.sort_by_cached_key(|name| in_counting_order(name));
         output.show(&report, || render(&report.status, &report.cells, self.all_nodes))?;
