@@ -42,6 +42,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [cells](cells.md): growing past one controller
 - [security](security.md): mutual TLS, and bounds on what a client can hold
 - [monitoring](monitoring.md): metrics and a dashboard that cannot hold up a role
+- [deploying](deploying.md): following the guide under systemd and libvirt
 - [launcher](launcher.md): a whole cluster on one machine
 
 ## Finding out whether it is right
