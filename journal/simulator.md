@@ -91,3 +91,5 @@ machine was too busy to time the gain.
 
 Seeds 2,000,000 to 2,009,999: 9,999 were clean. Seed 2005367 got ENOSPC on a nearly full cluster where it expected none. Another volume's
 spare extent had taken the room: see [space accounting](space-accounting.md#enospc-beside-free-bytes).
+
+With that fix and the [stamps in appends](rollbacks.md), seeds 3,000,000 to 3,005,240 were clean. The machine was too busy to finish the 10,000.
