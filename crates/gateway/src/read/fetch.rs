@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::future::{Either, select, try_join_all};
 use weir_core::slot::{self, SLOT_BYTES};
 use weir_core::{ExtentNumber, Geometry, Heat, PieceId, Scheme};
 use weir_wire::node::{Class, Granule, NodeError, Read};
@@ -18,6 +18,8 @@ use crate::volume::{IoError, Known, Volume};
 
 /// Two seeks of the slowest kind.
 pub(super) const LATE_AFTER: Duration = Duration::from_millis(30);
+/// A replay that is merely long gets some slice this often, and so reads nothing twice.
+const RECOVERY_LATE_AFTER: Duration = Duration::from_millis(300);
 /// Long reads are cut up at multiples of this, which a full row of a stripe is too.
 const SLICE_SLOTS: u32 = Geometry::UNIT_SLOTS;
 /// How far a granule's members may lie to either side of the slot that is read.
@@ -167,15 +169,34 @@ impl Volume {
         Ok(try_join_all(halves).await?.concat().into())
     }
 
+    /// As `fetch`, for the log and the map, without which a volume cannot start.
+    ///
+    /// After an outage, the volumes that are back first fill the disks' queues as they catch up, and each step of
+    /// a recovery would wait seconds behind them. So it asks again as a repair, which has a share of its own.
+    pub async fn fetch_needed(&self, first: Location, count: u32, want: Want) -> Result<Bytes, Failure> {
+        let mut in_turn = pin!(self.fetch(first, count, want));
+        let slots = if self.is_starting() {
+            let as_repair = Box::pin(async {
+                self.host().sleep(RECOVERY_LATE_AFTER).await;
+                self.no_progress_for(RECOVERY_LATE_AFTER).await;
+                self.fetch(first, count, Want::plain(Class::Repair)).await
+            });
+            match select(&mut in_turn, as_repair).await {
+                Either::Left((outcome, _)) | Either::Right((outcome @ Ok(_), _)) => outcome,
+                Either::Right((Err(_), _)) => in_turn.await,
+            }
+        } else {
+            in_turn.await
+        };
+        slots.inspect(|_| self.note_progress())
+    }
+
     /// For slots that stay where they are, such as those being replayed.
     pub async fn fetch_surely(&self, first: Location, count: u32, class: Class) -> Result<Bytes, IoError> {
         let mut retry = Retry::default();
         loop {
-            match self.fetch(first, count, Want::plain(class)).await {
-                Ok(slots) => {
-                    self.note_progress();
-                    return Ok(slots);
-                }
+            match self.fetch_needed(first, count, Want::plain(class)).await {
+                Ok(slots) => return Ok(slots),
                 Err(failure) => retry.after(self, first, failure).await?,
             }
         }

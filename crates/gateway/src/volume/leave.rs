@@ -22,6 +22,11 @@ impl Volume {
         self.phase.get() == Phase::Attaching
     }
 
+    /// Whether it has yet to answer the requests that it was attached for.
+    pub fn is_starting(&self) -> bool {
+        self.is_recovering() || self.early_requests.try_write().is_err()
+    }
+
     /// A step has been taken that will not be taken again under this epoch.
     pub fn note_progress(&self) {
         if self.phase.get() != Phase::Serving {
@@ -35,7 +40,7 @@ impl Volume {
         self.while_progressing(RECOVERY_STUCK_AFTER, recovered).await;
         // So that readers are served even if every owner is asked to leave before it is ready.
         if self.phase.get() == Phase::Serving {
-            let _ = self.host().timeout(TIDY_WITHIN, self.early_requests.write()).await;
+            self.while_progressing(TIDY_WITHIN, self.early_requests.write()).await;
         }
         if self.phase.get() == Phase::Serving {
             self.enter(Phase::Leaving);
@@ -62,12 +67,13 @@ impl Volume {
         Ok(())
     }
 
+    pub async fn no_progress_for(&self, period: Duration) {
+        while self.host().now() < self.progressed_at.get() + period {
+            self.host().sleep_until(self.progressed_at.get() + period).await;
+        }
+    }
+
     async fn while_progressing(&self, stuck_after: Duration, work: impl Future) {
-        let stuck = async {
-            while self.host().now() < self.progressed_at.get() + stuck_after {
-                self.host().sleep_until(self.progressed_at.get() + stuck_after).await;
-            }
-        };
-        select(pin!(work), pin!(stuck)).await;
+        select(pin!(work), pin!(self.no_progress_for(stuck_after))).await;
     }
 }

@@ -54,9 +54,11 @@ impl Volume {
         let Some(_turn) = self.loading.pages.begin_or_await(missing.key).await else { return Ok(()) };
         let mut retry = Retry::default();
         while self.map.borrow().page(missing.key).err() == Some(missing) {
-            match self.fetch(missing.location, 1, Want::map_page(self.page_heat(), Class::Client)).await {
+            match self
+                .fetch_needed(missing.location, 1, Want::map_page(self.page_heat(), Class::Client))
+                .await
+            {
                 Ok(slot) => {
-                    self.note_progress();
                     let pages = page::unpack(&slot[..BLOCK_BYTES]).map_err(|_| IoError::Unreadable)?;
                     let page =
                         pages.iter().find(|page| page.key == missing.key).ok_or(IoError::Unreadable)?;

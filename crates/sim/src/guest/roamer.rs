@@ -12,11 +12,11 @@ use weir_host::{Host, Instant, Task};
 use super::{Change, Connection, Outcome, Volume, cells};
 use crate::Cluster;
 
-const DEPTH: usize = 16;
-const THINKS_FOR: Duration = Duration::from_millis(300);
+const DEPTH: usize = 128;
+const BETWEEN_REQUESTS: Duration = Duration::from_millis(20);
 const BETWEEN_PATHS: Duration = Duration::from_millis(10);
 
-/// It reads and writes single blocks at random, until it is dropped.
+/// It reads and writes single blocks at random, until it is dropped. After a stall it catches up.
 pub struct Roamer {
     vm: Rc<Vm>,
     _task: Task,
@@ -27,12 +27,19 @@ struct Vm {
     volume: Rc<Volume>,
     patience: Duration,
     written_at: Cell<Instant>,
+    next_due: Cell<Instant>,
 }
 
 impl Cluster {
     pub fn roam(&self, volume: &Rc<Volume>, gateways: &[usize], patience: Duration) -> Roamer {
         let host = self.world.host();
-        let vm = Rc::new(Vm { volume: volume.clone(), patience, written_at: host.now().into(), host });
+        let vm = Rc::new(Vm {
+            volume: volume.clone(),
+            patience,
+            written_at: host.now().into(),
+            next_due: host.now().into(),
+            host,
+        });
         let paths = Vec::from(gateways).into_iter().cycle();
         Roamer { _task: vm.host.spawn_scoped(vm.clone().run(paths)), vm }
     }
@@ -47,21 +54,30 @@ impl Roamer {
 
 impl Vm {
     async fn run(self: Rc<Self>, paths: impl Iterator<Item = usize>) {
+        let mut lanes = [None; DEPTH];
         for gateway in paths {
             tracing::info!(volume = self.volume.name, gateway, "a client takes another path");
             let opening = Connection::open(&self.host, &self.volume, gateway);
             if let Ok(Some(connection)) = self.host.timeout(self.patience, opening).await {
-                let _ = try_join_all((0..DEPTH).map(|_| self.keep_asking(&connection))).await;
+                let _ = try_join_all(lanes.iter_mut().map(|lane| self.keep_asking(&connection, lane))).await;
             }
             self.host.sleep(BETWEEN_PATHS).await;
         }
     }
 
-    /// Fails once the path is to be given up.
-    async fn keep_asking(&self, connection: &Connection) -> Result<(), ()> {
+    /// Fails once the path is to be given up. `unanswered` is then sent again on the next.
+    async fn keep_asking(
+        &self,
+        connection: &Connection,
+        unanswered: &mut Option<(u32, bool)>,
+    ) -> Result<(), ()> {
         let mut rng = self.host.rng();
         loop {
-            let (block, writes) = (rng.random_range(0..self.volume.blocks), rng.random());
+            if unanswered.is_none() {
+                self.host.sleep_until(self.next_due.replace(self.next_due.get() + BETWEEN_REQUESTS)).await;
+            }
+            let (block, writes) =
+                *unanswered.get_or_insert_with(|| (rng.random_range(0..self.volume.blocks), rng.random()));
             let cells = cells::of_blocks(block..block + 1);
             let request = match writes {
                 true => connection.change(Change::Write, cells).left_future(),
@@ -72,7 +88,7 @@ impl Vm {
                 Ok(Outcome::Done | Outcome::NoSpace) => {}
                 Ok(Outcome::Disconnected) | Err(_) => return Err(()),
             }
-            self.host.sleep(THINKS_FOR.mul_f64(2.0 * rng.random::<f64>())).await;
+            *unanswered = None;
         }
     }
 }

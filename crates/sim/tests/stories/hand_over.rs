@@ -1,7 +1,8 @@
-//! An owner that is asked for its volume while it is still recovering it.
+//! Recoveries that take long, and owners that are asked for their volume meanwhile.
 
 use std::rc::Rc;
 
+use futures::future::join_all;
 use weir_sim::Machine::{Gateway, Node};
 use weir_sim::{Cluster, Guest, Outcome, Shape, Volume};
 use weir_world::Latency;
@@ -71,4 +72,29 @@ fn an_owner_that_dies_while_it_is_waited_for_is_replaced_when_its_lease_ends() {
         .world
         .adjust(|conditions| conditions.network_latency = Latency::between(MILLISECOND, MILLISECOND));
     assert_eq!(cluster.world.try_block_on(10 * SECOND, write), Some(Outcome::Done));
+}
+
+#[test]
+fn a_recovery_does_not_queue_behind_volumes_that_are_catching_up() {
+    let cluster = Cluster::new(1, Shape::roomy(4));
+    let volume = replicated(&cluster, 2, 64);
+    let busy = cluster.create_volume("busy", 4096, volume.policy, false);
+    cluster.attach(&volume, 0).write(0..64);
+    cluster.world.run_for(15 * SECOND);
+    cluster.stop_gateway(0);
+    cluster.attach(&busy, 1).write(0..4096);
+    cluster.world.run_for(30 * SECOND);
+
+    let readers: Vec<Guest> = (0..32).map(|_| cluster.attach(&busy, 1)).collect();
+    let scattered = (0..4096).map(|nth| nth * 1237 % 4096).zip(readers.iter().cycle());
+    let mut backlog = join_all(scattered.map(|(block, reader)| reader.begin_read(block..block + 1)));
+    cluster.world.run_for(100 * MILLISECOND);
+
+    let guest = cluster.attach(&volume, 1);
+    assert_eq!(cluster.world.try_block_on(2 * SECOND, guest.begin_write(0..1)), Some(Outcome::Done));
+    assert_eq!(
+        cluster.world.try_block_on(2 * SECOND, &mut backlog),
+        None,
+        "the backlog is too short to show anything"
+    );
 }
