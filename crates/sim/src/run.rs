@@ -140,6 +140,7 @@ fn random_conditions(rng: &mut SmallRng) -> Conditions {
         nudge_rate: rng.one_of([0.0, 0.01, 0.1]),
         // The lease's margin is a fifteenth of it, and two clocks can drift apart.
         max_drift_ppm: rng.one_of([200, 20_000]),
+        retransmissions_back_off: rng.random(),
     }
 }
 

@@ -11,6 +11,9 @@ pub struct Conditions {
     pub disk_latency: Latency,
     /// How much one direction of a connection holds before its writer must wait.
     pub socket_buffer_bytes: usize,
+    /// Whether what a partition has held up is sent again only when TCP would: after pauses that double, so
+    /// perhaps as long after the partition's end as it lasted.
+    pub retransmissions_back_off: bool,
     /// How often a socket reads or writes less than it could.
     pub short_io_rate: f64,
     /// How often a task runs before others of its process that were ready earlier.
@@ -27,6 +30,7 @@ impl Default for Conditions {
             network_latency: Latency::between(Duration::from_micros(20), Duration::from_micros(200)),
             disk_latency: Latency::between(Duration::from_micros(5), Duration::from_micros(100)),
             socket_buffer_bytes: 256 << 10,
+            retransmissions_back_off: false,
             short_io_rate: 0.05,
             overtake_rate: 0.0,
             nudge_rate: 0.0,

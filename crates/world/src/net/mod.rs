@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use futures::channel::oneshot;
 use futures::future::LocalBoxFuture;
-use weir_host::Signal;
 use weir_host::net::{Listener, Stream};
+use weir_host::{Backoff, Instant, Signal};
 
 use self::socket::{Connection, Side};
 use crate::Latency;
@@ -19,6 +19,11 @@ use crate::kernel::{Group, Kernel};
 
 /// How long a sender takes to try again once a path has opened.
 const RETRANSMISSION: Latency = Latency::between(Duration::ZERO, Duration::from_millis(200));
+
+/// Linux's, on a local network.
+const DATA_TIMEOUTS: Backoff =
+    Backoff { first: Duration::from_millis(204), longest: Duration::from_secs(120) };
+const SYN_TIMEOUTS: Backoff = Backoff { first: Duration::from_secs(1), ..DATA_TIMEOUTS };
 
 /// A machine, or any machine.
 type Among = Option<Rc<str>>;
@@ -29,8 +34,14 @@ pub struct Net {
     cuts: RefCell<Vec<(Among, Among)>>,
     powered_off: RefCell<BTreeSet<String>>,
     /// Deliveries to try again when a partition heals or a machine starts.
-    held_up: RefCell<Vec<Box<dyn FnOnce()>>>,
+    held_up: RefCell<Vec<HeldUp>>,
     connections: RefCell<Vec<Weak<Connection>>>,
+}
+
+struct HeldUp {
+    since: Instant,
+    timeouts: Backoff,
+    retry: Box<dyn FnOnce()>,
 }
 
 /// Outlasts its listener, to remember which machine has the address.
@@ -158,14 +169,22 @@ impl Net {
         let _ = arrived.await;
         while self.is_blocked(from, to) {
             let (retry, retried) = oneshot::channel::<()>();
-            self.held_up.borrow_mut().push(Box::new(move || drop(retry)));
+            self.hold_up(SYN_TIMEOUTS, move || drop(retry));
             let _ = retried.await;
         }
     }
 
+    fn hold_up(&self, timeouts: Backoff, retry: impl FnOnce() + 'static) {
+        self.held_up.borrow_mut().push(HeldUp { since: self.kernel.now(), timeouts, retry: Box::new(retry) });
+    }
+
     fn retransmit(&self) {
-        for retry in self.held_up.take() {
-            self.kernel.schedule(self.kernel.now() + self.kernel.delay(RETRANSMISSION), retry);
+        for HeldUp { since, timeouts, retry } in self.held_up.take() {
+            let (now, mut at, mut tries) = (self.kernel.now(), since, 0);
+            while self.kernel.conditions.borrow().retransmissions_back_off && at < now {
+                (at, tries) = (at + timeouts.after(tries), tries + 1);
+            }
+            self.kernel.schedule(at.max(now) + self.kernel.delay(RETRANSMISSION), retry);
         }
     }
 }

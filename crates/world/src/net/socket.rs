@@ -11,7 +11,7 @@ use bytes::{Buf, Bytes, BytesMut};
 use weir_host::Instant;
 use weir_host::net::Stream;
 
-use super::{Net, RETRANSMISSION};
+use super::{DATA_TIMEOUTS, Net, RETRANSMISSION};
 use crate::kernel::{Group, Life};
 
 #[derive(Clone, Copy)]
@@ -158,9 +158,7 @@ impl Connection {
         if self.net.is_blocked(&self.owner(to.other()).name, &self.owner(to).name) {
             if !std::mem::replace(&mut end.is_held_up, true) {
                 let connection = self.clone();
-                self.net.held_up.borrow_mut().push(Box::new(move || {
-                    connection.send_again(to);
-                }));
+                self.net.hold_up(DATA_TIMEOUTS, move || connection.send_again(to));
             }
             return;
         }
