@@ -73,5 +73,6 @@ A second independent audit ran the same twelve scenarios once, and the run on ni
 - **Paced repair broke the bound:** under saturating reads, 3 copies took 88 s against a stated 59 s. Pacing had been added to the bound's
   overhead and not to its work. It now allows a job for every two spindles, not six, and the same probe then kept the bound, with 4 s to spare.
 - The stall of 22 s on the VMs recurred. A recovery that is aborted by each hand-over has since been fixed, and may be its cause.
+  A later search found [another](hand-over.md#the-stalls-of-23-s).
 
 The audit has not been repeated since these changes.

@@ -24,3 +24,30 @@ Three more things threw work away, or kept readers waiting:
   restless writer. An owner that is recovering now answers it first.
 
 The price: an owner that advances slowly, over a bad link say, is not replaced by a faster one until it is through.
+
+## The stalls of 23 s
+
+[The audit](audit.md) saw them three times on VMs. In the two runs whose logs were kept, three of eight nodes were cut off for 16 s, which under
+4+2 stops a volume, and it came back up to 10 s after the partition's end.
+
+**Wrong guess: TCP.** Linux sends again 26 s after a loss, which fits the times. In network namespaces many sockets were
+indeed waiting for that, but the caller had already closed each one that we looked at. The simulator can now back off in the same way, and in 44 runs
+of that partition with shallow queues every volume was written again within 1.2 s.
+
+**What reproduced it** was a client like the audit's, 128 deep and catching up after the stall, on few spindles: in 2 of 8
+simulated runs a volume came back after 5.7 s and 6.5 s, so 22 s in all. In the one that we traced, the volumes that were back first filled the
+spindles' queues. Each of the dependent reads of a recovery then waited about 3 s, so the owner seemed stuck, the client
+timed out after 5 s, and the next owner began again. The logs from the VMs cannot confirm this cause, and in one run a shared volume also waited
+5 s at a time when the disks should have been idle. That run has not been repeated.
+
+| Option | |
+|---|---|
+| A class for recovery, ahead of clients | The replays after a gateway's death would hold up every other tenant |
+| Always read as a repair | Under load it would cap every replay at 30% of the disks |
+| **Ask again as a repair, after 300 ms without progress** | Chosen. It lasts until the requests that waited for the recovery are answered |
+
+Behind a backlog of 9 s, a volume's first write took 9.1 s before and 1.4 s after. In four of the simulated partitions the last volume
+was back after 2.3 to 4.2 s, where it had been 1.3 to 6.5 s. Other changes had come between, so only the worst case says much.
+
+The seeds now check that every volume answers within 15 s of the last fault. **Open:** seed 3001599 failed that, once in about 5,000, as the check was
+first written. On a tight cluster, one new connection's read went unanswered while others read the same block in milliseconds.

@@ -154,7 +154,7 @@ impl<'a> Storm<'a> {
         std::mem::take(&mut self.limping)
             .into_iter()
             .for_each(|node| self.cluster.restart(Machine::Node(node)));
-        self.cluster.settle_and_scrub();
+        self.cluster.expecting_answers(self.volumes, || self.cluster.settle_and_scrub());
     }
 
     /// Destroys as many nodes as may be, while all power is off. Everything must be readable without them.

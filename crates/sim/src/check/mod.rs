@@ -1,6 +1,7 @@
 //! A checker for each promise. They see only what a client or an operator could.
 
 pub mod history;
+mod liveness;
 pub mod placement;
 mod redundancy;
 mod space;

@@ -9,6 +9,9 @@ use weir_core::size::MIB;
 use crate::Machine;
 use crate::chance::Chance;
 
+/// No seed fills nodes of this size.
+const ROOMY_BYTES: u64 = 32 * MIB;
+
 #[derive(Clone, Debug)]
 pub struct Shape {
     /// Of each node's slow tier.
@@ -52,7 +55,7 @@ impl Shape {
     }
 
     pub fn roomy(nodes: usize) -> Self {
-        Self::of_mebibytes(&vec![32; nodes])
+        Self::of_mebibytes(&vec![ROOMY_BYTES / MIB; nodes])
     }
 
     /// A `tight` cluster is small enough to fill.
@@ -60,7 +63,7 @@ impl Shape {
         let nodes_per_machine = rng.one_of([1, 1, 1, 1, 2]);
         let nodes = nodes_per_machine
             * rng.random_range(Self::FEWEST_DOMAINS..=if nodes_per_machine == 1 { 9 } else { 5 });
-        let (least_bytes, skew) = (if tight { 2 * MIB } else { 32 * MIB }, rng.one_of([0.0, 0.2, 0.5]));
+        let (least_bytes, skew) = (if tight { 2 * MIB } else { ROOMY_BYTES }, rng.one_of([0.0, 0.2, 0.5]));
         let mut capacity = || least_bytes * if rng.random_bool(skew) { rng.one_of([2, 3, 12]) } else { 1 };
         Self {
             capacities: (0..nodes).map(|_| capacity()).collect(),
@@ -76,6 +79,10 @@ impl Shape {
             rebuild_after: Duration::from_secs(rng.one_of([2, 5, 20])),
             encode_after: Duration::from_millis(rng.one_of([300, 1000, 5000, 3_600_000])),
         }
+    }
+
+    pub(crate) fn is_tight(&self) -> bool {
+        self.capacities.iter().any(|&bytes| bytes < ROOMY_BYTES)
     }
 
     /// Controllers first.

@@ -1,0 +1,75 @@
+//! Once faults have ended, every volume soon answers through every gateway.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::join_all;
+use weir_host::Host;
+
+use crate::guest::{Change, Connection, Outcome, cells};
+use crate::{Cluster, Volume};
+
+/// A controller's election, the lease that it must wait out, and a recovery.
+const ANSWERED_WITHIN: Duration = Duration::from_secs(15);
+const BETWEEN_TRIES: Duration = Duration::from_millis(100);
+
+impl Cluster {
+    /// Runs `aftermath`, and meanwhile has clients try each volume. There must be no fault left.
+    #[track_caller]
+    pub(crate) fn expecting_answers(&self, volumes: &[Rc<Volume>], aftermath: impl FnOnce()) {
+        let (host, mut trials) = (self.world.host(), Vec::new());
+        for volume in volumes {
+            for gateway in 0..self.shape.gateways {
+                trials.push(Trial { host: host.clone(), volume: volume.clone(), gateway, writes: false });
+            }
+            // Writers depose each other, and on a tight cluster they may wait a minute for the cleaner.
+            if !self.shape.is_tight() {
+                let gateway = host.random() as usize % self.shape.gateways;
+                trials.push(Trial { host: host.clone(), volume: volume.clone(), gateway, writes: true });
+            }
+        }
+        let (run, ended) = join_all(trials.into_iter().map(Trial::run)).remote_handle();
+        host.spawn(run);
+        aftermath();
+        self.wait("the trials to end", ended);
+    }
+}
+
+struct Trial {
+    host: Host,
+    volume: Rc<Volume>,
+    gateway: usize,
+    writes: bool,
+}
+
+impl Trial {
+    async fn run(self) {
+        let Self { host, volume, gateway, writes } = &self;
+        let (what, began) = (if *writes { "write" } else { "read" }, host.now());
+        let until_answered = async {
+            while !self.is_answered().await {
+                host.sleep(BETWEEN_TRIES).await;
+            }
+        };
+        assert!(
+            host.timeout(ANSWERED_WITHIN, until_answered).await.is_ok(),
+            "stalled: g{gateway} answered no {what} of {} within {ANSWERED_WITHIN:?} of the last fault, at {began:?}",
+            volume.name
+        );
+        tracing::info!(volume = volume.name, gateway, took = ?host.now() - began, "a trial {what} was answered");
+    }
+
+    async fn is_answered(&self) -> bool {
+        let Some(connection) = Connection::open(&self.host, &self.volume, self.gateway).await else {
+            return false;
+        };
+        let cells = cells::of_blocks(0..1);
+        let outcome = if self.writes {
+            connection.change(Change::Write, cells).await
+        } else {
+            connection.read(cells).await
+        };
+        outcome != Outcome::Disconnected
+    }
+}
