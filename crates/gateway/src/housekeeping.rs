@@ -1,5 +1,6 @@
 //! The one slow clock of a gateway, so that an idle volume needs no timer of its own.
 
+use std::cmp::Reverse;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -8,6 +9,8 @@ use crate::map::PAGE_MEMORY_BYTES;
 use crate::volume::Volume;
 
 const TICK: Duration = Duration::from_millis(250);
+/// A checkpoint holds a second copy of its pages, so only one in this many is asked for in a tick.
+const CHANGED_PAGES_PER_STORED: usize = 4;
 
 pub async fn keep_house(gateway: Rc<Gateway>) {
     let (shared, mut hand) = (&gateway.shared, 0);
@@ -42,5 +45,16 @@ fn shrink_maps(volumes: &[Rc<Volume>], most_pages: u64, hand: &mut usize) {
         pages -= volumes[*hand].evict_unused_pages();
     }
     // What is left has changed, and can go only once it is stored.
-    volumes.iter().for_each(|volume| volume.upkeep.ask_for_checkpoint());
+    let changed = |volume: &Volume| volume.map.borrow().changed_pages();
+    let mut wanted =
+        volumes.iter().map(|volume| changed(volume)).sum::<usize>().div_ceil(CHANGED_PAGES_PER_STORED);
+    let mut fullest_first: Vec<_> = volumes.iter().collect();
+    fullest_first.sort_by_key(|volume| Reverse(changed(volume)));
+    for volume in fullest_first {
+        if wanted == 0 {
+            return;
+        }
+        volume.upkeep.ask_for_checkpoint();
+        wanted = wanted.saturating_sub(changed(volume));
+    }
 }
