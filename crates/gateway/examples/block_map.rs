@@ -88,7 +88,8 @@ impl Volume {
             (*pages, *bytes) = (*pages + changes.len(), *bytes + encoded().map(<[u8]>::len).sum::<usize>());
             let (blocks, homes) = map_page::pack(encoded());
             for (change, home) in changes.iter().zip(homes) {
-                self.map.stored(&mut snapshot, change, Some(location(self.slots + home as u64)));
+                let home = Some(location(self.slots + home as u64));
+                self.map.stored(&mut snapshot, change.key, change.stored_bytes(), home);
             }
             self.slots += blocks.len() as u64;
             changes = self.map.changed_indexes(&mut snapshot);

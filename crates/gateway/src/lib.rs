@@ -44,6 +44,8 @@ use crate::read::Sketch;
 const FAREWELL: Duration = Duration::from_millis(1800);
 /// Volumes cleaned at once. Each holds a few rows in memory.
 const MAX_CLEANERS: usize = 16;
+/// Leaves that are read at once for replayed blocks. After a takeover of many volumes, clients need the disks too.
+const MAX_MERGES: usize = 64;
 /// The heat sketch is sized like the map cache, since both grow with the working set.
 const MAP_BYTES_PER_SKETCH_BYTE: u64 = 16;
 
@@ -84,6 +86,7 @@ struct Shared {
     config: Config,
     heat: RefCell<Sketch>,
     cleaners: Semaphore,
+    merges: Semaphore,
 }
 
 struct Gateway {
@@ -133,6 +136,7 @@ pub async fn run_probed(
         host: host.clone(),
         heat: RefCell::new(Sketch::new(config.map_cache_bytes / MAP_BYTES_PER_SKETCH_BYTE)),
         cleaners: Semaphore::new(MAX_CLEANERS),
+        merges: Semaphore::new(MAX_MERGES),
         config,
     });
     let atlas = Atlas::new(&host, &shared.config.cluster);

@@ -5,8 +5,10 @@
 //! Invariants:
 //! - A page that is not in memory is as its parent's entry has it. Changed pages stay until they are stored.
 //! - A leaf in memory has its index page in memory.
-//! - Usage counts exactly what the tree refers to, so an extent with none is not needed by it.
+//! - The leaf of a [deferred] block is missing.
+//! - Usage counts exactly what the tree and the deferred blocks refer to, so an extent with none is not needed by it.
 
+mod deferred;
 mod holds;
 mod location;
 pub mod page;
@@ -72,13 +74,21 @@ pub struct Change {
     pub encoded: Option<Vec<u8>>,
 }
 
+impl Change {
+    pub fn stored_bytes(&self) -> u32 {
+        self.encoded.as_ref().map_or(0, |bytes| bytes.len() as u32)
+    }
+}
+
 pub fn leaves_of(blocks: &Range<u64>) -> Range<u64> {
     blocks.start / FANOUT..blocks.end.div_ceil(FANOUT)
 }
 
 impl BlockMap {
     pub fn new(summary: Summary) -> Self {
-        Self { summary, ..Self::default() }
+        let mut map = Self { summary, ..Self::default() };
+        map.merge_deferred(0..u64::MAX);
+        map
     }
 
     pub fn summary(&self) -> &Summary {
@@ -131,6 +141,7 @@ impl BlockMap {
         if self.page(page.key).err() == Some(Missing { key: page.key, location }) {
             let (entries, stored_bytes) = (page.entries()?, page.stored_bytes);
             self.pages.insert(page.key, Page { entries, stored_bytes, recently_used: Cell::new(true) });
+            self.merge_deferred(page.key.blocks());
         }
         Ok(())
     }
@@ -206,21 +217,26 @@ impl BlockMap {
         keys.map(|key| Change { key, encoded: page::encode(key, &self.pages[&key].entries) }).collect()
     }
 
-    pub fn stored(&mut self, snapshot: &mut Snapshot, change: &Change, location: Option<Location>) {
-        let new_bytes = change.encoded.as_ref().map_or(0, |bytes| bytes.len() as u32);
-        let old = self.stored_at(change.key).expect("the snapshot holds the page, and so its parent");
-        let page = self.pages.get_mut(&change.key).expect("the snapshot holds the page");
+    pub fn stored(
+        &mut self,
+        snapshot: &mut Snapshot,
+        key: PageKey,
+        new_bytes: u32,
+        location: Option<Location>,
+    ) {
+        let old = self.stored_at(key).expect("the snapshot holds the page, and so its parent");
+        let page = self.pages.get_mut(&key).expect("the snapshot holds the page");
         let old_bytes = std::mem::replace(&mut page.stored_bytes, new_bytes);
         for summary in [&mut self.summary, &mut snapshot.summary] {
             old.inspect(|&old| summary.usage.lose(old, old_bytes));
             location.inspect(|&new| summary.usage.gain(new, new_bytes));
-            match (change.key, location) {
+            match (key, location) {
                 (PageKey::Index(index), Some(new)) => drop(summary.directory.insert(index, new)),
                 (PageKey::Index(index), None) => drop(summary.directory.remove(&index)),
                 (PageKey::Leaf(_), _) => {}
             }
         }
-        if let PageKey::Leaf(leaf) = change.key {
+        if let PageKey::Leaf(leaf) = key {
             self.change(PageKey::Index(leaf / FANOUT)).entries[within(leaf)] = location;
         }
     }

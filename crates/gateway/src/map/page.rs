@@ -4,6 +4,8 @@
 //! about 1.5 KiB for one that is wholly fragmented. As many as fit share a slot. Each names itself, so a
 //! parent needs only the slot's location.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 use weir_core::ExtentNumber;
 use weir_core::slot::BLOCK_BYTES;
@@ -24,6 +26,15 @@ pub enum PageKey {
 }
 
 impl PageKey {
+    /// All that lie under the page.
+    pub(super) fn blocks(self) -> Range<u64> {
+        let (number, each) = match self {
+            PageKey::Leaf(leaf) => (leaf, FANOUT),
+            PageKey::Index(index) => (index, FANOUT * FANOUT),
+        };
+        number.saturating_mul(each)..number.saturating_add(1).saturating_mul(each)
+    }
+
     /// Neighbouring blocks tend to lie in consecutive slots, and neighbouring leaves in the same one.
     fn stride(self) -> u32 {
         matches!(self, PageKey::Leaf(_)).into()

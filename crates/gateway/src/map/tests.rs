@@ -45,7 +45,7 @@ impl Backed {
                 self.blocks.insert(location, page::pack([encoded]).0.remove(0));
                 location
             });
-            self.map.stored(snapshot, &change, location);
+            self.map.stored(snapshot, change.key, change.stored_bytes(), location);
         }
     }
 
@@ -92,6 +92,50 @@ proptest! {
         for (block, location) in model {
             prop_assert_eq!(backed.locate(block), location);
         }
+    }
+}
+
+proptest! {
+    #[test]
+    fn deferred_blocks_are_found_by_each_later_owner_and_leak_no_usage(
+        owners in prop::collection::vec((changes(), changes()), 1..6),
+    ) {
+        let (mut backed, mut model) = (Backed::default(), BTreeMap::new());
+        for (replayed, read) in owners {
+            for (block, is_write) in replayed {
+                let location = is_write.then(|| backed.next_location());
+                match location {
+                    Some(location) => backed.map.set_or_defer(block, location),
+                    None => drop(backed.set(block, false)),
+                }
+                model.insert(block, location);
+            }
+            let summary = backed.checkpoint_around(|backed| {
+                for (block, _) in read.iter().take(3) {
+                    assert_eq!(backed.locate(*block), model.get(block).copied().flatten());
+                }
+            });
+            prop_assert!(model.values().flatten().all(|at| summary.usage.live_bytes(at.extent()) > 0));
+            backed.map = BlockMap::new(summary);
+        }
+        for (block, location) in model {
+            prop_assert_eq!(backed.locate(block), location);
+            backed.set(block, false);
+        }
+        prop_assert_eq!(backed.checkpoint_around(|_| {}), Summary::default(), "usage has leaked");
+    }
+}
+
+#[test]
+fn a_root_and_a_summary_of_the_first_format_are_still_read() {
+    let at = Location::new(ExtentNumber(1), 2);
+    let root = Root::decode(&[0, 0x80, 0x80, 0x40, 1, 0x82, 0x80, 0x40]);
+    assert_eq!(root, Ok(Root { replay_from: Location::ORIGIN, summary: vec![at] }));
+    let stored = [1, 3, 0x82, 0x80, 0x40, 1, 1, 9, 7, 0, 0];
+    for bytes in [&stored[..9], &stored] {
+        let map = BlockMap::new(Summary::decode(bytes).unwrap());
+        assert_eq!(map.stored_at(PageKey::Index(3)), Ok(Some(at)));
+        assert_eq!((map.summary().usage.live_bytes(at.extent()), map.summary().stored_blocks), (9, 7));
     }
 }
 

@@ -42,11 +42,17 @@ pub struct Want {
     pub heat: Heat,
     /// Bit [`REACH`] is the first slot that is read.
     neighbours: u32,
+    /// Counts on from the nearest copy, for a long read that is spread over them all.
+    turn: u32,
 }
 
 impl Want {
     pub fn plain(class: Class) -> Self {
-        Self { class, heat: Heat::COLD, neighbours: 0 }
+        Self { class, heat: Heat::COLD, neighbours: 0, turn: 0 }
+    }
+
+    pub fn in_turn(turn: u32) -> Self {
+        Self { turn, ..Self::plain(Class::Client) }
     }
 
     pub fn map_page(heat: Heat, class: Class) -> Self {
@@ -111,21 +117,22 @@ struct Home {
     in_order: Range<u32>,
 }
 
-fn home_of(known: &Known, slot: u32, nodes: &Nodes) -> Option<Home> {
-    let pieces = known.layout.pieces();
-    let (index, at, in_order) = match known.layout.scheme() {
+fn home_of(known: &Known, slot: u32, turn: u32, nodes: &Nodes) -> Option<Home> {
+    let (layout, scheme) = (&known.layout, known.layout.scheme());
+    let (index, at, in_order) = match scheme {
         _ if slot >= known.slots => return None,
-        Scheme::Copies(_) => (
-            (0..pieces.len()).min_by_key(|&index| nodes.get(pieces[index].node).rank())?,
-            slot,
-            0..known.slots,
-        ),
+        Scheme::Copies(_) => {
+            let nearest =
+                (0..scheme.width()).min_by_key(|&index| nodes.get(layout.piece(index).node).rank())?;
+            ((nearest + turn as usize) % scheme.width(), slot, 0..known.slots)
+        }
         Scheme::Stripe(stripe) => {
             let run = Geometry::new(stripe, known.slots).run_from(slot);
             (run.piece, run.at, slot - run.at % Geometry::UNIT_SLOTS..slot + run.count)
         }
     };
-    Some(Home { index, piece: pieces[index].id, node: nodes.get(pieces[index].node), at, in_order })
+    let piece = layout.piece(index);
+    Some(Home { index, piece: piece.id, node: nodes.get(piece.node), at, in_order })
 }
 
 impl Volume {
@@ -192,10 +199,10 @@ impl Volume {
     }
 
     /// For slots that stay where they are, such as those being replayed.
-    pub async fn fetch_surely(&self, first: Location, count: u32, class: Class) -> Result<Bytes, IoError> {
+    pub async fn fetch_surely(&self, first: Location, count: u32, want: Want) -> Result<Bytes, IoError> {
         let mut retry = Retry::default();
         loop {
-            match self.fetch_needed(first, count, Want::plain(class)).await {
+            match self.fetch_needed(first, count, want).await {
                 Ok(slots) => return Ok(slots),
                 Err(failure) => retry.after(self, first, failure).await?,
             }
@@ -206,7 +213,7 @@ impl Volume {
     pub(super) fn errand(&self, first: Location, count: u32, want: Want) -> Result<Errand, Failure> {
         let known = self.extents.get(first.extent()).ok_or(Failure::Gone)?;
         let Home { index, piece, node, at, in_order } =
-            home_of(&known, first.slot(), &self.cell.nodes).ok_or(Failure::Gone)?;
+            home_of(&known, first.slot(), want.turn, &self.cell.nodes).ok_or(Failure::Gone)?;
         let granule = (want.heat > Heat::COLD).then(|| {
             let (before, after) =
                 ((first.slot() - in_order.start).min(REACH), (in_order.end - first.slot()).min(REACH));
@@ -219,8 +226,10 @@ impl Volume {
 
     /// Frees the flash that a dead slot may have.
     pub fn cool(&self, dead: Location) {
-        let home =
-            self.extents.get(dead.extent()).and_then(|known| home_of(&known, dead.slot(), &self.cell.nodes));
+        let home = self
+            .extents
+            .get(dead.extent())
+            .and_then(|known| home_of(&known, dead.slot(), 0, &self.cell.nodes));
         if let Some(home) = home {
             home.node.cool(home.piece, home.at);
         }

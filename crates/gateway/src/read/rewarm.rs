@@ -78,11 +78,13 @@ impl Volume {
         let known = self.extents.get(at.extent()).filter(|known| at.slot() < known.slots)?;
         match known.layout.scheme() {
             Scheme::Copies(_) => {
-                known.layout.nodes().min_by_key(|&node| self.cell.nodes.get(node).distance())
+                known.layout.unpack().nodes().min_by_key(|&node| self.cell.nodes.get(node).distance())
             }
-            Scheme::Stripe(stripe) => {
-                known.layout.nodes().nth(Geometry::new(stripe, known.slots).run_from(at.slot()).piece)
-            }
+            Scheme::Stripe(stripe) => known
+                .layout
+                .unpack()
+                .nodes()
+                .nth(Geometry::new(stripe, known.slots).run_from(at.slot()).piece),
         }
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! Until the commit, the last checkpoint is the one that counts, and all that it needs is still there.
 
-use bytes::BytesMut;
+use bytes::{Bytes, BytesMut};
 use weir_core::slot::{BLOCK_BYTES, SLOT_BYTES};
 use weir_core::{ExtentNumber, Heat};
 use weir_wire::control::{Commit, Origin};
@@ -25,13 +25,12 @@ impl Volume {
         self.store(&mut snapshot, leaves).await?;
         let indexes = self.map.borrow_mut().changed_indexes(&mut snapshot);
         self.store(&mut snapshot, indexes).await?;
-        let summary = self
-            .append_own(Record::Summary, snapshot.summary.encode().chunks(BLOCK_BYTES), Heat::COLD)
-            .await?;
+        let slots = self.slots_of(Record::Summary, snapshot.summary.encode().chunks(BLOCK_BYTES));
+        let summary = self.append_own(slots, Heat::COLD).await?;
 
         let delete = unused(settled, &snapshot.summary.usage);
         // A read that still wants one of these fails, and asks the map again.
-        delete.iter().for_each(|&number| self.extents.remove(number));
+        self.extents.remove(&delete);
         upkeep.summary_slots.set(summary.len() as u32);
         self.take_census();
         upkeep.checkpoints.set(upkeep.checkpoints.get() + 1);
@@ -40,7 +39,7 @@ impl Volume {
             volume: self.info.id,
             epoch: self.epoch,
             serial: upkeep.checkpoints.get(),
-            checkpoint: Root::V1 { replay_from, summary }.encode(),
+            checkpoint: Root { replay_from, summary }.encode(),
             delete,
             garbage: upkeep.garbage(),
             stored_bytes: snapshot.summary.stored_blocks.saturating_mul(BLOCK_BYTES as u64),
@@ -52,35 +51,36 @@ impl Volume {
     /// after it may look unused and hold nothing but trims, or the summary itself.
     fn settled_before(&self, replay_from: Location) -> Vec<ExtentNumber> {
         let extents = self.extents.all();
-        let settled = extents.iter().filter(|(_, known)| known.stage == Stage::Settled);
+        let settled = extents.iter().filter(|known| known.stage == Stage::Settled);
         settled
-            .filter(|(number, known)| known.origin == Origin::Cleaner || **number < replay_from.extent())
-            .map(|(&number, _)| number)
+            .filter(|known| known.origin == Origin::Cleaner || known.number < replay_from.extent())
+            .map(|known| known.number)
             .collect()
     }
 
+    /// While the log takes them, only one copy of the pages is kept: they may be a good part of the map's cache.
     async fn store(&self, snapshot: &mut Snapshot, changes: Vec<Change>) -> Result<(), IoError> {
         let (blocks, homes) = page::pack(changes.iter().filter_map(|change| change.encoded.as_deref()));
-        let locations =
-            self.append_own(Record::Pages, blocks.iter().map(Vec::as_slice), self.page_heat()).await?;
+        let slots = self.slots_of(Record::Pages, blocks.into_iter());
+        let sizes: Vec<_> = changes.into_iter().map(|change| (change.key, change.stored_bytes())).collect();
+        let locations = self.append_own(slots, self.page_heat()).await?;
         let mut homes = homes.into_iter().map(|home| locations[home]);
-        for change in &changes {
-            let location = change.encoded.as_ref().and_then(|_| homes.next());
-            self.map.borrow_mut().stored(snapshot, change, location);
+        for (key, bytes) in sizes {
+            let location = if bytes > 0 { homes.next() } else { None };
+            self.map.borrow_mut().stored(snapshot, key, bytes, location);
         }
         Ok(())
     }
 
-    async fn append_own<'a>(
-        &self,
-        record: Record,
-        blocks: impl ExactSizeIterator<Item = &'a [u8]>,
-        heat: Heat,
-    ) -> Result<Vec<Location>, IoError> {
-        let heat = if heat == Heat::COLD { Vec::new() } else { vec![heat; blocks.len()] };
+    fn slots_of(&self, record: Record, blocks: impl ExactSizeIterator<Item = impl AsRef<[u8]>>) -> Bytes {
         let mut slots = BytesMut::with_capacity(blocks.len() * SLOT_BYTES);
-        blocks.for_each(|block| record.push(&mut slots, self.info.id, block));
-        self.log.append(slots.freeze(), heat, Need::Upkeep, None).await
+        blocks.for_each(|block| record.push(&mut slots, self.info.id, block.as_ref()));
+        slots.freeze()
+    }
+
+    async fn append_own(&self, slots: Bytes, heat: Heat) -> Result<Vec<Location>, IoError> {
+        let heat = if heat == Heat::COLD { Vec::new() } else { vec![heat; slots.len() / SLOT_BYTES] };
+        self.log.append(slots, heat, Need::Upkeep, None).await
     }
 }
 

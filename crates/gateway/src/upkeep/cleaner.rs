@@ -186,7 +186,11 @@ impl Round<'_> {
 
     async fn adopt(&self) -> Result<(), IoError> {
         let volume = self.volume;
-        for moves in self.moves.chunks(ADOPTIONS_AT_ONCE) {
+        let at_once = if volume.host().nudge() { self.moves.len() / 2 + 1 } else { ADOPTIONS_AT_ONCE };
+        for (nth, moves) in self.moves.chunks(at_once).enumerate() {
+            if nth > 0 {
+                volume.checkpoint_if_due().await?;
+            }
             let _holds = volume.hold_each(moves.iter().map(|moved| moved.block..moved.block + 1)).await?;
             for &moved in moves {
                 let adopted = volume.map.borrow_mut().adopt(moved);

@@ -163,6 +163,7 @@ impl Volume {
         let (cold_after, most_slots) = (self.rest_after(), self.cell.settings().max_extent_slots);
         let terms = Terms { allowance, at_rest, cold_after, most_slots };
         let victims = victims::choose(&candidates, census, terms);
+        drop(candidates);
         if victims.is_empty() {
             upkeep.troublesome.take();
         }
@@ -198,15 +199,24 @@ impl Volume {
         Ok(if is_urgent { Step::Done } else { Step::Tidied })
     }
 
+    /// Between the parts of a long job. On a large volume, each block that the cleaner moves changes another page.
+    async fn checkpoint_if_due(&self) -> Result<(), IoError> {
+        let has_changed_much = self.map.borrow().changed_pages() >= MAX_UNSAVED_RECORDS as usize;
+        if self.upkeep.wants_checkpoint.take() || self.upkeep.tail_is_long() || has_changed_much {
+            self.checkpoint().await?;
+        }
+        Ok(())
+    }
+
     /// Also brings up to date what the controller is told.
     fn take_census(&self) -> (Vec<Candidate>, Census) {
         let (now, map, upkeep) = (self.host().now(), self.map.borrow(), &self.upkeep);
         let candidates: Vec<Candidate> = (self.extents.all().iter())
-            .filter(|(_, known)| known.stage == Stage::Settled)
-            .map(|(&number, known)| Candidate {
-                number,
+            .filter(|known| known.stage == Stage::Settled)
+            .map(|known| Candidate {
+                number: known.number,
                 slots: known.slots,
-                live_bytes: map.summary().usage.live_bytes(number),
+                live_bytes: map.summary().usage.live_bytes(known.number),
                 expansion: known.layout.scheme().expansion(),
                 age: now - known.written_at,
                 awaits_encoding: self.info.policy.stripe().is_some() && !known.is_striped(),

@@ -4,22 +4,18 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use bytes::{Bytes, BytesMut};
+use bytes::BytesMut;
 use futures::future::{join_all, select};
-use futures::{StreamExt, TryStreamExt, stream};
-use weir_core::slot::{BLOCK_BYTES, SLOT_BYTES};
-use weir_wire::control::{Attachment, ExtentState, Origin};
-use weir_wire::node::Class;
+use weir_wire::control::{Attachment, ExtentState};
 
+use super::replay::{Thin, merge_deferred, read_summary, replay};
 use super::takeover::{Ended, end_extent};
 use super::{IoError, Phase, Volume};
 use crate::log::end::checkpointed_slots;
 use crate::log::{self, Need, Record};
-use crate::map::{BlockMap, Location, Root, Summary};
-use crate::read::slices_of;
+use crate::map::{BlockMap, Root};
 use crate::upkeep;
 
-const READS_AT_ONCE: usize = 16;
 const SAY_EVERY: Duration = Duration::from_secs(1);
 
 pub async fn attach(volume: Rc<Volume>, attachment: Attachment) -> Result<(), IoError> {
@@ -33,12 +29,13 @@ pub async fn attach(volume: Rc<Volume>, attachment: Attachment) -> Result<(), Io
     }
     recovered?;
     volume.start(upkeep::keep_up(volume.clone()));
+    volume.start(merge_deferred(volume.clone()));
     volume.enter(Phase::Serving);
     Ok(())
 }
 
 async fn recover(volume: &Rc<Volume>, attachment: Attachment) -> Result<(), IoError> {
-    let Root::V1 { replay_from, summary } =
+    let Root { replay_from, summary } =
         Root::decode(&attachment.checkpoint).map_err(|_| IoError::Unreadable)?;
     let mut ended = end_open_extents(volume, &attachment).await;
     volume.note_progress();
@@ -48,10 +45,7 @@ async fn recover(volume: &Rc<Volume>, attachment: Attachment) -> Result<(), IoEr
     }
 
     if !summary.is_empty() {
-        let slots =
-            stream::iter(summary).map(|at| volume.fetch_surely(at, 1, Class::Client)).buffered(READS_AT_ONCE);
-        let blocks: Vec<Bytes> = slots.map_ok(|slot| slot.slice(..BLOCK_BYTES)).try_collect().await?;
-        let summary = Summary::decode(&blocks.concat()).map_err(|_| IoError::Unreadable)?;
+        let summary = read_summary(volume, &summary).await?;
         volume.map.replace(BlockMap::new(summary));
     }
     let thin = replay(volume, replay_from, &ended).await?;
@@ -78,39 +72,9 @@ async fn end_open_extents(volume: &Volume, attachment: &Attachment) -> Vec<Ended
     join_all(open.map(|extent| end_extent(volume, extent))).await
 }
 
-/// Returns the replayed slots that may lack their full count of copies.
-async fn replay(volume: &Volume, from: Location, ended: &[Ended]) -> Result<Vec<(Location, Bytes)>, IoError> {
-    let mut slices = Vec::new();
-    for (&number, known) in
-        volume.extents.all().range(from.extent()..).filter(|(_, known)| known.origin == Origin::Log)
-    {
-        slices.extend(slices_of(number, if number == from.extent() { from.slot() } else { 0 }..known.slots));
-    }
-    // The slices load their leaves side by side. One at a time, each would wait for two seeks of its own.
-    let read = async |(at, count)| {
-        let slots = volume.fetch_surely(at, count, Class::Client).await?;
-        let records = slots.chunks(SLOT_BYTES).map(|slot| Record::of(slot, volume.info.id));
-        let records = records.collect::<Option<Vec<Record>>>().ok_or(IoError::Unreadable)?;
-        Ok((at, slots, volume.hold_each(records.iter().map(Record::blocks)).await?))
-    };
-    let mut slices = stream::iter(slices).map(read).buffered(READS_AT_ONCE);
-    let mut thin = Vec::new();
-    while let Some((first, slots, _holds)) = slices.try_next().await? {
-        volume.apply(&slots, first, &[]);
-        if let Some(end) = ended.iter().find(|end| end.number == first.extent()) {
-            let each = (0..).map(|index| first.plus(index)).zip(slots.chunks(SLOT_BYTES));
-            thin.extend(
-                each.filter(|(at, _)| at.slot() >= end.thin_from)
-                    .map(|(at, slot)| (at, slots.slice_ref(slot))),
-            );
-        }
-    }
-    Ok(thin)
-}
-
 /// Gives the log's tail its full count before any of it is served, by writing again what of it is live. The
 /// checkpoint then leaves nothing that needs the old tail, which is cut off.
-async fn thicken(volume: &Rc<Volume>, thin: Vec<(Location, Bytes)>) -> Result<(), IoError> {
+async fn thicken(volume: &Rc<Volume>, thin: Thin) -> Result<(), IoError> {
     let (mut slots, mut holds) = (BytesMut::new(), Vec::new());
     for (at, slot) in thin {
         if let Some(Record::Block(block)) = Record::of(&slot, volume.info.id) {

@@ -8,8 +8,10 @@ mod bucket;
 mod control;
 mod extents;
 mod leave;
+mod packed_layout;
 mod pages;
 mod range_locks;
+mod replay;
 mod request;
 mod survey;
 mod takeover;
@@ -33,7 +35,7 @@ use turns::Turns;
 use weir_core::slot::{BLOCK_BYTES, MAX_EXTENT_SLOTS};
 use weir_core::{Epoch, PieceId, SessionId};
 use weir_host::{Host, Instant, Signal, Task};
-use weir_wire::control::{Activity, Attachment, Intake, Renew, VolumeInfo};
+use weir_wire::control::{Activity, Attachment, ExtentState, Intake, Renew, VolumeInfo};
 
 use crate::Shared;
 use crate::cell::Cell;
@@ -99,7 +101,7 @@ impl Volume {
         cell: Rc<Cell>,
         terms: Rc<Terms>,
         session: SessionId,
-        attachment: Attachment,
+        mut attachment: Attachment,
     ) -> Rc<Self> {
         let now = shared.host.now();
         terms.learn(&attachment.info);
@@ -129,6 +131,9 @@ impl Volume {
             terms,
             session,
         });
+        // The sealed ones may be a hundred thousand, and recovery may take long.
+        attachment.extents.retain(|extent| matches!(extent.state, ExtentState::Open { .. }));
+        attachment.extents.shrink_to_fit();
         volume.start(attach::attach(volume.clone(), attachment));
         volume
     }

@@ -120,7 +120,18 @@ impl Volume {
         candidates.filter(|block| blocks.contains(block) && map.locate(*block) != Ok(None)).collect()
     }
 
-    /// Enters acknowledged or replayed records in the map. Their leaves are held. `heat` may be empty.
+    /// Their leaves must be held.
+    pub(super) fn unmap(&self, blocks: &Range<u64>) {
+        for block in self.mapped_blocks(blocks) {
+            let old = self.map.borrow_mut().set(block, None);
+            if let Some(old) = old.filter(|_| self.shared.heat.borrow().of(self.info.id, block) > Heat::COLD)
+            {
+                self.cool(old);
+            }
+        }
+    }
+
+    /// Enters acknowledged records in the map. Their leaves are held. `heat` may be empty.
     pub fn apply(&self, slots: &[u8], first: Location, heat: &[Heat]) {
         for (index, slot) in slots.chunks(SLOT_BYTES).enumerate() {
             match Record::of(slot, self.info.id) {
@@ -131,16 +142,7 @@ impl Volume {
                         self.cool(old);
                     }
                 }
-                Some(Record::Trim(blocks)) => {
-                    for block in self.mapped_blocks(&blocks) {
-                        let old = self.map.borrow_mut().set(block, None);
-                        if let Some(old) =
-                            old.filter(|_| self.shared.heat.borrow().of(self.info.id, block) > Heat::COLD)
-                        {
-                            self.cool(old);
-                        }
-                    }
-                }
+                Some(Record::Trim(blocks)) => self.unmap(&blocks),
                 Some(Record::Pages | Record::Summary) | None => continue,
             }
             self.upkeep.note_record();

@@ -1,0 +1,45 @@
+//! Blocks whose new place is known while their leaf is not in memory.
+//!
+//! They are part of the summary, so a checkpoint need not wait for them. Nothing can see past one: its leaf is
+//! [`Missing`](super::Missing) until it is installed, and installing merges it.
+
+use std::ops::Range;
+
+use weir_core::slot::BLOCK_BYTES;
+
+use super::page::FANOUT;
+use super::{BlockMap, Location};
+
+impl BlockMap {
+    /// Like [`Self::set`], but needs no page. Until the leaf is read, both places of the block count as in use.
+    pub fn set_or_defer(&mut self, block: u64, location: Location) {
+        if self.locate(block).is_ok() {
+            self.set(block, Some(location));
+            return;
+        }
+        self.summary.usage.gain(location, BLOCK_BYTES as u32);
+        if let Some(superseded) = self.summary.deferred.insert(block, location) {
+            self.summary.usage.lose(superseded, BLOCK_BYTES as u32);
+        }
+    }
+
+    pub fn deferred_blocks(&self) -> usize {
+        self.summary.deferred.len()
+    }
+
+    pub fn one_deferred_block_per_leaf(&self) -> Vec<u64> {
+        let mut blocks: Vec<u64> = self.summary.deferred.keys().copied().collect();
+        blocks.dedup_by_key(|block| *block / FANOUT);
+        blocks
+    }
+
+    /// Enters those among `blocks` whose leaf is in memory now, or has turned out not to exist.
+    pub(super) fn merge_deferred(&mut self, blocks: Range<u64>) {
+        let ready = self.summary.deferred.range(blocks).filter(|(block, _)| self.locate(**block).is_ok());
+        for (block, location) in ready.map(|(&block, &location)| (block, location)).collect::<Vec<_>>() {
+            self.summary.deferred.remove(&block);
+            self.summary.usage.lose(location, BLOCK_BYTES as u32);
+            self.set(block, Some(location));
+        }
+    }
+}

@@ -1,0 +1,116 @@
+//! Bringing the map up to date from a checkpoint and the log after it.
+//!
+//! A tail of random writes touches more pages than can be read in a second, so a replayed block waits in the map
+//! for its leaf, which is read when a request needs it, or else in the background.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use weir_core::slot::{BLOCK_BYTES, SLOT_BYTES};
+use weir_wire::control::Origin;
+
+use super::takeover::Ended;
+use super::{IoError, Volume};
+use crate::log::Record;
+use crate::map::{Hold, Location, Summary};
+use crate::read::Want;
+
+/// A tail lies on one spindle of each copy, so the copies take turns, with a read that is not so long as to look late.
+const READS_AT_ONCE: usize = 3;
+const READ_SLOTS: u32 = 512;
+/// Several tails' worth. Only a run of owners that each died young gets here, and then replay reads the leaves.
+const MAX_DEFERRED_BLOCKS: usize = 1 << 16;
+const MERGES_AT_ONCE: usize = 16;
+const RETRY_UNREADABLE_AFTER: Duration = Duration::from_secs(10);
+
+/// Replayed slots that may lack their full count of copies.
+pub type Thin = Vec<(Location, Bytes)>;
+
+/// Records that are ready to enter the map.
+struct Slice {
+    first: Location,
+    records: Vec<Record>,
+    thin: Thin,
+    _holds: Vec<Hold>,
+}
+
+pub async fn read_summary(volume: &Volume, slots: &[Location]) -> Result<Summary, IoError> {
+    let runs = slots.chunk_by(|one, next| one.plus(1) == *next);
+    let reads = stream::iter(runs.flat_map(|run| run.chunks(READ_SLOTS as usize)))
+        .map(|run| read(volume, run[0], run.len() as u32));
+    let slots: Vec<Bytes> = reads.buffered(READS_AT_ONCE).try_collect().await?;
+    let blocks = slots.iter().flat_map(|slots| slots.chunks(SLOT_BYTES)).map(|slot| &slot[..BLOCK_BYTES]);
+    Summary::decode(&blocks.collect::<Vec<_>>().concat()).map_err(|_| IoError::Unreadable)
+}
+
+pub async fn replay(volume: &Volume, from: Location, ended: &[Ended]) -> Result<Thin, IoError> {
+    let mut reads = Vec::new();
+    for extent in volume.extents.all().iter().filter(|e| e.origin == Origin::Log && e.number >= from.extent())
+    {
+        let start = if extent.number == from.extent() { from.slot() } else { 0 };
+        for at in (start..extent.slots).step_by(READ_SLOTS as usize) {
+            reads.push((Location::new(extent.number, at), READ_SLOTS.min(extent.slots - at)));
+        }
+    }
+    let slices = stream::iter(reads).map(|(first, count)| read_slice(volume, first, count, ended));
+    let (mut slices, mut thin) = (slices.buffered(READS_AT_ONCE), Thin::new());
+    while let Some(mut slice) = slices.try_next().await? {
+        for (index, record) in (0..).zip(slice.records) {
+            match record {
+                Record::Block(block) => volume.map.borrow_mut().set_or_defer(block, slice.first.plus(index)),
+                Record::Trim(blocks) => volume.unmap(&blocks),
+                Record::Pages | Record::Summary => continue,
+            }
+            volume.upkeep.note_record();
+        }
+        thin.append(&mut slice.thin);
+    }
+    Ok(thin)
+}
+
+async fn read(volume: &Volume, first: Location, count: u32) -> Result<Bytes, IoError> {
+    volume.fetch_surely(first, count, Want::in_turn(first.slot() / READ_SLOTS)).await
+}
+
+async fn read_slice(volume: &Volume, first: Location, count: u32, ended: &[Ended]) -> Result<Slice, IoError> {
+    let slots = read(volume, first, count).await?;
+    let records = slots.chunks(SLOT_BYTES).map(|slot| Record::of(slot, volume.info.id));
+    let records = records.collect::<Option<Vec<Record>>>().ok_or(IoError::Unreadable)?;
+    let thin_from =
+        ended.iter().find(|end| end.number == first.extent()).map_or(u32::MAX, |end| end.thin_from);
+    let each = (0..).map(|index| first.plus(index)).zip(slots.chunks(SLOT_BYTES));
+    let thin = each.filter(|(at, _)| at.slot() >= thin_from).map(|(at, slot)| (at, slots.slice_ref(slot)));
+    let thin: Thin = thin.collect();
+    drop(slots);
+
+    // Thin blocks are about to be looked up anyway, and here their leaves are read side by side.
+    let may_defer = volume.map.borrow().deferred_blocks() < MAX_DEFERRED_BLOCKS;
+    let needs_leaves = |&(index, record): &(u32, &Record)| {
+        matches!(record, Record::Trim(_)) || !may_defer || first.slot() + index >= thin_from
+    };
+    let ranges = (0..).zip(&records).filter(needs_leaves).map(|(_, record)| record.blocks());
+    let _holds = volume.hold_each(ranges).await?;
+    Ok(Slice { first, records, thin, _holds })
+}
+
+/// Reads the leaves that blocks are waiting for. Until then, the blocks that they replaced do not count as garbage.
+pub async fn merge_deferred(volume: Rc<Volume>) -> Result<(), IoError> {
+    let merge = async |block| {
+        let _turn = volume.shared.merges.acquire().await;
+        // A leaf that is lost fails the requests that need it, and no others.
+        if volume.takes_requests() {
+            let _ = volume.locate(block).await;
+        }
+    };
+    loop {
+        let waiting = volume.map.borrow().one_deferred_block_per_leaf();
+        stream::iter(waiting).for_each_concurrent(MERGES_AT_ONCE, &merge).await;
+        volume.upkeep.stir();
+        if volume.map.borrow().deferred_blocks() == 0 {
+            return Ok(());
+        }
+        volume.host().sleep(RETRY_UNREADABLE_AFTER).await;
+    }
+}
