@@ -25,8 +25,8 @@ const BLOCK: u64 = BLOCK_BYTES as u64;
 const SAMPLES: usize = 300;
 /// Several times what the map cache holds.
 const RANDOM_REQUESTS: usize = 400_000;
-/// Just short of what makes a gateway write a checkpoint.
-const LONGEST_TAIL: usize = 16_000;
+/// A checkpoint, whose pages lie in the tail too, and then just short of what makes a gateway write the next.
+const LONGEST_TAIL: usize = 16_384 + 16_000;
 
 #[derive(clap::Args)]
 pub struct Flags {
@@ -35,11 +35,14 @@ pub struct Flags {
     /// A power of two, from 1GiB
     #[arg(long, default_value = "1TiB")]
     size: Size,
+    /// 128 are a full cell, with room for 800 TiB in three copies
+    #[arg(long, default_value_t = 64)]
+    nodes: usize,
 }
 
 pub async fn run(host: &Host, flags: Flags) -> Result<()> {
     ensure!(flags.size.0.is_power_of_two() && flags.size.0 >= 1 << 30, "--size is a power of two, from 1GiB");
-    let rig = Rc::new(Rig::start(host, false, 64).await?);
+    let rig = Rc::new(Rig::start(host, false, flags.nodes).await?);
     plant(&rig, &flags).await?;
     rig.cluster.weir("up --detach g0")?;
     let bench = Bench { rig: &rig, address: rig.cluster.fact("g0", "nbd")?, blocks: flags.size.0 / BLOCK };
@@ -68,7 +71,16 @@ pub async fn run(host: &Host, flags: Flags) -> Result<()> {
         .flood("random writes", RANDOM_REQUESTS, |index| bench.write(&clients[index % clients.len()]))
         .await?;
     memory("random writes")?;
-    // Otherwise the takeovers would share the gateway with the adoption of all these.
+    drop(clients);
+    bench.restart_gateway("spindles").await?;
+    let attached = try_join_all((0..flags.volumes).map(|volume| bench.attach(volume))).await?;
+    let (clients, waits): (Vec<_>, _) = attached.into_iter().unzip();
+    println!("takeover of them all at once, from spindles: {}", percentiles(waits));
+    bench.read_from("flash");
+    let write = |index| bench.write(&clients[index % clients.len()]);
+    bench.flood("random writes", RANDOM_REQUESTS / 2, write).await?;
+    memory("that takeover, and more writes")?;
+    // Otherwise the next takeovers would share the gateway with the adoption of all these.
     drop(clients);
     let names: Vec<_> = (0..flags.volumes).map(|volume| format!("v{volume}")).collect();
     rig.cluster.weir(&format!("volume delete --yes {}", names.join(" ")))?;
@@ -169,16 +181,20 @@ impl Bench<'_> {
         Ok(())
     }
 
-    /// Leaves out the wait for the dead owner's lease.
+    /// Kills it, and waits out its lease, which the times therefore leave out.
+    async fn restart_gateway(&self, tier: &str) -> Result<()> {
+        self.rig.cluster.kill("g0")?;
+        self.rig.host.sleep(LEASE + Duration::from_secs(1)).await;
+        self.read_from(tier);
+        self.rig.cluster.weir("up --detach g0")
+    }
+
     async fn takeover(&self, volume: usize, tier: &str) -> Result<()> {
         let cluster = &self.rig.cluster;
         self.read_from("flash");
         let (client, _) = self.attach(volume).await?;
         self.flood("writes to one volume", LONGEST_TAIL, |_| self.write(&client)).await?;
-        cluster.kill("g0")?;
-        self.rig.host.sleep(LEASE + Duration::from_secs(1)).await;
-        self.read_from(tier);
-        cluster.weir("up --detach g0")?;
+        self.restart_gateway(tier).await?;
         let (_, took) = self.attach(volume).await?;
         println!("takeover of that tail, with the log and the map on {tier}: {took:.2?}");
         cluster.weir(&format!("volume delete --yes v{volume}"))
