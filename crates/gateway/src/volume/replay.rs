@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
+use tokio::sync::Semaphore;
 use weir_core::slot::{BLOCK_BYTES, SLOT_BYTES};
 use weir_wire::control::Origin;
 
@@ -18,8 +19,10 @@ use crate::map::{Hold, Location, Summary};
 use crate::read::Want;
 
 /// A tail lies on one spindle of each copy, so the copies take turns, with a read that is not so long as to look late.
-const READS_AT_ONCE: usize = 3;
 const READ_SLOTS: u32 = 512;
+const SLOTS_AT_ONCE: usize = 3 * READ_SLOTS as usize;
+/// Small extents make small reads.
+const READS_AT_ONCE: usize = 16;
 /// Several tails' worth. Only a run of owners that each died young gets here, and then replay reads the leaves.
 const MAX_DEFERRED_BLOCKS: usize = 1 << 16;
 const MERGES_AT_ONCE: usize = 16;
@@ -37,9 +40,9 @@ struct Slice {
 }
 
 pub async fn read_summary(volume: &Volume, slots: &[Location]) -> Result<Summary, IoError> {
-    let runs = slots.chunk_by(|one, next| one.plus(1) == *next);
+    let (runs, window) = (slots.chunk_by(|one, next| one.plus(1) == *next), Semaphore::new(SLOTS_AT_ONCE));
     let reads = stream::iter(runs.flat_map(|run| run.chunks(READ_SLOTS as usize)))
-        .map(|run| read(volume, run[0], run.len() as u32));
+        .map(|run| read(volume, &window, run[0], run.len() as u32));
     let slots: Vec<Bytes> = reads.buffered(READS_AT_ONCE).try_collect().await?;
     let blocks = slots.iter().flat_map(|slots| slots.chunks(SLOT_BYTES)).map(|slot| &slot[..BLOCK_BYTES]);
     Summary::decode(&blocks.collect::<Vec<_>>().concat()).map_err(|_| IoError::Unreadable)
@@ -54,7 +57,8 @@ pub async fn replay(volume: &Volume, from: Location, ended: &[Ended]) -> Result<
             reads.push((Location::new(extent.number, at), READ_SLOTS.min(extent.slots - at)));
         }
     }
-    let slices = stream::iter(reads).map(|(first, count)| read_slice(volume, first, count, ended));
+    let window = Semaphore::new(SLOTS_AT_ONCE);
+    let slices = stream::iter(reads).map(|(first, count)| read_slice(volume, &window, first, count, ended));
     let (mut slices, mut thin) = (slices.buffered(READS_AT_ONCE), Thin::new());
     while let Some(mut slice) = slices.try_next().await? {
         for (index, record) in (0..).zip(slice.records) {
@@ -70,12 +74,19 @@ pub async fn replay(volume: &Volume, from: Location, ended: &[Ended]) -> Result<
     Ok(thin)
 }
 
-async fn read(volume: &Volume, first: Location, count: u32) -> Result<Bytes, IoError> {
+async fn read(volume: &Volume, window: &Semaphore, first: Location, count: u32) -> Result<Bytes, IoError> {
+    let _room = window.acquire_many(count).await;
     volume.fetch_surely(first, count, Want::in_turn(first.slot() / READ_SLOTS)).await
 }
 
-async fn read_slice(volume: &Volume, first: Location, count: u32, ended: &[Ended]) -> Result<Slice, IoError> {
-    let slots = read(volume, first, count).await?;
+async fn read_slice(
+    volume: &Volume,
+    window: &Semaphore,
+    first: Location,
+    count: u32,
+    ended: &[Ended],
+) -> Result<Slice, IoError> {
+    let slots = read(volume, window, first, count).await?;
     let records = slots.chunks(SLOT_BYTES).map(|slot| Record::of(slot, volume.info.id));
     let records = records.collect::<Option<Vec<Record>>>().ok_or(IoError::Unreadable)?;
     let thin_from =
