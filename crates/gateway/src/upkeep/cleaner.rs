@@ -3,11 +3,14 @@
 //! The moves are in no log. Until a checkpoint commits them, a crash leaves the victims as they were, and the
 //! new extent as garbage.
 
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::{Either, select};
 use futures::{StreamExt, stream};
+use tokio::sync::SemaphorePermit;
 use weir_core::Heat;
 use weir_core::slot::{BLOCK_BYTES, SLOT_BYTES};
 use weir_host::Instant;
@@ -58,7 +61,7 @@ struct Round<'a> {
 
 /// Returns whether the round was completed, so that a checkpoint will free the victims.
 pub async fn clean(volume: &Rc<Volume>, victims: &[Candidate]) -> Result<bool, IoError> {
-    let _turn = volume.shared.cleaners.acquire().await;
+    let _turn = wait_for_turn(volume).await?;
     let slots_to_come: u32 = victims.iter().map(Candidate::live_slots).sum();
     let age = victims
         .iter()
@@ -86,6 +89,16 @@ pub async fn clean(volume: &Rc<Volume>, victims: &[Candidate]) -> Result<bool, I
     }
 }
 
+async fn wait_for_turn(volume: &Volume) -> Result<SemaphorePermit<'_>, IoError> {
+    let mut turn = pin!(volume.shared.cleaners.acquire());
+    loop {
+        match select(&mut turn, pin!(volume.upkeep.signal.until(|| volume.checkpoint_is_due()))).await {
+            Either::Left((turn, _)) => return turn.map_err(|_| IoError::Closed),
+            Either::Right(_) => volume.checkpoint_if_due().await?,
+        }
+    }
+}
+
 impl Round<'_> {
     async fn copy(&mut self, victims: &[Candidate]) -> Result<(), Stop> {
         let volume = self.volume;
@@ -108,9 +121,7 @@ impl Round<'_> {
             if self.batch.len() >= BATCH_SLOTS {
                 self.write_batch().await?;
             }
-            if volume.upkeep.tail_is_long() {
-                volume.checkpoint().await?;
-            }
+            volume.checkpoint_if_due().await?;
             if self.output.as_ref().is_some_and(|output| output.room() == 0) {
                 break;
             }

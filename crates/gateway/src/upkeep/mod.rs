@@ -199,10 +199,17 @@ impl Volume {
         Ok(if is_urgent { Step::Done } else { Step::Tidied })
     }
 
-    /// Between the parts of a long job. On a large volume, each block that the cleaner moves changes another page.
+    /// On a large volume, each block that the cleaner moves changes another page, so their number counts too.
+    fn checkpoint_is_due(&self) -> bool {
+        let changed = self.map.borrow().changed_pages();
+        let was_asked = self.upkeep.wants_checkpoint.get() && changed > 0;
+        was_asked || self.upkeep.tail_is_long() || changed >= MAX_UNSAVED_RECORDS as usize
+    }
+
+    /// A round of cleaning may take minutes, and the tail and the changed pages must stay bounded meanwhile.
     async fn checkpoint_if_due(&self) -> Result<(), IoError> {
-        let has_changed_much = self.map.borrow().changed_pages() >= MAX_UNSAVED_RECORDS as usize;
-        if self.upkeep.wants_checkpoint.take() || self.upkeep.tail_is_long() || has_changed_much {
+        if self.checkpoint_is_due() {
+            self.upkeep.wants_checkpoint.set(false);
             self.checkpoint().await?;
         }
         Ok(())
