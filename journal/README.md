@@ -13,6 +13,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 
 - [log-or-in-place](log-or-in-place.md): why a volume is a log of sealed extents
 - [block-map](block-map.md): a map too large for memory, kept in the volume's own log
+- [large-volumes](large-volumes.md): taking over without reading the map, and what grows in a gateway's memory
 - [cleaning](cleaning.md): getting back the space of overwritten blocks
 - [slow-nodes](slow-nodes.md): what clients' requests do when a node is slow
 - [abandoned-writes](abandoned-writes.md): keeping a write that was given up on from landing late
@@ -23,6 +24,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 
 - [node-disk-layout](node-disk-layout.md): spans, the table and the journal
 - [flash-admission](flash-admission.md): what goes to flash, and in what size
+- [flash-index](flash-index.md): indexing terabytes of flash in eight bytes a granule
 - [wake-ups](wake-ups.md): when a role's thread sleeps, and what waking it costs
 
 ## Space and redundancy

@@ -41,4 +41,4 @@ On 1 TiB volumes, on a very busy machine ([`docs/scale.md`](../docs/scale.md)). 
 
 Replaying 16,000 random writes reads about 20,000 pages. Slices of the log now load theirs side by side, and a takeover
 took 1.4 s from flash and 1.7 s from spindles, against a goal of 1 s. The two being so close suggests that CPU was
-the limit. A shorter tail would cut it in proportion, at the cost of more index pages in checkpoints.
+the limit. Replay [no longer reads them](large-volumes.md).

@@ -75,8 +75,7 @@ no data, so the journal and the cache are empty, and the table was in the page c
 | 169,047 pieces of 256 MiB | 1.8 s | 30 MiB |
 | 2,704,752 pieces of 16 MiB | 3.4 s | 428 MiB |
 
-The cache's index comes on top, and cannot cover 2.4 TB of flash within 16 MiB a TB. It is bounded instead. To use
-all of that flash, the index would have to live on it too.
+[The cache's index](flash-index.md) comes on top.
 
 ## The tests bite
 
