@@ -24,11 +24,16 @@ pub struct Loading {
 
 impl Volume {
     pub async fn locate(&self, block: u64) -> Result<Option<Location>, IoError> {
+        // Otherwise the index page may be evicted while the leaf is read, each time, and the leaf never installed.
+        let mut hold = None;
         loop {
             let found = self.map.borrow().locate(block);
             match found {
                 Ok(location) => return Ok(location),
-                Err(missing) => Box::pin(self.load(missing)).await?,
+                Err(missing) => {
+                    hold.get_or_insert_with(|| self.map.borrow().hold(leaves_of(&(block..block + 1))));
+                    Box::pin(self.load(missing)).await?;
+                }
             }
         }
     }
