@@ -14,8 +14,11 @@ as well: a real tail also holds the last checkpoint's pages. It does now.
 | **Keep replayed blocks in the summary until their leaf is read** | Chosen. Checkpoints come no more often. The format has a new version |
 
 That gave 0.15 s from flash and 0.77 s from spindles, nearly all of it reading the tail from one copy. The copies now take
-turns. Three reads at a time was too few for a log of small extents, as a hand-over story showed, so the bound is in slots.
+turns; on a busier machine that gave 0.33 and 0.87 s, so its gain is not shown. Three reads at a time was too few for a log of small extents, as a hand-over story showed, so the bound is in slots.
 Trims still read their leaves first, so a tail of scattered trims is as slow as before.
+
+One of 3,000 seeds then had a read that never ended. By our reading, its index page was evicted each time before its leaf came from a slow
+node. A leaf is now held while it is read, and the seed passed.
 
 ## Memory
 
