@@ -31,7 +31,8 @@ node. A leaf is now held while it is read, and the seed passed.
 | The pages and tails of volumes that were waiting for a turn to clean | Time | Stored while they wait |
 
 With 100 volumes of 1 TiB, the peak after attaching fell from 115 to 60 MiB, and after random writes from 841 to 540 MiB. We found the last
-row only by going on writing after a takeover of them all, which reached 937 MiB.
+row only by going on writing after a takeover of them all, which reached 937 MiB. With it mended, random writes peaked at
+461 MiB. The writes after the takeover were not run to their end again.
 
 640 TiB in ten volumes took 291 MiB once attached. Runs of that size got no further: with a fifth of a core, their controller
 kept finding nodes suspect, and never caught up.
