@@ -31,7 +31,7 @@ impl Volume {
         mut direct: Pin<&mut impl Future<Output = Result<Bytes, Failure>>>,
     ) -> Result<Bytes, Failure> {
         let cost = self.layout_for(first, errand)?.scheme().data_pieces();
-        let instead = pin!(async {
+        let instead = Box::pin(async {
             if errand.read.class == Class::Client && self.cell.nodes.may_hedge(cost) {
                 errand.node.doubt();
             } else {
@@ -41,7 +41,9 @@ impl Volume {
         });
         match select(&mut direct, instead).await {
             Either::Left((Ok(slots), _)) | Either::Right((Ok(slots), _)) => Ok(slots),
-            Either::Left((Err(failure), _)) => {
+            Either::Left((Err(failure), instead)) => {
+                // It may have the turn to decode, for which the next attempt would wait for ever.
+                drop(instead);
                 self.read_instead(first, errand).await.map_err(|other| other.max(failure))
             }
             Either::Right((Err(other), _)) => {

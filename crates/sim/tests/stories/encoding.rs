@@ -1,8 +1,9 @@
 use std::rc::Rc;
 
+use futures::future::join_all;
 use weir_core::Policy;
 use weir_sim::Machine::{Controller, Gateway, Node};
-use weir_sim::{Cluster, Shape, Volume};
+use weir_sim::{Cluster, Outcome, Shape, Volume};
 
 use crate::{MILLISECOND, SECOND};
 
@@ -125,4 +126,21 @@ fn a_node_that_returns_from_before_the_encoding_never_answers_wrongly() {
     cluster.settle();
     cluster.delete_volume(&volume);
     cluster.check_nothing_is_left();
+}
+
+/// Each read is late, begins to decode, and then hears that its own node has restarted.
+#[test]
+fn reads_of_a_stripe_that_wait_out_a_power_cut_are_all_answered() {
+    let (cluster, volume) = cooling(1);
+    await_stripes(&cluster, &volume);
+    let guest = cluster.attach(&volume, 0);
+    guest.verify(0..BLOCKS);
+
+    (0..8).for_each(|node| cluster.process(Node(node)).lose_power());
+    let reads: Vec<_> =
+        (0..100).map(|nth| nth * 37 % BLOCKS).map(|at| guest.begin_read(at..at + 1)).collect();
+    cluster.world.run_for(300 * MILLISECOND);
+    cluster.heal();
+    let outcomes = cluster.world.try_block_on(15 * SECOND, join_all(reads));
+    assert_eq!(outcomes, Some(vec![Outcome::Done; 100]));
 }
