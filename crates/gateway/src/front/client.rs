@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use weir_core::{Epoch, Ticket};
 use weir_host::net::Stream;
-use weir_host::{Host, Instant, Outbox, Seat, Signal};
+use weir_host::{Host, Outbox, Seat, Signal};
 use weir_nbd::Dialect;
 
 use super::Budget;
@@ -17,6 +17,8 @@ use crate::volume::Caller;
 
 /// More than the socket buffers at both ends can hold.
 const SOCKET_BUFFER_BYTES: u64 = 16 << 20;
+/// So that a backlog of requests without data, such as trims, is through in the end too.
+const LEAST_REQUEST_BYTES: u64 = 4096;
 /// How long a new connection waits for an older one whose client is not reading its replies.
 const PATIENCE_WITH_THE_DEAF: Duration = Duration::from_secs(2);
 
@@ -45,7 +47,7 @@ impl Client {
         dialect: Dialect,
         ticket: Ticket,
         account: Seat<Party, Account>,
-        now: Instant,
+        doubt: Doubt,
     ) -> Self {
         let (outbox, budget, writes_under, is_departing, backlog, caught_up, is_overtaken) =
             Default::default();
@@ -57,7 +59,7 @@ impl Client {
             account,
             ticket,
             writes_under,
-            doubt: Doubt::new(now),
+            doubt,
             is_departing,
             backlog,
             caught_up,
@@ -78,7 +80,7 @@ impl Client {
     }
 
     pub fn note_read(&self, bytes: u64) {
-        self.backlog.set(self.backlog.get().map(|read| read + bytes));
+        self.backlog.set(self.backlog.get().map(|read| read + bytes.max(LEAST_REQUEST_BYTES)));
         self.caught_up.raise();
     }
 

@@ -14,6 +14,7 @@ use weir_wire::forward::Operation;
 
 use super::charge::Charge;
 use super::client::Client;
+use super::doubt::Doubt;
 use super::exports::Exports;
 use super::route::Route;
 use crate::Gateway;
@@ -53,8 +54,9 @@ async fn serve_client(gateway: Rc<Gateway>, stream: Rc<dyn Stream>) {
             Some(Err(_)) | None => return tracing::debug!("a client did not finish its handshake"),
         };
     let (Found { cell, info, ticket }, account) = export;
-    let client = Rc::new(Client::new(stream, dialect, ticket, account, host.now()));
     let route = gateway.routes.to(&gateway, &cell, info);
+    let doubt = Doubt::new(host.now(), route.mark());
+    let client = Rc::new(Client::new(stream, dialect, ticket, account, doubt));
     let writer = client.clone();
     host.spawn(async move {
         let _ = writer.outbox.pump(&*writer.stream).await;

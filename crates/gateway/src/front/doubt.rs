@@ -18,20 +18,28 @@ const TRAIL: Duration = Duration::from_millis(250);
 pub struct Doubt {
     heard_at: Cell<Instant>,
     until: Cell<Instant>,
-    /// As of the last request that came beyond doubt.
-    mark: Cell<Mark>,
-    /// Since that request, a connection has been opened here that may be this one's replacement.
-    has_newcomer: Cell<bool>,
+    /// The connections that have been opened here since this one, and so may be its replacement.
+    newcomers: Cell<u64>,
+    outlived: Cell<Outlived>,
+}
+
+/// What had happened by the last time that the client was there beyond doubt.
+#[derive(Clone, Copy)]
+struct Outlived {
+    mark: Mark,
+    newcomers: u64,
 }
 
 impl Doubt {
-    pub fn new(now: Instant) -> Self {
-        let (until, mark, has_newcomer) = Default::default();
-        Self { heard_at: now.into(), until, mark, has_newcomer }
+    /// As the handshake ends, which is before the client can have sent any request.
+    pub fn new(now: Instant, latest: Mark) -> Self {
+        let (until, newcomers) = Default::default();
+        let outlived = Outlived { mark: latest, newcomers: 0 }.into();
+        Self { heard_at: now.into(), until, newcomers, outlived }
     }
 
     pub fn note_newcomer(&self) {
-        self.has_newcomer.set(true);
+        self.newcomers.update(|newcomers| newcomers + 1);
     }
 
     /// Returns the mark for it, given the latest that this gateway has heard of.
@@ -40,19 +48,28 @@ impl Doubt {
             self.until.set(now + TRAIL);
         }
         if now >= self.until.get() {
-            self.mark.set(latest);
-            self.has_newcomer.set(false);
+            self.outlived.set(Outlived { mark: latest, newcomers: self.newcomers.get() });
         }
-        self.mark.get()
+        self.outlived.get().mark
     }
 
     pub fn may_have_been_replaced(&self) -> bool {
-        self.has_newcomer.get()
+        self.newcomers.get() > self.outlived.get().newcomers
     }
 
-    pub async fn wait_out(&self, host: &Host) {
-        if host.now() < self.until.get() {
-            host.sleep_until(self.until.get()).await;
+    /// A client that outlasts the wait is cleared of all that came before it. Otherwise one that is silent
+    /// between all its writes would wait every time.
+    pub async fn wait_out(&self, host: &Host, latest: Mark) {
+        let (until, newcomers) = (self.until.get(), self.newcomers.get());
+        if host.now() < until {
+            host.sleep_until(until).await;
+            // Unless we were paused ourselves, and a new doubt has begun.
+            if self.until.get() == until {
+                self.outlived.update(|old| Outlived {
+                    mark: old.mark.max(latest),
+                    newcomers: old.newcomers.max(newcomers),
+                });
+            }
         }
     }
 }

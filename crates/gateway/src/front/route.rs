@@ -18,7 +18,7 @@ use super::doubt;
 use super::forwarding::{self, Undelivered};
 use crate::Gateway;
 use crate::cell::Cell;
-use crate::volume::{Caller, IoError, Reply, Request, Terms, Volume};
+use crate::volume::{Arrivals, Caller, IoError, Reply, Request, Terms, Volume};
 
 /// After being told to wait, however many requests are waiting.
 const BETWEEN_CLAIMS: Duration = Duration::from_millis(20);
@@ -46,13 +46,16 @@ pub struct Route {
     owner_trusted_until: cell::Cell<Instant>,
     /// The latest that we have heard of, from an owner elsewhere.
     mark: cell::Cell<Mark>,
+    /// Of a volume that is not shared, while it has several clients here.
+    arrivals: Arrivals,
     clients: RefCell<Vec<Rc<Client>>>,
     is_shut: cell::Cell<bool>,
 }
 
 impl Route {
     pub fn new(gateway: &Rc<Gateway>, cell: Rc<Cell>, info: VolumeInfo) -> Self {
-        let (terms, turn, ask_again_at, owner_trusted_until, mark, clients, is_shut) = Default::default();
+        let (terms, turn, ask_again_at, owner_trusted_until, mark, arrivals, clients, is_shut) =
+            Default::default();
         Self {
             gateway: Rc::downgrade(gateway),
             cell,
@@ -64,6 +67,7 @@ impl Route {
             ask_again_at,
             owner_trusted_until,
             mark,
+            arrivals,
             clients,
             is_shut,
         }
@@ -95,6 +99,9 @@ impl Route {
 
     pub(super) fn see_off(&self, client: &Rc<Client>) {
         self.clients.borrow_mut().retain(|other| !Rc::ptr_eq(other, client));
+        if !self.has_clients() {
+            self.arrivals.clear();
+        }
     }
 
     pub(super) async fn execute(
@@ -105,8 +112,11 @@ impl Route {
     ) -> Result<Reply, IoError> {
         let mut writer =
             Writer { ticket: client.ticket, mark: client.doubt.note_request(arrived, self.mark()) };
-        if request.operation.writes() && !self.info.shared && client.doubt.may_have_been_replaced() {
-            Box::pin(client.doubt.wait_out(&self.gateway()?.shared.host)).await;
+        if request.operation.writes()
+            && !self.info.shared
+            && (self.has_rival_here(request, writer, arrived) || client.doubt.may_have_been_replaced())
+        {
+            Box::pin(client.doubt.wait_out(&self.gateway()?.shared.host, self.mark())).await;
         }
         loop {
             let rival = match self.deliver(client, writer, request).await? {
@@ -118,8 +128,14 @@ impl Route {
                 return Err(IoError::Closed);
             }
             writer.mark = rival.mark;
-            Box::pin(client.doubt.wait_out(&gateway.shared.host)).await;
+            Box::pin(client.doubt.wait_out(&gateway.shared.host, rival.mark)).await;
         }
+    }
+
+    /// Counts the write, unless it comes from the only client and nothing has been written since its mark.
+    fn has_rival_here(&self, request: &Request, writer: Writer, now: Instant) -> bool {
+        let is_alone = self.clients.borrow().len() == 1 && writer.mark == self.arrivals.mark();
+        !is_alone && self.arrivals.enter(request.range(), writer, now).is_err()
     }
 
     /// Takes a request to the owner, whoever that comes to be.
@@ -178,8 +194,9 @@ impl Route {
         }
     }
 
-    fn mark(&self) -> Mark {
+    pub(super) fn mark(&self) -> Mark {
         match &*self.owner.borrow() {
+            _ if !self.info.shared => self.arrivals.mark(),
             Owner::Here(volume) => volume.turns.mark(),
             Owner::Elsewhere(..) | Owner::Unknown => self.mark.get(),
         }

@@ -3,6 +3,7 @@
 //! Once closed it stays closed, and owning the volume again means attaching afresh. This file is its
 //! life from attaching to closing, which `attach` begins and `leave` ends. Every read and write starts in `request`.
 
+mod arrivals;
 mod attach;
 mod bucket;
 mod control;
@@ -25,6 +26,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
+pub use arrivals::Arrivals;
 pub use control::{NoRoom, Placed};
 pub use extents::{Extents, Known, Stage};
 use range_locks::RangeLocks;

@@ -40,7 +40,7 @@ pub struct Request {
 }
 
 impl Request {
-    fn range(&self) -> Range<u64> {
+    pub fn range(&self) -> Range<u64> {
         self.offset..self.offset + u64::from(self.bytes)
     }
 }

@@ -7,27 +7,24 @@
 //! so one that has been let through cannot be overtaken. No clock is involved in that.
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
 use weir_core::{Epoch, Ticket};
-use weir_host::{Host, Instant};
+use weir_host::Host;
 use weir_wire::forward::{Mark, Rival, Writer};
 
-use super::range_locks::{Place, RangeLocks, overlap};
+use super::Arrivals;
+use super::range_locks::{Place, RangeLocks};
 
-/// Any write before these is taken for a rival.
-const REMEMBERED_WRITES: usize = 4096;
 /// A write that is turned back keeps its place this long. Otherwise a busy rival would turn it back for ever.
 const PLACE_KEPT_FOR: Duration = Duration::from_millis(50);
 
 pub struct Turns {
-    epoch: Epoch,
+    arrivals: Arrivals,
     locks: Rc<RangeLocks>,
-    count: Cell<u64>,
-    recent: RefCell<VecDeque<Write>>,
     /// By connection and range.
     kept: RefCell<BTreeMap<(Ticket, u64, u64), Rc<Kept>>>,
 }
@@ -39,20 +36,14 @@ struct Kept {
     place: Cell<Option<Place>>,
 }
 
-struct Write {
-    bytes: Range<u64>,
-    ticket: Ticket,
-    arrived: Instant,
-}
-
 impl Turns {
     pub fn new(epoch: Epoch) -> Self {
-        let (locks, count, recent, kept) = Default::default();
-        Self { epoch, locks, count, recent, kept }
+        let (locks, kept) = Default::default();
+        Self { arrivals: Arrivals::new(epoch), locks, kept }
     }
 
     pub fn mark(&self) -> Mark {
-        Mark { epoch: self.epoch, writes: self.count.get() }
+        self.arrivals.mark()
     }
 
     /// The place must be waited for, and then held until the write is over.
@@ -63,8 +54,7 @@ impl Turns {
             return Ok(place);
         }
         let place = self.locks.line_up(bytes.clone(), true);
-        let Err(rival) = self.enter(Write { bytes, ticket: writer.ticket, arrived: host.now() }, writer.mark)
-        else {
+        let Err(rival) = self.arrivals.enter(bytes, writer, host.now()) else {
             return Ok(place);
         };
         let kept = Rc::new(Kept { mark: rival.mark, place: Some(place).into() });
@@ -76,56 +66,5 @@ impl Turns {
             kept.place.take();
         });
         Err(rival)
-    }
-
-    /// Even a write that is turned back counts, since it may yet take its place.
-    fn enter(&self, write: Write, mark: Mark) -> Result<(), Rival> {
-        let mut recent = self.recent.borrow_mut();
-        let unheard = self.count.get().checked_sub(mark.writes).filter(|_| mark.epoch == self.epoch);
-        let age = unheard.map(|unheard| {
-            let clashes =
-                |other: &&Write| other.ticket != write.ticket && overlap(&other.bytes, &write.bytes);
-            let known = recent.iter().rev().take(unheard as usize).find(clashes);
-            let forgotten = recent.front().filter(|_| unheard > recent.len() as u64);
-            known.or(forgotten).map(|other| write.arrived - other.arrived)
-        });
-        if recent.len() == REMEMBERED_WRITES {
-            recent.pop_front();
-        }
-        recent.push_back(write);
-        self.count.update(|writes| writes + 1);
-        match age {
-            Some(None) => Ok(()),
-            age => Err(Rival { mark: self.mark(), age: age.flatten() }),
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn is_let_through(turns: &Turns, ticket: u64, bytes: Range<u64>, mark: Mark) -> bool {
-        turns.enter(Write { bytes, ticket: Ticket(ticket), arrived: Instant(0) }, mark).is_ok()
-    }
-
-    #[test]
-    fn a_write_is_turned_back_only_if_another_connection_has_written_its_bytes_since_its_mark() {
-        let turns = Turns::new(Epoch(1));
-        let before = turns.mark();
-        assert!(is_let_through(&turns, 1, 10..20, before));
-        assert!(is_let_through(&turns, 1, 10..20, before));
-        assert!(is_let_through(&turns, 2, 20..30, before));
-        assert!(!is_let_through(&turns, 2, 19..30, before));
-        assert!(is_let_through(&turns, 2, 19..30, turns.mark()));
-    }
-
-    #[test]
-    fn a_mark_from_before_what_is_remembered_lets_nothing_through() {
-        let turns = Turns::new(Epoch(2));
-        assert!(!is_let_through(&turns, 1, 0..1, Turns::new(Epoch(1)).mark()));
-        let before = turns.mark();
-        (0..=REMEMBERED_WRITES).for_each(|_| assert!(is_let_through(&turns, 1, 0..1, turns.mark())));
-        assert!(!is_let_through(&turns, 2, 5..6, before));
     }
 }

@@ -7,7 +7,7 @@ use weir_sim::Machine::{Controller, Gateway};
 use weir_sim::{Cluster, Outcome, Shape, Volume};
 use weir_world::Latency;
 
-use crate::{MILLISECOND, SECOND};
+use crate::{MILLISECOND, SECOND, replicated};
 
 /// Of three gateways, the first is its owner.
 fn shared_volume(seed: u64) -> (Cluster, Rc<Volume>) {
@@ -151,6 +151,7 @@ fn a_forwarded_write_gets_its_turn_at_blocks_that_the_owner_s_own_client_keeps_r
         forwarded.as_mut().now_or_never()
     });
     assert_eq!(outcome, Some(Outcome::Done));
+    far.verify(0..16);
 }
 
 #[test]
@@ -172,4 +173,58 @@ fn a_write_held_up_on_the_way_does_not_land_after_its_client_has_returned_to_the
         cluster.world.run_for(SECOND);
         guest.verify(0..8);
     }
+}
+
+/// TCP sends the old connection's write again only some time after the partition's end.
+#[test]
+fn a_write_held_up_on_the_way_does_not_land_on_one_through_an_older_connection_to_the_same_gateway() {
+    for seed in 0..24 {
+        let cluster = Cluster::new(seed, Shape::roomy(4));
+        cluster.world.adjust(|conditions| conditions.retransmissions_back_off = true);
+        let volume = replicated(&cluster, 3, 400);
+        let [older, abandoned] = [0, 0].map(|gateway| cluster.attach(&volume, gateway));
+        older.write(8..16);
+        abandoned.write(0..8);
+        cluster.world.partition_one_way("test", &Gateway(0).to_string());
+        abandoned.leave_write(0..1);
+        cluster.world.run_for(2 * SECOND);
+        drop(abandoned);
+        cluster.world.run_for(200 * MILLISECOND);
+        cluster.heal();
+
+        older.write(0..8);
+        cluster.world.run_for(5 * SECOND);
+        older.verify(0..8);
+    }
+}
+
+#[test]
+fn a_client_that_writes_seldom_is_not_doubted_for_ever_after_another_has_come_and_gone() {
+    for (shared, gateway) in [(false, 0), (true, 0), (true, 1)] {
+        let cluster = Cluster::new(1, Shape::roomy(4));
+        let volume = cluster.create_volume("disk", 400, Policy::new(3, None).unwrap(), shared);
+        cluster.attach(&volume, 0).write(0..8);
+        let seldom = cluster.attach(&volume, gateway);
+        cluster.attach(&volume, 0).write(0..8);
+        cluster.world.run_for(2 * SECOND);
+        seldom.write(0..1);
+
+        cluster.world.run_for(2 * SECOND);
+        let write = cluster.world.try_block_on(200 * MILLISECOND, seldom.begin_write(0..1));
+        assert_eq!(write, Some(Outcome::Done), "shared: {shared}, through g{gateway}");
+    }
+}
+
+#[test]
+fn a_connection_that_is_never_short_of_trims_does_not_shut_out_a_new_one() {
+    const BLOCKS: u32 = 6000;
+    let cluster = Cluster::new(1, Shape::roomy(6));
+    let volume = replicated(&cluster, 2, BLOCKS);
+    let busy = cluster.attach(&volume, 0);
+    busy.write(0..BLOCKS);
+    let trims: Vec<_> = (0..BLOCKS).map(|block| busy.begin_trim(block..block + 1)).collect();
+    cluster.world.run_for(MILLISECOND);
+
+    cluster.attach(&volume, 0).verify(0..1);
+    assert!(trims.into_iter().rev().nth(500).unwrap().now_or_never().is_none(), "it waited for them all");
 }
