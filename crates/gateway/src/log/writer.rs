@@ -223,6 +223,8 @@ impl Writer {
             && !volume.cell.space().pressed
             && volume.log.pace.borrow().wants_more_than(now, room(Grade::Overwrites), most);
         let purpose = match () {
+            // Upkeep may be put off for ever, and the writes behind it are owed an answer.
+            _ if is_held_up && self.refusals % 2 == 1 => Purpose::Growth,
             _ if upkeep > 0 && room(Grade::Upkeep) == 0 => Purpose::Upkeep,
             _ if is_held_up => Purpose::Growth,
             _ if (writes > 0 && room(Grade::Overwrites) == 0) || ahead_of_need => Purpose::Writes,

@@ -220,3 +220,18 @@ fn a_gateway_that_has_not_heard_of_new_room_refuses_no_write() {
     cluster.heal();
     assert_eq!(cluster.wait("the write", write), Outcome::Done);
 }
+
+#[test]
+fn writes_are_refused_though_a_trim_is_waiting_for_an_extent_that_it_cannot_have() {
+    let cluster = Cluster::new(1, Shape::roomy(4));
+    let volume = cluster.create_volume("disk", 64, copies(3), false);
+    let guest = cluster.attach(&volume, 0);
+    guest.write(0..64);
+    (0..2).for_each(|node| cluster.destroy(node));
+    (0..2).for_each(|node| cluster.forget(node));
+    cluster.world.run_for(30 * SECOND);
+
+    let _trim = guest.begin_trim(0..8);
+    cluster.world.run_for(SECOND);
+    assert_eq!(guest.try_write(8..16), Outcome::NoSpace);
+}
