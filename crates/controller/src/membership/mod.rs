@@ -47,8 +47,8 @@ pub struct Node {
     pub state: NodeState,
     /// Whether it has been welcomed in this term.
     pub heard: bool,
-    /// Whether it was a member when this term began, and so may have been given writes just before.
-    was_member: bool,
+    /// Whether it took pieces when this term began, and so may have been given a new extent just before.
+    took_pieces: bool,
     last_heard: Instant,
     /// Grows while it is not up and shrinks slowly while it is, so that a node that flaps is lost in the end.
     pub downtime: Duration,
@@ -184,6 +184,7 @@ impl Cell {
         let state = if record.lost { NodeState::Lost } else { NodeState::Up };
         let id = self.add_node(record, state);
         self.nodes[id].pieces = pieces;
+        self.nodes[id].took_pieces = self.nodes[id].takes_pieces();
         self.nodes[id].last_heard += FAILOVER_GRACE;
     }
 
@@ -195,7 +196,7 @@ impl Cell {
             domain: String::new(),
             state,
             heard: false,
-            was_member: state == NodeState::Up,
+            took_pieces: false,
             last_heard: self.now,
             downtime: Duration::ZERO,
             absent_since: self.now,

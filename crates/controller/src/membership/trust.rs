@@ -17,6 +17,9 @@ use crate::cell::Cell;
 
 /// A caller that knows another store may just be in the wrong cell, so it counts only while it keeps calling.
 const FOREIGN_WITNESS_HEEDED: Duration = Duration::from_secs(10);
+/// Long enough for a machine to boot, and not as long as guests wait for their disks. After a power cut, a few dead
+/// machines must not keep down every volume of a large cell.
+const WITNESS_AWAITED: Duration = Duration::from_secs(300);
 const MAX_NAME_CHARS: usize = 64;
 
 /// Says whether the store holds all that a stamp stands for.
@@ -81,10 +84,17 @@ impl Cell {
     }
 
     /// The nodes that may know more than the store. Rebuilding one recovers only what the store knew it to hold,
-    /// so it takes the operator to give one up.
-    pub fn silent_witnesses(&self) -> impl Iterator<Item = &Node> {
+    /// so being lost does not end the wait for it.
+    fn silent_witnesses(&self) -> impl Iterator<Item = &Node> {
+        let is_awaited = |node: &&Node| self.now - node.last_heard < WITNESS_AWAITED;
         let nodes = self.nodes.iter().map(|(_, node)| node);
-        nodes.filter(|node| node.was_member && !node.heard && !node.record.forgotten)
+        nodes.filter(|node| node.took_pieces && !node.heard && !node.record.forgotten).filter(is_awaited)
+    }
+
+    /// At most, whatever the nodes do, provided that one of them has spoken.
+    pub fn wait_for_witnesses(&self) -> Duration {
+        let left = |node: &Node| node.last_heard + WITNESS_AWAITED - self.now;
+        self.silent_witnesses().map(left).max().unwrap_or_default()
     }
 
     pub fn may_change_disks(&mut self) -> bool {

@@ -74,9 +74,11 @@ impl Cell {
     fn warn_of_gateways(&self, warnings: &mut Vec<String>) {
         for copies in self.volumes.copies_in_use().filter(|&copies| !self.has_heard_enough_nodes(copies)) {
             let silent = self.nodes.iter().filter(|(_, node)| !node.heard && !node.record.forgotten);
-            let advice = match self.silent_witnesses().any(|node| node.record.lost) {
-                true => " Give up any that will never return with `weir node forget`.",
-                false => "",
+            let advice = match self.wait_for_witnesses().as_secs() {
+                seconds @ 1.. if self.nodes.iter().any(|(_, node)| node.heard) => {
+                    format!(" Otherwise the wait ends within {seconds} s.")
+                }
+                _ => String::new(),
             };
             warnings.push(format!(
                 "No volume with {copies} copies can be attached until more nodes have confirmed that the metadata \

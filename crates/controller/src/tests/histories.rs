@@ -5,7 +5,7 @@ use std::time::Duration;
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
-use weir_core::SessionId;
+use weir_core::{NodeId, SessionId};
 use weir_wire::admin::MaintainNode;
 use weir_wire::control::{Claimed, Purpose};
 
@@ -14,17 +14,19 @@ use crate::extents::{is_open, slots};
 
 const NODES: usize = 10;
 
-/// The claim may wait only for three nodes that are dead, and that this term has never heard.
-fn take_over_unless_all_copies_may_be_silent(rig: &mut Rig, session: SessionId, owned: Owned) -> Owned {
-    let silent = rig.cell.nodes.iter().filter(|(id, node)| !node.heard && !rig.nodes[id.0 as usize].is_alive);
-    if silent.count() < 3 {
+/// The claim must wait while three of the nodes that `took_pieces` as the term began have not been heard since.
+/// Otherwise it must be granted.
+fn take_over(rig: &mut Rig, session: SessionId, owned: Owned, took_pieces: &[NodeId]) -> Owned {
+    let may_hold_all_copies =
+        |rig: &Rig| took_pieces.iter().filter(|&&id| !rig.cell.nodes[id].heard).count() >= 3;
+    if may_hold_all_copies(rig) {
+        rig.hear_nodes();
+    }
+    if !may_hold_all_copies(rig) {
         return rig.take_over(session, owned.volume, None);
     }
-    match rig.claim(session, owned.volume, None) {
-        Claimed::Granted(attachment) => Owned { epoch: attachment.epoch, ..owned },
-        Claimed::Wait => owned,
-        other => panic!("neither granted nor put off: {other:?}"),
-    }
+    assert!(matches!(rig.claim(session, owned.volume, None), Claimed::Wait));
+    owned
 }
 
 #[test]
@@ -39,6 +41,7 @@ fn whatever_happens_the_cell_comes_to_rest_with_nothing_lost_or_leaked() {
         let (session, mut owned) = rig.attach(striped(3));
         // Only these two ever lose data, which the policy survives.
         let fragile = [0, 1];
+        let mut took_pieces = Vec::new();
         for _ in 0..400 {
             let (node, any) =
                 (rng.random_range(0..NODES), rig.cell.extents.all.values().choose(&mut rng).cloned());
@@ -59,9 +62,13 @@ fn whatever_happens_the_cell_comes_to_rest_with_nothing_lost_or_leaked() {
                 (45..49, _) => rig.kill(node),
                 (49..64, _) => rig.restart(node),
                 (64..66, _) => rig.wipe(fragile[node % 2]),
-                (66..68, _) => rig.fail_over(),
+                (66..68, _) => {
+                    rig.fail_over();
+                    took_pieces =
+                        rig.cell.nodes.ids().filter(|&id| rig.cell.nodes[id].takes_pieces()).collect();
+                }
                 (68..74, _) => rig.hold_builds = rng.random(),
-                (74, _) => owned = take_over_unless_all_copies_may_be_silent(&mut rig, session, owned),
+                (74, _) => owned = take_over(&mut rig, session, owned, &took_pieces),
                 (75, _) => _ = rig.cell.start_scrub(),
                 (76, _) => _ = rig.cell.drain_node("n2"),
                 (77, _) if has_maintenance => {

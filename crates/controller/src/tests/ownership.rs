@@ -113,11 +113,49 @@ fn no_volume_is_granted_while_the_silent_nodes_could_hold_every_copy_of_its_last
     assert!(matches!(rig.claim(session, narrow.volume, None), Claimed::Wait));
     assert!(rig.warns("No volume with 2 copies can be attached"));
     assert!(matches!(rig.claim(session, wide, None), Claimed::Granted(_)));
-    assert!(rig.warns("weir node forget"));
+    assert!(rig.warns("the wait ends within 242 s"));
 
     rig.restart(homes[0]);
     rig.hear_nodes();
     assert!(matches!(rig.claim(session, narrow.volume, None), Claimed::Granted(_)));
+}
+
+#[test]
+fn once_the_silent_nodes_are_suspect_a_grant_needs_no_majority() {
+    let mut rig = Rig::new(&[64; 4]);
+    let (session, owned) = rig.attach(copies(3));
+    (0..2).for_each(|node| rig.kill(node));
+    rig.fail_over();
+    rig.run(3.0);
+    assert!(matches!(rig.claim(session, owned.volume, None), Claimed::Wait));
+    rig.run(2.0);
+    assert!(matches!(rig.claim(session, owned.volume, None), Claimed::Granted(_)));
+}
+
+#[test]
+fn nodes_that_do_not_return_from_a_power_cut_hold_up_grants_for_five_minutes_and_no_longer() {
+    let mut rig = Rig::new(&[64; 8]);
+    let (session, owned) = rig.attach(copies(3));
+    (0..3).for_each(|node| rig.kill(node));
+    rig.fail_over();
+    rig.run(295.0);
+    assert!(matches!(rig.claim(session, owned.volume, None), Claimed::Wait));
+    rig.run(10.0);
+    assert!(matches!(rig.claim(session, owned.volume, None), Claimed::Granted(_)));
+}
+
+#[test]
+fn nodes_that_were_drained_and_switched_off_hold_up_no_grant() {
+    let mut rig = Rig::new(&[64; 7]);
+    let (session, owned) = rig.attach(copies(2));
+    for node in 0..2 {
+        rig.cell.drain_node(&format!("n{node}")).unwrap();
+        rig.run(1.0);
+    }
+    (0..2).for_each(|node| rig.kill(node));
+    rig.fail_over();
+    rig.hear_nodes();
+    assert!(matches!(rig.claim(session, owned.volume, None), Claimed::Granted(_)));
 }
 
 #[test]

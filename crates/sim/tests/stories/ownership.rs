@@ -314,6 +314,7 @@ fn a_store_that_is_rolled_back_by_less_than_a_heartbeat_serves_no_old_data() {
 
         let is_witness =
             |node: &usize| witnesses.iter().any(|extent| extent.nodes.contains(&Node(*node).to_string()));
+        assert!((2..=3).contains(&(0..7).filter(is_witness).count()), "a majority must know no better");
         let late = (0..7).filter(is_witness).filter(|_| are_witnesses_late);
         late.for_each(|node| cluster.partition(Controller(0), Node(node)));
         let guest = cluster.attach(&volume, 1);
