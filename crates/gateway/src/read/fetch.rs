@@ -182,7 +182,7 @@ impl Volume {
     /// a recovery would wait seconds behind them. So it asks again as a repair, which has a share of its own.
     pub async fn fetch_needed(&self, first: Location, count: u32, want: Want) -> Result<Bytes, Failure> {
         let mut in_turn = pin!(self.fetch(first, count, want));
-        let slots = if self.is_starting() {
+        if self.is_starting() {
             let as_repair = Box::pin(async {
                 self.host().sleep(RECOVERY_LATE_AFTER).await;
                 self.no_progress_for(RECOVERY_LATE_AFTER).await;
@@ -194,8 +194,7 @@ impl Volume {
             }
         } else {
             in_turn.await
-        };
-        slots.inspect(|_| self.note_progress())
+        }
     }
 
     /// For slots that stay where they are, such as those being replayed.
@@ -203,7 +202,10 @@ impl Volume {
         let mut retry = Retry::default();
         loop {
             match self.fetch_needed(first, count, want).await {
-                Ok(slots) => return Ok(slots),
+                Ok(slots) => {
+                    self.note_progress();
+                    return Ok(slots);
+                }
                 Err(failure) => retry.after(self, first, failure).await?,
             }
         }

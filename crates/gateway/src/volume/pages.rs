@@ -1,6 +1,7 @@
 //! Reading the map's pages when they are needed.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -8,7 +9,7 @@ use weir_core::Heat;
 use weir_core::slot::BLOCK_BYTES;
 use weir_wire::node::Class;
 
-use super::{IoError, Volume};
+use super::{IoError, Phase, Volume};
 use crate::map::{Hold, Location, Missing, PageKey, leaves_of, page};
 use crate::read::{Retry, Want};
 use crate::under_way::UnderWay;
@@ -20,6 +21,8 @@ pub struct Loading {
     pages: UnderWay<PageKey>,
     /// Whether pages have been evicted to make room, and so are likely to be read back.
     under_pressure: Cell<bool>,
+    /// Those read while attaching or leaving. To read one back after its eviction is no progress.
+    counted: RefCell<BTreeSet<PageKey>>,
 }
 
 impl Volume {
@@ -64,6 +67,11 @@ impl Volume {
                 .await
             {
                 Ok(slot) => {
+                    if self.phase.get() != Phase::Serving
+                        && self.loading.counted.borrow_mut().insert(missing.key)
+                    {
+                        self.note_progress();
+                    }
                     let pages = page::unpack(&slot[..BLOCK_BYTES]).map_err(|_| IoError::Unreadable)?;
                     let page =
                         pages.iter().find(|page| page.key == missing.key).ok_or(IoError::Unreadable)?;

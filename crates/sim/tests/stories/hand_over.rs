@@ -2,6 +2,7 @@
 
 use std::rc::Rc;
 
+use futures::FutureExt;
 use futures::future::join_all;
 use weir_sim::Machine::{Gateway, Node};
 use weir_sim::{Cluster, Guest, Outcome, Shape, Volume};
@@ -23,9 +24,11 @@ fn with_a_long_recovery() -> (Cluster, Rc<Volume>) {
 /// Has g0 begin the recovery, and returns a second into it.
 fn begin_recovery<'a>(cluster: &'a Cluster, volume: &Rc<Volume>) -> Guest<'a> {
     let client = cluster.attach(volume, 0);
-    client.leave_write(8..9);
+    let write = client.begin_write(8..9);
+    cluster.world.run_for(MILLISECOND);
     cluster.wait_until("g0 to be the owner", || cluster.report_on(volume).owner.as_deref() == Some("g0"));
     cluster.world.run_for(SECOND);
+    assert_eq!(write.now_or_never(), None, "the recovery is too short to show anything");
     client
 }
 
@@ -97,4 +100,27 @@ fn a_recovery_does_not_queue_behind_volumes_that_are_catching_up() {
         None,
         "the backlog is too short to show anything"
     );
+}
+
+/// Its checkpoint can never be written. Meanwhile its cleaner keeps trying, and reads the same page each time.
+#[test]
+fn an_owner_that_keeps_reading_back_evicted_pages_does_not_take_that_for_progress() {
+    let cluster = Cluster::new(1, Shape { map_cache_bytes: 4096, max_extent_slots: 16, ..Shape::roomy(4) });
+    let volume = replicated(&cluster, 3, 1200);
+    let guest = cluster.attach(&volume, 0);
+    guest.write(0..1200);
+    (0..100).for_each(|nth| guest.write(nth * 2..nth * 2 + 1));
+    cluster.stop_gateway(0);
+    cluster.attach(&volume, 1).write(1100..1101);
+    cluster.black_out();
+    cluster.heal();
+    (0..2).for_each(|node| cluster.destroy(node));
+    (0..2).for_each(|node| cluster.forget(node));
+    let slow = Latency::between(20 * MILLISECOND, 21 * MILLISECOND);
+    cluster.world.adjust(|conditions| conditions.network_latency = slow);
+
+    let [first, second] = [0, 1].map(|gateway| cluster.attach(&volume, gateway));
+    first.leave_write(0..1);
+    cluster.wait_until("g0 to be the owner", || cluster.report_on(&volume).owner.as_deref() == Some("g0"));
+    assert_eq!(cluster.world.try_block_on(10 * SECOND, second.begin_write(0..1)), Some(Outcome::NoSpace));
 }
