@@ -23,3 +23,16 @@ within a retransmission of its data, so waiting 250 ms catches it. That also cov
 volume. [The rules, and what is left](../docs/abandoned-writes.md).
 
 Each of the four rules was taken out in turn, and a story failed for each.
+
+## Read by an adversary
+
+Someone who had not written it found three faults. Each has a story that failed before its fix.
+
+- **A write landed late on a volume that is not shared.** Only a *newer* connection raised doubt, but a client with several sends
+  again over one that it already has. While such a volume has several clients, its route now counts their writes as a shared volume's owner does.
+- **Doubt could last for ever.** Only a request that followed no silence ended it. After one visit from another client, a guest that wrote
+  once every 2 s waited 250 ms every time. Outlasting the wait now ends it too.
+- **A backlog of trims was never through,** since it was measured in bytes of data. It shut out new connections.
+
+Left as it is: a kept place is found by connection and range, so a second write of exactly those bytes can take it. To do harm, a client
+must have both unanswered, and give up on a third within 50 ms.

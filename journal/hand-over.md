@@ -49,5 +49,10 @@ timed out after 5 s, and the next owner began again. The logs from the VMs canno
 Behind a backlog of 9 s, a volume's first write took 9.1 s before and 1.4 s after. In four of the simulated partitions the last volume
 was back after 2.3 to 4.2 s, where it had been 1.3 to 6.5 s. Other changes had come between, so only the worst case says much.
 
-The seeds now check that every volume answers within 15 s of the last fault. **Open:** seed 3001599 failed that, once in about 5,000, as the check was
-first written. On a tight cluster, one new connection's read went unanswered while others read the same block in milliseconds.
+The seeds now check that every volume answers within 15 s of the last fault. Seed 3001599 failed that, once in about 5,000: one read
+went unanswered while others read the same block. **Wrong guesses:** a new connection's wait for older ones, and TCP. The read was late, had begun to
+decode around its node, and held the turn for that. Then the direct read failed, and a second detour waited for the turn of the first, which was
+no longer polled but had not been dropped. So would every later reader of those slots. With only that changed, the seed passed.
+
+Seed 58 then showed that a page read *can* recur in one epoch. An owner's last checkpoint had nowhere to go, while its cleaner read back an evicted page four
+times a second, so it never left. Now each page counts once.

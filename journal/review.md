@@ -33,3 +33,16 @@ the wrong way.
 | A seed's limit of 120 s is on CPU time, not wall time | For a seed that spins, yes. One that blocks would have hung the hunt for ever | It also fails after 20 minutes of wall time |
 | Maintenance joined the controller's random histories | No. The new steps draw random numbers and call off drains, so the first hundred histories were no longer run | Each seed runs with and without |
 | The audit counts a write's copies on five nodes, not four | The failure was the test's: with one of four nodes lost, three copies must be refused. But with five, fewer writes meet the frozen node | It also runs on four, frozen for one write at a time. All 16 writes were on three nodes |
+
+A later round, again by someone who had changed none of them:
+
+| Change | As strict? | Now |
+|---|---|---|
+| The random histories let a claim wait while three nodes are dead and unheard | No. It counted nodes that were lost before the term, and took a grant for as good as a wait | It must wait exactly while three that took pieces as the term began are unheard, and be granted otherwise |
+| `once_the_silent_nodes_are_suspect…` became `nodes_that_were_lost_before_the_term_began…` | For its new name, yes. But no test was left of the majority lapsing once the silent are suspect | That has a test again. So has each end of the [wait for witnesses](rollbacks.md), which was unbounded |
+| `an_inventory_does_not_judge…` expects no wounds, not zero degraded bytes | Yes. The old figure was a sum over the wounds | Unchanged |
+| The story of a short rollback restores the store in its last step | Yes. The refusals are asserted before that, and a restore cannot bring back a write that was deleted | It also asserts that there are witnesses, and that they are a minority |
+| The stuck owner's story speeds up the network for the successor | Yes, but nothing showed that the owner was still recovering | That is asserted |
+| The catch-up story rests for 15 s first | Yes. It fails without the second request, and asserts that the backlog outlasts the write | Unchanged |
+| The checker fences an abandoned write by when the later one was sent, not by its connection's first | Stricter: it fences all that it did, and more | Unchanged |
+| `a_forwarded_write_gets_its_turn…` | Yes. It fails if no place is kept | It also reads the blocks back |

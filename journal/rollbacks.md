@@ -18,7 +18,12 @@ Three things that I had wrong at first:
 - **A majority of nodes is not enough.** Two nodes of seven may be the only witnesses. A grant now waits while the silent
   could be all the copies of a write.
 - **Nor is a silent node done with once it has been rebuilt.** The story's witnesses held nothing that the old store knew of,
-  so they were rebuilt at once, and the stale read came back. Only the operator gives one up.
+  so they were rebuilt at once, and the stale read came back.
+
+At first only the operator could give a silent node up. But then three machines that do not survive a power cut keep down every volume
+of a cell, however large, until someone runs `forget`, which gives up more than the wait protects. A second failover would have ended the
+wait too. So it lasts five minutes: a machine boots in that time, and guests wait for ten. To lose a write unnoticed then takes a rollback
+*and* the absence of all its copies. Nodes that are given no pieces, being drained or in maintenance, are not waited for.
 
 Waiting for nodes that were lost before the term began would close the last gap, but two dead nodes that nobody had
 forgotten would then stop every attachment after each failover. [The docs](../docs/control-plane.md#rollbacks) state what is left.

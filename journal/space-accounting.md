@@ -49,6 +49,10 @@ answer refuses a write. If the open extents could make up the difference, the co
 3 s from the first such question. After that it refuses at once, until there has been room again. The price is a round trip to the controller for each batch of
 refusals, which the overwrites queued behind them wait for too.
 
+Seed 3001654, from before this change, is the same case by its trace: 5 blocks were offered, and 19 ms later another volume opened a spare of 32 slots.
+The change had a fault of its own. A log that could get no extent for a trim or a checkpoint asked only for that, so the writes behind it hung instead of
+being refused. It now asks both questions in turn.
+
 ## The cost of asking
 
 Reading F is a search. It is repeated once a tick, or once the bytes that have moved come to a quarter of the distance
