@@ -1,21 +1,16 @@
-//! `CLOCK_BOOTTIME`, and alarms on one timerfd. Tokio's own timers tick in milliseconds.
+//! `CLOCK_BOOTTIME`, and alarms which the loop rings at each turn. A timerfd ends its wait when one is due.
 
 use std::cell::{Cell, RefCell};
 use std::io;
 use std::os::fd::OwnedFd;
 use std::task::Waker;
-use std::time::Duration;
 
 use rustix::time::{
     ClockId, DynamicClockId, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec,
 };
-use tokio::io::Interest;
-use tokio::io::unix::AsyncFd;
 use weir_host::{AlarmId, Alarms, Instant};
 
 const NANOS_PER_SECOND: u64 = 1_000_000_000;
-/// How late an alarm may be if a loop that has been napping becomes too busy to.
-const BACKSTOP: Duration = Duration::from_millis(1);
 
 /// Leases are counted on this clock because it runs on while the machine is suspended.
 pub fn now() -> Instant {
@@ -25,31 +20,26 @@ pub fn now() -> Instant {
 }
 
 pub struct Clock {
-    timer: AsyncFd<OwnedFd>,
+    timer: OwnedFd,
     alarms: RefCell<Alarms>,
     /// Most alarms are timeouts that get cancelled. The timer is left to ring for nothing, which is cheaper
     /// than a system call for each.
-    armed_for: Cell<Option<Instant>>,
-    /// While the loop naps, it rings the alarms itself after each nap, and the timer is only a backstop.
-    is_napping: Cell<bool>,
+    armed_for: Cell<Instant>,
 }
 
 impl Clock {
     pub fn new() -> io::Result<Self> {
         let flags = TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC;
         let timer = rustix::time::timerfd_create(TimerfdClockId::Boottime, flags)?;
-        // SAFETY: an `OwnedFd` keeps its one descriptor open until it is dropped.
-        let timer = unsafe { AsyncFd::register_with_interest(timer, Interest::READABLE) }?;
-        Ok(Self {
-            timer,
-            alarms: RefCell::default(),
-            armed_for: Cell::new(None),
-            is_napping: Cell::new(false),
-        })
+        Ok(Self { timer, alarms: RefCell::default(), armed_for: Cell::default() })
+    }
+
+    /// Arming resets its count, so it need not be read.
+    pub fn bell(&self) -> &OwnedFd {
+        &self.timer
     }
 
     pub fn set(&self, at: Instant, waker: Waker) -> AlarmId {
-        self.ring_by(self.at_the_latest(at));
         self.alarms.borrow_mut().set(at, waker)
     }
 
@@ -57,41 +47,25 @@ impl Clock {
         let _dropped_after_the_borrow = self.alarms.borrow_mut().cancel(alarm);
     }
 
-    pub async fn ring_alarms(&self) {
-        while let Ok(mut rang) = self.timer.readable().await {
-            // Arming resets the timer's count, so it need not be read.
-            rang.clear_ready();
-            self.armed_for.set(None);
-            self.ring_due();
-            self.earliest().inspect(|&next| self.ring_by(self.at_the_latest(next)));
-        }
-    }
-
-    /// The thread is about to wait for events, unless this gives it work.
-    pub fn prepare_to_wait(&self, has_napped: bool) {
-        let was_napping = self.is_napping.replace(has_napped);
-        if (was_napping || has_napped) && !self.ring_due() {
-            self.earliest().inspect(|&next| self.ring_by(next));
-        }
-    }
-
-    fn ring_due(&self) -> bool {
-        let (now, mut alarms) = (now(), self.alarms.borrow_mut());
-        std::iter::from_fn(|| alarms.pop_due(now)).map(Waker::wake).count() > 0
-    }
-
-    fn earliest(&self) -> Option<Instant> {
+    pub fn earliest(&self) -> Option<Instant> {
         self.alarms.borrow().earliest()
     }
 
-    fn at_the_latest(&self, at: Instant) -> Instant {
-        if self.is_napping.get() { at + BACKSTOP } else { at }
+    /// Sees to it that the bell rings by the next alarm. False if one is due already.
+    pub fn prepare_to_wait(&self) -> bool {
+        let Some(next) = self.earliest() else { return true };
+        let now = now();
+        if next > now && (self.armed_for.get() <= now || next < self.armed_for.get()) {
+            self.arm(next);
+        }
+        next > now
     }
 
-    fn ring_by(&self, at: Instant) {
-        if self.armed_for.get().is_none_or(|armed| at < armed) {
-            self.arm(at);
-        }
+    /// Returns the time.
+    pub fn ring_due(&self) -> Instant {
+        let (now, mut alarms) = (now(), self.alarms.borrow_mut());
+        std::iter::from_fn(|| alarms.pop_due(now)).for_each(Waker::wake);
+        now
     }
 
     fn arm(&self, at: Instant) {
@@ -100,6 +74,6 @@ impl Clock {
         let once = Itimerspec { it_interval: Timespec::default(), it_value };
         rustix::time::timerfd_settime(&self.timer, TimerfdTimerFlags::ABSTIME, &once)
             .expect("the timer and the time are valid");
-        self.armed_for.set(Some(at));
+        self.armed_for.set(at);
     }
 }

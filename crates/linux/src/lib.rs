@@ -1,14 +1,18 @@
-//! The real host: one thread that runs tokio, with timers as fine as flash needs.
+//! The real host: an event loop on one thread, with timers as fine as flash needs.
 
 mod clock;
 mod courier;
 mod disk;
-mod idle;
+mod event_loop;
+mod mailbox;
 mod nap;
+mod poller;
 mod ration;
 mod shortcut;
+mod sidecar;
 mod socket;
-mod vigil;
+mod tasks;
+mod wake;
 
 use std::cell::RefCell;
 use std::io;
@@ -20,34 +24,18 @@ use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
 use weir_host::{AlarmId, Host, Instant, Platform};
 
-use crate::clock::Clock;
 pub use crate::disk::directory;
-use crate::vigil::Vigil;
+use crate::event_loop::EventLoop;
 
 /// Runs `main` and the tasks that it spawns on this thread, until `main` returns.
 pub fn run<T>(main: impl AsyncFnOnce(Host) -> T) -> io::Result<T> {
-    let runtime = tokio::runtime::Builder::new_current_thread()
-        .enable_all()
-        .on_thread_park(idle::before_waiting)
-        .build_local(Default::default())?;
-    runtime.block_on(async {
-        let linux = Rc::new(Linux {
-            clock: Rc::new(Clock::new()?),
-            vigil: Vigil::default(),
-            rng: RefCell::new(SmallRng::from_os_rng()),
-        });
-        idle::adopt(&linux.clock);
-        let host = Host::new(linux.clone());
-        let watcher = linux.clone();
-        host.spawn(async move { watcher.vigil.keep().await });
-        host.spawn(async move { linux.clock.ring_alarms().await });
-        Ok(main(host).await)
-    })
+    let events = Rc::new(EventLoop::new()?);
+    let host = Host::new(Rc::new(Linux { events: events.clone(), rng: SmallRng::from_os_rng().into() }));
+    sidecar::alongside(|| events.run(async { main(host).await }))
 }
 
 struct Linux {
-    clock: Rc<Clock>,
-    vigil: Vigil,
+    events: Rc<EventLoop>,
     rng: RefCell<SmallRng>,
 }
 
@@ -57,19 +45,19 @@ impl Platform for Linux {
     }
 
     fn set_alarm(&self, at: Instant, waker: Waker) -> AlarmId {
-        self.clock.set(at, waker)
+        self.events.clock.set(at, waker)
     }
 
     fn cancel_alarm(&self, alarm: AlarmId) {
-        self.clock.cancel(alarm);
+        self.events.clock.cancel(alarm);
     }
 
     fn note_streams(&self, streams: usize) {
-        idle::note_streams(streams);
+        self.events.napper.borrow_mut().streams = streams;
     }
 
     fn stay_awake_until(&self, until: Instant) {
-        self.vigil.extend(until);
+        self.events.awake_until.set(until);
     }
 
     fn random(&self) -> u64 {
@@ -77,6 +65,6 @@ impl Platform for Linux {
     }
 
     fn spawn_boxed(&self, task: LocalBoxFuture<'static, ()>) {
-        tokio::task::spawn_local(task);
+        self.events.spawn(task);
     }
 }

@@ -4,10 +4,8 @@
 //! So a socket receives a ration of bytes, and then lets the others be looked at.
 
 use std::cell::Cell;
-use std::pin::pin;
-use std::task::{Context, Poll};
 
-const RATION_BYTES: usize = 1 << 20;
+pub const RATION_BYTES: usize = 1 << 20;
 
 #[derive(Default)]
 pub struct Ration {
@@ -15,14 +13,13 @@ pub struct Ration {
 }
 
 impl Ration {
-    /// The most that the next system call should move.
-    pub fn poll_allowance(&self, cx: &mut Context<'_>) -> Poll<usize> {
-        if self.used_bytes.get() < RATION_BYTES {
-            return Poll::Ready(RATION_BYTES);
+    /// If so, the next ration begins.
+    pub fn has_run_out(&self) -> bool {
+        let has_run_out = self.used_bytes.get() >= RATION_BYTES;
+        if has_run_out {
+            self.used_bytes.set(0);
         }
-        self.used_bytes.set(0);
-        // Unlike a plain wake, this puts the task behind the runtime's next look at its sockets.
-        pin!(tokio::task::yield_now()).poll(cx).map(|()| RATION_BYTES)
+        has_run_out
     }
 
     pub fn spend(&self, bytes: usize) {

@@ -7,7 +7,6 @@ use std::os::fd::OwnedFd;
 use std::os::unix::fs::FileTypeExt;
 use std::pin::pin;
 use std::rc::Rc;
-use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -17,14 +16,14 @@ use futures::future::{Either, LocalBoxFuture, select};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::{Errno, retry_on_intr};
 use rustix::net::{RecvFlags, SendAncillaryBuffer, SendFlags, Shutdown, sockopt};
-use tokio::io::unix::AsyncFd;
-use tokio::io::{Interest, Ready};
 use tokio::net::{TcpListener, TcpStream, UnixListener, UnixStream};
 use tokio::sync::oneshot;
 use weir_host::net::{Listener, Network, Stream, slices_of};
 
-use crate::ration::Ration;
-use crate::{Linux, courier, idle, shortcut};
+use crate::event_loop::EventLoop;
+use crate::poller::Watched;
+use crate::ration::{RATION_BYTES, Ration};
+use crate::{Linux, courier, shortcut};
 
 /// Thousands of VMs may connect at once, after a restart.
 const BACKLOG: i32 = 4096;
@@ -40,28 +39,29 @@ const LANDING_BYTES: usize = 64 << 10;
 
 impl Network for Linux {
     fn connect(&self, address: &str) -> LocalBoxFuture<'static, io::Result<Rc<dyn Stream>>> {
-        let address = address.to_owned();
+        let (events, address) = (self.events.clone(), address.to_owned());
         Box::pin(async move {
             if address.contains('/') {
-                Socket::unix(UnixStream::connect(address).await?)
+                Socket::unix(&events, UnixStream::connect(address).await?)
             } else if let Some(shortcut) = shortcut::connect(&address).await {
-                Socket::unix(shortcut)
+                Socket::unix(&events, shortcut)
             } else {
-                Socket::tcp(TcpStream::connect(address).await?)
+                Socket::tcp(&events, TcpStream::connect(address).await?)
             }
         })
     }
 
     fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {
+        let events = self.events.clone();
         if address.contains('/') {
             remove_abandoned_socket(address)?;
-            return Ok(Box::new(Listening::Unix(UnixListener::bind(address)?)));
+            return Ok(Box::new(Listening { events, door: Door::Unix(UnixListener::bind(address)?) }));
         }
         let listener = std::net::TcpListener::bind(address)?;
         rustix::net::listen(&listener, BACKLOG)?;
         listener.set_nonblocking(true)?;
         let shortcut = shortcut::listen(listener.local_addr()?)?;
-        Ok(Box::new(Listening::Tcp(TcpListener::from_std(listener)?, shortcut)))
+        Ok(Box::new(Listening { events, door: Door::Tcp(TcpListener::from_std(listener)?, shortcut) }))
     }
 }
 
@@ -73,23 +73,29 @@ fn remove_abandoned_socket(path: &str) -> io::Result<()> {
     Ok(())
 }
 
-enum Listening {
+struct Listening {
+    events: Rc<EventLoop>,
+    door: Door,
+}
+
+enum Door {
     Tcp(TcpListener, Option<UnixListener>),
     Unix(UnixListener),
 }
 
 impl Listener for Listening {
     fn accept(&self) -> LocalBoxFuture<'_, io::Result<Rc<dyn Stream>>> {
+        let events = &self.events;
         Box::pin(async move {
-            match self {
-                Listening::Tcp(listener, None) => Socket::tcp(listener.accept().await?.0),
-                Listening::Tcp(listener, Some(shortcut)) => {
+            match &self.door {
+                Door::Tcp(listener, None) => Socket::tcp(events, listener.accept().await?.0),
+                Door::Tcp(listener, Some(shortcut)) => {
                     match select(pin!(listener.accept()), pin!(shortcut.accept())).await {
-                        Either::Left((accepted, _)) => Socket::tcp(accepted?.0),
-                        Either::Right((accepted, _)) => Socket::unix(accepted?.0),
+                        Either::Left((accepted, _)) => Socket::tcp(events, accepted?.0),
+                        Either::Right((accepted, _)) => Socket::unix(events, accepted?.0),
                     }
                 }
-                Listening::Unix(listener) => Socket::unix(listener.accept().await?.0),
+                Door::Unix(listener) => Socket::unix(events, listener.accept().await?.0),
             }
         })
     }
@@ -98,32 +104,29 @@ impl Listener for Listening {
 type Sent = Result<usize, Errno>;
 
 struct Socket {
-    /// Watched for reading only. A Unix socket announces room each time that its peer takes a buffer, and
-    /// waking us for that would cost the peer dearly.
-    fd: AsyncFd<Arc<OwnedFd>>,
-    /// A duplicate that is watched for room, while there is none.
-    full: RefCell<Option<AsyncFd<Arc<OwnedFd>>>>,
+    events: Rc<EventLoop>,
+    watched: Watched,
     handed_off: RefCell<Option<oneshot::Receiver<Sent>>>,
     reads: Ration,
 }
 
 impl Socket {
-    fn tcp(stream: TcpStream) -> io::Result<Rc<dyn Stream>> {
+    fn tcp(events: &Rc<EventLoop>, stream: TcpStream) -> io::Result<Rc<dyn Stream>> {
         stream.set_nodelay(true)?;
         sockopt::set_socket_keepalive(&stream, true)?;
         sockopt::set_tcp_keepidle(&stream, KEEPALIVE)?;
-        Self::adopt(stream.into_std()?.into())
+        Self::adopt(events, stream.into_std()?.into())
     }
 
-    fn unix(stream: UnixStream) -> io::Result<Rc<dyn Stream>> {
+    fn unix(events: &Rc<EventLoop>, stream: UnixStream) -> io::Result<Rc<dyn Stream>> {
         // The kernel grants less if it allows less. Unlike TCP's, this buffer does not grow by itself.
         sockopt::set_socket_send_buffer_size(&stream, UNIX_BUFFER_BYTES)?;
-        Self::adopt(stream.into_std()?.into())
+        Self::adopt(events, stream.into_std()?.into())
     }
 
-    fn adopt(fd: OwnedFd) -> io::Result<Rc<dyn Stream>> {
-        let (full, handed_off, reads) = Default::default();
-        Ok(Rc::new(Self { fd: watch(fd, Interest::READABLE)?, full, handed_off, reads }))
+    fn adopt(events: &Rc<EventLoop>, fd: OwnedFd) -> io::Result<Rc<dyn Stream>> {
+        let (handed_off, reads) = Default::default();
+        Ok(Rc::new(Self { events: events.clone(), watched: events.poller.watch(fd)?, handed_off, reads }))
     }
 
     /// Repeats `attempt` whenever there may be room, until it has found some.
@@ -132,25 +135,15 @@ impl Socket {
         cx: &mut Context<'_>,
         mut attempt: impl FnMut(&mut Context<'_>) -> Poll<Sent>,
     ) -> Poll<io::Result<usize>> {
-        let mut full = self.full.borrow_mut();
         loop {
-            if let Some(watched) = &*full {
-                ready!(watched.poll_write_ready(cx))?.retain_ready();
-                *full = None;
-            }
+            ready!(self.watched.poll_room(cx))?;
             match ready!(attempt(cx)) {
-                // Room that has been made since the attempt is reported as soon as the watch begins.
-                Err(Errno::AGAIN) => *full = Some(watch(self.fd.get_ref().try_clone()?, Interest::WRITABLE)?),
+                Err(Errno::AGAIN) => self.watched.note_full()?,
                 Err(Errno::INTR) => {}
                 sent => return Poll::Ready(Ok(sent?)),
             }
         }
     }
-}
-
-fn watch(fd: OwnedFd, interest: Interest) -> io::Result<AsyncFd<Arc<OwnedFd>>> {
-    // SAFETY: an `OwnedFd` keeps its one descriptor open until it is dropped.
-    Ok(unsafe { AsyncFd::register_with_interest(Arc::new(fd), interest) }?)
 }
 
 /// Appends to `into`. Returns how much it got, and how much it had room for.
@@ -190,19 +183,21 @@ impl Stream for Socket {
         wanted_bytes: usize,
     ) -> Poll<io::Result<usize>> {
         loop {
-            let mut readable = ready!(self.fd.poll_read_ready(cx))?;
-            let allowance = ready!(self.reads.poll_allowance(cx));
-            match receive(self.fd.get_ref(), into, wanted_bytes.max(1), allowance) {
+            ready!(self.watched.poll_input(cx));
+            if self.reads.has_run_out() {
+                self.watched.yield_to_others(cx);
+                return Poll::Pending;
+            }
+            match receive(&self.watched.fd, into, wanted_bytes.max(1), RATION_BYTES) {
                 Ok((received, room)) => {
                     if received < room {
                         // The socket is empty. Asking again just to hear so would double the system calls.
-                        readable.clear_ready_matching(Ready::READABLE);
+                        self.watched.note_drained();
                     }
-                    idle::note_message();
                     self.reads.spend(received);
                     return Poll::Ready(Ok(received));
                 }
-                Err(Errno::AGAIN) => readable.clear_ready(),
+                Err(Errno::AGAIN) => self.watched.note_empty(),
                 Err(Errno::INTR) => {}
                 Err(error) => return Poll::Ready(Err(error.into())),
             }
@@ -210,18 +205,18 @@ impl Stream for Socket {
     }
 
     fn poll_write(&self, cx: &mut Context<'_>, parts: &[IoSlice<'_>]) -> Poll<io::Result<usize>> {
-        self.poll_send(cx, |_| Poll::Ready(send(self.fd.get_ref(), parts)))
+        self.poll_send(cx, |_| Poll::Ready(send(&self.watched.fd, parts)))
     }
 
     fn poll_write_shared(&self, cx: &mut Context<'_>, parts: &[Bytes]) -> Poll<io::Result<usize>> {
         let mut handed_off = self.handed_off.borrow_mut();
         let is_large = parts.iter().map(Bytes::len).sum::<usize>() > MAX_INLINE_SEND_BYTES;
-        if handed_off.is_none() && !is_large && !idle::is_stretched() {
+        if handed_off.is_none() && !is_large && !self.events.napper.borrow().is_stretched {
             return self.poll_write(cx, &slices_of(parts));
         }
         self.poll_send(cx, |cx| {
             let sending = handed_off.get_or_insert_with(|| {
-                let (fd, parts) = (self.fd.get_ref().clone(), parts.to_vec());
+                let (fd, parts) = (self.watched.fd.clone(), parts.to_vec());
                 let (done, sent) = oneshot::channel();
                 let errand = move || _ = done.send(send(&fd, &slices_of(&parts)));
                 if is_large {
@@ -238,35 +233,43 @@ impl Stream for Socket {
     }
 
     fn peer_has_closed(&self) -> bool {
-        // What the runtime last heard may be from before this process was paused, so the kernel is asked.
-        let mut socket = [PollFd::new(&self.fd, PollFlags::RDHUP)];
+        // What the loop last heard may be from before this process was paused, so the kernel is asked.
+        let mut socket = [PollFd::new(&self.watched.fd, PollFlags::RDHUP)];
         retry_on_intr(|| poll(&mut socket, Some(&Timespec::default()))) != Ok(0)
     }
 
     fn close(&self) {
         // It fails only if the connection has ended already.
-        let _ = rustix::net::shutdown(&self.fd, Shutdown::Both);
+        let _ = rustix::net::shutdown(&self.watched.fd, Shutdown::Both);
     }
 
     fn origin(&self) -> Option<IpAddr> {
-        Some(SocketAddr::try_from(rustix::net::getpeername(&self.fd).ok()??).ok()?.ip())
+        Some(SocketAddr::try_from(rustix::net::getpeername(&self.watched.fd).ok()??).ok()?.ip())
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::os::fd::AsFd;
-
-    use weir_host::{Inbox, Outbox};
+    use weir_host::{Host, Inbox, Outbox};
 
     use super::*;
 
+    async fn pair(host: &Host) -> (Rc<dyn Stream>, Rc<dyn Stream>) {
+        let scratch = tempfile::tempdir().unwrap();
+        let path = scratch.path().join("socket").display().to_string();
+        let listener = host.listen(&path).unwrap();
+        (host.connect(&path).await.unwrap(), listener.accept().await.unwrap())
+    }
+
+    async fn say(stream: &dyn Stream, words: &[u8]) {
+        std::future::poll_fn(|cx| stream.poll_write(cx, &[IoSlice::new(words)])).await.unwrap();
+    }
+
     #[test]
     fn a_hang_up_is_seen_without_a_turn_of_the_event_loop() {
-        let story = async |_| {
-            let (near, far) = UnixStream::pair().unwrap();
-            let near = Socket::unix(near).unwrap();
-            send(&far.as_fd().try_clone_to_owned().unwrap(), &[IoSlice::new(b"unread")]).unwrap();
+        let story = async |host| {
+            let (near, far) = pair(&host).await;
+            say(&*far, b"unread").await;
             assert!(!near.peer_has_closed());
             drop(far);
             assert!(near.peer_has_closed());
@@ -275,10 +278,23 @@ mod tests {
     }
 
     #[test]
+    fn an_end_that_comes_together_with_the_last_bytes_is_not_missed() {
+        let story = async |host| {
+            let (near, far) = pair(&host).await;
+            say(&*far, b"last").await;
+            drop(far);
+            let mut inbox = Inbox::new(near);
+            assert_eq!(inbox.take(4).await.unwrap(), b"last"[..]);
+            assert!(inbox.take(1).await.is_err());
+        };
+        crate::run(story).unwrap();
+    }
+
+    #[test]
     fn large_and_small_sends_arrive_in_order_through_a_socket_that_keeps_filling() {
-        let story = async |host: weir_host::Host| {
-            let (near, far) = UnixStream::pair().unwrap();
-            let (near, mut inbox) = (Socket::unix(near).unwrap(), Inbox::new(Socket::unix(far).unwrap()));
+        let story = async |host| {
+            let (near, far) = pair(&host).await;
+            let mut inbox = Inbox::new(far);
             let outbox = Rc::new(Outbox::default());
             let pumped = outbox.clone();
             host.spawn(async move { pumped.pump(&*near).await.unwrap() });

@@ -1,0 +1,148 @@
+//! The loop: run the tasks that are ready, perhaps nap, look at sockets, mail and alarms, and begin again.
+
+use std::cell::{Cell, RefCell};
+use std::io;
+use std::num::NonZero;
+use std::pin::pin;
+use std::rc::Rc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use futures::future::LocalBoxFuture;
+use weir_host::Instant;
+
+use crate::clock::{self, Clock};
+use crate::mailbox::Mailbox;
+use crate::nap::Napper;
+use crate::poller::Poller;
+use crate::tasks::Tasks;
+use crate::wake;
+
+/// Tasks that keep each other ready are interrupted after this long, for a look at the sockets.
+const LONGEST_TURN: Duration = Duration::from_micros(500);
+const POLLS_PER_CLOCK_READING: u32 = 16;
+/// By default Linux lets a sleep run 50 µs over, which is much of a nap.
+const TIMER_SLACK_NANOS: u64 = 1000;
+
+pub struct EventLoop {
+    tasks: Tasks,
+    mailbox: Mailbox,
+    pub poller: Rc<Poller>,
+    pub clock: Clock,
+    pub napper: RefCell<Napper>,
+    /// An answer is expected by then, so the loop polls for it and does not sleep.
+    pub awake_until: Cell<Instant>,
+}
+
+impl EventLoop {
+    pub fn new() -> io::Result<Self> {
+        let (mailbox, clock) = (Mailbox::new()?, Clock::new()?);
+        let poller = Rc::new(Poller::new([mailbox.bell(), clock.bell()])?);
+        let (tasks, napper, awake_until) = Default::default();
+        rustix::thread::set_current_timer_slack(NonZero::new(TIMER_SLACK_NANOS))?;
+        wake::adopt(mailbox.owner);
+        Ok(Self { tasks, mailbox, poller, clock, napper, awake_until })
+    }
+
+    pub fn spawn(&self, task: LocalBoxFuture<'static, ()>) {
+        wake::make_ready(self.tasks.add(task));
+    }
+
+    /// Ends all tasks when `main` has ended.
+    pub fn run<T>(&self, main: impl Future<Output = T>) -> T {
+        let outcome = self.turn_until(main);
+        self.tasks.clear();
+        outcome
+    }
+
+    fn turn_until<T>(&self, main: impl Future<Output = T>) -> T {
+        let (mut main, main_id) = (pin!(main), self.tasks.reserve());
+        wake::make_ready(main_id);
+        let mut began = clock::now();
+        loop {
+            for (task, polls) in std::iter::from_fn(wake::next_ready).zip(1..) {
+                let waker = wake::waker(self.mailbox.owner, task);
+                let cx = &mut Context::from_waker(&waker);
+                if task != main_id {
+                    self.tasks.poll(task, cx);
+                } else if let Poll::Ready(outcome) = main.as_mut().poll(cx) {
+                    return outcome;
+                }
+                if polls % POLLS_PER_CLOCK_READING == 0 && clock::now() - began > LONGEST_TURN {
+                    break;
+                }
+            }
+            began = self.find_work(began);
+        }
+    }
+
+    /// Follows the turn that `began` then, and returns when the next begins.
+    fn find_work(&self, began: Instant) -> Instant {
+        let now = clock::now();
+        let is_idle =
+            !wake::any_ready() && !self.poller.has_yielded_readers() && now >= self.awake_until.get();
+        let nap = self.napper.borrow_mut().end_turn(began, now, self.clock.earliest());
+        if let Some(nap) = nap.filter(|_| is_idle) {
+            std::thread::sleep(nap);
+        }
+        let may_wait = is_idle && self.clock.prepare_to_wait() && self.mailbox.prepare_to_wait();
+        let messages = self.poller.look(may_wait);
+        self.napper.borrow_mut().note_messages(messages);
+        self.mailbox.collect(wake::make_ready);
+        // Last, so that after a pause an answer that has come is seen before its timeout.
+        self.clock.ring_due()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::sync::oneshot;
+    use weir_host::Host;
+
+    use super::*;
+
+    #[test]
+    fn no_wake_up_from_another_thread_is_lost() {
+        let (errands, queue) = std::sync::mpsc::channel::<oneshot::Sender<()>>();
+        std::thread::spawn(move || queue.iter().try_for_each(|done| done.send(())));
+        let story = async |_| {
+            for _ in 0..20_000 {
+                let (done, answer) = oneshot::channel();
+                errands.send(done).unwrap();
+                answer.await.unwrap();
+            }
+        };
+        crate::run(story).unwrap();
+    }
+
+    #[test]
+    fn a_task_that_is_always_ready_does_not_keep_alarms_from_ringing() {
+        let story = async |host: Host| {
+            host.spawn(std::future::poll_fn(|cx| {
+                cx.waker().wake_by_ref();
+                Poll::Pending
+            }));
+            let due = host.now() + Duration::from_millis(3);
+            host.sleep_until(due).await;
+            assert!(host.now() >= due);
+        };
+        crate::run(story).unwrap();
+    }
+
+    #[test]
+    fn tasks_end_with_their_loop_and_their_wakers_may_outlive_it() {
+        let held = Rc::new(());
+        let story = async |host: Host| {
+            let held = held.clone();
+            host.spawn(async move {
+                std::future::pending::<()>().await;
+                drop(held)
+            });
+            std::future::poll_fn(|cx| Poll::Ready(cx.waker().clone())).await
+        };
+        let stale = crate::run(story).unwrap();
+        assert_eq!(Rc::strong_count(&held), 1);
+        stale.wake_by_ref();
+        crate::run(async |_| stale.wake()).unwrap();
+    }
+}
