@@ -21,8 +21,28 @@ pub trait File {
     /// Always returns `bytes` bytes. Holes, and all beyond the end, read as zeros.
     fn read(&self, offset: u64, bytes: usize) -> LocalBoxFuture<'_, io::Result<BytesMut>>;
 
+    /// Reads each range, of an offset and a length, into one buffer.
+    fn read_each(&self, ranges: Vec<(u64, usize)>) -> LocalBoxFuture<'_, io::Result<BytesMut>> {
+        Box::pin(async move {
+            let mut all = BytesMut::new();
+            for (offset, bytes) in ranges {
+                all.unsplit(self.read(offset, bytes).await?);
+            }
+            Ok(all)
+        })
+    }
+
     /// Writes the parts one after another.
     fn write(&self, offset: u64, parts: Vec<Bytes>) -> LocalBoxFuture<'_, io::Result<()>>;
+
+    fn write_each(&self, writes: Vec<Write>) -> LocalBoxFuture<'_, io::Result<()>> {
+        Box::pin(async move {
+            for (offset, parts) in writes {
+                self.write(offset, parts).await?;
+            }
+            Ok(())
+        })
+    }
 
     fn sync(&self) -> LocalBoxFuture<'_, io::Result<()>>;
 
@@ -30,9 +50,7 @@ pub trait File {
     /// that the platform is free to write again what lies between them.
     fn commit(&self, writes: Vec<Write>) -> LocalBoxFuture<'_, io::Result<()>> {
         Box::pin(async move {
-            for (offset, parts) in writes {
-                self.write(offset, parts).await?;
-            }
+            self.write_each(writes).await?;
             self.sync().await
         })
     }

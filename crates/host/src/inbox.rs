@@ -3,6 +3,7 @@
 use std::future::poll_fn;
 use std::io;
 use std::rc::Rc;
+use std::task::Context;
 
 use bytes::BytesMut;
 
@@ -10,16 +11,21 @@ use crate::net::Stream;
 
 /// Many small messages come in with one system call.
 const READ_AHEAD_BYTES: usize = 64 << 10;
+/// What is read ahead of a message is copied once its length is known. From this size up, that costs more than a
+/// system call. So after such a message, only about a header is read ahead.
+const LARGE_MESSAGE_BYTES: usize = 24 << 10;
+const GLIMPSE_BYTES: usize = 256;
 
 pub struct Inbox {
     stream: Rc<dyn Stream>,
     /// Arrived and not yet consumed. Split messages off its front.
     pub buffer: BytesMut,
+    follows_large_message: bool,
 }
 
 impl Inbox {
     pub fn new(stream: Rc<dyn Stream>) -> Self {
-        Self { stream, buffer: BytesMut::new() }
+        Self { stream, buffer: BytesMut::new(), follows_large_message: false }
     }
 
     /// Waits until the buffer has at least `bytes`, which the caller has bounded. Safe to cancel.
@@ -37,9 +43,16 @@ impl Inbox {
             self.buffer = BytesMut::new();
         }
         let missing = bytes.saturating_sub(self.buffer.len());
-        let has_room = self.buffer.capacity() >= bytes;
-        let wanted = if has_room { missing } else { missing + READ_AHEAD_BYTES };
-        if poll_fn(|cx| self.stream.poll_read(cx, &mut self.buffer, wanted)).await? == 0 {
+        let is_large = bytes >= LARGE_MESSAGE_BYTES;
+        let follows_large = std::mem::replace(&mut self.follows_large_message, is_large);
+        let ahead = if is_large || follows_large { GLIMPSE_BYTES } else { READ_AHEAD_BYTES };
+        let wanted = if self.buffer.capacity() >= bytes { missing } else { missing + ahead };
+        let (stream, buffer) = (&self.stream, &mut self.buffer);
+        let read = |cx: &mut Context<'_>| match is_large {
+            true => stream.poll_read_rest(cx, buffer, wanted),
+            false => stream.poll_read(cx, buffer, wanted),
+        };
+        if poll_fn(read).await? == 0 {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
         Ok(())

@@ -33,6 +33,9 @@ pub use seats::{NoSeat, Seat, Seats};
 pub use signal::Signal;
 pub use time::{Instant, Sleep, TimedOut};
 
+/// A pass over more than this holds up the other tasks for longer than handing it to another thread takes.
+pub const MAX_INLINE_BYTES: usize = 256 << 10;
+
 pub trait Platform: net::Network {
     fn now(&self) -> Instant;
     fn set_alarm(&self, at: Instant, waker: Waker) -> AlarmId;
@@ -46,6 +49,11 @@ pub trait Platform: net::Network {
 
     /// Says that a message is expected by then, and is worth polling for.
     fn stay_awake_until(&self, _until: Instant) {}
+
+    /// Does `work`, which only computes, on another thread if there is one.
+    fn offload(&self, work: Box<dyn FnOnce() + Send>) {
+        work();
+    }
 
     /// Whether to do now some optional work that is not due yet, such as a checkpoint. Only the simulator
     /// ever says yes, to reach rare orderings.
@@ -87,6 +95,20 @@ impl Host {
         let (task, handle) = abortable(task);
         self.spawn(task.map(drop));
         Task(handle)
+    }
+
+    /// Does `work`, which copies or checks `bytes`: at once if they are few, and otherwise on another thread.
+    pub async fn pass_over<T: Send + 'static>(
+        &self,
+        bytes: usize,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        if bytes <= MAX_INLINE_BYTES {
+            return work();
+        }
+        let (done, outcome) = futures::channel::oneshot::channel();
+        self.offload(Box::new(move || drop(done.send(work()))));
+        outcome.await.expect("the platform does all that it is given")
     }
 
     pub fn rng(&self) -> SmallRng {

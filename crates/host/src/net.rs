@@ -31,6 +31,22 @@ pub trait Stream {
         wanted_bytes: usize,
     ) -> Poll<io::Result<usize>>;
 
+    /// Like [`Stream::poll_read`], for the rest of a large message. A platform may go on reading between polls,
+    /// and then either call returns what it has read.
+    fn poll_read_rest(
+        &self,
+        cx: &mut Context<'_>,
+        into: &mut BytesMut,
+        missing_bytes: usize,
+    ) -> Poll<io::Result<usize>> {
+        self.poll_read(cx, into, missing_bytes)
+    }
+
+    /// Whether the last read was pending for some other reason than that nothing had arrived.
+    fn is_behind(&self) -> bool {
+        false
+    }
+
     /// After `Pending`, the next call must begin with the same bytes.
     fn poll_write(&self, cx: &mut Context<'_>, parts: &[IoSlice<'_>]) -> Poll<io::Result<usize>>;
 

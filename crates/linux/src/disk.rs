@@ -20,8 +20,8 @@ use weir_host::disk::{Directory, File, Write};
 
 /// A larger write would hold up the event loop for longer than a hand-off takes.
 const MAX_INLINE_WRITE_BYTES: usize = 256 << 10;
-/// A client waits for a read, so one of 1 MiB is still spared the hand-off.
-const MAX_INLINE_READ_BYTES: usize = 3 << 19;
+/// The same for a read, whose pages are seldom in the processor's cache. It lets 128 KiB of blocks through.
+const MAX_INLINE_READ_BYTES: usize = 160 << 10;
 /// A disk writes this much more in the time that one more request takes.
 const MAX_BRIDGED_BYTES: u64 = 26 << 10;
 /// Linux takes no more in one call.
@@ -94,6 +94,33 @@ impl File for RealFile {
         })
     }
 
+    fn read_each(&self, ranges: Vec<(u64, usize)>) -> LocalBoxFuture<'_, io::Result<BytesMut>> {
+        Box::pin(async move {
+            let bytes = ranges.iter().map(|&(_, bytes)| bytes).sum();
+            let mut all = BytesMut::with_capacity(bytes);
+            if bytes <= MAX_INLINE_READ_BYTES {
+                if self.in_memory {
+                    return read_each(&self.file, &ranges, all);
+                }
+                for (offset, bytes) in ranges {
+                    all.extend_from_slice(&self.read(offset, bytes).await?);
+                }
+                return Ok(all);
+            }
+            self.hand_off(move |file| read_each(file, &ranges, all)).await
+        })
+    }
+
+    fn write_each(&self, writes: Vec<Write>) -> LocalBoxFuture<'_, io::Result<()>> {
+        let bytes: usize = writes.iter().flat_map(|(_, parts)| parts).map(Bytes::len).sum();
+        let write = move |file: &fs::File| {
+            writes.iter().try_for_each(|(offset, parts)| write_all(file, *offset, parts))
+        };
+        Box::pin(async move {
+            if bytes <= MAX_INLINE_WRITE_BYTES { write(&self.file) } else { self.hand_off(write).await }
+        })
+    }
+
     fn write(&self, offset: u64, parts: Vec<Bytes>) -> LocalBoxFuture<'_, io::Result<()>> {
         Box::pin(async move {
             if parts.iter().map(Bytes::len).sum::<usize>() <= MAX_INLINE_WRITE_BYTES {
@@ -110,10 +137,7 @@ impl File for RealFile {
     fn commit(&self, writes: Vec<Write>) -> LocalBoxFuture<'_, io::Result<()>> {
         Box::pin(async move {
             if self.in_memory {
-                for (offset, parts) in writes {
-                    self.write(offset, parts).await?;
-                }
-                return Ok(());
+                return self.write_each(writes).await;
             }
             self.hand_off(move |file| write_bridged(file, writes).and_then(|()| sync(file))).await
         })
@@ -154,6 +178,15 @@ fn read_rest(file: &fs::File, offset: u64, bytes: usize, into: &mut BytesMut) ->
         }
     }
     Ok(())
+}
+
+fn read_each(file: &fs::File, ranges: &[(u64, usize)], mut all: BytesMut) -> io::Result<BytesMut> {
+    for &(offset, bytes) in ranges {
+        let mut room = all.split_off(all.len());
+        read_rest(file, offset, bytes, &mut room)?;
+        all.unsplit(room);
+    }
+    Ok(all)
 }
 
 fn write_all(file: &fs::File, mut offset: u64, parts: &[Bytes]) -> io::Result<()> {

@@ -1,5 +1,6 @@
 //! The real host: an event loop on one thread, with timers as fine as flash needs.
 
+mod bulk;
 mod clock;
 mod courier;
 mod disk;
@@ -58,6 +59,10 @@ impl Platform for Linux {
 
     fn stay_awake_until(&self, until: Instant) {
         self.events.awake_until.set(until);
+    }
+
+    fn offload(&self, work: Box<dyn FnOnce() + Send>) {
+        drop(tokio::task::spawn_blocking(work));
     }
 
     fn random(&self) -> u64 {

@@ -108,6 +108,10 @@ impl Watched {
         Poll::Pending
     }
 
+    pub fn has_input(&self) -> bool {
+        self.poller.sockets.borrow()[self.key].has_input
+    }
+
     pub fn note_empty(&self) {
         self.poller.sockets.borrow_mut()[self.key].has_input = false;
     }

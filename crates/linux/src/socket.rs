@@ -18,8 +18,10 @@ use rustix::io::{Errno, retry_on_intr};
 use rustix::net::{RecvFlags, SendAncillaryBuffer, SendFlags, Shutdown, sockopt};
 use tokio::net::{TcpListener, TcpStream, UnixListener, UnixStream};
 use tokio::sync::oneshot;
+use weir_host::MAX_INLINE_BYTES;
 use weir_host::net::{Listener, Network, Stream, slices_of};
 
+use crate::bulk::{self, Loan};
 use crate::event_loop::EventLoop;
 use crate::poller::Watched;
 use crate::ration::{RATION_BYTES, Ration};
@@ -31,10 +33,6 @@ const BACKLOG: i32 = 4096;
 const KEEPALIVE: Duration = Duration::from_secs(30);
 
 const UNIX_BUFFER_BYTES: usize = 2 << 20;
-/// A larger send goes to tokio's blocking pool. Copying it would hold up the event loop for longer than a
-/// hand-off takes, and the copies of a large append can then be sent side by side.
-const MAX_INLINE_SEND_BYTES: usize = 256 << 10;
-
 const LANDING_BYTES: usize = 64 << 10;
 
 impl Network for Linux {
@@ -101,18 +99,23 @@ impl Listener for Listening {
     }
 }
 
-type Sent = Result<usize, Errno>;
+pub type Sent = Result<usize, Errno>;
 
 struct Socket {
     events: Rc<EventLoop>,
     watched: Watched,
     handed_off: RefCell<Option<oneshot::Receiver<Sent>>>,
+    loan: Loan,
     reads: Ration,
 }
 
 impl Socket {
     fn tcp(events: &Rc<EventLoop>, stream: TcpStream) -> io::Result<Rc<dyn Stream>> {
         stream.set_nodelay(true)?;
+        if stream.peer_addr().is_ok_and(|peer| peer.ip().is_loopback()) {
+            // There is no congestion here to control, and BBR's pacing takes a third of a bulk transfer's speed.
+            let _ = sockopt::set_tcp_congestion(&stream, "reno");
+        }
         sockopt::set_socket_keepalive(&stream, true)?;
         sockopt::set_tcp_keepidle(&stream, KEEPALIVE)?;
         Self::adopt(events, stream.into_std()?.into())
@@ -125,8 +128,14 @@ impl Socket {
     }
 
     fn adopt(events: &Rc<EventLoop>, fd: OwnedFd) -> io::Result<Rc<dyn Stream>> {
-        let (handed_off, reads) = Default::default();
-        Ok(Rc::new(Self { events: events.clone(), watched: events.poller.watch(fd)?, handed_off, reads }))
+        let (handed_off, loan, reads) = Default::default();
+        Ok(Rc::new(Self {
+            events: events.clone(),
+            watched: events.poller.watch(fd)?,
+            handed_off,
+            loan,
+            reads,
+        }))
     }
 
     /// Repeats `attempt` whenever there may be room, until it has found some.
@@ -158,12 +167,21 @@ fn receive(
         // Most of what arrives is small. Copying it from a buffer that is always in the processor's cache costs
         // less than making room for the most that could come.
         return LANDING.with_borrow_mut(|landing| {
-            let (received, _) = rustix::net::recv(fd, &mut landing[..], RecvFlags::empty())?;
+            let room = wanted_bytes.min(LANDING_BYTES);
+            let (received, _) = rustix::net::recv(fd, &mut landing[..room], RecvFlags::empty())?;
             *into = BytesMut::from(&landing[..received]);
-            Ok((received, LANDING_BYTES))
+            Ok((received, room))
         });
     }
     into.reserve(wanted_bytes);
+    receive_into_room(fd, into, most_bytes)
+}
+
+pub fn receive_into_room(
+    fd: &OwnedFd,
+    into: &mut BytesMut,
+    most_bytes: usize,
+) -> Result<(usize, usize), Errno> {
     let room = most_bytes.min(into.capacity() - into.len());
     let (_, received) = rustix::net::recv(fd, &mut into.spare_capacity_mut()[..room], RecvFlags::empty())?;
     // SAFETY: the kernel has written `received` bytes to the start of the spare capacity.
@@ -171,7 +189,7 @@ fn receive(
     Ok((received, room))
 }
 
-fn send(fd: &OwnedFd, parts: &[IoSlice<'_>]) -> Sent {
+pub fn send(fd: &OwnedFd, parts: &[IoSlice<'_>]) -> Sent {
     rustix::net::sendmsg(fd, parts, &mut SendAncillaryBuffer::default(), SendFlags::NOSIGNAL)
 }
 
@@ -182,6 +200,9 @@ impl Stream for Socket {
         into: &mut BytesMut,
         wanted_bytes: usize,
     ) -> Poll<io::Result<usize>> {
+        if let Some(received) = ready!(self.loan.poll_return(cx, into)) {
+            return Poll::Ready(received);
+        }
         loop {
             ready!(self.watched.poll_input(cx));
             if self.reads.has_run_out() {
@@ -204,13 +225,27 @@ impl Stream for Socket {
         }
     }
 
+    fn poll_read_rest(
+        &self,
+        cx: &mut Context<'_>,
+        into: &mut BytesMut,
+        missing_bytes: usize,
+    ) -> Poll<io::Result<usize>> {
+        self.loan.offer(&self.watched.fd, into, missing_bytes);
+        self.poll_read(cx, into, missing_bytes)
+    }
+
+    fn is_behind(&self) -> bool {
+        self.loan.is_out() || self.watched.has_input()
+    }
+
     fn poll_write(&self, cx: &mut Context<'_>, parts: &[IoSlice<'_>]) -> Poll<io::Result<usize>> {
         self.poll_send(cx, |_| Poll::Ready(send(&self.watched.fd, parts)))
     }
 
     fn poll_write_shared(&self, cx: &mut Context<'_>, parts: &[Bytes]) -> Poll<io::Result<usize>> {
         let mut handed_off = self.handed_off.borrow_mut();
-        let is_large = parts.iter().map(Bytes::len).sum::<usize>() > MAX_INLINE_SEND_BYTES;
+        let is_large = parts.iter().map(Bytes::len).sum::<usize>() > MAX_INLINE_BYTES;
         if handed_off.is_none() && !is_large && !self.events.napper.borrow().is_stretched {
             return self.poll_write(cx, &slices_of(parts));
         }
@@ -218,7 +253,7 @@ impl Stream for Socket {
             let sending = handed_off.get_or_insert_with(|| {
                 let (fd, parts) = (self.watched.fd.clone(), parts.to_vec());
                 let (done, sent) = oneshot::channel();
-                let errand = move || _ = done.send(send(&fd, &slices_of(&parts)));
+                let errand = move || _ = done.send(bulk::send_in_helpings(&fd, &parts));
                 if is_large {
                     drop(tokio::task::spawn_blocking(errand))
                 } else {

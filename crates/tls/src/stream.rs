@@ -172,6 +172,10 @@ impl Stream for TlsStream {
         Poll::Ready(Ok(self.encrypted_bytes.take()))
     }
 
+    fn is_behind(&self) -> bool {
+        self.below.is_behind()
+    }
+
     fn peer_has_closed(&self) -> bool {
         self.below.peer_has_closed()
     }

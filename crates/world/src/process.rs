@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::io;
 use std::rc::Rc;
 use std::task::Waker;
+use std::time::Duration;
 
 use futures::future::LocalBoxFuture;
 use weir_host::disk::Directory;
@@ -112,6 +113,11 @@ impl Platform for Simulated {
 
     fn spawn_boxed(&self, task: LocalBoxFuture<'static, ()>) {
         self.kernel.spawn(&self.group, task);
+    }
+
+    /// It takes a while, so that other tasks can overtake the one that waits for it.
+    fn offload(&self, work: Box<dyn FnOnce() + Send>) {
+        self.kernel.schedule(self.kernel.now() + Duration::from_micros(self.kernel.pick(0..=2000)), work);
     }
 
     fn nudge(&self) -> bool {

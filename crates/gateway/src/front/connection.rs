@@ -4,6 +4,7 @@ use std::future::poll_fn;
 use std::io;
 use std::pin::pin;
 use std::rc::Rc;
+use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -144,8 +145,10 @@ async fn fill(client: &Client, inbox: &mut Inbox, bytes: usize) -> io::Result<()
     let mut fill = pin!(inbox.fill(bytes));
     poll_fn(|cx| {
         let filled = fill.as_mut().poll(cx);
-        if filled.is_pending() {
-            client.note_nothing_to_read();
+        match filled {
+            Poll::Pending if client.stream.is_behind() => client.note_held_back(),
+            Poll::Pending => client.note_nothing_to_read(),
+            Poll::Ready(_) => {}
         }
         filled
     })
@@ -175,7 +178,7 @@ async fn answer(gateway: &Gateway, route: &Route, client: &Rc<Client>, request: 
     }
     match outcome {
         Ok(Reply::Done) => dialect.reply_done(outbox, cookie),
-        Ok(Reply::Data(parts)) => dialect.reply_data(outbox, cookie, offset, &parts),
+        Ok(Reply::Data(parts)) => dialect.reply_data(outbox, cookie, offset, parts),
         Ok(Reply::Spans(spans)) => {
             dialect.reply_status(
                 outbox,

@@ -17,17 +17,23 @@ impl Dialect {
     }
 
     /// Answers a read. Together the parts are exactly the bytes that it asked for.
-    pub fn reply_data(self, outbox: &Outbox, cookie: u64, offset: u64, parts: &[Bytes]) {
+    pub fn reply_data(
+        self,
+        outbox: &Outbox,
+        cookie: u64,
+        offset: u64,
+        parts: impl AsRef<[Bytes]> + IntoIterator<Item = Bytes>,
+    ) {
         outbox.put(|out| {
             if self.structured_replies {
-                let bytes = parts.iter().map(Bytes::len).sum::<usize>();
+                let bytes = parts.as_ref().iter().map(Bytes::len).sum::<usize>();
                 put_only_chunk(out, cookie, chunk::DATA, size_of::<u64>() + bytes);
                 out.put_u64(offset);
             } else {
                 put_simple(out, cookie, 0);
             }
         });
-        parts.iter().for_each(|part| outbox.push(part.clone()));
+        parts.into_iter().for_each(|part| outbox.push(part));
     }
 
     /// Answers block status with the length of each span from the request's offset on, and whether it is

@@ -75,7 +75,7 @@ fn answer(disk: &mut [u8], request: Request, dialect: Dialect, outbox: &Outbox) 
     match command {
         Command::Read => {
             let parts: Vec<_> = range.chunks(4096).map(Bytes::copy_from_slice).collect();
-            return dialect.reply_data(outbox, cookie, offset, &parts);
+            return dialect.reply_data(outbox, cookie, offset, parts);
         }
         Command::Status { only_one } => {
             let runs = range.chunk_by(|&one, &next| (one == 0) == (next == 0));
