@@ -4,6 +4,7 @@ use std::io;
 use std::ops::Range;
 
 use bytes::{BufMut, Bytes, BytesMut};
+use futures::future::{join, join_all};
 use smallvec::SmallVec;
 use weir_core::PieceId;
 use weir_core::slot::{SLOT_BYTES, bytes_of};
@@ -76,6 +77,10 @@ impl Plan {
             && other.slots.end <= self.slots.end
     }
 
+    fn is_cached(&self) -> bool {
+        self.parts.iter().all(|(place, _)| matches!(place, Place::Cache { .. }))
+    }
+
     pub fn needs_spindle(&self) -> bool {
         self.parts.iter().any(|(place, _)| matches!(place, Place::Spindle { .. }))
     }
@@ -106,6 +111,31 @@ impl Store {
         };
         self.binding().toggle(plan.piece, plan.slots.start, &mut all);
         Ok(all)
+    }
+
+    /// Like [`Store::fetch`] for each plan, with None for a failure. Those that the cache has are read in one step.
+    pub(super) async fn fetch_each(&self, plans: &[Plan], class: Class) -> Vec<Option<Bytes>> {
+        let berths = plans.iter().filter(|plan| plan.is_cached()).flat_map(|plan| &plan.parts);
+        let ranges: Vec<_> = berths
+            .filter_map(|&(place, slots)| match place {
+                Place::Cache { berth } => Some((bytes_of(berth), bytes_of(slots) as usize)),
+                _ => None,
+            })
+            .collect();
+        let cached =
+            async { if ranges.is_empty() { None } else { self.files.read_cache(class, ranges).await.ok() } };
+        let others = plans.iter().filter(|plan| !plan.is_cached()).map(|plan| self.fetch(plan, class));
+        let (mut cached, others) = join(cached, join_all(others)).await;
+        let mut others = others.into_iter();
+        let slots_of = |plan: &Plan| {
+            if !plan.is_cached() {
+                return others.next()?.ok().map(BytesMut::freeze);
+            }
+            let mut slots = cached.as_mut()?.split_to(plan.slots.len() * SLOT_BYTES);
+            self.binding().toggle(plan.piece, plan.slots.start, &mut slots);
+            Some(slots.freeze())
+        };
+        plans.iter().map(slots_of).collect()
     }
 
     /// Returns each slot by itself, still bound and unchecked, without copying any.

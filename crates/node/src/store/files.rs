@@ -132,6 +132,12 @@ impl Files {
         self.devices.flash.access(class, access, reads).await
     }
 
+    /// The same for ranges of the cache, which come back in one buffer.
+    pub async fn read_cache(&self, class: Class, ranges: Vec<(u64, usize)>) -> io::Result<BytesMut> {
+        let access = Access::scattered(ranges.len(), ranges.iter().map(|range| range.1).sum());
+        self.devices.flash.access(class, access, async { self.cache.read_each(ranges).await }).await
+    }
+
     /// Writes to the journal's file, and syncs it once.
     pub async fn commit(&self, writes: Vec<Write>) -> io::Result<()> {
         let access = self.count_flash_writes(&writes);
@@ -143,7 +149,7 @@ impl Files {
     pub async fn write_journal(&self, writes: Vec<(u64, Bytes)>) -> io::Result<()> {
         let writes: Vec<_> = writes.into_iter().map(|(offset, data)| (offset, vec![data])).collect();
         let access = self.count_flash_writes(&writes);
-        let write = self.health.guard(write_each(&*self.journal, writes));
+        let write = self.health.guard(async { self.journal.write_each(writes).await });
         self.devices.flash.access(Class::Client, access, write).await
     }
 
@@ -151,7 +157,8 @@ impl Files {
     pub async fn write_cache(&self, writes: Vec<Write>) -> io::Result<()> {
         self.health.check()?;
         let access = self.count_flash_writes(&writes);
-        self.devices.flash.access(Class::Drain, access, write_each(&*self.cache, joined(writes))).await
+        let write = async { self.cache.write_each(joined(writes)).await };
+        self.devices.flash.access(Class::Drain, access, write).await
     }
 
     /// Shows that both directories can take new blocks, which rewriting old ones does not.
@@ -204,13 +211,6 @@ fn joined(writes: Vec<Write>) -> Vec<Write> {
         }
     }
     joined
-}
-
-async fn write_each(file: &dyn File, writes: Vec<Write>) -> io::Result<()> {
-    for (offset, parts) in writes {
-        file.write(offset, parts).await?;
-    }
-    Ok(())
 }
 
 #[derive(Default)]

@@ -3,8 +3,7 @@
 use std::ops::Range;
 use std::rc::Rc;
 
-use bytes::{Bytes, BytesMut};
-use futures::future::join_all;
+use bytes::Bytes;
 use weir_core::PieceId;
 use weir_core::slot::{self, MAX_EXTENT_SLOTS, SLOT_BYTES};
 use weir_wire::node::{Class, MAX_CALL_SLOTS, NodeError, Read};
@@ -49,24 +48,35 @@ impl Store {
         let reserved: Vec<_> = reads.iter().zip(&mut plans).map(promote).collect();
 
         let (plans, sources) = self.share_seeks(plans);
-        let fetched = join_all(plans.iter().map(|plan| self.fetch(plan, class))).await;
-        let fetched: Vec<_> = fetched.into_iter().map(|slots| slots.ok().map(BytesMut::freeze)).collect();
+        let fetched = self.fetch_each(&plans, class).await;
         for (reserved, &source) in reserved.into_iter().zip(&sources) {
             let (first, slots) = (plans[source].slots.start, fetched[source].as_ref());
             self.fill_cache(reserved, |run| self.bound_if_intact(run, first, slots?));
         }
 
-        let mut answers = Vec::with_capacity(reads.len());
-        for ((&read, source), missed) in reads.iter().zip(sources).zip(missed) {
+        let share_of = |(read, source): (&Read, usize)| {
             let start = (read.at - plans[source].slots.start) as usize * SLOT_BYTES;
-            let share = start..start + read.count as usize * SLOT_BYTES;
-            match fetched[source].as_ref().map(|slots| slots.slice(share)) {
-                Some(slots) if slot::first_damaged(&slots).is_none() => {
+            Some(fetched[source].as_ref()?.slice(start..start + read.count as usize * SLOT_BYTES))
+        };
+        let mut shares: Vec<_> = reads.iter().zip(sources).map(share_of).collect();
+        let bytes = shares.iter().flatten().map(Bytes::len).sum();
+        let check = move || {
+            for share in &mut shares {
+                share.take_if(|slots| slot::first_damaged(slots).is_some());
+            }
+            shares
+        };
+        let shares = self.host.pass_over(bytes, check).await;
+
+        let mut answers = Vec::with_capacity(reads.len());
+        for ((&read, share), missed) in reads.iter().zip(shares).zip(missed) {
+            match share {
+                Some(slots) => {
                     self.count_read(class, missed);
                     answers.push(slots);
                 }
                 // By itself, a read can tell damage from a slot that has moved.
-                _ => answers.push(Box::pin(self.read_with(read, CacheUse::WhatIsReady)).await?),
+                None => answers.push(Box::pin(self.read_with(read, CacheUse::WhatIsReady)).await?),
             }
         }
         Ok(answers)
