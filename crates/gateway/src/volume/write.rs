@@ -3,10 +3,12 @@
 use std::ops::Range;
 use std::rc::Rc;
 
-use bytes::BytesMut;
+use bytes::{Bytes, BytesMut};
 use weir_core::Heat;
 use weir_core::slot::{BLOCK_BYTES, SLOT_BYTES};
+use weir_host::MAX_INLINE_BYTES;
 
+use super::range_locks::Place;
 use super::{Caller, IoError, Volume};
 use crate::blocks::{BLOCK, ZEROS, blocks_of, cut_at_multiples};
 use crate::log::{MAX_TRIM_BLOCKS, Need, Record};
@@ -16,13 +18,19 @@ impl Volume {
     pub(super) async fn write(
         self: &Rc<Self>,
         range: Range<u64>,
-        data: &[u8],
+        data: &Bytes,
         caller: &Rc<dyn Caller>,
     ) -> Result<(), IoError> {
         let blocks = blocks_of(&range);
         if range.start.is_multiple_of(BLOCK) && range.end.is_multiple_of(BLOCK) {
-            let _locked = self.locks.lock(blocks.clone(), false).await;
-            self.write_blocks(blocks, data, Need::Overwrite, caller).await?;
+            let place = self.locks.line_up(blocks.clone(), false);
+            // A large write is turned into slots on another thread. Later ones to its blocks must not overtake it.
+            let leads = data.len() > MAX_INLINE_BYTES;
+            if leads {
+                place.set_leading(true);
+            }
+            let locked = place.granted().await;
+            self.write_blocks(blocks, data, Need::Overwrite, caller, leads.then_some(&locked)).await?;
         } else {
             let _locked = self.locks.lock(blocks, true).await;
             Box::pin(self.patch(range, data, Need::Overwrite, caller)).await?;
@@ -45,24 +53,41 @@ impl Volume {
         let before = self.read_range(blocks.start * BLOCK..range.start, false);
         let after = self.read_range(range.end..blocks.end * BLOCK, false);
         let (before, after) = futures::future::try_join(before, after).await?;
-        self.write_blocks(blocks, &[&before.concat(), data, &after.concat()].concat(), need, caller).await
+        self.write_blocks(
+            blocks,
+            &[&before.concat(), data, &after.concat()].concat().into(),
+            need,
+            caller,
+            None,
+        )
+        .await
     }
 
     async fn write_blocks(
         &self,
         blocks: Range<u64>,
-        data: &[u8],
+        data: &Bytes,
         mut need: Need,
         caller: &Rc<dyn Caller>,
+        leading: Option<&Place>,
     ) -> Result<(), IoError> {
         let _hold = self.hold(&blocks).await?;
         if need == Need::Overwrite && blocks.clone().any(|block| self.map.borrow().locate(block) == Ok(None))
         {
             need = Need::NewBlocks;
         }
+        let volume = self.info.id;
         let mut slots = BytesMut::with_capacity(data.len() / BLOCK_BYTES * SLOT_BYTES);
-        for (block, data) in blocks.clone().zip(data.chunks(BLOCK_BYTES)) {
-            Record::Block(block).push(&mut slots, self.info.id, data);
+        let (numbers, data) = (blocks.clone(), data.clone());
+        let slots = self.host().pass_over(data.len(), move || {
+            for (block, data) in numbers.zip(data.chunks(BLOCK_BYTES)) {
+                Record::Block(block).push(&mut slots, volume, data);
+            }
+            slots
+        });
+        let slots = slots.await;
+        if let Some(place) = leading {
+            place.set_leading(false);
         }
         let heat = self.shared.heat.borrow().of_each(self.info.id, blocks);
         self.written_at.set(self.host().now());
@@ -75,7 +100,8 @@ impl Volume {
         caller: &Rc<dyn Caller>,
     ) -> Result<(), IoError> {
         for part in cut_at_multiples(range, ZEROS.len() as u64) {
-            self.write(part.clone(), &ZEROS[..(part.end - part.start) as usize], caller).await?;
+            self.write(part.clone(), &Bytes::from_static(&ZEROS[..(part.end - part.start) as usize]), caller)
+                .await?;
         }
         Ok(())
     }
