@@ -24,6 +24,7 @@ mod volume;
 use std::cell::RefCell;
 use std::io;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -38,7 +39,7 @@ use weir_wire::vitals::{Figures, Probe, Vitals};
 
 use crate::cell::Atlas;
 use crate::front::{Accounts, Budget, LoneClient, Routes};
-use crate::read::Sketch;
+use crate::read::{MAX_BLOCKS_AHEAD, Sketch};
 
 /// How long a gateway that is told to stop spends on handing its volumes back.
 const FAREWELL: Duration = Duration::from_millis(1800);
@@ -87,6 +88,7 @@ struct Shared {
     heat: RefCell<Sketch>,
     cleaners: Semaphore,
     merges: Semaphore,
+    blocks_ahead: Arc<Semaphore>,
 }
 
 struct Gateway {
@@ -137,6 +139,7 @@ pub async fn run_probed(
         heat: RefCell::new(Sketch::new(config.map_cache_bytes / MAP_BYTES_PER_SKETCH_BYTE)),
         cleaners: Semaphore::new(MAX_CLEANERS),
         merges: Semaphore::new(MAX_MERGES),
+        blocks_ahead: Arc::new(Semaphore::new(MAX_BLOCKS_AHEAD)),
         config,
     });
     let atlas = Atlas::new(&host, &shared.config.cluster);

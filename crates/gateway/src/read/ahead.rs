@@ -1,161 +1,101 @@
-//! Noticing sweeps, and reading ahead of them.
+//! Reading ahead of sweeps.
 //!
-//! What is read ahead is kept by location, whose bytes never change, so it cannot go stale. It is dropped as
-//! soon as the sweep has passed it: this is no cache.
+//! A block that was read ahead is used only if the map still points to where it came from. The bytes there never
+//! change, so it cannot be stale. It is handed out once: this is no cache.
 
 use std::cell::RefCell;
 use std::ops::Range;
 use std::rc::Rc;
-use std::time::Duration;
 
 use bytes::Bytes;
-use futures::FutureExt;
-use futures::channel::oneshot;
-use futures::future::Shared;
-use weir_core::slot::SLOT_BYTES;
-use weir_host::Instant;
-use weir_wire::node::Class;
+use tokio::sync::OwnedSemaphorePermit;
+use weir_core::slot::BLOCK_BYTES;
+use weir_host::Signal;
 
-use super::fetch::{Failure, Want};
+use super::Run;
+use super::sweeps::{Claim, Stride, Sweeps};
+use crate::blocks::ZEROS;
 use crate::map::Location;
-use crate::volume::Volume;
+use crate::volume::{Parts, Volume};
 
-/// Streams followed at once in one volume.
-const MAX_STREAMS: usize = 4;
-/// A stream is a sweep once it is this long, and in at least this many requests.
-const SWEEP_BLOCKS: u64 = 128;
-const SWEEP_REQUESTS: u32 = 4;
-/// Read ahead at a time. Requests of half this size need no help.
-const WINDOW_BLOCKS: u64 = 256;
-const MAX_STRETCHES: usize = 32;
-const KEPT_FOR: Duration = Duration::from_secs(2);
+/// For all of a gateway's volumes together: 256 MiB.
+pub const MAX_BLOCKS_AHEAD: usize = 1 << 16;
 
-#[derive(Default)]
-pub struct ReadAhead {
-    /// The most recently continued is last.
-    streams: RefCell<Vec<Stream>>,
-    stretches: RefCell<Vec<Stretch>>,
+pub type ReadAhead = RefCell<Sweeps<Rc<Window>>>;
+
+pub struct Window {
+    first_block: u64,
+    /// None until the read has ended. It may have only the first few blocks, or none.
+    blocks: RefCell<Option<Vec<Early>>>,
+    ended: Signal,
+    _room: OwnedSemaphorePermit,
 }
 
-struct Stream {
-    blocks: Range<u64>,
-    requests: u32,
-    read_ahead_to: u64,
-}
-
-struct Stretch {
-    slots: Range<Location>,
-    asked_at: Instant,
-    fetched: Shared<oneshot::Receiver<Result<Bytes, Failure>>>,
-}
-
-impl Stretch {
-    fn holds(&self, first: Location, count: u32) -> bool {
-        self.slots.start <= first && first.plus(count) <= self.slots.end
-    }
-}
-
-impl ReadAhead {
-    /// Returns whether the read is part of a sweep, and the blocks that are now worth reading ahead.
-    fn follow(&self, blocks: &Range<u64>) -> (bool, Range<u64>) {
-        let mut streams = self.streams.borrow_mut();
-        let Some(found) = streams.iter().position(|stream| stream.blocks.end == blocks.start) else {
-            if streams.len() == MAX_STREAMS {
-                // Random reads come and go in one place, and leave the sweeps among them alone.
-                let victim = streams.iter().position(|stream| stream.requests == 1).unwrap_or(0);
-                streams.remove(victim);
-            }
-            streams.push(Stream { blocks: blocks.clone(), requests: 1, read_ahead_to: 0 });
-            return (false, 0..0);
-        };
-        streams[found..].rotate_left(1);
-        let stream = streams.last_mut().expect("one was found");
-        (stream.blocks.end, stream.requests) = (blocks.end, stream.requests.saturating_add(1));
-        let is_sweep = stream.requests >= SWEEP_REQUESTS && blocks.end - stream.blocks.start >= SWEEP_BLOCKS;
-        let needs_help = blocks.end - blocks.start < WINDOW_BLOCKS / 2;
-        if !is_sweep || !needs_help || stream.read_ahead_to >= blocks.end + WINDOW_BLOCKS {
-            return (is_sweep, 0..0);
-        }
-        let from = stream.read_ahead_to.max(blocks.end);
-        stream.read_ahead_to = from + WINDOW_BLOCKS;
-        (true, from..stream.read_ahead_to)
-    }
-
-    pub(super) fn has(&self, first: Location, count: u32) -> bool {
-        self.stretches.borrow().iter().any(|stretch| stretch.holds(first, count))
-    }
-
-    pub(super) fn take(
-        &self,
-        first: Location,
-        count: u32,
-    ) -> Option<impl Future<Output = Result<Bytes, Failure>> + use<>> {
-        let mut stretches = self.stretches.borrow_mut();
-        let end = first.plus(count);
-        let found = stretches.iter().position(|stretch| stretch.holds(first, count))?;
-        let (slots, fetched) = (stretches[found].slots.clone(), stretches[found].fetched.clone());
-        if end == slots.end || fetched.peek().is_some_and(|outcome| !matches!(outcome, Ok(Ok(_)))) {
-            stretches.remove(found);
-        }
-        let byte = move |at: Location| (at.slot() - slots.start.slot()) as usize * SLOT_BYTES;
-        Some(fetched.map(move |outcome| {
-            Ok(outcome.unwrap_or(Err(Failure::OutOfReach))?.slice(byte(first)..byte(end)))
-        }))
-    }
-
-    pub fn expire(&self, now: Instant) {
-        self.stretches.borrow_mut().retain(|stretch| now - stretch.asked_at < KEPT_FOR);
-    }
-
-    pub fn clear(&self) {
-        self.stretches.take();
-    }
+struct Early {
+    from: Option<Location>,
+    data: Bytes,
 }
 
 impl Volume {
-    /// Returns whether the read is part of a sweep.
-    pub(super) fn follow_sweeps(self: &Rc<Self>, blocks: &Range<u64>) -> bool {
-        let (is_sweep, ahead) = self.read_ahead.follow(blocks);
-        if !ahead.is_empty() {
-            self.host().spawn(self.clone().read_ahead_of(ahead.start..ahead.end.min(self.blocks())));
-        }
-        is_sweep
+    /// None unless the read is part of a sweep.
+    pub(super) fn follow_sweeps(self: &Rc<Self>, blocks: &Range<u64>) -> Option<Claim<Rc<Window>>> {
+        let open =
+            |ahead: Range<u64>, stride| self.open_window(ahead.start..ahead.end.min(self.blocks()), stride);
+        self.read_ahead.borrow_mut().follow(blocks, self.cell.meter.last_reading(), open)
     }
 
-    async fn read_ahead_of(self: Rc<Self>, blocks: Range<u64>) {
-        for run in self.runs_of(blocks).await.unwrap_or_default() {
-            let mut stretches = self.read_ahead.stretches.borrow_mut();
-            if let Some(first) = run.location.filter(|_| stretches.len() < MAX_STRETCHES) {
-                let (done, fetched) = oneshot::channel();
-                stretches.push(Stretch {
-                    slots: first..first.plus(run.count),
-                    asked_at: self.host().now(),
-                    fetched: fetched.shared(),
-                });
-                let volume = self.clone();
-                self.host().spawn(async move {
-                    let _ = done.send(volume.fetch(first, run.count, Want::plain(Class::Client)).await);
-                });
-            }
-        }
+    fn open_window(self: &Rc<Self>, blocks: Range<u64>, stride: Stride) -> Option<Rc<Window>> {
+        let count = blocks.end.checked_sub(blocks.start).filter(|&count| count > 0)?;
+        let _room = self.shared.blocks_ahead.clone().try_acquire_many_owned(count as u32).ok()?;
+        let window = Rc::new(Window {
+            first_block: blocks.start,
+            blocks: RefCell::new(None),
+            ended: Signal::default(),
+            _room,
+        });
+        let (volume, filled) = (self.clone(), window.clone());
+        self.host().spawn(async move {
+            let read = volume.read_early(blocks, stride).await;
+            filled.blocks.replace(Some(read.unwrap_or_default()));
+            filled.ended.raise();
+        });
+        Some(window)
     }
-}
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_sweep_is_noticed_among_random_reads_and_each_block_is_read_ahead_once() {
-        let (ahead, mut frontier) = (ReadAhead::default(), None);
-        for step in 0..200 {
-            let (is_sweep, window) = ahead.follow(&(step * 16..step * 16 + 16));
-            assert_eq!(is_sweep, step >= 7);
-            if !window.is_empty() {
-                assert!(frontier.replace(window.end).is_none_or(|end| end == window.start));
-            }
-            assert!(!ahead.follow(&(9000 + step * 7..9001 + step * 7)).0);
+    /// Trouble is left for the client's own read to meet again.
+    async fn read_early(&self, blocks: Range<u64>, stride: Stride) -> Option<Vec<Early>> {
+        let mut early = Vec::with_capacity((blocks.end - blocks.start) as usize);
+        let mut runs = self.runs_of(blocks).await.ok()?;
+        runs.truncate(stride.most_runs);
+        let stored: Vec<Run> = runs.iter().copied().filter(|run| run.location.is_some()).collect();
+        let mut parts = self.read_runs(&stored, false).await.ok()?.into_iter();
+        for run in runs {
+            early.extend((0..run.count).map(|nth| match run.location {
+                Some(first) => {
+                    Early { from: Some(first.plus(nth)), data: parts.next().expect("a part for each slot") }
+                }
+                None => Early { from: None, data: Bytes::from_static(&ZEROS[..BLOCK_BYTES]) },
+            }));
         }
-        assert!(frontier > Some(200 * 16));
+        Some(early)
+    }
+
+    /// None if any of the blocks was not read after all, or has been rewritten or moved since.
+    pub(super) async fn take_early(&self, claim: Claim<Rc<Window>>) -> Option<Parts> {
+        let mut parts = Parts::new();
+        for (share, window) in claim {
+            window.ended.until(|| window.blocks.borrow().is_some()).await;
+            let (map, mut blocks) = (self.map.borrow(), window.blocks.borrow_mut());
+            let within =
+                (share.start - window.first_block) as usize..(share.end - window.first_block) as usize;
+            parts.reserve(within.len());
+            for (block, early) in share.zip(blocks.as_mut()?.get_mut(within)?) {
+                if map.locate(block) != Ok(early.from) {
+                    return None;
+                }
+                parts.push(std::mem::take(&mut early.data));
+            }
+        }
+        Some(parts)
     }
 }

@@ -19,7 +19,7 @@ use crate::cell::Node;
 use crate::map::Location;
 use crate::volume::{Parts, Volume};
 
-/// A node's thread reads and checks all of a call in one step.
+/// A node answers a call only when it has read and checked all of it.
 const MAX_BATCH_SLOTS: u32 = Geometry::UNIT_SLOTS;
 const CALLS_AT_ONCE: usize = 64;
 
@@ -85,7 +85,7 @@ impl Volume {
 
     /// As much of the start of a run as is in one piece.
     fn share_of(&self, nth: usize, run: Run, may_promote: bool) -> Option<Share> {
-        let first = run.location.filter(|&first| !self.read_ahead.has(first, run.count))?;
+        let first = run.location?;
         let want = self.want_for(run.block, first, may_promote);
         let errand = self.errand(first, run.count, want).ok().filter(|errand| !errand.node.is_out())?;
         Some(Share { nth, run: Run { count: errand.read.count, ..run }, first, want, errand })
@@ -97,10 +97,11 @@ impl Volume {
     ) -> Result<Numbered, (Location, Failure)> {
         shares.iter().for_each(|_| self.cell.nodes.note_read());
         let call = Gather { reads: shares.iter().map(|share| share.errand.read).collect() };
-        let checked = node.call(&call, Bytes::new()).map(move |reply| match reply {
-            Ok((Ok(()), all)) if are_intact(&all, slots) => Some(all),
-            _ => None,
-        });
+        let (reply, host) = (node.call(&call, Bytes::new()), self.host().clone());
+        let checked = async move {
+            let Ok((Ok(()), all)) = reply.await else { return None };
+            host.pass_over(all.len(), move || are_intact(&all, slots).then_some(all)).await
+        };
         let answer: Answer = checked.boxed_local().shared();
         let starts = shares.iter().scan(0, |end, share| Some(std::mem::replace(end, *end + share.bytes())));
         let shares = shares.iter().zip(starts);

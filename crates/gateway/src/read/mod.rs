@@ -7,11 +7,12 @@ mod gather;
 mod heat;
 mod retry;
 mod rewarm;
+mod sweeps;
 
 use std::ops::Range;
 use std::rc::Rc;
 
-pub use ahead::ReadAhead;
+pub use ahead::{MAX_BLOCKS_AHEAD, ReadAhead};
 use bytes::Bytes;
 use fetch::Failure;
 pub use fetch::{Want, are_intact, slices_of};
@@ -54,15 +55,31 @@ impl Run {
     }
 }
 
+/// From the whole blocks that `range` touches, to just its bytes.
+fn cut_to(range: &Range<u64>, mut parts: Parts) -> Parts {
+    let last = parts.last_mut().expect("at least one block");
+    last.truncate(last.len() - (range.end.next_multiple_of(BLOCK) - range.end) as usize);
+    bytes::Buf::advance(&mut parts[0], (range.start % BLOCK) as usize);
+    parts
+}
+
 impl Volume {
     pub async fn read(self: &Rc<Self>, range: Range<u64>) -> Result<Parts, IoError> {
         let blocks = blocks_of(&range);
         // A sweep says nothing about what will be read again, so it must not push other data off flash.
-        let is_sweep = self.follow_sweeps(&blocks);
+        let sweep = self.follow_sweeps(&blocks);
+        let is_sweep = sweep.is_some();
         if !is_sweep {
             self.shared.heat.borrow_mut().count_read(self.info.id, &blocks);
         }
-        let parts = self.read_range(range.clone(), !is_sweep).await?;
+        let early = match sweep.filter(|claim| !claim.is_empty()) {
+            Some(claim) => Box::pin(self.take_early(claim)).await,
+            None => None,
+        };
+        let parts = match early {
+            Some(blocks) => cut_to(&range, blocks),
+            None => self.read_range(range.clone(), !is_sweep).await?,
+        };
         let mut counters = self.cell.counters.borrow_mut();
         counters.client_reads += 1;
         counters.client_read_bytes += range.end - range.start;
@@ -74,18 +91,14 @@ impl Volume {
             return Ok(Parts::new());
         }
         let (blocks, mut retry) = (blocks_of(&range), Retry::default());
-        let mut parts = loop {
+        loop {
             // The map is asked afresh: the blocks may have been cleaned or rewritten, and their extent deleted.
             let runs = self.runs_of(blocks.clone()).await?;
             match self.read_runs(&runs, may_promote).await {
-                Ok(parts) => break parts,
+                Ok(parts) => return Ok(cut_to(&range, parts)),
                 Err((at, failure)) => Box::pin(retry.after(self, at, failure)).await?,
             }
-        };
-        let last = parts.last_mut().expect("at least one block");
-        last.truncate(last.len() - (blocks.end * BLOCK - range.end) as usize);
-        bytes::Buf::advance(&mut parts[0], (range.start % BLOCK) as usize);
-        Ok(parts)
+        }
     }
 
     async fn read_runs(&self, runs: &[Run], may_promote: bool) -> Result<Parts, (Location, Failure)> {
@@ -117,10 +130,7 @@ impl Volume {
             return Ok(Parts::from_iter([Bytes::from_static(&ZEROS[..run.count as usize * BLOCK_BYTES])]));
         };
         let want = self.want_for(run.block, first, may_promote);
-        let fetched = match self.read_ahead.take(first, run.count) {
-            Some(early) => Box::pin(early).await,
-            None => self.fetch(first, run.count, want).await,
-        };
+        let fetched = self.fetch(first, run.count, want).await;
         fetched.and_then(|slots| self.blocks_in(&slots, run)).map_err(|failure| (first, failure))
     }
 

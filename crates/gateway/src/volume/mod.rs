@@ -187,7 +187,7 @@ impl Volume {
         self.enter(Phase::Closed);
         self.tasks.take();
         self.log.close();
-        self.read_ahead.clear();
+        self.read_ahead.take();
         self.cell.lease_changed.raise();
     }
 
@@ -219,7 +219,7 @@ impl Volume {
     }
 
     pub fn tick(&self) {
-        self.read_ahead.expire(self.host().now());
+        self.read_ahead.borrow_mut().expire(self.host().now());
         if self.phase.get() != Phase::Serving {
             return;
         }

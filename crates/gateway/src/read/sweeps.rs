@@ -1,0 +1,171 @@
+//! Noticing sweeps, and deciding what to read ahead of them. Pure.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use smallvec::SmallVec;
+use weir_host::Instant;
+
+/// Streams followed at once in one volume.
+const MAX_STREAMS: usize = 4;
+/// A stream is a sweep once it is this long, and in at least this many requests.
+const SWEEP_BLOCKS: u64 = 128;
+const SWEEP_REQUESTS: u32 = 4;
+/// A sweep that covers a lap in this time is not waiting for seeks: 320 MiB/s.
+const LAP_BLOCKS: u64 = 4096;
+const FAST_LAP: Duration = Duration::from_millis(50);
+const KEPT_FOR: Duration = Duration::from_secs(2);
+
+/// How a sweep is read ahead of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Stride {
+    /// In one window.
+    blocks: u64,
+    /// Another is opened whenever fewer than this many lie ahead.
+    windows: u64,
+    pub most_runs: usize,
+}
+
+impl Stride {
+    /// Each run may be a seek that other clients queue behind.
+    const SLOW: Self = Self { blocks: 256, windows: 1, most_runs: 16 };
+    /// What holds a fast sweep back is waking a dozen nodes for each request.
+    const FAST: Self = Self { blocks: 1024, windows: 2, most_runs: usize::MAX };
+}
+
+/// `W` is a handle to a window of blocks that is being read ahead.
+pub struct Sweeps<W> {
+    /// The most recently continued is last.
+    streams: Vec<Stream<W>>,
+}
+
+struct Stream<W> {
+    blocks: Range<u64>,
+    requests: u32,
+    continued_at: Instant,
+    /// When and where the current lap began.
+    lap: (Instant, u64),
+    stride: Stride,
+    /// In order. Each is dropped once the stream has passed it.
+    windows: Vec<(Range<u64>, W)>,
+}
+
+/// The windows that together hold all of a read, each with its share. Or none.
+pub type Claim<W> = SmallVec<[(Range<u64>, W); 2]>;
+
+impl<W> Default for Sweeps<W> {
+    fn default() -> Self {
+        Self { streams: Vec::new() }
+    }
+}
+
+impl<W: Clone> Sweeps<W> {
+    /// None unless the read is part of a sweep. Calls `read_ahead` if a further window is due.
+    pub fn follow(
+        &mut self,
+        blocks: &Range<u64>,
+        now: Instant,
+        read_ahead: impl FnOnce(Range<u64>, Stride) -> Option<W>,
+    ) -> Option<Claim<W>> {
+        let Some(found) = self.streams.iter().position(|stream| stream.blocks.end == blocks.start) else {
+            if self.streams.len() == MAX_STREAMS {
+                // Random reads come and go in one place, and leave the sweeps among them alone.
+                let victim = self.streams.iter().position(|stream| stream.requests == 1).unwrap_or(0);
+                self.streams.remove(victim);
+            }
+            self.streams.push(Stream::starting_with(blocks.clone(), now));
+            return None;
+        };
+        self.streams[found..].rotate_left(1);
+        let stream = self.streams.last_mut().expect("one was found");
+        stream.continue_to(blocks.end, now);
+        if stream.requests < SWEEP_REQUESTS || blocks.end - stream.blocks.start < SWEEP_BLOCKS {
+            return None;
+        }
+        let claim = stream.claim(blocks);
+        if let Some(next) = stream.window_due_after(blocks) {
+            stream.windows.extend(read_ahead(next.clone(), stream.stride).map(|window| (next, window)));
+        }
+        Some(claim)
+    }
+
+    /// Drops what was read ahead of sweeps that have stopped.
+    pub fn expire(&mut self, now: Instant) {
+        let stopped = self.streams.iter_mut().filter(|stream| now - stream.continued_at >= KEPT_FOR);
+        stopped.for_each(|stream| stream.windows.clear());
+    }
+}
+
+impl<W: Clone> Stream<W> {
+    fn starting_with(blocks: Range<u64>, now: Instant) -> Self {
+        let lap = (now, blocks.start);
+        Self { blocks, requests: 1, continued_at: now, lap, stride: Stride::SLOW, windows: Vec::new() }
+    }
+
+    fn continue_to(&mut self, end: u64, now: Instant) {
+        (self.blocks.end, self.requests, self.continued_at) = (end, self.requests.saturating_add(1), now);
+        if end - self.lap.1 >= LAP_BLOCKS {
+            let is_fast = now - self.lap.0 < FAST_LAP;
+            self.stride = if is_fast { Stride::FAST } else { Stride::SLOW };
+            self.lap = (now, end);
+        }
+    }
+
+    fn claim(&mut self, blocks: &Range<u64>) -> Claim<W> {
+        let share = |(held, window): &(Range<u64>, W)| {
+            let share = held.start.max(blocks.start)..held.end.min(blocks.end);
+            (!share.is_empty()).then(|| (share, window.clone()))
+        };
+        let claim: Claim<W> = self.windows.iter().filter_map(share).collect();
+        self.windows.retain(|(held, _)| held.end > blocks.end);
+        let claimed: u64 = claim.iter().map(|(share, _)| share.end - share.start).sum();
+        if claimed == blocks.end - blocks.start { claim } else { Claim::new() }
+    }
+
+    fn window_due_after(&self, blocks: &Range<u64>) -> Option<Range<u64>> {
+        let from = self.windows.last().map_or(blocks.end, |(held, _)| held.end);
+        let needs_help = blocks.end - blocks.start < self.stride.blocks / 2;
+        (needs_help && from < blocks.end + self.stride.blocks * self.stride.windows)
+            .then(|| from..from + self.stride.blocks)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The windows that a sweep opens, and how many of its requests they serve.
+    fn sweep(request_blocks: u64, between: Duration) -> (Vec<Range<u64>>, usize) {
+        let (mut sweeps, mut windows, mut served) = (Sweeps::default(), Vec::new(), 0);
+        for step in 0..200 {
+            let (blocks, now) =
+                (step * request_blocks..(step + 1) * request_blocks, Instant(0) + between * step as u32);
+            let open = |window: Range<u64>, _| {
+                windows.push(window.clone());
+                Some(window)
+            };
+            let claim = sweeps.follow(&blocks, now, open).unwrap_or_default();
+            assert!(
+                claim.iter().all(|(share, window)| window.start <= share.start && share.end <= window.end)
+            );
+            assert!(claim.is_empty() || claim.iter().flat_map(|(share, _)| share.clone()).eq(blocks));
+            served += usize::from(!claim.is_empty());
+            let stray = 900_000 + step * 7;
+            assert!(sweeps.follow(&(stray..stray + 1), now, |_, _| None).is_none());
+        }
+        (windows, served)
+    }
+
+    #[test]
+    fn a_sweep_is_noticed_among_random_reads_and_each_block_is_read_ahead_once() {
+        let (windows, served) = sweep(17, Duration::from_millis(1));
+        assert!(windows.is_sorted_by(|one, next| one.end == next.start));
+        assert_eq!((windows[0].start, served), (8 * 17, 192));
+    }
+
+    #[test]
+    fn large_requests_are_read_ahead_of_only_while_they_come_fast() {
+        assert_eq!(sweep(256, Duration::from_millis(6)), (Vec::new(), 0));
+        assert_eq!(sweep(256, Duration::from_millis(1)).1, 184);
+    }
+}
