@@ -40,6 +40,7 @@ use weir_wire::vitals::{Figures, Probe, Vitals};
 use crate::cell::Atlas;
 use crate::front::{Accounts, Budget, LoneClient, Routes};
 use crate::read::{MAX_BLOCKS_AHEAD, Sketch};
+use crate::upkeep::Brake;
 
 /// How long a gateway that is told to stop spends on handing its volumes back.
 const FAREWELL: Duration = Duration::from_millis(1800);
@@ -87,6 +88,7 @@ struct Shared {
     config: Config,
     heat: RefCell<Sketch>,
     cleaners: Semaphore,
+    cleaning_brake: Brake,
     merges: Semaphore,
     blocks_ahead: Arc<Semaphore>,
 }
@@ -138,6 +140,7 @@ pub async fn run_probed(
         host: host.clone(),
         heat: RefCell::new(Sketch::new(config.map_cache_bytes / MAP_BYTES_PER_SKETCH_BYTE)),
         cleaners: Semaphore::new(MAX_CLEANERS),
+        cleaning_brake: Brake::default(),
         merges: Semaphore::new(MAX_MERGES),
         blocks_ahead: Arc::new(Semaphore::new(MAX_BLOCKS_AHEAD)),
         config,

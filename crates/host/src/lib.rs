@@ -47,6 +47,11 @@ pub trait Platform: net::Network {
     /// add a fraction of a millisecond to each request to spend less processor time on all.
     fn note_streams(&self, _streams: usize) {}
 
+    /// Whether a crowd is leaving this thread little time to spare, so that work which can wait should.
+    fn is_stretched(&self) -> bool {
+        false
+    }
+
     /// Says that a message is expected by then, and is worth polling for.
     fn stay_awake_until(&self, _until: Instant) {}
 

@@ -57,6 +57,10 @@ impl Platform for Linux {
         self.events.napper.borrow_mut().streams = streams;
     }
 
+    fn is_stretched(&self) -> bool {
+        self.events.napper.borrow().is_stretched
+    }
+
     fn stay_awake_until(&self, until: Instant) {
         self.events.awake_until.set(until);
     }

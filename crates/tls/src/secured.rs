@@ -56,6 +56,10 @@ impl Platform for Secured {
         self.plain.note_streams(streams);
     }
 
+    fn is_stretched(&self) -> bool {
+        self.plain.is_stretched()
+    }
+
     fn stay_awake_until(&self, until: Instant) {
         self.plain.stay_awake_until(until);
     }

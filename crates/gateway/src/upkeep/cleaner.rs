@@ -99,6 +99,14 @@ async fn wait_for_turn(volume: &Volume) -> Result<SemaphorePermit<'_>, IoError> 
     }
 }
 
+/// Unless room is short: then it is the cleaners that clients are waiting for.
+async fn make_way_for_clients(volume: &Volume, slots: u32) {
+    let host = volume.host();
+    if host.is_stretched() && !volume.cell.space().pressed {
+        host.sleep_until(volume.shared.cleaning_brake.book(host.now(), slots)).await;
+    }
+}
+
 impl Round<'_> {
     async fn copy(&mut self, victims: &[Candidate]) -> Result<(), Stop> {
         let volume = self.volume;
@@ -108,8 +116,10 @@ impl Round<'_> {
             .iter()
             .flat_map(|victim| slices_of(victim.number, 0..victim.slots))
             .filter(holds_anything);
-        let read =
-            async |(first, count)| (first, volume.fetch(first, count, Want::plain(Class::Upkeep)).await);
+        let read = async |(first, count)| {
+            make_way_for_clients(volume, count).await;
+            (first, volume.fetch(first, count, Want::plain(Class::Upkeep)).await)
+        };
         let mut slices = stream::iter(slices).map(read).buffered(READS_AT_ONCE);
         while let Some((first, fetched)) = slices.next().await {
             let Ok(slots) = fetched else {

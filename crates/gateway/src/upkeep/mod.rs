@@ -1,5 +1,6 @@
 //! Keeping a log short and its garbage bounded: one task for each volume, asleep unless it is stirred.
 
+mod brake;
 mod checkpoint;
 mod cleaner;
 mod output;
@@ -10,6 +11,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
+pub use brake::Brake;
 use victims::{Candidate, Census, Terms};
 use weir_core::slot::BLOCK_BYTES;
 use weir_core::{ExtentId, ExtentNumber, VolumeId};
