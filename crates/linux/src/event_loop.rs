@@ -15,7 +15,6 @@ use crate::clock::{self, Clock};
 use crate::mailbox::Mailbox;
 use crate::nap::Napper;
 use crate::poller::Poller;
-use crate::ring::Ring;
 use crate::tasks::Tasks;
 use crate::wake;
 
@@ -29,8 +28,6 @@ pub struct EventLoop {
     tasks: Tasks,
     mailbox: Mailbox,
     pub poller: Rc<Poller>,
-    /// Takes the place of the poller, if it is asked for and the kernel allows it.
-    pub ring: Option<Rc<Ring>>,
     pub clock: Clock,
     pub napper: RefCell<Napper>,
     /// An answer is expected by then, so the loop polls for it and does not sleep.
@@ -41,13 +38,10 @@ impl EventLoop {
     pub fn new() -> io::Result<Self> {
         let (mailbox, clock) = (Mailbox::new()?, Clock::new()?);
         let poller = Rc::new(Poller::new([mailbox.bell(), clock.bell()])?);
-        let ring = std::env::var_os("WEIR_IO_URING")
-            .and_then(|_| Ring::new([mailbox.bell(), clock.bell()]).ok())
-            .map(Rc::new);
         let (tasks, napper, awake_until) = Default::default();
         rustix::thread::set_current_timer_slack(NonZero::new(TIMER_SLACK_NANOS))?;
         wake::adopt(mailbox.owner);
-        Ok(Self { tasks, mailbox, poller, ring, clock, napper, awake_until })
+        Ok(Self { tasks, mailbox, poller, clock, napper, awake_until })
     }
 
     pub fn spawn(&self, task: LocalBoxFuture<'static, ()>) {
@@ -84,7 +78,6 @@ impl EventLoop {
 
     /// Follows the turn that `began` then, and returns when the next begins.
     fn find_work(&self, began: Instant) -> Instant {
-        self.ring.as_ref().inspect(|ring| ring.send());
         let now = clock::now();
         let is_idle =
             !wake::any_ready() && !self.poller.has_yielded_readers() && now >= self.awake_until.get();
@@ -93,8 +86,7 @@ impl EventLoop {
             std::thread::sleep(nap);
         }
         let may_wait = is_idle && self.clock.prepare_to_wait() && self.mailbox.prepare_to_wait();
-        let messages =
-            self.ring.as_ref().map_or_else(|| self.poller.look(may_wait), |ring| ring.look(may_wait));
+        let messages = self.poller.look(may_wait);
         self.napper.borrow_mut().note_messages(messages);
         self.mailbox.collect(wake::make_ready);
         // Last, so that after a pause an answer that has come is seen before its timeout.

@@ -9,7 +9,6 @@ mod mailbox;
 mod nap;
 mod poller;
 mod ration;
-mod ring;
 mod shortcut;
 mod sidecar;
 mod socket;

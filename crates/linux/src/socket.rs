@@ -128,9 +128,6 @@ impl Socket {
     }
 
     fn adopt(events: &Rc<EventLoop>, fd: OwnedFd) -> io::Result<Rc<dyn Stream>> {
-        if let Some(ring) = &events.ring {
-            return Ok(ring.adopt(fd));
-        }
         let (handed_off, loan, reads) = Default::default();
         Ok(Rc::new(Self {
             events: events.clone(),
@@ -271,31 +268,19 @@ impl Stream for Socket {
     }
 
     fn peer_has_closed(&self) -> bool {
-        peer_has_closed(&self.watched.fd)
+        // What the loop last heard may be from before this process was paused, so the kernel is asked.
+        let mut socket = [PollFd::new(&self.watched.fd, PollFlags::RDHUP)];
+        retry_on_intr(|| poll(&mut socket, Some(&Timespec::default()))) != Ok(0)
     }
 
     fn close(&self) {
-        close(&self.watched.fd);
+        // It fails only if the connection has ended already.
+        let _ = rustix::net::shutdown(&self.watched.fd, Shutdown::Both);
     }
 
     fn origin(&self) -> Option<IpAddr> {
-        origin(&self.watched.fd)
+        Some(SocketAddr::try_from(rustix::net::getpeername(&self.watched.fd).ok()??).ok()?.ip())
     }
-}
-
-pub fn peer_has_closed(fd: &OwnedFd) -> bool {
-    // What the loop last heard may be from before this process was paused, so the kernel is asked.
-    let mut socket = [PollFd::new(fd, PollFlags::RDHUP)];
-    retry_on_intr(|| poll(&mut socket, Some(&Timespec::default()))) != Ok(0)
-}
-
-pub fn close(fd: &OwnedFd) {
-    // It fails only if the connection has ended already.
-    let _ = rustix::net::shutdown(fd, Shutdown::Both);
-}
-
-pub fn origin(fd: &OwnedFd) -> Option<IpAddr> {
-    Some(SocketAddr::try_from(rustix::net::getpeername(fd).ok()??).ok()?.ip())
 }
 
 #[cfg(test)]
