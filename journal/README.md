@@ -26,6 +26,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [flash-admission](flash-admission.md): what goes to flash, and in what size
 - [flash-index](flash-index.md): indexing terabytes of flash in eight bytes a granule
 - [wake-ups](wake-ups.md): when a role's thread sleeps, and what waking it costs
+- [event-loop](event-loop.md): a loop of our own, epoll against io_uring, and 40,000 op/s on one gateway
 
 ## Space and redundancy
 

@@ -21,8 +21,4 @@ They show direction only. [Performance](../docs/performance.md) has the figures 
 acknowledgements of one write look like a crowd, and a closed loop that is slowed by naps asks for longer ones. Only the
 role knows how many independent streams it serves, so it says so.
 
-**Not built: io_uring.** Entering the kernel was under 2% of the profile, and the wake-up inside the send is the same
-however the send is submitted. That is a reading of the profile, not a measurement.
-
-**What to try next.** A gateway's loop still spends about 16 µs of user time on an operation, in a flat profile of six task
-wake-ups for each read. Sharding a gateway's volumes over threads would lift its ceiling, though not its cost.
+[The event loop](event-loop.md) goes on from here. It changed the naps, and measured io_uring.
