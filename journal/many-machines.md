@@ -32,7 +32,7 @@ same cluster, with another 48 TB node, and without the load of the machine that 
 
 ## 1,000 nodes
 
-The plan was 250 machines, and then 1,000. Only 125 could be had, so each ran eight nodes, and the smaller clusters did too, side by side on the same VMs.
+The plan was 250 machines, and then 1,000. At first only 125 could be had, so each ran eight nodes, and the smaller clusters did too, side by side on the same VMs.
 
 The smaller clusters were run twice. The first time, a mistake in the script killed one machine in each, and five in the largest, in
 the middle of the load. No answer was wrong, but those were no steady figures, and the plot has the second run's.
@@ -41,6 +41,40 @@ the middle of the load. No answer was wrong, but those were no steady figures, a
   over 10 ms went from 0.4% to 1.5%. So on these VMs a single p99 says little.
 - For three seconds of the takeovers, status said of two volumes that they needed a cut-off node, and advised `weir node forget`.
   Both messages then went away by themselves. That advice now waits until the node is lost.
+
+## 250 machines
+
+On the commit "Record the gateway's figures with checkpoints going on during cleaning". One small cluster would have said more about its 16 VMs
+than about its size: the fifteen that ran side by side gave 4,500 to 5,400 op/s for each core. So the baseline is their sum. Nodes were in memory, except
+on the six machines that were to lose power. The clients of the eleven victims ran on neighbours throughout, and gave up on a gateway after 5 s.
+
+**The first run overloaded the VMs.** We guessed that 600 op/s for each core would do, as it had on four-core VMs. With each gateway in one
+cell it did, twice. Across every cell, on volumes filled seconds before, it did not:
+
+| At 300,000 op/s | Own cell | Every cell |
+|---|---|---|
+| Files open in the median gateway | 163 | 1,154 |
+| Cores: gateways, tunnels, taken by the hosts | 35, 80, 37 | 46, 94, 79 |
+| Echo, p50 and p99 | 3 and 29 ms | 14 and 780 ms |
+| Control traffic for each node | 1.2 kB/s | 7.1 kB/s |
+| Longest stall | 0.26 s | 46 s |
+
+The VMs were out of CPU, but a network that takes a second does not explain a stall of 46. Gateways logged going around a node 261,000 times in
+that cluster's three minutes, and clients reconnected about 4,500 times in this step. Our guess is a loop: late answers bring probes, second reads, seals and new
+extents, which make answers later, and each reconnection sends its requests again. **That is not shown, and not fixed.** The faults fell into the aftermath, so a second
+cluster took the same faults at a third of the rate. It adds to the first run, and does not replace it.
+
+- **A slow controller keeps its place.** In the second run, one VM lost more than half its time to its host, and had a cell's active controller. When all gateways
+  joined that cell and began to write, clients stalled for up to 14 s, and for 31 s on that VM. The controller was replaced 14 s after they began. Only that timing ties the two.
+  That VM's load then ran 25 s late, and its nodes were briefly suspect or lost after the rebuild.
+- **The end of a rebuild is slow.** 97% of the degraded bytes were whole after 10.8 s, and the rest took until 18.0 s. In the first run it was 98% after 17 s, and all after 25. We did not find what they waited for.
+- **A misleading warning.** In the first run, status said of two volumes that they had "nowhere to put a copy", and to add a node, in a cell with 120 nodes up.
+  A takeover says so whenever writing the tail again takes over a second and some node lacks it.
+- **A false alarm, probably.** In a rehearsal the checker counted four late writes. Unless it is told that writes are fenced, it also counts a read that
+  overlaps the retry of a cut-off write and rightly returns the earlier one; a small test of its history showed that. The large runs told it, which makes a
+  true late write a wrong answer, and there were none.
+
+1,000 machines were not tried. This run was not clean, and starting 250 had taken so long that 1,000 would not have fitted in the machine time that we had.
 
 ## 100,000 seeds
 
