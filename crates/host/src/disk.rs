@@ -9,6 +9,9 @@ use std::rc::Rc;
 use bytes::{Bytes, BytesMut};
 use futures::future::LocalBoxFuture;
 
+/// A little over 128 KiB of blocks.
+pub const BULK_READ_BYTES: usize = 160 << 10;
+
 /// An offset, and the parts that go there one after another.
 pub type Write = (u64, Vec<Bytes>);
 
@@ -21,7 +24,8 @@ pub trait File {
     /// Always returns `bytes` bytes. Holes, and all beyond the end, read as zeros.
     fn read(&self, offset: u64, bytes: usize) -> LocalBoxFuture<'_, io::Result<BytesMut>>;
 
-    /// Reads each range, of an offset and a length, into one buffer.
+    /// Reads each range, of an offset and a length, into one buffer. More than [`BULK_READ_BYTES`] in all are
+    /// read on another thread, so that several such reads can go on side by side.
     fn read_each(&self, ranges: Vec<(u64, usize)>) -> LocalBoxFuture<'_, io::Result<BytesMut>> {
         Box::pin(async move {
             let mut all = BytesMut::new();

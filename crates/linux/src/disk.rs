@@ -16,12 +16,12 @@ use futures::future::LocalBoxFuture;
 use rustix::fs::{Advice, FallocateFlags};
 use rustix::io::Errno;
 use smallvec::SmallVec;
-use weir_host::disk::{Directory, File, Write};
+use weir_host::disk::{BULK_READ_BYTES, Directory, File, Write};
 
 /// A larger write would hold up the event loop for longer than a hand-off takes.
 const MAX_INLINE_WRITE_BYTES: usize = 256 << 10;
-/// The same for a read, whose pages are seldom in the processor's cache. It lets 128 KiB of blocks through.
-const MAX_INLINE_READ_BYTES: usize = 160 << 10;
+/// A drain that waited for a thread to read each MiB would fall behind the appends on a busy machine.
+const MAX_INLINE_READ_BYTES: usize = 3 << 19;
 /// A disk writes this much more in the time that one more request takes.
 const MAX_BRIDGED_BYTES: u64 = 26 << 10;
 /// Linux takes no more in one call.
@@ -98,7 +98,7 @@ impl File for RealFile {
         Box::pin(async move {
             let bytes = ranges.iter().map(|&(_, bytes)| bytes).sum();
             let mut all = BytesMut::with_capacity(bytes);
-            if bytes <= MAX_INLINE_READ_BYTES {
+            if bytes <= BULK_READ_BYTES {
                 if self.in_memory {
                     return read_each(&self.file, &ranges, all);
                 }
@@ -252,6 +252,10 @@ mod tests {
                     .await
                     .unwrap();
                 assert_eq!(file.read(0, whole.len()).await.unwrap(), whole, "what lay between has changed");
+                for bytes in [70, whole.len() - 9000] {
+                    let each = file.read_each(vec![(9000, bytes), (8150, 200)]).await.unwrap();
+                    assert_eq!(each, [&whole[9000..9000 + bytes], &whole[8150..8350]].concat());
+                }
                 file.discard(8192, 4096).await.unwrap();
                 assert_eq!(file.read(8192, 4096).await.unwrap(), vec![0; 4096]);
             };

@@ -11,7 +11,6 @@ use std::rc::Rc;
 use bytes::Bytes;
 use futures::future::join_all;
 use weir_core::PieceId;
-use weir_core::slot::SLOT_BYTES;
 use weir_host::Signal;
 use weir_wire::node::Class;
 
@@ -112,13 +111,9 @@ impl Store {
     /// A damaged slot is written as it is, and goes on failing its checksum.
     async fn write_out(&self, Move { from, to, writing }: Move) -> io::Result<Moved> {
         let slots = persist(|| self.fetch_bound(&from, Class::Drain)).await?;
-        let (binding, piece, indices) = (self.binding(), from.piece, from.slots.clone());
-        let check = move || {
-            let is_damaged =
-                |&index: &u32| !binding.is_intact(piece, index, &slots[(index - to.first) as usize]);
-            (indices.filter(is_damaged).collect::<Vec<u32>>(), slots)
-        };
-        let (damaged, slots) = self.host.pass_over(from.slots.len() * SLOT_BYTES, check).await;
+        let is_damaged =
+            |&index: &u32| !self.binding().is_intact(from.piece, index, &slots[(index - to.first) as usize]);
+        let damaged: Vec<u32> = from.slots.clone().filter(is_damaged).collect();
         if let Some(&index) = damaged.first() {
             self.catalog.borrow_mut().mark_damaged(from.piece, index);
         }

@@ -9,7 +9,7 @@ use bytes::{Bytes, BytesMut};
 use smallvec::SmallVec;
 use weir_host::Signal;
 pub use weir_host::disk::Write;
-use weir_host::disk::{Directory, File};
+use weir_host::disk::{BULK_READ_BYTES, Directory, File};
 use weir_wire::node::Class;
 
 use crate::device::{Access, Device, Devices};
@@ -80,7 +80,13 @@ impl Files {
         offset: u64,
         bytes: usize,
     ) -> io::Result<BytesMut> {
-        let read = async { self.spindles[spindle].file.read(offset, bytes).await };
+        let file = &self.spindles[spindle].file;
+        let read = async {
+            match bytes > BULK_READ_BYTES {
+                true => file.read_each(vec![(offset, bytes)]).await,
+                false => file.read(offset, bytes).await,
+            }
+        };
         self.devices.spindles[spindle].access(class, Access::at(offset, bytes), read).await
     }
 
