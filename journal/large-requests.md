@@ -6,6 +6,8 @@ read and written in order, 1 MiB at a time at depth 8. The aim was about 1,800 a
 Everything below was measured on ten shared cores of a machine with a load average of 45 to 130, in runs of three
 seconds. Rates swing by a factor of three. The CPU time of the busiest event loop is steadier, and was the guide.
 
+There were two rounds. [The second](#the-second-round) has the latest figures.
+
 ## Before and after
 
 Three alternating pairs, with seven other volumes on other gateways.
@@ -56,7 +58,61 @@ from 0.3 to 0.6 ms, beside 722 MiB/s of writes in place of 312.
   the gateways' CPU was in the other seven, whose volumes come to rest ten seconds after their last write and are then
   tidied at full speed. Alone, a MiB written cost 13 ms and not 25. Tidying is still not paced.
 
+## The second round
+
+The aims were now 2,000 and 1,000 MiB/s. The cluster and its client shared eight cores, and the machine's other cores
+were busy: the same binary's rate varied by a quarter from run to run. Three alternating pairs of two seconds each,
+against b01f850, on a fresh cluster each time:
+
+| | Before | After |
+|---|---|---|
+| Reads, MiB/s | 1,106, 1,045, 1,162 | 1,670, 2,072, 1,673 |
+| Writes, MiB/s | 638, 682, 647 | 720, 815, 683 |
+| Gateway's loop, ms for a MiB read | 0.61, 0.61, 0.56 | 0.39, 0.32, 0.40 |
+| Gateway's loop, ms for a MiB written | 0.72, 0.72, 0.77 | 0.43, 0.39, 0.47 |
+| One volume, 4 KiB at depth 64, thousand op/s | 95, 82, 93 | 79, 101, 90 |
+| Eight volumes, 4 KiB at depth 256, thousand op/s | 198, 198, 238 | 225, 243, 225 |
+| One read, ms | 0.077, 0.090, 0.071 | 0.078, 0.068, 0.071 |
+| One write, ms | 0.116, 0.127, 0.111 | 0.121, 0.102, 0.112 |
+| Throttled, a sweep of 64 KiB at depth 1, op/s | 279, 188, 195 | 340, 276, 298 |
+| Throttled, a sweep of 1 MiB at depth 8, MiB/s | 32, 22, 31 | 34, 26, 38 |
+
+**Reads reached the aim in one run of three, and writes in none.** Writes keep seven of the eight cores busy.
+
+What showed the way was not a profile but a chart of which thread had each core, every 100 µs. The bound moved three
+times: from the gateway's loop, to the loop of the node that held that stretch of the volume, to TCP. These steps were
+measured in one or two runs each, often beside builds:
+
+1. **Receiving, checking and slot-building on other threads, above 256 KiB,** and reading only a header ahead of a large
+   message, where 64 KiB had been copied twice. The loop went from 0.55 to 0.40 ms a MiB read, and from 0.88 to 0.49
+   written. A threshold of 24 KB gained nothing more.
+2. **Reading ahead in gathered windows,** of 4 MiB once a sweep passes 320 MiB/s. Alone it left reads at about 1,000
+   MiB/s: one node then worked for 5 to 10 ms on each window while all else waited. Slower sweeps keep windows of 1 MiB
+   and 16 runs, since each run may be a seek that others queue behind.
+3. **A node reads a gather's cached slots in one step, and large reads go side by side on other threads:** about 1,250.
+4. **Reno on loopback, and sends of 1 MiB at a time.** Reading a blank volume, which needs no node, showed that the way to
+   the client was itself a bound. In eight runs each: BBR and whole sends 1,880 to 2,260 MiB/s; Reno 2,480 to 3,310; Reno
+   and 1 MiB 2,210 to 4,970. Sends of 256 KiB were worse than whole ones under BBR, at 1,550 to 2,320.
+
+Handing off a read showed a flaw: a connection took any pending read to mean that its socket was empty, and so that its
+[backlog](../docs/abandoned-writes.md) had been taken in. A read that had used up its ration already broke that.
+
+### What failed
+
+- **A crew of our own threads, which polled for 100 µs before sleeping.** Reads ran at 1,179 and 1,012 MiB/s with it, and
+  at 1,350 and 1,210 with tokio's blocking pool. Removed.
+- **The drain's reads and checks on other threads.** Filling eight volumes left 580 to 670 extents in place of 170 to 185,
+  and joining the slivers later slowed small writes. On busy cores the drain fell behind the appends, the journals became
+  crowded, and gateways left their extents. With the drain back on the loop there are 214 to 229. Not leaving an extent
+  for a backlog in its first 250 ms gave 182 in one run, even with the hand-offs, and was not tried further.
+- **Commits of 4 MiB, drains of 1 MiB, reading a drain in parallel, and a gap of 1 slot in place of 16.** None was better
+  than the noise.
+- **Having the allocator keep free memory for 10 s.** The nodes' page faults fell to a third once warm, but the rates
+  went both ways.
+
 ## What is left
 
-A read's remaining cost in the gateway is receiving, checking, and waking a dozen nodes. A request of many MiB is still
-turned into slots in one step, and TLS still encrypts and sends on the loop.
+A MiB written costs the nodes 7 to 8 ms of CPU, mostly in the kernel: three copies are each received, written to the journal,
+read back and written to a spindle. A commit of 1 MiB takes 0.45 ms when it has a core, so more cores should help; that
+has not been measured. What would remove the cost is letting a large append skip the journal, or draining it from the
+bytes that were received. TLS still encrypts, sends and receives on the loop, and was not measured.
