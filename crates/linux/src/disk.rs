@@ -23,7 +23,7 @@ const MAX_INLINE_WRITE_BYTES: usize = 256 << 10;
 /// A drain that waited for a thread to read each MiB would fall behind the appends on a busy machine.
 const MAX_INLINE_READ_BYTES: usize = 3 << 19;
 /// A disk writes this much more in the time that one more request takes.
-const MAX_BRIDGED_BYTES: u64 = 26 << 10;
+const MAX_BRIDGED_BYTES: u64 = 40 << 10;
 /// Linux takes no more in one call.
 const MAX_PARTS: usize = 1024;
 

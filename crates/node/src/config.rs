@@ -5,7 +5,7 @@ use std::io;
 use weir_core::Labels;
 use weir_core::slot::SLOT_BYTES;
 
-use crate::format::{Shape, Sizes};
+use crate::format::{FORMAT, Shape, Sizes};
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -34,6 +34,7 @@ impl Config {
             return Err(StartError::Config("flash needs a request rate and a bandwidth above zero".into()));
         }
         Ok(Shape {
+            format: FORMAT,
             capacity_bytes: self.capacity_bytes,
             flash_bytes: self.flash_bytes,
             spindles: self.spindles,
@@ -60,7 +61,7 @@ pub enum StartError {
 
 /// Whether a node could be started with these sizes.
 pub fn check_disks(capacity_bytes: u64, flash_bytes: u64, spindles: u32) -> Result<(), StartError> {
-    Sizes::of(Shape { capacity_bytes, flash_bytes, spindles }).map(drop)
+    Sizes::of(Shape { format: FORMAT, capacity_bytes, flash_bytes, spindles }).map(drop)
 }
 
 /// The part of a slow tier that pieces may fill: a whole number of slots. The rest is for the spindles'

@@ -20,6 +20,9 @@ use weir_wire::node::JournalRoom;
 /// the free berths ahead of the head in runs.
 const HIGH_FILL: f32 = 0.62;
 const LOW_FILL: f32 = 0.5;
+/// Above this fill, however it came about, a spindle should have a few pieces to drain.
+const TIGHT_FILL: f32 = 0.72;
+const FEW_PIECES: usize = 4;
 /// The drain is falling behind.
 const CROWDED_FILL: f32 = 0.76;
 /// A piece with this many is drained even when there is room.
@@ -49,11 +52,13 @@ pub struct Journal {
     /// The sum of the tails, and of their pledges.
     slots: u32,
     pledged_slots: u32,
+    pledged_pieces: usize,
+    spindles: usize,
     due: Vec<PieceId>,
 }
 
 impl Journal {
-    pub fn new(berths: u32) -> Self {
+    pub fn new(berths: u32, spindles: usize) -> Self {
         let (head, tails, slots, pledged_slots, due) = Default::default();
         Self {
             in_use: vec![false; berths as usize],
@@ -62,6 +67,8 @@ impl Journal {
             tails,
             slots,
             pledged_slots,
+            pledged_pieces: 0,
+            spindles,
             due,
         }
     }
@@ -129,6 +136,7 @@ impl Journal {
         let dropped = tail.entries.split_off(tail.entries.len().min(kept as usize));
         if tail.entries.is_empty() {
             self.pledged_slots -= tail.pledged.unwrap_or(0);
+            self.pledged_pieces -= usize::from(tail.pledged.is_some());
             self.tails.remove(&piece);
         }
         self.slots -= dropped.len() as u32;
@@ -139,6 +147,7 @@ impl Journal {
     pub fn pop_drained(&mut self, piece: PieceId, slots: u32, now: Instant) -> Vec<Entry> {
         let Some(tail) = self.tails.get_mut(&piece) else { return Vec::new() };
         let drained = tail.entries.drain(..slots as usize).collect();
+        self.pledged_pieces -= usize::from(tail.pledged.is_some());
         self.pledged_slots -= tail.pledged.take().unwrap_or(0);
         self.slots -= slots;
         tail.since = now;
@@ -163,7 +172,12 @@ impl Journal {
     }
 
     pub fn drain_for_room(&mut self, now: Instant) {
-        if self.unpledged_fill() <= HIGH_FILL {
+        // Slow syncs fill the journal with berths that are drained and not yet free. Its gaps then get so small
+        // that commits slow down further, unless idle spindles are put to making room.
+        let wants_more = |journal: &Self, pieces_per_spindle| {
+            journal.fill() > TIGHT_FILL && journal.pledged_pieces < journal.spindles * pieces_per_spindle
+        };
+        if self.unpledged_fill() <= HIGH_FILL && !wants_more(self, FEW_PIECES) {
             return;
         }
         let worth = |tail: &Tail| tail.entries.len() as u128 * (now - tail.since).as_nanos().max(1);
@@ -171,7 +185,7 @@ impl Journal {
             self.tails.iter().map(|(&piece, tail)| (Reverse(worth(tail)), piece)).collect();
         ranked.sort_unstable();
         for (_, piece) in ranked {
-            if self.unpledged_fill() <= LOW_FILL {
+            if self.unpledged_fill() <= LOW_FILL && !wants_more(self, 2 * FEW_PIECES) {
                 break;
             }
             self.pledge(piece);
@@ -191,6 +205,7 @@ impl Journal {
         if let Some(tail) = self.tails.get_mut(&piece).filter(|tail| tail.pledged.is_none()) {
             tail.pledged = Some(tail.entries.len() as u32);
             self.pledged_slots += tail.entries.len() as u32;
+            self.pledged_pieces += 1;
             self.due.push(piece);
         }
     }

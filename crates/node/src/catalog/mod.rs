@@ -56,7 +56,8 @@ pub struct Vacated {
 impl Catalog {
     pub fn new(sizes: &Sizes) -> Self {
         let (pieces, damaged, fenced, deleted, changes) = Default::default();
-        let (space, journal) = (Space::new(sizes), Journal::new(sizes.journal_berths));
+        let (space, journal) =
+            (Space::new(sizes), Journal::new(sizes.journal_berths, sizes.shape.spindles as usize));
         Self { pieces, damaged, space, journal, fenced, deleted, changes }
     }
 

@@ -7,7 +7,8 @@ use crate::StartError;
 use crate::stamps::Stamps;
 
 const MAGIC: &[u8; 8] = b"WEIRNODE";
-const VERSION: u32 = 1;
+/// For new disks. An older one keeps its own, which differs only in how flash is divided.
+pub const FORMAT: u32 = 2;
 const SECTOR_BYTES: usize = 512;
 const COPIES: usize = 8;
 pub const LABEL_BYTES: usize = COPIES * SECTOR_BYTES;
@@ -15,6 +16,7 @@ pub const LABEL_BYTES: usize = COPIES * SECTOR_BYTES;
 /// The sizes from which every offset follows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Shape {
+    pub format: u32,
     pub capacity_bytes: u64,
     pub flash_bytes: u64,
     pub spindles: u32,
@@ -34,7 +36,7 @@ impl Label {
     pub fn encode(&self) -> Bytes {
         let mut sector = BytesMut::with_capacity(LABEL_BYTES);
         sector.put_slice(MAGIC);
-        sector.put_u32_le(VERSION);
+        sector.put_u32_le(self.shape.format);
         sector.put_u64_le(self.disk.0);
         sector.put_u64_le(self.shape.capacity_bytes);
         sector.put_u64_le(self.shape.flash_bytes);
@@ -57,13 +59,14 @@ impl Label {
     fn decode_copy(sector: &[u8]) -> Option<Result<Label, StartError>> {
         let (body, mut sum) = sector.split_at(SECTOR_BYTES - 4);
         let mut fields = body.strip_prefix(MAGIC).filter(|_| sum.get_u32_le() == checksum(body))?;
-        let version = fields.get_u32_le();
-        if version != VERSION {
-            return Some(Err(StartError::Format(version)));
+        let format = fields.get_u32_le();
+        if !(1..=FORMAT).contains(&format) {
+            return Some(Err(StartError::Format(format)));
         }
         Some(Ok(Label {
             disk: DiskId(fields.get_u64_le()),
             shape: Shape {
+                format,
                 capacity_bytes: fields.get_u64_le(),
                 flash_bytes: fields.get_u64_le(),
                 spindles: fields.get_u32_le(),

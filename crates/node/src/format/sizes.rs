@@ -10,12 +10,14 @@ const PAGE: u64 = PAGE_BYTES as u64;
 
 const MIN_FLASH_BYTES: u64 = 128 << 10;
 /// What the journal takes, the cache cannot have.
-const JOURNAL_PERCENT: u64 = 12;
+const JOURNAL_PERCENT: u64 = 15;
 /// Recovery reads all of the journal and all of the table, so these bound the time that a restart takes.
 const MAX_JOURNAL_BYTES: u64 = 1 << 30;
 const MAX_ROWS: u64 = 1 << 22;
 /// A large node has rows enough if its spans average this many slots. A small one has more.
-const SLOTS_PER_ROW: u64 = 8;
+const SLOTS_PER_ROW: u64 = 12;
+/// Those two, in the first format.
+const FIRST_PROPORTIONS: (u64, u64) = (12, 8);
 const AMPLE_ROWS: u64 = 8192;
 
 #[derive(Clone, Copy, Debug)]
@@ -29,7 +31,9 @@ pub struct Sizes {
 
 impl Sizes {
     pub fn of(shape: Shape) -> Result<Self, StartError> {
-        let Shape { capacity_bytes, flash_bytes, spindles } = shape;
+        let Shape { format, capacity_bytes, flash_bytes, spindles } = shape;
+        let (journal_percent, slots_per_row) =
+            if format == 1 { FIRST_PROPORTIONS } else { (JOURNAL_PERCENT, SLOTS_PER_ROW) };
         let refuse = |why: String| Err(StartError::Config(why));
         let slots = usable_bytes(capacity_bytes) / SLOT_BYTES as u64;
         let reserve_bytes = capacity_bytes - usable_bytes(capacity_bytes);
@@ -47,10 +51,10 @@ impl Sizes {
             return refuse(format!("a node needs {MIN_FLASH_BYTES} bytes of flash, not {flash_bytes}"));
         }
 
-        let rows = (slots / SLOTS_PER_ROW).max(AMPLE_ROWS).min(slots);
+        let rows = (slots / slots_per_row).max(AMPLE_ROWS).min(slots);
         let rows = rows.min(flash_bytes / 8 / ROW_BYTES as u64).min(MAX_ROWS);
         let rows = rows.next_multiple_of(PAGE / ROW_BYTES as u64);
-        let journal_bytes = (flash_bytes / 100 * JOURNAL_PERCENT).min(MAX_JOURNAL_BYTES);
+        let journal_bytes = (flash_bytes / 100 * journal_percent).min(MAX_JOURNAL_BYTES);
         // The label, each file's last page, the check for room after a failure, and the file system's blocks.
         let overhead_bytes = 8 * PAGE + flash_bytes / 1024;
         let cache_bytes = flash_bytes - overhead_bytes - rows * ROW_BYTES as u64 - journal_bytes;

@@ -9,7 +9,7 @@ use crate::stamps::Stamps;
 use crate::usable_bytes;
 
 const DISK: DiskId = DiskId(0x0123_4567_89ab_cdef);
-const SHAPE: Shape = Shape { capacity_bytes: 243 << 20, flash_bytes: 13 << 20, spindles: 2 };
+const SHAPE: Shape = Shape { format: 1, capacity_bytes: 243 << 20, flash_bytes: 13 << 20, spindles: 2 };
 
 fn hex(bytes: &[u8]) -> String {
     bytes.iter().map(|byte| format!("{byte:02x}")).collect()
@@ -74,6 +74,8 @@ fn everything_lies_at_its_released_offset() {
     let found = [sizes.rows, sizes.journal_berths, sizes.slots_on(0), sizes.slots_on(1)];
     assert_eq!(found, [8192, 396, 30944, 30945]);
     assert_eq!([sizes.row_offset(1), sizes.berth_offset(1), sizes.slot_offset(1)], [4160, 532_508, 8208]);
+    let second = Sizes::of(Shape { format: 2, capacity_bytes: 3 << 30, ..SHAPE }).unwrap();
+    assert_eq!([second.rows, second.journal_berths], [26624, 495]);
 }
 
 #[test]
@@ -84,7 +86,7 @@ fn the_files_fit_their_caps_and_little_is_held_back() {
         (729 << 20, 39 << 20, 12),
         (45_600_000_000_000, 2_400_000_000_000, 12),
     ] {
-        let sizes = Sizes::of(Shape { capacity_bytes, flash_bytes, spindles }).unwrap();
+        let sizes = Sizes::of(Shape { format: FORMAT, capacity_bytes, flash_bytes, spindles }).unwrap();
         let pages = |bytes: u64| bytes.next_multiple_of(PAGE_BYTES as u64);
         let slots = || (0..spindles).map(|spindle| sizes.slots_on(spindle));
         assert!(slots().map(|slots| pages(sizes.slot_offset(slots))).sum::<u64>() <= capacity_bytes);

@@ -21,8 +21,9 @@ use crate::catalog::Catalog;
 use crate::format::{Label, ROW_BYTES, Row};
 use crate::stamps::Stamps;
 
-/// Client reads of flash queue behind a batch, so it is kept to a millisecond or two.
-const MAX_BATCH_SLOTS: u32 = 256;
+/// Client reads of flash queue behind a batch, so it is kept to a few milliseconds. With less, a disk whose syncs
+/// have slowed to 30 ms could not keep up with a large node's appends.
+const MAX_BATCH_SLOTS: u32 = 1024;
 
 #[derive(Default)]
 pub struct Commits {

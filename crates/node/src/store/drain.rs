@@ -10,6 +10,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use futures::future::join_all;
+use futures::{TryStreamExt, stream};
 use weir_core::PieceId;
 use weir_host::Signal;
 use weir_wire::node::Class;
@@ -22,6 +23,8 @@ use crate::catalog::{Piece, Span};
 /// A round's berths stay in use until its last write ends, so it is kept short.
 const MAX_ROUND_PIECES: usize = 6;
 const MAX_ROUND_SLOTS: u32 = 1024;
+/// The spindle goes on to the next round while a slow sync is under way.
+const UNSYNCED_ROUNDS: usize = 3;
 
 /// A piece is in at most one, and only while it has slots in the journal.
 #[derive(Default)]
@@ -58,14 +61,17 @@ impl Store {
 
     pub(super) async fn drain_for_ever(self: Rc<Self>, spindle: usize) {
         let queue = &self.drains[spindle];
-        loop {
-            let round = queue
-                .grew
-                .until_some(|| Some(self.next_round(queue)).filter(|round| !round.is_empty()))
-                .await;
-            if let Err(error) = self.drain(spindle, round).await {
-                return self.files.health.fail(&error);
-            }
+        let next = async |()| {
+            let round =
+                queue.grew.until_some(|| Some(self.next_round(queue)).filter(|round| !round.is_empty()));
+            let written = join_all(round.await.into_iter().map(|step| self.write_out(step))).await;
+            Some((written.into_iter().collect::<io::Result<Vec<_>>>(), ()))
+        };
+        let rounds = stream::unfold((), next);
+        if let Err(error) =
+            rounds.try_for_each_concurrent(UNSYNCED_ROUNDS, |round| self.finish(spindle, round)).await
+        {
+            self.files.health.fail(&error);
         }
     }
 
@@ -87,9 +93,7 @@ impl Store {
         round
     }
 
-    async fn drain(self: &Rc<Self>, spindle: usize, round: Vec<Move>) -> io::Result<()> {
-        let written = join_all(round.into_iter().map(|step| self.write_out(step))).await;
-        let written = written.into_iter().collect::<io::Result<Vec<_>>>()?;
+    async fn finish(self: &Rc<Self>, spindle: usize, written: Vec<Moved>) -> io::Result<()> {
         self.files.sync_slow(spindle).await?;
         for Moved { from, slots, damaged } in written {
             let entries = self.catalog.borrow_mut().drained(from.piece, from.slots.clone(), self.host.now());

@@ -20,7 +20,9 @@ use crate::StartError;
 use crate::cache::Cache;
 use crate::catalog::Catalog;
 use crate::device::Devices;
-use crate::format::{BERTH_BYTES, Binding, LABEL_BYTES, Label, PAGE_BYTES, ROW_BYTES, Row, Shape, Sizes};
+use crate::format::{
+    BERTH_BYTES, Binding, FORMAT, LABEL_BYTES, Label, PAGE_BYTES, ROW_BYTES, Row, Shape, Sizes,
+};
 use crate::stamps::Stamps;
 
 const SCAN_ROWS: u32 = 32 << 10;
@@ -45,7 +47,9 @@ impl Store {
     ) -> Result<Rc<Self>, OpenError> {
         let files = Files::open(directories, devices).map_err(StartError::Files)?;
         let label = Label::decode(&read_journal(&files, 0, LABEL_BYTES).await?)?;
-        if let Some(Shape { capacity_bytes, flash_bytes, spindles }) =
+        let format = label.map_or(FORMAT, |label| label.shape.format);
+        let sizes = Sizes::of(Shape { format, ..sizes.shape })?;
+        if let Some(Shape { capacity_bytes, flash_bytes, spindles, .. }) =
             label.map(|label| label.shape).filter(|&shape| shape != sizes.shape)
         {
             return Err(StartError::Resized { capacity_bytes, flash_bytes, spindles }.into());
