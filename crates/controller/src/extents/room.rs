@@ -34,6 +34,8 @@ const WAITING_FOR: Duration = Duration::from_millis(300);
 const GARBAGE_SHARE: f64 = 0.8;
 /// More would save little cleaning, and leave more for a repair to copy.
 const LONGEST_GRACE: Duration = Duration::from_secs(10);
+/// While there is room, what garbage is allowed falls no faster than by a factor of e in this long.
+const TIGHTENING: Duration = Duration::from_secs(20);
 /// Block maps and checkpoints take this much of what is written.
 const MAP_SHARE: f64 = 0.015;
 
@@ -100,6 +102,7 @@ pub struct Room {
     drift_bytes: u64,
     is_tight: bool,
     waiting_until: Instant,
+    judged_at: Instant,
     /// Scales the garbage allowance. It falls quickly while writers wait, and recovers slowly.
     ease: f64,
 }
@@ -136,6 +139,7 @@ impl Default for Room {
             drift_bytes: 0,
             is_tight: false,
             waiting_until: Instant::default(),
+            judged_at: Instant::default(),
             ease: 1.0,
         }
     }
@@ -232,6 +236,11 @@ impl Cell {
         let allowance = (GARBAGE_SHARE * spare_bytes as f64 / live_bytes as f64).min(1.0) * self.room.ease;
 
         let room = &mut self.room;
+        // Losing a node takes much room at a stroke. Every volume would clean at once, just as the repair begins.
+        let elapsed = self.now - std::mem::replace(&mut room.judged_at, self.now);
+        let kept = if pressed || is_tight { 0.0 } else { (-elapsed.div_duration_f64(TIGHTENING)).exp() };
+        let allowance = allowance.max(f64::from(room.space.garbage_allowance) * kept);
+        let garbage_grace = garbage_grace.max(room.space.garbage_grace.mul_f64(kept));
         let intake = room.levels.map(|level| level.intake);
         self.stirred |= (intake, pressed) != (room.space.intake, room.space.pressed);
         room.space = Space { intake, garbage_allowance: allowance as f32, garbage_grace, pressed };
