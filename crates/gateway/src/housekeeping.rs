@@ -23,13 +23,6 @@ pub async fn keep_house(gateway: Rc<Gateway>) {
         let volumes = gateway.routes.owned();
         volumes.iter().for_each(|volume| volume.tick());
         shared.host.note_streams(volumes.iter().filter(|volume| volume.unused_for() < TICK).count());
-        for cell in &cells {
-            let fallen = cell.nodes.take_fallen();
-            if !fallen.is_empty() {
-                let of_cell = volumes.iter().filter(|volume| Rc::ptr_eq(&volume.cell, cell));
-                shared.host.spawn(crate::read::rewarm(of_cell.cloned().collect(), fallen));
-            }
-        }
         shrink_maps(&volumes, shared.config.map_cache_bytes / PAGE_MEMORY_BYTES, &mut hand);
     }
 }

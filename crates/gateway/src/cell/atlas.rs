@@ -22,7 +22,10 @@ use weir_wire::control::{ListNames, ListNamesOf, Lookup, VolumeInfo, WantsGatewa
 use weir_wire::directory::FindCell;
 
 use super::{Cell, keep_lease};
+use crate::read::keep_warm;
 use crate::{Cluster, Gateway};
+use futures::FutureExt;
+use futures::future::join;
 
 /// A directory that has not answered by then may be down, and the cells are asked as well.
 const DIRECTORY_WITHIN: Duration = Duration::from_millis(500);
@@ -70,7 +73,9 @@ impl Atlas {
         let controllers = addresses.get(usize::from(id.0))?;
         let join = || {
             let cell = Rc::new(Cell::new(&self.host, controllers, gateway.shared.config.labels.clone()));
-            (cell.clone(), self.host.spawn_scoped(keep_lease(gateway.clone(), cell)))
+            let duties =
+                join(keep_lease(gateway.clone(), cell.clone()), keep_warm(gateway.clone(), cell.clone()));
+            (cell, self.host.spawn_scoped(duties.map(drop)))
         };
         Some(self.joined.borrow_mut().entry(id).or_insert_with(join).0.clone())
     }

@@ -1,5 +1,6 @@
 //! This gateway's standing in a cell: its lease, and what it has heard of the nodes and their space.
 
+mod allowance;
 mod atlas;
 mod meter;
 mod node;
@@ -11,7 +12,7 @@ use std::time::Duration;
 
 pub use atlas::{Atlas, Found};
 pub use meter::Meter;
-pub use node::Node;
+pub use node::{Appending, Node};
 pub use nodes::Nodes;
 use renewal::keep_lease;
 use weir_core::{Labels, SessionId, Stamp};

@@ -11,14 +11,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{Either, join, select};
-use weir_core::{Distance, Incarnation, Labels, NodeId, PieceId};
+use weir_core::{Distance, Incarnation, Labels, NodeId, PieceId, slot};
 use weir_host::{Host, Instant, Signal};
 use weir_wire::control::NodeView;
-use weir_wire::node::{Cool, JournalRoom, Probe};
+use weir_wire::node::{Append, Cool, JournalRoom, Probe};
 use weir_wire::rpc::{Call, Link, Pending};
 use weir_wire::status::NodeState;
 
-use super::nodes::Timing;
+use super::nodes::{Nodes, Timing};
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 const LONGEST_PROBE: Duration = Duration::from_millis(100);
@@ -27,6 +27,8 @@ const PROBES_TO_RETURN: u32 = 3;
 const TRUSTED_FOR: Duration = Duration::from_millis(20);
 /// Unless a later append says otherwise.
 const CROWDED_FOR: Duration = Duration::from_millis(200);
+/// A node that is behind is sent no more than a trickle while it owes this gateway answers for this many slots.
+const SWAMPED_SLOTS: u32 = 256;
 const MAX_COOLED_SLOTS: usize = 64;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -50,12 +52,29 @@ pub struct Node {
     links: RefCell<Links>,
     opinion: Cell<Opinion>,
     fails_reads: Cell<bool>,
-    times_out: Cell<u32>,
+    /// Since it last passed its probes.
+    has_lost_contact: Cell<bool>,
+    is_fall_told: Cell<bool>,
     appended_at: Cell<Instant>,
     crowded_until: Cell<Instant>,
-    fell: Signal,
+    unanswered_slots: Cell<u32>,
+    /// Shared by the cell's nodes.
+    fell: Rc<Signal>,
     timing: Rc<Timing>,
     cooled: RefCell<Vec<(PieceId, u32)>>,
+}
+
+/// Counts against its node until it is dropped.
+pub struct Appending {
+    pub node: Rc<Node>,
+    pub answer: Pending<Append>,
+    count: u32,
+}
+
+impl Drop for Appending {
+    fn drop(&mut self) {
+        self.node.unanswered_slots.update(|unanswered| unanswered - self.count);
+    }
 }
 
 impl Links {
@@ -65,7 +84,7 @@ impl Links {
 }
 
 impl Node {
-    pub(super) fn new(host: &Host, id: NodeId, timing: Rc<Timing>) -> Self {
+    pub(super) fn new(host: &Host, id: NodeId, timing: Rc<Timing>, fell: Rc<Signal>) -> Self {
         Self {
             id,
             host: host.clone(),
@@ -76,8 +95,10 @@ impl Node {
             fails_reads: Cell::new(false),
             appended_at: Cell::default(),
             crowded_until: Cell::default(),
-            times_out: Cell::new(0),
-            fell: Signal::default(),
+            unanswered_slots: Cell::new(0),
+            has_lost_contact: Cell::new(false),
+            is_fall_told: Cell::new(false),
+            fell,
             timing,
             cooled: RefCell::default(),
         }
@@ -138,14 +159,26 @@ impl Node {
         self.is_shunned() || now < self.crowded_until.get()
     }
 
-    /// Whether an append that has been waiting `since` then waits for more than a backlog.
-    pub fn is_stuck(&self, since: Instant) -> bool {
-        self.fails_reads.get()
-            || self.host.now() - since.max(self.appended_at.get()) > self.timing.stuck_after()
+    /// More appends would only lengthen its queue, until it refused some and they were all sent again.
+    pub fn is_swamped(&self, now: Instant) -> bool {
+        self.unanswered_slots.get() >= SWAMPED_SLOTS && self.is_behind(now)
     }
 
-    pub fn is_known_stuck(&self) -> bool {
-        matches!(self.opinion.get(), Opinion::Shunned { since } if self.is_stuck(since))
+    /// Whether an append that has been waiting `since` then would do better elsewhere. If most nodes are behind,
+    /// that takes more than a stalled disk.
+    pub fn is_stuck(&self, since: Instant, nodes: &Nodes) -> bool {
+        let has_stalled = || self.host.now() - since.max(self.appended_at.get()) > self.timing.stuck_after();
+        self.fails_reads.get() || (has_stalled() && nodes.most_keep_up())
+    }
+
+    pub fn is_known_stuck(&self, nodes: &Nodes) -> bool {
+        matches!(self.opinion.get(), Opinion::Shunned { since } if self.is_stuck(since, nodes))
+    }
+
+    pub fn append(self: &Rc<Self>, call: &Append, slots: Bytes) -> Appending {
+        let count = slot::count(&slots);
+        self.unanswered_slots.update(|unanswered| unanswered + count);
+        Appending { node: self.clone(), answer: self.call(call, slots), count }
     }
 
     /// Whether reads should start elsewhere.
@@ -153,10 +186,17 @@ impl Node {
         self.fails_reads.get() || !self.is_up()
     }
 
-    /// How many calls in a row have found it out.
-    pub(super) fn count_if_out(&self) -> u32 {
-        self.times_out.update(|times| if self.is_out() { times.saturating_add(1) } else { 0 });
-        self.times_out.get()
+    pub(super) fn has_lost_contact(&self) -> bool {
+        self.has_lost_contact.get()
+    }
+
+    pub(super) fn is_newly_out(&self) -> bool {
+        self.is_fall_told.update(|is_told| is_told && self.is_out());
+        self.is_out() && !self.is_fall_told.get()
+    }
+
+    pub(super) fn take_fall(&self) -> bool {
+        self.is_newly_out() && !self.is_fall_told.replace(true)
     }
 
     pub fn distance(&self) -> Distance {
@@ -209,6 +249,7 @@ impl Node {
         if matches!(self.opinion.get(), Opinion::Trusted { .. }) {
             self.host.spawn(self.clone().probe_until_trusted());
         }
+        self.has_lost_contact.set(true);
         self.shun();
         self.stop_reading();
     }
@@ -216,8 +257,14 @@ impl Node {
     fn stop_reading(&self) {
         if !self.fails_reads.replace(true) {
             tracing::info!(node = self.name(), "going around a node that does not answer in time");
+            self.fell.raise();
         }
-        self.fell.raise();
+    }
+
+    fn resume_reading(&self) {
+        self.fails_reads.set(false);
+        self.has_lost_contact.set(false);
+        self.is_fall_told.set(false);
     }
 
     fn shun(&self) {
@@ -243,7 +290,7 @@ impl Node {
             both_passed = if reads && appends { both_passed + 1 } else { 0 };
             match reads_passed {
                 0 => self.stop_reading(),
-                PROBES_TO_RETURN.. => self.fails_reads.set(false),
+                PROBES_TO_RETURN.. => self.resume_reading(),
                 _ => {}
             }
             if both_passed == 0 {

@@ -6,24 +6,31 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use weir_core::{Labels, NodeId};
-use weir_host::Host;
+use weir_host::{Host, Signal};
 use weir_wire::control::NodeView;
 
 use super::Node;
+use super::allowance::Allowance;
 
 /// A hypervisor may take a core away for nearly this long.
 const LEAST_PATIENCE: Duration = Duration::from_millis(50);
 const MOST_PATIENCE: Duration = Duration::from_millis(400);
 /// Reads that are merely slow may add this share to the load, as requests to other pieces.
 const HEDGE_SHARE: f32 = 0.002;
-const MAX_SAVED_HEDGES: f32 = 100.0;
+/// And reads that will probably miss flash this share. Where many more miss, a race could not save the p99.
+const RACE_SHARE: f32 = 0.01;
+/// Longer than it takes a node that has failed one probe to pass enough more.
+const HICCUP: Duration = Duration::from_millis(400);
 
 pub struct Nodes {
     host: Host,
     here: Labels,
     known: RefCell<FxHashMap<NodeId, Rc<Node>>>,
     timing: Rc<Timing>,
-    hedges: Cell<f32>,
+    /// Raised when a node may have gone out.
+    fell: Rc<Signal>,
+    pub hedges: Allowance,
+    pub races: Allowance,
 }
 
 /// The mean and the deviation of the time that appends take, in seconds.
@@ -48,29 +55,39 @@ impl Timing {
 
 impl Nodes {
     pub fn new(host: &Host, here: Labels) -> Self {
-        let hedges = Cell::new(MAX_SAVED_HEDGES);
-        Self { host: host.clone(), here, known: RefCell::default(), timing: Rc::default(), hedges }
+        let (known, timing, fell) = Default::default();
+        let (hedges, races) = (Allowance::new(HEDGE_SHARE), Allowance::new(RACE_SHARE));
+        Self { host: host.clone(), here, known, timing, fell, hedges, races }
     }
 
     /// A node that the view does not have yet fails its calls until it does.
     pub fn get(&self, id: NodeId) -> Rc<Node> {
-        let unknown = || Rc::new(Node::new(&self.host, id, self.timing.clone()));
+        let unknown = || Rc::new(Node::new(&self.host, id, self.timing.clone(), self.fell.clone()));
         self.known.borrow_mut().entry(id).or_insert_with(unknown).clone()
     }
 
     pub(super) fn update(&self, views: Vec<NodeView>) {
         views.into_iter().for_each(|view| self.get(view.id).update(view, &self.here));
+        self.fell.raise();
     }
 
-    /// The nodes that were out at the last call as well, and not at the one before.
-    pub fn take_fallen(&self) -> Vec<NodeId> {
-        self.known.borrow().values().filter(|node| node.count_if_out() == 2).map(|node| node.id).collect()
+    /// Waits until some nodes have gone out, and are more than a moment's hiccup. Each fall is told once.
+    pub async fn next_fallen(&self) -> Vec<NodeId> {
+        let newly_out =
+            || self.known.borrow().values().filter(|node| node.is_newly_out()).cloned().collect::<Vec<_>>();
+        let is_gone = |node: &Rc<Node>| node.has_lost_contact() || !node.is_up();
+        let suspects = self.fell.until_some(|| Some(newly_out()).filter(|nodes| !nodes.is_empty())).await;
+        if !suspects.iter().all(is_gone) {
+            self.host.sleep(HICCUP).await;
+        }
+        suspects.iter().filter(|node| node.take_fall()).map(|node| node.id).collect()
     }
 
     /// The nodes that new extents should not be on.
     pub fn to_avoid(&self) -> Vec<NodeId> {
         let (now, most_keep_up) = (self.host.now(), self.most_keep_up());
-        let is_unwanted = |node: &&Rc<Node>| node.is_known_stuck() || (most_keep_up && node.is_behind(now));
+        let is_unwanted =
+            |node: &&Rc<Node>| node.is_known_stuck(self) || (most_keep_up && node.is_behind(now));
         self.known.borrow().values().filter(is_unwanted).map(|node| node.id).collect()
     }
 
@@ -94,16 +111,8 @@ impl Nodes {
     }
 
     pub fn note_read(&self) {
-        self.hedges.set((self.hedges.get() + HEDGE_SHARE).min(MAX_SAVED_HEDGES));
-    }
-
-    /// Whether a slow read may be sent again as `requests` more. Without a limit, busy disks would get busier.
-    pub fn may_hedge(&self, requests: usize) -> bool {
-        let left = self.hedges.get() - requests as f32;
-        if left >= 0.0 {
-            self.hedges.set(left);
-        }
-        left >= 0.0
+        self.hedges.note_read();
+        self.races.note_read();
     }
 
     pub fn send_cooled(&self) {

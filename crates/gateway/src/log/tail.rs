@@ -11,11 +11,10 @@ use weir_core::{ExtentNumber, NodeId, Stamp};
 use weir_host::Instant;
 use weir_wire::control::{ExtentState, Grade};
 use weir_wire::node::Append;
-use weir_wire::rpc::Pending;
 
 use super::OpenCopy;
 use super::queue::{Entry, Need};
-use crate::cell::{Node, Nodes};
+use crate::cell::{Appending, Node, Nodes};
 use crate::map::Location;
 use crate::volume::Placed;
 
@@ -87,6 +86,10 @@ impl Tail {
         self.copies.iter().any(|copy| copy.node.id == node)
     }
 
+    pub fn is_swamped(&self, now: Instant) -> bool {
+        self.copies.iter().any(|copy| copy.node.is_swamped(now))
+    }
+
     pub fn could_avoid(&self, node: NodeId) -> bool {
         self.uses(node) && !self.avoided.contains(&node)
     }
@@ -102,7 +105,7 @@ impl Tail {
         self.copies.iter().any(|copy| {
             let is_behind =
                 || self.sent >= WORTH_SEALING_SLOTS && copy.node.is_behind(now) && nodes.most_keep_up();
-            (!self.avoided.contains(&copy.node.id) && (copy.node.is_known_stuck() || is_behind()))
+            (!self.avoided.contains(&copy.node.id) && (copy.node.is_known_stuck(nodes) || is_behind()))
                 || (view_is_newer && !copy.node.takes_appends_as(copy.incarnation))
         })
     }
@@ -122,7 +125,7 @@ impl Tail {
                 opened,
                 heat: if Some(index) == reader { entry.heat.clone() } else { Vec::new() },
             };
-            (copy.node.clone(), copy.node.call(&call, entry.slots.clone()))
+            copy.node.append(&call, entry.slots.clone())
         };
         let unanswered = self.copies.iter().enumerate().map(append).collect();
         let at = Location::new(self.number, self.sent);
@@ -147,15 +150,15 @@ pub struct Flight {
     pub entry: Entry,
     pub at: Location,
     pub sent_at: Instant,
-    unanswered: SmallVec<[(Rc<Node>, Pending<Append>); 3]>,
+    unanswered: SmallVec<[Appending; 3]>,
 }
 
 impl Flight {
     /// Ready when every copy has it, or one has refused.
     pub fn poll(&mut self, cx: &mut Context<'_>, now: Instant) -> Poll<Result<(), Rc<Node>>> {
         let mut refused = None;
-        self.unanswered.retain(|(node, pending)| {
-            match pending.poll_unpin(cx) {
+        self.unanswered.retain(|Appending { node, answer, .. }| {
+            match answer.poll_unpin(cx) {
                 Poll::Pending => return true,
                 Poll::Ready(Ok((Ok(room), _))) => node.note_appended(room, now),
                 Poll::Ready(Ok((Err(error), _))) => {
@@ -177,7 +180,7 @@ impl Flight {
     }
 
     pub fn laggards(&self) -> Vec<Rc<Node>> {
-        self.unanswered.iter().map(|(node, _)| node.clone()).collect()
+        self.unanswered.iter().map(|append| append.node.clone()).collect()
     }
 }
 

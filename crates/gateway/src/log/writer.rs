@@ -22,6 +22,9 @@ use crate::cell::Node;
 use crate::volume::{IoError, NoRoom, Placed, Volume};
 
 const MAX_APPEND_SLOTS: u32 = 256;
+/// What a volume may have in flight to a node that is swamped. Quiet volumes need no more, so they do not queue
+/// behind the busy ones.
+const TRICKLE_SLOTS: u32 = 8;
 /// Between openings that were refused, or whose extents took nothing.
 const BACKOFF: Backoff = Backoff { first: Duration::from_millis(5), longest: Duration::from_millis(80) };
 /// Patience doubles with each extent in a row that takes nothing, up to this many times.
@@ -158,8 +161,12 @@ impl Writer {
         let before = self.flights.len();
         loop {
             let tail = self.tails.iter_mut().find(|tail| tail.room() > 0);
-            let window_is_open = log.unacknowledged_slots.get() + MAX_APPEND_SLOTS <= WINDOW_SLOTS;
-            let most = if window_is_open { MAX_APPEND_SLOTS } else { 0 };
+            let unacknowledged = log.unacknowledged_slots.get();
+            let most = match tail.as_ref().is_some_and(|tail| tail.is_swamped(now)) {
+                true => TRICKLE_SLOTS.saturating_sub(unacknowledged),
+                false if unacknowledged + MAX_APPEND_SLOTS <= WINDOW_SLOTS => MAX_APPEND_SLOTS,
+                false => 0,
+            };
             let room = tail.as_ref().map(|tail| Room { grade: tail.grade, slots: tail.room().min(most) });
             let (Some(entry), Some(tail)) = (queue.next(room, intake), tail) else {
                 if self.make_way(queue, intake) {
@@ -263,8 +270,10 @@ impl Writer {
         culprits.iter().for_each(Node::doubt);
         if rang_for - since < LONGEST_WAIT * doubled {
             let tail = self.tails.iter().find(|tail| tail.number == oldest.at.extent());
-            culprits
-                .retain(|node| node.is_stuck(since) && tail.is_some_and(|tail| tail.could_avoid(node.id)));
+            culprits.retain(|node| {
+                node.is_stuck(since, &self.volume.cell.nodes)
+                    && tail.is_some_and(|tail| tail.could_avoid(node.id))
+            });
         }
         match host.grace_after(rang_for) {
             None if !culprits.is_empty() => self.abandon_flights(queue, &culprits),

@@ -9,16 +9,16 @@ use bytes::Bytes;
 use futures::future::{Either, LocalBoxFuture, pending, select};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use weir_core::slot::SLOT_BYTES;
-use weir_core::{Layout, Scheme, Stripe};
-use weir_wire::node::{Class, Read, Warm};
+use weir_core::{Heat, Layout, Scheme, Stripe};
+use weir_wire::node::{Class, Read};
 
 use super::fetch::{Errand, Failure};
+use super::stand_in::STRETCH_SLOTS;
 use crate::map::Location;
 use crate::volume::Volume;
 
-/// A lost piece's hot slots are spread over its siblings in stretches of this many.
-const STAND_IN_STRETCH: u32 = 64;
+/// Of the reads that miss flash under a skewed load, five in six are no hotter.
+const HARDLY_READ: Heat = Heat(2);
 /// After this long, a node that is out is not waited for any more in this attempt.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(2);
 
@@ -28,15 +28,40 @@ impl Volume {
         &self,
         first: Location,
         errand: &Errand,
-        mut direct: Pin<&mut impl Future<Output = Result<Bytes, Failure>>>,
+        direct: Pin<&mut impl Future<Output = Result<Bytes, Failure>>>,
     ) -> Result<Bytes, Failure> {
         let cost = self.layout_for(first, errand)?.scheme().data_pieces();
-        let instead = Box::pin(async {
-            if errand.read.class == Class::Client && self.cell.nodes.may_hedge(cost) {
+        let is_time = async {
+            if errand.read.class == Class::Client && self.cell.nodes.hedges.spend(cost) {
                 errand.node.doubt();
             } else {
                 errand.node.found_unresponsive().await;
             }
+        };
+        self.read_both_ways(first, errand, direct, is_time).await
+    }
+
+    /// Whether to ask a second copy at once. A granule that is hardly ever read is probably not on flash, and the
+    /// quicker of two spindles is slow far less often than either.
+    pub(super) fn is_worth_a_race(&self, first: Location, errand: &Errand) -> bool {
+        let has_copies =
+            || self.layout_for(first, errand).is_ok_and(|layout| layout.scheme().data_pieces() == 1);
+        errand.read.granule.is_some_and(|granule| granule.heat <= HARDLY_READ)
+            && errand.read.class == Class::Client
+            && has_copies()
+            && self.cell.nodes.races.spend(1)
+    }
+
+    /// Takes whichever comes first: the `direct` answer, or one that is sought elsewhere once it `is_time`.
+    pub(super) async fn read_both_ways(
+        &self,
+        first: Location,
+        errand: &Errand,
+        mut direct: Pin<&mut impl Future<Output = Result<Bytes, Failure>>>,
+        is_time: impl Future<Output = ()>,
+    ) -> Result<Bytes, Failure> {
+        let instead = Box::pin(async {
+            is_time.await;
             self.read_instead(first, errand).await
         });
         match select(&mut direct, instead).await {
@@ -86,77 +111,62 @@ impl Volume {
     /// Gets the errand's slots without its piece.
     pub(super) async fn read_instead(&self, first: Location, errand: &Errand) -> Result<Bytes, Failure> {
         let layout = self.layout_for(first, errand)?;
+        let mut siblings = self.siblings_of(&layout, errand);
+        match layout.scheme() {
+            Scheme::Copies(_) => {
+                // A hedge must not leave a second copy on flash.
+                let granule = errand.read.granule.filter(|_| errand.node.is_out());
+                siblings.iter_mut().for_each(|copy| copy.read.granule = granule);
+                Ok(self.run_until_enough(siblings, 1).await?.remove(0).1)
+            }
+            Scheme::Stripe(stripe) if errand.read.granule.is_some() && errand.node.is_out() => {
+                self.read_from_stand_in(stripe, errand, siblings).await
+            }
+            Scheme::Stripe(stripe) => self.decode(stripe, errand.index, siblings).await,
+        }
+    }
+
+    /// The same errand to each of the other pieces, in the order in which to try them.
+    fn siblings_of(&self, layout: &Layout, errand: &Errand) -> Vec<Errand> {
         let mut siblings: Vec<Errand> = (layout.pieces().iter().enumerate())
             .filter(|(index, _)| *index != errand.index)
             .map(|(index, piece)| Errand {
                 index,
                 node: self.cell.nodes.get(piece.node),
                 read: Read { piece: piece.id, ..errand.read },
+                block: errand.block,
             })
             .collect();
-        match layout.scheme() {
-            Scheme::Copies(_) => {
-                // A hedge must not leave a second copy on flash.
-                let granule = errand.read.granule.filter(|_| errand.node.is_out());
-                siblings.iter_mut().for_each(|copy| copy.read.granule = granule);
-                siblings.sort_by_key(|copy| copy.node.rank());
-                Ok(self.run_until_enough(siblings, 1).await?.remove(0).1)
-            }
-            Scheme::Stripe(stripe) => {
-                let turn = (errand.read.piece.0 + u64::from(errand.read.at / STAND_IN_STRETCH))
-                    % siblings.len() as u64;
-                siblings.rotate_left(turn as usize);
-                siblings.sort_by_key(|sibling| sibling.node.is_out());
-                self.read_from_stripe(stripe, errand, siblings).await
-            }
+        if let Scheme::Stripe(_) = layout.scheme() {
+            let turn =
+                (errand.read.piece.0 + u64::from(errand.read.at / STRETCH_SLOTS)) % siblings.len() as u64;
+            siblings.rotate_left(turn as usize);
+            siblings.sort_by_key(|sibling| sibling.node.is_out());
+        } else {
+            siblings.sort_by_key(|copy| copy.node.rank());
         }
+        siblings
     }
 
-    /// While a piece is out, the first of its siblings keeps its hot slots on flash, so that they are decoded once.
-    async fn read_from_stripe(
+    pub(super) async fn decode(
         &self,
         stripe: Stripe,
-        errand: &Errand,
+        lost: usize,
         mut siblings: Vec<Errand>,
     ) -> Result<Bytes, Failure> {
-        let Read { piece, at, count, granule, .. } = errand.read;
-        let stand_in =
-            granule.filter(|_| errand.node.is_out()).map(|granule| (siblings[0].node.clone(), granule));
-        let (mut span, mut _turn) = (at..at + count, None);
-        if let Some((node, granule)) = &stand_in {
-            if granule.members != 0 {
-                span.start = span.start.min(granule.first + granule.members.trailing_zeros());
-                span.end = span.end.max(granule.first + u32::BITS - granule.members.leading_zeros());
-            }
-            let ask = Errand { node: node.clone(), ..errand.clone() };
-            if let Some(Ok(slots)) = node.while_responsive(ask.run()).await {
-                return Ok(slots);
-            }
-            // The readers of a hot granule would otherwise all queue at the same few spindles.
-            _turn = self.decoding.begin_or_await((piece, span.start)).await;
-            if _turn.is_none()
-                && let Some(Ok(slots)) = node.while_responsive(ask.run()).await
-            {
-                return Ok(slots);
-            }
-        }
-        for sibling in &mut siblings {
-            sibling.read = Read { at: span.start, count: span.len() as u32, granule: None, ..sibling.read };
-        }
-        let have = match self.run_until_enough(siblings.clone(), stripe.data()).await {
-            Err(Failure::Damaged) if span.len() > count as usize => {
-                let narrow = Errand { read: Read { granule: None, ..errand.read }, ..errand.clone() };
-                return Box::pin(self.read_from_stripe(stripe, &narrow, siblings)).await;
-            }
-            gathered => gathered?,
-        };
-        let decoded = weir_erasure::rebuild(stripe, &have, errand.index).map_err(|_| Failure::Damaged)?;
+        siblings.iter_mut().for_each(|sibling| sibling.read.granule = None);
+        self.rebuild(stripe, &self.run_until_enough(siblings, stripe.data()).await?, lost)
+    }
+
+    pub(super) fn rebuild(
+        &self,
+        stripe: Stripe,
+        have: &[(usize, Bytes)],
+        lost: usize,
+    ) -> Result<Bytes, Failure> {
+        let decoded = weir_erasure::rebuild(stripe, have, lost).map_err(|_| Failure::Damaged)?;
         self.cell.counters.borrow_mut().decoded_reads += 1;
-        if let Some((node, granule)) = stand_in {
-            drop(node.call(&Warm { piece, at: span.start, heat: granule.heat }, decoded.clone()));
-        }
-        let start = (at - span.start) as usize * SLOT_BYTES;
-        Ok(decoded.slice(start..start + count as usize * SLOT_BYTES))
+        Ok(decoded)
     }
 
     /// Runs errands in order until `needed` have succeeded. One more starts for each that fails or whose node

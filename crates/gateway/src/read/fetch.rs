@@ -1,5 +1,6 @@
 //! Getting slots from the one piece that a healthy read touches.
 
+use std::future::ready;
 use std::ops::Range;
 use std::pin::pin;
 use std::rc::Rc;
@@ -40,6 +41,8 @@ pub struct Want {
     pub class: Class,
     /// A cold read promotes nothing.
     pub heat: Heat,
+    /// Where in the volume it is, unless it is cold or no block.
+    pub block: u64,
     /// Bit [`REACH`] is the first slot that is read.
     neighbours: u32,
     /// Counts on from the nearest copy, for a long read that is spread over them all.
@@ -48,7 +51,7 @@ pub struct Want {
 
 impl Want {
     pub fn plain(class: Class) -> Self {
-        Self { class, heat: Heat::COLD, neighbours: 0, turn: 0 }
+        Self { class, heat: Heat::COLD, block: 0, neighbours: 0, turn: 0 }
     }
 
     pub fn in_turn(turn: u32) -> Self {
@@ -72,6 +75,8 @@ pub(super) struct Errand {
     pub index: usize,
     pub node: Rc<Node>,
     pub read: Read,
+    /// As in its [`Want`].
+    pub block: u64,
 }
 
 impl Errand {
@@ -145,6 +150,8 @@ impl Volume {
         self.cell.nodes.note_read();
         let outcome = if errand.node.is_out() {
             Box::pin(self.read_around(first, &errand)).await
+        } else if self.is_worth_a_race(first, &errand) {
+            Box::pin(self.read_both_ways(first, &errand, pin!(errand.run()), ready(()))).await
         } else {
             let mut direct = pin!(errand.run());
             match self.host().timeout(LATE_AFTER, &mut direct).await {
@@ -223,7 +230,12 @@ impl Volume {
             Granule { heat: want.heat, first: at - before, members }
         });
         let count = count.min(in_order.end - first.slot());
-        Ok(Errand { index, node, read: Read { piece, at, count, class: want.class, granule } })
+        Ok(Errand {
+            index,
+            node,
+            read: Read { piece, at, count, class: want.class, granule },
+            block: want.block,
+        })
     }
 
     /// Frees the flash that a dead slot may have.

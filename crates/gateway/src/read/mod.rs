@@ -7,6 +7,7 @@ mod gather;
 mod heat;
 mod retry;
 mod rewarm;
+mod stand_in;
 mod sweeps;
 
 use std::ops::Range;
@@ -19,7 +20,7 @@ pub use fetch::{Want, are_intact, slices_of};
 use heat::GRANULE_BLOCKS;
 pub use heat::Sketch;
 pub use retry::Retry;
-pub use rewarm::rewarm;
+pub use rewarm::keep_warm;
 use smallvec::SmallVec;
 use weir_core::slot::{BLOCK_BYTES, SLOT_BYTES};
 use weir_wire::node::Class;
@@ -152,6 +153,7 @@ impl Volume {
         if !may_promote {
             return want;
         }
+        want.block = block;
         want.heat = self.shared.heat.borrow().of(self.info.id, block);
         if let Ok(Some(leaf)) = self.map.borrow().page(PageKey::Leaf(block / page::FANOUT)) {
             let first = (block % page::FANOUT / GRANULE_BLOCKS * GRANULE_BLOCKS) as usize;

@@ -9,18 +9,32 @@ use weir_core::{Geometry, Heat, NodeId, Scheme};
 use weir_wire::node::Class;
 
 use super::heat::GRANULE_BLOCKS;
+use super::stand_in::WORTH_A_READ;
+use crate::Gateway;
+use crate::cell::Cell;
 use crate::map::{Location, PageKey, page};
 use crate::volume::Volume;
 
-/// A granule that was read once or twice is not worth a seek on speculation.
-const WORTH_A_READ: Heat = Heat(3);
+/// For this long the readers of the hottest blocks keep the spindles busy by themselves.
+const READERS_FIRST: Duration = Duration::from_millis(200);
 const MAX_READS: usize = 1 << 20;
 const READS_AT_ONCE: usize = 12;
 const LEAVES_BETWEEN_PAUSES: usize = 64;
 const PAUSE: Duration = Duration::from_micros(200);
 
+pub async fn keep_warm(gateway: Rc<Gateway>, cell: Rc<Cell>) {
+    loop {
+        let fallen = cell.nodes.next_fallen().await;
+        if !fallen.is_empty() {
+            gateway.shared.host.spawn(rewarm(gateway.routes.owned_within(&cell), fallen));
+        }
+    }
+}
+
 /// Reads the hottest first, behind clients and drains. The read itself promotes, on whichever node now serves the block.
-pub async fn rewarm(volumes: Vec<Rc<Volume>>, fallen: Vec<NodeId>) {
+async fn rewarm(volumes: Vec<Rc<Volume>>, fallen: Vec<NodeId>) {
+    let Some(any) = volumes.first() else { return };
+    any.host().sleep(READERS_FIRST).await;
     let mut hot = Vec::new();
     let leaves = volumes.iter().flat_map(|volume| {
         volume.map.borrow().leaves_in_memory().into_iter().map(move |leaf| (volume, leaf))
@@ -28,7 +42,7 @@ pub async fn rewarm(volumes: Vec<Rc<Volume>>, fallen: Vec<NodeId>) {
     for (seen, (volume, leaf)) in leaves.enumerate() {
         if hot.len() < MAX_READS {
             hot.extend(
-                volume.hot_blocks_on(&fallen, leaf).into_iter().map(|(heat, block)| (heat, volume, block)),
+                volume.hot_blocks_on(&fallen, leaf).into_iter().map(|(heat, block, _)| (heat, volume, block)),
             );
         }
         if seen.is_multiple_of(LEAVES_BETWEEN_PAUSES) {
@@ -49,7 +63,7 @@ pub async fn rewarm(volumes: Vec<Rc<Volume>>, fallen: Vec<NodeId>) {
 
 impl Volume {
     /// One block for each stretch of a hot granule that was being read from one of `nodes`.
-    fn hot_blocks_on(&self, nodes: &[NodeId], leaf: u64) -> Vec<(Heat, u64)> {
+    pub(super) fn hot_blocks_on(&self, nodes: &[NodeId], leaf: u64) -> Vec<(Heat, u64, Location)> {
         let (map, mut hot) = (self.map.borrow(), Vec::new());
         let Ok(Some(entries)) = map.page(PageKey::Leaf(leaf)) else { return hot };
         for (first, granule) in (leaf * page::FANOUT..)
@@ -66,7 +80,7 @@ impl Volume {
                 if self.usual_node(at).is_some_and(|node| nodes.contains(&node))
                     && last_extent.replace(at.extent()) != Some(at.extent())
                 {
-                    hot.push((heat, block));
+                    hot.push((heat, block, at));
                 }
             }
         }

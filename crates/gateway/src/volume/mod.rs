@@ -85,8 +85,8 @@ pub struct Volume {
     pub upkeep: Upkeep,
     pub read_ahead: ReadAhead,
     pub turns: Turns,
-    /// The granules of pieces out of reach that are being decoded, by their first slot.
-    pub decoding: UnderWay<(PieceId, u32)>,
+    /// The stretches of pieces out of reach that are being decoded, and whether for a client.
+    pub decoding: UnderWay<(PieceId, u32, bool)>,
     loading: pages::Loading,
     locks: Rc<RangeLocks>,
 

@@ -15,6 +15,9 @@ use crate::cache::Reserved;
 
 /// A spindle passes over this many in a twentieth of the time of a seek. They have to be copied too.
 const MAX_GAP_SLOTS: u32 = 16;
+/// Where a call wants little else, copying is no concern. This takes over a third of the time of a seek.
+const MAX_SPARSE_GAP_SLOTS: u32 = 128;
+const SPARSE_READS: usize = 16;
 
 impl Store {
     /// Returns the slots of each read.
@@ -88,8 +91,10 @@ impl Store {
         let is_drained =
             |plan: &Plan| catalog.piece(plan.piece).is_some_and(|piece| plan.slots.end <= piece.drained);
         let misses = wanted.iter().filter(|plan| plan.needs_spindle() && is_drained(plan));
+        let max_gap = if wanted.len() <= SPARSE_READS { MAX_SPARSE_GAP_SLOTS } else { MAX_GAP_SLOTS };
         let mut plans = Vec::new();
-        for (id, slots) in across_gaps(misses.map(|plan| (plan.piece, plan.slots.clone())).collect()) {
+        for (id, slots) in across_gaps(misses.map(|plan| (plan.piece, plan.slots.clone())).collect(), max_gap)
+        {
             let mut pass = Plan::starting_at(id, slots.start);
             let piece = catalog.piece(id).expect("it has drained slots");
             piece.spans_of(slots).for_each(|span| pass.push_span(span));
@@ -107,10 +112,10 @@ impl Store {
     }
 }
 
-fn across_gaps(mut ranges: Vec<(PieceId, Range<u32>)>) -> Vec<(PieceId, Range<u32>)> {
+fn across_gaps(mut ranges: Vec<(PieceId, Range<u32>)>, max_gap: u32) -> Vec<(PieceId, Range<u32>)> {
     ranges.sort_unstable_by_key(|(piece, slots)| (*piece, slots.start));
     ranges.dedup_by(|(piece, slots), (earlier_piece, earlier)| {
-        let is_near = piece == earlier_piece && slots.start <= earlier.end + MAX_GAP_SLOTS;
+        let is_near = piece == earlier_piece && slots.start <= earlier.end + max_gap;
         if is_near {
             earlier.end = earlier.end.max(slots.end);
         }

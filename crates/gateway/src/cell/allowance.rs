@@ -1,0 +1,29 @@
+//! Extra requests that reads may add to the load. Without a limit, busy disks would get busier.
+
+use std::cell::Cell;
+
+const MOST_SAVED: f32 = 100.0;
+
+pub struct Allowance {
+    per_read: f32,
+    saved: Cell<f32>,
+}
+
+impl Allowance {
+    pub fn new(per_read: f32) -> Self {
+        Self { per_read, saved: Cell::new(MOST_SAVED) }
+    }
+
+    pub fn note_read(&self) {
+        self.saved.set((self.saved.get() + self.per_read).min(MOST_SAVED));
+    }
+
+    /// Returns whether there was enough.
+    pub fn spend(&self, requests: usize) -> bool {
+        let left = self.saved.get() - requests as f32;
+        if left >= 0.0 {
+            self.saved.set(left);
+        }
+        left >= 0.0
+    }
+}
