@@ -10,6 +10,7 @@ mod hand_over;
 mod large_requests;
 mod ownership;
 mod sharing;
+mod slowness;
 
 use std::rc::Rc;
 use std::time::Duration;
