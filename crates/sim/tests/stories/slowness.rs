@@ -18,18 +18,17 @@ fn logs_stay_where_they_are_when_every_disk_stalls() {
     let volumes: Vec<_> =
         (0..12).map(|nth| cluster.create_volume(&format!("v{nth}"), 256, policy, false)).collect();
     let guests: Vec<_> = volumes.iter().map(|volume| cluster.attach(volume, 0)).collect();
-    guests.iter().for_each(|guest| guest.write(0..1));
-    cluster.world.run_for(SECOND);
-    let extents = cluster.extents().len();
+    guests.iter().for_each(|guest| guest.verify(0..1));
 
-    set_disk_latency(&cluster, 40 * MILLISECOND);
+    // Reads still pass their probes, and a commit takes several times as long.
+    set_disk_latency(&cluster, 45 * MILLISECOND);
     for block in 1..5 {
         let writes = join_all(guests.iter().map(|guest| guest.begin_write(block..block + 1)));
         assert!(cluster.wait("the writes", writes).iter().all(|outcome| *outcome == Outcome::Done));
     }
     set_disk_latency(&cluster, Duration::ZERO);
     cluster.world.run_for(SECOND);
-    assert_eq!(cluster.extents().len(), extents);
+    assert_eq!(cluster.status().counters.extents_opened, volumes.len() as u64);
 }
 
 #[test]
