@@ -17,7 +17,7 @@ inode (6,100 a second) and flushes (4,200), and the embedded store adds 2,200.
 
 The stand-in flash is charged as before, for the runs and not for the gaps: bridging is about the real device under it.
 
-## What is left: the wipe
+## The wipe
 
 The scenario deletes the dead node's 2 GB at the moment that it kills it. With the two set 12 s apart:
 
@@ -26,9 +26,41 @@ The scenario deletes the dead node's 2 GB at the moment that it kills it. With t
 | The kill alone | 2,347, 897, 549 | 13 ms | 800 MB/s, 0.5 ms a write |
 | The wipe alone | 6,406, 26,848, 27,559, 19,880 | 1.6 s | 530 to 650 MB/s, 4.5 ms a write, while it discards 1 GB a second |
 
-This file system is mounted with `discard`. For two seconds the disk then takes less than the 590 MB a second that the
-journals and drains need even with no bridging, and the journals hold 0.2 s. Writes back up, a hot volume's 128 requests in flight
-fill with them, and its reads wait in the client. On separate disks a dead node's wipe would cost the others nothing, but the
-scenario as written counts it, and we miss it.
+This file system is mounted with `discard`. Writes back up, a hot volume's 128 requests in flight fill with them, and its reads
+wait in the client.
 
-We first blamed duplicate decodes and the rewarming of flash for that stall. Both were changed, and the stall stayed.
+**Three wrong guesses.** We blamed duplicate decodes, and the stall stayed. We blamed the disk's bandwidth, but a small C program
+pushed 580 MB/s of contiguous synced writes through the same wipe with no wait over 43 ms. We blamed syncs queueing for a shared
+inode block, and that is real but small. Sampling the threads' kernel stacks showed `wbt_wait`: during the wipe the kernel lets only about
+16 buffered writes be in flight, so the budget is some 10,000 *requests* a second, and a sync takes 20 to 50 ms.
+
+Slow syncs then did the rest themselves. Drained berths are free only after the next commit, so the journal filled. A full journal has
+gaps of two berths, so a commit became 500 writes, or with bridging three times the bytes. That slowed the syncs further.
+
+Runs of `quarter-peak` on a quiet machine, one each. The figure is write p99 in the worst second of the wipe.
+
+| Journal | Bridging | |
+|---|---|---|
+| 12% of flash | none | 2,261 ms |
+| 12% | 13 KiB | 1,475 and 1,819 ms |
+| 12% | 26 KiB | 1,098 ms |
+| 17% | 13 KiB | **46 ms** |
+
+All of these already had idle spindles make room once the journal is 72% full, a drain going on during its last round's sync, and
+batches of up to 1,024 slots. Without the first two, and without bridging, a disk hogged for 4 s left the cluster at half its rate for as long as the run lasted.
+
+| Also tried | Result |
+|---|---|
+| Drain whatever lies a fifth of a lap ahead of the head, as a ring would | Spindles went from 16-19% busy to 32-34%, and the journal still had gaps. Dropped |
+| Hot and cold streams in segments, the emptiest first | In a model of one node, no fewer requests than the sweeping head, and two or three times as many once gaps are bridged. Not built |
+| Sorting each batch by volume | In the model, 3% fewer bytes for 13% more requests. Not built |
+| Preallocating the spindles' files | In the C program the wipe got worse: fewer and longer discards, and waits of 223 ms |
+
+We took **15%** for the journal and 40 KiB for bridging. The larger journal costs the cache 2% of its room, after a smaller table has paid
+for the rest, and misses rose from about 425 to 465 a second.
+
+**What to try next:** `O_DIRECT` for the journal, which that throttle exempts. It needs a copy of the journal's last few MiB in memory,
+or each drain would read the device. And one file for several spindles, since a quarter of the requests under stress are the file system's own.
+
+**Not dealt with:** the cache's file is never synced, and these machines leave dirty pages alone for ten minutes. With Linux's usual 30 s,
+the kernel would write it back in bursts. That has not been measured.

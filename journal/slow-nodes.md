@@ -19,13 +19,37 @@ A read that is 30 ms late has its node probed. If the node fails the probe, the 
 Otherwise it is hedged only within a budget. The budget began at 2% of reads. During a rebuild that allows 1,000 more
 requests a second, nearly a tenth of all spindle time, for answers that have missed 10 ms already. It is now 0.2%.
 
-Tied reads were not built. Most misses are in stripes, where a second way to the data costs four seeks. At half-busy spindles
-that would cut a miss's chance of being slow from 45% to about 33%, and make the spindles busier by a fifth of their time.
+**Tied reads** go to two copies at once, but only where a miss is likely. Five misses in six are of granules that have been read at most
+twice, so heat predicts them, and the races may add 1% to the reads. Stripes are not raced: a second way to the data costs four seeks, which by
+calculation would cut a miss's chance of being slow from 50% to 41%, and make the spindles busier by enough to give that back.
+
+## When every disk is slow
+
+With the shared disk hogged for 4 s, the cluster carried half its load for as long as the run lasted, and opened 2,500 extents a second.
+Counting why logs moved showed up to 33 failures in a row for one write, far too fast for time-outs. Nodes with 64 MiB of appends waiting said `Busy`,
+each refusal had the whole window sent again to three other nodes, and the abandoned extents' room made the cluster look full.
+
+Now a gateway that is owed 256 slots by a node that is behind lets each volume have only 8 in flight there, so the queue is in the gateway,
+where a quiet volume does not stand in it. And nobody leaves a stalled disk while over a third of the nodes are behind. The same test then opened 170 to 240
+extents a second. It recovered only once the journal [stopped clogging](real-disk.md#the-wipe) too.
 
 ## After a node has died
 
-Its hot blocks are read back in half a second or less, hottest first, in the repair class. The readers of one granule share
-one decode.
+An eighth of the hot set must be decoded, at four seeks for each granule, and its readers ask for twice what the spindles can do. Slow reads in the first
+four seconds, at a quarter of the main job, where about 1,000 is normal. One run each, on a shared machine:
+
+| | Slow reads | Longest stall |
+|---|---|---|
+| Read hot granules back at once, hottest first (real disk) | 5,181 | 467 ms |
+| The same after half a second (real disk) | 6,531 | 384 ms |
+| Read them back a piece at a time, sharing seeks (tmpfs) | 4,547 | 475 ms |
+| **Have every decode, a client's too, take in its stretch's other hot granules** (tmpfs) | 3,530 | 301 ms |
+
+The wrong guess was that reading back sooner would help. Readers get to the hottest granules first whatever we do, and then waited
+behind a background decode that was waiting behind them.
+
+Five seconds later came a second spike, of up to 17,000 slow reads, which we took for the repair's. It was the cleaners: a lost node takes
+its room away at a stroke, the garbage allowance fell with it, and so many volumes cleaned at once that a gateway ran out of CPU. The allowance now falls over 20 s unless room is short.
 
 Repair at full speed then did more harm than the death: see [many machines](many-machines.md). It is now paced while there are
 clients, except for extents with no redundancy left.
