@@ -11,7 +11,7 @@ the node allocates spans itself, best fit, which reuses written blocks before it
 
 A log of changes with checkpoints needs room to delete, a replay order, and an answer to a flipped byte in the
 middle. Rows in place need none of those, and share the journal's sync. The price is that a node which loses its
-flash loses its pieces, and that the rows are a fixed number: a full node whose spans average under 8 slots would
+flash loses its pieces, and that the rows are a fixed number: a full node whose spans average under 12 slots would
 say `Full` early.
 
 Two guesses were wrong, and the simulated disk showed both:
