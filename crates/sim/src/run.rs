@@ -136,6 +136,7 @@ fn random_conditions(rng: &mut SmallRng) -> Conditions {
         disk_latency: disk.with_spikes(rng.one_of([0.0, 0.01]), Duration::from_millis(200)),
         socket_buffer_bytes: rng.one_of([16 << 10, 256 << 10, 4 << 20]),
         short_io_rate: rng.one_of([0.0, 0.1]),
+        large_read_time: Duration::ZERO,
         overtake_rate: rng.one_of([0.0, 0.2]),
         nudge_rate: rng.one_of([0.0, 0.01, 0.1]),
         // The lease's margin is a fifteenth of it, and two clocks can drift apart.

@@ -16,6 +16,8 @@ pub struct Conditions {
     pub retransmissions_back_off: bool,
     /// How often a socket reads or writes less than it could.
     pub short_io_rate: f64,
+    /// How long a socket takes over the rest of a large message, as if another thread were receiving it.
+    pub large_read_time: Duration,
     /// How often a task runs before others of its process that were ready earlier.
     pub overtake_rate: f64,
     /// How often [`weir_host::Platform::nudge`] says yes.
@@ -32,6 +34,7 @@ impl Default for Conditions {
             socket_buffer_bytes: 256 << 10,
             retransmissions_back_off: false,
             short_io_rate: 0.05,
+            large_read_time: Duration::ZERO,
             overtake_rate: 0.0,
             nudge_rate: 0.0,
             max_drift_ppm: 200,

@@ -43,6 +43,8 @@ use crate::net::Net;
 /// A test that has waited this long in virtual time is stuck.
 const PATIENCE: Duration = Duration::from_secs(24 * 3600);
 
+const OBSERVER: &str = "test";
+
 /// Dropping the world ends every process in it.
 pub struct World {
     kernel: Rc<Kernel>,
@@ -55,7 +57,7 @@ impl World {
         let kernel = Rc::new(Kernel::new(seed));
         trace::follow(&kernel);
         let net = Rc::new(Net::new(kernel.clone()));
-        let observer = Process::start(&kernel, &net, "test", Clock::default());
+        let observer = Process::start(&kernel, &net, OBSERVER, Clock::default());
         Self { kernel, net, observer }
     }
 
@@ -121,6 +123,11 @@ impl World {
     pub fn isolate(&self, name: &str) {
         self.net.cut(Some(name), None);
         self.net.cut(None, Some(name));
+    }
+
+    /// From now on, all that a machine sends and receives shares one queue, except its traffic with the test.
+    pub fn narrow(&self, name: &str, bytes_per_second: u32) {
+        self.net.narrow(name, bytes_per_second);
     }
 
     /// Ends all partitions. What they held up arrives a little later.

@@ -14,8 +14,8 @@ use weir_host::net::{Listener, Stream};
 use weir_host::{Backoff, Instant, Signal};
 
 use self::socket::{Connection, Side};
-use crate::Latency;
 use crate::kernel::{Group, Kernel};
+use crate::{Latency, OBSERVER};
 
 /// How long a sender takes to try again once a path has opened.
 const RETRANSMISSION: Latency = Latency::between(Duration::ZERO, Duration::from_millis(200));
@@ -25,6 +25,9 @@ const DATA_TIMEOUTS: Backoff =
     Backoff { first: Duration::from_millis(204), longest: Duration::from_secs(120) };
 const SYN_TIMEOUTS: Backoff = Backoff { first: Duration::from_secs(1), ..DATA_TIMEOUTS };
 
+/// What a segment costs a bottleneck beyond its bytes, in headers and in handling.
+const SEGMENT_OVERHEAD_BYTES: usize = 1024;
+
 /// A machine, or any machine.
 type Among = Option<Rc<str>>;
 
@@ -33,9 +36,16 @@ pub struct Net {
     ports: RefCell<BTreeMap<String, Port>>,
     cuts: RefCell<Vec<(Among, Among)>>,
     powered_off: RefCell<BTreeSet<String>>,
+    bottlenecks: RefCell<BTreeMap<String, Bottleneck>>,
     /// Deliveries to try again when a partition heals or a machine starts.
     held_up: RefCell<Vec<HeldUp>>,
     connections: RefCell<Vec<Weak<Connection>>>,
+}
+
+/// One queue for all that a machine sends and receives.
+struct Bottleneck {
+    bytes_per_second: u32,
+    busy_until: Instant,
 }
 
 struct HeldUp {
@@ -71,6 +81,7 @@ impl Net {
             ports: RefCell::default(),
             cuts: RefCell::default(),
             powered_off: RefCell::default(),
+            bottlenecks: RefCell::default(),
             held_up: RefCell::default(),
             connections: RefCell::default(),
         }
@@ -118,6 +129,11 @@ impl Net {
         self.retransmit();
     }
 
+    pub fn narrow(&self, machine: &str, bytes_per_second: u32) {
+        let bottleneck = Bottleneck { bytes_per_second, busy_until: self.kernel.now() };
+        self.bottlenecks.borrow_mut().insert(machine.into(), bottleneck);
+    }
+
     pub fn power_off(&self, machine: &str) {
         self.powered_off.borrow_mut().insert(machine.into());
     }
@@ -154,6 +170,20 @@ impl Net {
 
     fn latency(&self) -> Duration {
         self.kernel.delay(self.kernel.conditions.borrow().network_latency)
+    }
+
+    /// Returns how long a segment takes to get through the bottlenecks at its two ends.
+    fn queue_up(&self, from: &str, to: &str, bytes: usize) -> Duration {
+        let (now, mut through) = (self.kernel.now(), self.kernel.now());
+        for machine in [from, to].into_iter().filter(|_| from != OBSERVER && to != OBSERVER) {
+            if let Some(neck) = self.bottlenecks.borrow_mut().get_mut(machine) {
+                let takes =
+                    Duration::from_secs((bytes + SEGMENT_OVERHEAD_BYTES) as u64) / neck.bytes_per_second;
+                neck.busy_until = neck.busy_until.max(now) + takes;
+                through = through.max(neck.busy_until);
+            }
+        }
+        through - now
     }
 
     fn is_blocked(&self, from: &str, to: &str) -> bool {

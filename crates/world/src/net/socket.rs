@@ -51,6 +51,8 @@ struct End {
     unread: VecDeque<Bytes>,
     /// Sent to this end and not yet read.
     buffered_bytes: usize,
+    /// When the large read that is under way will be done.
+    reading_until: Option<Instant>,
     is_closed: bool,
     has_sent_reset: bool,
     heard_finish: bool,
@@ -141,7 +143,9 @@ impl Connection {
     }
 
     fn send(self: &Rc<Self>, to: Side, segment: Segment) {
-        self.send_after(self.net.latency(), to, segment);
+        let bytes = if let Segment::Data(data) = &segment { data.len() } else { 0 };
+        let queued = self.net.queue_up(&self.owner(to.other()).name, &self.owner(to).name, bytes);
+        self.send_after(queued + self.net.latency(), to, segment);
     }
 
     fn send_after(self: &Rc<Self>, delay: Duration, to: Side, segment: Segment) {
@@ -228,6 +232,31 @@ impl Stream for Socket {
             writer.wake();
         }
         Poll::Ready(Ok(read_bytes))
+    }
+
+    fn poll_read_rest(
+        &self,
+        cx: &mut Context<'_>,
+        into: &mut BytesMut,
+        missing_bytes: usize,
+    ) -> Poll<io::Result<usize>> {
+        let (kernel, mut end) = (&self.connection.net.kernel, self.connection.end(self.side).borrow_mut());
+        if !end.unread.is_empty() {
+            let takes = kernel.conditions.borrow().large_read_time;
+            let until = *end.reading_until.get_or_insert(kernel.now() + takes);
+            if kernel.now() < until {
+                let reader = cx.waker().clone();
+                kernel.schedule(until, move || reader.wake());
+                return Poll::Pending;
+            }
+        }
+        end.reading_until = None;
+        drop(end);
+        self.poll_read(cx, into, missing_bytes)
+    }
+
+    fn is_behind(&self) -> bool {
+        self.connection.end(self.side).borrow().reading_until.is_some()
     }
 
     fn poll_write(&self, cx: &mut Context<'_>, parts: &[IoSlice<'_>]) -> Poll<io::Result<usize>> {
