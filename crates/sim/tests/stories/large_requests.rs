@@ -1,6 +1,7 @@
-use weir_sim::{Cluster, Shape};
+use futures::FutureExt;
+use weir_sim::{Cluster, Outcome, Shape};
 
-use crate::{SECOND, replicated};
+use crate::{MILLISECOND, SECOND, replicated};
 
 #[test]
 fn a_sweep_sees_what_was_written_after_it_was_read_ahead_of() {
@@ -16,4 +17,22 @@ fn a_sweep_sees_what_was_written_after_it_was_read_ahead_of() {
     guest.trim(200..202);
     guest.write(320..321);
     guest.verify(160..700);
+}
+
+/// A read that is pending does not show that the old connection's socket is empty.
+#[test]
+fn a_new_connection_does_not_overtake_a_write_that_is_still_being_received() {
+    let cluster = Cluster::new(1, Shape::roomy(4));
+    let volume = replicated(&cluster, 2, 64);
+    let old = cluster.attach(&volume, 0);
+    old.write(0..1);
+    cluster.world.adjust(|conditions| conditions.large_read_time = 300 * MILLISECOND);
+    let earlier = old.begin_write(0..48);
+    cluster.world.run_for(10 * MILLISECOND);
+
+    let new = cluster.attach(&volume, 0);
+    new.write(0..1);
+    cluster.world.run_for(10 * MILLISECOND);
+    assert_eq!(earlier.now_or_never(), Some(Outcome::Done));
+    new.verify(0..48);
 }
