@@ -97,7 +97,9 @@ async fn watch_lacking(volume: &Volume, attachment: &Attachment) -> Result<(), I
         if ended.iter().all(|end| end.lacking.is_empty()) {
             return Err(IoError::Closed);
         }
-        for node in ended.iter().flat_map(|end| &end.lacking) {
+        // Otherwise the writing is only slow, and there is nothing for an operator to do.
+        let has_no_room = volume.extents.was_refused.get();
+        for node in ended.iter().flat_map(|end| &end.lacking).filter(|_| has_no_room) {
             volume.say_waiting(format!(
                 "has nowhere to put a copy of its last writes, which {} lacks: start the node, or add one{}",
                 node.name(),

@@ -67,7 +67,9 @@ impl Volume {
             avoid,
             garbage: self.upkeep.garbage(),
         };
-        match self.change(&open).await? {
+        let opened = self.change(&open).await?;
+        self.extents.was_refused.set(!matches!(opened, Opened::Extent { .. }));
+        match opened {
             Opened::Extent { extent, grade, space, stamp } => {
                 self.cell.hear_of(space);
                 let is_sound = matches!(&extent.state, ExtentState::Open { capacity_slots, incarnations }

@@ -48,6 +48,8 @@ pub struct Extents {
     known: RefCell<Vec<Known>>,
     /// Held for the whole of an opening, so that numbers reach the controller in order.
     pub(super) opening: tokio::sync::Mutex<()>,
+    /// Whether the last opening found no room.
+    pub(super) was_refused: Cell<bool>,
     next: Cell<ExtentNumber>,
 }
 
@@ -56,7 +58,7 @@ impl Extents {
         let next = Cell::new(attachment.next_extent.max(ExtentNumber(1)));
         let mut known: Vec<Known> = attachment.extents.iter().map(|extent| Known::new(extent, now)).collect();
         known.sort_unstable_by_key(|known| known.number);
-        Self { known: known.into(), opening: Default::default(), next }
+        Self { known: known.into(), opening: Default::default(), was_refused: Cell::new(false), next }
     }
 
     pub fn next_number(&self) -> ExtentNumber {

@@ -434,6 +434,26 @@ fn a_takeover_with_too_few_nodes_to_write_on_goes_on_when_the_copy_that_it_misse
     cluster.attach(&volume, 1).verify(0..8);
 }
 
+#[test]
+fn a_takeover_that_is_only_slow_does_not_ask_for_another_node() {
+    let cluster = Cluster::new(1, Shape::roomy(6));
+    let volume = replicated(&cluster, 3, 16);
+    cluster.attach(&volume, 0).write(0..16);
+    let away = cluster.first_homes()[0];
+    cluster.process(Gateway(0)).crash();
+    cluster.process(Node(away)).lose_power();
+    let slow = Latency::between(150 * MILLISECOND, 151 * MILLISECOND);
+    cluster.world.adjust(|conditions| conditions.network_latency = slow);
+
+    let guest = cluster.attach(&volume, 1);
+    let mut write = Box::pin(guest.begin_write(0..1));
+    cluster.wait_until("the takeover", || {
+        let warnings = cluster.status().warnings;
+        assert!(!warnings.iter().any(|warning| warning.contains("nowhere to put")), "{warnings:?}");
+        cluster.world.try_block_on(MILLISECOND, &mut write).is_some()
+    });
+}
+
 /// The first successor hears only from the copy that knows the first write to be acknowledged, so its checkpoint
 /// leaves that write where it is. The second hears only from the other copy, and doubts it.
 #[test]
