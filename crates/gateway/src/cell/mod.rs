@@ -6,6 +6,7 @@ mod meter;
 mod node;
 mod nodes;
 mod renewal;
+mod witnesses;
 
 use std::cell::{self, RefCell};
 use std::time::Duration;

@@ -3,6 +3,7 @@
 //! The controller takes a second or more to suspect a node, so each gateway has its own opinion too. A node
 //! that is late is doubted and probed. If it fails the probe it is shunned until it has passed a few. A node that
 //! is only behind with its journal is shunned for writes alone: reading around it would add to everyone's load.
+//! For the same reason, a node fails no probe of its reads while the [witnesses](super::witnesses) are as late.
 
 use std::cell::{Cell, RefCell};
 use std::pin::pin;
@@ -12,16 +13,19 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::{Either, join, select};
 use weir_core::{Distance, Incarnation, Labels, NodeId, PieceId, slot};
-use weir_host::{Host, Instant, Signal};
+use weir_host::{Backoff, Host, Instant, Signal};
 use weir_wire::control::NodeView;
 use weir_wire::node::{Append, Cool, JournalRoom, Probe};
 use weir_wire::rpc::{Call, Link, Pending};
 use weir_wire::status::NodeState;
 
 use super::nodes::{Nodes, Timing};
+use super::witnesses::Witnesses;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 const LONGEST_PROBE: Duration = Duration::from_millis(100);
+/// Between probes that are answered, but late. In an overload, every gateway is probing every node that it uses.
+const WHILE_SLOW: Backoff = Backoff { first: PROBE_INTERVAL, longest: Duration::from_secs(2) };
 const PROBES_TO_RETURN: u32 = 3;
 /// A node that has just passed a probe is not probed again for this long.
 const TRUSTED_FOR: Duration = Duration::from_millis(20);
@@ -38,6 +42,15 @@ enum Opinion {
     Shunned { since: Instant },
 }
 
+/// What came of a probe of reads.
+enum Reading {
+    Prompt,
+    NoSlowerThanOthers,
+    /// By a witness. It is still unanswered.
+    Overtaken(Pending<Probe>),
+    Refused,
+}
+
 struct Links {
     urgent: Link,
     /// For cleaning, so that a client's request never queues behind its megabytes.
@@ -52,6 +65,8 @@ pub struct Node {
     links: RefCell<Links>,
     opinion: Cell<Opinion>,
     fails_reads: Cell<bool>,
+    /// It was late with the last probe of its reads, and yet was heard from.
+    is_slow: Cell<bool>,
     /// Since it last passed its probes.
     has_lost_contact: Cell<bool>,
     is_fall_told: Cell<bool>,
@@ -61,6 +76,7 @@ pub struct Node {
     /// Shared by the cell's nodes.
     fell: Rc<Signal>,
     timing: Rc<Timing>,
+    witnesses: Rc<Witnesses>,
     cooled: RefCell<Vec<(PieceId, u32)>>,
 }
 
@@ -84,7 +100,13 @@ impl Links {
 }
 
 impl Node {
-    pub(super) fn new(host: &Host, id: NodeId, timing: Rc<Timing>, fell: Rc<Signal>) -> Self {
+    pub(super) fn new(
+        host: &Host,
+        id: NodeId,
+        timing: Rc<Timing>,
+        witnesses: Rc<Witnesses>,
+        fell: Rc<Signal>,
+    ) -> Self {
         Self {
             id,
             host: host.clone(),
@@ -93,6 +115,7 @@ impl Node {
             links: RefCell::new(Links::new(host, "")),
             opinion: Cell::new(Opinion::Trusted { since: Instant::default() }),
             fails_reads: Cell::new(false),
+            is_slow: Cell::new(false),
             appended_at: Cell::default(),
             crowded_until: Cell::default(),
             unanswered_slots: Cell::new(0),
@@ -100,6 +123,7 @@ impl Node {
             is_fall_told: Cell::new(false),
             fell,
             timing,
+            witnesses,
             cooled: RefCell::default(),
         }
     }
@@ -145,6 +169,10 @@ impl Node {
         })
     }
 
+    pub(super) fn is_trusted(&self) -> bool {
+        matches!(self.opinion.get(), Opinion::Trusted { .. })
+    }
+
     fn is_shunned(&self) -> bool {
         matches!(self.opinion.get(), Opinion::Shunned { .. })
     }
@@ -183,7 +211,16 @@ impl Node {
 
     /// Whether reads should start elsewhere.
     pub fn is_out(&self) -> bool {
-        self.fails_reads.get() || !self.is_up()
+        self.fails_reads.get() || !(self.is_up() || self.is_excused())
+    }
+
+    pub(super) fn is_slow(&self) -> bool {
+        self.is_slow.get()
+    }
+
+    /// Its heartbeats may well be late too.
+    fn is_excused(&self) -> bool {
+        self.is_slow() && self.witnesses.many_are_slow()
     }
 
     pub(super) fn has_lost_contact(&self) -> bool {
@@ -246,7 +283,7 @@ impl Node {
     }
 
     pub fn lost_contact(self: &Rc<Self>) {
-        if matches!(self.opinion.get(), Opinion::Trusted { .. }) {
+        if self.is_trusted() {
             self.host.spawn(self.clone().probe_until_trusted());
         }
         self.has_lost_contact.set(true);
@@ -275,19 +312,19 @@ impl Node {
     }
 
     async fn probe_until_trusted(self: Rc<Self>) {
-        let passes = async |probe| {
-            let answer = self.call(&probe, Bytes::new());
-            let answer = self.host.timeout(self.timing.patience().min(LONGEST_PROBE), answer).await;
-            if probe == Probe::Append && matches!(answer, Ok(Ok((Ok(()), _)))) {
-                self.appended_at.set(self.host.now());
-            }
-            matches!(answer, Ok(Ok((Ok(()), _))))
-        };
-        let (mut reads_passed, mut both_passed) = (0, 0);
+        let (mut reads_passed, mut both_passed, mut times_slow) = (0, 0, 0);
+        let times_heard = || self.links.borrow().urgent.times_heard();
         loop {
-            let (reads, appends) = join(passes(Probe::Read), passes(Probe::Append)).await;
-            reads_passed = if reads { reads_passed + 1 } else { 0 };
-            both_passed = if reads && appends { both_passed + 1 } else { 0 };
+            let (limit, heard_before) = (self.timing.patience().min(LONGEST_PROBE), times_heard());
+            let (reads, appends) = join(self.probe_reads(limit), self.probe_appends(limit)).await;
+            let (passed, is_late) = match reads {
+                Reading::Prompt => (true, false),
+                Reading::NoSlowerThanOthers => (true, true),
+                Reading::Overtaken(_) => (self.is_excused(), true),
+                Reading::Refused => (false, false),
+            };
+            reads_passed = if passed { reads_passed + 1 } else { 0 };
+            both_passed = if passed && appends { both_passed + 1 } else { 0 };
             match reads_passed {
                 0 => self.stop_reading(),
                 PROBES_TO_RETURN.. => self.resume_reading(),
@@ -296,10 +333,43 @@ impl Node {
             if both_passed == 0 {
                 self.shun();
             } else if !self.is_shunned() || both_passed >= PROBES_TO_RETURN {
+                self.is_slow.set(false);
                 return self.opinion.set(Opinion::Trusted { since: self.host.now() });
             }
-            self.host.sleep(if self.is_up() { PROBE_INTERVAL } else { 5 * PROBE_INTERVAL }).await;
+            if let Reading::Overtaken(answer) = reads {
+                // Another probe would only queue behind this one.
+                let _ = self.host.timeout(WHILE_SLOW.longest, answer).await;
+            }
+            self.is_slow.set(is_late && times_heard() > heard_before);
+            if self.is_excused() {
+                self.resume_reading();
+            }
+            times_slow = if self.is_slow() { times_slow + 1 } else { 0 };
+            let pause = WHILE_SLOW.after(times_slow);
+            self.host.sleep(if self.is_up() { pause } else { pause.max(5 * PROBE_INTERVAL) }).await;
         }
+    }
+
+    async fn probe_reads(&self, limit: Duration) -> Reading {
+        let mut answer = self.call(&Probe::Read, Bytes::new());
+        let (answer, if_sound) = match self.host.timeout(limit, &mut answer).await {
+            Ok(answer) => (answer, Reading::Prompt),
+            Err(_) => match select(answer, pin!(self.witnesses.hear(&self.host))).await {
+                Either::Left((answer, _)) => (answer, Reading::NoSlowerThanOthers),
+                Either::Right(((), answer)) => return Reading::Overtaken(answer),
+            },
+        };
+        if matches!(answer, Ok((Ok(()), _))) { if_sound } else { Reading::Refused }
+    }
+
+    /// It needs no witness: when most nodes are late with appends, [none is left](Nodes::most_keep_up) for that.
+    async fn probe_appends(&self, limit: Duration) -> bool {
+        let answer = self.host.timeout(limit, self.call(&Probe::Append, Bytes::new())).await;
+        let passed = matches!(answer, Ok(Ok((Ok(()), _))));
+        if passed {
+            self.appended_at.set(self.host.now());
+        }
+        passed
     }
 
     /// Tells the node, soon, that a slot which may be on its flash is dead.

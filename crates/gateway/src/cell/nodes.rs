@@ -11,6 +11,7 @@ use weir_wire::control::NodeView;
 
 use super::Node;
 use super::allowance::Allowance;
+use super::witnesses::Witnesses;
 
 /// A hypervisor may take a core away for nearly this long.
 const LEAST_PATIENCE: Duration = Duration::from_millis(50);
@@ -27,6 +28,7 @@ pub struct Nodes {
     here: Labels,
     known: RefCell<FxHashMap<NodeId, Rc<Node>>>,
     timing: Rc<Timing>,
+    witnesses: Rc<Witnesses>,
     /// Raised when a node may have gone out.
     fell: Rc<Signal>,
     pub hedges: Allowance,
@@ -55,14 +57,19 @@ impl Timing {
 
 impl Nodes {
     pub fn new(host: &Host, here: Labels) -> Self {
-        let (known, timing, fell) = Default::default();
+        let (known, timing, witnesses, fell) = Default::default();
         let (hedges, races) = (Allowance::new(HEDGE_SHARE), Allowance::new(RACE_SHARE));
-        Self { host: host.clone(), here, known, timing, fell, hedges, races }
+        Self { host: host.clone(), here, known, timing, witnesses, fell, hedges, races }
     }
 
     /// A node that the view does not have yet fails its calls until it does.
     pub fn get(&self, id: NodeId) -> Rc<Node> {
-        let unknown = || Rc::new(Node::new(&self.host, id, self.timing.clone(), self.fell.clone()));
+        let unknown = || {
+            let (timing, witnesses) = (self.timing.clone(), self.witnesses.clone());
+            let node = Rc::new(Node::new(&self.host, id, timing, witnesses, self.fell.clone()));
+            self.witnesses.add(&node);
+            node
+        };
         self.known.borrow_mut().entry(id).or_insert_with(unknown).clone()
     }
 
@@ -95,6 +102,11 @@ impl Nodes {
     pub fn most_keep_up(&self) -> bool {
         let (known, now) = (self.known.borrow(), self.host.now());
         3 * known.values().filter(|node| node.is_up() && node.is_behind(now)).count() <= known.len()
+    }
+
+    /// Whether networks or processors are so full that many nodes are late even with probes of their reads.
+    pub fn are_overloaded(&self) -> bool {
+        self.witnesses.many_are_slow()
     }
 
     /// How long a copy may take before it is late.

@@ -119,7 +119,12 @@ impl Volume {
                 siblings.iter_mut().for_each(|copy| copy.read.granule = granule);
                 Ok(self.run_until_enough(siblings, 1).await?.remove(0).1)
             }
-            Scheme::Stripe(stripe) if errand.read.granule.is_some() && errand.node.is_out() => {
+            // A stand-in is filled with far more than was asked for.
+            Scheme::Stripe(stripe)
+                if errand.read.granule.is_some()
+                    && errand.node.is_out()
+                    && !self.cell.nodes.are_overloaded() =>
+            {
                 self.read_from_stand_in(stripe, errand, siblings).await
             }
             Scheme::Stripe(stripe) => self.decode(stripe, errand.index, siblings).await,

@@ -51,6 +51,9 @@ async fn rewarm(volumes: Vec<Rc<Volume>>, fallen: Vec<NodeId>) {
     }
     hot.sort_by_key(|&(heat, ..)| Reverse(heat));
     let read = async |(_, volume, block): (Heat, &Rc<Volume>, u64)| {
+        if volume.cell.nodes.are_overloaded() {
+            return;
+        }
         let found = volume.map.borrow().locate(block);
         if let (Ok(Some(at)), false) = (found, volume.is_closed()) {
             let mut want = volume.want_for(block, at, true);

@@ -8,6 +8,7 @@ mod cleaning;
 mod encoding;
 mod hand_over;
 mod large_requests;
+mod overload;
 mod ownership;
 mod sharing;
 mod slowness;

@@ -90,6 +90,11 @@ impl Link {
         &self.address
     }
 
+    /// Changes whenever something arrives.
+    pub fn times_heard(&self) -> u64 {
+        self.current.borrow().as_ref().map_or(0, |(connection, _)| connection.times_heard.get())
+    }
+
     /// Sends at once, whether or not the result is awaited. There is no time limit while the peer lives.
     pub fn call_with<C: Call>(&self, call: &C, payload: Bytes) -> Pending<C> {
         let connection = self.connection(C::SERVER);

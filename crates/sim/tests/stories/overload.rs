@@ -1,0 +1,76 @@
+use std::cell::Cell;
+use std::rc::Rc;
+
+use futures::future::join_all;
+use weir_core::Policy;
+use weir_sim::{Cluster, Guest, Machine, Outcome, Shape, Volume};
+
+use crate::{MILLISECOND, SECOND};
+
+const BLOCKS: u32 = 512;
+
+/// Unthrottled nodes, and volumes that have gone cold and been encoded.
+fn striped(nodes: usize, volumes: usize) -> (Cluster, Vec<Rc<Volume>>) {
+    let shape = Shape { throttle: false, encode_after: SECOND, max_extent_slots: 256, ..Shape::roomy(nodes) };
+    let cluster = Cluster::new(1, shape);
+    let policy = Policy::new(3, Some("4+2".parse().unwrap())).unwrap();
+    let volumes: Vec<_> =
+        (0..volumes).map(|nth| cluster.create_volume(&format!("v{nth}"), BLOCKS, policy, false)).collect();
+    volumes.iter().for_each(|volume| cluster.attach(volume, 0).write(0..BLOCKS));
+    cluster.world.run_for(10 * SECOND);
+    assert!(cluster.extents().iter().any(|extent| extent.nodes.len() == 6));
+    (cluster, volumes)
+}
+
+/// Counts the requests that are answered in ten seconds, with `depth` outstanding for each guest.
+fn carried(cluster: &Cluster, guests: &[Guest], depth: u32) -> u32 {
+    let (done, host) = (Cell::new(0), cluster.world.host());
+    let end = host.now() + 10 * SECOND;
+    let lane = async |guest: &Guest, lane: u32| {
+        for nth in (0..).take_while(|_| host.now() < end) {
+            let block = (nth * 37 * depth + lane) % BLOCKS;
+            let outcome = match (nth + lane) % 10 {
+                0 => guest.begin_write(block..block + 1).await,
+                _ => guest.begin_read(block..block + 1).await,
+            };
+            assert_eq!(outcome, Outcome::Done);
+            done.update(|done| done + u32::from(host.now() < end));
+        }
+    };
+    let lanes = guests.iter().flat_map(|guest| (0..depth).map(move |nth| lane(guest, nth)));
+    cluster.wait("the load to end", join_all(lanes));
+    done.get()
+}
+
+#[test]
+fn a_gateway_whose_own_network_is_full_carries_as_much_with_a_long_queue_as_with_a_short_one() {
+    let (cluster, volumes) = striped(40, 8);
+    let guests: Vec<_> = volumes.iter().map(|volume| cluster.attach(volume, 0)).collect();
+    cluster.world.narrow(&Machine::Gateway(0).to_string(), 4 << 20);
+    let [short, long, after] = [1, 16, 1].map(|depth| carried(&cluster, &guests, depth));
+    assert!(4 * long.min(after) > 3 * short, "{short} requests, then {long}, then {after}");
+}
+
+/// Here the longest queues are not the same everywhere, so some nodes do look worse than others.
+#[test]
+fn nodes_whose_networks_are_full_carry_as_much_with_a_long_queue_as_with_a_short_one() {
+    let (cluster, volumes) = striped(12, 8);
+    let guests: Vec<_> = volumes.iter().map(|volume| cluster.attach(volume, 0)).collect();
+    (0..12).for_each(|node| cluster.world.narrow(&Machine::Node(node).to_string(), 2 << 20));
+    let [short, long] = [2, 64].map(|depth| carried(&cluster, &guests, depth));
+    assert!(4 * long > 3 * short, "{short} requests, then {long}");
+}
+
+/// There are more reads than may be hedged.
+#[test]
+fn a_frozen_node_is_gone_around_at_once_whichever_it_is() {
+    let (cluster, volumes) = striped(7, 1);
+    let guest = cluster.attach(&volumes[0], 0);
+    for node in (0..7).map(Machine::Node) {
+        cluster.process(node).pause();
+        let everywhere = join_all((0..BLOCKS).map(|block| guest.begin_read(block..block + 1)));
+        assert!(cluster.world.try_block_on(200 * MILLISECOND, everywhere).is_some(), "waited for {node}");
+        cluster.revive(node);
+        cluster.world.run_for(2 * SECOND);
+    }
+}
