@@ -122,15 +122,15 @@ fn frame_of(version: u8, kind: u8, method: u16, message: &[u8], payload_bytes: u
 
 #[test]
 fn a_malformed_frame_gets_a_rejection_that_says_why_and_harms_no_other_caller() {
-    let mut damaged = frame_of(1, 1, 1, &[0], 0);
+    let mut damaged = frame_of(frame::VERSION, 1, 1, &[0], 0);
     damaged[9] ^= 1;
     let cases = [
-        (frame_of(2, 1, 1, &[0], 0), "protocol version 2"),
+        (frame_of(200, 1, 1, &[0], 0), "protocol version 200"),
         (b"GET /metrics HTTP/1.1\r\nHost: weir\r\n\r\n".to_vec(), "is not Weir"),
-        (frame_of(1, 9, 1, &[0], 0), "unknown kind 9"),
-        (frame_of(1, 1, 77, &[0], 0), "method 77 is not served"),
-        (frame_of(1, 1, 1, &[0xff], 0), "malformed"),
-        (frame_of(1, 1, 1, &[0], u32::MAX), "too large"),
+        (frame_of(frame::VERSION, 9, 1, &[0], 0), "unknown kind 9"),
+        (frame_of(frame::VERSION, 1, 77, &[0], 0), "method 77 is not served"),
+        (frame_of(frame::VERSION, 1, 1, &[0xff], 0), "malformed"),
+        (frame_of(frame::VERSION, 1, 1, &[0], u32::MAX), "too large"),
         (damaged, "checksum"),
     ];
     let (world, _server, link) = linked(1);
