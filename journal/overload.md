@@ -1,0 +1,35 @@
+# An overload is not a failure
+
+**The problem.** On [250 machines](many-machines.md#250-machines), an overload with no fault became stalls of up to 46 s. Gateways logged going around
+a node 261,000 times. The load did not fall evenly: the median echo was 14 ms, but 250 to 750 ms on at least fifteen VMs.
+
+**Reproducing it.** The simulated network got bottlenecks: one queue for all that a machine sends and receives. Eight striped volumes take 90% reads
+in a closed loop, first with a short queue and then with a long one. Figures are requests answered in 10 s of virtual time, from one seed.
+
+| Bottleneck | Outstanding | Before | After |
+|---|---|---|---|
+| The gateway, 4 MiB/s, with 40 nodes | 8, 128, 8 | **228, 0, 0** | 5,248, 5,222, 5,277 |
+| Each of 12 nodes, 2 MiB/s | 16, 512 | 7,251, **433** | 9,192, 13,935 |
+
+Before, even the short queue could tip over. In another run of the first story it did not (5,315, 251, 0), and requests were still stuck two minutes after the load. This shows that the loop exists, and not that it was all that happened on the VMs.
+
+**The loop.** A probe had 100 ms at most. Once a queue was longer, nodes failed their probes. Each read of their pieces became four or five, and filling
+stand-ins added many times that. What was given up on stayed in the queues, so they grew until heartbeats were late too. Meanwhile each
+gateway sent each such node about ten probes a second, which with 1,000 nodes could be eight times its clients' load.
+
+**What was done.**
+
+1. **Witnesses.** When a probe's time is up, other nodes are asked. The node has failed only if one of them answers first. That costs a frozen node's readers one
+   round trip. A limit that follows the mean was not tried: it would be too short while an overload begins, and too long after it.
+2. **Probes back off,** to one in 2 s, while a node is late and yet heard from.
+3. **While over a third of the nodes, and at least three, are like that,** none of them is read around, even if the controller suspects it. No stand-in is filled, and nothing is rewarmed.
+
+The first two cured the gateway's bottleneck, up to queues of about a second. With the bottleneck at the nodes, some witness is always quicker, and
+it still collapsed for good (4,171, then 248, at 512 KiB/s). The third was for that.
+
+**What is left.**
+
+- No load that we tried now stays stuck, though one took over 10 s to drain, and not all run at full speed. With queues of over a second at the gateway, some stretches of 10 s carried a third to a half,
+  and once a seventh. With nodes of 512 KiB/s they carried as little as 4%, even with a short queue. A cleaner's burst seems to start that, and going around the first few nodes to prolong it.
+- By our reading, a node that freezes *during* an overload may be waited for by readers for about 4 s. So are limping nodes, if they are over a third.
+- It has not been run on many machines again.
