@@ -14,7 +14,7 @@ the kernel's byte counts on the controllers' lasting connections. It includes ga
 
 ## The rebuild hurts more than the loss
 
-A silent cut was expected to be the hard part, since nothing resets the connections. It was not. Reads over 10 ms, by second from the cut, at 300,000 op/s:
+This was the first run on 64 four-core VMs, before repair was paced. A silent cut was expected to be the hard part, since nothing resets the connections. It was not. Reads over 10 ms, by second from the cut, at 300,000 op/s:
 
 | -1 | 0 | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 |
 |---|---|---|---|---|---|---|---|---|---|---|
@@ -24,11 +24,45 @@ The node was declared lost at 5 s, and by 6.3 s, 3,342 of its 3,445 pieces were 
 network in little more than a second. The echo's p99 went from 5 to 12 ms, the median gateway's read p99 to 71 ms, and two
 gateways' to 1.2 s. Meanwhile the machines' busy cores rose only from 98 to 105 of 256.
 
-Repair finished with 13 s of its bound to spare, so there is room to pace it. That was not tried. Nor is it shown which queue
+Repair finished with 13 s of its bound to spare, so there was room to pace it. It is not shown which queue
 the reads waited in: the tunnels, a node's flash, or the spindles.
 
 At 144,000 op/s the same cut gave 1.5%, so no rate was found at which the target holds through a rebuild. That run came later on the
 same cluster, with another 48 TB node, and without the load of the machine that was cut off.
+
+With nothing failing, 0.67, 0.64, 0.91 and 1.26% of reads were slow at 100,000, 200,000, 250,000 and 300,000 op/s, on 14.5, 21.2, 22.9 and 24.4 cores.
+
+## 64 machines again
+
+On the commit "Tell the stories of stalled disks, grouped decodes and raced reads", on 64 four-core VMs. By then repair was paced, the event loop rewritten and
+decodes grouped. The VMs were others and the scripts were written anew, so no gain can be put down to one change. Three 48 TB nodes were cut off, each 44 s into 100 s at
+300,000 op/s: one on a fresh cluster, and two in turn on another. Their clients ran on neighbours throughout. Reads over 10 ms, by second from the cut, without those of the node just cut off:
+
+| Run | -1 | 0 | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 20 s | All 100 s | Whole again |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| 1 | 0.5% | 3.5% | 1.3% | 0.4% | 0.5% | 0.6% | 2.2% | 1.9% | 0.9% | 0.7% | 0.6% | 0.92% | 0.70% | 7.9 s |
+| 2 | 0.4% | 1.1% | 0.9% | 0.9% | 0.5% | 0.5% | 1.3% | 2.1% | 1.6% | 0.7% | 0.4% | 0.78% | 1.11% | 8.5 s |
+| 3 | 0.6% | 2.0% | 0.9% | 0.5% | 0.5% | 0.5% | 1.3% | 2.1% | 1.1% | 2.3% | **18%** | 1.87% | 1.09% | 9.0 s |
+
+**The rebuild hurts far less, and is hardly slower.** Of 2.6 to 2.8 GB degraded at the loss, 95% was whole about 2 s later. Nodes took 1.5 cores more meanwhile, and the echo's p99 was 5 to 8 ms.
+A gain in CPU did not show: 12,000 to 12,300 op/s for each core, against 12,300 before.
+
+**What decides a run now is one VM.** Four seconds of the 300 had over 5% of reads slow:
+
+| Run, and second from the cut | Reads over 10 ms | At the median gateway | At the worst | Longest echo to or from that VM, within 4 s | Times a gateway went around its node, and around any |
+|---|---|---|---|---|---|
+| 2, -24 | 5.3% | 0.6% | 52% | 72 ms | 17 of 29 |
+| 2, 44 | 27% | 0.7% | 97% | 246 ms | 12 of 22 |
+| 3, -3 | 12% | 0.7% | 54% | 70 ms | 13 of 22 |
+| 3, 9 | 18% | 0.7% | 73% | 231 ms | 10 of 24 |
+
+The layout had put the active controller, an etcd member, a 48 TB node and one of the busiest gateways on it. It used 2.5 cores by its own count, and 96 to 97% of its four by its host's,
+where the median VM used 71 to 75%. Its load generator kept time to within 8 ms, so the VM as a whole did not pause. Without its bad second, run 3 would still have had 1.03% from the cut. A run with the controllers elsewhere was not made.
+
+- **One late node holds up whole volumes.** In the worst second, three gateways on other machines had 87 to 97% of their reads slow, with a p99 of 0.46 to 0.72 s, though they went around
+  that node within its first 0.15 s. Each serves one volume at 9,500 to 12,000 op/s over one connection, which holds 128 requests: 11 to 13 ms of that load. Our guess is that requests waiting
+  for the late node fill it, and the rest queue behind them. That is not shown.
+- **A stall of 1.06 s with nothing failing,** at 100,000 op/s before the first run. Echoes between other machines took up to 0.37 s in that step. Its cause was not found.
 
 ## 1,000 nodes
 
