@@ -16,21 +16,22 @@ const NODES: usize = 10;
 
 /// The claim must wait while three of the nodes that `took_pieces` as the term began have not been heard since.
 /// Otherwise it must be granted.
-fn take_over(rig: &mut Rig, session: SessionId, owned: Owned, took_pieces: &[NodeId]) -> Owned {
+fn take_over(rig: &mut Rig, session: SessionId, owned: Owned, took_pieces: &[NodeId]) -> Option<Owned> {
     let may_hold_all_copies =
         |rig: &Rig| took_pieces.iter().filter(|&&id| !rig.cell.nodes[id].heard).count() >= 3;
     if may_hold_all_copies(rig) {
         rig.hear_nodes();
     }
     if !may_hold_all_copies(rig) {
-        return rig.take_over(session, owned.volume, None);
+        return Some(rig.take_over(session, owned.volume, None));
     }
     assert!(matches!(rig.claim(session, owned.volume, None), Claimed::Wait));
-    owned
+    None
 }
 
 #[test]
 fn whatever_happens_the_cell_comes_to_rest_with_nothing_lost_or_leaked() {
+    let (mut granted, mut put_off) = (0, 0);
     // Maintenance also calls off drains, and takes turns from the passing of time. So each seed runs both ways.
     for (seed, has_maintenance) in (0..100).flat_map(|seed| [(seed, false), (seed, true)]) {
         println!("seed {seed}, with maintenance: {has_maintenance}");
@@ -68,7 +69,10 @@ fn whatever_happens_the_cell_comes_to_rest_with_nothing_lost_or_leaked() {
                         rig.cell.nodes.ids().filter(|&id| rig.cell.nodes[id].takes_pieces()).collect();
                 }
                 (68..74, _) => rig.hold_builds = rng.random(),
-                (74, _) => owned = take_over(&mut rig, session, owned, &took_pieces),
+                (74, _) => match take_over(&mut rig, session, owned, &took_pieces) {
+                    Some(anew) => (owned, granted) = (anew, granted + 1),
+                    None => put_off += 1,
+                },
                 (75, _) => _ = rig.cell.start_scrub(),
                 (76, _) => _ = rig.cell.drain_node("n2"),
                 (77, _) if has_maintenance => {
@@ -94,4 +98,5 @@ fn whatever_happens_the_cell_comes_to_rest_with_nothing_lost_or_leaked() {
             (0, 0, 0)
         );
     }
+    assert!(granted > 0 && put_off > 0, "{granted} takeovers were granted, and {put_off} put off");
 }

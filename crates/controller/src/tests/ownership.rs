@@ -113,6 +113,7 @@ fn no_volume_is_granted_while_the_silent_nodes_could_hold_every_copy_of_its_last
     assert!(matches!(rig.claim(session, narrow.volume, None), Claimed::Wait));
     assert!(rig.warns("No volume with 2 copies can be attached"));
     assert!(matches!(rig.claim(session, wide, None), Claimed::Granted(_)));
+    assert!(rig.warns(&format!("Start n{}, n{}, or", homes[0].min(homes[1]), homes[0].max(homes[1]))));
     assert!(rig.warns("the wait ends within 242 s"));
 
     rig.restart(homes[0]);

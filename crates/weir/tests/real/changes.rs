@@ -237,6 +237,24 @@ fn a_restart_goes_on_when_its_command_is_interrupted() {
 }
 
 #[test]
+fn the_same_command_follows_a_job_to_its_end_and_starts_no_other() {
+    let (cluster, mut first) = with_a_restart_that_waits();
+    let worker = restart_worker(&cluster, None);
+    first.kill().unwrap();
+    first.wait().unwrap();
+    let second = cluster.command("restart n1 g0").stdout(Stdio::piped()).spawn().unwrap();
+    eventually("it reads the job's log", || {
+        let files = fs::read_dir(format!("/proc/{}/fd", second.id())).unwrap().flatten();
+        files.filter_map(|file| fs::read_link(file.path()).ok()).any(|path| path.ends_with("restart.log"))
+    });
+
+    cluster.revive();
+    let output = second.wait_with_output().unwrap();
+    assert!(output.status.success() && output.stdout.starts_with(b"Restarted"), "{output:?}");
+    assert_eq!(restart_worker(&cluster, None), worker);
+}
+
+#[test]
 fn a_restart_ends_when_it_is_called_off_or_the_cluster_is_stopped() {
     for (line, words) in [("restart --cancel", "To go on: weir restart n1 g0"), ("down", "cut short")] {
         let (cluster, command) = with_a_restart_that_waits();
