@@ -46,3 +46,12 @@ A later round, again by someone who had changed none of them:
 | The catch-up story rests for 15 s first | Yes. It fails without the second request, and asserts that the backlog outlasts the write | Unchanged |
 | The checker fences an abandoned write by when the later one was sent, not by its connection's first | Stricter: it fences all that it did, and more | Unchanged |
 | `a_forwarded_write_gets_its_turn…` | Yes. It fails if no place is kept | It also reads the blocks back |
+
+A third round, by someone who had changed none of these:
+
+| Change | As strict? | Now |
+|---|---|---|
+| The replacement of a disk no longer gives its command a second time | Stricter for the job: it must finish with no command at all. But nothing was left to show that the same command follows a job | That has a test of its own |
+| The interrupted restart signals its worker with SIGTERM, not its command with SIGINT | Yes. It stops the same work at the same moment and asserts the same. SIGINT has a new test, with the new meaning | Unchanged |
+| The random histories demand a wait or a grant, by who took pieces as the term began | Stricter. It borrows the controller's `takes_pieces`, which named tests pin. But nothing showed that any history meets a wait | Both must occur. There are 836 grants and 23 waits |
+| `no_volume_is_granted_while…` expects the time left in the warning, not `weir node forget` | Yes: that advice was withdrawn, and the new text is exact to the second. Neither checked that the nodes are named, as the docs promise | It does |
