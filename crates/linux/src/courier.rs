@@ -8,6 +8,9 @@ use std::sync::LazyLock;
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::Duration;
 
+use crate::clock;
+use crate::shelter::Shelter;
+
 const NAP: Duration = Duration::from_micros(100);
 const NAPS_BEFORE_SLEEP: u32 = 20;
 
@@ -29,12 +32,14 @@ pub fn run(errand: impl FnOnce() + Send + 'static) {
 }
 
 fn serve(queue: &Receiver<Errand>) {
+    let mut shelter = Shelter::default();
     while let Ok(first) = queue.recv() {
         first();
         let mut empty_rounds = 0;
         while empty_rounds < NAPS_BEFORE_SLEEP {
             empty_rounds =
                 if queue.try_iter().map(|errand| errand()).count() > 0 { 0 } else { empty_rounds + 1 };
+            shelter.review(clock::now());
             std::thread::sleep(NAP);
         }
     }

@@ -15,6 +15,7 @@ use crate::clock::{self, Clock};
 use crate::mailbox::Mailbox;
 use crate::nap::Napper;
 use crate::poller::Poller;
+use crate::shelter::Shelter;
 use crate::tasks::Tasks;
 use crate::wake;
 
@@ -58,7 +59,7 @@ impl EventLoop {
     fn turn_until<T>(&self, main: impl Future<Output = T>) -> T {
         let (mut main, main_id) = (pin!(main), self.tasks.reserve());
         wake::make_ready(main_id);
-        let mut began = clock::now();
+        let (mut began, mut shelter) = (clock::now(), Shelter::default());
         loop {
             for (task, polls) in std::iter::from_fn(wake::next_ready).zip(1..) {
                 let waker = wake::waker(self.mailbox.owner, task);
@@ -71,6 +72,9 @@ impl EventLoop {
                 if polls % POLLS_PER_CLOCK_READING == 0 && clock::now() - began > LONGEST_TURN {
                     break;
                 }
+            }
+            if self.napper.borrow().has_crowd() {
+                shelter.review(began);
             }
             began = self.find_work(began);
         }

@@ -9,6 +9,7 @@ mod mailbox;
 mod nap;
 mod poller;
 mod ration;
+mod shelter;
 mod shortcut;
 mod sidecar;
 mod socket;

@@ -39,6 +39,10 @@ pub struct Napper {
 }
 
 impl Napper {
+    pub fn has_crowd(&self) -> bool {
+        self.streams >= CROWD
+    }
+
     pub fn note_messages(&mut self, messages: usize) {
         self.messages += messages as u32;
     }
@@ -52,7 +56,7 @@ impl Napper {
         let until = began + PERIOD;
         // A nap that ends with nothing to do is one wake-up more, not fewer.
         let ends_in_work = self.expects_messages || alarm.is_some_and(|alarm| alarm <= until);
-        Some(until - now).filter(|&nap| self.streams >= CROWD && ends_in_work && nap >= SHORTEST_NAP)
+        Some(until - now).filter(|&nap| self.has_crowd() && ends_in_work && nap >= SHORTEST_NAP)
     }
 
     fn judge(&mut self, now: Instant) {
@@ -61,7 +65,7 @@ impl Napper {
         let load = std::mem::take(&mut self.worked).div_duration_f32(elapsed);
         self.expects_messages = gap < PERIOD / 2;
         let limit = if self.is_stretched { RELAXED_BELOW } else { STRETCHED_ABOVE };
-        self.is_stretched = self.streams >= CROWD && gap < STRETCHED_GAP && load > limit;
+        self.is_stretched = self.has_crowd() && gap < STRETCHED_GAP && load > limit;
     }
 }
 
