@@ -59,6 +59,17 @@ batches of up to 1,024 slots. Without the first two, and without bridging, a dis
 We took **15%** for the journal and 40 KiB for bridging. The larger journal costs the cache 2% of its room, after a smaller table has paid
 for the rest, and misses rose from about 425 to 465 a second.
 
+## The spikes that were not the disk
+
+On the quiet machine, every few seconds some thousands of reads were slow, with nothing failing, and only on the real disk. We guessed at the
+host's disk, and at the cache's file being written back. A bare probe of the disk showed no wait over 6 ms, and nothing was being written back.
+
+Logging slow requests by gateway showed that it was always *one* gateway, wholly, for most of a second, while no sync was late. The disk has one queue,
+whose interrupts take a quarter or more of one core, and this kernel does not tell its scheduler so. Our own runs had been pinned to other cores, and never saw it.
+A busy loop now keeps off such a core (`linux/shelter`).
+
+## What is left
+
 **What to try next:** `O_DIRECT` for the journal, which that throttle exempts. It needs a copy of the journal's last few MiB in memory,
 or each drain would read the device. And one file for several spindles, since a quarter of the requests under stress are the file system's own.
 

@@ -20,7 +20,9 @@ Otherwise it is hedged only within a budget. The budget began at 2% of reads. Du
 requests a second, nearly a tenth of all spindle time, for answers that have missed 10 ms already. It is now 0.2%.
 
 **Tied reads** go to two copies at once, but only where a miss is likely. Five misses in six are of granules that have been read at most
-twice, so heat predicts them, and the races may add 1% to the reads. Stripes are not raced: a second way to the data costs four seeks, which by
+twice, so heat predicts them, and the races may add 1% to the reads. On ten nodes with three copies and no stripes, at 20,000 op/s, side by side,
+reads over 10 ms fell from 0.56, 0.63 and 0.76% to 0.37, 0.44 and 0.39%, for two points more of spindle time. In the main job most
+misses are in stripes, and the gain cannot be told from noise. Stripes are not raced: a second way to the data costs four seeks, which by
 calculation would cut a miss's chance of being slow from 50% to 41%, and make the spindles busier by enough to give that back.
 
 ## When every disk is slow
