@@ -10,7 +10,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use futures::{TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use weir_core::PieceId;
 use weir_host::Signal;
 use weir_wire::node::Class;
@@ -67,12 +67,13 @@ impl Store {
             let written = join_all(round.await.into_iter().map(|step| self.write_out(step))).await;
             Some((written.into_iter().collect::<io::Result<Vec<_>>>(), ()))
         };
-        let rounds = stream::unfold((), next);
-        if let Err(error) =
-            rounds.try_for_each_concurrent(UNSYNCED_ROUNDS, |round| self.finish(spindle, round)).await
-        {
-            self.files.health.fail(&error);
-        }
+        // A failure must not cancel the other rounds: recovery waits for every write that has begun to end.
+        let finish = async |written: io::Result<Vec<Moved>>| {
+            if let Err(error) = async { self.finish(spindle, written?).await }.await {
+                self.files.health.fail(&error);
+            }
+        };
+        stream::unfold((), next).for_each_concurrent(UNSYNCED_ROUNDS, finish).await;
     }
 
     fn next_round(self: &Rc<Self>, queue: &DrainQueue) -> Vec<Move> {

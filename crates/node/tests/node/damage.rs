@@ -124,3 +124,19 @@ fn a_full_file_system_stops_writes_until_there_is_room_and_then_a_new_incarnatio
     rig.put(3, 10).unwrap();
     rig.read(1, 0..10).unwrap();
 }
+
+#[test]
+fn a_node_whose_disk_fails_under_several_rounds_of_draining_serves_again_once_it_works() {
+    for seed in 0..20 {
+        let rig = Rig::small(seed);
+        (1..=40).for_each(|piece| rig.append(piece, 20, 0..1).unwrap());
+        rig.slow.set_faults(DiskFaults { sync_failure_rate: 1.0, ..DiskFaults::default() });
+        rig.world.run_for(120 * SECOND);
+        assert!(rig.next_heartbeat().trouble.is_some());
+
+        rig.slow.set_faults(DiskFaults::default());
+        rig.world.run_for(3 * SECOND);
+        assert_eq!(rig.next_heartbeat().trouble, None, "seed {seed}");
+        (1..=40).for_each(|piece| rig.read(piece, 0..1).unwrap());
+    }
+}
