@@ -33,11 +33,12 @@ test: fuzz/Cargo.lock
 	cargo test --workspace --locked --no-fail-fast
 
 # Runs each target in turn. It needs a nightly toolchain.
+# The roles are large and slow. The entropic schedule stalls on their many features, and inputs would grow too late.
 fuzz: fuzz/Cargo.lock
 	@cargo fuzz --version >/dev/null 2>&1 || cargo install --locked cargo-fuzz
 	for target in $$(cargo fuzz list); do \
 	  cargo +nightly fuzz run --sanitizer none $$target -- \
-	    -max_total_time=$(FUZZ_SECONDS) -timeout=10 -use_value_profile=1 || exit; \
+	    -max_total_time=$(FUZZ_SECONDS) -timeout=10 -use_value_profile=1 -entropic=0 -len_control=0 || exit; \
 	done
 
 # So that what is fuzzed is what is built.
