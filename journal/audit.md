@@ -63,7 +63,7 @@ Their first versions were mostly not kept, so each was judged by what its name c
 
 ## Not tried
 
-Five etcd members, several cells, TLS, clock skew on real machines, and anything at true size.
+Five etcd members, several cells, TLS and clock skew on real machines, until [the third audit](#repeated-at-552b937). Anything at true size.
 
 ## Repeated at 35b62f7
 
@@ -75,4 +75,53 @@ A second independent audit ran the same twelve scenarios once, and the run on ni
 - The stall of 22 s on the VMs recurred. A recovery that is aborted by each hand-over has since been fixed, and may be its cause.
   A later search found [another](hand-over.md#the-stalls-of-23-s).
 
-The audit has not been repeated since these changes.
+## Repeated at 552b937
+
+A third independent audit aimed at what had changed since: the event loop, large requests, doubt, stamps, refusals, deferred
+replay and the drains. **It saw none of the five promises broken.**
+
+### On one machine
+
+The twelve scenarios and 26 new ones, on real processes. The machine's load was up to twice its cores, so nothing here says anything about speed.
+
+| New | Checked, besides every read and every late write |
+|---|---|
+| Overlapping faults drawn at random, one every second or two. Every role is killed or frozen, gateways also while they leave, and disks return empty, old or rotten, or one tier of them does. Under requests of up to 4 MiB, sweeps, rivals on shared volumes, sparse volumes of 16 GiB with 1 MiB of map cache, TLS on every hop, and two cells | No error |
+| The same on full clusters with trims, and a full cluster under large overwrites | Headroom afterwards. No read or trim fails |
+| Packets dropped one way or both, between clients and a gateway, and at the servers' ports | Shared volumes are held to the same rule |
+| The store rolled back under load by 3, 0.5, 0.1 and 0.03 s | It is refused, or has lost nothing |
+| Six power cuts under ext4 during large writes and replays. Real disks that fill up. All nodes frozen, and two never waking | |
+| Rebuilds while reads or large writes saturate the spindles, during a drain and a scrub, and onto one spindle | Every stated bound |
+| Two of eight nodes lost under 4+2, which leaves no headroom | Writes are refused, and reads go on |
+
+All 38 passed at 552b937: no wrong answer or late write in 2,568,039 aligned requests, and no wrong byte in 943,635 unaligned ones.
+No extent was co-located or narrow in 5,563 samples. Of 24 recoveries that were held to their bounds, the closest had 4.8 s to spare.
+Over a hundred more runs at 3c3f11d, 61d49fe and 48371c0, with several draws of faults, had no wrong answer in 8.0 million aligned requests.
+
+Three runs failed by the audit's own fault. One expected writes to go on with two of eight nodes lost under 4+2: it now runs on nine,
+and on eight with refusals allowed. One did not recognise status's words for a rolled-back store. In one, another scenario's
+mount namespace kept the file system alive through its power cut.
+
+### On ten two-core VMs, at 48371c0
+
+That commit lacks only 8a2c9f2, which changes what a drain does after a failed write. Nine nodes, three gateways, three controllers and
+**five etcd members** went through six partitions, two of them one way, clocks set an hour forward and back, and a power cut. Then two
+machines were destroyed, each with a node, a controller and an etcd member, and a third lost power during the repair. Redundancy was
+whole 27 s after the second was destroyed. Next the client was cut off from a gateway four times, and last everything was read
+with two more nodes stopped.
+
+In 369,782 requests under those faults there was no error, wrong answer or late write, **on shared volumes too,** where the first audit
+had 98. No extent was co-located in 252 samples. The longest stall was 18 s, as three of nine nodes were cut off for 16 s. That of 23 s did not recur.
+
+### Found
+
+1. **A refusal can take a minute.** With two of eight nodes lost under 4+2, writes waited for 60.7 s before the first ENOSPC, since
+   cleaning might have made up the shortage. That is [by design](space-accounting.md), but the promise did not say so. It does now.
+2. **In that state status can show no data as stored,** and all as garbage. It was seen once, while the two lost nodes were running on
+   full disks. Nothing was lost, and it is not fixed.
+3. **Faults in a row add up to stalls of nearly 30 s** with the embedded store. The logs of the longest show the only controller
+   away again and again while a dead gateway's lease was being waited out.
+4. The list of promises lacked cells, rebalancing, maintenance, long jobs, growing, caps and migration. All had tests, and every
+   test that it names exists.
+
+Still not tried: anything at true size, failed syncs under a real file system, and TLS or several cells on separate machines.
