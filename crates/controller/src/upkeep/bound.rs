@@ -9,7 +9,7 @@ use weir_wire::control::{Extent, LEASE, LEASE_MARGIN};
 use weir_wire::status::NodeState;
 
 use super::Repairs;
-use super::repair::SPINDLES_PER_PACED_JOB;
+use super::repair::LEAST_PACED_JOB;
 use crate::cell::Cell;
 use crate::extents::{is_open, piece_bytes, slots};
 use crate::membership::Node;
@@ -18,8 +18,6 @@ use crate::membership::Node;
 const SLACK: Duration = Duration::from_secs(5);
 /// After a dead owner's lease: offering its volumes, fencing and sealing.
 const TAKEOVER: Duration = Duration::from_secs(5);
-/// What a job costs besides its data: two commits, its calls, and the sync of its piece.
-const JOB_OVERHEAD: Duration = Duration::from_millis(100);
 /// More wounds than this are sampled.
 const MAX_WOUNDS_WEIGHED: usize = 8192;
 
@@ -139,14 +137,14 @@ impl Cell {
         };
         let survivors: Vec<Survivor> = up().map(|(id, _)| survivor(id)).collect();
         let jobs: f64 = lost.values().map(|work| work.1).sum();
-        // Clients may come at any moment, so the promise is for a paced repair.
-        let lanes = up().map(|(_, node)| node.spindles()).sum::<usize>() / SPINDLES_PER_PACED_JOB;
         let lost = lost.into_iter().map(|(scheme, work)| Lost {
             scheme,
             bytes: work.0 as u64,
             pieces: work.1 as u64,
         });
-        let overhead = JOB_OVERHEAD.mul_f64(jobs / lanes.max(1) as f64);
+        // Clients may come at any moment, so the promise is for a paced repair. This also covers what a job costs
+        // besides its data: two commits, its calls, and the sync of its piece.
+        let overhead = LEAST_PACED_JOB.mul_f64(jobs / self.paced_lanes() as f64);
         RepairModel::default().promise(&lost.collect::<Vec<_>>(), &survivors).saturating_add(overhead)
     }
 }

@@ -13,7 +13,7 @@ use weir_wire::status::NodeState;
 
 use super::jobs::Kind;
 use super::wounds::Moves;
-use crate::cell::Cell;
+use crate::cell::{Cell, TICK};
 use crate::membership::Node;
 
 const JOBS_PER_SPINDLE: usize = 2;
@@ -22,7 +22,10 @@ const JOBS_PER_NODE: (usize, usize) = (4, 32);
 /// processors. So while there are clients, extents that could lose another piece are repaired this few at a time.
 ///
 /// A job that makes a copy keeps two spindles busy, so with any fewer jobs the stated bound would lose its slack.
-pub(super) const SPINDLES_PER_PACED_JOB: usize = 2;
+const SPINDLES_PER_PACED_JOB: usize = 2;
+/// Small pieces take so little of a spindle that the processors would be the limit instead. So paced jobs also start
+/// no faster, over the whole cell, than if each took this long.
+pub(super) const LEAST_PACED_JOB: Duration = Duration::from_millis(200);
 const PACED_FOR: Duration = Duration::from_secs(2);
 const BACKOFF: Backoff = Backoff { first: Duration::from_millis(100), longest: Duration::from_secs(5) };
 /// After this many failures that were a target's fault, the piece is planned anew.
@@ -97,23 +100,35 @@ impl Cell {
         }
     }
 
+    pub(super) fn paced_lanes(&self) -> usize {
+        let up = self.nodes.iter().filter(|(_, node)| node.is_up() || node.answers(self.now));
+        (up.map(|(_, node)| node.spindles()).sum::<usize>() / SPINDLES_PER_PACED_JOB).max(1)
+    }
+
     pub fn start_repairs(&mut self) {
         let most_spare = if self.repairs.damped_until.is_some() { 0 } else { i8::MAX };
         let runners: Vec<NodeId> = self.repairs.ready.keys().copied().collect();
         for runner in runners {
             loop {
-                let queue = self.repairs.ready.entry(runner).or_default();
-                let Some(&(spare, id)) = queue.first().filter(|(spare, _)| *spare <= most_spare) else {
-                    break;
-                };
+                let first = self.repairs.ready.get(&runner).and_then(|queue| queue.first());
+                let Some(&(spare, id)) = first.filter(|(spare, _)| *spare <= most_spare) else { break };
                 let is_paced = spare > 0 && self.now < self.repairs.paced_until;
-                if self.jobs.running_on(runner, Kind::Repair) >= repair_lanes(&self.nodes[runner], is_paced) {
+                // We may not be asked again for a tick, so what is due by then starts now.
+                let is_early = is_paced && self.repairs.next_paced_start > self.now + TICK;
+                if is_early
+                    || self.jobs.running_on(runner, Kind::Repair)
+                        >= repair_lanes(&self.nodes[runner], is_paced)
+                {
                     break;
                 }
-                queue.pop_first();
+                self.repairs.ready.entry(runner).or_default().pop_first();
                 if self.can_repair(id, spare, runner) {
                     let layout = self.repaired_layout(id);
                     self.start_job(Kind::Repair, id, layout, runner);
+                    if is_paced {
+                        let gap = LEAST_PACED_JOB / self.paced_lanes() as u32;
+                        self.repairs.next_paced_start = self.repairs.next_paced_start.max(self.now) + gap;
+                    }
                 }
             }
         }

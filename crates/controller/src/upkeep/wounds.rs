@@ -67,6 +67,8 @@ pub struct Repairs {
     /// How many the clients had made at the last look, and until when they are taken to be active.
     pub(super) client_requests: u64,
     pub(super) paced_until: Instant,
+    /// When the next paced job is due, in the whole cell.
+    pub(super) next_paced_start: Instant,
     next_plan: Instant,
     pub(super) is_relieving: bool,
 }
