@@ -34,3 +34,12 @@ The state machine alone, on synthetic metadata and one thread, with a load of 70
 
 An idle tick takes 1 µs. 4,000 random histories of kills, wipes, drains, failovers, encodings and deletions all came
 to rest with the store, the ledger and the disks in agreement. The tests run 100 of them.
+
+## Pacing by the processors
+
+With one job for every two spindles, half of the main job on one machine had 92,000 slow reads in the two seconds of the rebuild, and about 600 a second
+otherwise. The pieces there are small, so 1.3 s was enough to rebuild them all, on cores that clients needed.
+
+Fewer jobs at once had been tried, and broke the bound when the spindles were saturated. Spacing each node's jobs would break it when one empty node
+is the target of most. So starts are spaced over the whole cell, as if each job took 0.2 s. That binds only when jobs are quick, and the most that it can
+add is a term of [the bound](../docs/repair.md#the-bound). It adds 6 to 9 s to the bounds of the scaled-down clusters.
