@@ -23,6 +23,8 @@ impl Cell {
         }
         self.ledger.can_drain(id).map_err(|why| format!("{name} cannot be drained: {why}"))?;
         self.nodes[id].record.draining = true;
+        // Otherwise it could look empty, and be taken away just as a layout is switched to a piece on it.
+        self.abandon_jobs_of(id);
         self.save_node(id);
         self.node_has_changed(id);
         self.dispatch();

@@ -1,5 +1,5 @@
 use weir_core::size::MIB;
-use weir_core::{ExtentId, Scheme};
+use weir_core::{ExtentId, NodeId, Scheme};
 use weir_placement::bound_bytes;
 use weir_wire::control::{Purpose, Renew};
 
@@ -52,6 +52,28 @@ fn encoding_that_races_with_deletion_repair_or_failover_leaks_nothing() {
     rig.hold_builds = false;
     rig.run(15.0);
     assert_eq!(encoded(&mut rig), 27);
+    rig.assert_at_rest();
+}
+
+#[test]
+fn a_stripe_that_is_being_built_as_a_drain_begins_leaves_no_piece_on_the_drained_node() {
+    let mut rig = Rig::new(&[64; 9]);
+    let (_, owned) = rig.attach(striped(3));
+    let written = rig.write(owned, 1).remove(0);
+    rig.hold_builds = true;
+    rig.run(14.0);
+    let (runner, job, build) = rig.builds.remove(0);
+    let mut homes = build.targets.iter().map(|target| NodeId(target.address.parse().unwrap()));
+    let empty = homes.find(|&home| written.layout.pieces().iter().all(|copy| copy.node != home)).unwrap();
+
+    rig.cell.drain_node(&format!("n{}", empty.0)).unwrap();
+    let outcome = rig.build(runner, &build);
+    rig.cell.job_ended(job, outcome);
+    assert!(rig.cell.nodes[empty].pieces.is_empty());
+
+    rig.hold_builds = false;
+    rig.run(15.0);
+    assert_eq!(encoded(&mut rig), 1);
     rig.assert_at_rest();
 }
 
