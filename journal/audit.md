@@ -125,3 +125,24 @@ had 98. No extent was co-located in 252 samples. The longest stall was 18 s, as 
    test that it names exists.
 
 Still not tried: anything at true size, failed syncs under a real file system, and TLS or several cells on separate machines.
+
+## Repeated at c3a90d1
+
+A fourth independent audit read the one change since, which spaces the starts of paced repairs. **That change breaks the fifth promise
+during a drain.** The other four were not seen broken. The machine's load was two to three times its cores.
+
+The 38 scenarios ran once, and all passed: no wrong answer or late write in 2,452,857 aligned requests, no wrong byte in 848,967
+unaligned ones, and no extent co-located or narrow in 5,408 samples. Of 24 recoveries, the closest had 6.0 s to spare. The second
+audit's rebuilds under saturating reads passed too, with 2.5 s to spare for 3 copies and 6.0 s for 4+2.
+
+**Found by reading: a drain starves repair.** The whole cell shares one allowance of starts, which goes to nodes in the order of
+their ids, whatever their jobs are for. With clients active and jobs short, a drain's moves onto the first nodes take all of it.
+A degraded extent on a later node waits for them, and the bound does not count them.
+
+| Under light reads, while a node is drained | Stated | At c3a90d1 | Without the change |
+|---|---|---|---|
+| The controller alone: 8 nodes, 3,000 extents, jobs of 0.1 s, one piece missing on the last node | 6 s | 48.8 s | 0.2 s |
+| Real processes: 11 nodes, pieces of 1 MiB, 18 flipped bytes and a scrub | 6 s | Broken in both runs. The one that was traced stayed degraded for 14 s | Kept, in one run |
+
+The first row is the cleaner proof, since a scrub finds damage bit by bit. The existing scenario with a drain missed it, probably because
+its saturating reads make jobs slow. By the code, extents with no redundancy left neither wait for the allowance nor use it.
