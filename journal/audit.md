@@ -146,3 +146,5 @@ A degraded extent on a later node waits for them, and the bound does not count t
 
 The first row is the cleaner proof, since a scrub finds damage bit by bit. The existing scenario with a drain missed it, probably because
 its saturating reads make jobs slow. By the code, extents with no redundancy left neither wait for the allowance nor use it.
+
+**Fixed:** only degraded extents now use the allowance, or wait for it. The first row is the test `a_drain_under_clients_does_not_hold_a_degraded_extent_past_its_bound`.

@@ -241,3 +241,35 @@ fn a_new_controller_counts_as_degraded_what_lies_on_nodes_that_it_has_not_checke
     rig.run(bound_seconds as f64 - 5.0);
     rig.assert_at_rest();
 }
+
+#[test]
+fn a_drain_under_clients_does_not_hold_a_degraded_extent_past_its_bound() {
+    let mut rig = Rig::new(&[4096; 8]);
+    let (_, owned) = rig.attach(copies(3));
+    rig.write(owned, 3000);
+    let step = |rig: &mut Rig| {
+        rig.cell.counters.client_reads += 1;
+        for (runner, job, build) in std::mem::take(&mut rig.builds) {
+            let outcome = rig.build(runner, &build);
+            rig.cell.job_ended(job, outcome);
+        }
+        rig.run(0.1);
+    };
+    rig.hold_builds = true;
+    step(&mut rig);
+    rig.cell.drain_node("n0").unwrap();
+    (0..10).for_each(|_| step(&mut rig));
+    let piece = *rig.nodes[7].pieces.keys().next().unwrap();
+    rig.nodes[7].pieces.remove(&piece);
+    rig.restart(7);
+    while rig.cell.status().degraded_bytes == 0 {
+        step(&mut rig);
+    }
+    let status = rig.cell.status();
+    let mut seconds = 0.0;
+    while rig.cell.status().degraded_bytes > 0 {
+        step(&mut rig);
+        seconds += 0.1;
+    }
+    assert!(seconds <= status.redundancy_bound_seconds as f64);
+}

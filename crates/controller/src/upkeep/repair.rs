@@ -113,8 +113,11 @@ impl Cell {
                 let first = self.repairs.ready.get(&runner).and_then(|queue| queue.first());
                 let Some(&(spare, id)) = first.filter(|(spare, _)| *spare <= most_spare) else { break };
                 let is_paced = spare > 0 && self.now < self.repairs.paced_until;
+                // The bound counts only degraded extents, so a drain's moves must not use up their starts.
+                let is_spaced =
+                    is_paced && self.repairs.wounds.get(&id).is_some_and(|wound| wound.degraded_bytes > 0);
                 // We may not be asked again for a tick, so what is due by then starts now.
-                let is_early = is_paced && self.repairs.next_paced_start > self.now + TICK;
+                let is_early = is_spaced && self.repairs.next_paced_start > self.now + TICK;
                 if is_early
                     || self.jobs.running_on(runner, Kind::Repair)
                         >= repair_lanes(&self.nodes[runner], is_paced)
@@ -125,7 +128,7 @@ impl Cell {
                 if self.can_repair(id, spare, runner) {
                     let layout = self.repaired_layout(id);
                     self.start_job(Kind::Repair, id, layout, runner);
-                    if is_paced {
+                    if is_spaced {
                         let gap = LEAST_PACED_JOB / self.paced_lanes() as u32;
                         self.repairs.next_paced_start = self.repairs.next_paced_start.max(self.now) + gap;
                     }
