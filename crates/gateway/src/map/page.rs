@@ -92,6 +92,8 @@ impl StoredPage {
             index += usize::from(run.gap);
             extent = extent.checked_add_signed(run.extent_change).ok_or(Malformed)?;
             let first = Location::checked(ExtentNumber(extent), run.slot).ok_or(Malformed)?;
+            let last_slot = run.slot + u32::from(run.more) * self.key.stride();
+            Location::checked(first.extent(), last_slot).ok_or(Malformed)?;
             for step in 0..=u32::from(run.more) {
                 *entries.get_mut(index).ok_or(Malformed)? = Some(first.plus(step * self.key.stride()));
                 index += 1;

@@ -166,3 +166,10 @@ fn pages_of_the_first_format_are_still_read() {
     let at = |extent, slot| Some(Location::new(ExtentNumber(extent), slot));
     assert_eq!(entries[2..7], [None, at(5, 7), at(5, 8), at(4, 0), None]);
 }
+
+#[test]
+fn a_run_that_goes_past_the_last_slot_of_its_extent_is_malformed() {
+    let with_more = |more| page::unpack(&[1, 0, 0, 1, 0, more, 2, 0xff, 0xff, 0x3f]).unwrap()[0].entries();
+    assert!(with_more(0).is_ok());
+    assert_eq!(with_more(1), Err(Malformed));
+}
