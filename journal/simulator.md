@@ -93,3 +93,34 @@ Seeds 2,000,000 to 2,009,999: 9,999 were clean. Seed 2005367 got ENOSPC on a nea
 spare extent had taken the room: see [space accounting](space-accounting.md#enospc-beside-free-bytes).
 
 With that fix and the [stamps in appends](rollbacks.md), seeds 3,000,000 to 3,005,240 were clean. The machine was too busy to finish the 10,000.
+
+## 100,000 seeds at 552b937
+
+A trial of 2,000 seeds just before found one bug, in seed 4901647. When a round of a node's drain failed, the others
+were cancelled. Recovery waited for ever for a cancelled write to end, so the node stayed out until it was restarted.
+The test is `a_node_whose_disk_fails_under_several_rounds_of_draining_serves_again_once_it_works`.
+
+With that fixed, on 28 eight-core VMs:
+
+| Commit | Seeds | Clean | Failed |
+|---|---|---|---|
+| 552b937 | 5,000,000 to 5,099,999 | 99,990 | 10 |
+| c3a90d1, with the fix for 5043815 | 51,202, in 25 ranges from 6,010,000 on | 51,200 | 2 |
+
+No read gave a wrong answer. **Seed 5043815 lost data, and is fixed.** A stripe was being built with a piece on a node
+whose drain had just begun. The list of extents showed nothing on the node, so it was wiped. Then the layout was switched to
+the stripe, and a second node was destroyed before the repair. `weir node drain --wait` goes by used bytes, which count such
+a piece, so it would have waited. A drain now abandons the node's jobs. The test is
+`a_stripe_that_is_being_built_as_a_drain_begins_leaves_no_piece_on_the_drained_node`.
+
+**The rest are open.** They replay at the commits above.
+
+| Seeds | What happened | Why |
+|---|---|---|
+| 5015657, 5074409, 6273083 | A full cell of small nodes broke its headroom by 145 to 369 KiB, with no fault. In the first two, overwrites then got ENOSPC | The last reserve had been gone for 2 s, so upkeep was let into the headroom. Not traced: why the reserve ran out |
+| 5043509 | Overwrites of a three-copy volume got ENOSPC on a full cell, with headroom intact | Its level was in the upkeep reserve, with nothing to lift it. The cleaning of a two-copy volume seems to have taken the room |
+| 5009527 | ENOSPC for one block, where status had offered three | Another volume opened an extent in that room, as in 2005367 |
+| 5092628, 5096827, 5097930 | A write to a shared volume took over 15 s after the last fault | Overlapping writes take turns, and slow disks had let a long line build up. Given time, all three seeds pass, though one write took 82 s. The line was measured in the first two |
+| 6251605 | A read took over 15 s. Given more time, redundancy missed its bound | One node had thousands of reads pending. Repair's reads wait for cache fills that are in that queue, and so lose their share |
+| 5038555 | A gateway refused a connection, because the volume had 1,024 | Writes were held for minutes on a full cell that had lost a node. It seems that abandoned connections keep their seats while their writes wait |
+| 5001907 | Killed on the slowest VM, at the limit of CPU time or of memory | It passes elsewhere, in 39 s, much of it in the history checker |
