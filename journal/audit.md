@@ -148,3 +148,27 @@ The first row is the cleaner proof, since a scrub finds damage bit by bit. The e
 its saturating reads make jobs slow. By the code, extents with no redundancy left neither wait for the allowance nor use it.
 
 **Fixed:** only degraded extents now use the allowance, or wait for it. The first row is the test `a_drain_under_clients_does_not_hold_a_degraded_extent_past_its_bound`.
+
+## Repeated at 16e4e7b
+
+A fifth independent audit read that fix and 33683f3, and found no fault in either. **But a drain can still break the fifth promise,
+in a cell with more than one policy.** The other four were not seen broken. The machine's load was about twice its cores.
+
+The 38 scenarios ran once, and all passed: no wrong answer or late write in 2,642,461 aligned requests, no wrong byte in 1,116,522
+unaligned ones, and no extent co-located or narrow in 5,534 samples. Of 24 recoveries, the closest had 6.0 s to spare.
+The flipped bytes during a drain, which broke the bound above, passed in one run. No sample caught anything degraded, so it gives no margin.
+
+**Found by reading: a drain's moves can be ahead of a repair in a node's queue.** Since fb86921 the queue is ordered by how many more
+pieces an extent could lose, and then by its id. A whole extent of 2 copies ties with one of 3 copies that has lost one. So the degraded
+extent waits for every move of a volume with a lower id, and the bound does not count those moves.
+
+With real processes, 7 nodes held 2 GiB in 2 copies and 256 MiB in 3. Under light reads, a small node was killed and two others were drained.
+Each row ran once, and times are from the start of the phase.
+
+| Created first | Stated at 6 s | Last seen degraded |
+|---|---|---|
+| The volumes with 2 copies | 7 s more | At 20 s. The same 24 MiB waited from 8 s to 18 s, while 521 other pieces were built |
+| The volumes with 3 copies | 11 s more | At 7 s |
+
+By the code, the wait grows with the drain, and the same tie exists between 4+1 and a degraded 4+2, and within the one policy of 2 copies then 4+2.
+Those were not run. This audit changed no code.
