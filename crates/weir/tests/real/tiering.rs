@@ -26,7 +26,11 @@ fn caching(status: &Value) -> BTreeSet<&'static str> {
 #[test]
 fn a_hot_block_is_on_the_flash_nearest_its_reader_and_follows_when_the_reader_moves() {
     let cluster = labelled();
-    cluster.store("hot", 1, "--copies 3 --stripe none");
+    // A volume of 1 MiB would have it in four slivers, which the cleaner joins, on other nodes, whenever it rests.
+    cluster.run("volume create hot --size 64MiB --copies 3 --stripe none");
+    let written =
+        cluster.attach("g0", "hot", async |client| client.write(0, pattern("hot", 0..1 << 20).into()).await);
+    written.unwrap();
     let status = cluster.await_status("the journals are on the slow tier", |status| {
         let written = status["counters"]["slow_written_bytes"].as_u64().unwrap();
         written >= 3 << 20 && NODES.iter().all(|name| node(status, name)["load"]["undrained_bytes"] == 0)
