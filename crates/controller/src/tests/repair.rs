@@ -225,6 +225,7 @@ fn a_new_controller_counts_as_degraded_what_lies_on_nodes_that_it_has_not_checke
     let mut rig = Rig::new(&[64; 5]);
     let (_, owned) = rig.attach(copies(2));
     rig.write(owned, 20);
+    let piece = *rig.nodes[7].pieces.keys().max().unwrap();
     rig.kill(0);
     rig.run(2.0);
     let degraded_bytes = rig.cell.status().degraded_bytes;
@@ -244,9 +245,18 @@ fn a_new_controller_counts_as_degraded_what_lies_on_nodes_that_it_has_not_checke
 
 #[test]
 fn a_drain_under_clients_does_not_hold_a_degraded_extent_past_its_bound() {
+    // A whole extent of two copies has as little to spare as the degraded one.
+    [2, 3].into_iter().for_each(lose_a_piece_while_draining);
+}
+
+fn lose_a_piece_while_draining(drained_copies: u8) {
     let mut rig = Rig::new(&[4096; 8]);
-    let (_, owned) = rig.attach(copies(3));
-    rig.write(owned, 3000);
+    let (session, drained) = rig.attach(copies(drained_copies));
+    rig.write(drained, 12_000 / usize::from(drained_copies - 1));
+    let volume = rig.create("w", copies(3)).unwrap();
+    let owned = rig.take_over(session, volume, None);
+    rig.write(owned, 20);
+    let piece = *rig.nodes[7].pieces.keys().max().unwrap();
     let step = |rig: &mut Rig| {
         rig.cell.counters.client_reads += 1;
         for (runner, job, build) in std::mem::take(&mut rig.builds) {
@@ -259,7 +269,6 @@ fn a_drain_under_clients_does_not_hold_a_degraded_extent_past_its_bound() {
     step(&mut rig);
     rig.cell.drain_node("n0").unwrap();
     (0..10).for_each(|_| step(&mut rig));
-    let piece = *rig.nodes[7].pieces.keys().next().unwrap();
     rig.nodes[7].pieces.remove(&piece);
     rig.restart(7);
     while rig.cell.status().degraded_bytes == 0 {

@@ -12,7 +12,7 @@ use weir_wire::control::News;
 use weir_wire::status::NodeState;
 
 use super::jobs::Kind;
-use super::wounds::Moves;
+use super::wounds::{Moves, Rank};
 use crate::cell::{Cell, TICK};
 use crate::membership::Node;
 
@@ -96,7 +96,7 @@ impl Cell {
     pub(super) fn queue_repair(&mut self, id: ExtentId) {
         let Some(wound) = self.repairs.wounds.get(&id) else { return };
         if let Some(first) = wound.moves.first() {
-            self.repairs.ready.entry(first.to).or_default().insert((wound.spare, id));
+            self.repairs.ready.entry(first.to).or_default().insert((wound.rank(), id));
         }
     }
 
@@ -111,11 +111,10 @@ impl Cell {
         for runner in runners {
             loop {
                 let first = self.repairs.ready.get(&runner).and_then(|queue| queue.first());
-                let Some(&(spare, id)) = first.filter(|(spare, _)| *spare <= most_spare) else { break };
-                let is_paced = spare > 0 && self.now < self.repairs.paced_until;
+                let Some(&(rank, id)) = first.filter(|(rank, _)| rank.spare <= most_spare) else { break };
+                let is_paced = rank.spare > 0 && self.now < self.repairs.paced_until;
                 // The bound counts only degraded extents, so a drain's moves must not use up their starts.
-                let is_spaced =
-                    is_paced && self.repairs.wounds.get(&id).is_some_and(|wound| wound.degraded_bytes > 0);
+                let is_spaced = is_paced && !rank.is_whole;
                 // We may not be asked again for a tick, so what is due by then starts now.
                 let is_early = is_spaced && self.repairs.next_paced_start > self.now + TICK;
                 if is_early
@@ -125,7 +124,7 @@ impl Cell {
                     break;
                 }
                 self.repairs.ready.entry(runner).or_default().pop_first();
-                if self.can_repair(id, spare, runner) {
+                if self.can_repair(id, rank, runner) {
                     let layout = self.repaired_layout(id);
                     self.start_job(Kind::Repair, id, layout, runner);
                     if is_spaced {
@@ -139,9 +138,9 @@ impl Cell {
     }
 
     /// Whatever makes this false queues the extent again when it changes, or a retry is set here.
-    fn can_repair(&mut self, id: ExtentId, spare: i8, runner: NodeId) -> bool {
+    fn can_repair(&mut self, id: ExtentId, rank: Rank, runner: NodeId) -> bool {
         let Some(wound) = self.repairs.wounds.get(&id) else { return false };
-        let is_current = wound.spare == spare && wound.moves.first().is_some_and(|first| first.to == runner);
+        let is_current = wound.rank() == rank && wound.moves.first().is_some_and(|first| first.to == runner);
         let has_targets = wound.moves.iter().all(|planned| self.nodes[planned.to].is_up());
         if !is_current || !has_targets || self.now < wound.not_before || self.jobs.is_busy(id) {
             return false;

@@ -46,6 +46,20 @@ pub struct Wound {
     pub(super) is_relief: bool,
 }
 
+/// The least goes first. A whole extent of two copies has no more to spare than a degraded one of three, but only
+/// the second has been promised a time.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Rank {
+    pub is_whole: bool,
+    pub spare: i8,
+}
+
+impl Wound {
+    pub(super) fn rank(&self) -> Rank {
+        Rank { is_whole: self.degraded_bytes == 0, spare: self.spare }
+    }
+}
+
 #[derive(Default)]
 pub struct Repairs {
     pub wounds: FxHashMap<ExtentId, Wound>,
@@ -59,7 +73,7 @@ pub struct Repairs {
     pub stranded: BTreeSet<ExtentId>,
     pub(super) unplanned: BTreeSet<ExtentId>,
     /// For each target, most endangered first. Entries may be out of date, and are checked when they come up.
-    pub(super) ready: BTreeMap<NodeId, BTreeSet<(i8, ExtentId)>>,
+    pub(super) ready: BTreeMap<NodeId, BTreeSet<(Rank, ExtentId)>>,
     pub(super) backing_off: BTreeSet<(Instant, ExtentId)>,
     /// Until when only extents with no redundancy left are repaired.
     pub damped_until: Option<Instant>,
