@@ -18,3 +18,23 @@ machine, against 200,000 for the NBD request parser), but needs no hooks in the 
 Nothing else was found, in runs of 20 to 150 seconds a target. These are short runs, and say little about deep
 states. As a check on `node_recovery`, the binding of slots to their places was removed: it found a wrong read
 within 20 seconds.
+
+## Ten minutes each, at 552b937
+
+On 28 eight-core VMs, a core for each target, beside the simulator's seeds, and from an empty corpus.
+
+| Target | Runs | Target | Runs |
+|---|---|---|---|
+| `nbd_requests` | 140,147,544 | `metastore` | 2,024,232 |
+| `wire_frames` | 68,172,857 | `node_calls` | 553,937 |
+| `wire_messages` | 20,410,823 | `node_recovery` | 479,974 |
+| `nbd_handshake` | 10,666,976 | `controller_calls` | 190,338 |
+| `controller_records` | 8,603,643 | `gateway_calls` | 149,696 |
+| `nbd_replies` | 6,602,776 | `block_map` | failed after 11.9 million |
+
+**Found:** a map page could hold a run that went past slot 2^20, and so on into the next extent. No extent is that long
+and pages are checksummed, so only a forged page has one. It is now refused as malformed. With that fix, `block_map` ran for
+ten minutes on one machine: 18,997,898 runs, clean.
+
+**A trap.** `controller_calls` and `gateway_calls` had stopped after about 256 runs, and still ended as a success. libFuzzer's
+entropic schedule spent the rest of the minute on its own lists of rare features. `make fuzz` now turns it off.
