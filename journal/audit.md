@@ -172,3 +172,5 @@ Each row ran once, and times are from the start of the phase.
 
 By the code, the wait grows with the drain, and the same tie exists between 4+1 and a degraded 4+2, and within the one policy of 2 copies then 4+2.
 Those were not run. This audit changed no code.
+
+**Fixed:** degraded extents now go before whole ones, and `a_drain_under_clients_does_not_hold_a_degraded_extent_past_its_bound` covers two policies.

@@ -225,7 +225,6 @@ fn a_new_controller_counts_as_degraded_what_lies_on_nodes_that_it_has_not_checke
     let mut rig = Rig::new(&[64; 5]);
     let (_, owned) = rig.attach(copies(2));
     rig.write(owned, 20);
-    let piece = *rig.nodes[7].pieces.keys().max().unwrap();
     rig.kill(0);
     rig.run(2.0);
     let degraded_bytes = rig.cell.status().degraded_bytes;
