@@ -174,3 +174,13 @@ By the code, the wait grows with the drain, and the same tie exists between 4+1 
 Those were not run. This audit changed no code.
 
 **Fixed:** degraded extents now go before whole ones, and `a_drain_under_clients_does_not_hold_a_degraded_extent_past_its_bound` covers two policies.
+
+## Repeated at 2dc44d2
+
+A sixth independent audit ran 39 scenarios once, with 519 faults and 2,669,514 aligned requests. The probe of a drain under two policies now passes, with 9.0 s to spare.
+
+- **Open: two stale blocks on a shared volume,** in a scenario that had passed three times. A gateway's packets to its clients were dropped for 6 s.
+  Abandoned writes probably landed late. The connections had 128 requests unanswered, which is the edge of [a stated exception](../docs/abandoned-writes.md#what-no-server-can-stop),
+  but it has not been shown that this applies. If it does, a doubted connection should be read to its end, or dropped, before its writes go on.
+- The other four promises were not seen broken. The closest of 24 recoveries had 5.0 s to spare.
+- By reading: repairs are still *planned* in order of what they can spare alone, so a drain of over 32,768 extents could delay one.
