@@ -2,6 +2,7 @@
 //!
 //! The command runs itself again as a **worker**, away from the terminal, and only follows what that reports. The same
 //! command given meanwhile follows it too. A worker lasts until its job is over or called off, or the cluster is stopped.
+//! It does nothing until it is on record, so whatever is at work can be followed, called off and stopped.
 //!
 //! ```text
 //! run/jobs/NAME   the worker, and what it was asked
@@ -9,11 +10,11 @@
 //! ```
 
 use std::fs::{self, File};
-use std::io::{BufRead, BufReader};
+use std::io::{self, BufRead, BufReader};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
-use std::process::{Command, Stdio};
+use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -88,7 +89,11 @@ impl Job<'_> {
         output: Output,
     ) -> Result<()> {
         if is_worker() {
-            return work.await.map_or_else(|why| Report::Failed(format!("{why:#}")), Report::Done).write();
+            let outcome = match self.until_recorded() {
+                Ok(()) => work.await,
+                Err(why) => Err(why),
+            };
+            return outcome.map_or_else(|why| Report::Failed(format!("{why:#}")), Report::Done).write();
         }
         let interrupted = pin!(signals::stop_request()?);
         let (worker, log) = self.start_or_join(serde_json::to_value(order)?, to_cancel)?;
@@ -104,22 +109,30 @@ impl Job<'_> {
 
     /// Asks the worker to stop, and returns the job's last words once it has.
     pub async fn cancel(&self, host: &Host) -> Result<String> {
+        let lock = self.lock()?;
         let record = running(&self.record()).with_context(|| format!("no {} is under way", self.name))?;
         let log = File::open(self.log())?;
+        drop(lock);
         record.worker.signal(Signal::TERM)?;
         Ok(self.follow(host, &record.worker, log).await.map_or_else(|why| why.to_string(), |done| done.text))
     }
 
-    fn start_or_join(&self, order: Value, to_cancel: &str) -> Result<(Process, File)> {
+    /// While it is held no other command starts a job, so a record and a log are those of one worker.
+    fn lock(&self) -> Result<File> {
         let records = self.root.join(RECORDS);
         files::create_directory(&records)?;
-        let _lock = File::open(&records).and_then(|directory| directory.lock().map(|()| directory))?;
+        Ok(File::open(&records).and_then(|directory| directory.lock().map(|()| directory))?)
+    }
+
+    fn start_or_join(&self, order: Value, to_cancel: &str) -> Result<(Process, File)> {
+        let _lock = self.lock()?;
         let record = match running(&self.record()) {
             Some(record) => record,
             None => {
-                let worker = self.spawn().context("cannot start the job")?;
-                let record = Record { worker, order: order.clone() };
+                let waiting = self.spawn().context("cannot start the job")?;
+                let record = Record { worker: Process::identify(waiting.id())?, order: order.clone() };
                 files::replace(&self.record(), &serde_json::to_vec(&record)?)?;
+                drop(waiting.stdin);
                 record
             }
         };
@@ -131,14 +144,24 @@ impl Job<'_> {
         Ok((record.worker, File::open(self.log())?))
     }
 
-    fn spawn(&self) -> Result<Process> {
+    /// The worker waits until its standard input is closed.
+    fn spawn(&self) -> Result<Child> {
         // A new file, since somebody may still be reading the last job's.
         files::replace(&self.log(), b"")?;
         let log = File::options().append(true).open(self.log())?;
         let mut command = Command::new(std::env::current_exe()?);
         command.args(std::env::args_os().skip(1)).env(WORKER, "1");
-        command.process_group(0).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
-        Process::identify(command.spawn()?.id())
+        command.process_group(0).stdin(Stdio::piped()).stdout(log.try_clone()?).stderr(log);
+        Ok(command.spawn()?)
+    }
+
+    /// The pipe also closes if the command fails or is killed, so only the record says whether to go ahead.
+    fn until_recorded(&self) -> Result<()> {
+        io::copy(&mut io::stdin(), &mut io::sink())?;
+        let this = Process::identify(std::process::id())?;
+        let is_recorded = running(&self.record()).is_some_and(|record| record.worker == this);
+        ensure!(is_recorded, "the job was not recorded, so nothing was done");
+        Ok(())
     }
 
     /// Until the worker has ended, so that the next command starts a job of its own.

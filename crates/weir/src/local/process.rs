@@ -12,7 +12,7 @@ static BOOT: LazyLock<String> = LazyLock::new(|| {
 });
 
 /// Pids are reused, but never within one clock tick of one boot.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Process {
     pid: u32,
     boot: String,
@@ -29,7 +29,7 @@ pub enum Life {
 }
 
 impl Process {
-    /// `pid` must be a child that has not been waited for, so that it cannot have been reused.
+    /// `pid` must be ours, or a child that has not been waited for, so that it cannot have been reused.
     pub fn identify(pid: u32) -> Result<Self> {
         let stat = Stat::read(pid).with_context(|| format!("cannot read /proc/{pid}/stat"))?;
         Ok(Self { pid, boot: BOOT.clone(), start_tick: stat.start_tick })

@@ -264,3 +264,16 @@ fn a_restart_ends_when_it_is_called_off_or_the_cluster_is_stopped() {
         assert!(refuse(&mut cluster.command("restart --cancel")).contains("no restart is under way"));
     }
 }
+
+#[test]
+fn a_job_does_nothing_unless_it_is_on_record() {
+    let cluster = Cluster::start(&spec("", &[64; 3]));
+    let gateway = cluster.pid("g0");
+    fs::create_dir_all(cluster.path("cluster/run/jobs/restart.draft")).unwrap();
+    assert!(refuse(&mut cluster.command("restart g0")).contains("cannot write"));
+
+    let log = || fs::read_to_string(cluster.path("cluster/logs/restart.log")).unwrap();
+    eventually("the worker has spoken", || log().ends_with('\n'));
+    assert!(log().contains("nothing was done"), "{}", log());
+    assert_eq!(cluster.pid("g0"), gateway);
+}
