@@ -9,7 +9,7 @@
 //! The tag says what the block is. Only gateways read it. Parity covers the whole body, so a decoded slot
 //! describes itself as well as the original did.
 
-use bytes::{BufMut, BytesMut};
+use bytes::{BufMut, Bytes, BytesMut};
 
 use crate::checksum;
 
@@ -50,8 +50,20 @@ pub fn first_damaged(slots: &[u8]) -> Option<usize> {
     slots.chunks(SLOT_BYTES).position(|slot| !is_intact(slot))
 }
 
+/// Whether these are exactly `count` slots, and none is damaged.
+pub fn are_intact(slots: &[u8], count: u32) -> bool {
+    slots.len() == count as usize * SLOT_BYTES && first_damaged(slots).is_none()
+}
+
 pub fn count(slots: &[u8]) -> u32 {
     (slots.len() / SLOT_BYTES) as u32
+}
+
+/// The `count` slots that follow the first `skipped`, without a copy.
+#[inline]
+pub fn slice(slots: &Bytes, skipped: u32, count: u32) -> Bytes {
+    let start = skipped as usize * SLOT_BYTES;
+    slots.slice(start..start + count as usize * SLOT_BYTES)
 }
 
 #[cfg(test)]

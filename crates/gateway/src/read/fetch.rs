@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{Either, select, try_join_all};
-use weir_core::slot::{self, SLOT_BYTES};
+use weir_core::slot::are_intact;
 use weir_core::{ExtentNumber, Geometry, Heat, PieceId, Scheme};
 use weir_wire::node::{Class, Granule, NodeError, Read};
 
@@ -99,10 +99,6 @@ impl Errand {
             }
         }
     }
-}
-
-pub fn are_intact(slots: &[u8], count: u32) -> bool {
-    slots.len() == count as usize * SLOT_BYTES && slot::first_damaged(slots).is_none()
 }
 
 pub fn slices_of(extent: ExtentNumber, slots: Range<u32>) -> impl Iterator<Item = (Location, u32)> {

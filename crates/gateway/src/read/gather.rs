@@ -10,11 +10,11 @@ use bytes::Bytes;
 use futures::future::{LocalBoxFuture, Shared, try_join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use weir_core::Geometry;
-use weir_core::slot::SLOT_BYTES;
+use weir_core::slot::{self, are_intact};
 use weir_wire::node::Gather;
 
 use super::fetch::{Errand, Failure, LATE_AFTER};
-use super::{Run, Want, are_intact};
+use super::{Run, Want};
 use crate::cell::Node;
 use crate::map::Location;
 use crate::volume::{Parts, Volume};
@@ -103,7 +103,7 @@ impl Volume {
             host.pass_over(all.len(), move || are_intact(&all, slots).then_some(all)).await
         };
         let answer: Answer = checked.boxed_local().shared();
-        let starts = shares.iter().scan(0, |end, share| Some(std::mem::replace(end, *end + share.bytes())));
+        let starts = shares.iter().scan(0, |end, share| Some(std::mem::replace(end, *end + share.run.count)));
         let shares = shares.iter().zip(starts);
         let place = |share: &Share, slots: Result<Bytes, Failure>| {
             let blocks = slots.and_then(|slots| self.blocks_in(&slots, share.run));
@@ -117,7 +117,7 @@ impl Volume {
     }
 
     /// While the call is only late it is not made again, which would add to the load of a busy disk.
-    async fn salvage(&self, share: &Share, start: usize, answer: &Answer) -> Result<Bytes, Failure> {
+    async fn salvage(&self, share: &Share, start: u32, answer: &Answer) -> Result<Bytes, Failure> {
         if answer.peek().is_none() {
             let direct =
                 pin!(answer.clone().map(|all| Ok(share.cut_from(&all.ok_or(Failure::OutOfReach)?, start))));
@@ -133,11 +133,7 @@ impl Volume {
 }
 
 impl Share {
-    fn bytes(&self) -> usize {
-        self.run.count as usize * SLOT_BYTES
-    }
-
-    fn cut_from(&self, all: &Bytes, start: usize) -> Bytes {
-        all.slice(start..start + self.bytes())
+    fn cut_from(&self, all: &Bytes, start: u32) -> Bytes {
+        slot::slice(all, start, self.run.count)
     }
 }

@@ -16,7 +16,7 @@ use std::rc::Rc;
 pub use ahead::{MAX_BLOCKS_AHEAD, ReadAhead};
 use bytes::Bytes;
 use fetch::Failure;
-pub use fetch::{Want, are_intact, slices_of};
+pub use fetch::{Want, slices_of};
 use heat::GRANULE_BLOCKS;
 pub use heat::Sketch;
 pub use retry::Retry;

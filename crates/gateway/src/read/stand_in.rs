@@ -9,11 +9,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt};
-use weir_core::slot::SLOT_BYTES;
+use weir_core::slot::{self, SLOT_BYTES, are_intact};
 use weir_core::{Heat, Stripe};
 use weir_wire::node::{Class, Gather, Read, Warm};
 
-use super::fetch::{Errand, Failure, are_intact};
+use super::fetch::{Errand, Failure};
 use crate::map::page;
 use crate::volume::Volume;
 
@@ -55,8 +55,7 @@ impl Volume {
         let Some(mut decoded) = self.decode_spans(stripe, errand.index, &siblings, &spans).await else {
             return self.decode(stripe, errand.index, siblings).await;
         };
-        let start = (at - spans[0].0.start) as usize * SLOT_BYTES;
-        let wanted = decoded.slice(start..start + count as usize * SLOT_BYTES);
+        let wanted = slot::slice(&decoded, at - spans[0].0.start, count);
         for (span, heat) in spans {
             let slots = decoded.split_to(span.len() * SLOT_BYTES);
             drop(ask.node.call(&Warm { piece, at: span.start, heat }, slots));

@@ -133,7 +133,7 @@ async fn read_any(copies: impl Iterator<Item = &OpenCopy>, at: u32, count: u32) 
     for copy in copies {
         let read = Read { piece: copy.piece, at, count, class: Class::Client, granule: None };
         match copy.node.while_responsive(copy.node.call(&read, Bytes::new())).await {
-            Some(Ok((Ok(()), slots))) if crate::read::are_intact(&slots, count) => return Ok(slots),
+            Some(Ok((Ok(()), slots))) if weir_core::slot::are_intact(&slots, count) => return Ok(slots),
             Some(Ok((Err(NodeError::Damaged { .. }), _))) => {}
             _ => why = Unread::OutOfReach,
         }

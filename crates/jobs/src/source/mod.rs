@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use weir_core::slot::{self, SLOT_BYTES};
+use weir_core::slot;
 use weir_core::{Geometry, Scheme};
 use weir_wire::node::{Class, JobError, MAX_CALL_SLOTS, NodeError, Read, Source};
 
@@ -48,8 +48,7 @@ impl Run {
     }
 
     fn slice(&self, range: Range<u32>) -> Bytes {
-        let offset = |at: u32| (at - self.at) as usize * SLOT_BYTES;
-        self.slots.slice(offset(range.start)..offset(range.end))
+        slot::slice(&self.slots, range.start - self.at, range.end - range.start)
     }
 }
 

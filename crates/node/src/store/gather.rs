@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use weir_core::PieceId;
-use weir_core::slot::{self, MAX_EXTENT_SLOTS, SLOT_BYTES};
+use weir_core::slot::{self, MAX_EXTENT_SLOTS};
 use weir_wire::node::{Class, MAX_CALL_SLOTS, NodeError, Read};
 
 use super::Store;
@@ -58,8 +58,7 @@ impl Store {
         }
 
         let share_of = |(read, source): (&Read, usize)| {
-            let start = (read.at - plans[source].slots.start) as usize * SLOT_BYTES;
-            Some(fetched[source].as_ref()?.slice(start..start + read.count as usize * SLOT_BYTES))
+            Some(slot::slice(fetched[source].as_ref()?, read.at - plans[source].slots.start, read.count))
         };
         let mut shares: Vec<_> = reads.iter().zip(sources).map(share_of).collect();
         let bytes = shares.iter().flatten().map(Bytes::len).sum();

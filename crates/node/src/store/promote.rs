@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use smallvec::SmallVec;
-use weir_core::slot::{self, SLOT_BYTES, bytes_of};
+use weir_core::slot::{self, bytes_of};
 use weir_core::{Heat, PieceId};
 use weir_wire::node::{Cool, Granule, Warm};
 
@@ -105,8 +105,7 @@ impl Store {
 
     /// A run's share of plain `slots`, which start at index `first`.
     pub(super) fn bound_if_intact(&self, run: &Run, first: u32, slots: &Bytes) -> Option<Vec<Bytes>> {
-        let start = (run.first - first) as usize * SLOT_BYTES;
-        let slots = slots.slice(start..start + usize::from(run.slots) * SLOT_BYTES);
+        let slots = slot::slice(slots, run.first - first, run.slots.into());
         slot::first_damaged(&slots).is_none().then(|| self.binding().bound(run.piece, run.first, &slots))
     }
 

@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use weir_core::PieceId;
-use weir_core::slot::{self, SLOT_BYTES};
+use weir_core::slot;
 use weir_wire::node::{Class, NodeError, Put};
 
 use super::{Store, Writing, disk_failed, receive};
@@ -46,8 +46,7 @@ impl Store {
 
     async fn write_part(&self, put: &Put, slots: &Bytes, spans: Vec<Span>) -> io::Result<()> {
         for span in spans {
-            let start = (span.first - put.at) as usize * SLOT_BYTES;
-            let slots = slots.slice(start..start + span.slots as usize * SLOT_BYTES);
+            let slots = slot::slice(slots, span.first - put.at, span.slots);
             self.write_span(span, self.binding().bound(put.piece, span.first, &slots), put.class).await?;
         }
         Ok(())

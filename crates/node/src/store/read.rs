@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use weir_core::slot::{self, MAX_EXTENT_SLOTS, SLOT_BYTES};
+use weir_core::slot::{self, MAX_EXTENT_SLOTS};
 use weir_core::{Heat, PieceId};
 use weir_wire::node::{Class, MAX_CALL_SLOTS, NodeError, Read};
 
@@ -79,8 +79,7 @@ impl Store {
                     continue;
                 }
             };
-            let skipped = (read.at - plan.slots.start) as usize * SLOT_BYTES;
-            let slots = slots.slice(skipped..skipped + read.count as usize * SLOT_BYTES);
+            let slots = slot::slice(&slots, read.at - plan.slots.start, read.count);
             match slot::first_damaged(&slots) {
                 Some(nth) => self.explain_mismatch(&plan, read.at + nth as u32)?,
                 None => {
