@@ -11,9 +11,9 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::StreamExt;
-use futures::future::{Either, join_all, select};
+use futures::future::{Either, join, join_all, select};
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use weir_core::{CellId, Ticket, checksum};
 use weir_host::{Host, Task};
 use weir_wire::Controllers;
@@ -24,8 +24,6 @@ use weir_wire::directory::FindCell;
 use super::{Cell, keep_lease};
 use crate::read::keep_warm;
 use crate::{Cluster, Gateway};
-use futures::FutureExt;
-use futures::future::join;
 
 /// A directory that has not answered by then may be down, and the cells are asked as well.
 const DIRECTORY_WITHIN: Duration = Duration::from_millis(500);
@@ -71,13 +69,13 @@ impl Atlas {
     fn join(&self, gateway: &Rc<Gateway>, id: CellId) -> Option<Rc<Cell>> {
         let addresses = self.addresses.borrow();
         let controllers = addresses.get(usize::from(id.0))?;
-        let join = || {
+        let newly_joined = || {
             let cell = Rc::new(Cell::new(&self.host, controllers, gateway.shared.config.labels.clone()));
             let duties =
                 join(keep_lease(gateway.clone(), cell.clone()), keep_warm(gateway.clone(), cell.clone()));
             (cell, self.host.spawn_scoped(duties.map(drop)))
         };
-        Some(self.joined.borrow_mut().entry(id).or_insert_with(join).0.clone())
+        Some(self.joined.borrow_mut().entry(id).or_insert_with(newly_joined).0.clone())
     }
 
     /// Connections that last only as long as they are held.

@@ -6,6 +6,7 @@ mod meter;
 mod node;
 mod nodes;
 mod renewal;
+mod timing;
 mod witnesses;
 
 use std::cell::{self, RefCell};

@@ -1,6 +1,6 @@
-//! A cell's nodes, and how long they usually take.
+//! A cell's nodes together: which have fallen, which to avoid, and whether all are overloaded.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -11,11 +11,9 @@ use weir_wire::control::NodeView;
 
 use super::Node;
 use super::allowance::Allowance;
+use super::timing::Timing;
 use super::witnesses::Witnesses;
 
-/// A hypervisor may take a core away for nearly this long.
-const LEAST_PATIENCE: Duration = Duration::from_millis(50);
-const MOST_PATIENCE: Duration = Duration::from_millis(400);
 /// Reads that are merely slow may add this share to the load, as requests to other pieces.
 const HEDGE_SHARE: f32 = 0.002;
 /// And reads that will probably miss flash this share. Where many more miss, a race could not save the p99.
@@ -33,26 +31,6 @@ pub struct Nodes {
     fell: Rc<Signal>,
     pub hedges: Allowance,
     pub races: Allowance,
-}
-
-/// The mean and the deviation of the time that appends take, in seconds.
-#[derive(Default)]
-pub(super) struct Timing(Cell<(f32, f32)>);
-
-impl Timing {
-    /// Once in a few hundred appends, so that one hiccup does not make us slow to notice a failure.
-    const GAIN: f32 = 1.0 / 256.0;
-
-    /// It stretches when everything is slow, so that an overload is not taken for a failure.
-    pub fn patience(&self) -> Duration {
-        let (mean, deviation) = self.0.get();
-        Duration::from_secs_f32(2.0 * mean + 8.0 * deviation).clamp(LEAST_PATIENCE, MOST_PATIENCE)
-    }
-
-    /// A node with a backlog answers some append at least this often.
-    pub fn stuck_after(&self) -> Duration {
-        self.patience() * 3
-    }
 }
 
 impl Nodes {
@@ -115,11 +93,7 @@ impl Nodes {
     }
 
     pub fn note_append(&self, took: Duration) {
-        let (mean, deviation) = self.timing.0.get();
-        let error = took.as_secs_f32() - mean;
-        self.timing
-            .0
-            .set((mean + Timing::GAIN * error, deviation + Timing::GAIN * (error.abs() - deviation)));
+        self.timing.note_append(took);
     }
 
     pub fn note_read(&self) {

@@ -1,0 +1,34 @@
+//! How long a cell's nodes usually take, and so how long to wait for one.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+/// A hypervisor may take a core away for nearly this long.
+const LEAST_PATIENCE: Duration = Duration::from_millis(50);
+const MOST_PATIENCE: Duration = Duration::from_millis(400);
+
+/// The mean and the deviation of the time that appends take, in seconds.
+#[derive(Default)]
+pub(super) struct Timing(Cell<(f32, f32)>);
+
+impl Timing {
+    /// Once in a few hundred appends, so that one hiccup does not make us slow to notice a failure.
+    const GAIN: f32 = 1.0 / 256.0;
+
+    pub fn note_append(&self, took: Duration) {
+        let (mean, deviation) = self.0.get();
+        let error = took.as_secs_f32() - mean;
+        self.0.set((mean + Self::GAIN * error, deviation + Self::GAIN * (error.abs() - deviation)));
+    }
+
+    /// It stretches when everything is slow, so that an overload is not taken for a failure.
+    pub fn patience(&self) -> Duration {
+        let (mean, deviation) = self.0.get();
+        Duration::from_secs_f32(2.0 * mean + 8.0 * deviation).clamp(LEAST_PATIENCE, MOST_PATIENCE)
+    }
+
+    /// A node with a backlog answers some append at least this often.
+    pub fn stuck_after(&self) -> Duration {
+        self.patience() * 3
+    }
+}
