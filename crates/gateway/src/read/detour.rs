@@ -6,14 +6,11 @@ use std::pin::{Pin, pin};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{Either, LocalBoxFuture, pending, select};
-use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
-use weir_core::{Heat, Layout, Scheme, Stripe};
-use weir_wire::node::{Class, Read};
+use futures::future::{Either, select};
+use weir_core::{Heat, Layout, Scheme};
+use weir_wire::node::Class;
 
 use super::fetch::{Errand, Failure};
-use super::stand_in::STRETCH_SLOTS;
 use crate::map::Location;
 use crate::volume::Volume;
 
@@ -85,7 +82,8 @@ impl Volume {
         }
     }
 
-    async fn last_hope(
+    /// Waits for the `answer` for as long as its node may yet give one.
+    pub(super) async fn last_hope(
         &self,
         errand: &Errand,
         answer: impl Future<Output = Result<Bytes, Failure>>,
@@ -129,94 +127,5 @@ impl Volume {
             }
             Scheme::Stripe(stripe) => self.decode(stripe, errand.index, siblings).await,
         }
-    }
-
-    /// The same errand to each of the other pieces, in the order in which to try them.
-    fn siblings_of(&self, layout: &Layout, errand: &Errand) -> Vec<Errand> {
-        let mut siblings: Vec<Errand> = (layout.pieces().iter().enumerate())
-            .filter(|(index, _)| *index != errand.index)
-            .map(|(index, piece)| Errand {
-                index,
-                node: self.cell.nodes.get(piece.node),
-                read: Read { piece: piece.id, ..errand.read },
-                block: errand.block,
-            })
-            .collect();
-        if let Scheme::Stripe(_) = layout.scheme() {
-            let turn =
-                (errand.read.piece.0 + u64::from(errand.read.at / STRETCH_SLOTS)) % siblings.len() as u64;
-            siblings.rotate_left(turn as usize);
-            siblings.sort_by_key(|sibling| sibling.node.is_out());
-        } else {
-            siblings.sort_by_key(|copy| copy.node.rank());
-        }
-        siblings
-    }
-
-    pub(super) async fn decode(
-        &self,
-        stripe: Stripe,
-        lost: usize,
-        mut siblings: Vec<Errand>,
-    ) -> Result<Bytes, Failure> {
-        siblings.iter_mut().for_each(|sibling| sibling.read.granule = None);
-        self.rebuild(stripe, &self.run_until_enough(siblings, stripe.data()).await?, lost)
-    }
-
-    pub(super) fn rebuild(
-        &self,
-        stripe: Stripe,
-        have: &[(usize, Bytes)],
-        lost: usize,
-    ) -> Result<Bytes, Failure> {
-        let decoded = weir_erasure::rebuild(stripe, have, lost).map_err(|_| Failure::Damaged)?;
-        self.cell.counters.borrow_mut().decoded_reads += 1;
-        Ok(decoded)
-    }
-
-    /// Runs errands in order until `needed` have succeeded. One more starts for each that fails or whose node
-    /// stops responding.
-    async fn run_until_enough(
-        &self,
-        errands: Vec<Errand>,
-        needed: usize,
-    ) -> Result<Vec<(usize, Bytes)>, Failure> {
-        enum Event {
-            Answered(usize, Result<Bytes, Failure>),
-            Stalled(usize),
-        }
-        let mut events: FuturesUnordered<LocalBoxFuture<'_, Event>> = FuturesUnordered::new();
-        let (mut unstarted, mut unanswered) = (errands.iter(), Vec::new());
-        let (mut have, mut worst, mut to_start) = (Vec::new(), Failure::Gone, needed);
-        while have.len() < needed {
-            for errand in unstarted.by_ref().take(std::mem::take(&mut to_start)) {
-                unanswered.push(errand.index);
-                let answer = errand.run();
-                events.push(Box::pin(async move {
-                    Event::Answered(errand.index, self.last_hope(errand, answer).await)
-                }));
-                events.push(
-                    errand
-                        .node
-                        .while_responsive(pending::<()>())
-                        .map(|_| Event::Stalled(errand.index))
-                        .boxed_local(),
-                );
-            }
-            if unanswered.is_empty() {
-                return Err(worst);
-            }
-            match events.next().await.expect("an errand is unanswered") {
-                Event::Stalled(index) => to_start = unanswered.contains(&index).into(),
-                Event::Answered(index, answer) => {
-                    unanswered.retain(|&other| other != index);
-                    match answer {
-                        Ok(slots) => have.push((index, slots)),
-                        Err(failure) => (worst, to_start) = (worst.max(failure), 1),
-                    }
-                }
-            }
-        }
-        Ok(have)
     }
 }

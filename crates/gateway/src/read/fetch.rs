@@ -7,20 +7,18 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{Either, select, try_join_all};
+use futures::future::try_join_all;
 use weir_core::slot::are_intact;
-use weir_core::{ExtentNumber, Geometry, Heat, PieceId, Scheme};
+use weir_core::{ExtentNumber, Geometry, Heat};
 use weir_wire::node::{Class, Granule, NodeError, Read};
 
-use super::Retry;
-use crate::cell::{Node, Nodes};
+use super::home::{Home, home_of};
+use crate::cell::Node;
 use crate::map::Location;
-use crate::volume::{IoError, Known, Volume};
+use crate::volume::Volume;
 
 /// Two seeks of the slowest kind.
 pub(super) const LATE_AFTER: Duration = Duration::from_millis(30);
-/// A replay that is merely long gets some slice this often, and so reads nothing twice.
-const RECOVERY_LATE_AFTER: Duration = Duration::from_millis(300);
 /// Long reads are cut up at multiples of this, which a full row of a stripe is too.
 const SLICE_SLOTS: u32 = Geometry::UNIT_SLOTS;
 /// How far a granule's members may lie to either side of the slot that is read.
@@ -108,34 +106,6 @@ pub fn slices_of(extent: ExtentNumber, slots: Range<u32>) -> impl Iterator<Item 
         .map(move |at| (Location::new(extent, at), SLICE_SLOTS.min(slots.end - at)))
 }
 
-/// The piece that this gateway reads a slot from, where the slot is in it, and the slots of the extent that
-/// lie in order around it there.
-struct Home {
-    index: usize,
-    piece: PieceId,
-    node: Rc<Node>,
-    at: u32,
-    in_order: Range<u32>,
-}
-
-fn home_of(known: &Known, slot: u32, turn: u32, nodes: &Nodes) -> Option<Home> {
-    let (layout, scheme) = (&known.layout, known.layout.scheme());
-    let (index, at, in_order) = match scheme {
-        _ if slot >= known.slots => return None,
-        Scheme::Copies(_) => {
-            let nearest =
-                (0..scheme.width()).min_by_key(|&index| nodes.get(layout.piece(index).node).rank())?;
-            ((nearest + turn as usize) % scheme.width(), slot, 0..known.slots)
-        }
-        Scheme::Stripe(stripe) => {
-            let run = Geometry::new(stripe, known.slots).run_from(slot);
-            (run.piece, run.at, slot - run.at % Geometry::UNIT_SLOTS..slot + run.count)
-        }
-    };
-    let piece = layout.piece(index);
-    Some(Home { index, piece: piece.id, node: nodes.get(piece.node), at, in_order })
-}
-
 impl Volume {
     /// One attempt, by every way that there is. The slots have been checked.
     pub async fn fetch(&self, first: Location, count: u32, want: Want) -> Result<Bytes, Failure> {
@@ -179,41 +149,6 @@ impl Volume {
         Ok(try_join_all(halves).await?.concat().into())
     }
 
-    /// As `fetch`, for the log and the map, without which a volume cannot start.
-    ///
-    /// After an outage, the volumes that are back first fill the disks' queues as they catch up, and each step of
-    /// a recovery would wait seconds behind them. So it asks again as a repair, which has a share of its own.
-    pub async fn fetch_needed(&self, first: Location, count: u32, want: Want) -> Result<Bytes, Failure> {
-        let mut in_turn = pin!(self.fetch(first, count, want));
-        if self.is_starting() {
-            let as_repair = Box::pin(async {
-                self.host().sleep(RECOVERY_LATE_AFTER).await;
-                self.no_progress_for(RECOVERY_LATE_AFTER).await;
-                self.fetch(first, count, Want::plain(Class::Repair)).await
-            });
-            match select(&mut in_turn, as_repair).await {
-                Either::Left((outcome, _)) | Either::Right((outcome @ Ok(_), _)) => outcome,
-                Either::Right((Err(_), _)) => in_turn.await,
-            }
-        } else {
-            in_turn.await
-        }
-    }
-
-    /// For slots that stay where they are, such as those being replayed.
-    pub async fn fetch_surely(&self, first: Location, count: u32, want: Want) -> Result<Bytes, IoError> {
-        let mut retry = Retry::default();
-        loop {
-            match self.fetch_needed(first, count, want).await {
-                Ok(slots) => {
-                    self.note_progress();
-                    return Ok(slots);
-                }
-                Err(failure) => retry.after(self, first, failure).await?,
-            }
-        }
-    }
-
     /// It may be for fewer slots than were wanted, where they go on in another piece.
     pub(super) fn errand(&self, first: Location, count: u32, want: Want) -> Result<Errand, Failure> {
         let known = self.extents.get(first.extent()).ok_or(Failure::Gone)?;
@@ -232,16 +167,5 @@ impl Volume {
             read: Read { piece, at, count, class: want.class, granule },
             block: want.block,
         })
-    }
-
-    /// Frees the flash that a dead slot may have.
-    pub fn cool(&self, dead: Location) {
-        let home = self
-            .extents
-            .get(dead.extent())
-            .and_then(|known| home_of(&known, dead.slot(), 0, &self.cell.nodes));
-        if let Some(home) = home {
-            home.node.cool(home.piece, home.at);
-        }
     }
 }

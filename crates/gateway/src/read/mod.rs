@@ -1,12 +1,18 @@
 //! Reading: from blocks to runs of slots, from runs to pieces, and around pieces that fail.
+//!
+//! A healthy read goes to its slots' `home` by `fetch`, or by `gather` if it has many runs. At any trouble, `detour`
+//! decides when to turn to the piece's `siblings` or its `stand_in`. If they fail too, `retry` starts it again.
 
 mod ahead;
 mod detour;
 mod fetch;
 mod gather;
 mod heat;
+mod home;
+mod recovery;
 mod retry;
 mod rewarm;
+mod siblings;
 mod stand_in;
 mod sweeps;
 

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use weir_core::{Geometry, Heat, NodeId, Scheme};
+use weir_core::{Heat, NodeId};
 use weir_wire::node::Class;
 
 use super::heat::GRANULE_BLOCKS;
@@ -88,20 +88,5 @@ impl Volume {
             }
         }
         hot
-    }
-
-    /// The node that a slot is read from when all is well.
-    fn usual_node(&self, at: Location) -> Option<NodeId> {
-        let known = self.extents.get(at.extent()).filter(|known| at.slot() < known.slots)?;
-        match known.layout.scheme() {
-            Scheme::Copies(_) => {
-                known.layout.unpack().nodes().min_by_key(|&node| self.cell.nodes.get(node).distance())
-            }
-            Scheme::Stripe(stripe) => known
-                .layout
-                .unpack()
-                .nodes()
-                .nth(Geometry::new(stripe, known.slots).run_from(at.slot()).piece),
-        }
     }
 }

@@ -4,26 +4,20 @@
 //! takes in the other hot granules of its stretch, for no more seeks.
 
 use std::ops::Range;
-use std::time::Duration;
 
 use bytes::Bytes;
-use futures::stream::FuturesUnordered;
-use futures::{StreamExt, TryStreamExt};
-use weir_core::slot::{self, SLOT_BYTES, are_intact};
+use weir_core::slot::{self, SLOT_BYTES};
 use weir_core::{Heat, Stripe};
-use weir_wire::node::{Class, Gather, Read, Warm};
+use weir_wire::node::{Class, Read, Warm};
 
 use super::fetch::{Errand, Failure};
+use super::siblings::STRETCH_SLOTS;
 use crate::map::page;
 use crate::volume::Volume;
 
-/// A lost piece's hot slots are spread over its siblings in stretches of this many.
-pub const STRETCH_SLOTS: u32 = 256;
 /// A granule that was read once or twice is not worth a read on speculation.
 pub const WORTH_A_READ: Heat = Heat(3);
 const MAX_NEIGHBOURS: usize = 15;
-/// A decode that has waited this long asks the siblings that it could do without, too.
-const SPARE_AFTER: Duration = Duration::from_millis(80);
 
 /// Slots of the piece that is out.
 type Span = (Range<u32>, Heat);
@@ -52,7 +46,8 @@ impl Volume {
         }
         let mut spans = vec![span_of(errand)];
         spans.extend(turn.iter().flat_map(|_| self.hot_neighbours(errand)));
-        let Some(mut decoded) = self.decode_spans(stripe, errand.index, &siblings, &spans).await else {
+        let ranges: Vec<_> = spans.iter().map(|(span, _)| span.clone()).collect();
+        let Some(mut decoded) = self.decode_spans(stripe, errand.index, &siblings, &ranges).await else {
             return self.decode(stripe, errand.index, siblings).await;
         };
         let wanted = slot::slice(&decoded, at - spans[0].0.start, count);
@@ -76,40 +71,6 @@ impl Volume {
             .map(|other| span_of(&other))
             .take(MAX_NEIGHBOURS)
             .collect()
-    }
-
-    /// One try, with one call to each sibling. Gives up at any trouble.
-    async fn decode_spans(
-        &self,
-        stripe: Stripe,
-        lost: usize,
-        siblings: &[Errand],
-        spans: &[Span],
-    ) -> Option<Bytes> {
-        let slots = spans.iter().map(|(span, _)| span.len() as u32).sum();
-        let gather = async |Errand { index, node, read, .. }: &Errand| {
-            let read_of =
-                |(span, _): &Span| Read { at: span.start, count: span.len() as u32, granule: None, ..*read };
-            let call = Gather { reads: spans.iter().map(read_of).collect() };
-            match node.while_responsive(node.call(&call, Bytes::new())).await {
-                Some(Ok((Ok(()), all))) if are_intact(&all, slots) => Ok((*index, all)),
-                _ => Err(()),
-            }
-        };
-        // Where so many decodes are asked for at once, some spindle's queue grows far longer than the others'.
-        let after_a_while = async |(nth, sibling): (usize, &Errand)| {
-            if nth >= stripe.data() {
-                self.host().sleep(SPARE_AFTER).await;
-            }
-            gather(sibling).await
-        };
-        let asked = siblings
-            .iter()
-            .enumerate()
-            .filter(|(nth, sibling)| *nth < stripe.data() || !sibling.node.is_out());
-        let answers: FuturesUnordered<_> = asked.map(after_a_while).collect();
-        let have: Vec<_> = answers.take(stripe.data()).try_collect().await.ok()?;
-        self.rebuild(stripe, &have, lost).ok()
     }
 }
 

@@ -1,0 +1,145 @@
+//! Asking the other pieces of an extent until enough of them have answered: one copy, or k pieces of a stripe.
+//!
+//! There are two ways, for two situations. An ordinary detour must succeed if it can, and add little load, so
+//! `run_until_enough` asks another sibling only in place of one that fails. Filling a stand-in happens while a dead
+//! node's readers crowd the spindles, so `decode_spans` also asks around a sibling that is merely slow, and at any
+//! failure leaves the read to the first way.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::{LocalBoxFuture, pending};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt, TryStreamExt};
+use weir_core::slot::are_intact;
+use weir_core::{Layout, Scheme, Stripe};
+use weir_wire::node::{Gather, Read};
+
+use super::fetch::{Errand, Failure};
+use crate::volume::Volume;
+
+/// A lost piece's hot slots are spread over its siblings in stretches of this many.
+pub const STRETCH_SLOTS: u32 = 256;
+/// A decode that has waited this long asks the siblings that it could do without, too.
+const SPARE_AFTER: Duration = Duration::from_millis(80);
+
+impl Volume {
+    /// The same errand to each of the other pieces, in the order in which to try them.
+    pub(super) fn siblings_of(&self, layout: &Layout, errand: &Errand) -> Vec<Errand> {
+        let mut siblings: Vec<Errand> = (layout.pieces().iter().enumerate())
+            .filter(|(index, _)| *index != errand.index)
+            .map(|(index, piece)| Errand {
+                index,
+                node: self.cell.nodes.get(piece.node),
+                read: Read { piece: piece.id, ..errand.read },
+                block: errand.block,
+            })
+            .collect();
+        if let Scheme::Stripe(_) = layout.scheme() {
+            let turn =
+                (errand.read.piece.0 + u64::from(errand.read.at / STRETCH_SLOTS)) % siblings.len() as u64;
+            siblings.rotate_left(turn as usize);
+            siblings.sort_by_key(|sibling| sibling.node.is_out());
+        } else {
+            siblings.sort_by_key(|copy| copy.node.rank());
+        }
+        siblings
+    }
+
+    pub(super) async fn decode(
+        &self,
+        stripe: Stripe,
+        lost: usize,
+        mut siblings: Vec<Errand>,
+    ) -> Result<Bytes, Failure> {
+        siblings.iter_mut().for_each(|sibling| sibling.read.granule = None);
+        self.decode_from(stripe, &self.run_until_enough(siblings, stripe.data()).await?, lost)
+    }
+
+    /// One try, with one call to each sibling. Gives up at any trouble.
+    pub(super) async fn decode_spans(
+        &self,
+        stripe: Stripe,
+        lost: usize,
+        siblings: &[Errand],
+        spans: &[Range<u32>],
+    ) -> Option<Bytes> {
+        let slots = spans.iter().map(|span| span.len() as u32).sum();
+        let gather = async |Errand { index, node, read, .. }: &Errand| {
+            let read_of =
+                |span: &Range<u32>| Read { at: span.start, count: span.len() as u32, granule: None, ..*read };
+            let call = Gather { reads: spans.iter().map(read_of).collect() };
+            match node.while_responsive(node.call(&call, Bytes::new())).await {
+                Some(Ok((Ok(()), all))) if are_intact(&all, slots) => Ok((*index, all)),
+                _ => Err(()),
+            }
+        };
+        // Where so many decodes are asked for at once, some spindle's queue grows far longer than the others'.
+        let after_a_while = async |(nth, sibling): (usize, &Errand)| {
+            if nth >= stripe.data() {
+                self.host().sleep(SPARE_AFTER).await;
+            }
+            gather(sibling).await
+        };
+        let asked = siblings
+            .iter()
+            .enumerate()
+            .filter(|(nth, sibling)| *nth < stripe.data() || !sibling.node.is_out());
+        let answers: FuturesUnordered<_> = asked.map(after_a_while).collect();
+        let have: Vec<_> = answers.take(stripe.data()).try_collect().await.ok()?;
+        self.decode_from(stripe, &have, lost).ok()
+    }
+
+    fn decode_from(&self, stripe: Stripe, have: &[(usize, Bytes)], lost: usize) -> Result<Bytes, Failure> {
+        let decoded = weir_erasure::rebuild(stripe, have, lost).map_err(|_| Failure::Damaged)?;
+        self.cell.counters.borrow_mut().decoded_reads += 1;
+        Ok(decoded)
+    }
+
+    /// Runs errands in order until `needed` have succeeded. One more starts for each that fails or whose node
+    /// stops responding.
+    pub(super) async fn run_until_enough(
+        &self,
+        errands: Vec<Errand>,
+        needed: usize,
+    ) -> Result<Vec<(usize, Bytes)>, Failure> {
+        enum Event {
+            Answered(usize, Result<Bytes, Failure>),
+            Stalled(usize),
+        }
+        let mut events: FuturesUnordered<LocalBoxFuture<'_, Event>> = FuturesUnordered::new();
+        let (mut unstarted, mut unanswered) = (errands.iter(), Vec::new());
+        let (mut have, mut worst, mut to_start) = (Vec::new(), Failure::Gone, needed);
+        while have.len() < needed {
+            for errand in unstarted.by_ref().take(std::mem::take(&mut to_start)) {
+                unanswered.push(errand.index);
+                let answer = errand.run();
+                events.push(Box::pin(async move {
+                    Event::Answered(errand.index, self.last_hope(errand, answer).await)
+                }));
+                events.push(
+                    errand
+                        .node
+                        .while_responsive(pending::<()>())
+                        .map(|_| Event::Stalled(errand.index))
+                        .boxed_local(),
+                );
+            }
+            if unanswered.is_empty() {
+                return Err(worst);
+            }
+            match events.next().await.expect("an errand is unanswered") {
+                Event::Stalled(index) => to_start = unanswered.contains(&index).into(),
+                Event::Answered(index, answer) => {
+                    unanswered.retain(|&other| other != index);
+                    match answer {
+                        Ok(slots) => have.push((index, slots)),
+                        Err(failure) => (worst, to_start) = (worst.max(failure), 1),
+                    }
+                }
+            }
+        }
+        Ok(have)
+    }
+}
