@@ -15,6 +15,7 @@ mod device;
 mod format;
 mod heartbeat;
 mod jobs;
+mod load;
 mod serve;
 mod stamps;
 mod store;

@@ -15,9 +15,10 @@ use weir_core::PieceId;
 use weir_host::Signal;
 use weir_wire::node::Class;
 
+use super::Store;
 use super::fetch::Plan;
 use super::files::persist;
-use super::{Store, Writing};
+use super::writing::Writing;
 use crate::catalog::{Piece, Span};
 
 /// A round's berths stay in use until its last write ends, so it is kept short.
@@ -76,7 +77,7 @@ impl Store {
         stream::unfold((), next).for_each_concurrent(UNSYNCED_ROUNDS, finish).await;
     }
 
-    fn next_round(self: &Rc<Self>, queue: &DrainQueue) -> Vec<Move> {
+    fn next_round(&self, queue: &DrainQueue) -> Vec<Move> {
         let (mut catalog, mut round, mut slots) = (self.catalog.borrow_mut(), Vec::new(), 0);
         while round.len() < MAX_ROUND_PIECES
             && slots < MAX_ROUND_SLOTS
@@ -89,7 +90,7 @@ impl Store {
             let mut from = Plan::starting_at(id, to.first);
             catalog.journal.entries(id).take(to.slots as usize).for_each(|entry| from.push_entry(*entry));
             slots += to.slots;
-            round.push(Move { from, to, writing: self.start_writing(id) });
+            round.push(Move { from, to, writing: self.writes.begin(id) });
         }
         round
     }

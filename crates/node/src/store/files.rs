@@ -1,7 +1,7 @@
 //! The store's files, each behind its device. Nothing else touches them, so every access is charged, and
 //! every failed write is remembered.
 
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
 use std::io;
 use std::rc::Rc;
 
@@ -12,6 +12,7 @@ pub use weir_host::disk::Write;
 use weir_host::disk::{BULK_READ_BYTES, Directory, File};
 use weir_wire::node::Class;
 
+use super::health::Health;
 use crate::device::{Access, Device, Devices};
 use crate::format::PAGE_BYTES;
 
@@ -217,46 +218,4 @@ fn joined(writes: Vec<Write>) -> Vec<Write> {
         }
     }
     joined
-}
-
-#[derive(Default)]
-pub struct Health {
-    trouble: RefCell<Option<String>>,
-    writes_under_way: Cell<u32>,
-    failed: Signal,
-}
-
-impl Health {
-    pub fn trouble(&self) -> Option<String> {
-        self.trouble.borrow().clone()
-    }
-
-    pub fn has_failed(&self) -> bool {
-        self.trouble.borrow().is_some()
-    }
-
-    pub fn fail(&self, error: &io::Error) {
-        if !self.has_failed() {
-            tracing::error!(%error, "a disk has failed; storing nothing until it has been checked");
-            self.trouble.replace(Some(error.to_string()));
-        }
-        self.failed.raise();
-    }
-
-    /// Returns once there has been a failure, and the last write has ended.
-    pub async fn stopped(&self) {
-        self.failed.until(|| self.has_failed() && self.writes_under_way.get() == 0).await;
-    }
-
-    fn check(&self) -> io::Result<()> {
-        self.trouble().map_or(Ok(()), |trouble| Err(io::Error::other(trouble)))
-    }
-
-    async fn guard(&self, write: impl Future<Output = io::Result<()>>) -> io::Result<()> {
-        self.check()?;
-        self.writes_under_way.update(|count| count + 1);
-        let outcome = write.await;
-        self.writes_under_way.update(|count| count - 1);
-        outcome.and_then(|()| self.check()).inspect_err(|error| self.fail(error))
-    }
 }

@@ -9,12 +9,14 @@ mod drain;
 mod fetch;
 mod files;
 mod gather;
+mod health;
 mod promote;
 mod put;
 mod read;
 mod recover;
 mod scrub;
 mod settle;
+mod writing;
 
 use std::cell::{Cell, RefCell};
 use std::io;
@@ -24,7 +26,6 @@ use std::time::Duration;
 pub use append::Appender;
 pub use files::Directories;
 pub use recover::OpenError;
-use rustc_hash::FxHashMap;
 use weir_core::slot::{self, SLOT_BYTES, bytes_of};
 use weir_core::{DiskId, Heat, Incarnation, PieceId, Stamp};
 use weir_host::{Host, Signal, Task};
@@ -35,6 +36,7 @@ use weir_wire::status::Counters;
 use self::commit::Commits;
 use self::drain::DrainQueue;
 use self::files::Files;
+use self::writing::Writes;
 use crate::cache::Cache;
 use crate::catalog::Catalog;
 use crate::format::{Binding, Sizes};
@@ -57,9 +59,7 @@ pub struct Store {
     cache: RefCell<Cache>,
     commits: Commits,
     drains: Vec<DrainQueue>,
-    /// How many writes to the spindles each piece has under way. Its space is not reused until they end.
-    writing: RefCell<FxHashMap<PieceId, u32>>,
-    written: Signal,
+    writes: Rc<Writes>,
     cache_filled: Signal,
     pending_reads: Pending,
     pending_puts: Pending,
@@ -148,16 +148,6 @@ impl Store {
         outcome
     }
 
-    /// Keeps the piece's space from being reused until the guard is dropped.
-    fn start_writing(self: &Rc<Self>, piece: PieceId) -> Writing {
-        *self.writing.borrow_mut().entry(piece).or_default() += 1;
-        Writing { store: self.clone(), piece }
-    }
-
-    async fn writes_ended(&self, piece: PieceId) {
-        self.written.until(|| !self.writing.borrow().contains_key(&piece)).await;
-    }
-
     async fn tidy(self: Rc<Self>) {
         loop {
             self.catalog.borrow_mut().journal.drain_older_than(MAX_JOURNAL_AGE, self.host.now());
@@ -166,23 +156,6 @@ impl Store {
                 self.commits.ask_with_label();
             }
             self.host.sleep(TIDY_EVERY).await;
-        }
-    }
-}
-
-struct Writing {
-    store: Rc<Store>,
-    piece: PieceId,
-}
-
-impl Drop for Writing {
-    fn drop(&mut self) {
-        let mut writing = self.store.writing.borrow_mut();
-        let count = writing.entry(self.piece).or_insert(1);
-        *count -= 1;
-        if *count == 0 {
-            writing.remove(&self.piece);
-            self.store.written.raise();
         }
     }
 }

@@ -9,7 +9,8 @@ use weir_core::PieceId;
 use weir_core::slot;
 use weir_wire::node::{Class, NodeError, Put};
 
-use super::{Store, Writing, disk_failed, receive};
+use super::writing::Writing;
+use super::{Store, disk_failed, receive};
 use crate::catalog::{Span, Vacated};
 
 impl Store {
@@ -41,7 +42,7 @@ impl Store {
         let accepted = self.catalog.borrow_mut().accept_put(put, count);
         let spans = accepted.inspect_err(|_| self.pending_puts.leave(count))?;
         self.carry_heat(put.piece, put.at, slots, &put.heat);
-        Ok((spans, self.start_writing(put.piece)))
+        Ok((spans, self.writes.begin(put.piece)))
     }
 
     async fn write_part(&self, put: &Put, slots: &Bytes, spans: Vec<Span>) -> io::Result<()> {
@@ -53,7 +54,7 @@ impl Store {
     }
 
     async fn finish_put(&self, id: PieceId, length: u32) -> Result<(), NodeError> {
-        self.writes_ended(id).await;
+        self.writes.ended(id).await;
         let spindles: BTreeSet<_> = self
             .catalog
             .borrow()

@@ -55,7 +55,7 @@ impl Store {
         self.dispatch_drains();
         self.commit().await?;
         for id in cut {
-            self.writes_ended(id).await;
+            self.writes.ended(id).await;
         }
         self.catalog.borrow_mut().release(vacated);
         Ok(lacking)
