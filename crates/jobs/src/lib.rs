@@ -2,7 +2,7 @@
 //!
 //! A job reaches every node, its own too, by ordinary calls, and keeps nothing durable. It works through an
 //! extent a row at a time, so its memory does not grow with the extent. Dropping its future ends it, and what
-//! it had written is unreferenced, for the controller to delete.
+//! it had written is unreferenced, for the controller to delete. The node bounds how many run at once.
 
 mod build;
 mod check_parity;
@@ -15,16 +15,12 @@ mod validate;
 
 use std::rc::Rc;
 
-use tokio::sync::Semaphore;
 use weir_core::PieceId;
 use weir_host::Host;
-use weir_wire::node::{Build, CheckParity, JobError, NodeError};
+use weir_wire::node::{Build, CheckParity, JobError};
 
 use crate::links::Links;
 use crate::pace::Pace;
-
-/// A job holds a few rows in memory. Beyond this many, the controller is told that the node is busy.
-const MAX_JOBS: usize = 64;
 
 /// A cheap handle to what the jobs of one node share.
 #[derive(Clone)]
@@ -34,23 +30,16 @@ struct Shared {
     host: Host,
     links: Links,
     pace: Pace,
-    places: Semaphore,
 }
 
 impl Jobs {
     pub fn new(host: &Host) -> Self {
-        Self(Rc::new(Shared {
-            host: host.clone(),
-            links: Links::new(host),
-            pace: Pace::new(host),
-            places: Semaphore::new(MAX_JOBS),
-        }))
+        Self(Rc::new(Shared { host: host.clone(), links: Links::new(host), pace: Pace::new(host) }))
     }
 
     /// Returns once every target is durable.
     pub async fn build(&self, build: &Build) -> Result<(), JobError> {
         validate::build(build)?;
-        let _place = self.0.places.try_acquire().map_err(|_| NodeError::Busy)?;
         build::run(&self.0, build).await
     }
 
@@ -58,7 +47,6 @@ impl Jobs {
     /// result is [`JobError::Unreadable`], which here does not mean that data is lost.
     pub async fn check_parity(&self, check: &CheckParity) -> Result<Vec<PieceId>, JobError> {
         let stripe = validate::check_parity(check)?;
-        let _place = self.0.places.try_acquire().map_err(|_| NodeError::Busy)?;
         check_parity::run(&self.0, stripe, &check.source).await
     }
 }

@@ -3,14 +3,14 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use weir_host::Backoff;
 use weir_wire::node::{JobError, NodeError, Put, Target};
 
 use crate::Shared;
 
 /// For a node that answers pings while its disk hangs. A frozen one breaks its link much sooner.
 const LIMIT: Duration = Duration::from_secs(30);
-/// Doubles with every refusal.
-const BACKOFF: Duration = Duration::from_millis(20);
+const BACKOFF: Backoff = Backoff { first: Duration::from_millis(20), longest: Duration::from_secs(3) };
 const MAX_REFUSALS: u32 = 8;
 
 /// Only a refusal is tried again. After any other failure, nobody knows what the piece holds.
@@ -21,7 +21,7 @@ pub async fn put(shared: &Shared, target: &Target, put: Put, slots: Bytes) -> Re
         match shared.host.timeout(LIMIT, link.call_with(&put, slots.clone())).await {
             Ok(Ok((Ok(()), _))) => return Ok(()),
             Ok(Ok((Err(NodeError::Busy), _))) if refusals < MAX_REFUSALS => {
-                shared.host.sleep(BACKOFF * (1 << refusals)).await;
+                shared.host.sleep(BACKOFF.after(refusals)).await;
                 refusals += 1;
             }
             Ok(Ok((Err(error), _))) => break error.to_string(),

@@ -13,6 +13,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use weir_core::slot;
 use weir_core::{Geometry, Scheme};
+use weir_host::Backoff;
 use weir_wire::node::{Class, JobError, MAX_CALL_SLOTS, NodeError, Read, Source};
 
 use self::choice::{Offer, Setback, Standing};
@@ -22,8 +23,7 @@ use crate::Shared;
 const FIRST_LIMIT: Duration = Duration::from_secs(3);
 /// A piece is asked again only for want of a better, so then it gets time.
 const LAST_LIMIT: Duration = Duration::from_secs(30);
-/// Doubles with every strike.
-const BACKOFF: Duration = Duration::from_millis(10);
+const BACKOFF: Backoff = Backoff { first: Duration::from_millis(10), longest: Duration::from_secs(3) };
 /// The pieces take turns, but long ones: a read that continues the last one costs no seek.
 const STRETCH_SLOTS: u32 = 4096;
 
@@ -165,7 +165,7 @@ impl<'a> Reader<'a> {
         let (limit, if_late) = if offer.strikes == 0 {
             (FIRST_LIMIT, Setback::Slow)
         } else {
-            host.sleep(BACKOFF * (1 << offer.strikes)).await;
+            host.sleep(BACKOFF.after(offer.strikes)).await;
             (LAST_LIMIT, Setback::Gone)
         };
         let count = range.end - range.start;
