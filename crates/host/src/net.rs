@@ -58,6 +58,10 @@ pub trait Stream {
     /// Whether the peer is known to have hung up, even if some of what it sent is still unread.
     fn peer_has_closed(&self) -> bool;
 
+    /// At least as much as has been written and has not been acknowledged. A peer that has closed its end
+    /// acknowledges nothing more. Zero where a hang-up is known at once.
+    fn unacknowledged_bytes(&self) -> u64;
+
     /// Ends both directions, and wakes the reader and the writer. What was written is still delivered.
     fn close(&self);
 

@@ -60,6 +60,16 @@ impl Outbox {
         self.queued_bytes.get()
     }
 
+    /// How much has ever been queued.
+    pub fn position(&self) -> u64 {
+        self.written_bytes.get() + self.queued_bytes.get() as u64
+    }
+
+    /// A position up to which the peer is known to have received what [`Outbox::pump`] wrote to `stream`.
+    pub fn received(&self, stream: &dyn Stream) -> u64 {
+        self.written_bytes.get().saturating_sub(stream.unacknowledged_bytes())
+    }
+
     /// How often a full stream has made room again. While this rises, the peer is reading.
     pub fn times_unblocked(&self) -> u64 {
         self.times_unblocked.get()
@@ -72,7 +82,7 @@ impl Outbox {
 
     /// Waits until what is queued now has been written or dropped, whatever is queued behind it meanwhile.
     pub fn flushed(&self) -> impl Future<Output = ()> {
-        let end = self.written_bytes.get() + self.queued_bytes.get() as u64;
+        let end = self.position();
         self.drained.until(move || self.written_bytes.get() >= end || self.closed.get())
     }
 

@@ -1,6 +1,7 @@
 //! TCP and Unix sockets.
 
 use std::cell::RefCell;
+use std::ffi::c_int;
 use std::io::{self, IoSlice};
 use std::net::{IpAddr, SocketAddr};
 use std::os::fd::OwnedFd;
@@ -15,7 +16,8 @@ use futures::FutureExt;
 use futures::future::{Either, LocalBoxFuture, select};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::{Errno, retry_on_intr};
-use rustix::net::{RecvFlags, SendAncillaryBuffer, SendFlags, Shutdown, sockopt};
+use rustix::ioctl::{Getter, Opcode, ioctl};
+use rustix::net::{AddressFamily, RecvFlags, SendAncillaryBuffer, SendFlags, Shutdown, sockopt};
 use tokio::net::{TcpListener, TcpStream, UnixListener, UnixStream};
 use tokio::sync::oneshot;
 use weir_host::MAX_INLINE_BYTES;
@@ -271,6 +273,15 @@ impl Stream for Socket {
         // What the loop last heard may be from before this process was paused, so the kernel is asked.
         let mut socket = [PollFd::new(&self.watched.fd, PollFlags::RDHUP)];
         retry_on_intr(|| poll(&mut socket, Some(&Timespec::default()))) != Ok(0)
+    }
+
+    fn unacknowledged_bytes(&self) -> u64 {
+        if sockopt::socket_domain(&self.watched.fd) == Ok(AddressFamily::UNIX) {
+            return 0;
+        }
+        // SAFETY: for a socket this opcode is SIOCOUTQ, which writes one `int`.
+        let bytes = unsafe { ioctl(&self.watched.fd, Getter::<{ libc::TIOCOUTQ as Opcode }, c_int>::new()) };
+        bytes.map_or(u64::MAX, |bytes| bytes as u64)
     }
 
     fn close(&self) {

@@ -1,7 +1,7 @@
 //! The Network Block Device protocol, both ends.
 //!
-//! A server calls [`negotiate`], and then runs its own loop around the [`Dialect`] that comes of it, which
-//! does no I/O. The [`Client`] is for the simulator and the benchmark.
+//! A server calls [`negotiate`], and then runs its own loop around the [`Dialect`] that comes of it and its
+//! [`Replies`], which do no I/O. The [`Client`] is for the simulator and the benchmark.
 
 mod client;
 mod errno;
@@ -13,6 +13,6 @@ pub use client::{Client, ClientError, Span};
 pub use errno::Errno;
 pub use protocol::MAX_PAYLOAD_BYTES;
 pub use server::{
-    Catalog, Command, Dialect, HandshakeError, Parsed, ProtocolError, REQUEST_HEADER_BYTES, Request, Session,
-    Unavailable, negotiate,
+    Catalog, Command, Dialect, HandshakeError, Parsed, ProtocolError, REQUEST_HEADER_BYTES, Replies, Request,
+    Session, Unavailable, negotiate,
 };

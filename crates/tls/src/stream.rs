@@ -180,6 +180,10 @@ impl Stream for TlsStream {
         self.below.peer_has_closed()
     }
 
+    fn unacknowledged_bytes(&self) -> u64 {
+        self.below.unacknowledged_bytes()
+    }
+
     fn close(&self) {
         self.session.borrow_mut().send_close_notify();
         self.send_last_words();

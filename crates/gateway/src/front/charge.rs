@@ -24,8 +24,9 @@ pub struct Charge {
 impl Charge {
     pub async fn wait_for(gateway: &Rc<Gateway>, route: &Route, client: &Rc<Client>, bytes: u64) -> Self {
         let (own, party) = (&client.budget, &client.account.budget);
-        let has_own_room = || own.admits(bytes, route.terms.is_capped()) || client.outbox.is_closed();
-        let gateway_has_room = || gateway.budget.admits_from(party, own, bytes) || client.outbox.is_closed();
+        let has_own_room = || own.admits(bytes, route.terms.is_capped()) || client.replies.outbox.is_closed();
+        let gateway_has_room =
+            || gateway.budget.admits_from(party, own, bytes) || client.replies.outbox.is_closed();
         if !(has_own_room() && gateway_has_room()) {
             client.note_held_back();
             own.eased.until(has_own_room).await;
@@ -38,8 +39,8 @@ impl Charge {
 
     /// Holds the charge until the reply, which has been queued, has left.
     pub async fn settle(self) {
-        if self.client.outbox.queued_bytes() > UNCHARGED_REPLY_BYTES {
-            Box::pin(self.unless_stalled(self.client.outbox.flushed())).await;
+        if self.client.replies.outbox.queued_bytes() > UNCHARGED_REPLY_BYTES {
+            Box::pin(self.unless_stalled(self.client.replies.outbox.flushed())).await;
         }
     }
 

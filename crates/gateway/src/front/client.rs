@@ -7,11 +7,12 @@ use std::time::Duration;
 use futures::FutureExt;
 use weir_core::{Epoch, Ticket};
 use weir_host::net::Stream;
-use weir_host::{Host, Outbox, Seat, Signal};
-use weir_nbd::Dialect;
+use weir_host::{Backoff, Host, Instant, Seat, Signal};
+use weir_nbd::{Dialect, Replies};
+use weir_wire::forward::Mark;
 
 use super::Budget;
-use super::doubt::Doubt;
+use super::doubt::{Doubt, Proof};
 use super::exports::{Account, Party};
 use crate::volume::Caller;
 
@@ -21,10 +22,13 @@ const SOCKET_BUFFER_BYTES: u64 = 16 << 20;
 const LEAST_REQUEST_BYTES: u64 = 4096;
 /// How long a new connection waits for an older one whose client is not reading its replies.
 const PATIENCE_WITH_THE_DEAF: Duration = Duration::from_secs(2);
+/// The kernel does not say when an acknowledgement arrives.
+const LOOKS_FOR_PROOF: Backoff =
+    Backoff { first: Duration::from_millis(1), longest: Duration::from_millis(100) };
 
 pub struct Client {
     pub stream: Rc<dyn Stream>,
-    pub outbox: Outbox,
+    pub replies: Replies,
     pub dialect: Dialect,
     pub budget: Budget,
     pub account: Seat<Party, Account>,
@@ -49,11 +53,10 @@ impl Client {
         account: Seat<Party, Account>,
         doubt: Doubt,
     ) -> Self {
-        let (outbox, budget, writes_under, is_departing, backlog, caught_up, is_overtaken) =
-            Default::default();
+        let (budget, writes_under, is_departing, backlog, caught_up, is_overtaken) = Default::default();
         Self {
             stream,
-            outbox,
+            replies: Replies::new(dialect),
             dialect,
             budget,
             account,
@@ -69,10 +72,41 @@ impl Client {
 
     /// Ends the connection. Nothing that it has queued is applied or answered.
     pub fn close(&self) {
-        self.outbox.close();
+        self.replies.outbox.close();
         self.stream.close();
         self.budget.eased.raise();
         self.caught_up.raise();
+    }
+
+    /// Returns the mark for a request that has just arrived, given the latest that this gateway has heard of.
+    pub fn note_request(&self, now: Instant, latest: Mark) -> Mark {
+        self.doubt.note_request(now, self.replies.outbox.position());
+        if self.doubt.proof_wanted().is_none_or(|proof| self.has_given(proof, now)) {
+            self.doubt.clear(latest);
+        }
+        self.doubt.mark()
+    }
+
+    /// Waits until the client has shown that it is still there, or is known to have gone.
+    pub async fn wait_out_doubt(&self, host: &Host, latest: Mark) {
+        let mut looks = 0;
+        while let Some(proof) = self.doubt.proof_wanted() {
+            if self.replies.outbox.position() == proof.beyond && !self.replies.send_early_byte() {
+                return self.close();
+            }
+            if self.replies.outbox.is_closed() || self.stream.peer_has_closed() {
+                return;
+            }
+            if self.has_given(proof, host.now()) {
+                return self.doubt.clear(latest.max(self.doubt.mark()));
+            }
+            host.sleep_until(proof.not_before.max(host.now() + LOOKS_FOR_PROOF.after(looks))).await;
+            looks = looks.saturating_add(1);
+        }
+    }
+
+    fn has_given(&self, proof: Proof, now: Instant) -> bool {
+        now >= proof.not_before && self.replies.outbox.received(&*self.stream) > proof.beyond
     }
 
     pub fn note_held_back(&self) {
@@ -102,7 +136,7 @@ impl Client {
         let is_harmless =
             || self.has_hung_up() || self.is_overtaken.get() || self.backlog.get().is_none_or(is_through);
         loop {
-            let replies_read = self.outbox.flushed();
+            let replies_read = self.replies.outbox.flushed();
             if host.timeout(PATIENCE_WITH_THE_DEAF, self.caught_up.until(is_harmless)).await.is_ok() {
                 return;
             }
@@ -115,6 +149,6 @@ impl Client {
 
 impl Caller for Client {
     fn has_hung_up(&self) -> bool {
-        self.outbox.is_closed() || (!self.is_departing.get() && self.stream.peer_has_closed())
+        self.replies.outbox.is_closed() || (!self.is_departing.get() && self.stream.peer_has_closed())
     }
 }

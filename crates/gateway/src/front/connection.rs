@@ -60,15 +60,15 @@ async fn serve_client(gateway: Rc<Gateway>, stream: Rc<dyn Stream>) {
     let client = Rc::new(Client::new(stream, dialect, ticket, account, doubt));
     let writer = client.clone();
     host.spawn(async move {
-        let _ = writer.outbox.pump(&*writer.stream).await;
+        let _ = writer.replies.outbox.pump(&*writer.stream).await;
         writer.close();
     });
 
     Box::pin(route.welcome(host, &client)).await;
     match take_requests(&gateway, &route, &client, inbox).await {
         Ok(()) => {
-            client.budget.eased.until(|| client.budget.is_idle() || client.outbox.is_closed()).await;
-            client.outbox.drained_to(0).await;
+            client.budget.eased.until(|| client.budget.is_idle() || client.replies.outbox.is_closed()).await;
+            client.replies.outbox.drained_to(0).await;
         }
         Err(error) if error.kind() == io::ErrorKind::InvalidData => {
             tracing::warn!(%error, "dropping a client")
@@ -88,7 +88,7 @@ async fn take_requests(
 ) -> io::Result<()> {
     // For the write that has just arrived, if it was large.
     let mut prepaid = None;
-    while !client.outbox.is_closed() {
+    while !client.replies.outbox.is_closed() {
         match client
             .dialect
             .parse(&mut inbox.buffer)
@@ -129,7 +129,7 @@ async fn take_requests(
             Parsed::Invalid(request, errno, why) => {
                 prepaid = None;
                 let charge = Charge::wait_for(gateway, route, client, 0).await;
-                client.dialect.reply_error(&client.outbox, request.cookie, errno, why);
+                client.replies.error(request.cookie, errno, why);
                 gateway.shared.host.spawn(charge.settle());
             }
             Parsed::Disconnect => {
@@ -156,12 +156,12 @@ async fn fill(client: &Client, inbox: &mut Inbox, bytes: usize) -> io::Result<()
 }
 
 async fn answer(gateway: &Gateway, route: &Route, client: &Rc<Client>, request: weir_nbd::Request) {
-    let (dialect, outbox) = (client.dialect, &client.outbox);
+    let replies = &client.replies;
     let weir_nbd::Request { cookie, offset, bytes, command } = request;
     let most_spans = if matches!(command, Command::Status { only_one: true }) { 1 } else { usize::MAX };
     let (operation, data) = match command {
         // Every write that has been answered is durable already.
-        Command::Flush | Command::Cache => return dialect.reply_done(outbox, cookie),
+        Command::Flush | Command::Cache => return replies.done(cookie),
         Command::Read => (Operation::Read, Bytes::new()),
         Command::Write(data) => (Operation::Write, data),
         Command::Trim | Command::Zero { keep_allocated: false } => (Operation::Trim, Bytes::new()),
@@ -177,21 +177,13 @@ async fn answer(gateway: &Gateway, route: &Route, client: &Rc<Client>, request: 
         meter.record(operation, started);
     }
     match outcome {
-        Ok(Reply::Done) => dialect.reply_done(outbox, cookie),
-        Ok(Reply::Data(parts)) => dialect.reply_data(outbox, cookie, offset, parts),
+        Ok(Reply::Done) => replies.done(cookie),
+        Ok(Reply::Data(parts)) => replies.data(cookie, offset, parts),
         Ok(Reply::Spans(spans)) => {
-            dialect.reply_status(
-                outbox,
-                cookie,
-                spans.iter().take(most_spans).map(|span| (span.bytes, span.allocated)),
-            );
+            replies.status(cookie, spans.iter().take(most_spans).map(|span| (span.bytes, span.allocated)));
         }
-        Err(error @ IoError::NoSpace) => {
-            dialect.reply_error(outbox, cookie, Errno::NoSpace, &error.to_string())
-        }
-        Err(error @ IoError::Unreadable) => {
-            dialect.reply_error(outbox, cookie, Errno::Io, &error.to_string())
-        }
+        Err(error @ IoError::NoSpace) => replies.error(cookie, Errno::NoSpace, &error.to_string()),
+        Err(error @ IoError::Unreadable) => replies.error(cookie, Errno::Io, &error.to_string()),
         // An error would reach the guest. A broken connection makes the client connect and send it again.
         Err(IoError::Closed) => client.close(),
     }

@@ -1,26 +1,37 @@
 //! Whether a client's not having hung up can be believed. `docs/abandoned-writes.md` has the whole argument.
 //!
 //! After a silence, what arrives may have been held up, by the network or by our own pause, for so long that the
-//! client has given up on it. Its hang-up is then close behind. So a write that could do harm waits for that.
+//! client has given up on it. Its hang-up may be any distance behind. But a closed socket acknowledges nothing, so a
+//! write that could do harm waits until the client has received something that was sent after the silence.
 
 use std::cell::Cell;
 use std::time::Duration;
 
-use weir_host::{Host, Instant};
+use weir_host::Instant;
 use weir_wire::forward::{Mark, Rival};
 
 /// No client gives up on a request sooner.
 const LEAST_PATIENCE: Duration = Duration::from_secs(1);
-/// How far a hang-up may trail the data before it: more than TCP takes to resend a segment.
+/// A proxy may acknowledge for a client that has gone, so the hang-up also gets time to arrive: more than TCP
+/// takes to resend a segment.
 const TRAIL: Duration = Duration::from_millis(250);
 
 /// Of one connection.
 pub struct Doubt {
     heard_at: Cell<Instant>,
-    until: Cell<Instant>,
+    proof_wanted: Cell<Option<Proof>>,
     /// The connections that have been opened here since this one, and so may be its replacement.
     newcomers: Cell<u64>,
     outlived: Cell<Outlived>,
+}
+
+/// What would show that the client has outlived its last silence.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Proof {
+    /// It has not hung up by then,
+    pub not_before: Instant,
+    /// and has received more than this much of our replies.
+    pub beyond: u64,
 }
 
 /// What had happened by the last time that the client was there beyond doubt.
@@ -33,44 +44,39 @@ struct Outlived {
 impl Doubt {
     /// As the handshake ends, which is before the client can have sent any request.
     pub fn new(now: Instant, latest: Mark) -> Self {
-        let (until, newcomers) = Default::default();
+        let (proof_wanted, newcomers) = Default::default();
         let outlived = Outlived { mark: latest, newcomers: 0 }.into();
-        Self { heard_at: now.into(), until, newcomers, outlived }
+        Self { heard_at: now.into(), proof_wanted, newcomers, outlived }
     }
 
     pub fn note_newcomer(&self) {
         self.newcomers.update(|newcomers| newcomers + 1);
     }
 
-    /// Returns the mark for it, given the latest that this gateway has heard of.
-    pub fn note_request(&self, now: Instant, latest: Mark) -> Mark {
+    /// `replied` is how much has been sent to the client so far.
+    pub fn note_request(&self, now: Instant, replied: u64) {
         if now - self.heard_at.replace(now) > LEAST_PATIENCE {
-            self.until.set(now + TRAIL);
+            self.proof_wanted.set(Some(Proof { not_before: now + TRAIL, beyond: replied }));
         }
-        if now >= self.until.get() {
-            self.outlived.set(Outlived { mark: latest, newcomers: self.newcomers.get() });
-        }
+    }
+
+    pub fn proof_wanted(&self) -> Option<Proof> {
+        self.proof_wanted.get()
+    }
+
+    /// The client is cleared of all that came before, up to the `latest` mark that this gateway has heard of.
+    pub fn clear(&self, latest: Mark) {
+        self.proof_wanted.set(None);
+        self.outlived.set(Outlived { mark: latest, newcomers: self.newcomers.get() });
+    }
+
+    /// For the client's next write.
+    pub fn mark(&self) -> Mark {
         self.outlived.get().mark
     }
 
     pub fn may_have_been_replaced(&self) -> bool {
         self.newcomers.get() > self.outlived.get().newcomers
-    }
-
-    /// A client that outlasts the wait is cleared of all that came before it. Otherwise one that is silent
-    /// between all its writes would wait every time.
-    pub async fn wait_out(&self, host: &Host, latest: Mark) {
-        let (until, newcomers) = (self.until.get(), self.newcomers.get());
-        if host.now() < until {
-            host.sleep_until(until).await;
-            // Unless we were paused ourselves, and a new doubt has begun.
-            if self.until.get() == until {
-                self.outlived.update(|old| Outlived {
-                    mark: old.mark.max(latest),
-                    newcomers: old.newcomers.max(newcomers),
-                });
-            }
-        }
     }
 }
 

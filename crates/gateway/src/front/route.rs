@@ -110,13 +110,12 @@ impl Route {
         request: &Request,
         arrived: Instant,
     ) -> Result<Reply, IoError> {
-        let mut writer =
-            Writer { ticket: client.ticket, mark: client.doubt.note_request(arrived, self.mark()) };
+        let mut writer = Writer { ticket: client.ticket, mark: client.note_request(arrived, self.mark()) };
         if request.operation.writes()
             && !self.info.shared
             && (self.has_rival_here(request, writer, arrived) || client.doubt.may_have_been_replaced())
         {
-            Box::pin(client.doubt.wait_out(&self.gateway()?.shared.host, self.mark())).await;
+            Box::pin(client.wait_out_doubt(&self.gateway()?.shared.host, self.mark())).await;
         }
         loop {
             let rival = match self.deliver(client, writer, request).await? {
@@ -128,7 +127,7 @@ impl Route {
                 return Err(IoError::Closed);
             }
             writer.mark = rival.mark;
-            Box::pin(client.doubt.wait_out(&gateway.shared.host, rival.mark)).await;
+            Box::pin(client.wait_out_doubt(&gateway.shared.host, rival.mark)).await;
         }
     }
 

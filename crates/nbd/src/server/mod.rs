@@ -6,9 +6,10 @@ mod reply;
 mod request;
 
 pub use handshake::{Catalog, HandshakeError, Session, Unavailable, negotiate};
+pub use reply::Replies;
 pub use request::{Command, Parsed, ProtocolError, REQUEST_HEADER_BYTES, Request};
 
-/// What a handshake settled. It parses that connection's requests and words its replies.
+/// What a handshake settled. It parses that connection's requests.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Dialect {
     pub size_bytes: u64,

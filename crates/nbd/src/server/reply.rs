@@ -1,5 +1,7 @@
 //! Wording replies. Each is queued whole, so replies never interleave and no read is fragmented.
 
+use std::cell::Cell;
+
 use bytes::{BufMut, Bytes, BytesMut};
 use weir_host::Outbox;
 
@@ -10,22 +12,40 @@ use crate::protocol::{allocation, chunk, clipped, magic};
 /// A status reply may stop short of the request, and the client then asks for the rest.
 const MAX_SPANS: usize = 1 << 16;
 
-impl Dialect {
+/// Of one connection.
+pub struct Replies {
+    pub outbox: Outbox,
+    are_structured: bool,
+    /// How much of the next reply has been sent already.
+    early_bytes: Cell<usize>,
+}
+
+impl Replies {
+    pub fn new(dialect: Dialect) -> Self {
+        Self { outbox: Outbox::default(), are_structured: dialect.structured_replies, early_bytes: 0.into() }
+    }
+
+    /// Sends one more byte of the next reply, whichever that will be: all begin alike. The protocol has no other
+    /// way for a server to speak unasked. Returns false if the rest would depend on the reply.
+    pub fn send_early_byte(&self) -> bool {
+        let Some(&byte) = self.magic().get(self.early_bytes.get()) else { return false };
+        self.early_bytes.update(|bytes| bytes + 1);
+        self.outbox.put(|out| out.put_u8(byte));
+        true
+    }
+
     /// Success, for all but reads and block status.
-    pub fn reply_done(self, outbox: &Outbox, cookie: u64) {
-        outbox.put(|out| put_simple(out, cookie, 0));
+    pub fn done(&self, cookie: u64) {
+        self.put(|out| match self.are_structured {
+            true => put_only_chunk(out, cookie, chunk::NONE, 0),
+            false => put_simple(out, cookie, 0),
+        });
     }
 
     /// Answers a read. Together the parts are exactly the bytes that it asked for.
-    pub fn reply_data(
-        self,
-        outbox: &Outbox,
-        cookie: u64,
-        offset: u64,
-        parts: impl AsRef<[Bytes]> + IntoIterator<Item = Bytes>,
-    ) {
-        outbox.put(|out| {
-            if self.structured_replies {
+    pub fn data(&self, cookie: u64, offset: u64, parts: impl AsRef<[Bytes]> + IntoIterator<Item = Bytes>) {
+        self.put(|out| {
+            if self.are_structured {
                 let bytes = parts.as_ref().iter().map(Bytes::len).sum::<usize>();
                 put_only_chunk(out, cookie, chunk::DATA, size_of::<u64>() + bytes);
                 out.put_u64(offset);
@@ -33,12 +53,12 @@ impl Dialect {
                 put_simple(out, cookie, 0);
             }
         });
-        parts.into_iter().for_each(|part| outbox.push(part));
+        parts.into_iter().for_each(|part| self.outbox.push(part));
     }
 
     /// Answers block status with the length of each span from the request's offset on, and whether it is
     /// allocated. There is at least one, and for `only_one` no more. Like neighbours are joined here.
-    pub fn reply_status(self, outbox: &Outbox, cookie: u64, spans: impl Iterator<Item = (u32, bool)>) {
+    pub fn status(&self, cookie: u64, spans: impl Iterator<Item = (u32, bool)>) {
         let mut joined: Vec<(u32, bool)> = Vec::new();
         for (bytes, allocated) in spans.filter(|&(bytes, _)| bytes > 0) {
             if let Some(last) = joined.last_mut().filter(|last| last.1 == allocated)
@@ -52,7 +72,7 @@ impl Dialect {
             }
         }
         assert!(!joined.is_empty(), "a status reply describes something");
-        outbox.put(|out| {
+        self.put(|out| {
             put_only_chunk(out, cookie, chunk::BLOCK_STATUS, size_of::<u32>() * (1 + 2 * joined.len()));
             out.put_u32(allocation::CONTEXT_ID);
             for (bytes, allocated) in joined {
@@ -63,9 +83,9 @@ impl Dialect {
     }
 
     /// Only a client that takes structured replies gets the reason.
-    pub fn reply_error(self, outbox: &Outbox, cookie: u64, errno: Errno, reason: &str) {
-        outbox.put(|out| {
-            if self.structured_replies {
+    pub fn error(&self, cookie: u64, errno: Errno, reason: &str) {
+        self.put(|out| {
+            if self.are_structured {
                 let reason = clipped(reason);
                 put_only_chunk(out, cookie, chunk::ERROR, size_of::<u32>() + size_of::<u16>() + reason.len());
                 out.put_u32(errno as u32);
@@ -76,16 +96,25 @@ impl Dialect {
             }
         });
     }
+
+    fn put(&self, after_magic: impl FnOnce(&mut BytesMut)) {
+        self.outbox.put(|out| {
+            out.put_slice(&self.magic()[self.early_bytes.take()..]);
+            after_magic(out);
+        });
+    }
+
+    fn magic(&self) -> [u8; 4] {
+        if self.are_structured { magic::STRUCTURED_REPLY } else { magic::SIMPLE_REPLY }.to_be_bytes()
+    }
 }
 
 fn put_simple(out: &mut BytesMut, cookie: u64, errno: u32) {
-    out.put_u32(magic::SIMPLE_REPLY);
     out.put_u32(errno);
     out.put_u64(cookie);
 }
 
 fn put_only_chunk(out: &mut BytesMut, cookie: u64, kind: u16, body_bytes: usize) {
-    out.put_u32(magic::STRUCTURED_REPLY);
     out.put_u16(chunk::DONE);
     out.put_u16(kind);
     out.put_u64(cookie);

@@ -7,9 +7,9 @@ use std::rc::Rc;
 use bytes::Bytes;
 use futures::future::select;
 use weir_core::Identity;
+use weir_host::Host;
 use weir_host::net::{Listener, Stream};
-use weir_host::{Host, Outbox};
-use weir_nbd::{Catalog, Command, Dialect, Parsed, Request, Session, Unavailable, negotiate};
+use weir_nbd::{Catalog, Command, Parsed, Replies, Request, Session, Unavailable, negotiate};
 
 pub const SIZE_BYTES: u64 = 1 << 20;
 
@@ -37,17 +37,14 @@ impl Disks {
         let Ok(Session { export, stream, mut inbox, dialect }) = negotiate(stream, None, &self).await else {
             return;
         };
-        let outbox = Outbox::default();
+        let replies = Replies::new(dialect);
+        let outbox = &replies.outbox;
         let answering = async {
             loop {
                 match dialect.parse(&mut inbox.buffer) {
                     Ok(Parsed::NeedsBytes(bytes)) if inbox.fill(bytes).await.is_ok() => {}
-                    Ok(Parsed::Request(request)) => {
-                        answer(&mut export.borrow_mut(), request, dialect, &outbox)
-                    }
-                    Ok(Parsed::Invalid(request, errno, why)) => {
-                        dialect.reply_error(&outbox, request.cookie, errno, why)
-                    }
+                    Ok(Parsed::Request(request)) => answer(&mut export.borrow_mut(), request, &replies),
+                    Ok(Parsed::Invalid(request, errno, why)) => replies.error(request.cookie, errno, why),
                     _ => return outbox.drained_to(0).await,
                 }
             }
@@ -69,22 +66,24 @@ impl Catalog for Disks {
     }
 }
 
-fn answer(disk: &mut [u8], request: Request, dialect: Dialect, outbox: &Outbox) {
+fn answer(disk: &mut [u8], request: Request, replies: &Replies) {
     let Request { cookie, offset, bytes, command } = request;
+    // So that every client in these tests is shown to put up with it.
+    (0..cookie % 6).for_each(|sent| assert_eq!(replies.send_early_byte(), sent < 4));
     let range = &mut disk[offset as usize..][..bytes as usize];
     match command {
         Command::Read => {
             let parts: Vec<_> = range.chunks(4096).map(Bytes::copy_from_slice).collect();
-            return dialect.reply_data(outbox, cookie, offset, parts);
+            return replies.data(cookie, offset, parts);
         }
         Command::Status { only_one } => {
             let runs = range.chunk_by(|&one, &next| (one == 0) == (next == 0));
             let spans = runs.map(|run| (run.len() as u32, run[0] != 0));
-            return dialect.reply_status(outbox, cookie, spans.take(if only_one { 1 } else { usize::MAX }));
+            return replies.status(cookie, spans.take(if only_one { 1 } else { usize::MAX }));
         }
         Command::Write(data) => range.copy_from_slice(&data),
         Command::Trim | Command::Zero { .. } => range.fill(0),
         Command::Flush | Command::Cache => {}
     }
-    dialect.reply_done(outbox, cookie);
+    replies.done(cookie);
 }

@@ -140,6 +140,33 @@ fn a_write_held_up_before_it_reaches_its_gateway_does_not_land_on_a_later_one() 
     }
 }
 
+/// The partition heals for just long enough to let some of what it held through.
+#[test]
+fn a_write_held_up_on_the_way_does_not_land_however_far_behind_its_hang_up_is() {
+    for seed in 0..48 {
+        let (cluster, volume) = shared_volume(seed);
+        let gateway = seed as usize % 2;
+        let [abandoned, other] = [gateway, 2].map(|gateway| cluster.attach(&volume, gateway));
+        abandoned.write(0..8);
+        let cut_off = || cluster.world.partition_one_way("test", &Gateway(gateway).to_string());
+        cut_off();
+        (0..4).for_each(|block| abandoned.leave_write(block..block + 1));
+        cluster.world.run_for(2 * SECOND);
+        drop(abandoned);
+        cluster.world.run_for(200 * MILLISECOND);
+        other.write(0..8);
+
+        cluster.heal();
+        cluster.world.run_for(150 * MILLISECOND);
+        cut_off();
+        cluster.world.partition_one_way(&Gateway(gateway).to_string(), "test");
+        cluster.world.run_for(3 * SECOND);
+        cluster.heal();
+        cluster.world.run_for(SECOND);
+        other.verify(0..8);
+    }
+}
+
 #[test]
 fn a_forwarded_write_gets_its_turn_at_blocks_that_the_owner_s_own_client_keeps_rewriting() {
     let (cluster, volume) = shared_volume(1);

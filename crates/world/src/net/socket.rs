@@ -51,6 +51,8 @@ struct End {
     unread: VecDeque<Bytes>,
     /// Sent to this end and not yet read.
     buffered_bytes: usize,
+    /// Sent to this end, and it has not arrived, or found the end closed.
+    unacknowledged_bytes: u64,
     /// When the large read that is under way will be done.
     reading_until: Option<Instant>,
     is_closed: bool,
@@ -175,7 +177,10 @@ impl Connection {
                         self.send(to.other(), Segment::Reset);
                     }
                 }
-                Segment::Data(data) => end.unread.push_back(data),
+                Segment::Data(data) => {
+                    end.unacknowledged_bytes -= data.len() as u64;
+                    end.unread.push_back(data);
+                }
                 Segment::Finish => end.heard_finish = true,
                 Segment::Reset => end.heard_reset = true,
             }
@@ -278,6 +283,7 @@ impl Stream for Socket {
             data.extend_from_slice(&part[..part.len().min(bytes - data.len())]);
         }
         peer.buffered_bytes += bytes;
+        peer.unacknowledged_bytes += bytes as u64;
         drop(peer);
         if bytes > 0 {
             kernel.record(&data);
@@ -289,6 +295,10 @@ impl Stream for Socket {
     fn peer_has_closed(&self) -> bool {
         let end = self.connection.end(self.side).borrow();
         end.heard_finish || end.heard_reset || end.is_closed
+    }
+
+    fn unacknowledged_bytes(&self) -> u64 {
+        self.connection.end(self.side.other()).borrow().unacknowledged_bytes
     }
 
     fn close(&self) {
