@@ -24,6 +24,20 @@ volume. [The rules, and what is left](../docs/abandoned-writes.md).
 
 Each of the four rules was taken out in turn, and a story failed for each.
 
+## A hang-up can trail by seconds
+
+"Within a retransmission" was wrong. A later audit saw two stale blocks after a gateway's packets to its clients had been dropped for 6 s.
+We guessed that the hang-up was stuck behind a full window of requests, and then that the client's pacing made its backlog trickle. A bare pair of sockets showed no trail over 13 ms.
+
+With 40 shared volumes and six such cuts, one run in three had stale blocks. Logging then showed it: of the connections that came back from 6 s of silence, 12 had their
+hang-up arrive 250 to 450 ms after their writes, and **three after 7 s**. That is TCP's next try, backed off.
+
+| Option | Result |
+|---|---|
+| Wait longer, or until the connection is quiet | Not built. The trail doubles with the partition |
+| Drop a doubted connection whose write has a rival | Not built. An idle guest of a cluster file system would be dropped in normal use |
+| **Wait for TCP to acknowledge one early byte of the next reply** | Kept. No stale block in twelve of those runs, and it needs no guess about time |
+
 ## Read by an adversary
 
 Someone who had not written it found three faults. Each has a story that failed before its fix.

@@ -179,8 +179,8 @@ Those were not run. This audit changed no code.
 
 A sixth independent audit ran 39 scenarios once, with 519 faults and 2,669,514 aligned requests. The probe of a drain under two policies now passes, with 9.0 s to spare.
 
-- **Open: two stale blocks on a shared volume,** in a scenario that had passed three times. A gateway's packets to its clients were dropped for 6 s.
+- **Two stale blocks on a shared volume,** in a scenario that had passed three times. A gateway's packets to its clients were dropped for 6 s.
   Abandoned writes probably landed late. The connections had 128 requests unanswered, which is the edge of [a stated exception](../docs/abandoned-writes.md#what-no-server-can-stop),
-  but it has not been shown that this applies. If it does, a doubted connection should be read to its end, or dropped, before its writes go on.
+  but that was not the cause. **Since reproduced and [fixed](abandoned-writes.md#a-hang-up-can-trail-by-seconds).**
 - The other four promises were not seen broken. The closest of 24 recoveries had 5.0 s to spare.
 - By reading: repairs are still *planned* in order of what they can spare alone, so a drain of over 32,768 extents could delay one.

@@ -324,6 +324,26 @@ mod tests {
     }
 
     #[test]
+    fn a_peer_acknowledges_what_it_has_not_read_but_nothing_once_it_has_closed() {
+        let story = async |host: Host| {
+            let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+            let near = host.connect(&listener.local_addr().unwrap().to_string()).await.unwrap();
+            let (far, _) = listener.accept().unwrap();
+            say(&*near, b"there?").await;
+            while near.unacknowledged_bytes() > 0 {
+                host.sleep(Duration::from_millis(1)).await;
+            }
+            std::io::Read::read_exact(&mut &far, &mut [0; 6]).unwrap();
+            // Not a drop: a child that another test is starting may have the socket too.
+            far.shutdown(std::net::Shutdown::Both).unwrap();
+            say(&*near, b"?").await;
+            host.sleep(Duration::from_millis(250)).await;
+            assert_eq!(near.unacknowledged_bytes(), 1);
+        };
+        crate::run(story).unwrap();
+    }
+
+    #[test]
     fn an_end_that_comes_together_with_the_last_bytes_is_not_missed() {
         let story = async |host| {
             let (near, far) = pair(&host).await;
