@@ -31,6 +31,8 @@ impl Network for Secured {
     }
 }
 
+// A method that is left out would fall back on its default, and not on the plain host.
+#[deny(clippy::missing_trait_methods)]
 impl Platform for Secured {
     fn now(&self) -> Instant {
         self.plain.now()
@@ -62,6 +64,10 @@ impl Platform for Secured {
 
     fn stay_awake_until(&self, until: Instant) {
         self.plain.stay_awake_until(until);
+    }
+
+    fn offload(&self, work: Box<dyn FnOnce() + Send>) {
+        self.plain.offload(work);
     }
 
     fn nudge(&self) -> bool {
