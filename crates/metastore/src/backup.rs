@@ -95,21 +95,19 @@ impl From<TurnError> for RestoreError {
     }
 }
 
-/// Makes `backup`, as changed by `edit`, the state of `store`, and returns its new stamp. Controllers wait
+/// Makes `backup` the state of `store`, and returns its new stamp. Controllers wait
 /// until it is complete. One that was interrupted is run again with [`Overwrite::Anything`].
 ///
-/// Peers accept the result whatever they have seen, so `edit` must move the controller's own counters past
+/// Peers accept the result whatever they have seen, so the controller's own counters must have been moved past
 /// any that were issued since the backup. The revision and the term leap to `unix_time`, in microseconds and
 /// in seconds: neither rises that fast in use, so even a second restore of the same backup is ahead.
 pub async fn restore(
     host: &Host,
     store: Rc<dyn Store>,
-    mut backup: Backup,
+    backup: Backup,
     overwrite: Overwrite,
     unix_time: Duration,
-    edit: impl FnOnce(&mut Records),
 ) -> Result<Stamp, RestoreError> {
-    edit(&mut backup.records);
     let revision = backup.stamp.revision.saturating_add(MIN_REVISION_LEAP).max(unix_time.as_micros() as u64);
     let term = Term(backup.term.0.saturating_add(MIN_TERM_LEAP).max(unix_time.as_secs()));
     let stamp = Stamp { revision, reign: ReignId(host.random()), ..backup.stamp };

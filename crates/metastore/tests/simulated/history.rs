@@ -166,7 +166,7 @@ fn peers_accept_a_restore_even_if_it_is_the_second_from_one_backup() {
         cell.commit("lost", "2");
         let (seen, term) = (cell.leadership().stamp(), cell.leadership().term());
         let now = Duration::from_secs(unix_seconds);
-        let restoring = restore(&host, store.clone(), saved.clone(), Overwrite::Anything, now, |_| {});
+        let restoring = restore(&host, store.clone(), saved.clone(), Overwrite::Anything, now);
         cell.world.block_on(restoring).unwrap();
         cell.world.run_for(3 * SECOND);
         assert!(cell.leadership().follows(seen) && cell.leadership().term() > term);
@@ -183,7 +183,7 @@ fn nobody_leads_a_store_whose_restore_was_interrupted() {
     cell.commit("large", &"x".repeat(4 << 20));
     let saved = cell.world.block_on(backup(&host, store.clone())).unwrap().unwrap();
 
-    let restoring = restore(&host, store, saved, Overwrite::Anything, Duration::ZERO, |_| {});
+    let restoring = restore(&host, store, saved, Overwrite::Anything, Duration::ZERO);
     assert_eq!(cell.world.try_block_on(Duration::from_millis(10), restoring), None);
     cell.world.run_for(10 * SECOND);
     assert_eq!(cell.reign(), None);

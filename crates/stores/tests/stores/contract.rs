@@ -181,9 +181,9 @@ async fn a_restore_replaces_the_state_only_when_forced(host: &Host, store: Rc<dy
     first.durable().await.unwrap();
 
     let put_back = async |overwrite| {
-        let edit = |records: &mut Records| drop(records.insert("edited".into(), "3".into()));
-        restore(host, store.clone(), Backup::from_bytes(&file).unwrap(), overwrite, Duration::ZERO, edit)
-            .await
+        let mut saved = Backup::from_bytes(&file).unwrap();
+        saved.records.insert("edited".into(), "3".into());
+        restore(host, store.clone(), saved, overwrite, Duration::ZERO).await
     };
     assert_eq!(put_back(Overwrite::Never).await, Err(RestoreError::NotEmpty));
     assert_eq!(first.confirm().await, Ok(()));

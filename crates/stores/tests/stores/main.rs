@@ -42,8 +42,9 @@ fn cells_that_share_etcd_do_not_touch_each_other() {
         leader.durable().await.unwrap();
         assert_eq!(backup(&host, one.clone()).await, Ok(None));
 
-        let copy = backup(&host, ten.clone()).await.unwrap().unwrap();
-        restore(&host, one, copy, Overwrite::Never, Default::default(), |all| all.clear()).await.unwrap();
+        let mut copy = backup(&host, ten.clone()).await.unwrap().unwrap();
+        copy.records.clear();
+        restore(&host, one, copy, Overwrite::Never, Default::default()).await.unwrap();
         assert_eq!(leader.confirm().await, Ok(()));
         assert_eq!(lead(&host, &ten).await.1, records([("of", "ten")]));
     });

@@ -115,7 +115,7 @@ async fn restore(
     let store = location.open(host).await?;
     let now = UNIX_EPOCH.elapsed().unwrap_or(Duration::ZERO);
     let records = backup.records.len();
-    let stamp = match weir_metastore::restore(host, store, backup, overwrite, now, |_| ()).await {
+    let stamp = match weir_metastore::restore(host, store, backup, overwrite, now).await {
         Err(RestoreError::NotEmpty) => {
             bail!("the store is not empty: add --overwrite to replace what it holds")
         }
