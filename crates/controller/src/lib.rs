@@ -27,4 +27,4 @@ mod upkeep;
 
 pub use config::{Config, FailureDomain, UnknownFailureDomain};
 pub use records::{Key, RecordError, restore};
-pub use shell::{StartError, run, run_probed};
+pub use shell::{StartError, run, run_monitored};

@@ -24,7 +24,7 @@ use weir_metastore::{Replica, Store};
 use weir_wire::control::{Answer, NotActive};
 use weir_wire::directory::DirectoryCall;
 use weir_wire::rpc::{self, Call, Responder};
-use weir_wire::vitals::{Figures, Probe, Vitals};
+use weir_wire::vitals::{Figures, Monitor, Vitals};
 
 use crate::ledger::Standby;
 use crate::office::Office;
@@ -55,14 +55,14 @@ pub enum StartError {
 
 /// Stands by, leads when it should, and stands by again.
 pub async fn run(host: Host, config: Config, store: Rc<dyn Store>) -> Result<Infallible, StartError> {
-    run_probed(host, config, store, Probe::default()).await
+    run_monitored(host, config, store, Monitor::default()).await
 }
 
-pub async fn run_probed(
+pub async fn run_monitored(
     host: Host,
     config: Config,
     store: Rc<dyn Store>,
-    probe: Probe,
+    monitor: Monitor,
 ) -> Result<Infallible, StartError> {
     if !(1..=u16::MAX.into()).contains(&config.cells.len()) || config.cells.iter().any(Vec::is_empty) {
         return Err(StartError::NoCells);
@@ -75,11 +75,11 @@ pub async fn run_probed(
     let _server = host.spawn_scoped(rpc::serve(host.clone(), listener, move |call, _| serving.take(call)));
 
     let replica = Rc::new(Replica::new(&host, store, &config.advertise));
-    let probed = (desk.clone(), replica.clone());
-    probe.attach(move || {
-        let is_active = probed.0.office.borrow().is_some();
+    let monitored = (desk.clone(), replica.clone());
+    monitor.attach(move || {
+        let is_active = monitored.0.office.borrow().is_some();
         Vitals {
-            hindrance: probed.1.hindrance().filter(|_| !is_active),
+            hindrance: monitored.1.hindrance().filter(|_| !is_active),
             figures: Figures::Directory { is_active },
         }
     });

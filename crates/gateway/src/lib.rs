@@ -35,7 +35,7 @@ use weir_core::Labels;
 use weir_host::{Host, Lobby};
 use weir_wire::latency::Latencies;
 use weir_wire::status::Counters;
-use weir_wire::vitals::{Figures, Probe, Vitals};
+use weir_wire::vitals::{Figures, Monitor, Vitals};
 
 use crate::cell::Atlas;
 use crate::front::{Accounts, Budget, LoneClient, Routes};
@@ -117,14 +117,14 @@ impl Gateway {
 
 /// Serves until `shutdown`, and then hands its volumes back so that nobody has to wait out its lease.
 pub async fn run(host: Host, config: Config, shutdown: impl Future<Output = ()>) -> Result<(), StartError> {
-    run_probed(host, config, shutdown, Probe::default()).await
+    run_monitored(host, config, shutdown, Monitor::default()).await
 }
 
-pub async fn run_probed(
+pub async fn run_monitored(
     host: Host,
     config: Config,
     shutdown: impl Future<Output = ()>,
-    probe: Probe,
+    monitor: Monitor,
 ) -> Result<(), StartError> {
     let (Cluster::Controllers(addresses) | Cluster::Directory(addresses)) = &config.cluster;
     if addresses.is_empty() {
@@ -149,8 +149,8 @@ pub async fn run_probed(
     let (routes, budget, accounts, lobby, lone_client) = Default::default();
     let gateway = Rc::new(Gateway { shared, atlas, routes, budget, accounts, lobby, lone_client });
 
-    let probed = gateway.clone();
-    probe.attach(move || probed.vitals());
+    let monitored = gateway.clone();
+    monitor.attach(move || monitored.vitals());
 
     let roamer = gateway.clone();
     let _roaming = host.spawn_scoped(async move { roamer.atlas.roam(&roamer).await });

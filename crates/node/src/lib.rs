@@ -30,7 +30,7 @@ use weir_host::Host;
 use weir_host::disk::Directory;
 use weir_jobs::Jobs;
 use weir_wire::rpc;
-use weir_wire::vitals::Probe;
+use weir_wire::vitals::Monitor;
 
 use crate::device::Devices;
 use crate::format::Sizes;
@@ -65,15 +65,15 @@ pub async fn run(
     slow: Rc<dyn Directory>,
     flash: Rc<dyn Directory>,
 ) -> Result<Infallible, StartError> {
-    run_probed(host, config, slow, flash, Probe::default()).await
+    run_monitored(host, config, slow, flash, Monitor::default()).await
 }
 
-pub async fn run_probed(
+pub async fn run_monitored(
     host: Host,
     config: Config,
     slow: Rc<dyn Directory>,
     flash: Rc<dyn Directory>,
-    probe: Probe,
+    monitor: Monitor,
 ) -> Result<Infallible, StartError> {
     let sizes = Sizes::of(config.shape()?)?;
     let listener = host
@@ -99,8 +99,8 @@ pub async fn run_probed(
         job_queue,
         last_beat: RefCell::default(),
     });
-    let probed = node.clone();
-    probe.attach(move || heartbeat::vitals(&probed));
+    let monitored = node.clone();
+    monitor.attach(move || heartbeat::vitals(&monitored));
     let serving = node.clone();
     let _server =
         host.spawn_scoped(rpc::serve(host.clone(), listener, move |call, slots| serving.handle(call, slots)));

@@ -7,7 +7,7 @@ use weir_host::Host;
 use weir_wire::Controllers;
 use weir_wire::admin::GetStatus;
 use weir_wire::status::Status;
-use weir_wire::vitals::{Figures, Probe};
+use weir_wire::vitals::{Figures, Monitor};
 
 const ANSWER_WITHIN: Duration = Duration::from_millis(900);
 /// Less than a glimpse may take, so that a silent cell does not make this process look stuck.
@@ -24,24 +24,24 @@ pub enum Dashboard {
 
 pub struct Source {
     host: Host,
-    probe: Probe,
+    monitor: Monitor,
     cells: Vec<Controllers>,
 }
 
 impl Source {
-    pub fn new(host: &Host, dashboard: &Dashboard, probe: &Probe) -> Self {
+    pub fn new(host: &Host, dashboard: &Dashboard, monitor: &Monitor) -> Self {
         let cells = match dashboard {
             Dashboard::Cells(cells) => cells.iter().map(|cell| Controllers::new(host, cell)).collect(),
             Dashboard::None | Dashboard::OwnCell => Vec::new(),
         };
-        Self { host: host.clone(), probe: probe.clone(), cells }
+        Self { host: host.clone(), monitor: monitor.clone(), cells }
     }
 
     pub async fn status(&self) -> Result<Status, String> {
         if !self.cells.is_empty() {
             return self.of_cells().await;
         }
-        match self.probe.read().figures {
+        match self.monitor.read().figures {
             Figures::Active(status) => Ok(*status),
             // So that any controller's dashboard will do.
             Figures::Standby(Some(active)) => self.ask(&Controllers::new(&self.host, &[active])).await,

@@ -13,7 +13,7 @@ use std::io;
 use std::net::{SocketAddr, TcpListener};
 
 use weir_host::Host;
-use weir_wire::vitals::Probe;
+use weir_wire::vitals::Monitor;
 
 pub use crate::dashboard::Dashboard;
 use crate::dashboard::Source;
@@ -29,10 +29,10 @@ pub struct Subject {
 }
 
 /// Serves until the process ends. Returns the address that it listens on.
-pub fn start(host: &Host, address: &str, subject: Subject, probe: &Probe) -> io::Result<SocketAddr> {
+pub fn start(host: &Host, address: &str, subject: Subject, monitor: &Monitor) -> io::Result<SocketAddr> {
     let listener = TcpListener::bind(address)?;
     let bound = listener.local_addr()?;
-    let (own, source) = (probe.clone(), Source::new(host, &subject.dashboard, probe));
+    let (own, source) = (monitor.clone(), Source::new(host, &subject.dashboard, monitor));
     let vitals = Glimpses::of(host, async move || own.read());
     let status = Glimpses::of(host, async move || source.status().await);
     server::spawn(listener, routes::router(Site { subject, vitals, status }))?;

@@ -30,9 +30,9 @@ type Reader = Box<dyn Fn() -> Vitals>;
 
 /// Lets the owner of a role look inside it. The role does no work for it until somebody looks.
 #[derive(Clone, Default)]
-pub struct Probe(Rc<RefCell<Option<Reader>>>);
+pub struct Monitor(Rc<RefCell<Option<Reader>>>);
 
-impl Probe {
+impl Monitor {
     pub fn attach(&self, read: impl Fn() -> Vitals + 'static) {
         self.0.replace(Some(Box::new(read)));
     }

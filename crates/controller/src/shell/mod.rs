@@ -19,7 +19,7 @@ use weir_wire::admin::AdminCall;
 use weir_wire::control::{Answer, ControlCall, NotActive};
 use weir_wire::directory::CellCall;
 use weir_wire::rpc::{self, Call, Responder};
-use weir_wire::vitals::{Figures, Probe, Vitals};
+use weir_wire::vitals::{Figures, Monitor, Vitals};
 
 use self::office::Office;
 use crate::Config;
@@ -42,14 +42,14 @@ pub enum StartError {
 
 /// Stands by, leads when it should, and stands by again.
 pub async fn run(host: Host, config: Config, store: Rc<dyn Store>) -> Result<Infallible, StartError> {
-    run_probed(host, config, store, Probe::default()).await
+    run_monitored(host, config, store, Monitor::default()).await
 }
 
-pub async fn run_probed(
+pub async fn run_monitored(
     host: Host,
     config: Config,
     store: Rc<dyn Store>,
-    probe: Probe,
+    monitor: Monitor,
 ) -> Result<Infallible, StartError> {
     let listener = host
         .listen(&config.listen)
@@ -63,8 +63,8 @@ pub async fn run_probed(
     }));
 
     let replica = Rc::new(Replica::new(&host, store, &config.advertise));
-    let probed = (desk.clone(), replica.clone());
-    probe.attach(move || vitals(&probed.0, &probed.1));
+    let monitored = (desk.clone(), replica.clone());
+    monitor.attach(move || vitals(&monitored.0, &monitored.1));
     loop {
         let mut standby = Standby { estate: Estate::new(config.failure_domain), trouble: None };
         let leadership = replica.campaign(&mut standby).await;

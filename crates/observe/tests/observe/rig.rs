@@ -11,7 +11,7 @@ use weir_wire::latency::Latencies;
 use weir_wire::status::{
     ClientLoad, Counters, NodeLoad, NodeReport, NodeSpace, NodeState, SpaceReport, Status,
 };
-use weir_wire::vitals::{Figures, Probe, Vitals};
+use weir_wire::vitals::{Figures, Monitor, Vitals};
 
 pub const PATIENCE: Duration = Duration::from_secs(120);
 pub const HOSTILE: &str = "<img src=x onerror=alert(1)>\"\\\n</script>";
@@ -20,10 +20,10 @@ pub fn serve(read: impl Fn() -> Vitals + Send + 'static) -> SocketAddr {
     let (tell, told) = mpsc::channel();
     std::thread::spawn(move || {
         weir_linux::run(async |host| {
-            let probe = Probe::default();
-            probe.attach(read);
+            let monitor = Monitor::default();
+            monitor.attach(read);
             let subject = Subject { role: "controller", name: "c0".into(), dashboard: Dashboard::OwnCell };
-            tell.send(weir_observe::start(&host, "127.0.0.1:0", subject, &probe).unwrap()).unwrap();
+            tell.send(weir_observe::start(&host, "127.0.0.1:0", subject, &monitor).unwrap()).unwrap();
             std::future::pending::<()>().await
         })
     });

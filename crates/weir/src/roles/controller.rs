@@ -39,7 +39,7 @@ impl Controller {
         let location = location.context("a controller needs a store: give --dir or --etcd")?;
         self.identity.check_exposure(&host, Role::Controller, &[])?;
         super::begin("controller", &self.identity, output)?;
-        let probe = self.identity.observed(&host, "controller", Dashboard::OwnCell)?;
+        let monitor = self.identity.observed(&host, "controller", Dashboard::OwnCell)?;
         let usual = Config::new(&self.identity.name, &self.identity.listen);
         let config = Config {
             advertise: self.identity.advertised()?,
@@ -51,6 +51,6 @@ impl Controller {
             ..usual
         };
         let store = location.open(&host).await?;
-        match weir_controller::run_probed(host, config, store, probe).await? {}
+        match weir_controller::run_monitored(host, config, store, monitor).await? {}
     }
 }

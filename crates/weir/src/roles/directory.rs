@@ -29,9 +29,9 @@ impl Directory {
         super::begin("directory", &self.identity, output)?;
         let cells: Vec<_> =
             self.cells.iter().map(|cell| cell.split(',').map(String::from).collect()).collect();
-        let probe = self.identity.observed(&host, "directory", Dashboard::Cells(cells.clone()))?;
+        let monitor = self.identity.observed(&host, "directory", Dashboard::Cells(cells.clone()))?;
         let config = Config { advertise: self.identity.advertised()?, listen: self.identity.listen, cells };
         let store = location.open(&host).await?;
-        match weir_directory::run_probed(host, config, store, probe).await? {}
+        match weir_directory::run_monitored(host, config, store, monitor).await? {}
     }
 }

@@ -35,7 +35,7 @@ impl Gateway {
     pub async fn run(self, host: Host, output: Output) -> Result<()> {
         self.identity.check_exposure(&host, Role::Gateway, &self.nbd)?;
         super::begin("gateway", &self.identity, output)?;
-        let probe = self.identity.observed(&host, "gateway", Dashboard::None)?;
+        let monitor = self.identity.observed(&host, "gateway", Dashboard::None)?;
         let config = Config {
             advertised: self.identity.advertised()?,
             name: self.identity.name,
@@ -48,7 +48,7 @@ impl Gateway {
             },
             map_cache_bytes: self.map_cache.0,
         };
-        weir_gateway::run_probed(host, config, signals::stop_request()?, probe).await?;
+        weir_gateway::run_monitored(host, config, signals::stop_request()?, monitor).await?;
         tracing::info!("stopped");
         Ok(())
     }

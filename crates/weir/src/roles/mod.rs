@@ -20,7 +20,7 @@ use tracing_subscriber::prelude::*;
 use weir_core::Labels;
 use weir_host::Host;
 use weir_observe::{Dashboard, Subject};
-use weir_wire::vitals::Probe;
+use weir_wire::vitals::Monitor;
 
 use crate::terminal::Output;
 
@@ -55,16 +55,16 @@ impl Identity {
         Ok(address.clone())
     }
 
-    /// Starts HTTP, if it was asked for. It shows what the role attaches to the probe.
-    fn observed(&self, host: &Host, role: &'static str, dashboard: Dashboard) -> Result<Probe> {
-        let probe = Probe::default();
+    /// Starts HTTP, if it was asked for. It shows what the role attaches to the monitor.
+    fn observed(&self, host: &Host, role: &'static str, dashboard: Dashboard) -> Result<Monitor> {
+        let monitor = Monitor::default();
         if let Some(address) = &self.http {
             let subject = Subject { role, name: self.name.clone(), dashboard };
-            let address = weir_observe::start(host, address, subject, &probe)
+            let address = weir_observe::start(host, address, subject, &monitor)
                 .with_context(|| format!("cannot listen on {address}"))?;
             tracing::info!(%address, "serving HTTP");
         }
-        Ok(probe)
+        Ok(monitor)
     }
 }
 

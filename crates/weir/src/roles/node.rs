@@ -51,7 +51,7 @@ impl Node {
     pub async fn run(self, host: Host, output: Output) -> Result<()> {
         self.identity.check_exposure(&host, Role::Node, &[])?;
         super::begin("node", &self.identity, output)?;
-        let probe = self.identity.observed(&host, "node", Dashboard::None)?;
+        let monitor = self.identity.observed(&host, "node", Dashboard::None)?;
         let config = Config {
             advertise: self.identity.advertised()?,
             name: self.identity.name,
@@ -67,7 +67,7 @@ impl Node {
         };
         let _claim = claim(&std::path::absolute(&self.dir)?)?;
         let [slow, flash] = ["slow", "flash"].map(|tier| weir_linux::directory(self.dir.join(tier)));
-        match weir_node::run_probed(host, config, slow, flash, probe).await? {}
+        match weir_node::run_monitored(host, config, slow, flash, monitor).await? {}
     }
 }
 
