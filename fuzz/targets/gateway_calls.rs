@@ -30,7 +30,7 @@ fuzz_target!(|steps: Vec<Step>| {
         name: "g".into(),
         nbd: vec![NBD.into()],
         listen: PEERS.into(),
-        advertised: PEERS.into(),
+        advertise: PEERS.into(),
         cluster: weir_gateway::Cluster::Controllers(vec![CONTROLLER.into()]),
         labels: Default::default(),
         map_cache_bytes: 64 << 10,

@@ -58,7 +58,7 @@ pub struct Config {
     pub nbd: Vec<String>,
     /// For other gateways.
     pub listen: String,
-    pub advertised: String,
+    pub advertise: String,
     pub cluster: Cluster,
     pub labels: Labels,
     /// For the pages of all block maps together.

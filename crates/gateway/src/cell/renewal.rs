@@ -19,7 +19,7 @@ const REPORT_ACTIVITY_AFTER: Duration = Duration::from_secs(1);
 pub async fn keep_lease(gateway: Rc<Gateway>, cell: Rc<Cell>) {
     let config = &gateway.shared.config;
     loop {
-        let join = Join { name: config.name.clone(), address: config.advertised.clone(), seen: cell.seen() };
+        let join = Join { name: config.name.clone(), address: config.advertise.clone(), seen: cell.seen() };
         match cell.controllers.call(&join).await {
             Ok(session) => {
                 renew_until_ended(&gateway, &cell, session).await;

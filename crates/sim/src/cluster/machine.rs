@@ -126,7 +126,7 @@ impl Cluster {
             name: machine.to_string(),
             nbd: vec![machine.nbd_address()],
             listen: machine.address(),
-            advertised: machine.address(),
+            advertise: machine.address(),
             cluster: match self.shape.cells {
                 1 => weir_gateway::Cluster::Controllers(self.shape.front_addresses()),
                 _ => weir_gateway::Cluster::Directory(self.shape.front_addresses()),

@@ -8,14 +8,14 @@ use weir_core::{CellId, Role};
 use weir_host::Host;
 use weir_observe::Dashboard;
 
-use super::Identity;
+use super::CommonFlags;
 use crate::store::{Location, StoreFlags};
 use crate::terminal::Output;
 
 #[derive(clap::Args)]
 pub struct Controller {
     #[command(flatten)]
-    identity: Identity,
+    common: CommonFlags,
     #[command(flatten)]
     store: StoreFlags,
     /// Which cell this is, from 0, in a cluster that has a directory
@@ -37,12 +37,12 @@ impl Controller {
         let cell = CellId(self.cell.unwrap_or(0));
         let location = self.store.location(Location::prefix_of(cell));
         let location = location.context("a controller needs a store: give --dir or --etcd")?;
-        self.identity.check_exposure(&host, Role::Controller, &[])?;
-        super::begin("controller", &self.identity, output)?;
-        let monitor = self.identity.observed(&host, "controller", Dashboard::OwnCell)?;
-        let usual = Config::new(&self.identity.name, &self.identity.listen);
+        self.common.check_exposure(&host, Role::Controller, &[])?;
+        super::begin("controller", &self.common, output)?;
+        let monitor = self.common.observed(&host, "controller", Dashboard::OwnCell)?;
+        let usual = Config::new(&self.common.name, &self.common.listen);
         let config = Config {
-            advertise: self.identity.advertised()?,
+            advertise: self.common.advertised()?,
             rebuild_after: self.rebuild_after.unwrap_or(usual.rebuild_after),
             encode_after: self.encode_after.unwrap_or(usual.encode_after),
             failure_domain: self.failure_domain,

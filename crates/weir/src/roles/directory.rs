@@ -6,14 +6,14 @@ use weir_directory::Config;
 use weir_host::Host;
 use weir_observe::Dashboard;
 
-use super::Identity;
+use super::CommonFlags;
 use crate::store::{Location, StoreFlags};
 use crate::terminal::Output;
 
 #[derive(clap::Args)]
 pub struct Directory {
     #[command(flatten)]
-    identity: Identity,
+    common: CommonFlags,
     #[command(flatten)]
     store: StoreFlags,
     /// Every controller of one cell. Repeat it for each cell, in order from cell 0
@@ -25,12 +25,12 @@ impl Directory {
     pub async fn run(self, host: Host, output: Output) -> Result<()> {
         let location = self.store.location(Location::DIRECTORY_PREFIX.into());
         let location = location.context("a directory needs a store: give --dir or --etcd")?;
-        self.identity.check_exposure(&host, Role::Controller, &[])?;
-        super::begin("directory", &self.identity, output)?;
+        self.common.check_exposure(&host, Role::Controller, &[])?;
+        super::begin("directory", &self.common, output)?;
         let cells: Vec<_> =
             self.cells.iter().map(|cell| cell.split(',').map(String::from).collect()).collect();
-        let monitor = self.identity.observed(&host, "directory", Dashboard::Cells(cells.clone()))?;
-        let config = Config { advertise: self.identity.advertised()?, listen: self.identity.listen, cells };
+        let monitor = self.common.observed(&host, "directory", Dashboard::Cells(cells.clone()))?;
+        let config = Config { advertise: self.common.advertised()?, listen: self.common.listen, cells };
         let store = location.open(&host).await?;
         match weir_directory::run_monitored(host, config, store, monitor).await? {}
     }

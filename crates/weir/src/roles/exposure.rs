@@ -6,9 +6,9 @@ use anyhow::{Result, ensure};
 use weir_core::Role;
 use weir_host::Host;
 
-use super::Identity;
+use super::CommonFlags;
 
-impl Identity {
+impl CommonFlags {
     /// `others` are the addresses that the role listens on besides `--listen`.
     pub(super) fn check_exposure(&self, host: &Host, role: Role, others: &[String]) -> Result<()> {
         // A flag of its own, so that one given for metrics cannot open the volumes when credentials are forgotten.

@@ -7,14 +7,14 @@ use weir_gateway::{Cluster, Config};
 use weir_host::Host;
 use weir_observe::Dashboard;
 
-use super::{Identity, Membership};
+use super::{CommonFlags, LabelFlags};
 use crate::signals;
 use crate::terminal::Output;
 
 #[derive(clap::Args)]
 pub struct Gateway {
     #[command(flatten)]
-    identity: Identity,
+    common: CommonFlags,
     /// Every controller, in a cluster of one cell
     #[arg(long, required_unless_present = "directory", value_delimiter = ',', value_name = "HOST:PORT,...")]
     controllers: Vec<String>,
@@ -22,7 +22,7 @@ pub struct Gateway {
     #[arg(long, conflicts_with = "controllers", value_delimiter = ',', value_name = "HOST:PORT,...")]
     directory: Vec<String>,
     #[command(flatten)]
-    membership: Membership,
+    place: LabelFlags,
     /// Where to serve NBD: over TCP, or on a Unix socket if it has a slash in it. May be repeated
     #[arg(long, default_value = "127.0.0.1:10809", value_name = "HOST:PORT|PATH")]
     nbd: Vec<String>,
@@ -33,15 +33,15 @@ pub struct Gateway {
 
 impl Gateway {
     pub async fn run(self, host: Host, output: Output) -> Result<()> {
-        self.identity.check_exposure(&host, Role::Gateway, &self.nbd)?;
-        super::begin("gateway", &self.identity, output)?;
-        let monitor = self.identity.observed(&host, "gateway", Dashboard::None)?;
+        self.common.check_exposure(&host, Role::Gateway, &self.nbd)?;
+        super::begin("gateway", &self.common, output)?;
+        let monitor = self.common.observed(&host, "gateway", Dashboard::None)?;
         let config = Config {
-            advertised: self.identity.advertised()?,
-            name: self.identity.name,
-            listen: self.identity.listen,
+            advertise: self.common.advertised()?,
+            name: self.common.name,
+            listen: self.common.listen,
             nbd: self.nbd,
-            labels: self.membership.labels(),
+            labels: self.place.labels(),
             cluster: match self.directory.is_empty() {
                 true => Cluster::Controllers(self.controllers),
                 false => Cluster::Directory(self.directory),

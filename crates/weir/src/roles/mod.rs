@@ -26,7 +26,7 @@ use crate::terminal::Output;
 
 /// The flags of every role.
 #[derive(clap::Args)]
-struct Identity {
+struct CommonFlags {
     /// Unique in the cluster, and the same after a restart
     #[arg(long)]
     name: String,
@@ -47,7 +47,7 @@ struct Identity {
     insecure_http: bool,
 }
 
-impl Identity {
+impl CommonFlags {
     fn advertised(&self) -> Result<String> {
         let address = self.advertise.as_ref().unwrap_or(&self.listen);
         let vague = address.parse().is_ok_and(|at: SocketAddr| at.ip().is_unspecified() || at.port() == 0);
@@ -70,7 +70,7 @@ impl Identity {
 
 /// The flags of nodes and gateways.
 #[derive(clap::Args)]
-struct Membership {
+struct LabelFlags {
     /// The machine that this runs on, for failure domains and for reading from the nearest copy
     #[arg(long)]
     machine: Option<String>,
@@ -79,19 +79,19 @@ struct Membership {
     rack: Option<String>,
 }
 
-impl Membership {
+impl LabelFlags {
     fn labels(&self) -> Labels {
         Labels { machine: self.machine.clone(), rack: self.rack.clone() }
     }
 }
 
-fn begin(role: &str, identity: &Identity, output: Output) -> Result<()> {
+fn begin(role: &str, common: &CommonFlags, output: Output) -> Result<()> {
     start_logging(output)?;
     // The usual soft limit is 1,024 files, and a gateway has a connection for each VM and node.
     let files = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: files, maximum: files })
         .context("cannot raise the limit on open files")?;
-    let (name, listen, version) = (&identity.name, &identity.listen, env!("CARGO_PKG_VERSION"));
+    let (name, listen, version) = (&common.name, &common.listen, env!("CARGO_PKG_VERSION"));
     tracing::info!(role, name, listen, version, pid = std::process::id(), "starting");
     Ok(())
 }

@@ -10,7 +10,7 @@ use weir_host::Host;
 use weir_node::Config;
 use weir_observe::Dashboard;
 
-use super::{Identity, Membership};
+use super::{CommonFlags, LabelFlags};
 use crate::files;
 use crate::terminal::Output;
 
@@ -18,12 +18,12 @@ use crate::terminal::Output;
 #[group(id = "role", args = ["dir"])]
 pub struct Node {
     #[command(flatten)]
-    identity: Identity,
+    common: CommonFlags,
     /// Every controller of the cell
     #[arg(long, required = true, value_delimiter = ',', value_name = "HOST:PORT,...")]
     controllers: Vec<String>,
     #[command(flatten)]
-    membership: Membership,
+    place: LabelFlags,
     /// Holds slow/ and flash/, and in them all that the node stores
     #[arg(long)]
     dir: PathBuf,
@@ -49,14 +49,14 @@ pub struct Node {
 
 impl Node {
     pub async fn run(self, host: Host, output: Output) -> Result<()> {
-        self.identity.check_exposure(&host, Role::Node, &[])?;
-        super::begin("node", &self.identity, output)?;
-        let monitor = self.identity.observed(&host, "node", Dashboard::None)?;
+        self.common.check_exposure(&host, Role::Node, &[])?;
+        super::begin("node", &self.common, output)?;
+        let monitor = self.common.observed(&host, "node", Dashboard::None)?;
         let config = Config {
-            advertise: self.identity.advertised()?,
-            name: self.identity.name,
-            listen: self.identity.listen,
-            labels: self.membership.labels(),
+            advertise: self.common.advertised()?,
+            name: self.common.name,
+            listen: self.common.listen,
+            labels: self.place.labels(),
             controllers: self.controllers,
             capacity_bytes: self.capacity.0,
             flash_bytes: self.flash.0,
