@@ -15,7 +15,7 @@ use super::manifest::Manifest;
 use super::member::{Member, Role};
 use super::roster::Roster;
 use super::spec::{Bytes, NodeGroup};
-use super::{down, up};
+use super::{down, launch};
 use crate::client::{Client, Target};
 use crate::commands::node::until_empty;
 use crate::signals;
@@ -103,7 +103,7 @@ impl Add {
         let manifest = old.with_nodes(|nodes| nodes.push(group))?;
         let added: Vec<Member> = manifest.spec.members_of(Role::Node).skip(first).collect();
         let _not_to_be_cut_short = signals::stop_request()?;
-        up::start(client.host(), &manifest, &mut roster, &added).await?.until_joined(&added).await?;
+        launch::start(client.host(), &manifest, &mut roster, &added).await?.until_joined(&added).await?;
 
         let (names, after) =
             (added.iter().map(Member::to_string).collect::<Vec<_>>(), client.status().await?);
@@ -159,7 +159,7 @@ async fn replace(client: &Client, manifest: &Manifest, member: Member, new: Node
     erase(&manifest.directory(member).expect("a node has a directory"))?;
     let capacity = Size(new.capacity.0);
     let manifest = Manifest::load(root)?.with_nodes(|nodes| nodes[member.index] = new)?;
-    up::start(host, &manifest, &mut roster, &[member]).await?.until_back(cell, &drained).await?;
+    launch::start(host, &manifest, &mut roster, &[member]).await?.until_back(cell, &drained).await?;
     Ok(Summary {
         json: json!({ "name": name, "capacity_bytes": capacity.0 }),
         text: format!("{name} is back in service, with {capacity} of empty disk."),

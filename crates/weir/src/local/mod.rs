@@ -14,6 +14,7 @@ mod command;
 mod disks;
 mod down;
 mod job;
+mod launch;
 mod manifest;
 mod member;
 mod process;

@@ -19,7 +19,7 @@ use super::manifest::Manifest;
 use super::member::{Member, Role};
 use super::process::Life;
 use super::roster::Roster;
-use super::{down, up};
+use super::{down, launch};
 use crate::client::{Client, Target};
 use crate::signals;
 use crate::store::Location;
@@ -133,7 +133,7 @@ impl Round<'_> {
         let manifest = Manifest::load(self.manifest.root())?;
         ensure!(roster.life(member) == Life::Alive, "{name} has stopped meanwhile");
         down::stop(host, &roster, &[member]).await?;
-        let mut launch = up::start(host, &manifest, &mut roster, &[member]).await?;
+        let mut launch = launch::start(host, &manifest, &mut roster, &[member]).await?;
         drop(roster);
 
         if let Some(before) = node {
