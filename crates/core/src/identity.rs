@@ -65,8 +65,7 @@ pub struct Identity {
 
 impl Identity {
     pub fn new(role: Role, name: &str) -> Result<Self, IdentityError> {
-        let is_plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte));
-        if is_plain && name.len() <= MAX_NAME_BYTES && name.starts_with(|c: char| c.is_ascii_alphanumeric()) {
+        if is_plain_name(name, MAX_NAME_BYTES) {
             Ok(Self { role, name: name.into() })
         } else {
             Err(IdentityError::Name(name.into()))
@@ -80,6 +79,13 @@ impl Identity {
     pub fn name(&self) -> &str {
         &self.name
     }
+}
+
+/// Whether a name needs no quoting in an address, on a command line or as a file's.
+pub fn is_plain_name(name: &str, most_bytes: usize) -> bool {
+    name.len() <= most_bytes
+        && name.starts_with(|c: char| c.is_ascii_alphanumeric())
+        && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte))
 }
 
 impl fmt::Display for Identity {

@@ -11,7 +11,7 @@ pub mod slot;
 mod stripe;
 
 pub use heat::Heat;
-pub use identity::{Identity, IdentityError, Role};
+pub use identity::{Identity, IdentityError, Role, is_plain_name};
 pub use ids::*;
 pub use labels::{Distance, Labels};
 pub use layout::{Layout, LayoutError, Piece};

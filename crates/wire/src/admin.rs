@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use weir_core::size::{Size, TIB};
 use weir_core::slot::BLOCK_BYTES;
-use weir_core::{ExtentId, Identity, Policy, Role};
+use weir_core::{ExtentId, Identity, Policy, Role, is_plain_name};
 
 use crate::control::{Answer, VolumeInfo};
 use crate::status::Status;
@@ -95,16 +95,13 @@ pub fn check_size(size_bytes: u64) -> Result<(), String> {
     Err(format!("a volume's size is a multiple of 4 KiB up to {largest}, not {size_bytes} bytes"))
 }
 
-/// A name appears in NBD addresses and on command lines, and must need no quoting in either.
 fn check_names(names: &[String]) -> Result<(), String> {
     if !(1..=MAX_NAMES_PER_CALL).contains(&names.len()) {
         return Err(format!("one call creates 1 to {MAX_NAMES_PER_CALL} volumes"));
     }
     let mut seen = BTreeSet::new();
     for name in names {
-        let is_plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte));
-        if !is_plain || name.len() > MAX_NAME_BYTES || !name.starts_with(|c: char| c.is_ascii_alphanumeric())
-        {
+        if !is_plain_name(name, MAX_NAME_BYTES) {
             return Err(format!(
                 "{name:?} is not a volume name: use up to {MAX_NAME_BYTES} letters, digits, '-', '_' and '.', \
                  starting with a letter or digit"

@@ -34,9 +34,14 @@ impl Client {
         Ok(join_all(self.cells().await?.into_iter().map(|cell| cell.ask(call))).await)
     }
 
+    /// As `ask_each`, but it fails unless every cell answers.
+    pub async fn ask_all<C: Call<Reply = Answer<T>>, T>(&self, call: &C) -> Result<Vec<T>> {
+        self.ask_each(call).await?.into_iter().collect()
+    }
+
     /// Of the whole cluster. It fails unless every cell answers.
     pub async fn status(&self) -> Result<Status> {
-        let mut cells: Vec<_> = self.ask_each(&GetStatus).await?.into_iter().collect::<Result<_>>()?;
+        let mut cells = self.ask_all(&GetStatus).await?;
         Ok(if cells.len() == 1 { cells.remove(0) } else { Status::of_cells(cells.iter().enumerate()) })
     }
 

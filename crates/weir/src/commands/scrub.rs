@@ -22,7 +22,7 @@ pub struct Args {
 impl Args {
     pub async fn run(self, client: &Client, output: Output) -> Result<()> {
         if !self.wait {
-            let passes = client.ask_each(&StartScrub).await?.into_iter().collect::<Result<Vec<_>>>()?;
+            let passes = client.ask_all(&StartScrub).await?;
             let pass = passes.into_iter().min();
             return output
                 .show(&json!({ "pass": pass }), || "Scrubbing. `weir status` shows how far.".into());

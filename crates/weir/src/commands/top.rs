@@ -58,8 +58,7 @@ impl Args {
             if sample > 0 {
                 client.host().sleep(REFRESH).await;
             }
-            let volumes =
-                client.ask_each(&ListVolumes).await?.into_iter().collect::<Result<Vec<_>>>()?.concat();
+            let volumes = client.ask_all(&ListVolumes).await?.concat();
             let rows = self.choose(&volumes)?;
             if is_watched && !output.json && self.samples != Some(1) {
                 terminal::print(CLEAR_SCREEN)?;
