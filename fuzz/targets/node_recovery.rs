@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use arbitrary::Arbitrary;
 use libfuzzer_sys::fuzz_target;
-use weir_core::{PieceId, checksum};
+use weir_core::{Incarnation, PieceId, checksum};
 use weir_fuzz::node::{ADDRESS, STAMP, slots, start_alone};
 use weir_wire::node::{Append, Class, Inventory, Put, Read, Scrub, Settle};
 use weir_wire::rpc::Link;
@@ -35,6 +35,10 @@ struct Place {
     offset: u16,
 }
 
+fn first_append(piece: PieceId, incarnation: Incarnation) -> Append {
+    Append { piece, incarnation, capacity_slots: 8, at: 0, acknowledged_slots: 0, opened: None, heat: vec![] }
+}
+
 /// One piece that was put, one that was appended and sealed, and one that is still open.
 fn sound_disks() -> [DiskImage; 2] {
     let world = World::new(0);
@@ -53,15 +57,7 @@ fn sound_disks() -> [DiskImage; 2] {
         };
         link.call_with(&put, slots(whole, 0..SLOTS)).await.unwrap().0.unwrap();
         for piece in [sealed, open] {
-            let append = Append {
-                piece,
-                incarnation,
-                capacity_slots: 8,
-                at: 0,
-                acknowledged_slots: 0,
-                opened: None,
-                heat: vec![],
-            };
+            let append = first_append(piece, incarnation);
             link.call_with(&append, slots(piece, 0..SLOTS)).await.unwrap().0.unwrap();
         }
         link.call(&Settle { stamp: STAMP, seal: vec![(sealed, SLOTS)], delete: vec![] })
@@ -112,15 +108,7 @@ fuzz_target!(|damages: Vec<Damage>| {
     world.block_on(async {
         // New data, in whatever space the node now takes to be free.
         let piece = PieceId(1 << 40);
-        let append = Append {
-            piece,
-            incarnation,
-            capacity_slots: 8,
-            at: 0,
-            acknowledged_slots: 0,
-            opened: None,
-            heat: vec![],
-        };
+        let append = first_append(piece, incarnation);
         let _ = link.call_with(&append, slots(piece, 0..SLOTS)).await.unwrap();
         world.host().sleep(Duration::from_secs(1)).await;
 

@@ -4,7 +4,7 @@ use std::rc::Rc;
 use futures::FutureExt;
 use weir_core::Policy;
 use weir_sim::Machine::{Controller, Gateway};
-use weir_sim::{Cluster, Outcome, Shape, Volume};
+use weir_sim::{Cluster, Guest, Outcome, Shape, Volume};
 use weir_world::Latency;
 
 use crate::{MILLISECOND, SECOND, replicated};
@@ -97,6 +97,17 @@ fn forwarded_writes_whose_client_is_still_there_outlast_the_arrival_of_other_cli
     }
 }
 
+/// What was held up arrives only after the `other` connection has written the same blocks, and must not land.
+fn give_up_and_write_elsewhere(cluster: &Cluster, abandoned: Guest, other: &Guest) {
+    drop(abandoned);
+    cluster.world.run_for(200 * MILLISECOND);
+
+    other.write(0..8);
+    cluster.heal();
+    cluster.world.run_for(5 * SECOND);
+    other.verify(0..8);
+}
+
 /// Its write was on the way when the gateway was cut off from everyone, the client included.
 #[test]
 fn a_write_held_up_with_its_gateway_does_not_land_on_one_through_an_old_connection() {
@@ -109,13 +120,7 @@ fn a_write_held_up_with_its_gateway_does_not_land_on_one_through_an_old_connecti
         abandoned.leave_write(0..8);
         cluster.world.partition_one_way("test", &Gateway(1).to_string());
         cluster.world.run_for(1200 * MILLISECOND);
-        drop(abandoned);
-        cluster.world.run_for(200 * MILLISECOND);
-
-        other.write(0..8);
-        cluster.heal();
-        cluster.world.run_for(5 * SECOND);
-        other.verify(0..8);
+        give_up_and_write_elsewhere(&cluster, abandoned, &other);
     }
 }
 
@@ -130,13 +135,7 @@ fn a_write_held_up_before_it_reaches_its_gateway_does_not_land_on_a_later_one() 
         cluster.world.partition_one_way("test", &Gateway(gateway).to_string());
         abandoned.leave_write(0..1);
         cluster.world.run_for(2 * SECOND);
-        drop(abandoned);
-        cluster.world.run_for(200 * MILLISECOND);
-
-        other.write(0..8);
-        cluster.heal();
-        cluster.world.run_for(5 * SECOND);
-        other.verify(0..8);
+        give_up_and_write_elsewhere(&cluster, abandoned, &other);
     }
 }
 
