@@ -7,7 +7,7 @@ use futures::FutureExt;
 use futures::future::join_all;
 use weir_host::Host;
 
-use crate::guest::{Change, Connection, Outcome, cells};
+use crate::guest::{Change, Connection, Outcome, registers};
 use crate::{Cluster, Volume};
 
 /// A controller's election, the lease that it must wait out, and a recovery.
@@ -64,11 +64,11 @@ impl Trial {
         let Some(connection) = Connection::open(&self.host, &self.volume, self.gateway).await else {
             return false;
         };
-        let cells = cells::of_blocks(0..1);
+        let registers = registers::of_blocks(0..1);
         let outcome = if self.writes {
-            connection.change(Change::Write, cells).await
+            connection.change(Change::Write, registers).await
         } else {
-            connection.read(cells).await
+            connection.read(registers).await
         };
         outcome != Outcome::Disconnected
     }

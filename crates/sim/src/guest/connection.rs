@@ -8,7 +8,7 @@ use futures::FutureExt;
 use weir_host::Host;
 use weir_nbd::{Client, ClientError, Errno};
 
-use super::cells::{self, Cells};
+use super::registers::{self, Registers};
 use super::volume::{Lifetime, Volume};
 use crate::Machine;
 
@@ -51,33 +51,33 @@ impl Connection {
         }
     }
 
-    pub fn read(&self, cells: Cells) -> impl Future<Output = Outcome> + use<> {
+    pub fn read(&self, registers: Registers) -> impl Future<Output = Outcome> + use<> {
         let (volume, sent, gateway) = (self.volume.clone(), self.volume.now(), self.lifetime.gateway);
-        let answer = self.client.read(cells::offset_of(cells.start), cells::bytes_in(&cells));
+        let answer = self.client.read(registers::offset_of(registers.start), registers::bytes_in(&registers));
         answer.map(move |answer| match answer {
             Ok(data) => {
-                tracing::trace!(volume = volume.name, gateway, ?cells, sent = ?sent.time, "read");
-                volume.observe(cells, sent, &data);
+                tracing::trace!(volume = volume.name, gateway, ?registers, sent = ?sent.time, "read");
+                volume.observe(registers, sent, &data);
                 volume.tally.borrow_mut().reads += 1;
                 Outcome::Done
             }
             Err(ClientError::Disconnected(_)) => Outcome::Disconnected,
             Err(error) => panic!(
-                "a read failed: {error}, for cells {cells:?} of {} at {:?}",
+                "a read failed: {error}, for registers {registers:?} of {} at {:?}",
                 volume.name,
                 volume.now().time
             ),
         })
     }
 
-    pub fn change(&self, change: Change, cells: Cells) -> impl Future<Output = Outcome> + use<> {
+    pub fn change(&self, change: Change, registers: Registers) -> impl Future<Output = Outcome> + use<> {
         let (volume, gateway) = (self.volume.clone(), self.lifetime.gateway);
         let is_superseded = volume.has_moved_on_from(&self.lifetime);
-        let id = volume.send(&self.lifetime, cells.clone(), change == Change::Write);
-        let (offset, bytes) = (cells::offset_of(cells.start), cells::bytes_in(&cells));
-        tracing::trace!(volume = volume.name, gateway, ?cells, ?id, "sending {change:?}");
+        let id = volume.send(&self.lifetime, registers.clone(), change == Change::Write);
+        let (offset, bytes) = (registers::offset_of(registers.start), registers::bytes_in(&registers));
+        tracing::trace!(volume = volume.name, gateway, ?registers, ?id, "sending {change:?}");
         let answer = match change {
-            Change::Write => self.client.write(offset, volume.data_of(id, cells.clone())).boxed_local(),
+            Change::Write => self.client.write(offset, volume.data_of(id, registers.clone())).boxed_local(),
             Change::Trim => self.client.trim(offset, bytes).boxed_local(),
             Change::Punch | Change::Zero => {
                 self.client.zero(offset, bytes, change == Change::Zero).boxed_local()
@@ -94,20 +94,20 @@ impl Connection {
                         "g{gateway} let a superseded connection write to {}",
                         volume.name
                     );
-                    volume.acknowledge(id, cells);
+                    volume.acknowledge(id, registers);
                     tally.acknowledged += 1;
                     Outcome::Done
                 }
                 Err(ClientError::Failed { errno: Errno::NoSpace, .. })
                     if matches!(change, Change::Write | Change::Zero) =>
                 {
-                    volume.refuse(id, cells);
+                    volume.refuse(id, registers);
                     tally.refused += 1;
                     Outcome::NoSpace
                 }
                 Err(ClientError::Disconnected(_)) => return Outcome::Disconnected,
                 Err(error) => panic!(
-                    "a {change:?} failed: {error}, for cells {cells:?} of {} at {:?}",
+                    "a {change:?} failed: {error}, for registers {registers:?} of {} at {:?}",
                     volume.name,
                     volume.now().time
                 ),

@@ -1,7 +1,7 @@
 //! The VMs: NBD clients that check every answer.
 
-pub mod cells;
 mod connection;
+pub mod registers;
 mod roamer;
 mod story;
 mod volume;

@@ -9,7 +9,7 @@ use futures::future::try_join_all;
 use rand::Rng;
 use weir_host::{Host, Instant, Task};
 
-use super::{Change, Connection, Outcome, Volume, cells};
+use super::{Change, Connection, Outcome, Volume, registers};
 use crate::Cluster;
 
 const DEPTH: usize = 128;
@@ -78,10 +78,10 @@ impl Vm {
             }
             let (block, writes) =
                 *unanswered.get_or_insert_with(|| (rng.random_range(0..self.volume.blocks), rng.random()));
-            let cells = cells::of_blocks(block..block + 1);
+            let registers = registers::of_blocks(block..block + 1);
             let request = match writes {
-                true => connection.change(Change::Write, cells).left_future(),
-                false => connection.read(cells).right_future(),
+                true => connection.change(Change::Write, registers).left_future(),
+                false => connection.read(registers).right_future(),
             };
             match self.host.timeout(self.patience, request).await {
                 Ok(Outcome::Done) if writes => self.written_at.set(self.host.now()),

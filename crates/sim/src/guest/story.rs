@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
-use super::{Change, Connection, Outcome, Volume, cells};
+use super::{Change, Connection, Outcome, Volume, registers};
 use crate::Cluster;
 
 /// The most blocks in one request of a longer range.
@@ -94,14 +94,14 @@ impl Guest<'_> {
     }
 
     pub fn begin_write(&self, blocks: Range<u32>) -> impl Future<Output = Outcome> + use<> {
-        self.connection.change(Change::Write, cells::of_blocks(blocks))
+        self.connection.change(Change::Write, registers::of_blocks(blocks))
     }
 
     pub fn begin_trim(&self, blocks: Range<u32>) -> impl Future<Output = Outcome> + use<> {
-        self.connection.change(Change::Trim, cells::of_blocks(blocks))
+        self.connection.change(Change::Trim, registers::of_blocks(blocks))
     }
 
     pub fn begin_read(&self, blocks: Range<u32>) -> impl Future<Output = Outcome> + use<> {
-        self.connection.read(cells::of_blocks(blocks))
+        self.connection.read(registers::of_blocks(blocks))
     }
 }

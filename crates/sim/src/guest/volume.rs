@@ -8,7 +8,7 @@ use std::time::Duration;
 use weir_core::Policy;
 use weir_host::{Host, Instant, Signal};
 
-use super::cells::{self, CELLS_PER_BLOCK, Cells};
+use super::registers::{self, REGISTERS_PER_BLOCK, Registers};
 use crate::check::history::{Anomaly, History, Moment, Value, WriteId};
 
 /// Longer than a packet ever takes, outside a partition.
@@ -64,7 +64,7 @@ impl Volume {
             host: host.clone(),
             salt: host.random() as u32,
             events: Cell::new(0),
-            histories: RefCell::new(vec![History::default(); (blocks * CELLS_PER_BLOCK) as usize]),
+            histories: RefCell::new(vec![History::default(); (blocks * REGISTERS_PER_BLOCK) as usize]),
             senders: RefCell::default(),
             newest_writers: RefCell::default(),
         }
@@ -79,27 +79,27 @@ impl Volume {
         Moment { serial: self.events.get(), time: self.host.now() - Instant(0) }
     }
 
-    pub(super) fn data_of(&self, write: WriteId, cells: Cells) -> bytes::Bytes {
-        cells::fill(self.salt, write, cells)
+    pub(super) fn data_of(&self, write: WriteId, registers: Registers) -> bytes::Bytes {
+        registers::fill(self.salt, write, registers)
     }
 
-    pub(super) fn send(&self, sender: &Rc<Lifetime>, cells: Cells, has_data: bool) -> WriteId {
+    pub(super) fn send(&self, sender: &Rc<Lifetime>, registers: Registers, has_data: bool) -> WriteId {
         let now = self.now();
         self.senders.borrow_mut().push((sender.clone(), now));
         let id = WriteId(self.senders.borrow().len() as u32);
-        self.check_each(cells, |_, history| {
+        self.check_each(registers, |_, history| {
             history.send(id, if has_data { Value::Of(id) } else { Value::Zeros }, now);
             Ok(())
         });
         id
     }
 
-    pub(super) fn acknowledge(&self, id: WriteId, cells: Cells) {
+    pub(super) fn acknowledge(&self, id: WriteId, registers: Registers) {
         let (senders, now) = (self.senders.borrow(), self.now());
         let sender_of = |write: WriteId| &senders[write.0 as usize - 1];
         let (sender, sent) = sender_of(id);
         let fences = |other| self.supersedes(sender, *sent, &sender_of(other).0);
-        self.check_each(cells, |_, history| history.acknowledge(id, now, fences));
+        self.check_each(registers, |_, history| history.acknowledge(id, now, fences));
         let Lifetime { gateway, opened, .. } = **sender;
         let mut newest_writers = self.newest_writers.borrow_mut();
         let newest = newest_writers.entry(gateway).or_default();
@@ -113,23 +113,23 @@ impl Volume {
         !self.shared && self.newest_writers.borrow().iter().any(is_newer)
     }
 
-    pub(super) fn refuse(&self, id: WriteId, cells: Cells) {
+    pub(super) fn refuse(&self, id: WriteId, registers: Registers) {
         let now = self.now();
-        self.check_each(cells, |_, history| {
+        self.check_each(registers, |_, history| {
             history.refuse(id, now);
             Ok(())
         });
     }
 
-    pub(super) fn observe(&self, cells: Cells, sent: Moment, data: &[u8]) {
-        let (start, now) = (cells.start, self.now());
-        self.check_each(cells, |cell, history| {
-            let data =
-                &data[cells::bytes_in(&(start..cell)) as usize..cells::bytes_in(&(start..cell + 1)) as usize];
-            let value = cells::recognise(self.salt, cell, data).unwrap_or_else(|| {
+    pub(super) fn observe(&self, registers: Registers, sent: Moment, data: &[u8]) {
+        let (start, now) = (registers.start, self.now());
+        self.check_each(registers, |register, history| {
+            let data = &data[registers::bytes_in(&(start..register)) as usize
+                ..registers::bytes_in(&(start..register + 1)) as usize];
+            let value = registers::recognise(self.salt, register, data).unwrap_or_else(|| {
                 panic!(
                     "a read returned foreign bytes from {}: {:02x?}{history}",
-                    self.place_of(cell),
+                    self.place_of(register),
                     &data[..16]
                 )
             });
@@ -147,21 +147,30 @@ impl Volume {
         close_is_known || (!self.shared && closed < newer.opened && newer.gateway != older.gateway)
     }
 
-    fn check_each(&self, cells: Cells, mut check: impl FnMut(u32, &mut History) -> Result<(), Anomaly>) {
+    fn check_each(
+        &self,
+        registers: Registers,
+        mut check: impl FnMut(u32, &mut History) -> Result<(), Anomaly>,
+    ) {
         let mut histories = self.histories.borrow_mut();
-        for cell in cells {
-            let history = &mut histories[cell as usize];
-            if let Err(anomaly) = check(cell, history) {
+        for register in registers {
+            let history = &mut histories[register as usize];
+            if let Err(anomaly) = check(register, history) {
                 panic!(
                     "not linearizable: {anomaly}, in {} at {:?}{history}",
-                    self.place_of(cell),
+                    self.place_of(register),
                     self.now().time
                 );
             }
         }
     }
 
-    fn place_of(&self, cell: u32) -> String {
-        format!("block {} (part {}) of {}", cell / CELLS_PER_BLOCK, cell % CELLS_PER_BLOCK, self.name)
+    fn place_of(&self, register: u32) -> String {
+        format!(
+            "block {} (part {}) of {}",
+            register / REGISTERS_PER_BLOCK,
+            register % REGISTERS_PER_BLOCK,
+            self.name
+        )
     }
 }

@@ -16,7 +16,7 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use weir_host::{Host, Signal, Task};
 
-use super::cells::{self, CELLS_PER_BLOCK, Cells};
+use super::registers::{self, REGISTERS_PER_BLOCK, Registers};
 use super::{Change, Connection, Outcome, Volume};
 use crate::chance::Chance;
 
@@ -166,8 +166,8 @@ impl Vm {
             while unsent > 0 && in_flight.len() < self.habits.depth {
                 unsent -= 1;
                 in_flight.push(match self.pick_change(rng).filter(|_| writes) {
-                    Some(change) => connection.change(change, self.pick_cells(rng)).left_future(),
-                    None => connection.read(self.pick_cells(rng)).right_future(),
+                    Some(change) => connection.change(change, self.pick_registers(rng)).left_future(),
+                    None => connection.read(self.pick_registers(rng)).right_future(),
                 });
             }
             match self.host.timeout(self.habits.patience, in_flight.next()).await {
@@ -188,16 +188,18 @@ impl Vm {
         }
     }
 
-    fn pick_cells(&self, rng: &mut SmallRng) -> Cells {
+    fn pick_registers(&self, rng: &mut SmallRng) -> Registers {
         let Vm { habits, volume, .. } = self;
         let among = if rng.random_bool(habits.hot_share) { habits.hot_blocks } else { volume.blocks };
         let first = rng.random_range(0..among.min(volume.blocks));
         let most = if rng.random_bool(0.01) { 100 } else { habits.max_request_blocks };
-        let mut cells = cells::of_blocks(first..volume.blocks.min(first + rng.random_range(1..=most)));
+        let mut registers =
+            registers::of_blocks(first..volume.blocks.min(first + rng.random_range(1..=most)));
         if rng.random_bool(habits.unaligned_share) {
-            cells.start += rng.random_range(0..CELLS_PER_BLOCK);
-            cells.end = (cells.end - rng.random_range(0..CELLS_PER_BLOCK)).max(cells.start + 1);
+            registers.start += rng.random_range(0..REGISTERS_PER_BLOCK);
+            registers.end =
+                (registers.end - rng.random_range(0..REGISTERS_PER_BLOCK)).max(registers.start + 1);
         }
-        cells
+        registers
     }
 }
