@@ -76,6 +76,10 @@ impl Machine {
 
 impl Drop for Machine {
     fn drop(&mut self) {
+        if std::thread::panicking() {
+            let console = fs::read(&self.console).unwrap_or_default();
+            eprintln!("--- {}\n{}", self.console.display(), String::from_utf8_lossy(&console));
+        }
         // It may have ended by itself. Otherwise `timeout` passes the signal on to QEMU.
         if self.qemu.try_wait().is_ok_and(|ended| ended.is_none()) {
             let _ = rustix::process::kill_process(

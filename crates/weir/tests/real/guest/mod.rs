@@ -30,7 +30,8 @@ fn qemu(initramfs: &Path, drive: &str, task: &str) -> Command {
         .arg(unpacked(GUEST).join("qemu"))
         .args("-accel tcg -m 256 -nodefaults -display none -serial stdio -no-reboot".split(' '))
         .args([Path::new("-kernel"), &unpacked(GUEST).join("vmlinuz"), Path::new("-initrd"), initramfs])
-        .args(["-append", &format!("console=ttyS0 quiet panic=-1 task={task}")])
+        // The kernel would panic if the emulator were kept waiting while it counts its first few timer ticks.
+        .args(["-append", &format!("console=ttyS0 quiet panic=-1 no_timer_check task={task}")])
         .args(["-drive", &format!("file={drive},format=raw,if=virtio,discard=unmap")]);
     qemu
 }
