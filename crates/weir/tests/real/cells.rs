@@ -1,9 +1,10 @@
 //! Clusters of several cells.
 
 use std::fs;
+use std::net::TcpStream;
 use std::process::Stdio;
 
-use crate::support::{Cluster, items, refuse, spec, succeed, weir};
+use crate::support::{Cluster, eventually, items, refuse, spec, succeed, weir};
 
 /// Two cells, with a full volume in each: `v0` in cell 0, and `v1` in cell 1.
 fn two_cells(settings: &str) -> Cluster {
@@ -90,6 +91,7 @@ fn status_warns_of_a_directory_that_was_given_its_cells_in_the_wrong_order() {
         format!("directory --name d0 --listen {own} --controllers {first} --controllers {second} --dir");
     let mut directory =
         cluster.command(&line).arg(cluster.path("store")).stderr(Stdio::null()).spawn().unwrap();
+    eventually("it listens", || TcpStream::connect(&own).is_ok());
     let status = weir().args(["status", "--cluster", &own]).output().unwrap();
     directory.kill().unwrap();
     directory.wait().unwrap();
