@@ -9,7 +9,7 @@ use std::mem::take;
 use std::time::Duration;
 
 use rand::rngs::SmallRng;
-use weir_core::{NodeId, SessionId, Stamp, Term};
+use weir_core::{ExtentId, NodeId, SessionId, Stamp, Term};
 use weir_host::Instant;
 use weir_placement::Ledger;
 use weir_wire::latency::Latencies;
@@ -36,7 +36,7 @@ pub enum Chore {
     Settle(Settlement),
     Build(JobId, Build),
     Scrub { pass: Option<u64>, call: Scrub },
-    CheckParity { pass: Option<u64>, call: CheckParity },
+    CheckParity { pass: Option<u64>, extent: ExtentId, call: CheckParity },
 }
 
 /// What the store says at the start of a term.

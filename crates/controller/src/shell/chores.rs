@@ -42,9 +42,9 @@ pub async fn run(office: Rc<Office>, node: NodeId, chore: Chore) {
             let outcome = ask(&office, node, &call, MAX_EXTENT_SLOTS).await.and_then(Result::ok);
             office.decide(|cell| cell.scrubbed(node, pass, outcome));
         }
-        Chore::CheckParity { pass, call } => {
-            let wrong = ask(&office, node, &call, call.source.slots).await.and_then(Result::ok);
-            office.decide(|cell| cell.parity_checked(pass, &wrong.unwrap_or_default()));
+        Chore::CheckParity { pass, extent, call } => {
+            let outcome = ask(&office, node, &call, call.source.slots).await;
+            office.decide(|cell| cell.parity_checked(pass, extent, outcome));
         }
     }
 }

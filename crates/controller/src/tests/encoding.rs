@@ -27,6 +27,25 @@ fn cold_extents_become_stripes_and_their_copies_go_only_after_the_switch() {
 }
 
 #[test]
+fn a_stripe_whose_data_disagrees_with_all_its_parity_is_reported_and_left_alone() {
+    let mut rig = Rig::new(&[64; 8]);
+    let (_, owned) = rig.attach(striped(3));
+    let number = rig.write(owned, 1)[0].number;
+    rig.run(16.0);
+    let layout = rig.extent(owned, number).layout.clone();
+    rig.wrong_parity.extend(layout.pieces()[4..].iter().map(|piece| piece.id));
+
+    rig.cell.start_scrub();
+    rig.run(2.0);
+    assert_eq!(rig.cell.status().scrub.damaged_pieces, 1);
+    assert!(rig.warns("disagrees with all of their parity"));
+    assert_eq!(rig.extent(owned, number).layout, layout);
+
+    rig.cell.delete_volumes(&rig.cell.volumes.names()).unwrap();
+    assert!(!rig.warns("parity"));
+}
+
+#[test]
 fn dying_and_tiny_extents_are_not_encoded() {
     let mut rig = Rig::new(&[64; 8]);
     let (session, owned) = rig.attach(striped(3));

@@ -232,10 +232,11 @@ impl Rig {
                 let scrubbed = Scrubbed { resume_after: None, read_bytes: 0, damaged };
                 self.cell.scrubbed(id, pass, is_alive.then_some(scrubbed));
             }
-            Chore::CheckParity { pass, call } => {
+            Chore::CheckParity { pass, extent, call } => {
                 let pieces = call.source.pieces.iter().map(|(piece, _)| *piece);
                 let wrong: Vec<_> = pieces.filter(|piece| self.wrong_parity.contains(piece)).collect();
-                self.cell.parity_checked(pass, &wrong);
+                let outcome = if wrong.len() > 1 { Err(JobError::Inconsistent) } else { Ok(wrong) };
+                self.cell.parity_checked(pass, extent, Some(outcome));
             }
         }
     }

@@ -3,7 +3,7 @@
 //! A patrol goes round for ever at a pace that covers everything in [`PATROL_PERIOD`]. Each term starts it at a
 //! random place, so frequent failovers leave no part out. A pass is asked for, and runs at full speed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rand::Rng;
@@ -12,7 +12,7 @@ use weir_core::size::MIB;
 use weir_core::{ExtentId, NodeId, PieceId, Scheme};
 use weir_host::Instant;
 use weir_wire::control::Extent;
-use weir_wire::node::{CheckParity, Scrub, Scrubbed};
+use weir_wire::node::{CheckParity, JobError, Scrub, Scrubbed};
 use weir_wire::status::{NodeState, ScrubReport};
 
 use crate::cell::{Cell, Chore};
@@ -60,6 +60,8 @@ struct Pass {
 #[derive(Default)]
 pub struct Scrubbing {
     pub report: ScrubReport,
+    /// Stripes whose data disagrees with all of their parity, so that no piece can be blamed. Some may be gone.
+    pub inconsistent: BTreeSet<ExtentId>,
     passes: u64,
     pass: Option<Pass>,
     patrols: BTreeMap<NodeId, Walk>,
@@ -135,7 +137,10 @@ impl Cell {
         let is_stripe = matches!(extent.layout.scheme(), Scheme::Stripe(_));
         let is_whole = !is_open(extent) && !self.repairs.wounds.contains_key(&id);
         let runner = extent.layout.nodes().last().filter(|_| is_stripe && is_whole)?;
-        Some((runner, Chore::CheckParity { pass, call: CheckParity { source: self.source(extent) } }))
+        Some((
+            runner,
+            Chore::CheckParity { pass, extent: id, call: CheckParity { source: self.source(extent) } },
+        ))
     }
 
     fn patrol_pieces(&mut self) {
@@ -210,8 +215,20 @@ impl Cell {
         self.dispatch();
     }
 
-    pub fn parity_checked(&mut self, pass: Option<u64>, wrong: &[PieceId]) {
-        for &piece in wrong {
+    /// `outcome` is the runner's answer, if there was one.
+    pub fn parity_checked(
+        &mut self,
+        pass: Option<u64>,
+        extent: ExtentId,
+        outcome: Option<Result<Vec<PieceId>, JobError>>,
+    ) {
+        if outcome == Some(Err(JobError::Inconsistent)) {
+            tracing::error!(%extent, "a stripe's data disagrees with all of its parity");
+            self.scrubbing.report.damaged_pieces += 1;
+            self.scrubbing.inconsistent.retain(|id| self.extents.all.contains_key(id));
+            self.scrubbing.inconsistent.insert(extent);
+        }
+        for piece in outcome.and_then(Result::ok).unwrap_or_default() {
             if let Some(id) = self.nodes.ids().find(|&id| self.nodes[id].pieces.contains_key(&piece)) {
                 self.found_damage(id, piece, Flaw::Wrong);
             }

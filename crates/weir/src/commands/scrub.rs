@@ -44,7 +44,10 @@ impl Args {
         output.show(&report, || match report.damaged_pieces {
             0 => "Scrubbed: nothing is damaged.".into(),
             damaged => {
-                format!("Scrubbed: found {}. Repair follows by itself.", count(damaged, "damaged piece"))
+                format!(
+                    "Scrubbed: found {}. Repair follows by itself, unless `weir status` warns of it.",
+                    count(damaged, "damaged piece")
+                )
             }
         })
     }
