@@ -1,10 +1,8 @@
 //! Letting nodes in, and telling a restart from an impostor.
 
-use std::time::Duration;
-
 use weir_core::NodeId;
 use weir_core::size::TIB;
-use weir_wire::control::{Heartbeat, Refusal, Settings, Welcome};
+use weir_wire::control::{Heartbeat, Refusal, Welcome};
 use weir_wire::status::{Counters, NodeState};
 
 use super::Flaw;
@@ -18,10 +16,6 @@ const MAX_SPINDLES: u32 = 4096;
 const MAX_TEXT_BYTES: usize = 255;
 const REMEMBERED_INCARNATIONS: usize = 8;
 const MAX_TURNED_AWAY: usize = 32;
-
-/// Heat halves in the time that it takes to fill a node's flash at this rate.
-const HEAT_TURNOVER_BYTES_PER_SECOND: u64 = 2_000_000;
-const HEAT_HALF_LIFE_SECONDS: (u64, u64) = (60, 24 * 3600);
 
 impl Cell {
     pub fn heartbeat(&mut self, beat: Heartbeat) -> Result<Welcome, Refusal> {
@@ -142,16 +136,5 @@ impl Cell {
         self.doubt_node(id);
         self.describe_node(id);
         self.measure_members();
-    }
-
-    pub fn derive_settings(&self, max_extent_slots: u32) -> Settings {
-        let flash_bytes: u64 = self.nodes.iter().map(|(_, node)| node.record.profile.flash_bytes).sum();
-        let seconds = flash_bytes / self.nodes.all.len().max(1) as u64 / HEAT_TURNOVER_BYTES_PER_SECOND;
-        let derived = Duration::from_secs(seconds.clamp(HEAT_HALF_LIFE_SECONDS.0, HEAT_HALF_LIFE_SECONDS.1));
-        Settings {
-            encode_after: self.config.encode_after,
-            heat_half_life: self.config.heat_half_life.unwrap_or(derived),
-            max_extent_slots,
-        }
     }
 }

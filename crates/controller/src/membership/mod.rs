@@ -5,6 +5,7 @@ mod heartbeat;
 mod inventory;
 mod maintenance;
 mod retire;
+mod settings;
 mod settle;
 mod trust;
 

@@ -22,6 +22,8 @@ use crate::membership::Flaw;
 const PATROL_PERIOD: Duration = Duration::from_secs(14 * 24 * 3600);
 const PATROL_STEP_BYTES: u64 = 4 * MIB;
 const PASS_STEP_BYTES: u64 = 64 * MIB;
+/// A patrol of parity that is further behind than this many extents does not catch up.
+const MAX_PATROL_STEPS: u32 = 8;
 const RETRY: Duration = Duration::from_millis(500);
 /// A pass goes on without a node that has failed it this often, or has been away for this long.
 const MAX_FAILURES: u32 = 10;
@@ -171,12 +173,14 @@ impl Cell {
             return;
         };
         // The pause is worked out anew each time, since it shrinks as the cell fills.
-        for step in 1..=((self.now - not_before).as_nanos() / pause.as_nanos().max(1)).min(8) as u32 {
+        for step in 1..=((self.now - not_before).as_nanos() / pause.as_nanos().max(1))
+            .min(MAX_PATROL_STEPS.into()) as u32
+        {
             let next = self.extents.after(self.scrubbing.parity_after).next();
             self.chores.extend(next.and_then(|(&id, extent)| self.parity_check(id, extent, None)));
             self.scrubbing.parity_after = next.map(|(&id, _)| id);
             self.scrubbing.parity_not_before =
-                Some(if step == 8 { self.now } else { not_before + pause * step });
+                Some(if step == MAX_PATROL_STEPS { self.now } else { not_before + pause * step });
         }
     }
 

@@ -17,12 +17,14 @@ use crate::map::{BlockMap, Root};
 use crate::upkeep;
 
 const SAY_EVERY: Duration = Duration::from_secs(1);
+/// Before the volume closes, and the next request attaches it afresh.
+const TIMES_SAID_UNREADABLE: u32 = 10;
 
 pub async fn attach(volume: Rc<Volume>, attachment: Attachment) -> Result<(), IoError> {
     let recovered = recover(&volume, attachment).await;
     if recovered == Err(IoError::Unreadable) {
         // Attaching again would find the same. Until a node returns, waiting is all that is right.
-        for _ in 0..10 {
+        for _ in 0..TIMES_SAID_UNREADABLE {
             volume.say_waiting("cannot be attached: part of its log or checkpoint is on no node".into());
             volume.host().sleep(SAY_EVERY).await;
         }

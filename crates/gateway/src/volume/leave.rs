@@ -5,10 +5,7 @@
 //! wait ends. An owner that is stuck goes at once, since the next may reach the nodes that it cannot. One that is
 //! dead is replaced when its lease ends, whatever it was doing.
 
-use std::pin::pin;
 use std::time::Duration;
-
-use futures::future::select;
 
 use super::{IoError, Phase, Volume};
 
@@ -20,18 +17,6 @@ const TIDY_WITHIN: Duration = Duration::from_secs(1);
 impl Volume {
     pub fn is_recovering(&self) -> bool {
         self.phase.get() == Phase::Attaching
-    }
-
-    /// Whether it has yet to answer the requests that it was attached for.
-    pub fn is_starting(&self) -> bool {
-        self.is_recovering() || self.early_requests.try_write().is_err()
-    }
-
-    /// A step has been taken that will not be taken again under this epoch.
-    pub fn note_progress(&self) {
-        if self.phase.get() != Phase::Serving {
-            self.progressed_at.set(self.host().now());
-        }
     }
 
     /// Closes, after leaving as little as it can for the next owner to recover.
@@ -65,15 +50,5 @@ impl Volume {
         // The cleaner may keep the log busy, and that is no progress.
         let _ = self.host().timeout(TIDY_WITHIN, self.log.all_sealed()).await;
         Ok(())
-    }
-
-    pub async fn no_progress_for(&self, period: Duration) {
-        while self.host().now() < self.progressed_at.get() + period {
-            self.host().sleep_until(self.progressed_at.get() + period).await;
-        }
-    }
-
-    async fn while_progressing(&self, stuck_after: Duration, work: impl Future) {
-        select(pin!(work), pin!(self.no_progress_for(stuck_after))).await;
     }
 }

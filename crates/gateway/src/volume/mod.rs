@@ -11,6 +11,7 @@ mod extents;
 mod leave;
 mod packed_layout;
 mod pages;
+mod progress;
 mod range_locks;
 mod replay;
 mod request;

@@ -1,0 +1,24 @@
+//! The settings that a whole cell shares, where they follow from its nodes.
+
+use std::time::Duration;
+
+use weir_wire::control::Settings;
+
+use crate::cell::Cell;
+
+/// Heat halves in the time that it takes to fill a node's flash at this rate.
+const HEAT_TURNOVER_BYTES_PER_SECOND: u64 = 2_000_000;
+const HEAT_HALF_LIFE_SECONDS: (u64, u64) = (60, 24 * 3600);
+
+impl Cell {
+    pub fn derive_settings(&self, max_extent_slots: u32) -> Settings {
+        let flash_bytes: u64 = self.nodes.iter().map(|(_, node)| node.record.profile.flash_bytes).sum();
+        let seconds = flash_bytes / self.nodes.all.len().max(1) as u64 / HEAT_TURNOVER_BYTES_PER_SECOND;
+        let derived = Duration::from_secs(seconds.clamp(HEAT_HALF_LIFE_SECONDS.0, HEAT_HALF_LIFE_SECONDS.1));
+        Settings {
+            encode_after: self.config.encode_after,
+            heat_half_life: self.config.heat_half_life.unwrap_or(derived),
+            max_extent_slots,
+        }
+    }
+}
