@@ -36,6 +36,8 @@ struct Write {
     is_answered: bool,
     applied_by: Moment,
     standing_at: Moment,
+    /// The latest `standing_at` of this write and all that were sent before it.
+    any_standing_at: Moment,
     /// The acknowledged write of a newer connection, on top of which this one must not land.
     fenced_by: Option<WriteId>,
 }
@@ -43,6 +45,10 @@ struct Write {
 impl Write {
     fn precedes(&self, other: &Write) -> bool {
         self.applied_by < other.standing_at || self.fenced_by == Some(other.id)
+    }
+
+    fn clashes_with(&self, other: &Write) -> bool {
+        other.is_certain && other.id != self.id && self.precedes(other) && other.precedes(self)
     }
 }
 
@@ -55,15 +61,22 @@ pub enum Anomaly {
 }
 
 #[derive(Clone)]
-pub struct History(Vec<Write>);
+pub struct History {
+    /// In order of sending, which is that of their identifiers.
+    writes: Vec<Write>,
+    /// The places of those that store zeros.
+    zeros: Vec<usize>,
+    /// The places of those that are neither answered nor fenced.
+    open: Vec<usize>,
+}
 
 impl Default for History {
     /// A new volume holds zeros.
     fn default() -> Self {
-        let mut history = Self(Vec::new());
+        let mut history = Self { writes: Vec::new(), zeros: Vec::new(), open: Vec::new() };
         history.send(WriteId(0), Value::Zeros, Moment::default());
-        let zeros = &mut history.0[0];
-        (zeros.is_certain, zeros.is_answered, zeros.applied_by) = (true, true, Moment::default());
+        history.answer(WriteId(0), Moment::default());
+        history.writes[0].is_certain = true;
         history
     }
 }
@@ -71,7 +84,9 @@ impl Default for History {
 impl History {
     pub fn send(&mut self, id: WriteId, value: Value, now: Moment) {
         let (is_certain, is_answered, fenced_by) = (false, false, None);
-        self.0.push(Write {
+        self.zeros.extend((value == Value::Zeros).then_some(self.writes.len()));
+        self.open.push(self.writes.len());
+        self.writes.push(Write {
             id,
             value,
             sent: now,
@@ -79,6 +94,7 @@ impl History {
             is_answered,
             applied_by: NEVER,
             standing_at: now,
+            any_standing_at: now,
             fenced_by,
         });
     }
@@ -90,15 +106,17 @@ impl History {
         now: Moment,
         fences: impl Fn(WriteId) -> bool,
     ) -> Result<(), Anomaly> {
-        for abandoned in self.0.iter_mut().filter(|write| !write.is_answered && write.fenced_by.is_none()) {
+        self.open.retain(|&place| {
+            let abandoned = &mut self.writes[place];
             if fences(abandoned.id) {
                 abandoned.fenced_by = Some(id);
                 abandoned.applied_by = abandoned.applied_by.min(now);
             }
-        }
+            abandoned.fenced_by.is_none()
+        });
         let place = self.answer(id, now);
-        self.0[place].is_certain = true;
-        self.rival_of(&self.0[place]).map_or(Ok(()), |seen| Err(Anomaly::Stale { seen, later: id }))
+        self.writes[place].is_certain = true;
+        self.rival_of(&self.writes[place]).map_or(Ok(()), |seen| Err(Anomaly::Stale { seen, later: id }))
     }
 
     /// A refused write may have been applied in part, but not after the refusal.
@@ -109,7 +127,14 @@ impl History {
     pub fn observe(&mut self, value: Value, sent: Moment, now: Moment) -> Result<(), Anomaly> {
         let mut anomaly = None;
         let mut explanation = None;
-        for (place, write) in self.0.iter().enumerate().rev().filter(|(_, write)| write.value == value) {
+        let candidates = match value {
+            Value::Zeros => &self.zeros[..],
+            Value::Of(id) => {
+                &Vec::from_iter(self.place_of(id).filter(|&place| self.writes[place].value == value))
+            }
+        };
+        for &place in candidates.iter().rev() {
+            let write = &self.writes[place];
             let (applied_by, standing_at) = (write.applied_by.min(now), write.standing_at.max(sent));
             let seen = Write { is_certain: true, applied_by, standing_at, ..*write };
             match self.rival_of(&seen) {
@@ -119,30 +144,40 @@ impl History {
             }
         }
         let (place, seen) = explanation.ok_or(anomaly.unwrap_or(Anomaly::Invented(value)))?;
-        self.0[place] = seen;
+        let standing_at = seen.standing_at;
+        self.writes[place] = seen;
+        let outdated =
+            self.writes[place..].iter_mut().take_while(|later| later.any_standing_at < standing_at);
+        outdated.for_each(|later| later.any_standing_at = standing_at);
         Ok(())
     }
 
     fn answer(&mut self, id: WriteId, now: Moment) -> usize {
-        let place =
-            self.0.iter().rposition(|write| write.id == id).expect("a write is sent before it is answered");
-        let write = &mut self.0[place];
+        let place = self.place_of(id).expect("a write is sent before it is answered");
+        self.open.retain(|&open| open != place);
+        let write = &mut self.writes[place];
         write.is_answered = true;
         write.applied_by = write.applied_by.min(now);
         place
     }
 
+    fn place_of(&self, id: WriteId) -> Option<usize> {
+        self.writes.binary_search_by_key(&id.0, |write| write.id.0).ok()
+    }
+
     /// A write that would have to come both before and after this one.
     fn rival_of(&self, write: &Write) -> Option<WriteId> {
-        let mut others = self.0.iter().rev().filter(|other| other.is_certain && other.id != write.id);
-        others.find(|other| write.precedes(other) && other.precedes(write)).map(|other| other.id)
+        // It precedes none of the others.
+        let recent = self.writes.iter().rev().take_while(|other| write.applied_by < other.any_standing_at);
+        let fence = write.fenced_by.and_then(|id| self.place_of(id)).map(|place| &self.writes[place]);
+        recent.chain(fence).find(|other| write.clashes_with(other)).map(|other| other.id)
     }
 }
 
 /// The last few writes.
 impl fmt::Display for History {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        for write in &self.0[self.0.len().saturating_sub(8)..] {
+        for write in &self.writes[self.writes.len().saturating_sub(8)..] {
             let kind = if write.value == Value::Zeros { "zeros" } else { "data" };
             write!(f, "\n  {:?} of {kind}: sent at {:?}", write.id, write.sent.time)?;
             if write.applied_by != NEVER {
@@ -160,6 +195,9 @@ impl fmt::Display for History {
 
 #[cfg(test)]
 mod tests {
+    use rand::rngs::SmallRng;
+    use rand::{Rng, SeedableRng};
+
     use super::*;
 
     const A: WriteId = WriteId(1);
@@ -188,6 +226,35 @@ mod tests {
         assert!(history.observe(Value::Zeros, at(5), at(6)).is_err());
         assert!(history.observe(Value::Of(WriteId(9)), at(5), at(6)).is_err());
         assert_eq!(history.observe(Value::Of(A), at(3), at(6)), Ok(()));
+    }
+
+    #[test]
+    fn the_search_for_a_rival_skips_none_that_a_look_at_every_write_would_find() {
+        let mut clashes = 0;
+        for seed in 0..300 {
+            let (rng, mut history) = (&mut SmallRng::seed_from_u64(seed), History::default());
+            for now in 1..100 {
+                let Write { id, value, is_answered, .. } =
+                    history.writes[rng.random_range(0..history.writes.len())];
+                let (next, fenced) = (WriteId(now as u32), rng.random_range(0..now as u32));
+                match rng.random_range(0..6) {
+                    0 => history.send(next, Value::Of(next), at(now)),
+                    1 => history.send(next, Value::Zeros, at(now)),
+                    2 | 3 if !is_answered => {
+                        drop(history.acknowledge(id, at(now), |old| old.0 < fenced.min(id.0)))
+                    }
+                    4 if !is_answered => history.refuse(id, at(now)),
+                    _ => drop(history.observe(value, at(rng.random_range(0..now)), at(now))),
+                }
+                for write in &history.writes {
+                    let seen = Write { standing_at: at(rng.random_range(0..=now)), ..*write };
+                    let rival = history.writes.iter().rev().find(|other| seen.clashes_with(other));
+                    assert_eq!(history.rival_of(&seen), rival.map(|rival| rival.id), "seed {seed}");
+                    clashes += u32::from(rival.is_some());
+                }
+            }
+        }
+        assert!(clashes > 0);
     }
 
     #[test]
