@@ -16,7 +16,7 @@ use weir_nbd::Client;
 use weir_wire::Controllers;
 use weir_wire::admin::CreateVolumes;
 use weir_wire::control::Lookup;
-use weir_wire::forward::{Forward, Mark, Operation, Writer};
+use weir_wire::forward::{Forward, Mark, Operation, Withdraw, Writer};
 use weir_wire::rpc::Link;
 use weir_world::World;
 
@@ -56,7 +56,8 @@ fuzz_target!(|steps: Vec<Step>| {
     let write = Forward { operation: Operation::Write, bytes: BODY_BYTES as u32, ..survey };
     let others =
         [Operation::Read, Operation::Trim, Operation::Zero].map(|operation| Forward { operation, ..survey });
-    let models: Vec<_> = [survey, write].iter().chain(&others).map(model).collect();
+    let mut models: Vec<_> = [survey, write].iter().chain(&others).map(model).collect();
+    models.push(model(&Withdraw { volume: survey.volume, ticket: survey.writer.ticket }));
     perform(&world, PEERS, &models, &steps);
 
     world.block_on(client.read(0, client.size_bytes() as u32)).unwrap();

@@ -8,6 +8,7 @@ use weir_core::{Epoch, Ticket, VolumeId};
 crate::service! {
     GatewayCall at Gateway {
         200: Forward by Gateway => Result<Forwarded, ForwardError>,
+        201: Withdraw by Gateway => (),
     }
 }
 
@@ -40,11 +41,20 @@ pub struct Rival {
 pub struct Forward {
     pub volume: VolumeId,
     pub epoch: Epoch,
-    /// Reads ignore it.
+    /// Reads ignore its mark.
     pub writer: Writer,
     pub operation: Operation,
     pub offset: u64,
     pub bytes: u32,
+}
+
+/// A connection's client has gone, so those of its requests that are still waiting may be interrupted.
+///
+/// It only saves work. Marks are what keeps them from landing late.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Withdraw {
+    pub volume: VolumeId,
+    pub ticket: Ticket,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -81,7 +91,7 @@ pub struct Span {
 pub enum ForwardError {
     /// Nothing was done. Ask the controller who the owner is.
     NotOwner,
-    /// Ownership ended in the middle. A write may or may not have happened.
+    /// Ownership ended in the middle, or the request was withdrawn. A write may or may not have happened.
     Interrupted,
     NoSpace,
     Unreadable,

@@ -1,13 +1,18 @@
 //! Requests that one gateway passes to another, at both ends.
 
+use std::pin::Pin;
 use std::rc::Rc;
 
 use bytes::{BufMut, Bytes, BytesMut};
 use weir_core::{Epoch, VolumeId, checksum};
+use weir_host::Host;
 use weir_host::net::Listener;
-use weir_wire::forward::{Forward, ForwardError, Forwarded, GatewayCall, Mark, Operation, Rival, Writer};
-use weir_wire::rpc::{self, Link, LinkError, Replier};
+use weir_wire::forward::{
+    Forward, ForwardError, Forwarded, GatewayCall, Mark, Operation, Rival, Withdraw, Writer,
+};
+use weir_wire::rpc::{self, Link, LinkError};
 
+use super::remote_clients::RemoteClients;
 use super::route::Route;
 use crate::Gateway;
 use crate::volume::{Caller, IoError, Parts, Reply, Request, Volume};
@@ -22,16 +27,29 @@ pub enum Undelivered {
 }
 
 /// An answer comes with the owner's latest mark.
+///
+/// If the client goes meanwhile, the owner is told. Its answer is still waited for, so that all that it holds for a
+/// connection counts against that connection's budget.
 pub async fn forward(
+    host: &Host,
     link: &Link,
     volume: VolumeId,
     epoch: Epoch,
     writer: Writer,
     request: &Request,
+    client: &dyn Caller,
 ) -> Result<Result<(Reply, Mark), IoError>, Undelivered> {
     let Request { operation, offset, bytes, .. } = *request;
     let call = Forward { volume, epoch, writer, operation, offset, bytes };
-    match link.call_with(&call, with_checksum(std::slice::from_ref(&request.data))).await {
+    let mut pending = link.call_with(&call, with_checksum(std::slice::from_ref(&request.data)));
+    let answer = match client.while_waiting(host, Pin::new(&mut pending)).await {
+        Ok(answer) => answer,
+        Err(_) => {
+            drop(link.call(&Withdraw { volume, ticket: writer.ticket }));
+            pending.await
+        }
+    };
+    match answer {
         Ok((Ok(Forwarded { mark, spans }), payload)) => {
             let reply = match operation {
                 Operation::Read => {
@@ -54,29 +72,31 @@ pub async fn forward(
 
 /// Tries the link with a request that changes nothing, and so can safely be repeated.
 pub async fn owner_answers(link: &Link, volume: VolumeId, epoch: Epoch, writer: Writer, offset: u64) -> bool {
-    let survey = Request { operation: Operation::Survey, offset, bytes: 1, data: Bytes::new() };
-    forward(link, volume, epoch, writer, &survey).await.is_ok()
+    let survey = Forward { volume, epoch, writer, operation: Operation::Survey, offset, bytes: 1 };
+    let answer = link.call_with(&survey, with_checksum(&[])).await;
+    matches!(answer, Ok((Ok(_) | Err(ForwardError::Unreadable), _)))
 }
 
 pub async fn serve_peers(gateway: Rc<Gateway>, listener: Box<dyn Listener>) {
     let host = gateway.shared.host.clone();
-    let handle = move |GatewayCall::Forward(call, responder), payload| {
-        let owner = gateway.clone();
-        gateway.shared.host.spawn(async move {
-            match answer(&owner, call, payload, responder.replier()).await {
-                Ok((forwarded, payload)) => responder.reply_with(Ok(forwarded), payload),
-                Err(error) => responder.reply(Err(error)),
-            }
-        });
+    let clients = Rc::new(RemoteClients::default());
+    let handle = move |call, payload| match call {
+        GatewayCall::Forward(call, responder) => {
+            let owner = gateway.clone();
+            let caller = clients.caller(call.volume, call.writer.ticket, responder.replier());
+            gateway.shared.host.spawn(async move {
+                match answer(&owner, call, payload, caller).await {
+                    Ok((forwarded, payload)) => responder.reply_with(Ok(forwarded), payload),
+                    Err(error) => responder.reply(Err(error)),
+                }
+            });
+        }
+        GatewayCall::Withdraw(Withdraw { volume, ticket }, responder) => {
+            clients.withdraw(volume, ticket);
+            responder.reply(());
+        }
     };
     rpc::serve(host, listener, handle).await;
-}
-
-/// The gateway that waits for a request.
-impl Caller for Replier {
-    fn has_hung_up(&self) -> bool {
-        self.caller_is_gone()
-    }
 }
 
 fn owned(gateway: &Gateway, id: VolumeId, epoch: Epoch) -> Result<(Rc<Route>, Rc<Volume>), ForwardError> {
@@ -89,7 +109,7 @@ async fn answer(
     gateway: &Gateway,
     call: Forward,
     payload: Bytes,
-    replier: Replier,
+    caller: Rc<dyn Caller>,
 ) -> Result<(Forwarded, Bytes), ForwardError> {
     let Forward { operation, offset, bytes, .. } = call;
     let (route, volume) = owned(gateway, call.volume, call.epoch)?;
@@ -117,7 +137,7 @@ async fn answer(
     let data = verified(payload, if operation == Operation::Write { bytes } else { 0 });
     let data = data.filter(|_| is_within && is_allowed).ok_or(ForwardError::Invalid)?;
     let request = Request { operation, offset, bytes, data };
-    let outcome = volume.execute(&request, call.writer, Rc::new(replier)).await;
+    let outcome = volume.execute(&request, call.writer, caller).await;
     let (spans, payload) = match outcome.map_err(ForwardError::TurnedBack)? {
         Ok(Reply::Done) => Default::default(),
         Ok(Reply::Data(parts)) => (Vec::new(), with_checksum(&parts)),

@@ -8,6 +8,7 @@ mod doubt;
 mod exports;
 mod forwarding;
 mod lone_client;
+mod remote_clients;
 mod route;
 
 use std::cell::RefCell;

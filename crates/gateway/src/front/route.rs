@@ -168,7 +168,10 @@ impl Route {
                     self.forget_owner(epoch);
                 }
                 Owner::Elsewhere(link, epoch) if !(writes && client.has_hung_up()) => {
-                    match Box::pin(forwarding::forward(&link, id, epoch, writer, request)).await {
+                    let host = self.gateway()?.shared.host.clone();
+                    match Box::pin(forwarding::forward(&host, &link, id, epoch, writer, request, &**client))
+                        .await
+                    {
                         Ok(outcome) => {
                             // The lease was checked elsewhere, so nothing here has noted the time.
                             self.cell.meter.read_clock();

@@ -115,6 +115,13 @@ impl Log {
         self.for_writer.raise();
     }
 
+    /// Fails the queued records of callers that have gone, even while the queue does not move.
+    pub fn drop_abandoned(&self) {
+        if let Some(queue) = self.queue.borrow_mut().as_mut() {
+            queue.drop_abandoned();
+        }
+    }
+
     /// Has the open extents sealed. None is opened until the next record.
     pub fn rest(&self) {
         self.wants_rest.set(true);

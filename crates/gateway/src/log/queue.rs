@@ -162,6 +162,11 @@ impl Queue {
         self.writes.retain(|write| write.count() > 0);
     }
 
+    pub fn drop_abandoned(&mut self) {
+        self.upkeep.retain(|entry| !entry.is_abandoned());
+        self.writes.retain(|entry| !entry.is_abandoned());
+    }
+
     /// The next slots that may go into `room`.
     pub fn next(&mut self, room: Option<Room>, intake: Intake) -> Option<Entry> {
         while self.upkeep.pop_front_if(|entry| entry.is_abandoned()).is_some() {}

@@ -34,7 +34,7 @@ use weir_wire::node::Class;
 use crate::blocks::{BLOCK, ZEROS, blocks_of};
 use crate::log::Record;
 use crate::map::{Location, PageKey, page};
-use crate::volume::{IoError, Parts, Volume};
+use crate::volume::{Caller, IoError, Parts, Volume};
 
 /// So that a run of holes is one slice of [`ZEROS`].
 const MAX_RUN_BLOCKS: u32 = (ZEROS.len() / BLOCK_BYTES) as u32;
@@ -71,7 +71,7 @@ fn cut_to(range: &Range<u64>, mut parts: Parts) -> Parts {
 }
 
 impl Volume {
-    pub async fn read(self: &Rc<Self>, range: Range<u64>) -> Result<Parts, IoError> {
+    pub async fn read(self: &Rc<Self>, range: Range<u64>, caller: &dyn Caller) -> Result<Parts, IoError> {
         let blocks = blocks_of(&range);
         // A sweep says nothing about what will be read again, so it must not push other data off flash.
         let sweep = self.follow_sweeps(&blocks);
@@ -85,7 +85,7 @@ impl Volume {
         };
         let parts = match early {
             Some(blocks) => cut_to(&range, blocks),
-            None => self.read_range(range.clone(), !is_sweep).await?,
+            None => self.read_range(range.clone(), !is_sweep, caller).await?,
         };
         let mut counters = self.cell.counters.borrow_mut();
         counters.client_reads += 1;
@@ -93,7 +93,12 @@ impl Volume {
         Ok(parts)
     }
 
-    pub async fn read_range(&self, range: Range<u64>, may_promote: bool) -> Result<Parts, IoError> {
+    pub async fn read_range(
+        &self,
+        range: Range<u64>,
+        may_promote: bool,
+        caller: &dyn Caller,
+    ) -> Result<Parts, IoError> {
         if range.is_empty() {
             return Ok(Parts::new());
         }
@@ -105,6 +110,7 @@ impl Volume {
                 Ok(parts) => return Ok(cut_to(&range, parts)),
                 Err((at, failure)) => Box::pin(retry.after(self, at, failure)).await?,
             }
+            caller.check_waiting()?;
         }
     }
 

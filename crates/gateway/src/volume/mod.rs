@@ -6,6 +6,7 @@
 mod arrivals;
 mod attach;
 mod bucket;
+mod caller;
 mod control;
 mod extents;
 mod leave;
@@ -28,10 +29,11 @@ use std::rc::Rc;
 use std::time::Duration;
 
 pub use arrivals::Arrivals;
+pub use caller::Caller;
 pub use control::{NoRoom, Placed};
 pub use extents::{Extents, Known, Stage};
 use range_locks::RangeLocks;
-pub use request::{Caller, IoError, Parts, Reply, Request};
+pub use request::{IoError, Parts, Reply, Request};
 use tally::Tally;
 pub use terms::Terms;
 use turns::Turns;
@@ -225,6 +227,7 @@ impl Volume {
             return;
         }
         if self.log.has_open_extents() || !self.log.is_quiet() {
+            self.log.drop_abandoned();
             self.log.stir();
         }
         self.tick_upkeep();

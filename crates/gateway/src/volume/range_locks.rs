@@ -43,10 +43,6 @@ impl RangeLocks {
         Place { locks: self.clone(), serial }
     }
 
-    pub async fn lock(self: &Rc<Self>, range: Range<u64>, is_exclusive: bool) -> Place {
-        self.line_up(range, is_exclusive).granted().await
-    }
-
     fn is_clear_for(&self, serial: u64) -> bool {
         let asked = self.asked.borrow();
         let clash = |earlier: &Lock, later: &Lock| {

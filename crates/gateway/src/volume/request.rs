@@ -4,13 +4,15 @@
 //! owner.
 
 use std::ops::Range;
+use std::pin::pin;
 use std::rc::Rc;
 
 use bytes::Bytes;
 use smallvec::SmallVec;
 use weir_wire::forward::{Operation, Rival, Span, Writer};
 
-use super::Volume;
+use super::range_locks::Place;
+use super::{Caller, Volume};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum IoError {
@@ -21,12 +23,6 @@ pub enum IoError {
     NoSpace,
     #[error("the data has been lost with more pieces than its policy survives")]
     Unreadable,
-}
-
-/// Whoever waits for a write.
-pub trait Caller {
-    /// A caller that has given up may be writing elsewhere by now, so what it left must not be applied.
-    fn has_hung_up(&self) -> bool;
 }
 
 /// Within the volume, and not empty.
@@ -62,18 +58,30 @@ impl Volume {
         caller: Rc<dyn Caller>,
     ) -> Result<Result<Reply, IoError>, Rival> {
         let _turn = match self.info.shared && request.operation.writes() {
-            true => Some(self.turns.line_up(self.host(), request.range(), writer)?.granted().await),
+            true => {
+                match self.wait_for(self.turns.line_up(self.host(), request.range(), writer)?, &*caller).await
+                {
+                    Ok(turn) => Some(turn),
+                    Err(error) => return Ok(Err(error)),
+                }
+            }
             false => None,
         };
         Ok(self.carry_out(request, caller).await)
     }
 
+    pub(super) async fn wait_for(&self, place: Place, caller: &dyn Caller) -> Result<Place, IoError> {
+        caller.while_waiting(self.host(), pin!(place.granted())).await
+    }
+
     async fn carry_out(self: &Rc<Self>, request: &Request, caller: Rc<dyn Caller>) -> Result<Reply, IoError> {
         let arrived = self.host().now();
         let early = self.is_recovering().then(|| self.early_requests.try_read());
-        self.phase_changed.until(|| !self.is_recovering()).await;
-        if early.is_some() && caller.has_hung_up() {
-            return Err(IoError::Closed);
+        if early.is_some() {
+            caller
+                .while_waiting(self.host(), pin!(self.phase_changed.until(|| !self.is_recovering())))
+                .await?;
+            caller.check_waiting()?;
         }
         // A survey is not a guest's I/O, and is neither capped nor counted.
         let moved_bytes = match request.operation {
@@ -91,7 +99,7 @@ impl Volume {
         self.used_at.set(arrived);
         let range = request.range();
         let outcome = match request.operation {
-            Operation::Read => self.read(range).await.map(Reply::Data),
+            Operation::Read => self.read(range, &*caller).await.map(Reply::Data),
             Operation::Write => self.write(range, &request.data, &caller).await.map(|()| Reply::Done),
             Operation::Survey => Box::pin(self.survey(range)).await.map(Reply::Spans),
             Operation::Zero => Box::pin(self.write_zeros(range, &caller)).await.map(|()| Reply::Done),

@@ -29,16 +29,25 @@ impl Volume {
             if leads {
                 place.set_leading(true);
             }
-            let locked = place.granted().await;
+            let locked = self.wait_for(place, &**caller).await?;
             self.write_blocks(blocks, data, Need::Overwrite, caller, leads.then_some(&locked)).await?;
         } else {
-            let _locked = self.locks.lock(blocks, true).await;
+            let _locked = self.lock(blocks, true, caller).await?;
             Box::pin(self.patch(range, data, Need::Overwrite, caller)).await?;
         }
         let mut counters = self.cell.counters.borrow_mut();
         counters.client_writes += 1;
         counters.client_written_bytes += data.len() as u64;
         Ok(())
+    }
+
+    async fn lock(
+        &self,
+        blocks: Range<u64>,
+        is_exclusive: bool,
+        caller: &Rc<dyn Caller>,
+    ) -> Result<Place, IoError> {
+        self.wait_for(self.locks.line_up(blocks, is_exclusive), &**caller).await
     }
 
     /// Fills a write out to whole blocks with what is there now. The caller has locked them.
@@ -50,8 +59,8 @@ impl Volume {
         caller: &Rc<dyn Caller>,
     ) -> Result<(), IoError> {
         let blocks = blocks_of(&range);
-        let before = self.read_range(blocks.start * BLOCK..range.start, false);
-        let after = self.read_range(range.end..blocks.end * BLOCK, false);
+        let before = self.read_range(blocks.start * BLOCK..range.start, false, &**caller);
+        let after = self.read_range(range.end..blocks.end * BLOCK, false, &**caller);
         let (before, after) = futures::future::try_join(before, after).await?;
         self.write_blocks(
             blocks,
@@ -116,14 +125,14 @@ impl Volume {
         for edge in
             [range.start..inner_start, inner_end..range.end].into_iter().filter(|edge| !edge.is_empty())
         {
-            let _locked = self.locks.lock(blocks_of(&edge), true).await;
+            let _locked = self.lock(blocks_of(&edge), true, caller).await?;
             if self.locate(edge.start / BLOCK).await?.is_some() {
                 self.patch(edge.clone(), &ZEROS[..(edge.end - edge.start) as usize], Need::Upkeep, caller)
                     .await?;
             }
         }
         for blocks in cut_at_multiples(inner_start / BLOCK..inner_end / BLOCK, MAX_TRIM_BLOCKS) {
-            let _locked = self.locks.lock(blocks.clone(), false).await;
+            let _locked = self.lock(blocks.clone(), false, caller).await?;
             let _hold = self.hold(&blocks).await?;
             // With writes in flight it must be logged anyway: one of them may be from an abandoned connection.
             if self.mapped_blocks(&blocks).is_empty() && self.log.is_quiet() {

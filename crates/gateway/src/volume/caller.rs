@@ -1,0 +1,44 @@
+//! Whoever waits for a request, and how a request that is held up finds that they have gone.
+//!
+//! A client that gives up sends its requests again over a new connection. If the old ones kept their places, every
+//! line would grow faster the slower it moved, and their connections would use up the volume's seats.
+
+use std::pin::{Pin, pin};
+use std::time::Duration;
+
+use futures::future::{Either, select};
+use weir_host::Host;
+
+use super::IoError;
+
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+
+pub trait Caller {
+    /// A caller that has given up may be writing elsewhere by now, so what it left must not be applied.
+    fn has_hung_up(&self) -> bool;
+}
+
+impl dyn Caller + '_ {
+    pub fn check_waiting(&self) -> Result<(), IoError> {
+        if self.has_hung_up() { Err(IoError::Closed) } else { Ok(()) }
+    }
+
+    /// Costs nothing if there is no need to wait.
+    pub async fn while_waiting<T>(
+        &self,
+        host: &Host,
+        wait: Pin<&mut impl Future<Output = T>>,
+    ) -> Result<T, IoError> {
+        match select(wait, pin!(async { Box::pin(self.hang_up(host)).await })).await {
+            Either::Left((over, _)) => Ok(over),
+            Either::Right(_) => Err(IoError::Closed),
+        }
+    }
+
+    async fn hang_up(&self, host: &Host) {
+        host.sleep(LOOK_EVERY).await;
+        while !self.has_hung_up() {
+            host.sleep(LOOK_EVERY).await;
+        }
+    }
+}

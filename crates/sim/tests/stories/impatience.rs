@@ -1,0 +1,70 @@
+//! Clients that give up, and leave their requests behind.
+
+use std::rc::Rc;
+
+use weir_core::Policy;
+use weir_sim::Machine::Node;
+use weir_sim::{Cluster, Guest, Outcome, Shape, Volume};
+use weir_world::Latency;
+
+use crate::{MILLISECOND, SECOND, replicated};
+
+/// More than a volume has seats for. To be refused one fails the story.
+const CONNECTIONS: usize = 1100;
+
+fn keep_giving_up(cluster: &Cluster, volume: &Rc<Volume>, gateway: usize, request: impl Fn(&Guest)) {
+    for _ in 0..CONNECTIONS {
+        let guest = cluster.attach(volume, gateway);
+        request(&guest);
+        cluster.world.run_for(10 * MILLISECOND);
+    }
+}
+
+#[test]
+fn a_shared_volume_s_write_does_not_wait_in_line_behind_forwarded_ones_whose_clients_have_gone() {
+    let cluster = Cluster::new(1, Shape::roomy(4));
+    let volume = cluster.create_volume("disk", 400, Policy::new(3, None).unwrap(), true);
+    let patient = cluster.attach(&volume, 0);
+    patient.write(0..1);
+    cluster.world.adjust(|world| world.disk_latency = Latency::between(10 * MILLISECOND, 10 * MILLISECOND));
+    for _ in 0..10 {
+        let impatient = cluster.attach(&volume, 1);
+        (0..100).for_each(|_| impatient.leave_write(0..1));
+        cluster.world.run_for(100 * MILLISECOND);
+    }
+
+    assert_eq!(cluster.world.try_block_on(SECOND, patient.begin_write(0..1)), Some(Outcome::Done));
+    cluster.world.run_for(5 * SECOND);
+    patient.verify(0..1);
+}
+
+#[test]
+fn abandoned_reads_of_nodes_that_are_away_do_not_use_up_a_volume_s_seats() {
+    let cluster = Cluster::new(1, Shape::roomy(4));
+    let volume = replicated(&cluster, 3, 400);
+    cluster.attach(&volume, 0).write(0..1);
+    (0..4).for_each(|node| cluster.process(Node(node)).crash());
+
+    keep_giving_up(&cluster, &volume, 0, |guest| drop(guest.begin_read(0..1)));
+    cluster.heal();
+    cluster.attach(&volume, 0).verify(0..1);
+}
+
+/// A patient client's write is first in every line. Those behind it wait in the log's queue, or for their turn.
+#[test]
+fn abandoned_writes_behind_one_that_is_held_up_do_not_use_up_a_volume_s_seats() {
+    for (gateway, blocks) in [(0, 0..1), (0, 1..2), (1, 0..1), (1, 1..2)] {
+        let cluster = Cluster::new(1, Shape { rebuild_after: 600 * SECOND, ..Shape::roomy(4) });
+        let volume = cluster.create_volume("disk", 400, Policy::new(3, None).unwrap(), true);
+        let patient = cluster.attach(&volume, 0);
+        patient.verify(0..1);
+        (0..2).for_each(|node| cluster.process(Node(node)).crash());
+        cluster.world.run_for(3 * SECOND);
+        let held_up = patient.begin_write(0..1);
+
+        keep_giving_up(&cluster, &volume, gateway, |guest| guest.leave_write(blocks.clone()));
+        cluster.heal();
+        assert_eq!(cluster.wait("the patient write", held_up), Outcome::Done);
+        patient.verify(0..2);
+    }
+}
