@@ -1,7 +1,8 @@
 use std::cell::Cell;
 use std::rc::Rc;
+use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use weir_core::Policy;
 use weir_sim::{Cluster, Guest, Machine, Outcome, Shape, Volume};
 
@@ -24,22 +25,28 @@ fn striped(nodes: usize, volumes: usize) -> (Cluster, Vec<Rc<Volume>>) {
 
 /// Counts the requests that are answered in ten seconds, with `depth` outstanding for each guest.
 fn carried(cluster: &Cluster, guests: &[Guest], depth: u32) -> u32 {
-    let (done, host) = (Cell::new(0), cluster.world.host());
+    cluster.wait("the load to end", load(cluster, guests, depth)).0
+}
+
+/// Also returns the longest that a request took.
+async fn load(cluster: &Cluster, guests: &[Guest<'_>], depth: u32) -> (u32, Duration) {
+    let (done, longest, host) = (Cell::new(0), Cell::new(Duration::ZERO), cluster.world.host());
     let end = host.now() + 10 * SECOND;
     let lane = async |guest: &Guest, lane: u32| {
         for nth in (0..).take_while(|_| host.now() < end) {
-            let block = (nth * 37 * depth + lane) % BLOCKS;
+            let (block, sent) = ((nth * 37 * depth + lane) % BLOCKS, host.now());
             let outcome = match (nth + lane) % 10 {
                 0 => guest.begin_write(block..block + 1).await,
                 _ => guest.begin_read(block..block + 1).await,
             };
             assert_eq!(outcome, Outcome::Done);
+            longest.update(|longest| longest.max(host.now() - sent));
             done.update(|done| done + u32::from(host.now() < end));
         }
     };
     let lanes = guests.iter().flat_map(|guest| (0..depth).map(move |nth| lane(guest, nth)));
-    cluster.wait("the load to end", join_all(lanes));
-    done.get()
+    join_all(lanes).await;
+    (done.get(), longest.get())
 }
 
 #[test]
@@ -59,6 +66,20 @@ fn nodes_whose_networks_are_full_carry_as_much_with_a_long_queue_as_with_a_short
     (0..12).for_each(|node| cluster.world.narrow(&Machine::Node(node).to_string(), 2 << 20));
     let [short, long] = [2, 64].map(|depth| carried(&cluster, &guests, depth));
     assert!(4 * long > 3 * short, "{short} requests, then {long}");
+}
+
+/// Every node is slow here, so each is excused, and probed only once in two seconds.
+#[test]
+fn a_node_that_freezes_during_an_overload_is_not_waited_for_until_its_next_probes() {
+    let (cluster, volumes) = striped(40, 8);
+    let guests: Vec<_> = volumes.iter().map(|volume| cluster.attach(volume, 0)).collect();
+    cluster.world.narrow(&Machine::Gateway(0).to_string(), 4 << 20);
+    let freeze = async {
+        cluster.world.host().sleep(6 * SECOND).await;
+        cluster.process(Machine::Node(0)).pause();
+    };
+    let ((_, longest), ()) = cluster.wait("the load to end", join(load(&cluster, &guests, 16), freeze));
+    assert!(longest < 2500 * MILLISECOND, "a request took {longest:?}");
 }
 
 /// There are more reads than may be hedged.

@@ -2,6 +2,7 @@
 //! or append to it. The gateway's own opinion comes from [`probing`].
 
 mod probing;
+mod silence;
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -48,6 +49,10 @@ pub struct Node {
     fails_reads: Cell<bool>,
     /// It was late with the last probe of its reads, and yet was heard from.
     is_slow: Cell<bool>,
+    /// Somebody has found it late since this was last cleared.
+    is_awaited: Cell<bool>,
+    /// It was slow, and has fallen [silent](silence).
+    is_mute: Cell<bool>,
     /// Since it last passed its probes.
     has_lost_contact: Cell<bool>,
     is_fall_told: Cell<bool>,
@@ -97,6 +102,8 @@ impl Node {
             opinion: Cell::new(Opinion::Trusted { since: Instant::default() }),
             fails_reads: Cell::new(false),
             is_slow: Cell::new(false),
+            is_awaited: Cell::new(false),
+            is_mute: Cell::new(false),
             appended_at: Cell::default(),
             crowded_until: Cell::default(),
             unanswered_slots: Cell::new(0),
@@ -177,7 +184,7 @@ impl Node {
     /// that takes more than a stalled disk.
     pub fn is_stuck(&self, since: Instant, nodes: &Nodes) -> bool {
         let has_stalled = || self.host.now() - since.max(self.appended_at.get()) > self.timing.stuck_after();
-        self.fails_reads.get() || (has_stalled() && nodes.most_keep_up())
+        self.is_unresponsive() || (has_stalled() && nodes.most_keep_up())
     }
 
     pub fn is_known_stuck(&self, nodes: &Nodes) -> bool {
@@ -192,7 +199,15 @@ impl Node {
 
     /// Whether reads should start elsewhere.
     pub fn is_out(&self) -> bool {
-        self.fails_reads.get() || !(self.is_up() || self.is_excused())
+        self.is_unresponsive() || !(self.is_up() || self.is_excused())
+    }
+
+    fn is_unresponsive(&self) -> bool {
+        self.fails_reads.get() || self.is_mute.get()
+    }
+
+    fn times_heard(&self) -> u64 {
+        self.links.borrow().urgent.times_heard()
     }
 
     pub(super) fn is_slow(&self) -> bool {

@@ -47,26 +47,27 @@ impl Node {
         }
     }
 
-    /// Resolves once the node has failed a probe of its reads. Call it when an answer is late already.
+    /// Resolves once the node has failed a probe of its reads, or is mute. Call it when an answer is late already.
     pub async fn found_unresponsive(self: &Rc<Self>) {
         loop {
             self.doubt();
-            if self.host.timeout(PROBE_INTERVAL, self.fell.until(|| self.fails_reads.get())).await.is_ok() {
+            if self.host.timeout(PROBE_INTERVAL, self.fell.until(|| self.is_unresponsive())).await.is_ok() {
                 return;
             }
         }
     }
 
     pub fn doubt(self: &Rc<Self>) {
+        self.is_awaited.set(true);
         if matches!(self.opinion.get(), Opinion::Trusted { since } if self.host.now() - since > TRUSTED_FOR) {
             self.opinion.set(Opinion::Doubted);
-            self.host.spawn(self.clone().probe_until_trusted());
+            self.host.spawn(self.clone().examine());
         }
     }
 
     pub fn lost_contact(self: &Rc<Self>) {
         if self.is_trusted() {
-            self.host.spawn(self.clone().probe_until_trusted());
+            self.host.spawn(self.clone().examine());
         }
         self.has_lost_contact.set(true);
         self.shun();
@@ -93,11 +94,15 @@ impl Node {
         }
     }
 
-    async fn probe_until_trusted(self: Rc<Self>) {
+    async fn examine(self: Rc<Self>) {
+        select(pin!(self.probe_until_trusted()), pin!(self.watch_for_silence())).await;
+        self.is_mute.set(false);
+    }
+
+    async fn probe_until_trusted(&self) {
         let (mut reads_passed, mut both_passed, mut times_slow) = (0, 0, 0);
-        let times_heard = || self.links.borrow().urgent.times_heard();
         loop {
-            let (limit, heard_before) = (self.timing.patience().min(LONGEST_PROBE), times_heard());
+            let (limit, heard_before) = (self.timing.patience().min(LONGEST_PROBE), self.times_heard());
             let (reads, appends) = join(self.probe_reads(limit), self.probe_appends(limit)).await;
             let (passed, is_late) = match reads {
                 Reading::Prompt => (true, false),
@@ -122,7 +127,7 @@ impl Node {
                 // Another probe would only queue behind this one.
                 let _ = self.host.timeout(WHILE_SLOW.longest, answer).await;
             }
-            self.is_slow.set(is_late && times_heard() > heard_before);
+            self.is_slow.set(is_late && self.times_heard() > heard_before);
             if self.is_excused() {
                 self.resume_reading();
             }
