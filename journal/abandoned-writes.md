@@ -50,3 +50,23 @@ Someone who had not written it found three faults. Each has a story that failed 
 
 Left as it is: a kept place is found by connection and range, so a second write of exactly those bytes can take it. To do harm, a client
 must have both unanswered, and give up on a third within 50 ms.
+
+## Lines that grew faster than they moved
+
+In three of [100,000 seeds](simulator.md#100000-seeds-at-552b937), a write to a shared volume waited 15 to 82 s after the last fault. Overlapping writes
+take a round trip each, but a line of live clients' writes is short. The owner never heard that a *forwarded* write's client had gone, and carried each out.
+In the 15 s after the fault, 618 of 877, 705 of 705 and 475 of 507 answers to forwarded writes were for nobody.
+
+| Option | Result |
+|---|---|
+| Pass the turn on once a write is queued for the log | Not built. A trim overtakes queued writes, a partial write must read first, and the line would still have no bound |
+| Stop waiting at the forwarder | Not built. The owner would hold data that no budget counts |
+| **Withdraw, and have every long wait look at its caller** | Kept. A request that need not wait sets no timer, unless it is forwarded |
+
+In a fourth seed, abandoned connections took all 1,024 seats of a volume. **The wrong guess** was writes that were held for space: the log's queue was empty.
+It was reads. Clients that kept giving up had filled two spindles' queues, the nodes refused more, and the gateway retried each for ever: 307,000 times in the last 30 s.
+Writes could do the same, though, behind one whose client was patient. [Each has a story](../crates/sim/tests/stories/impatience.rs) that failed before.
+The seeds themselves take another course with any new timer, so their passing shows nothing.
+
+Left as it is: reads that a node has queued are carried out, so clients that give up within a second can keep a spindle busy for nobody.
+And a request that waits for a page of the map does not look at its caller.

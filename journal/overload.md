@@ -27,9 +27,23 @@ gateway sent each such node about ten probes a second, which with 1,000 nodes co
 The first two cured the gateway's bottleneck, up to queues of about a second. With the bottleneck at the nodes, some witness is always quicker, and
 it still collapsed for good (4,171, then 248, at 512 KiB/s). The third was for that.
 
+**A node that freezes meanwhile** was still excused, and its next probe could be 2 s away. Now a slow node from which nothing has come for 200 ms, while something is
+late, is probed at once. If nothing comes for 400 ms more, and a witness answers, it is read around until it is heard from. Each figure is from six seeds:
+the median of the longest read after a freeze, and the mean of the requests answered in 30 s without one.
+
+| Bottleneck | Outstanding | Longest read, s | With the rule | Answered | With the rule |
+|---|---|---|---|---|---|
+| The gateway, 4 MiB/s, with 40 nodes | 128 | 4.3 | 1.2 | 15,661 | 15,009 |
+| | 512 | 6.4 | 2.8 | 12,260 | 11,948 |
+| Each of 12 nodes, 2 MiB/s | 256 | 5.1 | 4.0 | 37,589 | 36,253 |
+| Each of 12 nodes, 512 KiB/s | 128 | 7.0 | 3.1 | 8,772 | 8,308 |
+
+In the last three rows the longest read takes 2 to 3 s with no freeze at all, and the seeds differ widely. With 100 and 300 ms, the first row was no better (1.5 s),
+and lost 10% of its requests instead of 4%. A frozen node cannot be told from a long queue in less than that queue's length.
+
 **What is left.**
 
 - No load that we tried now stays stuck, though one took over 10 s to drain, and not all run at full speed. With queues of over a second at the gateway, some stretches of 10 s carried a third to a half,
   and once a seventh. With nodes of 512 KiB/s they carried as little as 4%, even with a short queue. A cleaner's burst seems to start that, and going around the first few nodes to prolong it.
-- By our reading, a node that freezes *during* an overload may be waited for by readers for about 4 s. So are limping nodes, if they are over a third.
+- A node that freezes *during* an overload can still hold readers for over a second. Limping nodes are waited for, if they are over a third.
 - It has not been run on many machines again.
