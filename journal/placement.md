@@ -59,6 +59,11 @@ that each node holds back is what makes it succeed for mixed sizes. Property tes
 Until they are moved, pieces on a lost node count against every slack. That is exact for single domains and
 cautious for larger sets, so a drain that fails this test is rehearsed on a copy before it is refused.
 
+I took the rehearsal for exact, but the drain meets the extents in another order. A property test failed for that in
+one of 33 runs. Of 276,303 allowed drains on tiny random clusters, 64 ended short of headroom, by at most 5 pieces. With
+two pieces held back on each node as the rehearsal is judged, 5 did, and with three or four, none. It is now four,
+which refuses 3% of those drains, and 0.6% on nodes eight times as large. That is a margin, not a proof.
+
 ## Reserves
 
 Growth stops at 6% of the bound, and overwrites wait at 2%, or at 12 and 4 largest extents if that is more. With 1%

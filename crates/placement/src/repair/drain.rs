@@ -6,6 +6,10 @@ use super::Damage;
 use crate::headroom::{Headroom, WhatIf};
 use crate::{Ledger, Nodes, Refusal, Standing};
 
+/// The drain itself takes the extents in another order than its rehearsal, so it shares them out a little differently.
+/// To allow for that, a rehearsal is judged with this many largest pieces held back on each node instead of one.
+const PIECES_HELD_BACK_IN_REHEARSAL: u64 = 4;
+
 impl Ledger {
     /// Whether the other members could take all that `node` holds, and keep their headroom.
     pub fn can_drain(&self, node: NodeId) -> Result<(), Refusal> {
@@ -22,7 +26,10 @@ impl Ledger {
         let mut rehearsal = self.clone();
         staying.into_iter().for_each(|member| rehearsal.set_standing(member, Standing::Accepting));
         rehearsal.set_standing(node, Standing::Gone);
-        match rehearsal.rebuild_everything().max(rehearsal.deficit_bytes()) {
+        let stranded_bytes = rehearsal.rebuild_everything();
+        let piece_bytes = self.held_back_bytes().saturating_mul(PIECES_HELD_BACK_IN_REHEARSAL);
+        let afterwards = Headroom::new(&rehearsal, WhatIf { piece_bytes, loose: true, ..WhatIf::default() });
+        match stranded_bytes.max(afterwards.deficit_bytes()) {
             0 => Ok(()),
             short_bytes => Err(Refusal::NoHeadroom { short_bytes }),
         }

@@ -87,6 +87,23 @@ proptest! {
 }
 
 #[test]
+fn a_drain_whose_rehearsal_only_just_keeps_the_headroom_is_not_trusted_to() {
+    let mut cluster = Cluster::of_sizes(&[48, 52, 38, 15, 32, 15], 1, 3545984658293019555);
+    while cluster.write(scheme("3"), 1).is_ok() {}
+    let mut allowed = 0;
+    for last in (0..cluster.extents.len()).rev() {
+        if cluster.ledger.can_drain(NodeId(0)).is_ok() {
+            let mut drained = cluster.clone();
+            let loss = drained.lose(|node| node == NodeId(0));
+            assert_eq!((rebuild(&mut drained, loss), drained.ledger.deficit_bytes()), (0, 0));
+            allowed += 1;
+        }
+        cluster.remove(last);
+    }
+    assert!(allowed > 0);
+}
+
+#[test]
 fn a_drain_is_refused_once_the_rest_could_not_hold_everything() {
     let mut cluster = Cluster::of_sizes(&[4800, 4800, 400, 400, 400, 400], 1, 1);
     (0..1100).for_each(|_| cluster.write(scheme("2"), 1).unwrap());
