@@ -60,20 +60,28 @@ impl Stat {
     /// See proc_pid_stat(5), which numbers the fields from 1.
     fn read(pid: u32) -> Option<Self> {
         const PF_EXITING: u64 = 0x4;
-        const SIGKILL_BIT: u64 = 1 << 8;
 
         let text = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
         let fields: Vec<_> = text.rsplit_once(')')?.1.split_whitespace().collect();
         let number = |field: usize| fields.get(field - 3)?.parse::<u64>().ok();
-        let (flags, threads, start_tick, pending) = (number(9)?, number(20)?, number(22)?, number(31)?);
+        let (flags, threads, start_tick) = (number(9)?, number(20)?, number(22)?);
         let life = match *fields.first()? {
             // The first thread is a zombie as soon as it ends, while another may still be in a sync.
             "Z" | "X" if threads <= 1 => Life::Gone,
-            _ if flags & PF_EXITING != 0 || pending & SIGKILL_BIT != 0 => Life::Dying,
+            _ if flags & PF_EXITING != 0 || has_been_killed(pid)? => Life::Dying,
             _ => Life::Alive,
         };
         Some(Self { start_tick, life })
     }
+}
+
+/// A thread drops its own pending SIGKILL a moment before it is marked as exiting. That of the whole process stays.
+fn has_been_killed(pid: u32) -> Option<bool> {
+    const SIGKILL_BIT: u64 = 1 << 8;
+
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
+    let pending = status.lines().find_map(|line| line.strip_prefix("ShdPnd:"))?;
+    Some(u64::from_str_radix(pending.trim(), 16).ok()? & SIGKILL_BIT != 0)
 }
 
 #[cfg(test)]
