@@ -52,19 +52,22 @@ Each is a patch in `crates/sim/plants`. `scripts/plant` applies them one at a ti
 
 | Patch | First seed to fail | How |
 |---|---|---|
-| `early-acknowledgement` | 1 | A stale read |
-| `unsynced-journal` | 0 | Lost data |
-| `unsynced-drain` | 0 | Redundancy missed its bound |
-| `unsynced-pieces` | 2 | Redundancy missed its bound; in seed 7, lost data |
-| `shortest-copy` | 1 | A read hung; in seed 3, a stale read |
-| `no-lease` | 43 | A stale read. It had passed 400 seeds, until migrating clients left readers behind and leases were made to lapse |
-| `blind-adoption` | 1 | A stale read |
-| `sibling-repair` | 1 | Pieces share a domain |
-| `blind-switch` | 1 | Leaked space |
-| `closed-connection` | 1 | A stale read |
-| `orphans` | 1 | Leaked space |
-| `no-ticket` | 5 | A superseded connection wrote. It had passed 400 seeds, until the checker asked for that outright and clients left unused connections behind |
-| `no-rounds`, now `no-rivals` | 253 | An abandoned write landed late |
+| `early-acknowledgement` | 0 | A stale read |
+| `unsynced-journal` | 0 | A read hung; in seed 3, lost data |
+| `unsynced-drain` | 0 | A read hung; in seed 3, lost data |
+| `unsynced-pieces` | 2 | Lost data |
+| `shortest-copy` | 12 | A stale read |
+| `no-lease` | 280 | A stale read. It had passed 400 seeds, until migrating clients left readers behind and leases were made to lapse |
+| `blind-adoption` | 2 | A stale read |
+| `sibling-repair` | 0 | Pieces share a domain |
+| `blind-switch` | 13 | Leaked space |
+| `closed-connection` | 0 | An abandoned write landed late |
+| `orphans` | 2 | Leaked space |
+| `no-ticket` | 2 | A superseded connection wrote. It had passed 400 seeds, until the checker asked for that outright and clients left unused connections behind |
+| `no-rivals` | 199 | An abandoned write landed late |
+
+That is the latest run, made just as [withdrawals](abandoned-writes.md#lines-that-grew-faster-than-they-moved) were added. Five patches had to be brought up to date first.
+Seeds 199 and 280 pass without their patches.
 
 ## Hunts so far
 
@@ -113,6 +116,14 @@ the stripe, and a second node was destroyed before the repair. `weir node drain 
 a piece, so it would have waited. A drain now abandons the node's jobs. The test is
 `a_stripe_that_is_being_built_as_a_drain_begins_leaves_no_piece_on_the_drained_node`.
 
+These are fixed too:
+
+| Seeds | What happened | Why, and the fix |
+|---|---|---|
+| 5092628, 5096827, 5097930 | A write to a shared volume took 15 to 82 s after the last fault | It waited behind forwarded writes whose clients had gone. [They are now withdrawn](abandoned-writes.md#lines-that-grew-faster-than-they-moved) |
+| 5038555 | A gateway refused a connection, because the volume had 1,024 | Abandoned reads were retried for ever, and kept their seats. They now end |
+| 5001907 | Killed on the slowest VM | The history checker looked at every write of a block for each answer. It now stops where no earlier one can matter: 8 s of CPU instead of 40, on a busy machine. A test compares it with the full search |
+
 **The rest are open.** They replay at the commits above.
 
 | Seeds | What happened | Why |
@@ -120,7 +131,4 @@ a piece, so it would have waited. A drain now abandons the node's jobs. The test
 | 5015657, 5074409, 6273083 | A full cell of small nodes broke its headroom by 145 to 369 KiB, with no fault. In the first two, overwrites then got ENOSPC | The last reserve had been gone for 2 s, so upkeep was let into the headroom. Not traced: why the reserve ran out |
 | 5043509 | Overwrites of a three-copy volume got ENOSPC on a full cell, with headroom intact | Its level was in the upkeep reserve, with nothing to lift it. The cleaning of a two-copy volume seems to have taken the room |
 | 5009527 | ENOSPC for one block, where status had offered three | Another volume opened an extent in that room, as in 2005367 |
-| 5092628, 5096827, 5097930 | A write to a shared volume took over 15 s after the last fault | Overlapping writes take turns, and slow disks had let a long line build up. Given time, all three seeds pass, though one write took 82 s. The line was measured in the first two |
 | 6251605 | A read took over 15 s. Given more time, redundancy missed its bound | One node had thousands of reads pending. Repair's reads wait for cache fills that are in that queue, and so lose their share |
-| 5038555 | A gateway refused a connection, because the volume had 1,024 | Writes were held for minutes on a full cell that had lost a node. It seems that abandoned connections keep their seats while their writes wait |
-| 5001907 | Killed on the slowest VM, at the limit of CPU time or of memory | It passes elsewhere, in 39 s, much of it in the history checker |
