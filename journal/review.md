@@ -15,7 +15,7 @@ the wrong way.
 | "Gather" meant three things on the read path | It is only the node's call |
 | Pauses that double were written out wherever they were needed | `Backoff`, for those of reads, routing, repair and the store |
 
-## Left as it is
+## Left as it was then
 
 - **"Cell" has three meanings:** a group of nodes, a place for a slot on a node's flash, and Rust's own type. The
   second runs through the node's code and its written format, and is the one to rename.
@@ -24,6 +24,38 @@ the wrong way.
 - **The controller and the directory each have a `Desk`** that turns calls away while they stand by. The ten lines
   differ in when a call takes effect, which matters to the controller.
 - **The log's writer and the takeover each list an extent's copies** with their incarnations, in nearly the same way.
+
+## A second reading
+
+Some 25,000 lines later, someone else read the source of every crate, and the same four paths, but few of the tests.
+No crate depended the wrong way, and every link in the documents resolved. Of the above, the places on flash are now
+berths, and the copies of an open extent are listed in one place. After each batch of changes, seeds 0 to 149 of the
+simulator gave the same digests as before it, so every poll and every byte sent were the same.
+
+| Where the path wandered | Now |
+|---|---|
+| A piece's siblings were asked in two ways, in two files, and nothing said why | Both are in `read/siblings.rs`, with the reason. They stay two: one adds the least load, and the other also asks around a slow spindle |
+| `read/fetch.rs` also chose a slot's piece, and read for a recovery | `read/home.rs`, `read/recovery.rs` |
+| A gateway's record of a node also held its probing; the list of nodes, their timing | `cell/node/probing.rs`, `cell/timing.rs` |
+| Second ideas in a node's store, files and heartbeat; in leaving a volume; in the controller's heartbeat; in `weir up` | `store/writing.rs`, `store/health.rs`, `load.rs`; `volume/progress.rs`; `membership/settings.rs`; `local/launch.rs` |
+| Slots were cut out of a buffer by hand in seven places. Plain names were checked in two, and two more pauses doubled by hand | `slot::slice`, `is_plain_name`, `Backoff` |
+| A node's jobs had a second bound that was never reached. A restore had a hook that only tests used | Both are gone |
+| "Probe" was also a role's vitals, "cell" a part of a block in the simulator, and "identity" a group of flags | A monitor, a register, and common flags |
+
+It also found three faults:
+
+- **Under TLS, large passes ran on the role's own thread.** The secured host left out `offload`, and got the trait's
+  default. It has a test, and a lint now demands every method there. The effect on speed was not measured.
+- **A stripe whose data disagreed with all its parity went unreported.** The node rightly refused to blame the parity,
+  and the controller dropped its answer, so the scrub said that nothing was damaged. Status now names the volume.
+- **Four of the planted bugs no longer applied.** `make test` does not try them, so this can happen again.
+
+Left as it is:
+
+- `Room`, `Writer`, `Terms`, `Place` and `Census` each name a different type in two or more modules. Few of them meet in one file.
+- `weir plan` takes 1% of a node for its metadata, and a node keeps back 0.1% and 64 KiB. So plans for large nodes are a little low.
+- The Fenwick tree, the bitmap of vacancies and the latency histogram are written by hand. Each is shaped by a budget
+  of memory, or by being summed over the wire. The token bucket is too, because it runs on the simulated clock.
 
 ## Tests that had been changed after they failed
 
