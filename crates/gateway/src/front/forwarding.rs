@@ -63,9 +63,8 @@ pub async fn forward(
         Ok((Err(ForwardError::NoSpace), _)) => Ok(Err(IoError::NoSpace)),
         Ok((Err(ForwardError::Unreadable), _)) => Ok(Err(IoError::Unreadable)),
         Ok((Err(ForwardError::TurnedBack(rival)), _)) => Err(Undelivered::TurnedBack(rival)),
-        Ok((Err(ForwardError::NotOwner | ForwardError::Invalid), _)) | Err(LinkError::Unreachable(_)) => {
-            Err(Undelivered::Certainly)
-        }
+        Ok((Err(ForwardError::NotOwner | ForwardError::Invalid), _))
+        | Err(LinkError::Unreachable(_) | LinkError::NoHandshake) => Err(Undelivered::Certainly),
         Ok((Err(ForwardError::Interrupted), _)) | Err(_) => Err(Undelivered::Perhaps),
     }
 }

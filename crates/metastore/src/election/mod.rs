@@ -178,7 +178,7 @@ async fn ping(host: Host, link: Link, echo: Rc<Cell<Option<Echo>>>) {
         match link.call(&Ping).await {
             Ok(Ok(())) => echo.set(Some(Echo::Active)),
             Ok(Err(NotActive)) => echo.set(Some(Echo::NotActive)),
-            Err(LinkError::Unreachable(_)) => echo.set(Some(Echo::Refused)),
+            Err(LinkError::Unreachable(_) | LinkError::NoHandshake) => echo.set(Some(Echo::Refused)),
             // Only the next connection will tell.
             Err(_) => {}
         }

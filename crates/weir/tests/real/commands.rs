@@ -36,6 +36,14 @@ fn misuse_is_explained_in_one_line() {
 }
 
 #[test]
+fn a_paused_controller_that_speaks_tls_is_not_said_to_be_missing() {
+    let cluster = Cluster::start(&spec("tls = true", &[64; 3]));
+    cluster.freeze("c0");
+    let error = refuse(&mut cluster.command("status"));
+    assert!(error.contains("no controller is active"), "{error}");
+}
+
+#[test]
 fn a_closed_standard_output_is_no_failure() {
     let (reader, writer) = std::io::pipe().unwrap();
     drop(reader);

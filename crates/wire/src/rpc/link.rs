@@ -32,6 +32,9 @@ const MAX_QUEUED_BYTES: usize = 128 << 20;
 pub enum LinkError {
     #[error("cannot connect: {0}")]
     Unreachable(Rc<str>),
+    /// Something listens, but it is paused or overwhelmed. As with an unreachable peer, the call was not sent.
+    #[error("the peer does not answer the handshake")]
+    NoHandshake,
     #[error("the connection broke: {0}")]
     Broken(Rc<str>),
     #[error("the peer rejected us: {0}")]
@@ -163,7 +166,11 @@ async fn connect(host: &Host, address: &str, server: Role) -> Result<Rc<dyn Stre
     let connected = host.timeout(CONNECT_TIMEOUT, host.connect(address)).await;
     let stream = connected.map_err(unreachable)?.map_err(unreachable)?;
     let Some(tls) = host.tls() else { return Ok(stream) };
-    match host.timeout(HANDSHAKE_TIMEOUT, tls.call(stream, server)).await.map_err(unreachable)? {
+    match host
+        .timeout(HANDSHAKE_TIMEOUT, tls.call(stream, server))
+        .await
+        .map_err(|_| LinkError::NoHandshake)?
+    {
         Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Err(FrameError::Io(error).into()),
         secured => secured.map_err(unreachable),
     }
