@@ -27,7 +27,7 @@ the wrong way.
 
 ## A second reading
 
-Some 25,000 lines later, someone else read the source of every crate, and the same four paths, but few of the tests.
+Some 25,000 lines later, someone else read nearly all the source of every crate, and the same four paths, but few of the tests.
 No crate depended the wrong way, and every link in the documents resolved. Of the above, the places on flash are now
 berths, and the copies of an open extent are listed in one place. After each batch of changes, seeds 0 to 149 of the
 simulator gave the same digests as before it, so every poll and every byte sent were the same.
@@ -53,6 +53,8 @@ It also found three faults:
 Left as it is:
 
 - `Room`, `Writer`, `Terms`, `Place` and `Census` each name a different type in two or more modules. Few of them meet in one file.
+- The controller's upkeep was being changed at the time. `wounds.rs` also holds the planning of repairs, and "is up, or
+  answers" and a node's free bytes are each written out in several places.
 - `weir plan` takes 1% of a node for its metadata, and a node keeps back 0.1% and 64 KiB. So plans for large nodes are a little low.
 - The Fenwick tree, the bitmap of vacancies and the latency histogram are written by hand. Each is shaped by a budget
   of memory, or by being summed over the wire. The token bucket is too, because it runs on the simulated clock.
