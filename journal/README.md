@@ -56,3 +56,4 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [fuzzing](fuzzing.md): getting behind the checksums
 - [audit](audit.md): an independent attempt to break each promise
 - [review](review.md): the code as a newcomer reads it, and tests that were changed after they failed
+- [flakes](flakes.md): tests that failed now and then, and the races behind them

@@ -89,3 +89,10 @@ A third round, by someone who had changed none of these:
 | The interrupted restart signals its worker with SIGTERM, not its command with SIGINT | Yes. It stops the same work at the same moment and asserts the same. SIGINT has a new test, with the new meaning | Unchanged |
 | The random histories demand a wait or a grant, by who took pieces as the term began | Stricter. It borrows the controller's `takes_pieces`, which named tests pin. But nothing showed that any history meets a wait | Both must occur. There are 836 grants and 23 waits |
 | `no_volume_is_granted_while…` expects the time left in the warning, not `weir node forget` | Yes: that advice was withdrawn, and the new text is exact to the second. Neither checked that the nodes are named, as the docs promise | It does |
+
+Changed in the hunt for [flaky tests](flakes.md), and not yet checked by anybody else:
+
+| Change | Why |
+|---|---|
+| The guest boots with `no_timer_check`, and a failure prints its console | Its kernel panicked before it had touched the disk, if the emulator was kept waiting |
+| `status_warns_of_a_directory…` waits until the directory listens | It had not failed, but it gave a new store 3 s to sync |

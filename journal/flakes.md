@@ -1,0 +1,27 @@
+# Tests that failed now and then
+
+**Problem.** `weir restart --cancel` once said that no restart was under way, though the job had already reported.
+So the tests that use real time, sockets, files or random seeds were read for luck, and run again and again. The
+machine was very busy, with a load of 70 to 330 on 22 cores. Nodes do not sync on tmpfs, so most runs were on an
+overlay of it, and many had up to 300 ms added to a sync.
+
+| What went wrong | Cause | Now |
+|---|---|---|
+| The cancelled restart | A worker began while its command was still syncing the record | It waits on a pipe, and then checks that the record names it. A lock would have let a paused worker hold up other commands |
+| Found by reading: a killed process looked alive | Its thread drops the pending signal before it is marked as exiting. A watcher met that gap in 26 of 1,752 kills | The signal of the whole process is read, which stays: 0 of 1,752 |
+| A drain that was allowed ended short of headroom | It was not quite its [rehearsal](placement.md) | There is a margin. The property held for 60,000 cases |
+| A guest died, in 10 of 36 runs | Its kernel times its first timer ticks. Seven of the twelve deaths said so, and the rest left no console | That check is off. None in 22 runs |
+| With TLS, a starved controller was said not to be running | A handshake that timed out passed for nobody listening | A command waits its full 15 s, and says what it met |
+
+The other real-time tests (bench, linux, nbd, observe, stores, tls) passed all of 21 or 22 runs.
+
+## What is left
+
+Two of the last 22 runs of the real-process tests failed.
+
+- One ran at low priority beside another at normal priority, and its processes stood still for ten seconds at a time.
+  Besides the handshakes above, three tests ran out of patience, and one lost a second node and rightly refused writes.
+  A run of the guest tests alone, at the same moment, ran out of patience too.
+- In the other, `two_cells` found its first volume in the second cell. The directory passes over a cell that takes
+  700 ms to tell its room. That is the likely cause, but it is not logged.
+- A launcher that gets SIGKILL between starting processes and saving `processes.json` leaves them running and unlisted.
