@@ -124,6 +124,9 @@ These are fixed too:
 | 5038555 | A gateway refused a connection, because the volume had 1,024 | Abandoned reads were retried for ever, and kept their seats. They now end |
 | 5001907 | Killed on the slowest VM | The history checker looked at every write of a block for each answer. It now stops where no earlier one can matter: 8 s of CPU instead of 40, on a busy machine. A test compares it with the full search |
 
+With those fixes, seeds 7,400,000 to 7,407,662 were clean: the first 5,000 just before f0d37f2 was rebased, and the rest at afb1a31. The machine
+was too busy to finish 15,000, and so few would probably have missed a failure as rare as these.
+
 **The rest are open.** They replay at the commits above.
 
 | Seeds | What happened | Why |
