@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{NodeId, PieceId, Scheme};
+use crate::{NodeId, PieceId, Scheme, Stripe};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Piece {
@@ -35,7 +35,7 @@ pub enum LayoutError {
 impl Layout {
     pub fn new(scheme: Scheme, pieces: impl IntoIterator<Item = Piece>) -> Result<Self, LayoutError> {
         let pieces: Pieces = pieces.into_iter().collect();
-        if pieces.is_empty() || pieces.len() != scheme.width() {
+        if !(1..=Stripe::MAX_WIDTH).contains(&pieces.len()) || pieces.len() != scheme.width() {
             return Err(LayoutError::WrongCount { scheme, pieces: pieces.len() });
         }
         for (index, piece) in pieces.iter().enumerate() {

@@ -28,6 +28,10 @@ pub struct Stripe {
 }
 
 impl Stripe {
+    const MAX_DATA: u8 = 16;
+    const MAX_PARITY: u8 = 4;
+    pub const MAX_WIDTH: usize = (Self::MAX_DATA + Self::MAX_PARITY) as usize;
+
     pub fn new(data: u8, parity: u8) -> Result<Self, PolicyError> {
         Self::try_from((Codec::ReedSolomon8, data, parity))
     }
@@ -53,7 +57,7 @@ impl TryFrom<(Codec, u8, u8)> for Stripe {
     type Error = PolicyError;
 
     fn try_from((codec, data, parity): (Codec, u8, u8)) -> Result<Self, PolicyError> {
-        if (2..=16).contains(&data) && (1..=4).contains(&parity) {
+        if (2..=Self::MAX_DATA).contains(&data) && (1..=Self::MAX_PARITY).contains(&parity) {
             Ok(Self { codec, data, parity })
         } else {
             Err(PolicyError::Stripe(format!("{data}+{parity}")))

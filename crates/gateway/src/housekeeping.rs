@@ -23,8 +23,19 @@ pub async fn keep_house(gateway: Rc<Gateway>) {
         let volumes = gateway.routes.owned();
         volumes.iter().for_each(|volume| volume.tick());
         shared.host.note_streams(volumes.iter().filter(|volume| volume.unused_for() < TICK).count());
-        shrink_maps(&volumes, shared.config.map_cache_bytes / PAGE_MEMORY_BYTES, &mut hand);
+        shrink_maps(
+            &volumes,
+            room_for_pages(&volumes, shared.config.map_cache_bytes) / PAGE_MEMORY_BYTES,
+            &mut hand,
+        );
     }
+}
+
+/// What the volumes keep for every extent comes out of the cache. With too few pages, writes would do little but
+/// checkpoint.
+fn room_for_pages(volumes: &[Rc<Volume>], cache_bytes: u64) -> u64 {
+    let resident_bytes: u64 = volumes.iter().map(|volume| volume.resident_bytes()).sum();
+    cache_bytes - resident_bytes.min(cache_bytes / 2)
 }
 
 /// A clock sweep over the volumes. The first turn forgets what was used, and the second evicts.

@@ -16,6 +16,7 @@ mod front;
 mod housekeeping;
 mod log;
 mod map;
+mod packed;
 mod read;
 mod under_way;
 mod upkeep;

@@ -2,6 +2,7 @@
 
 mod allowance;
 mod atlas;
+mod gangway;
 mod meter;
 mod node;
 mod nodes;
@@ -13,6 +14,7 @@ use std::cell::{self, RefCell};
 use std::time::Duration;
 
 pub use atlas::{Atlas, Found};
+use gangway::Gangway;
 pub use meter::Meter;
 pub use node::{Appending, Node};
 pub use nodes::Nodes;
@@ -27,6 +29,7 @@ pub struct Cell {
     pub meter: Meter,
     pub controllers: Controllers,
     pub nodes: Nodes,
+    pub gangway: Gangway,
     /// For the volumes of this cell.
     pub counters: RefCell<Counters>,
     lease: cell::Cell<Option<Lease>>,
@@ -58,6 +61,7 @@ impl Cell {
             meter: Meter::new(host),
             controllers: Controllers::new(host, controllers),
             nodes: Nodes::new(host, here),
+            gangway: Gangway::new(host),
             counters: RefCell::default(),
             lease: cell::Cell::new(None),
             lease_changed: Signal::default(),

@@ -253,6 +253,7 @@ impl Route {
     async fn claim(&self, writer: Option<Ticket>) -> Result<bool, IoError> {
         let gateway = self.gateway()?;
         let cell = &self.cell;
+        let _turn = cell.gangway.board(self.info.size_bytes).await;
         let session = cell.lease_changed.until_some(|| cell.leased_session()).await;
         let held = self.owned().map(|volume| volume.epoch);
         let claim = Claim { session, volume: self.info.id, held, writer, seen: cell.seen() };

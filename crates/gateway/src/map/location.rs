@@ -25,6 +25,15 @@ impl Location {
         NonZeroU64::new(extent.0 << SLOT_BITS | u64::from(slot)).filter(|_| fits).map(Self)
     }
 
+    /// None for zero.
+    pub(super) fn from_bits(bits: u64) -> Option<Self> {
+        NonZeroU64::new(bits).map(Self)
+    }
+
+    pub(super) fn to_bits(self) -> u64 {
+        self.0.get()
+    }
+
     pub fn extent(self) -> ExtentNumber {
         ExtentNumber(self.0.get() >> SLOT_BITS)
     }

@@ -118,7 +118,7 @@ impl BlockMap {
 
     pub fn stored_at(&self, key: PageKey) -> Result<Option<Location>, Missing> {
         Ok(match key {
-            PageKey::Index(index) => self.summary.directory.get(&index).copied(),
+            PageKey::Index(index) => self.summary.directory.get(index),
             PageKey::Leaf(leaf) => {
                 self.page(PageKey::Index(leaf / FANOUT))?.and_then(|page| page[within(leaf)])
             }
@@ -230,10 +230,8 @@ impl BlockMap {
         for summary in [&mut self.summary, &mut snapshot.summary] {
             old.inspect(|&old| summary.usage.lose(old, old_bytes));
             location.inspect(|&new| summary.usage.gain(new, new_bytes));
-            match (key, location) {
-                (PageKey::Index(index), Some(new)) => drop(summary.directory.insert(index, new)),
-                (PageKey::Index(index), None) => drop(summary.directory.remove(&index)),
-                (PageKey::Leaf(_), _) => {}
+            if let PageKey::Index(index) = key {
+                summary.directory.set(index, location);
             }
         }
         if let PageKey::Leaf(leaf) = key {

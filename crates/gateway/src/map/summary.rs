@@ -2,38 +2,81 @@
 
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
+use serde::ser::SerializeSeq;
+use serde::{Deserialize, Serialize, Serializer};
 use weir_core::ExtentNumber;
 
 use super::{Location, Malformed};
+use crate::packed::Table;
+
+/// A number for each key, and zero for those that are not listed. It is stored as a list of pairs, in order.
+#[derive(Clone, Debug, Default, PartialEq, Deserialize)]
+#[serde(try_from = "Vec<[u64; 2]>")]
+struct Numbers(Table<2>);
+
+impl Numbers {
+    fn get(&self, key: u64) -> u64 {
+        self.0.get(key).map_or(0, |row| row.get(1))
+    }
+
+    fn set(&mut self, key: u64, number: u64) {
+        if number == 0 { self.0.remove(&[key]) } else { self.0.put([key, number]) }
+    }
+}
+
+impl TryFrom<Vec<[u64; 2]>> for Numbers {
+    type Error = Malformed;
+
+    fn try_from(pairs: Vec<[u64; 2]>) -> Result<Self, Malformed> {
+        let has_zero = pairs.iter().any(|&[_, number]| number == 0);
+        Table::of(pairs).filter(|_| !has_zero).map(Self).ok_or(Malformed)
+    }
+}
+
+impl Serialize for Numbers {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut pairs = serializer.serialize_seq(Some(self.0.len()))?;
+        self.0.rows().try_for_each(|row| pairs.serialize_element(&row.unpack()))?;
+        pairs.end()
+    }
+}
 
 /// How many bytes of each extent the map refers to, as blocks or as its own pages.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
-pub struct Usage(BTreeMap<ExtentNumber, u64>);
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Usage(Numbers);
 
 impl Usage {
     pub fn live_bytes(&self, extent: ExtentNumber) -> u64 {
-        self.0.get(&extent).copied().unwrap_or(0)
+        self.0.get(extent.0)
     }
 
     pub(super) fn gain(&mut self, location: Location, bytes: u32) {
-        let live = self.0.entry(location.extent()).or_default();
-        *live = live.saturating_add(bytes.into());
+        self.0.set(location.extent().0, self.live_bytes(location.extent()).saturating_add(bytes.into()));
     }
 
     pub(super) fn lose(&mut self, location: Location, bytes: u32) {
-        match self.0.get_mut(&location.extent()) {
-            Some(live) if *live > bytes.into() => *live -= u64::from(bytes),
-            _ => drop(self.0.remove(&location.extent())),
-        }
+        self.0.set(location.extent().0, self.live_bytes(location.extent()).saturating_sub(bytes.into()));
+    }
+}
+
+/// Where each index page is: one entry for each 256 MiB that holds anything.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Directory(Numbers);
+
+impl Directory {
+    pub fn get(&self, index: u64) -> Option<Location> {
+        Location::from_bits(self.0.get(index))
+    }
+
+    pub fn set(&mut self, index: u64, location: Option<Location>) {
+        self.0.set(index, location.map_or(0, Location::to_bits));
     }
 }
 
 /// The part of the map that is always in memory. It is stored whole, in slots of the log.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
 pub struct Summary {
-    /// Where each index page is: one entry for each 256 MiB that holds anything.
-    pub(super) directory: BTreeMap<u64, Location>,
+    pub(super) directory: Directory,
     pub usage: Usage,
     /// A deferred block is counted once it is merged.
     pub stored_blocks: u64,
@@ -47,14 +90,19 @@ impl Summary {
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
-        let ((directory, usage, stored_blocks), rest): ((Vec<_>, Vec<_>, u64), _) =
+        let ((directory, usage, stored_blocks), rest) =
             postcard::take_from_bytes(bytes).map_err(|_| Malformed)?;
         // The first version ends here, but for the zeros that fill its slot.
         let deferred: Vec<_> =
             if rest.is_empty() { Vec::new() } else { postcard::from_bytes(rest).map_err(|_| Malformed)? };
-        // Trees that are built in one go take half the memory of those that grow in order.
-        let (directory, deferred) = (BTreeMap::from_iter(directory), BTreeMap::from_iter(deferred));
-        Ok(Self { directory, usage: Usage(BTreeMap::from_iter(usage)), stored_blocks, deferred })
+        // A tree that is built in one go takes half the memory of one that grows in order.
+        Ok(Self { directory, usage, stored_blocks, deferred: BTreeMap::from_iter(deferred) })
+    }
+
+    /// Of what grows with the volume.
+    pub fn memory_bytes(&self) -> usize {
+        let (Directory(Numbers(directory)), Usage(Numbers(usage))) = (&self.directory, &self.usage);
+        directory.memory_bytes() + usage.memory_bytes()
     }
 }
 

@@ -101,7 +101,7 @@ impl Volume {
 
     /// Fails if the layout has changed since the errand was made, so that the read starts again.
     fn layout_for(&self, first: Location, errand: &Errand) -> Result<Layout, Failure> {
-        let layout = self.extents.get(first.extent()).ok_or(Failure::Gone)?.layout.unpack();
+        let layout = self.extents.get(first.extent()).ok_or(Failure::Gone)?.layout;
         let is_current = layout.pieces().get(errand.index).is_some_and(|piece| piece.id == errand.read.piece);
         if is_current { Ok(layout) } else { Err(Failure::Gone) }
     }

@@ -25,7 +25,7 @@ pub(super) fn home_of(known: &Known, slot: u32, turn: u32, nodes: &Nodes) -> Opt
         _ if slot >= known.slots => return None,
         Scheme::Copies(_) => {
             let nearest =
-                (0..scheme.width()).min_by_key(|&index| nodes.get(layout.piece(index).node).rank())?;
+                (0..scheme.width()).min_by_key(|&index| nodes.get(layout.pieces()[index].node).rank())?;
             ((nearest + turn as usize) % scheme.width(), slot, 0..known.slots)
         }
         Scheme::Stripe(stripe) => {
@@ -33,7 +33,7 @@ pub(super) fn home_of(known: &Known, slot: u32, turn: u32, nodes: &Nodes) -> Opt
             (run.piece, run.at, slot - run.at % Geometry::UNIT_SLOTS..slot + run.count)
         }
     };
-    let piece = layout.piece(index);
+    let piece = layout.pieces()[index];
     Some(Home { index, piece: piece.id, node: nodes.get(piece.node), at, in_order })
 }
 
@@ -43,13 +43,11 @@ impl Volume {
         let known = self.extents.get(at.extent()).filter(|known| at.slot() < known.slots)?;
         match known.layout.scheme() {
             Scheme::Copies(_) => {
-                known.layout.unpack().nodes().min_by_key(|&node| self.cell.nodes.get(node).distance())
+                known.layout.nodes().min_by_key(|&node| self.cell.nodes.get(node).distance())
             }
-            Scheme::Stripe(stripe) => known
-                .layout
-                .unpack()
-                .nodes()
-                .nth(Geometry::new(stripe, known.slots).run_from(at.slot()).piece),
+            Scheme::Stripe(stripe) => {
+                known.layout.nodes().nth(Geometry::new(stripe, known.slots).run_from(at.slot()).piece)
+            }
         }
     }
 

@@ -16,6 +16,7 @@ impl Volume {
     pub async fn checkpoint(&self) -> Result<(), IoError> {
         let upkeep = &self.upkeep;
         let _alone = upkeep.checkpointing.lock().await;
+        let _turn = self.cell.gangway.board(self.info.size_bytes).await;
         self.check_open()?;
         let replay_from = self.log.applied();
         let (mut snapshot, leaves) = self.map.borrow_mut().snapshot();
@@ -51,10 +52,10 @@ impl Volume {
     /// after it may look unused and hold nothing but trims, or the summary itself.
     fn settled_before(&self, replay_from: Location) -> Vec<ExtentNumber> {
         let extents = self.extents.all();
-        let settled = extents.iter().filter(|known| known.stage == Stage::Settled);
+        let settled = extents.entries().filter(|entry| entry.stage == Stage::Settled);
         settled
-            .filter(|known| known.origin == Origin::Cleaner || known.number < replay_from.extent())
-            .map(|known| known.number)
+            .filter(|entry| entry.origin == Origin::Cleaner || entry.number < replay_from.extent())
+            .map(|entry| entry.number)
             .collect()
     }
 

@@ -14,7 +14,7 @@ use std::time::Duration;
 pub use brake::Brake;
 use victims::{Candidate, Census, Terms};
 use weir_core::slot::BLOCK_BYTES;
-use weir_core::{ExtentId, ExtentNumber, VolumeId};
+use weir_core::{ExtentId, ExtentNumber, Scheme, VolumeId};
 use weir_host::{Instant, Signal};
 use weir_wire::control::{Garbage, Renew};
 
@@ -29,6 +29,8 @@ const REST_AFTER: Duration = Duration::from_secs(10);
 const REST_AFTER_WHEN_PRESSED: Duration = Duration::from_millis(500);
 const ALLOWANCE_AT_REST: f64 = 0.08;
 const BETWEEN_LOOKS: Duration = Duration::from_millis(10);
+/// A look goes through all of a volume's extents, so one with very many is looked at less often, unless it must be.
+const BETWEEN_LOOKS_PER_EXTENT: Duration = Duration::from_micros(100);
 /// Volumes that come to rest together would otherwise take the disks and the gateway from those in use.
 const REST_PER_TIDYING: u32 = 4;
 const LONGEST_STEP: Duration = Duration::from_millis(500);
@@ -41,6 +43,7 @@ pub struct Upkeep {
     was_at_rest: Cell<bool>,
     /// Garbage is waiting only for time to pass.
     is_putting_off: Cell<bool>,
+    next_look_at: Cell<Instant>,
 
     checkpointing: tokio::sync::Mutex<()>,
     checkpoints: Cell<u64>,
@@ -133,9 +136,9 @@ impl Volume {
             self.log.rest();
         }
         let is_over_allowance = upkeep.garbage().0 > 0 && (!at_rest || self.cell.space().pressed);
+        let is_time_to_look = self.host().now() >= upkeep.next_look_at.get() || self.cell.space().pressed;
         if upkeep.was_at_rest.replace(at_rest) != at_rest
-            || upkeep.is_putting_off.get()
-            || is_over_allowance
+            || (is_time_to_look && (upkeep.is_putting_off.get() || is_over_allowance))
             || self.host().nudge()
         {
             upkeep.stir();
@@ -154,6 +157,7 @@ impl Volume {
     async fn take_a_step(self: &Rc<Self>) -> Result<Step, IoError> {
         let (upkeep, space, at_rest) = (&self.upkeep, self.cell.space(), self.is_at_rest());
         let (mut candidates, census) = self.take_census();
+        upkeep.next_look_at.set(self.host().now() + BETWEEN_LOOKS_PER_EXTENT * candidates.len() as u32);
         let recent_bytes =
             f64::from(self.log.slots_in(self.host().now(), space.garbage_grace)) * BLOCK_BYTES as f64;
         let grace = recent_bytes * f64::from(self.info.policy.copies()) / census.live.max(1.0);
@@ -220,15 +224,16 @@ impl Volume {
     /// Also brings up to date what the controller is told.
     fn take_census(&self) -> (Vec<Candidate>, Census) {
         let (now, map, upkeep) = (self.host().now(), self.map.borrow(), &self.upkeep);
-        let candidates: Vec<Candidate> = (self.extents.all().iter())
-            .filter(|known| known.stage == Stage::Settled)
-            .map(|known| Candidate {
-                number: known.number,
-                slots: known.slots,
-                live_bytes: map.summary().usage.live_bytes(known.number),
-                expansion: known.layout.scheme().expansion(),
-                age: now - known.written_at,
-                awaits_encoding: self.info.policy.stripe().is_some() && !known.is_striped(),
+        let candidates: Vec<Candidate> = (self.extents.all().entries())
+            .filter(|entry| entry.stage == Stage::Settled)
+            .map(|entry| Candidate {
+                number: entry.number,
+                slots: entry.slots,
+                live_bytes: map.summary().usage.live_bytes(entry.number),
+                expansion: entry.scheme.expansion(),
+                age: now - entry.written_at,
+                awaits_encoding: self.info.policy.stripe().is_some()
+                    && matches!(entry.scheme, Scheme::Copies(_)),
             })
             .collect();
         let census = Census::of(&candidates, self.info.policy.copies(), upkeep.summary_slots.get());

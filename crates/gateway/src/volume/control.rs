@@ -102,7 +102,7 @@ impl Volume {
     /// Has an open extent sealed, at the controller's wish.
     pub async fn close_extent(&self, number: ExtentNumber) {
         let _no_opening_under_way = self.extents.opening.lock().await;
-        let origin = self.extents.get(number).map(|known| known.origin);
+        let origin = self.extents.all().entry(number).map(|entry| entry.origin);
         match origin {
             Some(Origin::Log) => self.log.move_on_from(number),
             Some(Origin::Cleaner) => {}

@@ -2,50 +2,15 @@
 
 use std::cell::{Cell, Ref, RefCell};
 
-use weir_core::{ExtentNumber, Scheme};
+use weir_core::{ExtentNumber, Layout};
 use weir_host::Instant;
-use weir_wire::control::{Attachment, Extent, ExtentState, Origin};
+use weir_wire::control::{Attachment, Extent, ExtentState};
 
-use super::packed_layout::PackedLayout;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Stage {
-    /// The log or the cleaner is not done with it. The map may yet come to refer to more of it.
-    Filling,
-    /// Sealed, and its usage can only fall.
-    Settled,
-}
-
-pub struct Known {
-    pub number: ExtentNumber,
-    pub origin: Origin,
-    pub stage: Stage,
-    /// Its length, or its capacity until it is sealed.
-    pub slots: u32,
-    pub layout: PackedLayout,
-    version: u32,
-    /// About when its blocks were written by the guest, or else when we learned of it.
-    pub written_at: Instant,
-}
-
-impl Known {
-    fn new(extent: &Extent, written_at: Instant) -> Self {
-        let (stage, slots) = match extent.state {
-            ExtentState::Open { capacity_slots, .. } => (Stage::Filling, capacity_slots),
-            ExtentState::Sealed { slots } => (Stage::Settled, slots),
-        };
-        let Extent { number, origin, version, .. } = *extent;
-        Self { number, origin, stage, slots, layout: PackedLayout::new(&extent.layout), version, written_at }
-    }
-
-    pub fn is_striped(&self) -> bool {
-        matches!(self.layout.scheme(), Scheme::Stripe(_))
-    }
-}
+use super::catalogue::{Catalogue, Entry, Known, Stage};
+use crate::map::Location;
 
 pub struct Extents {
-    /// In order of number. A tree would take nearly twice the memory, since new extents come at the end.
-    known: RefCell<Vec<Known>>,
+    catalogue: RefCell<Catalogue>,
     /// Held for the whole of an opening, so that numbers reach the controller in order.
     pub(super) opening: tokio::sync::Mutex<()>,
     /// Whether the last opening found no room.
@@ -53,12 +18,28 @@ pub struct Extents {
     next: Cell<ExtentNumber>,
 }
 
+fn entry_of(extent: &Extent, written_at: Instant) -> Entry {
+    let (stage, slots) = match extent.state {
+        ExtentState::Open { capacity_slots, .. } => (Stage::Filling, capacity_slots),
+        ExtentState::Sealed { slots } => (Stage::Settled, slots),
+    };
+    let Extent { number, origin, version, .. } = *extent;
+    Entry { number, origin, stage, slots, version, scheme: extent.layout.scheme(), written_at }
+}
+
 impl Extents {
     pub fn new(attachment: &Attachment, now: Instant) -> Self {
-        let next = Cell::new(attachment.next_extent.max(ExtentNumber(1)));
-        let mut known: Vec<Known> = attachment.extents.iter().map(|extent| Known::new(extent, now)).collect();
-        known.sort_unstable_by_key(|known| known.number);
-        Self { known: known.into(), opening: Default::default(), was_refused: Cell::new(false), next }
+        let is_addressable = |extent: &&Extent| Location::checked(extent.number, 0).is_some();
+        let mut extents: Vec<&Extent> = attachment.extents.iter().filter(is_addressable).collect();
+        extents.sort_unstable_by_key(|extent| extent.number);
+        extents.dedup_by_key(|extent| extent.number);
+        let catalogue = Catalogue::of(extents.iter().map(|extent| (entry_of(extent, now), &extent.layout)));
+        Self {
+            catalogue: catalogue.expect("the numbers rise").into(),
+            opening: Default::default(),
+            was_refused: Cell::new(false),
+            next: Cell::new(attachment.next_extent.max(ExtentNumber(1))),
+        }
     }
 
     pub fn next_number(&self) -> ExtentNumber {
@@ -70,64 +51,48 @@ impl Extents {
     }
 
     pub(super) fn insert(&self, extent: &Extent, written_at: Instant) {
-        let (position, new) = (self.position(extent.number), Known::new(extent, written_at));
-        let mut known = self.known.borrow_mut();
-        match position {
-            Ok(position) => known[position] = new,
-            Err(position) => {
-                let growth = if known.len() == known.capacity() { known.len() / 16 + 4 } else { 0 };
-                known.reserve_exact(growth);
-                known.insert(position, new);
-            }
-        }
+        self.catalogue.borrow_mut().put(entry_of(extent, written_at), &extent.layout);
     }
 
     /// Takes in a newer layout. The length comes with it, since a stripe cannot be read without.
     pub fn update(&self, extent: &Extent) {
-        self.change(extent.number, |known| {
-            if let (true, ExtentState::Sealed { slots }) = (extent.version > known.version, &extent.state) {
-                (known.layout, known.version) = (PackedLayout::new(&extent.layout), extent.version);
-                known.slots = *slots;
+        self.change(extent.number, |entry, layout| {
+            if let (true, ExtentState::Sealed { slots }) = (extent.version > entry.version, &extent.state) {
+                (*layout, entry.version, entry.slots) = (extent.layout.clone(), extent.version, *slots);
             }
         });
     }
 
     pub(super) fn set_length(&self, number: ExtentNumber, slots: u32) {
-        if slots == 0 { self.remove(&[number]) } else { self.change(number, |known| known.slots = slots) }
+        if slots == 0 { self.remove(&[number]) } else { self.change(number, |entry, _| entry.slots = slots) }
     }
 
     pub fn settle(&self, number: ExtentNumber) {
-        self.change(number, |known| known.stage = Stage::Settled);
+        self.change(number, |entry, _| entry.stage = Stage::Settled);
     }
 
     pub fn set_written_at(&self, number: ExtentNumber, at: Instant) {
-        self.change(number, |known| known.written_at = at);
+        self.change(number, |entry, _| entry.written_at = at);
     }
 
     /// The numbers are in order.
     pub fn remove(&self, numbers: &[ExtentNumber]) {
-        if !numbers.is_empty() {
-            self.known.borrow_mut().retain(|known| numbers.binary_search(&known.number).is_err());
-        }
+        self.catalogue.borrow_mut().remove(numbers);
     }
 
-    pub fn get(&self, number: ExtentNumber) -> Option<Ref<'_, Known>> {
-        let position = self.position(number).ok()?;
-        Some(Ref::map(self.known.borrow(), |known| &known[position]))
+    pub fn get(&self, number: ExtentNumber) -> Option<Known> {
+        self.all().get(number)
     }
 
-    /// In order of number.
-    pub fn all(&self) -> Ref<'_, [Known]> {
-        Ref::map(self.known.borrow(), Vec::as_slice)
+    pub fn all(&self) -> Ref<'_, Catalogue> {
+        self.catalogue.borrow()
     }
 
-    fn position(&self, number: ExtentNumber) -> Result<usize, usize> {
-        self.known.borrow().binary_search_by_key(&number, |known| known.number)
-    }
-
-    fn change(&self, number: ExtentNumber, change: impl FnOnce(&mut Known)) {
-        if let Ok(position) = self.position(number) {
-            change(&mut self.known.borrow_mut()[position]);
+    fn change(&self, number: ExtentNumber, change: impl FnOnce(&mut Entry, &mut Layout)) {
+        let mut catalogue = self.catalogue.borrow_mut();
+        if let Some((mut entry, mut known)) = catalogue.entry(number).zip(catalogue.get(number)) {
+            change(&mut entry, &mut known.layout);
+            catalogue.put(entry, &known.layout);
         }
     }
 }

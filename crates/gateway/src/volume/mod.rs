@@ -7,10 +7,10 @@ mod arrivals;
 mod attach;
 mod bucket;
 mod caller;
+mod catalogue;
 mod control;
 mod extents;
 mod leave;
-mod packed_layout;
 mod pages;
 mod progress;
 mod range_locks;
@@ -30,8 +30,9 @@ use std::time::Duration;
 
 pub use arrivals::Arrivals;
 pub use caller::Caller;
+pub use catalogue::{Known, Stage};
 pub use control::{NoRoom, Placed};
-pub use extents::{Extents, Known, Stage};
+pub use extents::Extents;
 use range_locks::RangeLocks;
 pub use request::{IoError, Parts, Reply, Request};
 use tally::Tally;
@@ -211,6 +212,11 @@ impl Volume {
     pub fn max_extent_slots(&self) -> u32 {
         let own = (self.blocks() / EXTENTS_PER_VOLUME).clamp(SMALLEST_EXTENT_LIMIT, MAX_EXTENT_SLOTS.into());
         self.cell.settings().max_extent_slots.min(own as u32)
+    }
+
+    /// Of what stays in memory however many of the map's pages are evicted.
+    pub fn resident_bytes(&self) -> u64 {
+        (self.extents.all().memory_bytes() + self.map.borrow().summary().memory_bytes()) as u64
     }
 
     pub fn unused_for(&self) -> Duration {

@@ -40,6 +40,7 @@ struct Slice {
 }
 
 pub async fn read_summary(volume: &Volume, slots: &[Location]) -> Result<Summary, IoError> {
+    let _turn = volume.cell.gangway.board(volume.info.size_bytes).await;
     let (runs, window) = (slots.chunk_by(|one, next| one.plus(1) == *next), Semaphore::new(SLOTS_AT_ONCE));
     let reads = stream::iter(runs.flat_map(|run| run.chunks(READ_SLOTS as usize)))
         .map(|run| read(volume, &window, run[0], run.len() as u32));
@@ -50,7 +51,8 @@ pub async fn read_summary(volume: &Volume, slots: &[Location]) -> Result<Summary
 
 pub async fn replay(volume: &Volume, from: Location, ended: &[Ended]) -> Result<Thin, IoError> {
     let mut reads = Vec::new();
-    for extent in volume.extents.all().iter().filter(|e| e.origin == Origin::Log && e.number >= from.extent())
+    for extent in
+        volume.extents.all().entries().filter(|e| e.origin == Origin::Log && e.number >= from.extent())
     {
         let start = if extent.number == from.extent() { from.slot() } else { 0 };
         for at in (start..extent.slots).step_by(READ_SLOTS as usize) {

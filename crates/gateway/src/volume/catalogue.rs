@@ -1,0 +1,231 @@
+//! Every extent of a volume, with its layout, in about twenty bytes each.
+//!
+//! All are kept, since a read must not wait for the controller. An extent's pieces are numbered in a row when it is
+//! placed, so one identifier stands for them all. A piece that has been rebuilt since is a stray, and is listed apart.
+
+use std::time::Duration;
+
+use weir_core::{ExtentNumber, Layout, NodeId, Piece, PieceId, Scheme, Stripe};
+use weir_host::Instant;
+use weir_wire::control::Origin;
+
+use crate::packed::{Row, Table};
+
+const MAX_PIECES: usize = Stripe::MAX_WIDTH;
+/// Times are rounded down to this.
+const TIME_UNIT: u64 = Duration::from_millis(1).as_nanos() as u64;
+
+// The columns. Those of an entry come first.
+const FIRST_PIECE: usize = 8;
+/// A bit for each piece.
+const STRAYS: usize = FIRST_PIECE + 1;
+const NODES: usize = STRAYS + 1;
+const COLUMNS: usize = NODES + MAX_PIECES;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stage {
+    /// The log or the cleaner is not done with it. The map may yet come to refer to more of it.
+    Filling,
+    /// Sealed, and its usage can only fall.
+    Settled,
+}
+
+/// All that is known of an extent, but for where its pieces are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Entry {
+    pub number: ExtentNumber,
+    pub origin: Origin,
+    pub stage: Stage,
+    /// Its length, or its capacity until it is sealed.
+    pub slots: u32,
+    /// Of its layout.
+    pub version: u32,
+    pub scheme: Scheme,
+    /// About when its blocks were written by the guest, or else when we learned of it.
+    pub written_at: Instant,
+}
+
+/// What it takes to read an extent.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Known {
+    /// As in its [`Entry`].
+    pub slots: u32,
+    pub layout: Layout,
+}
+
+pub struct Catalogue {
+    extents: Table<COLUMNS>,
+    /// A piece's identifier, by [`stray_key`].
+    strays: Table<2>,
+}
+
+impl Catalogue {
+    /// None unless the numbers rise.
+    pub fn of<'a>(extents: impl Iterator<Item = (Entry, &'a Layout)>) -> Option<Self> {
+        let mut strays = Vec::new();
+        let extents = Table::of(extents.map(|(entry, layout)| pack(entry, layout, |row| strays.push(row))))?;
+        Some(Self { extents, strays: Table::of(strays)? })
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.extents.memory_bytes() + self.strays.memory_bytes()
+    }
+
+    pub fn entry(&self, number: ExtentNumber) -> Option<Entry> {
+        self.extents.get(number.0).map(Entry::unpack)
+    }
+
+    /// In order of number.
+    pub fn entries(&self) -> impl Iterator<Item = Entry> {
+        self.extents.rows().map(Entry::unpack)
+    }
+
+    pub fn get(&self, number: ExtentNumber) -> Option<Known> {
+        let row = self.extents.get(number.0)?;
+        let (Entry { slots, scheme, .. }, first, strays) =
+            (Entry::unpack(row), row.get(FIRST_PIECE), row.get(STRAYS));
+        let piece = |index: usize| {
+            let id = match strays >> index & 1 {
+                0 => first.wrapping_add(index as u64),
+                _ => self.strays.get(stray_key(number, index)).expect("strays are listed").get(1),
+            };
+            Piece { id: PieceId(id), node: NodeId(row.get(NODES + index) as u32) }
+        };
+        let layout = Layout::new(scheme, (0..scheme.width()).map(piece));
+        Some(Known { slots, layout: layout.expect("it was a layout when it was packed") })
+    }
+
+    /// Replaces any extent of the same number.
+    pub fn put(&mut self, entry: Entry, layout: &Layout) {
+        self.remove_strays(&[entry.number]);
+        self.extents.put(pack(entry, layout, |row| self.strays.put(row)));
+    }
+
+    /// The numbers are in order.
+    pub fn remove(&mut self, numbers: &[ExtentNumber]) {
+        self.remove_strays(numbers);
+        self.extents.remove(&numbers.iter().map(|number| number.0).collect::<Vec<_>>());
+    }
+
+    fn remove_strays(&mut self, numbers: &[ExtentNumber]) {
+        let keys_of = |&number: &ExtentNumber| {
+            let strays = self.extents.get(number.0).map_or(0, |row| row.get(STRAYS));
+            let indexes = (0..MAX_PIECES).filter(move |index| strays >> index & 1 == 1);
+            indexes.map(move |index| stray_key(number, index))
+        };
+        self.strays.remove(&numbers.iter().flat_map(keys_of).collect::<Vec<_>>());
+    }
+}
+
+fn stray_key(number: ExtentNumber, index: usize) -> u64 {
+    number.0 * MAX_PIECES as u64 + index as u64
+}
+
+fn pack(entry: Entry, layout: &Layout, mut list_stray: impl FnMut([u64; 2])) -> [u64; COLUMNS] {
+    let mut row = [0; COLUMNS];
+    row[..FIRST_PIECE].copy_from_slice(&Entry { scheme: layout.scheme(), ..entry }.pack());
+    let oldest = (0..).zip(layout.pieces()).min_by_key(|(_, piece)| piece.id);
+    row[FIRST_PIECE] = oldest.map_or(0, |(index, piece)| piece.id.0.wrapping_sub(index));
+    for (index, piece) in layout.pieces().iter().enumerate() {
+        row[NODES + index] = piece.node.0.into();
+        if piece.id.0 != row[FIRST_PIECE].wrapping_add(index as u64) {
+            row[STRAYS] |= 1 << index;
+            list_stray([stray_key(entry.number, index), piece.id.0]);
+        }
+    }
+    row
+}
+
+impl Entry {
+    fn pack(self) -> [u64; FIRST_PIECE] {
+        [
+            self.number.0,
+            (self.origin == Origin::Cleaner).into(),
+            (self.stage == Stage::Settled).into(),
+            self.slots.into(),
+            self.version.into(),
+            self.scheme.data_pieces() as u64,
+            self.scheme.width() as u64,
+            self.written_at.0 / TIME_UNIT,
+        ]
+    }
+
+    fn unpack(row: Row<'_, COLUMNS>) -> Self {
+        let [number, by_cleaner, settled, slots, version, data, width, written_at] =
+            std::array::from_fn(|column| row.get(column));
+        let stripe = || Stripe::new(data as u8, (width - data) as u8).expect("it was a stripe");
+        Self {
+            number: ExtentNumber(number),
+            origin: if by_cleaner == 1 { Origin::Cleaner } else { Origin::Log },
+            stage: if settled == 1 { Stage::Settled } else { Stage::Filling },
+            slots: slots as u32,
+            version: version as u32,
+            scheme: if data == 1 { Scheme::Copies(width as u8) } else { Scheme::Stripe(stripe()) },
+            written_at: Instant(written_at * TIME_UNIT),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use rand::rngs::SmallRng;
+    use rand::seq::index::sample;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    /// Written and encoded at any time in a year, in a cell of 128 nodes.
+    fn old_extent(rng: &mut SmallRng, number: u64, scheme: Scheme, rebuilt_share: f64) -> (Entry, Layout) {
+        let (first, nodes) = (rng.random_range(0..1 << 44), sample(rng, 128, scheme.width()));
+        let piece = |(id, node)| Piece {
+            id: PieceId(if rng.random_bool(rebuilt_share) { rng.random_range(first..1 << 44) } else { id }),
+            node: NodeId(node as u32),
+        };
+        let layout = Layout::new(scheme, (first..).zip(nodes).map(piece)).unwrap();
+        let entry = Entry {
+            number: ExtentNumber(number),
+            origin: if rng.random() { Origin::Cleaner } else { Origin::Log },
+            stage: if rng.random() { Stage::Settled } else { Stage::Filling },
+            slots: rng.random_range(1..1 << 18),
+            version: rng.random_range(0..4),
+            scheme,
+            written_at: Instant(rng.random_range(0..365 * 86_400_000) * TIME_UNIT),
+        };
+        (entry, layout)
+    }
+
+    #[test]
+    fn an_extent_comes_back_as_it_was_last_put_and_leaves_nothing_when_removed() {
+        let stripes = [(2, 1), (4, 2), (16, 4)].map(|(k, m)| Scheme::Stripe(Stripe::new(k, m).unwrap()));
+        let schemes = [&stripes[..], &[Scheme::Copies(2), Scheme::Copies(3)]].concat();
+        let (rng, mut model) = (&mut SmallRng::seed_from_u64(1), BTreeMap::new());
+        let mut catalogue = Catalogue::of(std::iter::empty()).unwrap();
+        for &scheme in schemes.iter().cycle().take(3000) {
+            let number = rng.random_range(1..1000);
+            let (entry, layout) = old_extent(rng, number, scheme, 0.3);
+            catalogue.put(entry, &layout);
+            model.insert(entry.number, (entry, layout));
+        }
+        assert!(catalogue.entries().eq(model.values().map(|(entry, _)| *entry)));
+        let numbers: Vec<_> = model.keys().copied().collect();
+        for (number, (entry, layout)) in model {
+            assert_eq!(catalogue.get(number), Some(Known { slots: entry.slots, layout }));
+        }
+        catalogue.remove(&numbers);
+        assert_eq!(catalogue.memory_bytes(), 0);
+    }
+
+    #[test]
+    fn an_old_stripe_takes_25_bytes_and_each_rebuilt_piece_up_to_9_more() {
+        let (rng, scheme) = (&mut SmallRng::seed_from_u64(1), Scheme::Stripe(Stripe::new(4, 2).unwrap()));
+        for (rebuilt_pieces, most_bytes) in [(0.0, 25), (1.0, 34)] {
+            let extents: Vec<_> =
+                (0..4096).map(|nth| old_extent(rng, 3 * nth, scheme, rebuilt_pieces / 6.0)).collect();
+            let catalogue = Catalogue::of(extents.iter().map(|(entry, layout)| (*entry, layout))).unwrap();
+            let bytes = catalogue.memory_bytes().div_ceil(extents.len());
+            assert!(bytes <= most_bytes, "{bytes} bytes with {rebuilt_pieces} pieces rebuilt");
+        }
+    }
+}
