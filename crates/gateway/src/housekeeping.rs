@@ -11,12 +11,18 @@ use crate::volume::Volume;
 const TICK: Duration = Duration::from_millis(250);
 /// A checkpoint holds a second copy of its pages, so only one in this many is asked for in a tick.
 const CHANGED_PAGES_PER_STORED: usize = 4;
+/// A connection is closed when it has not been used between two sweeps.
+const TICKS_PER_SWEEP: u64 = 240;
 
 pub async fn keep_house(gateway: Rc<Gateway>) {
     let (shared, mut hand) = (&gateway.shared, 0);
-    loop {
+    for tick in 1.. {
         shared.host.sleep(TICK).await;
-        let cells = gateway.atlas.joined();
+        if tick % TICKS_PER_SWEEP == 0 {
+            gateway.atlas.close_idle_links();
+            gateway.routes.close_idle_links();
+        }
+        let cells = gateway.atlas.cells();
         let half_life = cells.iter().map(|cell| cell.settings().heat_half_life).min();
         shared.heat.borrow_mut().age(TICK.div_duration_f64(half_life.unwrap_or(Duration::MAX)));
         cells.iter().for_each(|cell| cell.nodes.send_cooled());

@@ -107,7 +107,7 @@ struct Gateway {
 impl Gateway {
     /// One cell that is down must not take a gateway away from the volumes of all the others.
     fn vitals(&self) -> Vitals {
-        let cells = self.atlas.joined();
+        let cells = self.atlas.cells();
         let has_lease = cells.iter().any(|cell| cell.leased_session().is_some());
         let counted = cells.iter().fold(Counters::default(), |sum, cell| sum.plus(*cell.counters.borrow()));
         let timed = cells.iter().fold(Latencies::default(), |sum, cell| sum.plus(&cell.meter.latencies()));

@@ -36,6 +36,8 @@ pub fn run_cells(seed: u64) {
     let (cells, controllers) = (rng.random_range(2..=3), rng.one_of([1, 3]));
     let cluster =
         Cluster::new(rng.random(), Shape { cells, controllers, gateways: 3, ..Shape::roomy(4 * cells) });
+    // Among other things, a nudged gateway leaves a cell as soon as it may.
+    cluster.world.adjust(|conditions| conditions.nudge_rate = if seed.is_multiple_of(2) { 0.0 } else { 0.2 });
     let (host, orders) = (cluster.world.host(), Orders::default());
     let volumes: Vec<_> =
         (0..cells).map(|n| cluster.create_volume(&format!("v{n}"), 64, policy(), false)).collect();
@@ -54,6 +56,7 @@ pub fn run_cells(seed: u64) {
         }
     }
     drop((operators, workloads));
+    cluster.world.adjust(|conditions| conditions.nudge_rate = 0.0);
     cluster.heal();
     cluster.settle();
     check_names(&cluster, &orders.borrow());

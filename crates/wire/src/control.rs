@@ -123,9 +123,12 @@ pub struct Join {
     pub seen: Option<Stamp>,
 }
 
-/// From a gateway that has not joined: whether the cell has too few to adopt its ownerless volumes.
+/// Whether the cell has too few gateways to adopt its ownerless volumes.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct WantsGateway;
+pub struct WantsGateway {
+    /// The session of a caller that would like to leave.
+    pub besides: Option<SessionId>,
+}
 
 /// Renews the lease. It is held until there is news, or for one [`PULSE`].
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -37,6 +37,11 @@ impl Controllers {
         Self { host: host.clone(), links, favourite: Cell::new(0), quiet_until: Cell::default() }
     }
 
+    /// See [`Link::close_if_idle`].
+    pub fn close_idle_links(&self) {
+        self.links.iter().for_each(Link::close_if_idle);
+    }
+
     /// Asks until a controller answers, however long that takes. The call may take effect more than once.
     pub async fn call<C: Call<Reply = Result<T, NotActive>>, T>(&self, call: &C) -> T {
         loop {

@@ -166,3 +166,19 @@ fn a_caller_is_told_when_its_method_is_unknown() {
         Err(LinkError::Rejected("method 2 is not served here".into()))
     );
 }
+
+#[test]
+fn a_link_is_closed_as_idle_only_with_no_call_since_the_last_look_and_none_under_way() {
+    let (world, _server, link) = linked(1);
+    let stays_open = || {
+        link.close_if_idle();
+        world.run_for(SECOND);
+        !world.callees_of("client").is_empty()
+    };
+    let slow = link.call(&Echo { delay_ms: 10_000 });
+    assert!(stays_open() && stays_open());
+    assert_eq!(world.block_on(slow), Ok(10_000));
+    assert_eq!(echo(&world, &link, 1), Ok(1));
+    assert!(stays_open() && !stays_open());
+    assert_eq!(echo(&world, &link, 2), Ok(2));
+}

@@ -27,6 +27,7 @@ mod net;
 mod process;
 mod trace;
 
+use std::collections::BTreeSet;
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
@@ -133,6 +134,11 @@ impl World {
     /// Ends all partitions. What they held up arrives a little later.
     pub fn heal(&self) {
         self.net.heal();
+    }
+
+    /// The machines to which this one has connections open that it made.
+    pub fn callees_of(&self, name: &str) -> BTreeSet<String> {
+        self.net.callees_of(name)
     }
 
     /// Resets every connection of a machine, losing some of what was on its way.

@@ -35,10 +35,12 @@ impl Volumes {
 }
 
 impl Cell {
-    pub fn wants_gateway(&self) -> bool {
-        let steady = self.sessions.values().filter(|session| session.steady_for(self.now).is_some());
+    pub fn wants_gateway(&self, besides: Option<SessionId>) -> bool {
+        let others =
+            || self.sessions.iter().filter(|(id, _)| Some(**id) != besides).map(|(_, session)| session);
+        let steady = others().filter(|session| session.steady_for(self.now).is_some());
         // Right after a failover none is steady, though all are about to renew.
-        let expected = self.sessions.values().filter(|session| session.is_expected(self.now));
+        let expected = others().filter(|session| session.is_expected(self.now));
         steady.chain(expected).nth(ENOUGH_ADOPTERS - 1).is_none()
     }
 

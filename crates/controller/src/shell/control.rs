@@ -40,8 +40,8 @@ pub fn serve(desk: &Desk, call: ControlCall) {
                 office.confirmed(office.look(|cell| cell.volumes.names_of(&call.tenant)))
             });
         }
-        ControlCall::WantsGateway(_, to) => {
-            desk.answer(to, |office| ready(Ok(office.look(Cell::wants_gateway))))
+        ControlCall::WantsGateway(call, to) => {
+            desk.answer(to, |office| ready(Ok(office.look(|cell| cell.wants_gateway(call.besides)))))
         }
         ControlCall::Claim(call, to) => desk.answer(to, |office| claim(office, call)),
         ControlCall::Release(call, to) => desk.answer(to, |office| {

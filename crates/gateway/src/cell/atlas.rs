@@ -2,6 +2,7 @@
 //!
 //! A cell is joined when one of its volumes is first asked for. Besides, a gateway joins one cell at the start
 //! so that status shows it, and any that is short of gateways, since only they can adopt ownerless volumes.
+//! It [leaves](super::membership) a cell in which it has nothing more to do.
 //!
 //! The directory only saves asking around. Names are unique, so any cell that has the name is the right one.
 
@@ -11,18 +12,17 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::future::{Either, join, join_all, select};
+use futures::StreamExt;
+use futures::future::{Either, join_all, select};
 use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
 use weir_core::{CellId, Ticket, checksum};
-use weir_host::{Host, Task};
+use weir_host::Host;
 use weir_wire::Controllers;
 use weir_wire::admin::ListCells;
 use weir_wire::control::{ListNames, ListNamesOf, Lookup, VolumeInfo, WantsGateway};
 use weir_wire::directory::FindCell;
 
-use super::{Cell, keep_lease};
-use crate::read::keep_warm;
+use super::{Cell, Stay};
 use crate::{Cluster, Gateway};
 
 /// A directory that has not answered by then may be down, and the cells are asked as well.
@@ -35,13 +35,13 @@ pub struct Atlas {
     directory: Option<Controllers>,
     /// Each cell's controllers. Empty until the directory has told us.
     addresses: RefCell<Vec<Vec<String>>>,
-    joined: RefCell<BTreeMap<CellId, (Rc<Cell>, Task)>>,
+    cells: RefCell<BTreeMap<CellId, Rc<Cell>>>,
     /// Where each name was last found.
     remembered: RefCell<BTreeMap<String, CellId>>,
 }
 
 pub struct Found {
-    pub cell: Rc<Cell>,
+    pub stay: Stay,
     pub info: VolumeInfo,
     pub ticket: Ticket,
 }
@@ -52,30 +52,35 @@ impl Atlas {
             Cluster::Controllers(controllers) => (None, vec![controllers.clone()]),
             Cluster::Directory(directory) => (Some(Controllers::new(host, directory)), Vec::new()),
         };
-        let (joined, remembered) = Default::default();
-        Self { host: host.clone(), directory, addresses: addresses.into(), joined, remembered }
+        let (cells, remembered) = Default::default();
+        Self { host: host.clone(), directory, addresses: addresses.into(), cells, remembered }
     }
 
-    pub fn joined(&self) -> Vec<Rc<Cell>> {
-        self.joined.borrow().values().map(|(cell, _)| cell.clone()).collect()
+    /// Those that we are in, or have been.
+    pub fn cells(&self) -> Vec<Rc<Cell>> {
+        self.cells.borrow().values().cloned().collect()
     }
 
     /// Ends every lease's renewal.
     pub fn leave(&self) {
         self.addresses.take();
-        self.joined.take();
+        self.cells.take().values().for_each(|cell| cell.stop_duties());
     }
 
-    fn join(&self, gateway: &Rc<Gateway>, id: CellId) -> Option<Rc<Cell>> {
+    pub fn close_idle_links(&self) {
+        self.directory.iter().for_each(Controllers::close_idle_links);
+        for cell in self.cells() {
+            cell.controllers.close_idle_links();
+            cell.nodes.close_idle_links();
+        }
+    }
+
+    fn join(&self, gateway: &Rc<Gateway>, id: CellId) -> Option<Stay> {
         let addresses = self.addresses.borrow();
         let controllers = addresses.get(usize::from(id.0))?;
-        let newly_joined = || {
-            let cell = Rc::new(Cell::new(&self.host, controllers, gateway.shared.config.labels.clone()));
-            let duties =
-                join(keep_lease(gateway.clone(), cell.clone()), keep_warm(gateway.clone(), cell.clone()));
-            (cell, self.host.spawn_scoped(duties.map(drop)))
-        };
-        Some(self.joined.borrow_mut().entry(id).or_insert_with(newly_joined).0.clone())
+        let new = || Rc::new(Cell::new(&self.host, controllers, gateway.shared.config.labels.clone()));
+        let cell = self.cells.borrow_mut().entry(id).or_insert_with(new).clone();
+        Some(Stay::begin(gateway, cell))
     }
 
     /// Connections that last only as long as they are held.
@@ -111,10 +116,11 @@ impl Atlas {
             // Each gateway starts elsewhere, so that between them they come by every cell often.
             let mut round = self.approach();
             round.rotate_left(home);
+            let question = WantsGateway { besides: None };
             for (id, controllers) in round {
                 self.host.sleep(VISIT_EVERY).await;
-                let is_joined = self.joined.borrow().contains_key(&id);
-                if !is_joined && matches!(controllers.try_each(&WantsGateway, VISIT_EVERY).await, Ok(true)) {
+                let is_joined = self.cells.borrow().get(&id).is_some_and(|cell| cell.is_joined());
+                if !is_joined && matches!(controllers.try_each(&question, VISIT_EVERY).await, Ok(true)) {
                     self.join(gateway, id);
                 }
             }
@@ -138,9 +144,9 @@ impl Atlas {
     /// Waits for as long as the volume's cell is down, or while nobody can say that there is no such volume.
     pub async fn find(&self, gateway: &Rc<Gateway>, name: &str) -> Option<Found> {
         let look_in = async |id| {
-            let cell = self.join(gateway, id)?;
-            let (info, ticket) = cell.controllers.call(&Lookup { name: name.into() }).await?;
-            Some(Found { cell, info, ticket })
+            let stay = self.join(gateway, id)?;
+            let (info, ticket) = stay.cell.controllers.call(&Lookup { name: name.into() }).await?;
+            Some(Found { stay, info, ticket })
         };
         let Some(directory) = &self.directory else { return look_in(CellId(0)).await };
         let remembered = self.remembered.borrow().get(name).copied();

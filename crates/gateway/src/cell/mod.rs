@@ -3,6 +3,7 @@
 mod allowance;
 mod atlas;
 mod gangway;
+mod membership;
 mod meter;
 mod node;
 mod nodes;
@@ -11,10 +12,13 @@ mod timing;
 mod witnesses;
 
 use std::cell::{self, RefCell};
+use std::rc::Rc;
 use std::time::Duration;
 
 pub use atlas::{Atlas, Found};
 use gangway::Gangway;
+use membership::Membership;
+pub use membership::Stay;
 pub use meter::Meter;
 pub use node::{Appending, Node};
 pub use nodes::Nodes;
@@ -25,6 +29,8 @@ use weir_wire::Controllers;
 use weir_wire::control::{Intake, Settings, Space};
 use weir_wire::status::Counters;
 
+use crate::Gateway;
+
 pub struct Cell {
     pub meter: Meter,
     pub controllers: Controllers,
@@ -32,6 +38,7 @@ pub struct Cell {
     pub gangway: Gangway,
     /// For the volumes of this cell.
     pub counters: RefCell<Counters>,
+    membership: Membership,
     lease: cell::Cell<Option<Lease>>,
     /// Raised when the lease is renewed, and when a volume that depends on it closes.
     pub lease_changed: Signal,
@@ -63,6 +70,7 @@ impl Cell {
             nodes: Nodes::new(host, here),
             gangway: Gangway::new(host),
             counters: RefCell::default(),
+            membership: Membership::default(),
             lease: cell::Cell::new(None),
             lease_changed: Signal::default(),
             seen: cell::Cell::new(None),
@@ -79,6 +87,11 @@ impl Cell {
     /// The session that has not ended as far as we know, though its lease may have run out.
     pub fn session(&self) -> Option<SessionId> {
         self.lease.get().map(|lease| lease.session)
+    }
+
+    fn note_session_ended(self: &Rc<Self>, gateway: &Gateway) {
+        self.lease.set(None);
+        gateway.routes.within(self).iter().for_each(|route| route.depose());
     }
 
     pub fn seen(&self) -> Option<Stamp> {

@@ -101,6 +101,16 @@ impl Nodes {
         self.races.note_read();
     }
 
+    pub(super) fn close_idle_links(&self) {
+        self.known.borrow().values().for_each(|node| node.close_idle_links());
+    }
+
+    /// We have left the cell. If we come back, we get to know them afresh.
+    pub(super) fn dismiss(&self) {
+        self.known.take().values().for_each(|node| node.dismiss());
+        self.witnesses.dismiss();
+    }
+
     pub fn send_cooled(&self) {
         self.known.borrow().values().for_each(|node| node.send_cooled());
     }

@@ -24,8 +24,7 @@ pub async fn keep_lease(gateway: Rc<Gateway>, cell: Rc<Cell>) {
             Ok(session) => {
                 renew_until_ended(&gateway, &cell, session).await;
                 tracing::warn!(%session, "the session has ended, and with it the ownership of the cell's volumes");
-                cell.lease.set(None);
-                gateway.routes.within(&cell).iter().for_each(|route| route.depose());
+                cell.note_session_ended(&gateway);
             }
             Err(refusal) => wait_after(&gateway, refusal).await,
         }

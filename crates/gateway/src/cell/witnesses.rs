@@ -33,6 +33,10 @@ impl Witnesses {
         self.nodes.borrow_mut().push(Rc::downgrade(node));
     }
 
+    pub fn dismiss(&self) {
+        self.nodes.take();
+    }
+
     /// Resolves once a node has answered a probe that is sent from now on, or none is going to.
     pub async fn hear(&self, host: &Host) {
         let from = host.now();

@@ -54,8 +54,8 @@ async fn serve_client(gateway: Rc<Gateway>, stream: Rc<dyn Stream>) {
             Some(Ok(Err(error))) => return tracing::debug!(%error, "a handshake ended without an export"),
             Some(Err(_)) | None => return tracing::debug!("a client did not finish its handshake"),
         };
-    let (Found { cell, info, ticket }, account) = export;
-    let route = gateway.routes.to(&gateway, &cell, info);
+    let (Found { stay, info, ticket }, account) = export;
+    let route = gateway.routes.to(&gateway, &stay.cell, info);
     let doubt = Doubt::new(host.now(), route.mark());
     let client = Rc::new(Client::new(stream, dialect, ticket, account, doubt));
     let writer = client.clone();

@@ -76,6 +76,12 @@ impl Routes {
         route.inspect(|route| route.shut());
     }
 
+    pub fn close_idle_links(&self) {
+        let mut peers = self.peers.borrow_mut();
+        peers.retain(|_, link| Rc::strong_count(link) > 1);
+        peers.values().for_each(|link| link.close_if_idle());
+    }
+
     fn peer(&self, gateway: &Gateway, address: String) -> Rc<Link> {
         let connect = |address: &String| Rc::new(Link::new(&gateway.shared.host, address));
         self.peers.borrow_mut().entry(address).or_insert_with_key(connect).clone()

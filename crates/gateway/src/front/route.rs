@@ -320,6 +320,13 @@ impl Route {
         self.released.set(Some(epoch));
     }
 
+    /// Gives up the epoch that we hold, if any.
+    pub async fn give_back(&self) {
+        if let Some(volume) = self.owned() {
+            self.hand_over(volume.epoch).await;
+        }
+    }
+
     /// The gateway is stopping.
     pub async fn leave(&self) {
         self.is_shut.set(true);

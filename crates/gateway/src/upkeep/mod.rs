@@ -40,6 +40,7 @@ const AFTER_A_SETBACK: Duration = Duration::from_millis(100);
 pub struct Upkeep {
     stirred: Cell<bool>,
     signal: Signal,
+    has_nothing_due: Cell<bool>,
     was_at_rest: Cell<bool>,
     /// Garbage is waiting only for time to pass.
     is_putting_off: Cell<bool>,
@@ -78,6 +79,10 @@ impl Upkeep {
         }
     }
 
+    pub fn has_nothing_due(&self) -> bool {
+        self.has_nothing_due.get()
+    }
+
     pub fn has_unsaved_records(&self) -> bool {
         self.unsaved_records.get() > 0
     }
@@ -107,12 +112,14 @@ pub async fn keep_up(volume: Rc<Volume>) -> Result<(), IoError> {
     upkeep.checkpointed_at.set(volume.host().now());
     loop {
         upkeep.stirred.set(false);
+        upkeep.has_nothing_due.set(false);
         let began = volume.host().now();
         let pause = match Box::pin(volume.take_a_step()).await? {
             Step::Done => continue,
             Step::Tidied => (volume.host().now() - began).min(LONGEST_STEP) * REST_PER_TIDYING,
             Step::Setback => AFTER_A_SETBACK,
             Step::NothingDue => {
+                upkeep.has_nothing_due.set(true);
                 upkeep.signal.until(|| upkeep.stirred.get()).await;
                 BETWEEN_LOOKS
             }

@@ -223,6 +223,11 @@ impl Volume {
         self.host().now() - self.used_at.get()
     }
 
+    /// Whether nobody has used it for that long, and it is fully tidied.
+    pub fn has_been_idle_for(&self, period: Duration) -> bool {
+        self.unused_for() >= period && self.upkeep.has_nothing_due()
+    }
+
     pub fn unwritten_for(&self) -> Duration {
         self.host().now() - self.written_at.get()
     }

@@ -7,6 +7,7 @@ mod cells;
 mod cleaning;
 mod encoding;
 mod hand_over;
+mod idleness;
 mod impatience;
 mod large_requests;
 mod overload;

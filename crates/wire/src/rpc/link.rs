@@ -1,4 +1,4 @@
-//! The calling end. It connects when it is first used, and again after a break.
+//! The calling end. It connects when it is first used, and again after a break or a rest.
 
 use std::cell::{Cell, RefCell};
 use std::io;
@@ -71,6 +71,8 @@ pub struct Link {
 struct Connection {
     outbox: Outbox,
     last_call: Cell<u64>,
+    /// As it was when the link was last asked whether it is idle.
+    last_call_before: Cell<u64>,
     calls: RefCell<FxHashMap<u64, Progress>>,
     /// Whether something was sent and nothing has been heard since.
     awaiting: Cell<bool>,
@@ -122,6 +124,14 @@ impl Link {
     pub fn call<C: Call>(&self, call: &C) -> impl Future<Output = Result<C::Reply, LinkError>> + use<C> {
         let pending = self.call_with(call, Bytes::new());
         async move { Ok(pending.await?.0) }
+    }
+
+    /// Closes the connection if no call has been made since the last time, and nothing is still to come.
+    pub fn close_if_idle(&self) {
+        self.current.borrow_mut().take_if(|(connection, _)| {
+            let last_call = connection.last_call.get();
+            connection.last_call_before.replace(last_call) == last_call && !connection.expects_more()
+        });
     }
 
     fn connection(&self, server: Role) -> Rc<Connection> {
@@ -219,13 +229,16 @@ impl Connection {
         }
     }
 
+    fn expects_more(&self) -> bool {
+        self.awaiting.get() || !self.calls.borrow().is_empty()
+    }
+
     /// Returns once the peer has been silent for too long. An idle link costs nothing.
     async fn watch(&self, host: &Host) -> LinkError {
-        let expects_more = || self.awaiting.get() || !self.calls.borrow().is_empty();
         let signs_of_life = || self.times_heard.get() + self.outbox.times_unblocked();
         let mut pings = 0;
         while pings <= MAX_PINGS {
-            self.sent.until(expects_more).await;
+            self.sent.until(|| self.expects_more()).await;
             let before = signs_of_life();
             host.sleep(PING_AFTER).await;
             pings = if signs_of_life() == before { pings + 1 } else { 0 };

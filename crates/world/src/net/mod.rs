@@ -149,6 +149,10 @@ impl Net {
         self.open_connections().iter().for_each(|connection| connection.reset_if_on(machine));
     }
 
+    pub fn callees_of(&self, machine: &str) -> BTreeSet<String> {
+        self.open_connections().iter().filter_map(|connection| connection.callee_of(machine)).collect()
+    }
+
     /// Closes the sockets of a dead process, which a test or a cycle of references may still be holding.
     pub fn close_all_of(&self, dead: &Rc<Group>) {
         self.open_connections().iter().for_each(|connection| connection.close_ends_of(dead));

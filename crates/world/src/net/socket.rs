@@ -78,6 +78,12 @@ impl Connection {
         Rc::new(Socket { connection: self.clone(), side })
     }
 
+    /// If that machine made the connection, and has not closed it.
+    pub fn callee_of(&self, machine: &str) -> Option<String> {
+        let ([caller, callee], [calling_end, _]) = (&self.owners, &self.ends);
+        (&*caller.name == machine && !calling_end.borrow().is_closed).then(|| callee.name.to_string())
+    }
+
     pub fn reset_if_on(self: &Rc<Self>, machine: &str) {
         if self.owners.iter().any(|owner| &*owner.name == machine) {
             for side in Side::BOTH {

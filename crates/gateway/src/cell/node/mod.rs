@@ -56,6 +56,7 @@ pub struct Node {
     /// Since it last passed its probes.
     has_lost_contact: Cell<bool>,
     is_fall_told: Cell<bool>,
+    is_dismissed: Cell<bool>,
     appended_at: Cell<Instant>,
     crowded_until: Cell<Instant>,
     unanswered_slots: Cell<u32>,
@@ -109,6 +110,7 @@ impl Node {
             unanswered_slots: Cell::new(0),
             has_lost_contact: Cell::new(false),
             is_fall_told: Cell::new(false),
+            is_dismissed: Cell::new(false),
             fell,
             timing,
             witnesses,
@@ -122,6 +124,17 @@ impl Node {
         }
         self.distance.set(here.distance_to(&view.labels));
         self.view.replace(Some(view));
+    }
+
+    pub(super) fn close_idle_links(&self) {
+        let Links { urgent, bulk } = &*self.links.borrow();
+        urgent.close_if_idle();
+        bulk.close_if_idle();
+    }
+
+    /// Ends its probes, which would otherwise keep it for as long as it is down.
+    pub(super) fn dismiss(&self) {
+        self.is_dismissed.set(true);
     }
 
     fn viewed(&self, holds: impl FnOnce(&NodeView) -> bool) -> bool {

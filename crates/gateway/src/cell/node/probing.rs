@@ -101,7 +101,7 @@ impl Node {
 
     async fn probe_until_trusted(&self) {
         let (mut reads_passed, mut both_passed, mut times_slow) = (0, 0, 0);
-        loop {
+        while !self.is_dismissed.get() {
             let (limit, heard_before) = (self.timing.patience().min(LONGEST_PROBE), self.times_heard());
             let (reads, appends) = join(self.probe_reads(limit), self.probe_appends(limit)).await;
             let (passed, is_late) = match reads {
