@@ -41,6 +41,7 @@ pub fn create(name: &str) -> CreateVolumes {
         policy,
         shared: false,
         tenant: None,
+        cell: None,
     }
 }
 

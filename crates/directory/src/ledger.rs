@@ -128,6 +128,7 @@ impl Ledger {
                         policy,
                         shared,
                         tenant: tenant.clone(),
+                        cell: Some(cell),
                     };
                     create.entry(request).or_insert_with(call).names.push(name.clone());
                 }
@@ -225,6 +226,7 @@ mod tests {
             policy,
             shared: false,
             tenant: None,
+            cell: None,
         }
     }
 

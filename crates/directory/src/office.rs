@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::pin::pin;
 use std::rc::Rc;
+use std::slice;
 use std::time::Duration;
 
 use futures::future::{join_all, select};
@@ -65,7 +66,7 @@ impl Office {
         if let Err(malformed) = call.check() {
             return Ok(Err(malformed));
         }
-        let rooms = self.survey(call.policy.copies()).await;
+        let rooms = self.survey(call.policy.copies(), call.cell).await;
         let record = |ledger: &mut Ledger| {
             if !ledger.has_recorded(call)? {
                 let mut rooms = rooms?;
@@ -90,7 +91,13 @@ impl Office {
     }
 
     /// The cells that can take new volumes just now: at least one.
-    async fn survey(&self, copies: u8) -> Result<Vec<(CellId, Room)>, String> {
+    async fn survey(&self, copies: u8, only: Option<CellId>) -> Result<Vec<(CellId, Room)>, String> {
+        let candidates = match only {
+            None => &self.envoys[..],
+            Some(cell) => slice::from_ref(self.envoys.get(usize::from(cell.0)).ok_or_else(|| {
+                format!("there is no cell {cell}: the cluster has {}, numbered from 0", self.envoys.len())
+            })?),
+        };
         let stranger = || self.envoys.iter().find(|envoy| !self.ledger.borrow().is_enrolled(envoy.cell));
         let _ = self.host.timeout(PATIENCE, self.changed.until(|| stranger().is_none())).await;
         if let Some(envoy) = stranger() {
@@ -100,14 +107,15 @@ impl Office {
             ));
         }
         let (mut rooms, mut excuses) = (Vec::new(), Vec::new());
-        let answers = join_all(self.envoys.iter().map(|envoy| envoy.room(copies))).await;
-        for (envoy, answer) in self.envoys.iter().zip(answers) {
+        let answers = join_all(candidates.iter().map(|envoy| envoy.room(copies))).await;
+        for (envoy, answer) in candidates.iter().zip(answers) {
             match answer {
                 Ok(room) => rooms.push((envoy.cell, room)),
                 Err(why) => excuses.push(format!("in cell {}, {why}", envoy.cell)),
             }
         }
         match excuses.first() {
+            Some(excuse) if only.is_some() => Err(excuse.clone()),
             Some(excuse) if rooms.is_empty() => Err(format!("no cell can take a volume: {excuse}")),
             _ => Ok(rooms),
         }

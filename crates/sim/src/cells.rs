@@ -78,8 +78,15 @@ async fn operate(host: Host, directory: Vec<String>, orders: Orders) {
             let _ = directory.call(&DeleteVolumes { names }).await;
         } else {
             let size_bytes = rng.random_range(1..=1000) * BLOCK_BYTES as u64;
-            let create =
-                CreateVolumes { request, names, size_bytes, policy: policy(), shared: false, tenant: None };
+            let create = CreateVolumes {
+                request,
+                names,
+                size_bytes,
+                policy: policy(),
+                shared: false,
+                tenant: None,
+                cell: None,
+            };
             let is_confirmed = directory.call(&create).await.is_ok();
             orders.borrow_mut().extend((!is_contested).then(|| (format!("g{group}"), is_confirmed)));
         }

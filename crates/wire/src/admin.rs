@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use weir_core::size::{Size, TIB};
 use weir_core::slot::BLOCK_BYTES;
-use weir_core::{ExtentId, Identity, Policy, Role, is_plain_name};
+use weir_core::{CellId, ExtentId, Identity, Policy, Role, is_plain_name};
 
 use crate::control::{Answer, VolumeInfo};
 use crate::status::Status;
@@ -74,6 +74,8 @@ pub struct CreateVolumes {
     pub policy: Policy,
     pub shared: bool,
     pub tenant: Option<String>,
+    /// By default, each goes to the cell with the most room.
+    pub cell: Option<CellId>,
 }
 
 impl CreateVolumes {

@@ -82,7 +82,10 @@ impl IndexMut<VolumeId> for Volumes {
 impl Cell {
     pub fn create_volumes(&mut self, call: CreateVolumes) -> Result<(), String> {
         call.check()?;
-        let CreateVolumes { request, names, size_bytes, policy, shared, tenant } = call;
+        let CreateVolumes { request, names, size_bytes, policy, shared, tenant, cell } = call;
+        if let Some(other) = cell.filter(|&cell| cell != self.record.id) {
+            return Err(format!("there is no cell {other}: this cluster is only cell {}", self.record.id));
+        }
         if let Some(taken) = names.iter().find_map(|name| self.volumes.named(name)) {
             let is_repeat = taken.record.request == request;
             return is_repeat

@@ -259,6 +259,7 @@ fn bad_volumes_get_clear_errors_and_a_repeated_call_is_no_clash() {
         let names = names.iter().map(|name| name.to_string()).collect();
         rig.cell.create_volumes(CreateVolumes {
             tenant: None,
+            cell: None,
             request,
             names,
             size_bytes,

@@ -305,6 +305,7 @@ impl Rig {
             policy,
             shared: false,
             tenant: None,
+            cell: None,
         })?;
         Ok(self.cell.lookup(name).unwrap().0.id)
     }

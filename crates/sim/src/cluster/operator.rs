@@ -61,6 +61,7 @@ impl Cluster {
             policy,
             shared,
             tenant: None,
+            cell: None,
         };
         self.ask_front(&create).expect("a volume that the cluster can hold");
         Rc::new(Volume::new(&host, name, blocks, policy, shared))

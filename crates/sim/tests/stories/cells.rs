@@ -74,11 +74,44 @@ fn an_order_from_before_the_last_census_creates_nothing() {
     let (cluster, _volumes) = cells::<2>(1);
     let census = || cluster.ask_cell(1, &TakeCensus { cell: CellId(1) }).unwrap();
     let (policy, names) = (Policy::new(3, None).unwrap(), vec!["late".into()]);
-    let create = CreateVolumes { request: 1, names, size_bytes: 4096, policy, shared: false, tenant: None };
+    let create = CreateVolumes {
+        request: 1,
+        names,
+        size_bytes: 4096,
+        policy,
+        shared: false,
+        tenant: None,
+        cell: None,
+    };
     let late = Amend { permit: census().permit, create: vec![create], delete: Vec::new() };
     census();
     cluster.restart(Controller(1));
 
     assert!(cluster.ask_cell(1, &late).is_err());
     assert_eq!(cluster.ask_cell(1, &ListVolumes).len(), 1);
+}
+
+#[test]
+fn a_volume_goes_to_the_cell_that_is_named_or_nowhere() {
+    let (cluster, _volumes) = cells::<2>(1);
+    let create = |names: &[&str], cell| {
+        let (policy, request) = (Policy::new(3, None).unwrap(), cluster.world.host().random());
+        let (names, cell) = (names.iter().map(|&name| name.into()).collect(), Some(CellId(cell)));
+        cluster.ask_front(&CreateVolumes {
+            request,
+            names,
+            size_bytes: 1 << 30,
+            policy,
+            shared: false,
+            tenant: None,
+            cell,
+        })
+    };
+    assert_eq!(create(&["a", "b", "c"], 1), Ok(()));
+    assert!(create(&["d"], 2).unwrap_err().contains("there is no cell 2"));
+    cluster.process(Controller(1)).pause();
+    assert!(create(&["e"], 1).unwrap_err().contains("in cell 1"));
+    cluster.heal();
+
+    assert_eq!([0, 1].map(|cell| cluster.ask_cell(cell, &ListVolumes).len()), [1, 4]);
 }

@@ -61,6 +61,9 @@ pub struct Create {
     /// Who may list and open them over TLS, besides operators
     #[arg(long, value_name = "NAME")]
     tenant: Option<String>,
+    /// Where they will live, for good [default: the cell with the most room]
+    #[arg(long, value_name = "NUMBER")]
+    cell: Option<u16>,
 }
 
 #[derive(clap::Args)]
@@ -135,6 +138,7 @@ impl Create {
             size_bytes: self.size.0,
             shared: self.shared,
             tenant: self.tenant,
+            cell: self.cell.map(CellId),
         };
         client.order(&call).await?;
         output.show(&json!({ "created": call.names }), || {

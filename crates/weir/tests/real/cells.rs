@@ -38,6 +38,10 @@ fn every_command_works_across_cells() {
     cluster.run(&format!("volume delete --yes {}", names.join(" ")));
     cluster.run("volume create thin7 --size 1MiB");
     assert_eq!(items(&cluster.json("volume list")).len(), 3);
+    cluster.run("volume create pinned --size 1GiB --cell 1");
+    cluster.run("volume create pinned-too --size 1GiB --cell 1");
+    assert_eq!(cluster.json("volume show pinned-too")["cell"], 1);
+    assert!(refuse(&mut cluster.command("volume create lost --size 1GiB --cell 2")).contains("no cell 2"));
     cluster.run("node drain n1 --wait");
     cluster.run("scrub --wait");
     cluster.run(&format!("metadata backup --cell 1 {}", cluster.path("backup").display()));
