@@ -1,7 +1,6 @@
 //! A cell that is four fifths full of 4+2 stripes, with three controllers on three etcd members.
 
 use std::collections::BTreeMap;
-use std::rc::Rc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -15,10 +14,11 @@ use weir_wire::control::{Extent, ExtentState, Origin};
 
 use crate::owner::{Owner, Session};
 use crate::percentiles;
-use crate::rig::{REBUILD_AFTER, Rig};
+use crate::rig::Rig;
 
 const VOLUMES: usize = 6000;
 const WRITERS: usize = 256;
+const REBUILD_AFTER: Duration = Duration::from_secs(20);
 const SPELL: Duration = Duration::from_secs(5);
 /// As long as the identifiers that a controller issues.
 pub const FIRST_PIECE: u64 = 1 << 41;
@@ -35,8 +35,8 @@ pub struct Flags {
 }
 
 pub async fn run(host: &Host, flags: Flags) -> Result<()> {
-    let rig = Rc::new(Rig::start(host, true, flags.nodes).await?);
-    let volumes = rig.create_volumes(VOLUMES, "--size 1TiB").await?;
+    let rig = Rig::start(host, true, 1, flags.nodes, REBUILD_AFTER).await?.remove(0);
+    let volumes = rig.create_volumes(0..VOLUMES, "--size 1TiB").await?;
     rig.plant(stripes(&rig, &flags, &volumes)?)?;
     let started = host.now();
     let first_term = rig.status().await.term;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use weir_core::Scheme;
 use weir_core::size::Size;
@@ -22,6 +22,8 @@ use crate::percentiles;
 use crate::rig::Rig;
 
 const BLOCK: u64 = BLOCK_BYTES as u64;
+/// The usual one. Stand-ins never finish a repair.
+const REBUILD_AFTER: Duration = Duration::from_secs(600);
 const SAMPLES: usize = 300;
 /// Several times what the map cache holds.
 const RANDOM_REQUESTS: usize = 400_000;
@@ -35,17 +37,25 @@ pub struct Flags {
     /// A power of two, from 1GiB
     #[arg(long, default_value = "1TiB")]
     size: Size,
-    /// 128 are a full cell, with room for 800 TiB in three copies
+    /// The volumes are dealt to them in turn
+    #[arg(long, default_value_t = 1)]
+    cells: usize,
+    /// In each cell. 128 are a full cell, with room for 800 TiB in three copies
     #[arg(long, default_value_t = 64)]
     nodes: usize,
 }
 
 pub async fn run(host: &Host, flags: Flags) -> Result<()> {
     ensure!(flags.size.0.is_power_of_two() && flags.size.0 >= 1 << 30, "--size is a power of two, from 1GiB");
-    let rig = Rc::new(Rig::start(host, false, flags.nodes).await?);
-    plant(&rig, &flags).await?;
+    ensure!((1..=flags.volumes).contains(&flags.cells), "--cells is from 1 to the number of volumes");
+    let rigs = Rig::start(host, false, flags.cells, flags.nodes, REBUILD_AFTER).await?;
+    for (cell, rig) in rigs.iter().enumerate() {
+        plant(rig, (cell..flags.volumes + 2).step_by(flags.cells), flags.size).await?;
+    }
+    join_all(rigs.iter().map(|rig| rig.all_up())).await;
+    let rig = &rigs[0];
     rig.cluster.weir("up --detach g0")?;
-    let bench = Bench { rig: &rig, address: rig.cluster.fact("g0", "nbd")?, blocks: flags.size.0 / BLOCK };
+    let bench = Bench { rig, address: rig.cluster.fact("g0", "nbd")?, blocks: flags.size.0 / BLOCK };
     let memory = |after: &str| {
         println!("peak memory after {after}: {}", rig.cluster.peak_memory("g0")?);
         anyhow::Ok(())
@@ -90,10 +100,9 @@ pub async fn run(host: &Host, flags: Flags) -> Result<()> {
     Ok(())
 }
 
-async fn plant(rig: &Rc<Rig>, flags: &Flags) -> Result<()> {
-    let content = rig.fleet.common.content.get_or_init(|| Fragmented::new(flags.size.0));
-    let volumes =
-        rig.create_volumes(flags.volumes + 2, &format!("--size {} --stripe none", flags.size.0)).await?;
+async fn plant(rig: &Rc<Rig>, numbers: impl Iterator<Item = usize>, size: Size) -> Result<()> {
+    let content = rig.fleet.common.content.get_or_init(|| Fragmented::new(size.0));
+    let volumes = rig.create_volumes(numbers, &format!("--size {} --stripe none", size.0)).await?;
     let session = Session::join(rig).await?;
     for &volume in &volumes {
         let owner = session.claim(rig, volume).await?;
@@ -108,9 +117,7 @@ async fn plant(rig: &Rc<Rig>, flags: &Flags) -> Result<()> {
             volume,
             Extent { number, origin: Origin::Log, state: ExtentState::Sealed { slots }, version: 0, layout },
         )
-    }))?;
-    rig.all_up().await;
-    Ok(())
+    }))
 }
 
 struct Bench<'a> {

@@ -2,6 +2,8 @@
 
 use std::fs;
 use std::process::Command;
+use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -20,43 +22,57 @@ use weir_wire::status::{NodeState, Status};
 
 use crate::stand_in::Fleet;
 
-pub const REBUILD_AFTER: Duration = Duration::from_secs(20);
 /// Harrowgate's 64 nodes, as counts and terabytes. A larger fleet repeats them.
 const SIZES: [(usize, u64); 7] = [(21, 48), (4, 32), (7, 24), (6, 16), (8, 12), (8, 8), (10, 4)];
 const RECORD_VERSION: u8 = 1;
 
+/// One cell.
 pub struct Rig {
     pub host: Host,
     pub controllers: Controllers,
     pub fleet: Fleet,
-    pub cluster: Cluster,
-    controller_names: Vec<&'static str>,
+    pub cluster: Rc<Cluster>,
+    cell: usize,
+    controller_names: Vec<String>,
 }
 
 impl Rig {
-    /// Returns once every node is up. The nodes join in order, so a node's number is its identifier.
-    pub async fn start(host: &Host, on_etcd: bool, nodes: usize) -> Result<Self> {
-        let cluster = Cluster(TempDir::with_prefix("weir-bench-")?);
-        let (metadata, members, controller_names) = match on_etcd {
-            true => ("etcd", "e0 e1 e2", vec!["c0", "c1", "c2"]),
-            false => ("embedded", "", vec!["c0"]),
-        };
-        let timings = format!("rebuild_after = \"{REBUILD_AFTER:?}\"\nencode_after = \"1h\"");
-        let never_started = "[[nodes]]\ncapacity = 1\nflash = 1";
-        fs::write(
-            cluster.0.path().join("spec"),
-            format!("metadata = \"{metadata}\"\n{timings}\n{never_started}"),
-        )?;
-        cluster.weir(&format!("up --detach --spec spec {members} {}", controller_names.join(" ")))?;
+    /// Returns once each cell has that many nodes up. They join in order, so a node's number is its identifier.
+    pub async fn start(
+        host: &Host,
+        on_etcd: bool,
+        cells: usize,
+        nodes: usize,
+        rebuild_after: Duration,
+    ) -> Result<Vec<Rc<Self>>> {
+        let (cluster, common) = (Rc::new(Cluster(TempDir::with_prefix("weir-bench-")?)), Arc::default());
+        let (metadata, replicas) = if on_etcd { ("etcd", 3) } else { ("embedded", 1) };
+        let timings = format!("rebuild_after = \"{rebuild_after:?}\"\nencode_after = \"1h\"");
+        let never_started = "[[nodes]]\ncapacity = 1\nflash = 1\n".repeat(cells);
+        let spec = format!("metadata = \"{metadata}\"\ncells = {cells}\n{timings}\n{never_started}");
+        fs::write(cluster.0.path().join("spec"), spec)?;
 
-        let addresses = controller_names.iter().map(|name| cluster.fact(name, "address"));
-        let addresses = addresses.collect::<Result<Vec<_>>>()?;
-        let sizes = SIZES.into_iter().flat_map(|(count, size)| std::iter::repeat_n(size, count));
-        let fleet = Fleet::start(host, sizes.cycle().take(nodes), &addresses).await?;
-        let controllers = Controllers::new(host, &addresses);
-        let rig = Self { host: host.clone(), controllers, fleet, cluster, controller_names };
-        rig.all_up().await;
-        Ok(rig)
+        let mut rigs = Vec::new();
+        for cell in 0..cells {
+            let named =
+                |role| (cell * replicas..).take(replicas).map(move |number| format!("{role}{number}"));
+            let controller_names: Vec<_> = named('c').collect();
+            let members: Vec<_> = named('e').filter(|_| on_etcd).chain(named('c')).collect();
+            cluster.weir(&format!("up --detach --spec spec {}", members.join(" ")))?;
+
+            let addresses = controller_names.iter().map(|name| cluster.fact(name, "address"));
+            let addresses = addresses.collect::<Result<Vec<_>>>()?;
+            let sizes = SIZES.into_iter().flat_map(|(count, size)| std::iter::repeat_n(size, count));
+            let fleet = Fleet::start(host, &common, sizes.cycle().take(nodes), &addresses).await?;
+            let (controllers, cluster) = (Controllers::new(host, &addresses), cluster.clone());
+            let rig = Self { host: host.clone(), controllers, fleet, cluster, cell, controller_names };
+            rig.all_up().await;
+            rigs.push(Rc::new(rig));
+        }
+        if cells > 1 {
+            cluster.weir("up --detach d0")?;
+        }
+        Ok(rigs)
     }
 
     pub async fn status(&self) -> Status {
@@ -73,10 +89,14 @@ impl Rig {
         }
     }
 
-    /// They are called `v0`, `v1` and so on.
-    pub async fn create_volumes(&self, count: usize, flags: &str) -> Result<Vec<VolumeId>> {
-        let names: Vec<_> = (0..count).map(|index| format!("v{index}")).collect();
-        self.cluster.weir(&format!("volume create {} {flags}", names.join(" ")))?;
+    /// Each is called `v` and its number.
+    pub async fn create_volumes(
+        &self,
+        numbers: impl Iterator<Item = usize>,
+        flags: &str,
+    ) -> Result<Vec<VolumeId>> {
+        let names: Vec<_> = numbers.map(|number| format!("v{number}")).collect();
+        self.cluster.weir(&format!("volume create {} --cell {} {flags}", names.join(" "), self.cell))?;
         let mut ids: Vec<_> = self.controllers.call(&ListVolumes).await.iter().map(|v| v.info.id).collect();
         ids.sort();
         Ok(ids)
@@ -85,7 +105,7 @@ impl Rig {
     /// Adds sealed extents to the store and to the nodes, and starts the controllers afresh.
     pub fn plant(&self, extents: impl Iterator<Item = (VolumeId, Extent)>) -> Result<()> {
         let path = self.cluster.0.path().join("backup");
-        self.cluster.weir("metadata backup backup")?;
+        self.cluster.weir(&format!("metadata backup backup --cell {}", self.cell))?;
         self.controller_names.iter().try_for_each(|name| self.cluster.kill(name))?;
         let mut backup = Backup::from_bytes(&fs::read(&path)?)?;
         for (volume, extent) in extents {
@@ -99,7 +119,8 @@ impl Rig {
         }
         fs::write(&path, backup.to_bytes())?;
         println!("metadata: {} records, {}", backup.records.len(), Size(path.metadata()?.len()));
-        self.cluster.weir("metadata restore backup --overwrite --yes")?;
+        self.cluster.weir(&format!("metadata restore backup --cell {} --overwrite --yes", self.cell))?;
+        fs::remove_file(path)?;
         self.cluster.weir(&format!("up --detach {}", self.controller_names.join(" ")))
     }
 }

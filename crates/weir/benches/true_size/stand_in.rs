@@ -30,6 +30,7 @@ pub struct Fleet {
     pub common: Arc<Common>,
 }
 
+/// To all cells.
 #[derive(Default)]
 pub struct Common {
     /// What planted pieces hold.
@@ -57,10 +58,11 @@ struct State {
 impl Fleet {
     pub async fn start(
         host: &Host,
+        common: &Arc<Common>,
         terabytes: impl Iterator<Item = u64>,
         controllers: &[String],
     ) -> Result<Self> {
-        let (common, enrolment) = (Arc::<Common>::default(), Controllers::new(host, controllers));
+        let enrolment = Controllers::new(host, controllers);
         // An address of their own, so that nobody else takes the ports before they do.
         let [b, c, d, ..] = host.random().to_le_bytes().map(|byte| byte % 250 + 1);
         let (mut nodes, mut sockets) = (Vec::new(), Vec::new());
@@ -93,7 +95,7 @@ impl Fleet {
                 })
             });
         }
-        Ok(Self { nodes, common })
+        Ok(Self { nodes, common: common.clone() })
     }
 }
 
