@@ -27,7 +27,7 @@ use crate::upkeep::{Encoding, JobId, Jobs, Rebalancing, Repairs, Scrubbing};
 /// How often the shell calls [`Cell::tick`].
 pub const TICK: Duration = Duration::from_millis(100);
 /// A longer gap between two events means that this process was not running, and heard nobody.
-const OWN_PAUSE: Duration = Duration::from_millis(400);
+pub const OWN_PAUSE: Duration = Duration::from_millis(400);
 
 /// A call to make to a node. The shell adds the stamp, and reports the outcome.
 #[derive(Clone, Debug)]

@@ -7,7 +7,7 @@ use weir_host::Instant;
 use weir_wire::status::NodeState;
 
 use super::{FAILOVER_GRACE, Nodes, SUSPECT_AFTER};
-use crate::cell::Cell;
+use crate::cell::{Cell, OWN_PAUSE, TICK};
 
 /// A node must be up for this many seconds to work off one of downtime.
 const UPTIME_PER_DOWNTIME: u32 = 4;
@@ -21,6 +21,19 @@ impl Nodes {
         self.last_watched = self.last_watched.map(|at| at + pause);
     }
 
+    /// Returns the time since the last watch that counts against silent nodes. One that comes late has queued behind
+    /// other work, and so may their heartbeats have. To suspect them all would add minutes of work in a full cell.
+    fn begin_watch(&mut self, now: Instant) -> Duration {
+        let elapsed = now - self.last_watched.replace(now).unwrap_or(now);
+        if elapsed <= OWN_PAUSE {
+            return elapsed;
+        }
+        for node in self.all.iter_mut().filter(|node| node.last_heard < now) {
+            node.last_heard = (node.last_heard + (elapsed - TICK)).min(now);
+        }
+        TICK
+    }
+
     /// Its heartbeat went unanswered, so it will be trying the other controllers for a while.
     pub fn expect_detour(&mut self, name: &str, now: Instant) {
         if let Ok(id) = self.named(name) {
@@ -32,7 +45,7 @@ impl Nodes {
 impl Cell {
     pub fn watch_nodes(&mut self) {
         let now = self.now;
-        let elapsed = now - self.nodes.last_watched.replace(now).unwrap_or(now);
+        let elapsed = self.nodes.begin_watch(now);
         self.nodes.turned_away.retain(|_, (at, _)| now - *at < TURNED_AWAY_SHOWN);
         // Nodes that refuse this store have not failed, and nothing may be rebuilt from it.
         let may_give_up = self.stale_store().is_none();

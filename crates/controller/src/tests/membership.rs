@@ -53,6 +53,19 @@ fn nobody_is_blamed_for_the_controllers_own_pause() {
 }
 
 #[test]
+fn nobody_is_blamed_for_the_controllers_backlog_and_a_dead_node_is_missed_after_it() {
+    let mut rig = Rig::new(&[64; 4]);
+    rig.kill(0);
+    for _ in 0..10 {
+        rig.cell.advance(rig.cell.now + Duration::from_millis(300), rig.store.stamp);
+    }
+    rig.cell.tick();
+    assert!(rig.cell.status().nodes.iter().all(|node| node.state == Up));
+    rig.run(2.0);
+    assert_eq!([state(&mut rig, 0), state(&mut rig, 1)], [Suspect, Up]);
+}
+
+#[test]
 fn a_node_may_not_say_what_it_lacks_before_its_inventory_is_compared() {
     let mut rig = Rig::new(&[64; 4]);
     rig.restart(0);
