@@ -29,11 +29,9 @@ pub async fn keep_house(gateway: Rc<Gateway>) {
         let volumes = gateway.routes.owned();
         volumes.iter().for_each(|volume| volume.tick());
         shared.host.note_streams(volumes.iter().filter(|volume| volume.unused_for() < TICK).count());
-        shrink_maps(
-            &volumes,
-            room_for_pages(&volumes, shared.config.map_cache_bytes) / PAGE_MEMORY_BYTES,
-            &mut hand,
-        );
+        let most_pages = room_for_pages(&volumes, shared.config.map_cache_bytes) / PAGE_MEMORY_BYTES;
+        shrink_maps(&volumes, most_pages, &mut hand);
+        shared.map_pressure.note_pages(pages_of(&volumes) as u64, most_pages);
     }
 }
 
@@ -44,9 +42,13 @@ fn room_for_pages(volumes: &[Rc<Volume>], cache_bytes: u64) -> u64 {
     cache_bytes - resident_bytes.min(cache_bytes / 2)
 }
 
+fn pages_of(volumes: &[Rc<Volume>]) -> usize {
+    volumes.iter().map(|volume| volume.map.borrow().pages_in_memory()).sum()
+}
+
 /// A clock sweep over the volumes. The first turn forgets what was used, and the second evicts.
 fn shrink_maps(volumes: &[Rc<Volume>], most_pages: u64, hand: &mut usize) {
-    let mut pages: usize = volumes.iter().map(|volume| volume.map.borrow().pages_in_memory()).sum();
+    let mut pages = pages_of(volumes);
     for _ in 0..2 * volumes.len() {
         if pages as u64 <= most_pages {
             return;

@@ -8,7 +8,8 @@ use std::time::Duration;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use weir_host::Host;
 
-const TEBIBYTES_AT_ONCE: u32 = 128;
+/// One of the largest volumes, with room for others to pass it.
+const TEBIBYTES_AT_ONCE: u32 = 120;
 /// Those ahead may be stuck, perhaps for the room that this volume would give back.
 const LONGEST_WAIT: Duration = Duration::from_secs(10);
 

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize, Serializer};
 use weir_core::ExtentNumber;
 
 use super::{Location, Malformed};
-use crate::packed::Table;
+use crate::packed::{Row, Table};
 
 /// A number for each key, and zero for those that are not listed. It is stored as a list of pairs, in order.
 #[derive(Clone, Debug, Default, PartialEq, Deserialize)]
@@ -48,6 +48,16 @@ pub struct Usage(Numbers);
 impl Usage {
     pub fn live_bytes(&self, extent: ExtentNumber) -> u64 {
         self.0.get(extent.0)
+    }
+
+    /// A quicker [`Self::live_bytes`], for extents that are asked about in order of number.
+    pub fn in_order(&self) -> impl FnMut(ExtentNumber) -> u64 {
+        let Usage(Numbers(table)) = self;
+        let mut rows = table.rows().map(Row::unpack).peekable();
+        move |extent| {
+            while rows.next_if(|&[number, _]| number < extent.0).is_some() {}
+            rows.next_if(|&[number, _]| number == extent.0).map_or(0, |[_, live_bytes]| live_bytes)
+        }
     }
 
     pub(super) fn gain(&mut self, location: Location, bytes: u32) {

@@ -22,14 +22,18 @@ impl Volume {
         let (mut snapshot, leaves) = self.map.borrow_mut().snapshot();
         let settled = self.settled_before(replay_from);
         upkeep.unsaved_records.set(0);
+        upkeep.wants_checkpoint.set(false);
+        self.shared.map_pressure.note_snapshot();
 
         self.store(&mut snapshot, leaves).await?;
         let indexes = self.map.borrow_mut().changed_indexes(&mut snapshot);
         self.store(&mut snapshot, indexes).await?;
         let slots = self.slots_of(Record::Summary, snapshot.summary.encode().chunks(BLOCK_BYTES));
+        let delete = unused(settled, &snapshot.summary.usage);
+        let stored_bytes = snapshot.summary.stored_blocks.saturating_mul(BLOCK_BYTES as u64);
+        drop(snapshot);
         let summary = self.append_own(slots, Heat::COLD).await?;
 
-        let delete = unused(settled, &snapshot.summary.usage);
         // A read that still wants one of these fails, and asks the map again.
         self.extents.remove(&delete);
         upkeep.summary_slots.set(summary.len() as u32);
@@ -43,7 +47,7 @@ impl Volume {
             checkpoint: Root { replay_from, summary }.encode(),
             delete,
             garbage: upkeep.garbage(),
-            stored_bytes: snapshot.summary.stored_blocks.saturating_mul(BLOCK_BYTES as u64),
+            stored_bytes,
         })
         .await
     }
@@ -87,5 +91,6 @@ impl Volume {
 
 fn unused(mut extents: Vec<ExtentNumber>, usage: &Usage) -> Vec<ExtentNumber> {
     extents.retain(|&number| usage.live_bytes(number) == 0);
+    extents.shrink_to_fit();
     extents
 }

@@ -4,6 +4,7 @@ mod brake;
 mod checkpoint;
 mod cleaner;
 mod output;
+mod pressure;
 mod victims;
 
 use std::cell::{Cell, RefCell};
@@ -12,6 +13,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 pub use brake::Brake;
+pub use pressure::MapPressure;
 use victims::{Candidate, Census, Terms};
 use weir_core::slot::BLOCK_BYTES;
 use weir_core::{ExtentId, ExtentNumber, Scheme, VolumeId};
@@ -47,6 +49,8 @@ pub struct Upkeep {
     next_look_at: Cell<Instant>,
 
     checkpointing: tokio::sync::Mutex<()>,
+    /// The queue of writes that wait for one.
+    held_back: tokio::sync::Mutex<()>,
     checkpoints: Cell<u64>,
     checkpointed_at: Cell<Instant>,
     wants_checkpoint: Cell<bool>,
@@ -222,7 +226,6 @@ impl Volume {
     /// A round of cleaning may take minutes, and the tail and the changed pages must stay bounded meanwhile.
     async fn checkpoint_if_due(&self) -> Result<(), IoError> {
         if self.checkpoint_is_due() {
-            self.upkeep.wants_checkpoint.set(false);
             self.checkpoint().await?;
         }
         Ok(())
@@ -231,18 +234,17 @@ impl Volume {
     /// Also brings up to date what the controller is told.
     fn take_census(&self) -> (Vec<Candidate>, Census) {
         let (now, map, upkeep) = (self.host().now(), self.map.borrow(), &self.upkeep);
-        let candidates: Vec<Candidate> = (self.extents.all().entries())
-            .filter(|entry| entry.stage == Stage::Settled)
-            .map(|entry| Candidate {
-                number: entry.number,
-                slots: entry.slots,
-                live_bytes: map.summary().usage.live_bytes(entry.number),
-                expansion: entry.scheme.expansion(),
-                age: now - entry.written_at,
-                awaits_encoding: self.info.policy.stripe().is_some()
-                    && matches!(entry.scheme, Scheme::Copies(_)),
-            })
-            .collect();
+        let (extents, mut live_bytes) = (self.extents.all(), map.summary().usage.in_order());
+        let mut candidates = Vec::with_capacity(extents.len());
+        let settled = extents.entries().filter(|entry| entry.stage == Stage::Settled);
+        candidates.extend(settled.map(|entry| Candidate {
+            number: entry.number,
+            slots: entry.slots,
+            live_bytes: live_bytes(entry.number),
+            expansion: entry.scheme.expansion(),
+            age: now - entry.written_at,
+            awaits_encoding: self.info.policy.stripe().is_some() && matches!(entry.scheme, Scheme::Copies(_)),
+        }));
         let census = Census::of(&candidates, self.info.policy.copies(), upkeep.summary_slots.get());
         upkeep.garbage.set(Garbage(census.reclaimable()));
         let dying: BTreeSet<_> =

@@ -67,6 +67,10 @@ impl Catalogue {
         Some(Self { extents, strays: Table::of(strays)? })
     }
 
+    pub fn len(&self) -> usize {
+        self.extents.len()
+    }
+
     pub fn memory_bytes(&self) -> usize {
         self.extents.memory_bytes() + self.strays.memory_bytes()
     }

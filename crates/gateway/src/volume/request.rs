@@ -93,6 +93,9 @@ impl Volume {
             Some(bytes) => Box::pin(self.wait_for_caps(bytes, &*caller)).await?,
             None => false,
         };
+        if request.operation.writes() && self.holds_writes_back() {
+            caller.while_waiting(self.host(), Box::pin(self.let_checkpoints_catch_up()).as_mut()).await?;
+        }
         if !self.takes_requests() {
             return Err(IoError::Closed);
         }

@@ -90,3 +90,20 @@ fn garbage_is_cleaned_even_if_its_gateway_has_died() {
         cluster.attach(&volume, 1).verify(0..1024);
     }
 }
+
+#[test]
+fn writes_that_outrun_checkpoints_in_a_tiny_cache_are_all_answered_and_kept() {
+    const BLOCKS_PER_LEAF: u32 = 256;
+    let cluster = Cluster::new(1, Shape { map_cache_bytes: 4096, ..Shape::roomy(4) });
+    let volume = replicated(&cluster, 3, 600 * BLOCKS_PER_LEAF);
+    let one_in_each_leaf = || (0..600).map(|leaf| leaf * BLOCKS_PER_LEAF..leaf * BLOCKS_PER_LEAF + 1);
+    let guest = cluster.attach(&volume, 0);
+    for blocks in one_in_each_leaf() {
+        guest.write(blocks);
+        cluster.world.run_for(MILLISECOND);
+    }
+    cluster.restart(Gateway(0));
+
+    let guest = cluster.attach(&volume, 1);
+    one_in_each_leaf().for_each(|blocks| guest.verify(blocks));
+}

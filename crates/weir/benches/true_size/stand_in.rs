@@ -3,7 +3,7 @@
 //! A write is acknowledged at once. A read takes the time that the design gives for flash, or for a spindle.
 //! Nothing is ever promoted, and no job ever ends.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::net::TcpListener;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
@@ -22,6 +22,7 @@ use weir_wire::{Controllers, rpc};
 use crate::fragmented::Fragmented;
 
 const THREADS: usize = 6;
+const SHARDS: usize = 32;
 const TERABYTE: u64 = 1_000_000_000_000;
 const ANSWER_LIMIT: Duration = Duration::from_millis(500);
 
@@ -37,6 +38,8 @@ pub struct Common {
     pub content: OnceLock<Fragmented>,
     pub reads_from_spindles: AtomicBool,
     pub first_job_at: OnceLock<Instant>,
+    /// Every slot that has been written, once for all its copies.
+    slots: [Mutex<HashSet<Bytes>>; SHARDS],
 }
 
 pub struct StandIn {
@@ -50,7 +53,7 @@ pub struct StandIn {
 #[derive(Default)]
 struct State {
     lengths: HashMap<PieceId, u32>,
-    written: HashMap<PieceId, Vec<u8>>,
+    written: HashMap<PieceId, Vec<Bytes>>,
     /// When each spindle will be free.
     spindles: Vec<Instant>,
 }
@@ -137,11 +140,11 @@ impl StandIn {
     fn answer(&self, host: &Host, call: NodeCall, slots: &[u8]) {
         let mut state = self.state();
         match call {
-            NodeCall::Append(call, to) => {
-                to.reply(state.write(call.piece, call.at, slots).map(|()| JournalRoom::Ample))
-            }
-            NodeCall::Put(call, to) => to.reply(state.write(call.piece, call.at, slots)),
-            NodeCall::Mend(call, to) => to.reply(state.write(call.piece, call.at, slots)),
+            NodeCall::Append(call, to) => to.reply(
+                state.write(call.piece, call.at, self.common.keep(slots)).map(|()| JournalRoom::Ample),
+            ),
+            NodeCall::Put(call, to) => to.reply(state.write(call.piece, call.at, self.common.keep(slots))),
+            NodeCall::Mend(call, to) => to.reply(state.write(call.piece, call.at, self.common.keep(slots))),
             NodeCall::Fence(call, to) => {
                 let slots = state.lengths.get(&call.piece).copied().unwrap_or(0);
                 to.reply(Ok(Fenced { slots, acknowledged_slots: 0, witness: true }));
@@ -202,8 +205,7 @@ impl StandIn {
 
     fn read(&self, state: &State, Read { piece, at, count, .. }: Read) -> Option<Bytes> {
         if let Some(written) = state.written.get(&piece) {
-            let range = at as usize * SLOT_BYTES..(at + count) as usize * SLOT_BYTES;
-            return written.get(range).map(Bytes::copy_from_slice);
+            return Some(written.get(at as usize..(at + count) as usize)?.concat().into());
         }
         let (content, mut slots) = (self.common.content.get()?, BytesMut::new());
         state.lengths.get(&piece)?;
@@ -224,14 +226,29 @@ impl StandIn {
     }
 }
 
+impl Common {
+    fn keep(&self, slots: &[u8]) -> Vec<Bytes> {
+        let keep = |slot: &[u8]| {
+            let mut kept =
+                self.slots[slot[SLOT_BYTES - 1] as usize % SHARDS].lock().expect("no thread has panicked");
+            kept.get(slot).cloned().unwrap_or_else(|| {
+                let slot = Bytes::copy_from_slice(slot);
+                kept.insert(slot.clone());
+                slot
+            })
+        };
+        slots.chunks_exact(SLOT_BYTES).map(keep).collect()
+    }
+}
+
 impl State {
-    fn write(&mut self, piece: PieceId, at: u32, slots: &[u8]) -> Result<(), NodeError> {
+    fn write(&mut self, piece: PieceId, at: u32, slots: Vec<Bytes>) -> Result<(), NodeError> {
         let written = self.written.entry(piece).or_default();
-        if written.len() != at as usize * SLOT_BYTES {
+        if written.len() != at as usize {
             return Err(NodeError::Closed);
         }
-        written.extend_from_slice(slots);
-        self.lengths.insert(piece, slot::count(written));
+        written.extend(slots);
+        self.lengths.insert(piece, written.len() as u32);
         Ok(())
     }
 }
