@@ -253,7 +253,8 @@ impl Route {
     async fn claim(&self, writer: Option<Ticket>) -> Result<bool, IoError> {
         let gateway = self.gateway()?;
         let cell = &self.cell;
-        let _turn = cell.gangway.board(self.info.size_bytes).await;
+        // The answer lists the volume's extents, unless we have them already.
+        let _turn = cell.gangway.board(if self.owned().is_some() { 0 } else { self.info.size_bytes }).await;
         let session = cell.lease_changed.until_some(|| cell.leased_session()).await;
         let held = self.owned().map(|volume| volume.epoch);
         let claim = Claim { session, volume: self.info.id, held, writer, seen: cell.seen() };
