@@ -7,8 +7,10 @@ use crate::StartError;
 use crate::stamps::Stamps;
 
 const MAGIC: &[u8; 8] = b"WEIRNODE";
-/// For new disks. An older one keeps its own, which differs only in how flash is divided.
-pub const FORMAT: u32 = 2;
+/// For new disks. An older one keeps its own, which differs only in where things lie.
+pub const FORMAT: u32 = 3;
+/// The first with holes in the files of the spindles and the cache.
+pub const PERFORATED_FORMAT: u32 = 3;
 const SECTOR_BYTES: usize = 512;
 const COPIES: usize = 8;
 pub const LABEL_BYTES: usize = COPIES * SECTOR_BYTES;

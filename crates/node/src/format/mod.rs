@@ -8,6 +8,6 @@ mod sizes;
 mod tests;
 
 pub use binding::{BERTH_BYTES, Binding};
-pub use label::{FORMAT, LABEL_BYTES, Label, Shape};
+pub use label::{FORMAT, LABEL_BYTES, Label, PERFORATED_FORMAT, Shape};
 pub use row::{ROW_BYTES, Row};
 pub use sizes::{PAGE_BYTES, Sizes};

@@ -71,7 +71,7 @@ impl Sizes {
         ((self.slots + u64::from(spindle)) / u64::from(self.shape.spindles)) as u32
     }
 
-    /// In a spindle's file.
+    /// In a spindle's file, not counting its holes.
     pub fn slot_offset(&self, slot: u32) -> u64 {
         PAGE + bytes_of(slot)
     }

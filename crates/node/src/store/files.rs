@@ -13,6 +13,7 @@ use weir_host::disk::{BULK_READ_BYTES, Directory, File};
 use weir_wire::node::Class;
 
 use super::health::Health;
+use super::perforated::Perforated;
 use crate::device::{Access, Device, Devices};
 use crate::format::PAGE_BYTES;
 
@@ -68,6 +69,13 @@ impl Files {
             slow_written_bytes: Cell::new(0),
             flash_written_bytes: Cell::new(0),
         })
+    }
+
+    /// Before any access to the spindles or the cache. A commit would fill holes in the journal.
+    pub fn perforate(&mut self) {
+        for file in self.spindles.iter_mut().map(|spindle| &mut spindle.file).chain([&mut self.cache]) {
+            *file = Rc::new(Perforated(file.clone()));
+        }
     }
 
     pub fn written_bytes(&self) -> (u64, u64) {

@@ -21,7 +21,8 @@ use crate::cache::Cache;
 use crate::catalog::Catalog;
 use crate::device::Devices;
 use crate::format::{
-    BERTH_BYTES, Binding, FORMAT, LABEL_BYTES, Label, PAGE_BYTES, ROW_BYTES, Row, Shape, Sizes,
+    BERTH_BYTES, Binding, FORMAT, LABEL_BYTES, Label, PAGE_BYTES, PERFORATED_FORMAT, ROW_BYTES, Row, Shape,
+    Sizes,
 };
 use crate::stamps::Stamps;
 
@@ -45,7 +46,7 @@ impl Store {
         directories: &Directories,
         devices: Rc<Devices>,
     ) -> Result<Rc<Self>, OpenError> {
-        let files = Files::open(directories, devices).map_err(StartError::Files)?;
+        let mut files = Files::open(directories, devices).map_err(StartError::Files)?;
         let label = Label::decode(&read_journal(&files, 0, LABEL_BYTES).await?)?;
         let format = label.map_or(FORMAT, |label| label.shape.format);
         let sizes = Sizes::of(Shape { format, ..sizes.shape })?;
@@ -53,6 +54,9 @@ impl Store {
             label.map(|label| label.shape).filter(|&shape| shape != sizes.shape)
         {
             return Err(StartError::Resized { capacity_bytes, flash_bytes, spindles }.into());
+        }
+        if format >= PERFORATED_FORMAT {
+            files.perforate();
         }
         let store = Rc::new(Store {
             host: host.clone(),

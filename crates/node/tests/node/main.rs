@@ -4,5 +4,6 @@ mod calls;
 mod crashes;
 mod damage;
 mod flash;
+mod formats;
 mod gather;
 mod rig;
