@@ -68,6 +68,40 @@ Logging slow requests by gateway showed that it was always *one* gateway, wholly
 whose interrupts take a quarter or more of one core, and this kernel does not tell its scheduler so. Our own runs had been pinned to other cores, and never saw it.
 A busy loop now keeps off such a core (`linux/shelter`).
 
+## Holes
+
+Write p99 was still 19 to 27 ms, against a target of 20. We meant to try `O_DIRECT`, which that throttle exempts, and tried it first in a C
+program: 16 journals and 88 spindles at the scenario's rates, while 2 GB are deleted. One run each, on a very busy machine.
+
+| In the C program | Commit latency in the wipe, p50 and p99 | Discards |
+|---|---|---|
+| Buffered, as Weir is | 50 and 437 ms; 450 and 932 ms | 200 to 260 |
+| Journals direct, each commit's writes in flight at once | 54 and 169 ms | 425 |
+| Spindles direct too | 47 and 151 ms | 414 |
+| Buffered, each commit in one run | 18 and 56 ms | 127 |
+| **Buffered, with a hole after each MiB of the deleted files** | **3 and 6 ms** | 2,196 |
+| Holes, and journals direct | 3 and 9 ms | 2,141 |
+| Holes, and all direct | 2.5 and 6 ms | 2,156 |
+
+**So the throttle was a fourth wrong guess,** or at least not the cause. ext4 discards one extent at a time, each step of a sync (data, inode, flush) appears to
+wait behind one, and what counts is how long the extents are. Preallocation had made things worse for the same reason.
+A hole of one page ends an extent and takes no room. That is format 3, and `store/perforated.rs`.
+
+`quarter-peak` cut to 15 s around the wipe, on a VM that ran nothing else, in turn. Each figure is a run.
+
+| Between holes | Extents, mean by bytes | Write p99 | The wipe lasts |
+|---|---|---|---|
+| No holes | 4.4 to 4.8 MiB | 21.8, 46.6 ms | 2 s |
+| **1 MiB** | 0.87 MiB | **15.5, 17.9 ms** | 3 to 4 s |
+| 1 MiB, bridging 13 KiB | | 17.2 ms | 3.5 s |
+| 512 KiB | 0.47 MiB | 31.0 ms, while the host was short of cores | over 4 s |
+| 256 KiB | 0.24 MiB | 18.2 ms, and 24.1 while the host was short of cores | over 4 s |
+| 256 KiB, with the journal back at 12% | | 30.0 ms, and 557 in the worst second | over 4 s |
+
+`O_DIRECT` was not built. With holes it gained no latency in the C program, only 0.3 to 0.5 of a core, and it needs a mirror of the journal in memory and
+whole-sector writes beside live berths. The price of holes is an extent for each MiB (12 bytes on ext4), and one more request for a transfer that spans one.
+It has not been measured on a real spindle.
+
 ## What is left
 
 **What to try next:** `O_DIRECT` for the journal, which that throttle exempts. It needs a copy of the journal's last few MiB in memory,
