@@ -48,6 +48,8 @@ struct Node {
     /// Replaced, under a new incarnation, after a disk has failed.
     store: RefCell<Rc<Store>>,
     jobs: Jobs,
+    /// Apart from the other jobs, which get less of the disks and may hold their turns for long.
+    repair_queue: JobQueue,
     job_queue: JobQueue,
     last_beat: RefCell<LastBeat>,
 }
@@ -89,14 +91,14 @@ pub async fn run_monitored(
         host.sleep(RECOVERY_PAUSE).await;
     };
 
-    let (jobs, job_queue) = (Jobs::new(&host), JobQueue::new(&host));
     let node = Rc::new(Node {
         host: host.clone(),
         config,
         devices,
         store,
-        jobs,
-        job_queue,
+        jobs: Jobs::new(&host),
+        repair_queue: JobQueue::new(&host),
+        job_queue: JobQueue::new(&host),
         last_beat: RefCell::default(),
     });
     let monitored = node.clone();

@@ -4,7 +4,7 @@
 use std::rc::Rc;
 
 use bytes::Bytes;
-use weir_wire::node::{NodeCall, Probe};
+use weir_wire::node::{Class, NodeCall, Probe};
 use weir_wire::rpc::{Call, Responder};
 
 use crate::Node;
@@ -46,9 +46,10 @@ impl Node {
             NodeCall::Scrub(scrub, responder) => {
                 self.host.spawn(async move { node.job_queue.run(responder, store.scrub(scrub)).await });
             }
-            NodeCall::Build(build, responder) => {
-                self.host.spawn(async move { node.job_queue.run(responder, node.jobs.build(&build)).await });
-            }
+            NodeCall::Build(build, responder) => self.host.spawn(async move {
+                let queue = if build.class == Class::Repair { &node.repair_queue } else { &node.job_queue };
+                queue.run(responder, node.jobs.build(&build)).await;
+            }),
             NodeCall::CheckParity(check, responder) => {
                 self.host.spawn(async move {
                     node.job_queue.run(responder, node.jobs.check_parity(&check)).await

@@ -61,7 +61,7 @@ pub enum Class {
     Client,
     Drain,
     Repair,
-    /// Cleaning and encoding.
+    /// Cleaning, encoding, and moving pieces that are still good.
     Upkeep,
     Scrub,
 }

@@ -28,9 +28,9 @@ impl Store {
         if slots > MAX_CALL_SLOTS || !reads.iter().all(is_valid) {
             return Err(NodeError::Invalid);
         }
-        self.pending_reads.enter(slots)?;
+        self.pending_reads.enter(class, slots)?;
         let outcome = self.read_together(reads, class).await;
-        self.pending_reads.leave(slots);
+        self.pending_reads.leave(class, slots);
         outcome
     }
 

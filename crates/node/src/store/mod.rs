@@ -31,7 +31,7 @@ use weir_core::slot::{self, SLOT_BYTES, bytes_of};
 use weir_core::{DiskId, Heat, Incarnation, PieceId, Stamp};
 use weir_host::{Host, Signal, Task};
 use weir_wire::control::{Heartbeat, Welcome};
-use weir_wire::node::{MAX_CALL_SLOTS, NodeError};
+use weir_wire::node::{Class, MAX_CALL_SLOTS, NodeError};
 use weir_wire::status::Counters;
 
 use self::commit::Commits;
@@ -161,21 +161,28 @@ impl Store {
     }
 }
 
-/// A bound on the slots of calls under way.
+/// A bound on the slots of calls under way. Repair has its own, or a backlog of other work would shut it out.
 #[derive(Default)]
-struct Pending(Cell<u32>);
+struct Pending {
+    repair: Cell<u32>,
+    other: Cell<u32>,
+}
 
 impl Pending {
-    fn enter(&self, slots: u32) -> Result<(), NodeError> {
-        if self.0.get() >= MAX_PENDING_SLOTS {
+    fn of(&self, class: Class) -> &Cell<u32> {
+        if class == Class::Repair { &self.repair } else { &self.other }
+    }
+
+    fn enter(&self, class: Class, slots: u32) -> Result<(), NodeError> {
+        if self.of(class).get() >= MAX_PENDING_SLOTS {
             return Err(NodeError::Busy);
         }
-        self.0.set(self.0.get() + slots + 1);
+        self.of(class).update(|pending| pending + slots + 1);
         Ok(())
     }
 
-    fn leave(&self, slots: u32) {
-        self.0.set(self.0.get() - slots - 1);
+    fn leave(&self, class: Class, slots: u32) {
+        self.of(class).update(|pending| pending - slots - 1);
     }
 }
 

@@ -25,7 +25,7 @@ impl Store {
             let (spans, writing) = accepted?;
             let written = store.write_part(&put, &slots, spans).await;
             drop(writing);
-            store.pending_puts.leave(slot::count(&slots));
+            store.pending_puts.leave(put.class, slot::count(&slots));
             written.map_err(disk_failed)?;
             if put.last { store.finish_put(put.piece, put.at + slot::count(&slots)).await } else { Ok(()) }
         }
@@ -38,9 +38,9 @@ impl Store {
     fn accept_put(self: &Rc<Self>, put: &Put, slots: &Bytes) -> Result<(Vec<Span>, Writing), NodeError> {
         self.check_health()?;
         let count = receive(put.at, slots, &put.heat)?;
-        self.pending_puts.enter(count)?;
+        self.pending_puts.enter(put.class, count)?;
         let accepted = self.catalog.borrow_mut().accept_put(put, count);
-        let spans = accepted.inspect_err(|_| self.pending_puts.leave(count))?;
+        let spans = accepted.inspect_err(|_| self.pending_puts.leave(put.class, count))?;
         self.carry_heat(put.piece, put.at, slots, &put.heat);
         Ok((spans, self.writes.begin(put.piece)))
     }

@@ -29,9 +29,11 @@ impl Store {
         if read.count > MAX_CALL_SLOTS || read.at > MAX_EXTENT_SLOTS {
             return Err(NodeError::Invalid);
         }
-        self.pending_reads.enter(read.count)?;
-        let outcome = self.read_with(read, CacheUse::Full).await;
-        self.pending_reads.leave(read.count);
+        // The other read may be at the back of the clients' queue, and waiting for it would forfeit a share.
+        let cache_use = if read.class == Class::Client { CacheUse::Full } else { CacheUse::WhatIsReady };
+        self.pending_reads.enter(read.class, read.count)?;
+        let outcome = self.read_with(read, cache_use).await;
+        self.pending_reads.leave(read.class, read.count);
         outcome
     }
 

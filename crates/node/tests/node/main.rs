@@ -7,3 +7,4 @@ mod flash;
 mod formats;
 mod gather;
 mod rig;
+mod swamped;
