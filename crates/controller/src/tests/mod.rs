@@ -5,6 +5,7 @@ mod fleet;
 mod histories;
 mod membership;
 mod ownership;
+mod precedence;
 mod repair;
 mod rig;
 mod space;

@@ -61,9 +61,10 @@ impl Cell {
 
     fn wounded(&self) -> Doubts<'_> {
         let Repairs { wounds, open, degraded_bytes, .. } = &self.repairs;
-        let step = wounds.len().div_ceil(MAX_WOUNDS_WEIGHED).max(1);
-        let degraded = wounds.iter().step_by(step).filter(|(_, wound)| wound.degraded_bytes > 0);
-        let sample = degraded.map(|(id, _)| (*id, &self.extents.all[id])).collect();
+        // A sample of all wounds could miss the few degraded ones among those of a drain.
+        let degraded = wounds.iter().filter(|(_, wound)| wound.degraded_bytes > 0);
+        let step = degraded.clone().count().div_ceil(MAX_WOUNDS_WEIGHED).max(1);
+        let sample = degraded.step_by(step).map(|(id, _)| (*id, &self.extents.all[id])).collect();
         Doubts { degraded_bytes: *degraded_bytes, has_open: !open.is_empty(), step, sample }
     }
 

@@ -140,7 +140,8 @@ impl Cell {
         let (queue, level) = (&self.encoding.queues[&policy], self.room.level(policy.copies()));
         let &(sealed_at, id) = queue.waiting.first()?;
         let is_cold = sealed_at == Instant::default() || self.now - sealed_at >= self.config.encode_after;
-        let is_due = level.is_tight() || (is_cold && self.jobs.running(Kind::Repair) == 0);
+        let is_calm = self.jobs.running(Kind::Repair) + self.jobs.running(Kind::Move) == 0;
+        let is_due = level.is_tight() || (is_cold && is_calm);
         if !is_due || self.now < queue.not_before || self.encoding.pointless.contains_key(&policy) {
             return None;
         }

@@ -29,6 +29,8 @@ pub struct JobId(u64);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Kind {
     Repair,
+    /// Of an extent that is whole, as in a drain. It has been promised no time, so it uses nothing of repair's.
+    Move,
     Encode,
 }
 
@@ -57,7 +59,7 @@ pub struct Jobs {
     /// The jobs that have not been abandoned. An extent has one at most.
     by_extent: FxHashMap<ExtentId, JobId>,
     by_runner: FxHashMap<(NodeId, Kind), usize>,
-    repairing: usize,
+    by_kind: FxHashMap<Kind, usize>,
     serial: u64,
     replaced: VecDeque<Replaced>,
 }
@@ -67,12 +69,16 @@ impl Jobs {
         self.by_extent.contains_key(&extent)
     }
 
+    pub fn is_moving(&self, extent: ExtentId) -> bool {
+        self.by_extent.get(&extent).is_some_and(|job| self.all[job].kind == Kind::Move)
+    }
+
     pub fn running_on(&self, node: NodeId, kind: Kind) -> usize {
         self.by_runner.get(&(node, kind)).copied().unwrap_or(0)
     }
 
     pub fn running(&self, kind: Kind) -> usize {
-        if kind == Kind::Repair { self.repairing } else { self.all.len() - self.repairing }
+        self.by_kind.get(&kind).copied().unwrap_or(0)
     }
 }
 
@@ -122,7 +128,7 @@ impl Cell {
         let jobs = &mut self.jobs;
         jobs.serial += 1;
         let job_id = JobId(jobs.serial);
-        jobs.repairing += usize::from(kind == Kind::Repair);
+        *jobs.by_kind.entry(kind).or_default() += 1;
         *jobs.by_runner.entry((runner, kind)).or_default() += 1;
         let other = jobs.by_extent.insert(id, job_id);
         assert!(other.is_none(), "extent {id} has two jobs");
@@ -133,7 +139,7 @@ impl Cell {
     /// `outcome` is the runner's answer, if there was one.
     pub fn job_ended(&mut self, job_id: JobId, outcome: Option<Result<(), JobError>>) {
         let job = self.jobs.all.remove(&job_id).expect("a job ends once");
-        self.jobs.repairing -= usize::from(job.kind == Kind::Repair);
+        self.jobs.by_kind.entry(job.kind).and_modify(|count| *count -= 1);
         self.jobs.by_runner.entry((job.runner, job.kind)).and_modify(|count| *count -= 1);
         let is_wanted = self.jobs.by_extent.get(&job.extent) == Some(&job_id);
         if is_wanted {
@@ -168,7 +174,7 @@ impl Cell {
                 Some(JobError::Node(_)) | None => Some(job.runner),
             };
             match job.kind {
-                Kind::Repair => self.repair_failed(job.extent, culprit),
+                Kind::Repair | Kind::Move => self.repair_failed(job.extent, culprit),
                 Kind::Encode => self.encoding_failed(job.extent, culprit.is_some()),
             }
         }
@@ -185,8 +191,8 @@ impl Cell {
         pieces.iter().for_each(|&piece| self.doom(piece, piece_bytes(&old)));
         job.new_pieces.iter().for_each(|piece| self.nodes[piece.node].inventory.note_final(piece.id));
         match job.kind {
-            Kind::Repair if is_relief => self.rebalancing.report.moved_bytes += job.piece_bytes,
-            Kind::Repair => {
+            Kind::Move if is_relief => self.rebalancing.report.moved_bytes += job.piece_bytes,
+            Kind::Repair | Kind::Move => {
                 self.counters.pieces_rebuilt += job.new_pieces.len() as u64;
                 self.repairs.repaired_bytes += slot::bytes_of(slots(&new));
             }

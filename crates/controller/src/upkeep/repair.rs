@@ -3,6 +3,9 @@
 //! A repair runs on the node that receives the piece, so its data crosses the network once. Every node works
 //! through its own queue, most endangered first, with enough jobs at once to keep its spindles busy. The nodes'
 //! schedulers keep that work behind client reads.
+//!
+//! The bound counts only degraded extents. So whatever a repair can wait for, a move of a whole extent either has
+//! its own or gives way: the plan, the queue, lanes, starts, homes and the share of the disks.
 
 use std::time::Duration;
 
@@ -64,7 +67,10 @@ impl Cell {
             // Planning takes time in proportion, and must not become all that the controller does.
             repairs.next_review = self.now + REVIEW_EVERY * (1 + repairs.stranded.len() as u32 / 10_000);
             repairs.unplanned.extend(&repairs.stranded);
-            for id in repairs.open.clone() {
+        }
+        if self.now >= self.repairs.next_reminder {
+            self.repairs.next_reminder = self.now + REVIEW_EVERY;
+            for id in self.repairs.open.clone() {
                 self.tell_owner(id.volume, News::Close(id));
             }
         }
@@ -108,33 +114,37 @@ impl Cell {
     pub fn start_repairs(&mut self) {
         let most_spare = if self.repairs.damped_until.is_some() { 0 } else { i8::MAX };
         let runners: Vec<NodeId> = self.repairs.ready.keys().copied().collect();
+        let mut gap = None;
         for runner in runners {
             loop {
                 let first = self.repairs.ready.get(&runner).and_then(|queue| queue.first());
                 let Some(&(rank, id)) = first.filter(|(rank, _)| rank.spare <= most_spare) else { break };
                 let is_paced = rank.spare > 0 && self.now < self.repairs.paced_until;
-                // The bound counts only degraded extents, so a drain's moves must not use up their starts.
                 let is_spaced = is_paced && !rank.is_whole;
                 // We may not be asked again for a tick, so what is due by then starts now.
                 let is_early = is_spaced && self.repairs.next_paced_start > self.now + TICK;
-                if is_early
-                    || self.jobs.running_on(runner, Kind::Repair)
-                        >= repair_lanes(&self.nodes[runner], is_paced)
-                {
+                let kind = if rank.is_whole { Kind::Move } else { Kind::Repair };
+                if is_early || self.lanes_taken(runner, kind) >= repair_lanes(&self.nodes[runner], is_paced) {
                     break;
                 }
                 self.repairs.ready.entry(runner).or_default().pop_first();
                 if self.can_repair(id, rank, runner) {
                     let layout = self.repaired_layout(id);
-                    self.start_job(Kind::Repair, id, layout, runner);
+                    self.start_job(kind, id, layout, runner);
                     if is_spaced {
-                        let gap = LEAST_PACED_JOB / self.paced_lanes() as u32;
+                        let gap = *gap.get_or_insert_with(|| LEAST_PACED_JOB / self.paced_lanes() as u32);
                         self.repairs.next_paced_start = self.repairs.next_paced_start.max(self.now) + gap;
                     }
                 }
             }
         }
         self.repairs.ready.retain(|_, queue| !queue.is_empty());
+    }
+
+    /// A move waits for repairs, but no repair for a move.
+    fn lanes_taken(&self, runner: NodeId, kind: Kind) -> usize {
+        let moves = if kind == Kind::Move { self.jobs.running_on(runner, Kind::Move) } else { 0 };
+        self.jobs.running_on(runner, Kind::Repair) + moves
     }
 
     /// Whatever makes this false queues the extent again when it changes, or a retry is set here.

@@ -78,6 +78,7 @@ pub struct Repairs {
     /// Until when only extents with no redundancy left are repaired.
     pub damped_until: Option<Instant>,
     pub(super) next_review: Instant,
+    pub(super) next_reminder: Instant,
     /// How many the clients had made at the last look, and until when they are taken to be active.
     pub(super) client_requests: u64,
     pub(super) paced_until: Instant,
@@ -169,6 +170,8 @@ impl Cell {
         };
         let plan_is_outdated =
             self.repairs.wounds.get(&id).is_some_and(|wound| wound.moves.iter().any(is_outdated));
+        let has_become_repair = self.jobs.is_moving(id)
+            && self.repairs.wounds[&id].moves.iter().any(|planned| !self.is_good(planned.piece));
 
         let repairs = &mut self.repairs;
         let degraded_bytes = if good < pieces.len() { slot::bytes_of(slots(extent)) } else { 0 };
@@ -177,6 +180,9 @@ impl Cell {
         }
         let wound = repairs.wounds.entry(id).or_default();
         repairs.degraded_bytes = repairs.degraded_bytes - wound.degraded_bytes + degraded_bytes;
+        if wound.degraded_bytes == 0 && degraded_bytes > 0 {
+            (wound.failures, wound.not_before) = (0, self.now);
+        }
         wound.degraded_bytes = degraded_bytes;
         wound.spare = good as i8 - scheme.data_pieces() as i8;
         if wound.spare < 0 && !is_open(extent) {
@@ -191,6 +197,8 @@ impl Cell {
         // All of it goes, since another move may be into the domain of a piece that now stays.
         if plan_is_outdated {
             self.set_moves(id, Moves::new());
+        } else if has_become_repair {
+            self.abandon_job_on(id);
         }
         if self.repairs.wounds[&id].moves.len() < moving {
             self.repairs.unplanned.insert(id);
@@ -248,7 +256,7 @@ impl Cell {
             return;
         }
         let mut ids: Vec<ExtentId> = take(&mut self.repairs.unplanned).into_iter().collect();
-        ids.sort_by_cached_key(|id| self.repairs.wounds[id].spare);
+        ids.sort_by_cached_key(|id| self.repairs.wounds[id].rank());
         if ids.len() > MAX_PLANNED_AT_ONCE {
             self.repairs.unplanned.extend(ids.drain(MAX_PLANNED_AT_ONCE..));
             self.repairs.next_plan = self.now + BETWEEN_PLANS;
@@ -273,6 +281,7 @@ impl Cell {
             for to in targets {
                 moves.push(Move { piece: homeless.remove(local_to(&homeless, to).unwrap_or(0)), to });
             }
+            self.give_homes_to_lost_pieces(&mut moves, &mut homeless);
             if homeless.is_empty() {
                 self.repairs.stranded.remove(&id);
             } else {
@@ -281,6 +290,18 @@ impl Cell {
             self.repairs.wounds.entry(id).and_modify(|wound| wound.shunned = None);
             self.set_moves(id, moves);
             self.queue_repair(id);
+        }
+    }
+
+    /// Where homes are too few, a good piece stays where it is, though it had found one first.
+    fn give_homes_to_lost_pieces(&self, moves: &mut [Move], homeless: &mut [Piece]) {
+        let domain = |node: NodeId| &self.nodes[node].domain;
+        let targets: Vec<NodeId> = moves.iter().map(|planned| planned.to).collect();
+        let can_stay =
+            |piece: Piece| self.is_good(piece) && targets.iter().all(|&to| domain(to) != domain(piece.node));
+        let lost = homeless.iter_mut().filter(|piece| !self.is_good(**piece));
+        for (lost, planned) in lost.zip(moves.iter_mut().filter(|planned| can_stay(planned.piece))) {
+            std::mem::swap(lost, &mut planned.piece);
         }
     }
 
