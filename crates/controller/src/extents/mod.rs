@@ -58,6 +58,11 @@ pub fn raw_bytes(scheme: Scheme, slots: u32) -> u64 {
     slot::bytes_of(scheme.piece_slots(slots)) * scheme.width() as u64
 }
 
+/// `bytes` times `part` over `whole`, where the part is no more than the whole.
+pub fn share_of(bytes: u64, part: u64, whole: u64) -> u64 {
+    (u128::from(bytes) * u128::from(part) / u128::from(whole.max(1))) as u64
+}
+
 impl Cell {
     /// Begins a term. The ledger and the nodes know of these already, and most need no second look.
     pub fn inherit_extents(&mut self, all: BTreeMap<ExtentId, Extent>) {

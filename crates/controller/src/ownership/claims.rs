@@ -38,6 +38,10 @@ impl Cell {
         self.volumes.all.get(&volume)?.record.owner.filter(|owner| self.sessions.contains_key(owner))
     }
 
+    pub fn has_live_owner(&self, volume: VolumeId) -> bool {
+        self.owner_of(volume).is_some_and(|owner| self.now <= self.sessions[&owner].lease_end())
+    }
+
     pub fn check_owner(&self, volume: VolumeId, epoch: Epoch) -> Result<SessionId, Refusal> {
         self.owner_of(volume).filter(|_| self.volumes[volume].record.epoch == epoch).ok_or(Refusal::NotOwner)
     }

@@ -10,6 +10,7 @@ use weir_wire::control::{Garbage, News, VolumeInfo};
 use weir_wire::usage::{Caps, Usage};
 
 use crate::cell::Cell;
+use crate::extents::share_of;
 use crate::records::{self, Key, VolumeRecord, Writer};
 
 pub struct Volume {
@@ -216,6 +217,15 @@ impl Cell {
 
     pub fn save_volume(&mut self, id: VolumeId) {
         self.changes.push(records::put(Key::Volume(id), &self.volumes[id].record));
+    }
+
+    /// Encoding shrinks dead slots like live ones. Without an owner to say by how much, it is taken to be evenly.
+    pub fn shrink_unreported_garbage(&mut self, id: VolumeId, raw_bytes_before: u64) {
+        let (Garbage(bytes), raw_bytes) = (self.volumes[id].record.garbage, self.volumes[id].raw_bytes);
+        if bytes > 0 && raw_bytes < raw_bytes_before && !self.has_live_owner(id) {
+            self.set_garbage(id, Garbage(share_of(bytes, raw_bytes, raw_bytes_before)));
+            self.save_volume(id);
+        }
     }
 
     pub fn set_garbage(&mut self, id: VolumeId, garbage: Garbage) {

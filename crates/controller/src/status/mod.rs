@@ -11,6 +11,7 @@ use weir_core::{NodeId, Policy, Scheme};
 use weir_wire::status::{ClientLoad, NodeLoad, NodeReport, NodeSpace, NodeState, SpaceReport, Status};
 
 use crate::cell::Cell;
+use crate::extents::share_of;
 use crate::membership::Node;
 
 /// Stands for a repair that cannot even start, and keeps the figure exact in JSON.
@@ -70,15 +71,19 @@ impl Cell {
     }
 
     fn space_report(&self, copies: u8) -> SpaceReport {
-        let (mut used_bytes, mut metadata_bytes) = (0, 0);
+        let (mut used_bytes, mut unsettled_bytes, mut metadata_bytes) = (0, 0, 0);
         for (id, node) in self.nodes.iter().filter(|(_, node)| !node.is_leaving()) {
             let profile = &node.record.profile;
             used_bytes += self.ledger.used_bytes(id).min(profile.usable_bytes);
+            unsettled_bytes += node.unsettled.bytes;
             metadata_bytes += profile.capacity_bytes - profile.usable_bytes;
         }
         let free = self.ledger.breakdown(Scheme::Copies(copies));
         let writable_bytes = self.writable_bytes(copies).min(free.usable_bytes);
-        let garbage_bytes = (self.volumes.garbage_bytes + self.room.unsettled_bytes).min(used_bytes);
+        // Owners count garbage on all of an extent's pieces, and some of those may be on nodes that have left.
+        let held_bytes = used_bytes.saturating_sub(unsettled_bytes).min(self.extents.raw_bytes);
+        let dead_bytes = share_of(self.volumes.garbage_bytes, held_bytes, self.extents.raw_bytes);
+        let garbage_bytes = (dead_bytes + unsettled_bytes).min(used_bytes);
         SpaceReport {
             stored_bytes: used_bytes - garbage_bytes,
             garbage_bytes,

@@ -214,7 +214,9 @@ impl Rig {
                 let holdings = self.holdings(id.0 as usize);
                 self.cell.inventory_taken(id, serial, is_alive.then_some(holdings));
             }
-            Chore::Settle(settlement) if !is_alive => self.cell.settled(id, settlement, None),
+            Chore::Settle(settlement) if !is_alive || node.beat.trouble.is_some() => {
+                self.cell.settled(id, settlement, None)
+            }
             Chore::Settle(settlement) => {
                 let mut flawed = Vec::new();
                 for &(piece, slots) in &settlement.seal {

@@ -190,3 +190,41 @@ fn with_no_extent_open_a_full_cell_refuses_new_blocks_at_once() {
     let call = rig.open_call(owned, Purpose::Growth);
     assert!(matches!(rig.cell.open(call), Ok(Opened::Full { space }) if !space.pressed));
 }
+
+#[test]
+fn what_lost_nodes_cannot_delete_is_not_taken_for_the_members_garbage() {
+    let mut rig = Rig::new(&[256; 5]);
+    let (_, owned) = rig.attach(copies(2));
+    rig.write(owned, 50);
+    let stored_bytes = rig.cell.status().space["2"].stored_bytes;
+    (0..2).for_each(|node| rig.nodes[node].beat.trouble = Some("no space left".into()));
+    rig.run(60.0);
+    let space = rig.cell.status().space["2"];
+    assert_eq!((space.stored_bytes, space.garbage_bytes), (stored_bytes, 0));
+}
+
+#[test]
+fn garbage_on_lost_nodes_is_not_taken_from_what_the_members_store() {
+    let mut rig = Rig::new(&[256; 4]);
+    let (_, owned) = rig.attach(copies(3));
+    rig.write(owned, 40);
+    rig.cell.set_garbage(owned.volume, Garbage(rig.cell.extents.raw_bytes / 4 * 3));
+    (0..2).for_each(|node| rig.kill(node));
+    rig.run(10.0);
+    let space = rig.cell.status().space["3"];
+    assert_eq!(space.garbage_bytes, 3 * space.stored_bytes);
+}
+
+#[test]
+fn the_garbage_of_a_volume_with_no_owner_shrinks_with_it_as_it_is_encoded() {
+    let mut rig = Rig::new(&[256; 8]);
+    let (_, owned) = rig.attach(striped(3));
+    rig.write(owned, 16);
+    rig.cell.set_garbage(owned.volume, Garbage(rig.cell.extents.raw_bytes / 2));
+    rig.gateways.clear();
+    rig.run(15.0);
+    rig.fail_over();
+    let space = rig.cell.status().space["3"];
+    assert_eq!(rig.cell.volumes[owned.volume].striped_extents, 16);
+    assert!(space.garbage_bytes.abs_diff(space.stored_bytes) < 64, "{space:?}");
+}

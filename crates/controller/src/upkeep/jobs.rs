@@ -184,6 +184,7 @@ impl Cell {
     fn switch(&mut self, job: Job) {
         let id = job.extent;
         let is_relief = self.repairs.wounds.get(&id).is_some_and(|wound| wound.is_relief);
+        let raw_bytes_before = self.volumes[id.volume].raw_bytes;
         let old = self.take_extent(id);
         let new = Extent { version: old.version + 1, layout: job.layout, ..old.clone() };
         let replaced = old.layout.pieces().iter().filter(|piece| !new.layout.pieces().contains(piece));
@@ -199,6 +200,7 @@ impl Cell {
             Kind::Encode => self.counters.extents_encoded += 1,
         }
         self.put_extent(id, new.clone());
+        self.shrink_unreported_garbage(id.volume, raw_bytes_before);
         self.tell_owner(id.volume, News::Moved(id.volume, new));
         let reader = self.owner_of(id.volume).map(|owner| (owner, self.sessions[&owner].mailbox.end()));
         self.jobs.replaced.push_back(Replaced { at: self.now, reader, pieces });
