@@ -47,12 +47,14 @@ pub(crate) struct Inheritance {
     pub turn: Turn,
     pub snapshot: Manifest,
     pub log_weight: u64,
+    pub interregnum: Duration,
 }
 
 struct Reign {
     store: Patient,
     term: Term,
     lineage: Lineage,
+    interregnum: Duration,
     over: Cell<bool>,
     ended: Signal,
 
@@ -61,6 +63,8 @@ struct Reign {
     /// Whether anyone waits for the next round.
     wanted: Cell<bool>,
     want: Signal,
+    /// Whether a caller does. The leader's own writes do not show that anyone reaches it.
+    in_demand: Cell<bool>,
     rounds_begun: Cell<u64>,
     rounds_done: Cell<u64>,
     /// The round that commits the latest write.
@@ -75,16 +79,18 @@ struct Reign {
 
 impl Leadership {
     pub(crate) fn begin(store: &Patient, inheritance: Inheritance) -> Self {
-        let Inheritance { head, lineage, turn, snapshot, log_weight } = inheritance;
+        let Inheritance { head, lineage, turn, snapshot, log_weight, interregnum } = inheritance;
         let reign = Rc::new(Reign {
             store: store.clone(),
             term: head.term,
             lineage,
+            interregnum,
             over: Cell::new(false),
             ended: Signal::default(),
             queue: RefCell::default(),
             wanted: Cell::new(false),
             want: Signal::default(),
+            in_demand: Cell::new(false),
             rounds_begun: Cell::new(0),
             rounds_done: Cell::new(0),
             writing_round: Cell::new(0),
@@ -102,6 +108,12 @@ impl Leadership {
 
     pub fn term(&self) -> Term {
         self.0.reign.term
+    }
+
+    /// For how long, at least, the head had stood still when this reign began. No earlier one committed or
+    /// confirmed anything in that time.
+    pub fn interregnum(&self) -> Duration {
+        self.0.reign.interregnum
     }
 
     /// Of the last batch that is known to be durable.
@@ -137,6 +149,7 @@ impl Leadership {
 
     /// Proves that this controller still led at some moment after the call. It implies [`Self::durable`].
     pub fn confirm(&self) -> impl Future<Output = Result<(), Deposed>> + use<> {
+        self.0.reign.in_demand.set(true);
         self.0.reign.clone().wait_for(self.0.reign.ask_for_round())
     }
 
@@ -198,7 +211,8 @@ impl Reign {
                 wanted.await;
             }
             self.rounds_begun.set(self.rounds_begun.get() + 1);
-            let (batch, served) = (self.queue.take(), head.served + u64::from(self.wanted.take()));
+            self.wanted.set(false);
+            let (batch, served) = (self.queue.take(), head.served + u64::from(self.in_demand.take()));
             if !batch.is_empty() {
                 let next = Stamp { revision: head.stamp.revision + 1, ..head.stamp };
                 for (stamp, part) in log::entry(head.stamp, next, &batch) {

@@ -21,6 +21,9 @@ use crate::store::{Patient, Store};
 /// How often a standby reads the head and pings the leader.
 const POLL: Duration = Duration::from_millis(100);
 const SIGHTING_LASTS: Duration = Duration::from_secs(3);
+/// A leader may be slow from its work and not from its machine, and then so is the next. So one that has led does not
+/// replace another for slowness this soon.
+const TURN_LASTS: Duration = Duration::from_secs(300);
 const PAUSE_AFTER_TROUBLE: Duration = Duration::from_secs(1);
 
 /// One controller's place among those that share a store.
@@ -29,6 +32,8 @@ pub struct Replica {
     address: String,
     /// The times that it has led since it last heard from another leader.
     lone_reigns: Cell<u32>,
+    has_led: Cell<bool>,
+    rests_until: Cell<Instant>,
     trouble: RefCell<Option<ReadError>>,
     /// The leader's address at the last look, and when that was.
     sighting: RefCell<Option<(String, Instant)>>,
@@ -42,18 +47,26 @@ struct Watch {
     _pings: Task,
 }
 
+impl Watch {
+    fn is_of(&self, head: &Head) -> bool {
+        self.reign == head.stamp.reign
+    }
+}
+
 impl Replica {
     /// `own_address` is where the other controllers ping this one. No two may give the same.
     pub fn new(host: &Host, store: Rc<dyn Store>, own_address: impl Into<String>) -> Self {
         let store = Patient::new(host, store);
-        let (lone_reigns, trouble, sighting) = Default::default();
-        Self { store, address: own_address.into(), lone_reigns, trouble, sighting }
+        let (lone_reigns, has_led, rests_until, trouble, sighting) = Default::default();
+        Self { store, address: own_address.into(), lone_reigns, has_led, rests_until, trouble, sighting }
     }
 
     /// Resets `follower` and keeps it up to date until this controller leads, however long that takes. It
     /// then holds all that was ever committed. A store that is damaged is never led: see [`Self::trouble`].
     pub async fn campaign(&self, follower: &mut impl Follower) -> Leadership {
         let (mut reader, mut watch) = (Reader::new(&self.store), None);
+        let rests_for = if self.has_led.replace(true) { TURN_LASTS } else { Duration::ZERO };
+        self.rests_until.set(self.store.host.now() + rests_for);
         loop {
             let round = self.round(&mut reader, &mut watch, follower).await;
             let earlier = self.trouble.replace(round.as_ref().err().cloned());
@@ -97,7 +110,12 @@ impl Replica {
     ) -> Result<Option<Leadership>, ReadError> {
         let head = reader.catch_up(follower).await?;
         match head.as_ref().map_or(Some("the store is new"), |head| self.reason_to_succeed(head, watch)) {
-            Some(reason) => self.take_over(head, reader, reason).await,
+            Some(reason) => {
+                let watched =
+                    watch.as_ref().filter(|watch| head.as_ref().is_some_and(|head| watch.is_of(head)));
+                let interregnum = watched.map_or(Duration::ZERO, |watch| watch.vigil.still_for());
+                self.take_over(head, reader, reason, interregnum).await
+            }
             None => Ok(None),
         }
     }
@@ -109,7 +127,7 @@ impl Replica {
             return Some("the last leader was this controller");
         }
         self.sighting.replace(Some((leader.clone(), host.now())));
-        watch.take_if(|watch| watch.reign != head.stamp.reign);
+        watch.take_if(|watch| !watch.is_of(head));
         let watch = watch.get_or_insert_with(|| {
             let echo = Rc::default();
             let _pings = host.spawn_scoped(ping(host.clone(), Link::new(host, leader), Rc::clone(&echo)));
@@ -124,7 +142,9 @@ impl Replica {
         if echo == Some(Echo::Active) {
             self.lone_reigns.set(0);
         }
-        watch.vigil.observe(host.now(), head, echo)
+        let failure = watch.vigil.observe(host.now(), head, echo);
+        let may_do_better = host.now() >= self.rests_until.get();
+        failure.or((may_do_better && watch.vigil.finds_leader_slow()).then_some("the leader keeps stalling"))
     }
 
     /// Succeeds only if the head is still `old`, so the follower has missed nothing.
@@ -133,6 +153,7 @@ impl Replica {
         old: Option<Head>,
         reader: &Reader,
         reason: &str,
+        interregnum: Duration,
     ) -> Result<Option<Leadership>, ReadError> {
         let (store, host) = (&self.store, &self.store.host);
         let (from, term, mut lineage, snapshot) = match &old {
@@ -169,7 +190,10 @@ impl Replica {
         tracing::info!(term = %head.term, revision = stamp.revision, "leading, because {reason}");
         self.lone_reigns.set(self.lone_reigns.get().saturating_add(1));
         let log_weight = reader.log_weight(&snapshot);
-        Ok(Some(Leadership::begin(store, Inheritance { head, lineage, turn, snapshot, log_weight })))
+        Ok(Some(Leadership::begin(
+            store,
+            Inheritance { head, lineage, turn, snapshot, log_weight, interregnum },
+        )))
     }
 }
 

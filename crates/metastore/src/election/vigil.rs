@@ -3,7 +3,11 @@
 //! There are two witnesses: the leader's answers to pings, and its pulse in the store. With pings alone, two
 //! controllers that cannot hear each other would depose each other for ever, and one that has lost the store
 //! would stay. With the pulse alone, a crash would be noticed late, and a leader whom nobody can reach never.
+//!
+//! A leader that is starved of processor time is never silent for long, but stalls again and again. That too takes
+//! both witnesses: pings alone may be late for the network, and the pulse alone for the store.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use weir_host::Instant;
@@ -19,6 +23,10 @@ const LOADING: Duration = Duration::from_secs(5);
 /// paused, or the store answered nobody.
 const LONGEST_LOOK: Duration = Duration::from_millis(200);
 const MAX_DOUBLINGS: u32 = 4;
+/// Longer than lies between two pings, or two pulses of an idle leader.
+const STALL: Duration = Duration::from_millis(380);
+/// A leader is slow once its stalls make up half of this time.
+const STALLS_REMEMBERED: Duration = Duration::from_secs(6);
 
 /// What came of a ping.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,6 +42,8 @@ pub struct Vigil {
     pulse: Stillness,
     served: Stillness,
     silent_for: Duration,
+    late_pulses: Stalls,
+    late_echoes: Stalls,
     /// For a leader that lives, but that neither this controller nor anyone else has been heard to reach.
     stranger_patience: Duration,
 }
@@ -53,6 +63,28 @@ impl Stillness {
     }
 }
 
+/// The latest stalls: when each was last seen to go on, and how long it had lasted.
+#[derive(Default)]
+struct Stalls {
+    seen: VecDeque<(Instant, Duration)>,
+    is_in_one: bool,
+}
+
+impl Stalls {
+    fn observe(&mut self, now: Instant, waited: Duration) {
+        let was_in_one = std::mem::replace(&mut self.is_in_one, waited >= STALL);
+        if self.is_in_one {
+            self.seen.truncate(self.seen.len() - usize::from(was_in_one));
+            self.seen.push_back((now, waited));
+        }
+        self.seen.retain(|&(at, _)| now - at < STALLS_REMEMBERED);
+    }
+
+    fn are_many(&self) -> bool {
+        self.seen.iter().map(|&(_, lasted)| lasted).sum::<Duration>() >= STALLS_REMEMBERED / 2
+    }
+}
+
 impl Vigil {
     /// A controller that keeps leading without hearing from the others is probably the one that is cut off,
     /// so each of its `lone_reigns` makes it slower to try again.
@@ -63,18 +95,36 @@ impl Vigil {
             pulse: Stillness::default(),
             served: Stillness::default(),
             silent_for: Duration::ZERO,
+            late_pulses: Stalls::default(),
+            late_echoes: Stalls::default(),
             stranger_patience: LOADING * (1 << lone_reigns.min(MAX_DOUBLINGS)),
         }
     }
 
+    /// For how long, at least, the head has been as it was at the last look.
+    pub fn still_for(&self) -> Duration {
+        self.pulse.lasted
+    }
+
+    pub fn finds_leader_slow(&self) -> bool {
+        self.late_pulses.are_many() && self.late_echoes.are_many()
+    }
+
     /// Takes a fresh head, and the echo since the last look. Returns the reason to take over, if there is one.
     pub fn observe(&mut self, now: Instant, head: &Head, echo: Option<Echo>) -> Option<&'static str> {
-        let passed = LONGEST_LOOK.min(now - std::mem::replace(&mut self.looked_at, now));
+        let since_last_look = now - std::mem::replace(&mut self.looked_at, now);
+        let passed = since_last_look.min(LONGEST_LOOK);
         let still_for = self.pulse.observe(head.pulse, passed);
         let idle_for = self.served.observe(head.served, passed);
         self.silent_for += passed;
         if echo == Some(Echo::Active) {
             (self.was_active, self.silent_for) = (true, Duration::ZERO);
+        }
+        self.late_pulses.observe(now, still_for);
+        self.late_echoes.observe(now, self.silent_for);
+        if since_last_look >= STALL {
+            // This controller would do no better.
+            (self.late_pulses, self.late_echoes) = Default::default();
         }
         let unheard_for = self.silent_for.min(idle_for);
 

@@ -47,7 +47,7 @@ pub struct Head {
     pub leader: Option<String>,
     /// Rises with every change of the head within a reign.
     pub pulse: u64,
-    /// Rises while the leader has work, which shows that somebody can reach it.
+    /// Rises while the leader is asked to confirm its reign, which shows that somebody can reach it.
     pub served: u64,
 }
 

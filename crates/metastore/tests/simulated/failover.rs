@@ -53,6 +53,48 @@ fn a_frozen_leader_is_replaced_and_wakes_powerless() {
 }
 
 #[test]
+fn a_successor_takes_for_the_interregnum_no_time_in_which_anything_was_confirmed() {
+    for seed in 0..50 {
+        let cell = Cell::new(seed, 3);
+        cell.run_in_demand(SECOND);
+        cell.world.run_for(Duration::from_millis(7 * seed));
+        let asked = cell.world.elapsed();
+        cell.world.block_on(cell.leadership().confirm()).unwrap();
+        cell.controllers[0].process.pause();
+        while cell.leadership().term().0 == 1 {
+            cell.world.run_for(Duration::from_millis(1));
+        }
+        let interregnum = cell.leadership().interregnum();
+        assert!(SECOND / 2 < interregnum && interregnum <= cell.world.elapsed() - asked, "{interregnum:?}");
+    }
+}
+
+#[test]
+fn where_leading_makes_any_controller_slow_each_has_one_turn_and_no_more() {
+    let cell = Cell::new(12, 3);
+    for _ in 0..400 {
+        let leader = &cell.controllers[cell.reign().unwrap().0].process;
+        leader.pause();
+        cell.world.run_for(Duration::from_millis(600));
+        leader.resume();
+        cell.world.run_for(Duration::from_millis(10));
+    }
+    assert_eq!(cell.leadership().term().0, 3);
+}
+
+#[test]
+fn a_slow_store_or_a_slow_network_is_not_held_against_the_leader() {
+    let cell = Cell::new(13, 3);
+    cell.store.set_faults(|faults| faults.latency = Duration::from_millis(350));
+    cell.run_in_demand(60 * SECOND);
+    cell.store.set_faults(|faults| *faults = Default::default());
+    let slow = weir_world::Latency::between(Duration::from_millis(250), Duration::from_millis(300));
+    cell.world.adjust(|conditions| conditions.network_latency = slow);
+    cell.run_in_demand(60 * SECOND);
+    assert_eq!(cell.reign(), Some((0, 1)));
+}
+
+#[test]
 fn a_standby_does_not_blame_the_leader_for_its_own_pause() {
     let cell = Cell::new(5, 2);
     cell.controllers[1].process.pause();
@@ -86,6 +128,18 @@ fn a_leader_that_reaches_only_the_store_is_replaced_once() {
     cell.world.isolate("c0");
     cell.world.run_for(2 * SECOND);
     cell.run_in_demand(120 * SECOND);
+    assert!(matches!(cell.reign(), Some((1 | 2, 2))));
+}
+
+#[test]
+fn a_leader_that_nobody_reaches_is_not_kept_by_its_own_writes() {
+    let cell = Cell::new(8, 3);
+    let old = cell.leadership();
+    cell.world.isolate("c0");
+    for _ in 0..20 {
+        old.write(b"key", Some(b"value"));
+        cell.world.run_for(SECOND / 10);
+    }
     assert!(matches!(cell.reign(), Some((1 | 2, 2))));
 }
 
