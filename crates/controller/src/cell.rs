@@ -20,7 +20,7 @@ use crate::Config;
 use crate::estate::Estate;
 use crate::extents::{Extents, PieceIds, Room};
 use crate::membership::{History, Nodes, Settlement, Trust};
-use crate::ownership::{Session, Volumes};
+use crate::ownership::{Lease, Session, Volumes};
 use crate::records::{self, CellRecord, Change, Key};
 use crate::upkeep::{Encoding, JobId, Jobs, Rebalancing, Repairs, Scrubbing};
 
@@ -44,6 +44,8 @@ pub struct Reign {
     pub term: Term,
     pub stamp: Stamp,
     pub history: History,
+    /// For how long, at least, the last term had committed and confirmed nothing.
+    pub interregnum: Duration,
 }
 
 pub struct Cell {
@@ -82,10 +84,12 @@ impl Cell {
     /// Begins a term. The records must have passed [`records::Records::check`].
     pub fn new(config: Config, estate: Estate, reign: Reign, now: Instant, mut rng: SmallRng) -> Self {
         let Estate { records, ledger, pieces, .. } = estate;
-        let Reign { term, stamp, history } = reign;
+        let Reign { term, stamp, history, interregnum } = reign;
         let is_new = records.cell.is_none();
         let record = records.cell.unwrap_or(CellRecord { id: config.cell, ..CellRecord::default() });
-        let sessions = records.sessions.into_iter().map(|(id, record)| (id, Session::new(record, now)));
+        let lease_of = |id| Lease::inherited(records.leases.get(&id).copied(), interregnum, now);
+        let sessions =
+            records.sessions.into_iter().map(|(id, record)| (id, Session::new(record, lease_of(id), now)));
         let mut cell = Self {
             piece_ids: PieceIds::new(records.issued, record.piece_floor, &mut rng),
             trust: Trust::new(history),
@@ -128,7 +132,8 @@ impl Cell {
         let gap = now - self.now;
         if gap > OWN_PAUSE {
             self.nodes.excuse(gap);
-            self.sessions.values_mut().for_each(|session| session.excuse(gap));
+            // Not all of it, or a controller that only ever runs in bursts would never find a gateway silent.
+            self.sessions.values_mut().for_each(|session| session.excuse(gap - OWN_PAUSE));
         }
         self.now = now;
         self.stamp = stamp;

@@ -56,7 +56,7 @@ impl Cell {
         let mut offered = 0;
         while offered < adopters.len() * MAX_OFFERS_PER_ADOPTER_AND_TICK && is_due(&self.volumes) {
             let Some((_, id)) = self.volumes.offers.pop_first() else { break };
-            let is_owned = self.has_live_owner(id);
+            let is_owned = self.live_owner_of(id).is_some();
             let Some(volume) = self.volumes.all.get_mut(&id) else { continue };
             volume.is_on_offer = false;
             if is_owned || (volume.open_extents == 0 && volume.record.garbage.0 == 0) {

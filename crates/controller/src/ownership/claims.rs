@@ -38,8 +38,8 @@ impl Cell {
         self.volumes.all.get(&volume)?.record.owner.filter(|owner| self.sessions.contains_key(owner))
     }
 
-    pub fn has_live_owner(&self, volume: VolumeId) -> bool {
-        self.owner_of(volume).is_some_and(|owner| self.now <= self.sessions[&owner].lease_end())
+    pub fn live_owner_of(&self, volume: VolumeId) -> Option<SessionId> {
+        self.owner_of(volume).filter(|owner| !self.sessions[owner].lease.has_run_out(self.now))
     }
 
     pub fn check_owner(&self, volume: VolumeId, epoch: Epoch) -> Result<SessionId, Refusal> {
@@ -73,7 +73,7 @@ impl Cell {
                 return Ok(Claimed::Kept);
             }
             Some(owner) if owner == session => {}
-            Some(owner) if self.now > self.sessions[&owner].lease_end() => self.end_session(owner),
+            Some(owner) if self.sessions[&owner].lease.has_run_out(self.now) => self.end_session(owner),
             Some(owner) if ticket.is_some() => {
                 self.ask_for_hand_over(id, owner, session);
                 return Ok(Claimed::Wait);

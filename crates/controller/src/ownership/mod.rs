@@ -3,11 +3,13 @@
 mod adoption;
 mod census;
 mod claims;
+mod lease;
 mod news;
 mod sessions;
 mod terms;
 mod volumes;
 
+pub use lease::Lease;
 pub use news::Urgency;
 pub use sessions::Session;
 pub use volumes::Volumes;

@@ -1,7 +1,4 @@
-//! Sessions and their leases.
-//!
-//! A gateway counts its lease from when it sent a renewal. Here it runs from the renewal's arrival, or from the
-//! start of the term, and for a margin longer. So a gateway always stops serving before it can be replaced.
+//! Sessions, and what follows when their leases run out.
 //!
 //! A lease that has run out ends its session only once somebody wants one of its volumes. Until then a renewal
 //! revives it, so a gateway that was merely cut off from the controllers drops no connection.
@@ -11,9 +8,10 @@ use std::time::Duration;
 
 use weir_core::{SessionId, Stamp, VolumeId};
 use weir_host::Instant;
-use weir_wire::control::{Join, LEASE, LEASE_MARGIN, Refusal, Renew};
+use weir_wire::control::{Join, Refusal, Renew};
 use weir_wire::status::Counters;
 
+use super::Lease;
 use super::news::Mailbox;
 use crate::cell::Cell;
 use crate::membership::SUSPECT_AFTER;
@@ -28,6 +26,8 @@ const MAX_WAITS: usize = 16;
 
 pub struct Session {
     pub record: SessionRecord,
+    pub lease: Lease,
+    /// Its last renewal, or the start of the term. The controller's own pauses move it on.
     renewed: Instant,
     /// Since when its renewals have come without a break. None before the first of this term.
     steady_since: Option<Instant>,
@@ -41,9 +41,10 @@ pub struct Session {
 }
 
 impl Session {
-    pub fn new(record: SessionRecord, now: Instant) -> Self {
+    pub fn new(record: SessionRecord, lease: Lease, now: Instant) -> Self {
         Self {
             record,
+            lease,
             renewed: now,
             steady_since: None,
             bereft: false,
@@ -53,10 +54,6 @@ impl Session {
             traffic: Traffic::default(),
             waits: Vec::new(),
         }
-    }
-
-    pub fn lease_end(&self) -> Instant {
-        self.renewed + LEASE + LEASE_MARGIN
     }
 
     /// For how long it has been renewing, if it still is.
@@ -69,7 +66,6 @@ impl Session {
         self.steady_since.is_none() && now - self.renewed < SUSPECT_AFTER
     }
 
-    /// A longer lease is always safe here.
     pub fn excuse(&mut self, pause: Duration) {
         self.renewed += pause;
     }
@@ -89,7 +85,7 @@ impl Cell {
         let id = SessionId(self.record.next_session);
         let record = SessionRecord { name: join.name, address: join.address };
         self.changes.push(records::put(Key::Session(id), &record));
-        self.sessions.insert(id, Session::new(record, self.now));
+        self.sessions.insert(id, Session::new(record, Lease::new(self.now), self.now));
         Ok(id)
     }
 
@@ -102,6 +98,9 @@ impl Cell {
             session.steady_since = Some(self.now);
         }
         session.renewed = session.renewed.max(self.now);
+        if session.lease.renew(self.now) {
+            self.changes.push(records::delete(Key::Lease(id)));
+        }
         session.bereft = false;
         if let Some(cursor) = renew.cursor.filter(|cursor| cursor.term == self.term) {
             session.mailbox.confirm(cursor.news);
@@ -138,11 +137,16 @@ impl Cell {
 
     pub fn watch_sessions(&mut self) {
         let mut abandoned = Vec::new();
-        for (&id, session) in self.sessions.iter_mut().filter(|(_, session)| self.now > session.lease_end()) {
+        for (&id, session) in &mut self.sessions {
+            let left = session.lease.run_down(self.now, self.now - session.renewed);
+            self.changes.extend(left.map(|left| records::put(Key::Lease(id), &left)));
+            if !session.lease.has_run_out(self.now) {
+                continue;
+            }
             if !std::mem::replace(&mut session.bereft, true) {
                 session.volumes.iter().for_each(|&volume| self.volumes.put_up_for_adoption(volume, self.now));
             }
-            if session.volumes.is_empty() || self.now - session.lease_end() > ABANDONED_AFTER {
+            if session.volumes.is_empty() || self.now - session.lease.end() > ABANDONED_AFTER {
                 abandoned.push(id);
             }
         }
@@ -152,9 +156,9 @@ impl Cell {
     /// From here on no renewal of it succeeds. Its lease must have run out.
     pub(super) fn end_session(&mut self, id: SessionId) {
         let Some(session) = self.sessions.remove(&id) else { return };
-        assert!(self.now > session.lease_end(), "a session outlives its lease");
+        assert!(session.lease.has_run_out(self.now), "a session outlives its lease");
         tracing::info!(gateway = session.record.name, volumes = session.volumes.len(), "a session has ended");
-        self.changes.push(records::delete(Key::Session(id)));
+        self.changes.extend([Key::Session(id), Key::Lease(id)].map(records::delete));
         session.volumes.into_iter().for_each(|volume| self.volumes.put_up_for_adoption(volume, self.now));
         self.stirred = true;
     }

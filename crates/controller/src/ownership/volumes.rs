@@ -222,7 +222,7 @@ impl Cell {
     /// Encoding shrinks dead slots like live ones. Without an owner to say by how much, it is taken to be evenly.
     pub fn shrink_unreported_garbage(&mut self, id: VolumeId, raw_bytes_before: u64) {
         let (Garbage(bytes), raw_bytes) = (self.volumes[id].record.garbage, self.volumes[id].raw_bytes);
-        if bytes > 0 && raw_bytes < raw_bytes_before && !self.has_live_owner(id) {
+        if bytes > 0 && raw_bytes < raw_bytes_before && self.live_owner_of(id).is_none() {
             self.set_garbage(id, Garbage(share_of(bytes, raw_bytes, raw_bytes_before)));
             self.save_volume(id);
         }

@@ -13,6 +13,8 @@ pub enum Key {
     Issued(PieceId),
     Node(NodeId),
     Session(SessionId),
+    /// What is left of a silent session's lease.
+    Lease(SessionId),
     Volume(VolumeId),
     Extent(ExtentId),
 }
@@ -33,6 +35,7 @@ impl Key {
             ("p", first) => Key::Issued(PieceId(first.parse().ok()?)),
             ("n", id) => Key::Node(NodeId(id.parse().ok()?)),
             ("s", id) => Key::Session(SessionId(id.parse().ok()?)),
+            ("l", id) => Key::Lease(SessionId(id.parse().ok()?)),
             ("v", id) => Key::Volume(volume(id)?),
             ("x", id) => {
                 let (owner, number) = id.rsplit_once('.')?;
@@ -50,6 +53,7 @@ impl fmt::Display for Key {
             Key::Issued(first) => write!(f, "p/{first}"),
             Key::Node(id) => write!(f, "n/{id}"),
             Key::Session(id) => write!(f, "s/{id}"),
+            Key::Lease(id) => write!(f, "l/{id}"),
             Key::Volume(id) => write!(f, "v/{id}"),
             Key::Extent(id) => write!(f, "x/{id}"),
         }

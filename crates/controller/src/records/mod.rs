@@ -110,6 +110,8 @@ pub struct Records {
     pub issued: BTreeMap<PieceId, PieceId>,
     pub nodes: BTreeMap<NodeId, NodeRecord>,
     pub sessions: BTreeMap<SessionId, SessionRecord>,
+    /// Of the sessions that have fallen silent: the most that was left of each lease when this was committed.
+    pub leases: BTreeMap<SessionId, Duration>,
     pub volumes: BTreeMap<VolumeId, VolumeRecord>,
     pub extents: BTreeMap<ExtentId, Extent>,
 }
@@ -131,6 +133,7 @@ impl Records {
             Key::Issued(first) => set(&mut self.issued, first, decode(key, value)?),
             Key::Node(id) => set(&mut self.nodes, id, decode(key, value)?),
             Key::Session(id) => set(&mut self.sessions, id, decode(key, value)?),
+            Key::Lease(id) => set(&mut self.leases, id, decode(key, value)?),
             Key::Volume(id) => set(&mut self.volumes, id, decode(key, value)?),
             Key::Extent(id) => set(&mut self.extents, id, decode(key, value)?),
         }

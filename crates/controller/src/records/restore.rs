@@ -32,6 +32,7 @@ pub fn restore(backup: &mut BTreeMap<Vec<u8>, Vec<u8>>) -> Result<(), RecordErro
 
     let mut changes = vec![put(Key::Cell, &cell)];
     changes.extend(records.sessions.keys().map(|&session| delete(Key::Session(session))));
+    changes.extend(records.leases.keys().map(|&session| delete(Key::Lease(session))));
     for (id, mut volume) in records.volumes {
         let last =
             records.extents.range(..=ExtentId { volume: id, number: ExtentNumber(u64::MAX) }).next_back();

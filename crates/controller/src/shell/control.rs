@@ -17,7 +17,7 @@ use crate::ownership::Urgency;
 
 /// News gathers for this long, so a gateway renews 50 times a second at most.
 const GATHER_NEWS: Duration = Duration::from_millis(20);
-/// A claim waits this long for a release. A lease that runs out meanwhile is seen when it is repeated.
+/// A claim waits this long for a release, or for the owner's lease to run out.
 const HOLD_CLAIM: Duration = Duration::from_millis(250);
 /// A node that is kept waiting for longer would miss its next heartbeat.
 const HOLD_HEARTBEAT: Duration = Duration::from_millis(800);
@@ -112,9 +112,9 @@ fn renew(office: Rc<Office>, renew: Renew) -> impl Future<Output = Answer<Result
 
 fn claim(office: Rc<Office>, claim: Claim) -> impl Future<Output = Answer<Result<Claimed, Refusal>>> {
     let mut reply = office.decide(|cell| cell.claim(claim));
-    let waited_for = office.look(|cell| cell.owner_of(claim.volume));
+    let waited_for = office.look(|cell| cell.live_owner_of(claim.volume));
     async move {
-        let owner = || office.look(|cell| cell.owner_of(claim.volume));
+        let owner = || office.look(|cell| cell.live_owner_of(claim.volume));
         if let Ok(Claimed::Wait) = reply {
             let released = office.stirred.until(|| owner() != waited_for);
             // If the volume has come to this session by another call, claiming it again would end that epoch.

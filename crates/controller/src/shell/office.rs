@@ -30,7 +30,12 @@ impl Office {
     pub fn take(host: &Host, config: Config, estate: Estate, leadership: Leadership) -> Rc<Self> {
         let witness = leadership.clone();
         let history = Box::new(move |seen| witness.follows(seen));
-        let reign = Reign { term: leadership.term(), stamp: leadership.stamp(), history };
+        let reign = Reign {
+            term: leadership.term(),
+            stamp: leadership.stamp(),
+            history,
+            interregnum: leadership.interregnum(),
+        };
         let cell = RefCell::new(Cell::new(config, estate, reign, host.now(), host.rng()));
         Rc::new(Self {
             host: host.clone(),

@@ -39,18 +39,57 @@ fn a_volume_is_taken_only_after_the_lease_and_the_old_owner_can_then_change_noth
     assert_eq!(rig.cell.open(open).unwrap_err(), Refusal::NotOwner);
 }
 
+/// The owner's last renewal was just now. Its volume is kept for the whole lease, and for at most `extra` more.
+fn assert_lease_is_waited_out(rig: &mut Rig, owned: Owned, failovers: &[u32], extra: f64) {
+    rig.gateways.clear();
+    let new = rig.join("g1");
+    rig.flush();
+    for tick in 0..64 {
+        if failovers.contains(&tick) {
+            rig.fail_over();
+        }
+        rig.run(0.1);
+        assert!(
+            matches!(rig.claim(new, owned.volume, None), Claimed::Elsewhere { .. }),
+            "after {tick} ticks"
+        );
+    }
+    rig.run(extra);
+    rig.take_over(new, owned.volume, None);
+}
+
 #[test]
-fn a_new_controller_waits_a_whole_lease_before_it_takes_a_volume_from_anyone() {
+fn a_new_controller_waits_out_all_that_may_be_left_of_a_lease_whenever_it_takes_over() {
+    for tick in 0..64 {
+        let mut rig = Rig::new(&[64; 3]);
+        let (_, owned) = rig.attach(copies(2));
+        assert_lease_is_waited_out(&mut rig, owned, &[tick], if tick == 0 { 0.1 } else { 1.0 });
+    }
+}
+
+#[test]
+fn a_new_controller_waits_a_whole_lease_for_a_gateway_that_was_silent_and_has_renewed_since() {
+    for failovers in [0, 1] {
+        let mut rig = Rig::new(&[64; 3]);
+        let (old, owned) = rig.attach(copies(2));
+        rig.gateways.clear();
+        rig.run(20.0);
+        (0..failovers).for_each(|_| rig.fail_over());
+        rig.renew(old).unwrap();
+        rig.flush();
+        assert_lease_is_waited_out(&mut rig, owned, &[0], 0.1);
+    }
+}
+
+#[test]
+fn a_controller_that_was_paused_for_longer_than_a_lease_listens_before_it_deposes_anyone() {
     let mut rig = Rig::new(&[64; 3]);
     let (old, owned) = rig.attach(copies(2));
     let new = rig.join("g1");
-    rig.gateways.remove(&old);
-    rig.run(5.0);
-    rig.fail_over();
-    rig.run(6.3);
+    rig.cell.advance(rig.cell.now + 3 * weir_wire::control::LEASE, rig.store.stamp);
+    rig.cell.tick();
     assert!(matches!(rig.claim(new, owned.volume, None), Claimed::Elsewhere { .. }));
-    rig.run(0.2);
-    rig.take_over(new, owned.volume, None);
+    assert_eq!(rig.renew(old), Ok(()));
 }
 
 #[test]

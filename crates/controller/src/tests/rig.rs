@@ -72,7 +72,13 @@ fn begin_term(config: Config, store: &Store, term: Term, now: Instant) -> Cell {
     let (before, stamp) = (store.stamp, Stamp { reign: ReignId(term.0), ..store.stamp });
     let history = Box::new(move |seen: Stamp| seen.reign == stamp.reign || before.follows(seen));
     let estate = crate::estate::Estate::of(records, config.failure_domain);
-    Cell::new(config, estate, Reign { term, stamp, history }, now, SmallRng::seed_from_u64(term.0))
+    Cell::new(
+        config,
+        estate,
+        Reign { term, stamp, history, interregnum: Duration::ZERO },
+        now,
+        SmallRng::seed_from_u64(term.0),
+    )
 }
 
 impl Rig {
