@@ -1,9 +1,13 @@
 //! Reaching whichever of a cell's controllers is active.
+//!
+//! One that misses its time is dead or slow, and only what comes from it afterwards tells which. A dead one is passed
+//! over, so that its successor is found at once. A slow one gets more time, or no call to it would ever succeed.
 
 use std::cell::Cell;
+use std::pin::pin;
 use std::time::Duration;
 
-use weir_host::{Host, Instant};
+use weir_host::{Host, Instant, TimedOut};
 
 use crate::control::NotActive;
 use crate::rpc::{Call, Link, LinkError};
@@ -11,6 +15,8 @@ use crate::rpc::{Call, Link, LinkError};
 /// Longer than a controller holds any call of a gateway or node.
 const ATTEMPT: Duration = Duration::from_millis(1500);
 const PAUSE_BETWEEN_ROUNDS: Duration = Duration::from_millis(50);
+/// Long enough for a failover. After that it may be back on a new connection.
+const PASSED_OVER_FOR: Duration = Duration::from_secs(2);
 /// Only an operator can end a mismatch of versions, so it is said this often, and not asked about in haste.
 const MISMATCH_LOGGED_EVERY: Duration = Duration::from_secs(10);
 const PAUSE_AFTER_MISMATCH: Duration = Duration::from_secs(1);
@@ -25,21 +31,65 @@ pub struct Unreachable {
 
 pub struct Controllers {
     host: Host,
-    links: Vec<Link>,
+    controllers: Vec<Controller>,
     favourite: Cell<usize>,
     quiet_until: Cell<Instant>,
+}
+
+struct Controller {
+    link: Link,
+    /// None once it has answered within the usual time.
+    last_miss: Cell<Option<Miss>>,
+}
+
+#[derive(Clone, Copy)]
+struct Miss {
+    at: Instant,
+    times_heard: u64,
+}
+
+impl Controller {
+    fn is_slow(&self) -> bool {
+        // A new connection counts from zero.
+        self.last_miss.get().is_some_and(|miss| ![0, miss.times_heard].contains(&self.link.times_heard()))
+    }
+
+    fn is_passed_over(&self, now: Instant) -> bool {
+        self.last_miss.get().is_some_and(|miss| now - miss.at < PASSED_OVER_FOR) && !self.is_slow()
+    }
+
+    async fn ask<C: Call>(
+        &self,
+        host: &Host,
+        call: &C,
+        limit: Duration,
+    ) -> Result<Result<C::Reply, LinkError>, TimedOut> {
+        let (asked, mut reply) = (host.now(), pin!(self.link.call(call)));
+        let mut outcome = host.timeout(limit, &mut reply).await;
+        if outcome.is_err() && self.is_slow() {
+            outcome = host.timeout(limit, reply).await;
+        }
+        if outcome.is_err() {
+            self.last_miss.set(Some(Miss { at: host.now(), times_heard: self.link.times_heard() }));
+        } else if host.now() - asked < limit {
+            self.last_miss.set(None);
+        }
+        outcome
+    }
 }
 
 impl Controllers {
     pub fn new(host: &Host, addresses: &[String]) -> Self {
         assert!(!addresses.is_empty(), "a cell has a controller");
-        let links = addresses.iter().map(|address| Link::new(host, address)).collect();
-        Self { host: host.clone(), links, favourite: Cell::new(0), quiet_until: Cell::default() }
+        let controller =
+            |address: &String| Controller { link: Link::new(host, address), last_miss: Cell::default() };
+        let controllers = addresses.iter().map(controller).collect();
+        Self { host: host.clone(), controllers, favourite: Cell::new(0), quiet_until: Cell::default() }
     }
 
     /// See [`Link::close_if_idle`].
     pub fn close_idle_links(&self) {
-        self.links.iter().for_each(Link::close_if_idle);
+        self.controllers.iter().for_each(|controller| controller.link.close_if_idle());
     }
 
     /// Asks until a controller answers, however long that takes. The call may take effect more than once.
@@ -53,13 +103,13 @@ impl Controllers {
         }
     }
 
-    /// Asks each controller at most once, and gives each `limit` to answer.
+    /// Asks as often as there are controllers, and gives each `limit` to answer, or twice that if it is slow.
     pub async fn try_each<C, T>(&self, call: &C, limit: Duration) -> Result<T, Unreachable>
     where
         C: Call<Reply = Result<T, NotActive>>,
     {
         let mut outcome = self.try_once(call, limit).await;
-        for _ in 1..self.links.len() {
+        for _ in 1..self.controllers.len() {
             if outcome.is_err() {
                 outcome = self.try_once(call, limit).await;
             }
@@ -72,9 +122,9 @@ impl Controllers {
     where
         C: Call<Reply = Result<T, NotActive>>,
     {
-        let asked = self.favourite.get();
-        let link = &self.links[asked];
-        let outcome = self.host.timeout(limit, link.call(call)).await;
+        let asked = self.choose();
+        let controller = &self.controllers[asked];
+        let (link, outcome) = (&controller.link, controller.ask(&self.host, call, limit).await);
         let is_mismatch = matches!(outcome, Ok(Err(LinkError::Incompatible(_))));
         let why = match outcome {
             Ok(Ok(Ok(reply))) => {
@@ -90,8 +140,15 @@ impl Controllers {
             tracing::error!(controller = link.address(), why, "run the same release of Weir on both");
         }
         if self.favourite.get() == asked {
-            self.favourite.set((asked + 1) % self.links.len());
+            self.favourite.set((asked + 1) % self.controllers.len());
         }
         Err(Unreachable { address: link.address().into(), why, is_mismatch })
+    }
+
+    fn choose(&self) -> usize {
+        let (first, count, now) = (self.favourite.get(), self.controllers.len(), self.host.now());
+        let mut in_turn = (first..count).chain(0..first);
+        self.favourite.set(in_turn.find(|&nth| !self.controllers[nth].is_passed_over(now)).unwrap_or(first));
+        self.favourite.get()
     }
 }
