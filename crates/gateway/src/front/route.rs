@@ -4,6 +4,7 @@
 //! newer connection has written elsewhere. Reads, and a shared volume's writes, go to whoever the owner is.
 
 use std::cell::{self, RefCell};
+use std::pin::pin;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
@@ -24,6 +25,8 @@ use crate::volume::{Arrivals, Caller, IoError, Reply, Request, Terms, Volume};
 const BETWEEN_CLAIMS: Duration = Duration::from_millis(20);
 /// No machine restarts sooner.
 const OWNER_TRUSTED_FOR: Duration = Duration::from_secs(1);
+/// While an owner elsewhere is silent, the controller is asked this often whether it still is the owner.
+const BETWEEN_INQUIRIES: Duration = Duration::from_millis(200);
 const BACKOFF: Backoff = Backoff { first: Duration::from_millis(2), longest: Duration::from_millis(200) };
 
 #[derive(Clone)]
@@ -43,6 +46,7 @@ pub struct Route {
     turn: tokio::sync::Mutex<()>,
     released: cell::Cell<Option<Epoch>>,
     ask_again_at: cell::Cell<Instant>,
+    inquire_again_at: cell::Cell<Instant>,
     owner_trusted_until: cell::Cell<Instant>,
     /// The latest that we have heard of, from an owner elsewhere.
     mark: cell::Cell<Mark>,
@@ -65,6 +69,7 @@ impl Route {
             turn,
             released: None.into(),
             ask_again_at,
+            inquire_again_at: cell::Cell::default(),
             owner_trusted_until,
             mark,
             arrivals,
@@ -161,7 +166,8 @@ impl Route {
                 // An idle link may be dead without knowing it, and a write lost in it costs the client its
                 // connection. So the link is tried first.
                 Owner::Elsewhere(link, epoch) if writes && !self.trusts_owner()? => {
-                    if Box::pin(forwarding::owner_answers(&link, id, epoch, writer, request.offset)).await {
+                    let answers = forwarding::owner_answers(&link, id, epoch, writer, request.offset);
+                    if Box::pin(self.while_owner(&link, epoch, answers)).await? == Some(true) {
                         self.trust_owner()?;
                         continue;
                     }
@@ -169,9 +175,9 @@ impl Route {
                 }
                 Owner::Elsewhere(link, epoch) if !(writes && client.has_hung_up()) => {
                     let host = self.gateway()?.shared.host.clone();
-                    match Box::pin(forwarding::forward(&host, &link, id, epoch, writer, request, &**client))
-                        .await
-                    {
+                    let forwarded = forwarding::forward(&host, &link, id, epoch, writer, request, &**client);
+                    let answer = Box::pin(self.while_owner(&link, epoch, forwarded)).await?;
+                    match answer.unwrap_or(Err(Undelivered::Perhaps)) {
                         Ok(outcome) => {
                             // The lease was checked elsewhere, so nothing here has noted the time.
                             self.cell.meter.read_clock();
@@ -193,6 +199,45 @@ impl Route {
             }
             self.gateway()?.shared.host.sleep(BACKOFF.after(pauses)).await;
             pauses = pauses.saturating_add(1);
+        }
+    }
+
+    /// None if the owner has been replaced while it was silent. A link takes up to 6 s to give up on a dead peer, and
+    /// may begin that count just before the lease ends.
+    async fn while_owner<T>(
+        &self,
+        link: &Link,
+        epoch: Epoch,
+        answer: impl Future<Output = T>,
+    ) -> Result<Option<T>, IoError> {
+        let (host, mut answer) = (self.gateway()?.shared.host.clone(), pin!(answer));
+        loop {
+            let times_heard = link.times_heard();
+            match host.timeout(BETWEEN_INQUIRIES, &mut answer).await {
+                Ok(answer) => return Ok(Some(answer)),
+                Err(_) if link.times_heard() != times_heard => {}
+                Err(_) if self.has_owner_after(epoch) => return Ok(None),
+                Err(_) => self.inquire(&host)?,
+            }
+        }
+    }
+
+    /// In a task of its own, since a grant must not be dropped with the request that led to it.
+    fn inquire(&self, host: &Host) -> Result<(), IoError> {
+        if let Some(route) = self.gateway()?.routes.get(self.info.id)
+            && host.now() >= self.inquire_again_at.get()
+        {
+            self.inquire_again_at.set(host.now() + BETWEEN_INQUIRIES / 2);
+            host.spawn(async move { route.adopt().await });
+        }
+        Ok(())
+    }
+
+    fn has_owner_after(&self, epoch: Epoch) -> bool {
+        match &*self.owner.borrow() {
+            Owner::Here(volume) => volume.epoch > epoch,
+            Owner::Elsewhere(_, later) => *later > epoch,
+            Owner::Unknown => false,
         }
     }
 
@@ -289,7 +334,7 @@ impl Route {
         Ok(true)
     }
 
-    /// Takes on a volume that nobody owns, to repair and clean it.
+    /// Takes on the volume if nobody owns it, and otherwise learns who does.
     pub async fn adopt(&self) {
         if let Ok(_turn) = self.turn.try_lock()
             && self.owned().is_none()
