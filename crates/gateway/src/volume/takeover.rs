@@ -1,10 +1,11 @@
 //! Ending an extent that the last owner left open: fence its copies, find its end, and even them out.
 
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::future::{Either, join_all, select};
 use weir_core::ExtentNumber;
 use weir_wire::control::Extent;
 use weir_wire::node::{Class, Fence, Mend, NodeError, Read};
@@ -15,6 +16,8 @@ use crate::log::end::{Answer, find_end};
 use crate::log::{OpenCopy, WINDOW_SLOTS};
 
 const RETRY: Duration = Duration::from_millis(100);
+/// A copy that may not be needed is given this long, and then for as long as its node passes probes.
+const FIRST_WAIT: Duration = Duration::from_millis(300);
 const MEND_SLOTS: u32 = 256;
 
 pub struct Ended {
@@ -29,14 +32,18 @@ pub struct Ended {
 pub async fn end_extent(volume: &Volume, extent: &Extent) -> Ended {
     let copies: Vec<OpenCopy> = OpenCopy::all_of(extent, &volume.cell.nodes).collect();
     let mut answers = vec![Answer::Silent; copies.len()];
+    let mut is_needed = false;
     let end = loop {
         let asked = copies.iter().zip(&answers).map(async |(copy, &answer)| match answer {
-            Answer::Silent => fence(volume, copy).await,
+            Answer::Silent => fence(volume, copy, is_needed).await,
             known => known,
         });
         answers = join_all(asked).await;
         if let Some(end) = find_end(&answers) {
             break end;
+        }
+        if !std::mem::replace(&mut is_needed, true) {
+            continue;
         }
         let silent = copies.iter().zip(&answers).filter(|(_, answer)| **answer == Answer::Silent);
         volume.say_waiting(format!(
@@ -69,15 +76,19 @@ pub async fn end_extent(volume: &Volume, extent: &Extent) -> Ended {
     Ended { number: extent.number, slots: end, thin_from, lacking }
 }
 
-async fn fence(volume: &Volume, copy: &OpenCopy) -> Answer {
+async fn fence(volume: &Volume, copy: &OpenCopy, is_needed: bool) -> Answer {
     if copy.node.is_forgotten() {
         return Answer::WrittenOff;
     }
     let fence = copy.node.call(&Fence { piece: copy.piece, incarnation: copy.incarnation }, Bytes::new());
     // A node that limps fails its probes, and its answer may still be the one that we cannot do without.
     let limit = if copy.node.is_up() { Duration::from_secs(1) } else { RETRY };
-    match volume.host().timeout(limit, fence).await {
-        Ok(Ok((Ok(fenced), _))) if fenced.slots <= weir_core::slot::MAX_EXTENT_SLOTS => {
+    let given_up = async {
+        volume.host().sleep(if is_needed { limit } else { FIRST_WAIT }).await;
+        copy.node.found_unresponsive().await;
+    };
+    match volume.host().timeout(limit, select(fence, pin!(given_up))).await {
+        Ok(Either::Left((Ok((Ok(fenced), _)), _))) if fenced.slots <= weir_core::slot::MAX_EXTENT_SLOTS => {
             Answer::Fenced(fenced)
         }
         _ => Answer::Silent,
