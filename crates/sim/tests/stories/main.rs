@@ -6,6 +6,7 @@ mod capacity;
 mod cells;
 mod cleaning;
 mod encoding;
+mod failover;
 mod hand_over;
 mod idleness;
 mod impatience;

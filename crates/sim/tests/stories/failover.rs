@@ -1,0 +1,158 @@
+//! How long clients wait when gateways and controllers fail. Times are virtual: they test the rules, not the machine.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use weir_sim::Machine::{Controller, Gateway, Node};
+use weir_sim::{Cluster, Outcome, Shape, Volume};
+use weir_wire::control::LEASE;
+
+use crate::{MILLISECOND, SECOND, replicated};
+
+const CLIENT_PATIENCE: Duration = Duration::from_secs(5);
+/// The promise is 10 s. The rest is for machines that are slower than these.
+const WITH_SLACK: Duration = Duration::from_secs(9);
+
+fn with_controllers(seed: u64, controllers: usize) -> (Cluster, Rc<Volume>) {
+    let cluster = Cluster::new(seed, Shape { controllers, gateways: 3, ..Shape::roomy(6) });
+    let volume = replicated(&cluster, 3, 256);
+    cluster.attach(&volume, 0).write(0..256);
+    (cluster, volume)
+}
+
+/// Cuts the power of a busy client's gateway, lets `meanwhile` happen, and returns how long the client stalled.
+fn stall_after_death(cluster: &Cluster, volume: &Rc<Volume>, meanwhile: impl FnOnce()) -> Duration {
+    let client = cluster.roam(volume, &[0, 1, 2], CLIENT_PATIENCE);
+    cluster.world.run_for(2 * SECOND);
+    cluster.process(Gateway(0)).lose_power();
+    let died = cluster.world.elapsed();
+    meanwhile();
+    cluster.world.run_for(SECOND / 10);
+    while client.stalled_for() > SECOND / 10 && cluster.world.elapsed() - died < 60 * SECOND {
+        cluster.world.run_for(10 * MILLISECOND);
+    }
+    cluster.world.elapsed() - died
+}
+
+/// The machine's node goes too, and its etcd member was the one that led.
+fn lose_the_active_controllers_machine(cluster: &Cluster) {
+    cluster.process(cluster.active_controller()).lose_power();
+    cluster.process(Node(0)).lose_power();
+    cluster.stores[0].set_faults(|faults| faults.down = true);
+    cluster.world.run_for(SECOND);
+    cluster.stores[0].set_faults(|faults| faults.down = false);
+}
+
+/// From now on, the controller runs for a millisecond in every `period`.
+fn starve(cluster: &Cluster, controller: usize, period: Duration) {
+    let (host, process) = (cluster.world.host(), cluster.process(Controller(controller)));
+    cluster.world.host().spawn(async move {
+        loop {
+            process.pause();
+            host.sleep(period).await;
+            process.resume();
+            host.sleep(MILLISECOND).await;
+        }
+    });
+}
+
+#[test]
+fn a_read_that_was_forwarded_to_a_dead_owner_waits_no_longer_than_its_lease() {
+    let (cluster, volume) = with_controllers(1, 1);
+    let (owner, reader) = (cluster.attach(&volume, 0), cluster.attach(&volume, 1));
+    owner.write(0..1);
+    reader.verify(0..1);
+    cluster.process(Gateway(0)).lose_power();
+    let died = cluster.world.elapsed();
+    cluster.world.run_for(CLIENT_PATIENCE);
+    reader.verify(0..1);
+    let stall = cluster.world.elapsed() - died;
+    assert!(stall < LEASE + SECOND, "{stall:?}");
+}
+
+#[test]
+fn a_dead_gateway_is_replaced_in_time_though_the_controller_and_an_etcd_member_die_with_it_or_after() {
+    for (seed, later) in (1..).zip([0, 900, 2000, 3500, 5000]) {
+        let (cluster, volume) = with_controllers(seed, 3);
+        let stall = stall_after_death(&cluster, &volume, || {
+            cluster.world.run_for(later * MILLISECOND);
+            lose_the_active_controllers_machine(&cluster);
+        });
+        assert!(stall < WITH_SLACK, "{stall:?}, with the controller lost {later} ms later");
+    }
+}
+
+#[test]
+fn a_caller_does_not_go_back_to_a_silent_controller_while_its_successor_is_being_elected() {
+    let (cluster, _) = with_controllers(1, 3);
+    cluster.world.run_for(SECOND);
+    cluster.process(cluster.active_controller()).lose_power();
+    cluster.stores[0].set_faults(|faults| faults.down = true);
+    let (host, store) = (cluster.world.host(), cluster.stores[0].clone());
+    cluster.world.host().spawn(async move {
+        host.sleep(SECOND * 3 / 4).await;
+        store.set_faults(|faults| faults.down = false);
+    });
+    let asked = cluster.world.elapsed();
+    cluster.status();
+    // The election ends during what would be its second wait of 1.5 s.
+    let waited = cluster.world.elapsed() - asked;
+    assert!((1600 * MILLISECOND..2800 * MILLISECOND).contains(&waited), "{waited:?}");
+}
+
+#[test]
+fn a_controller_that_keeps_restarting_does_not_keep_a_dead_gateways_lease_alive() {
+    let (cluster, volume) = with_controllers(1, 1);
+    let (host, reader) = (cluster.world.host(), cluster.attach(&volume, 1));
+    cluster.process(Gateway(0)).lose_power();
+    let (died, mut read) = (host.now(), Box::pin(reader.begin_read(0..1)));
+    let outcome = (0..10).find_map(|_| {
+        let outcome = cluster.world.try_block_on(2200 * MILLISECOND, &mut read);
+        cluster.restart(Controller(0));
+        outcome
+    });
+    assert!(outcome == Some(Outcome::Done) && host.now() - died < WITH_SLACK, "{:?}", host.now() - died);
+}
+
+#[test]
+fn a_controller_that_keeps_stalling_does_not_keep_a_dead_gateways_lease_alive() {
+    let (cluster, volume) = with_controllers(1, 1);
+    let stall = stall_after_death(&cluster, &volume, || {
+        for _ in 0..8 {
+            cluster.process(Controller(0)).pause();
+            cluster.world.run_for(500 * MILLISECOND);
+            cluster.revive(Controller(0));
+            cluster.world.run_for(250 * MILLISECOND);
+        }
+    });
+    assert!(stall < WITH_SLACK, "{stall:?}");
+}
+
+#[test]
+fn a_starved_controller_gives_way_before_any_lease_runs_out() {
+    for period in [500, 800, 1100] {
+        let (cluster, volume) = with_controllers(1, 3);
+        let (guest, before) = (cluster.attach(&volume, 0), cluster.status());
+        let Controller(leader) = cluster.active_controller() else { unreachable!() };
+        starve(&cluster, leader, period * MILLISECOND);
+        for _ in 0..100 {
+            assert_eq!(cluster.world.try_block_on(SECOND / 10, guest.begin_read(0..1)), Some(Outcome::Done));
+            cluster.world.run_for(SECOND / 5);
+        }
+        assert_eq!(cluster.status().term.0, before.term.0 + 1, "stalls of {period} ms");
+    }
+}
+
+#[test]
+fn controllers_that_are_all_starved_keep_their_leader_and_still_renew_leases() {
+    for controllers in [1, 3] {
+        let (cluster, volume) = with_controllers(1, controllers);
+        let (guest, term) = (cluster.attach(&volume, 0), cluster.status().term);
+        (0..controllers).for_each(|nth| starve(&cluster, nth, (500 + 7 * nth as u32) * MILLISECOND));
+        for _ in 0..300 {
+            assert_eq!(cluster.world.try_block_on(SECOND / 10, guest.begin_read(0..1)), Some(Outcome::Done));
+            cluster.world.run_for(SECOND / 5);
+        }
+        assert_eq!(cluster.status().term, term);
+    }
+}
