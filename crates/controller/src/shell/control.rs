@@ -91,7 +91,7 @@ fn heartbeat(office: Rc<Office>, beat: Heartbeat) -> impl Future<Output = Answer
 
 fn renew(office: Rc<Office>, renew: Renew) -> impl Future<Output = Answer<Result<Renewal, Refusal>>> {
     let (session, cursor) = (renew.session, renew.cursor);
-    // A successor can only have begun after this confirmation, and waits a whole lease from then.
+    // A successor counts a whole lease from no earlier than this confirmation.
     let arrival = office.confirmed(office.decide(|cell| cell.renew(renew)));
     async move {
         let urgency = || office.look(|cell| cell.urgency(session, cursor));
