@@ -43,6 +43,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 
 - [rollbacks](rollbacks.md): exposing a store that has lost its last moments
 - [metadata-store](metadata-store.md): a log of batches on etcd or a file, and failover
+- [failover](failover.md): a dead gateway's lease across failovers, and replacing a starved controller
 - [cells](cells.md): growing past one controller
 - [security](security.md): mutual TLS, and bounds on what a client can hold
 - [monitoring](monitoring.md): metrics and a dashboard that cannot hold up a role

@@ -118,9 +118,10 @@ had 98. No extent was co-located in 252 samples. The longest stall was 18 s, as 
 1. **A refusal can take a minute.** With two of eight nodes lost under 4+2, writes waited for 60.7 s before the first ENOSPC, since
    cleaning might have made up the shortage. That is [by design](space-accounting.md), but the promise did not say so. It does now.
 2. **In that state status can show no data as stored,** and all as garbage. It was seen once, while the two lost nodes were running on
-   full disks. Nothing was lost, and it is not fixed.
+   full disks. Nothing was lost. **Fixed since:** what the lost nodes had yet to delete was counted as the members' garbage. So was garbage
+   on lost nodes, and that of an ownerless volume did not shrink as it was encoded.
 3. **Faults in a row add up to stalls of nearly 30 s** with the embedded store. The logs of the longest show the only controller
-   away again and again while a dead gateway's lease was being waited out.
+   away again and again while a dead gateway's lease was being waited out. A lease [no longer starts again](failover.md) with each controller, though the time with none still adds to it.
 4. The list of promises lacked cells, rebalancing, maintenance, long jobs, growing, caps and migration. All had tests, and every
    test that it names exists.
 

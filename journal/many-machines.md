@@ -100,7 +100,7 @@ cluster took the same faults at a third of the rate. It adds to the first run, a
 
 - **A slow controller keeps its place.** In the second run, one VM lost more than half its time to its host, and had a cell's active controller. When all gateways
   joined that cell and began to write, clients stalled for up to 14 s, and for 31 s on that VM. The controller was replaced 14 s after they began. Only that timing ties the two.
-  Nothing was changed: a standby takes over only from a leader that is silent for 1.2 s, and we have no record of how slowly this one answered.
+  A standby took over only from a leader that was silent for 1.2 s, and we have no record of how slowly this one answered. It [now replaces one that keeps stalling](failover.md#a-starved-leader).
   That VM's load then ran 25 s late, and its nodes were briefly suspect or lost after the rebuild.
 - **The end of a rebuild is slow.** 97% of the degraded bytes were whole after 10.8 s, and the rest took until 18.0 s. In the first run it was 98% after 17 s, and all after 25.
   All but 2.6 MB was whole by 14.6 s. In both runs the rest ended about a second after the longest stall of a failed gateway's clients. An open extent is not
@@ -108,7 +108,7 @@ cluster took the same faults at a third of the rate. It adds to the first run, a
 - **Stalls of 16 and 21 s after a gateway's death.** The clients' timeout of 5 s adds nothing by itself, since it runs beside the lease of 6.4 s. In the
   16 s case, requests were answered again after about 6 s, but slowly, and there were 50 reconnections where like cases had 32. So the timeout struck 18 times more, and each time sent
   a volume to yet another gateway. Those clients' VM was losing a quarter of its time to its host. So was the VM of the 21 s, whose echoes took up to a second, and whose gateway
-  was writing a tail again for 5 s. How the stalls divide between slow takeovers and restarted ones is not shown.
+  was writing a tail again for 5 s. How the stalls divide between slow takeovers and restarted ones is not shown. The simulator later found [waits that fit them](failover.md).
 - **A misleading warning.** In the first run, status said of two volumes that they had "nowhere to put a copy", and to add a node, in a cell with 120 nodes up.
   A takeover said so whenever writing the tail again took over a second and some node lacked it. Now it must have been refused an extent.
 - **A false alarm, probably.** In a rehearsal the checker counted four late writes. Unless it is told that writes are fenced, it also counts a read that

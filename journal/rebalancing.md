@@ -42,5 +42,5 @@ latencies settle nothing.
 **A surprise.** In that run `free_bytes` did not rise at all: copies already fitted, and the gain was all room for
 stripes. Status therefore reports the gain by itself.
 
-**Left open.** Rounds are 1.5 s apart, which set the pace above; at true size the moves will. Moves use repair's share of
-the spindles, as a drain does, and a lower class has not been tried.
+**Left open.** Rounds are 1.5 s apart, which set the pace above; at true size the moves will. Moves used repair's share of
+the spindles then, as a drain's did. They [no longer do](repair.md#nothing-else-may-hold-up-a-repair), and this run was not repeated.

@@ -43,3 +43,28 @@ otherwise. The pieces there are small, so 1.3 s was enough to rebuild them all, 
 Fewer jobs at once had been tried, and broke the bound when the spindles were saturated. Spacing each node's jobs would break it when one empty node
 is the target of most. So starts are spaced over the whole cell, as if each job took 0.2 s. That binds only when jobs are quick, and the most that it can
 add is a term of [the bound](../docs/repair.md#the-bound). It adds 6 to 9 s to the bounds of the scaled-down clusters.
+
+## Nothing else may hold up a repair
+
+The bound counts only degraded extents, and [three audits in a row](audit.md) each found one more thing that a repair shared with a drain.
+The cause was that a move *was* a repair, to the controller and to the node. Counting moves in the bound would have made it hours for one rotten piece.
+So a move is now a kind of job of its own, and the path was read from the plan to the spindle for all that a repair can wait for:
+
+| Shared | With | Now |
+|---|---|---|
+| The first 32,768 places in a plan | Moves with as little to spare | By rank, like the queue |
+| The last home for an extent | Its own good piece, planned earlier | The lost piece takes it |
+| A node's lanes, until a running job ended | Moves | A repair counts only repairs |
+| Repair's 30% of a spindle | Moves | They use cleaning's class. One whose piece goes bad is begun again as a repair |
+| An extent's backoff | The failures of its move | It starts afresh |
+| The timer that reminds owners to seal | The review of stranded moves, which slows as they grow | Its own. Found by reading, and not tested |
+| The bound's sample of 8,192 wounds | Moves, which hid the few degraded ones | Only those are sampled |
+| A node's 32 running jobs | Scrubs, parity checks, encodings | A queue of its own |
+| A node's limit on pending reads and puts | Clients and upkeep | A limit of its own |
+| The wait for a promotion to flash | A client's read, at the back of its queue. This was seed 6251605 | Only clients wait |
+
+The tests are in `controller/src/tests/precedence.rs` and `node/tests/node/swamped.rs`. The price is that a drain gets 15% of a saturated spindle, not 30%, and
+shares that with cleaning.
+
+**Still shared:** the links between nodes, and a node's processor. A repair that is abandoned because its node came back keeps its lane until it ends.
+A gateway's rewarming and slow recoveries read in repair's class, on purpose.
