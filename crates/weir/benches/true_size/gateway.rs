@@ -92,8 +92,8 @@ pub async fn run(host: &Host, flags: Flags) -> Result<()> {
     memory("that takeover, and more writes")?;
     // Otherwise the next takeovers would share the gateway with the adoption of all these.
     drop(clients);
-    let names: Vec<_> = (0..flags.volumes).map(|volume| format!("v{volume}")).collect();
-    rig.cluster.weir(&format!("volume delete --yes {}", names.join(" ")))?;
+    // One at a time, since a cell's worth is more than its controller deletes before the command gives up.
+    (0..flags.volumes).try_for_each(|volume| rig.cluster.weir(&format!("volume delete --yes v{volume}")))?;
     for (volume, tier) in (flags.volumes..).zip(["flash", "spindles"]) {
         bench.takeover(volume, tier).await?;
     }

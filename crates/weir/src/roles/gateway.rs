@@ -26,7 +26,7 @@ pub struct Gateway {
     /// Where to serve NBD: over TCP, or on a Unix socket if it has a slash in it. May be repeated
     #[arg(long, default_value = "127.0.0.1:10809", value_name = "HOST:PORT|PATH")]
     nbd: Vec<String>,
-    /// Memory for the block maps of all volumes together
+    /// Memory for the block maps of all volumes together. Petabytes need more, for their lists of extents
     #[arg(long, default_value = "256MiB", value_name = "SIZE")]
     map_cache: Size,
 }
