@@ -28,6 +28,14 @@ volume which stays empty keeps new ones away.
 A cell that no gateway has joined cannot have its open extents sealed. Having the directory appoint gateways would make
 repair depend on it. So each gateway visits one other cell a second, and joins if that has fewer than two.
 
+## Leaving
+
+A gateway used to stay in every cell, and keep every connection, for good. It now gives back its idle volumes and stops renewing, so its session ends as any may, and the
+controller needed no new call. It keeps the cell's newest stamp. The question that it asks before joining also says whether it may go, or the last two gateways
+would leave and be called back for ever. Several may still leave at once, and then some come back.
+
+A flag that ties a gateway to a cell was not built: it would either refuse a migrating guest or change nothing. Naming a new volume's cell is enough.
+
 ## True size broke the failover
 
 The first run of a full cell never got a controller. Each leader built its ledger and its index of 9 million pieces in one

@@ -1,6 +1,6 @@
 # Taking over large volumes, and keeping them in memory
 
-Single runs of `cargo bench -p weir --bench true_size -- gateway`, at low priority on a machine with a load of 40 to 160.
+Single runs of `cargo bench -p weir --bench true_size -- gateway`, at low priority on a machine with a load of 40 to 160, and for the last two sections 100 to 450.
 
 ## Takeover
 
@@ -24,15 +24,50 @@ node. A leaf is now held while it is read, and the seed passed.
 
 | What grew | With | Now |
 |---|---|---|
-| Layouts, in a half-empty tree | The data stored | Packed in a vector. Loading them on demand would put the controller on the path of a read |
-| The summary's trees, half empty too | The data stored | Built full |
+| Layouts, in a half-empty tree | The data stored | Packed in a vector, and [later in bits](#6400-tib-on-one-gateway) |
+| The summary's trees, half empty too | The data stored | Built full, and later packed too |
 | Three copies of every changed page, when all volumes stored theirs at once | The map's cache | One copy, and the fullest volumes first |
 | Pages changed by a round of cleaning, one for each block moved | A volume's size | Stored as it goes |
 | The pages and tails of volumes that were waiting for a turn to clean | Time | Stored while they wait |
 
 With 100 volumes of 1 TiB, the peak after attaching fell from 115 to 60 MiB, and after random writes from 841 to 540 MiB. We found the last
 row only by going on writing after a takeover of them all, which reached 937 MiB. With it mended, random writes peaked at
-461 MiB. The writes after the takeover were not run to their end again.
+461 MiB. Later runs went through the takeover and the writes after it, and peaked at 455 to 501 MiB.
 
 640 TiB in ten volumes took 291 MiB once attached. Runs of that size got no further: with a fifth of a core, their controller
 kept finding nodes suspect, and never caught up.
+
+## 6,400 TiB on one gateway
+
+**Problem.** That is 0.4 MiB for each TiB, or 2.5 GiB for 100 volumes of the largest size: 13 million extents and 26 million index pages.
+
+| Option | |
+|---|---|
+| Layouts on demand, from the controller | Not built. Scattered reads would nearly all miss, so the controller would be on their path |
+| Layouts and the summary as pages of the map | Not built. Truly bounded, but a page is read by a layout, the cleaner needs every extent's usage, and the format would change |
+| Rows of varints | Not built. By calculation 59 bytes an extent, which is 740 MiB |
+| **Tables that keep only the bits in which neighbours differ** | Chosen. One small structure serves layouts, usage and index pages, and no format changes |
+
+An extent's pieces are numbered in a row, so one identifier does for all. Rebuilt pieces are listed apart, or one of them would widen a column for 256 extents.
+A unit test holds a stripe of any age to 25 bytes, and a rebuilt piece to 9 more. Usage and two index pages add about 16, by calculation.
+The tables take up to half of the map's cache. Attached, 100 volumes of 1 TiB fell from 59 to 35 MiB, and those of 64 TiB take 399.
+
+What is done for a whole volume at once had to be bounded too. Large volumes take turns to be claimed, and to read or store their summaries. One with very many extents takes its census less often.
+
+Under random writes the gateway then reached 845 MiB, in a run that we cut short. **We guessed that changed pages were piling up**, since nothing held writes back for checkpoints. Now something does,
+a census is cheaper, and a checkpoint is not asked for twice. The peaks were then 835 and 862 MiB, so the guess was wrong, or too small to show. The bound stays, since there was none.
+By our estimate about 170 MiB of the peak is not accounted for; it may be the allocator's.
+
+**Still slow.** After a takeover of all 100, one write waited for 29 s, and in another run for 62 s. In the first, the gateway went around nodes over 1,400 times in that half minute.
+How much of the wait was for a checkpoint is not shown. With 12 such volumes the longest was 4.3 s, and with 100 of 1 TiB, 1.2 s. Before any takeover, the longest write
+to those of 1 TiB was 1.8 to 3.5 s, where two runs without the bound had 1.2 and 1.5 s. Both large runs ended when they deleted their volumes in one call, which the benchmark no longer does.
+
+A takeover of 100 volumes of 1 TiB took 0.50 s in one run before these changes, and 1.03 to 1.97 s in five after. About half of that was spent waiting for a core, and the
+packed tables were about 6% of a profile. So we put the difference down to the machine, but the two builds were not run side by side.
+
+## Starved controllers
+
+The first run in eight cells never began: with half a core or less, each controller had found nodes suspect 60 to 206 times in two minutes. A controller excused
+its own pauses, but only single ones of 0.4 s. By our reading, several shorter steps in a row kept heartbeats unread, and suspecting a node is itself a long step.
+Now the lateness of its tick is excused too. In the next run, on as busy a machine, none had been suspected when the gateway started. In each of two later runs
+about 22 were, in one of them every sixth node of a cell, which is what one thread of the benchmark serves.
