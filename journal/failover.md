@@ -40,3 +40,16 @@ one turn in five minutes. Counting five stalls instead of their time was tried f
 
 **A surprise.** With every controller starved, leases ran out although every renewal was answered: the gateway gave up on each after 1.1 s, and threw the answer away.
 A controller that is heard from after it has missed its time now gets twice as long. One that is not is passed over for 2 s.
+
+## Afterwards
+
+Seeds 7,200,000 to 7,209,999 were clean, with these changes, before they were last rebased. Real processes were run on a crowded machine, at low priority. These are the
+longest stalls in the outside checks, and where a row has both figures, the two builds ran side by side:
+
+| Load, on 32 cores | `control-faults`, gateways (limit 12 s): before, after | `node-faults`, kill, freeze and limp (limit 1 s): before, after |
+|---|---|---|
+| About 250 | not run, **14.9 s**; that phase alone, **19.6 s** | not run, **4.2 s** |
+| 150 to 250 | **14.5 s, 13.8 s** | **4.6 s, 4.9 s** |
+| 90 to 120 | 7.9 s, 7.3 s | 0.07 s, 0.06 s |
+
+**So a starved gateway still misses the 10 s.** In the run of 19.6 s each session ended on time, and the whole cluster had 0.6 cores. The rest of the stall came after the lease, and was not traced.
