@@ -123,6 +123,7 @@ impl Cell {
         records.volumes.into_values().for_each(|volume| cell.add_volume(volume));
         cell.inherit_extents(records.extents);
         cell.measure_members();
+        cell.room.shake(now);
         cell.dispatch();
         cell
     }

@@ -1,8 +1,11 @@
 //! The one test that every new placement passes, and the choice among those that do.
 
+use std::cmp::Reverse;
+
 use rand::Rng;
 use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use weir_core::size::Size;
 use weir_core::{NodeId, Scheme};
 
@@ -25,6 +28,14 @@ pub enum Mode {
     RoomOnly,
 }
 
+/// A scheme in use, whose free bytes others must spare.
+#[derive(Clone, Copy, Debug)]
+pub struct Guarded {
+    pub scheme: Scheme,
+    /// They may be lowered only this far, even while a piece moves and so takes room twice.
+    pub floor_bytes: u64,
+}
+
 /// An extent that wants homes.
 #[derive(Clone, Copy, Debug)]
 pub struct Request<'a> {
@@ -33,12 +44,18 @@ pub struct Request<'a> {
     /// These nodes are never chosen.
     pub avoid: &'a [NodeId],
     pub mode: Mode,
+    /// The choice wastes none of their room, and lowers none to under its floor. A replacement is judged as it will
+    /// be once what it replaces has been deleted.
+    ///
+    /// On unequal nodes, raw bytes do not tell what a placement costs. Two copies may fall on just the nodes that
+    /// three need, and a stripe may take more from the small nodes than the copies that it replaces give back.
+    pub guarded: &'a [Guarded],
 }
 
 impl Request<'_> {
     /// Avoids nothing, and keeps the headroom.
     pub fn new(scheme: Scheme, piece_bytes: u64) -> Self {
-        Self { scheme, piece_bytes, avoid: &[], mode: Mode::KeepHeadroom }
+        Self { scheme, piece_bytes, avoid: &[], mode: Mode::KeepHeadroom, guarded: &[] }
     }
 }
 
@@ -54,6 +71,8 @@ pub enum Refusal {
     NoRoom { needed: usize, with_room: usize },
     #[error("there would be {} too little room to rebuild after a failure", Size(*short_bytes))]
     NoHeadroom { short_bytes: u64 },
+    #[error("it would take room that is kept in reserve")]
+    UnderFloor,
 }
 
 impl Ledger {
@@ -82,6 +101,12 @@ impl Ledger {
         self.admit_change(WhatIf { taking: nodes, piece_bytes, ..WhatIf::default() }, mode)
     }
 
+    /// For comparing placements. The greater leaves more of the headroom, and then more room for any of `schemes`.
+    pub fn room_after(&self, nodes: &[NodeId], piece_bytes: u64, schemes: &[Scheme]) -> impl Ord + use<> {
+        let after = Headroom::new(self, WhatIf { taking: nodes, piece_bytes, ..WhatIf::default() });
+        (Reverse(after.deficit_bytes()), schemes.iter().map(|&scheme| after.free_bytes(scheme)).min())
+    }
+
     fn admit_change(&self, change: WhatIf, mode: Mode) -> Result<(), Refusal> {
         let WhatIf { taking, piece_bytes, .. } = change;
         let needed = taking.len();
@@ -102,30 +127,46 @@ impl Ledger {
         }
     }
 
+    fn check_floors(&self, change: WhatIf, guarded: &[Guarded]) -> Result<(), Refusal> {
+        let is_breached = |&Guarded { scheme, floor_bytes }: &Guarded| {
+            let after = Headroom::new(self, WhatIf { deleted: true, ..change }).free_bytes(scheme);
+            after < floor_bytes.into() && after < Headroom::now(self).free_bytes(scheme)
+        };
+        if guarded.iter().any(is_breached) { Err(Refusal::UnderFloor) } else { Ok(()) }
+    }
+
     fn choose(
         &self,
         request: Request,
         retired: Option<(&[NodeId], u64)>,
         rng: &mut impl Rng,
     ) -> Result<Nodes, Refusal> {
-        let Request { scheme, piece_bytes, mode, .. } = request;
+        let Request { scheme, piece_bytes, mode, guarded, .. } = request;
         let width = scheme.width();
         let candidates = Candidates::new(self, request);
         self.check_domains(request, candidates.len())?;
 
         let base = WhatIf { piece_bytes, retired, ..WhatIf::default() };
-        let level_after = |taking: &[NodeId]| Headroom::new(self, WhatIf { taking, ..base }).level(width);
-        let admit = |taking: &[NodeId]| self.admit_change(WhatIf { taking, ..base }, mode);
+        // Its own level comes first.
+        let levels_after = |taking: &[NodeId]| -> SmallVec<[i128; 3]> {
+            let after = Headroom::new(self, WhatIf { taking, ..base });
+            let others = guarded.iter().map(|guarded| guarded.scheme.width()).filter(|&other| other != width);
+            [width].into_iter().chain(others).map(|width| after.level(width)).collect()
+        };
+        let admit = |taking: &[NodeId]| {
+            let change = WhatIf { taking, ..base };
+            self.admit_change(change, mode).and_then(|()| self.check_floors(change, guarded))
+        };
 
         let freest = candidates.freest();
-        let level_to_match = level_after(&freest);
+        let levels_to_match = levels_after(&freest);
         let capacity: i128 = self.members().map(|(_, account)| i128::from(account.capacity_bytes)).sum();
-        let shares = candidates.shares(level_to_match * width as i128 * AMPLE_ONE_IN > capacity);
+        let shares = candidates.shares(levels_to_match[0] * width as i128 * AMPLE_ONE_IN > capacity);
 
         let mut wasteful = Vec::new();
         let mut draws = (0..MAX_DRAWS).map_while(|_| candidates.draw(&shares, rng));
         let drawn = draws.find(|nodes| {
-            if level_after(nodes) < level_to_match {
+            if levels_after(nodes).iter().zip(&levels_to_match).any(|(level, to_match)| level < to_match) {
                 wasteful.push(nodes.clone());
                 return false;
             }

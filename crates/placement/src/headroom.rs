@@ -13,7 +13,7 @@
 use std::cmp::Reverse;
 
 use smallvec::SmallVec;
-use weir_core::NodeId;
+use weir_core::{NodeId, Scheme};
 
 use crate::Ledger;
 use crate::ledger::demand::{Domain, DomainSet, add_to_row, covers};
@@ -32,6 +32,8 @@ pub(crate) struct WhatIf<'a> {
     pub loose: bool,
     /// An extent, as nodes and piece bytes, whose pieces have become loose bytes.
     pub retired: Option<(&'a [NodeId], u64)>,
+    /// Whether those have been deleted too.
+    pub deleted: bool,
     /// Members that are gone.
     pub without: &'a [NodeId],
 }
@@ -60,7 +62,9 @@ impl<'a> Headroom<'a> {
         for (node, account) in ledger.nodes() {
             if account.is_member() && !change.without.contains(&node) {
                 let taken = if change.taking.contains(&node) { change.piece_bytes } else { 0 };
-                let room = account.free_bytes().saturating_sub(taken).saturating_sub(held_back);
+                let deleted = change.retired.filter(|(nodes, _)| change.deleted && nodes.contains(&node));
+                let free_bytes = account.free_bytes().saturating_add(deleted.map_or(0, |(_, bytes)| bytes));
+                let room = free_bytes.saturating_sub(taken).saturating_sub(held_back);
                 *rooms[account.domain].get_or_insert(0) += i128::from(room);
             } else {
                 debt += i128::from(account.piece_bytes);
@@ -101,6 +105,11 @@ impl<'a> Headroom<'a> {
     /// pieces at least, wherever it goes.
     pub fn level(&self, width: usize) -> i128 {
         self.minimum(Goal::Level, width, self.total_room())
+    }
+
+    /// The level, as data. Negative if headroom is broken.
+    pub fn free_bytes(&self, scheme: Scheme) -> i128 {
+        self.level(scheme.width()) * scheme.data_pieces() as i128
     }
 
     /// The set whose slack decides [`Self::level`]. Empty if there is no room at all.

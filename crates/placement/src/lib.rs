@@ -26,12 +26,12 @@ mod reserves;
 mod shares;
 mod space;
 
-pub use admission::{Mode, Refusal, Request};
+pub use admission::{Guarded, Mode, Refusal, Request};
 pub use bound::{NoGain, bound_bytes, bound_without_headroom_bytes, stripe_gain};
 pub use cells::{AssignError, Candidate, assign_cells};
 pub use ledger::{Ledger, NodeSpec, Nodes, Standing};
 pub use plan::{Plan, SchemePlan};
-pub use rebalance::{Guarded, Movable, Shift};
+pub use rebalance::{Movable, Shift};
 pub use repair::{Damage, Lost, RepairModel, RepairPlan, Survivor};
 pub use reserves::Reserves;
 pub use shares::Share;

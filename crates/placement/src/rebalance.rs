@@ -14,7 +14,7 @@ use weir_core::{NodeId, Scheme};
 
 use crate::headroom::{Headroom, clamp};
 use crate::ledger::demand::DomainSet;
-use crate::{Ledger, Nodes};
+use crate::{Guarded, Ledger, Nodes};
 
 /// Each trial searches the ledger several times, so a plan ends after this many have failed.
 const MAX_FAILED_TRIALS: usize = 32;
@@ -24,14 +24,6 @@ const MAX_FAILED_TRIALS: usize = 32;
 pub struct Movable {
     pub nodes: Nodes,
     pub piece_bytes: u64,
-}
-
-/// A scheme in use. No plan leaves it fewer free bytes.
-#[derive(Clone, Copy, Debug)]
-pub struct Guarded {
-    pub scheme: Scheme,
-    /// A piece takes room twice while it moves. That may lower the free bytes only this far.
-    pub floor_bytes: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

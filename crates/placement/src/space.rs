@@ -32,7 +32,7 @@ impl Ledger {
         if self.widest() > scheme.width() && headroom.deficit_bytes() > 0 {
             return 0;
         }
-        clamp(headroom.level(scheme.width()) * scheme.data_pieces() as i128)
+        clamp(headroom.free_bytes(scheme))
     }
 
     /// How much room is missing for the worst rebuild. Zero while headroom holds.

@@ -372,19 +372,22 @@ pub struct Open {
 pub enum Purpose {
     /// The log has client writes to take.
     Writes,
-    /// The log has trims, a checkpoint or unacknowledged records to take. It gets the best grade that there
-    /// is room for, and at worst a small extent out of the last reserve.
+    /// The log has a checkpoint or unacknowledged records to take. It gets the best grade that there is room for,
+    /// and at worst a small extent out of the last reserve.
     Upkeep,
-    /// The cleaner's output, out of the last reserve. If `cold`, a stripe where the policy and the cell allow.
+    /// The cleaner's output, out of the reserves. If `cold`, a stripe where the policy and the cell allow.
     Cleaning { cold: bool },
     /// The log has client writes that the intake rules out. It gets room for new blocks, or none.
     Growth,
+    /// The log has trims to take. As [`Purpose::Upkeep`], but they are many, and must leave room for that.
+    Trims,
 }
 
 /// What a log extent may take. Each grade includes those before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Grade {
     Upkeep,
+    Trims,
     Overwrites,
     NewBlocks,
 }

@@ -73,6 +73,7 @@ impl Cell {
             }
         }
         self.set_garbage(volume, commit.garbage);
+        self.end_loan(volume);
         self.save_volume(volume);
         self.dispatch();
         Ok(())

@@ -6,6 +6,7 @@
 mod log;
 mod open;
 mod piece_ids;
+mod reserve;
 mod room;
 
 use std::collections::BTreeMap;

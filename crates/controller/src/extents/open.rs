@@ -3,22 +3,36 @@
 use rand::seq::IndexedRandom;
 use weir_core::slot::{self, SLOT_BYTES};
 use weir_core::{ExtentId, Layout, NodeId, Piece, Policy, Scheme};
-use weir_placement::{Mode, Nodes, Request};
+use weir_placement::{Nodes, Request};
 use weir_wire::control::{Extent, ExtentState, Grade, Intake, Open, Opened, Origin, Purpose, Refusal};
 
+use super::reserve::Limits;
 use crate::cell::Cell;
 
-/// Extents shrink with the room that is left, down to this.
+/// Extents shrink with the room that is left, down to this. Only those in the last reserve are smaller.
 const MIN_SLOTS: u32 = 16;
-/// Out of the last reserve, a checkpoint or trim gets its wish up to this, and otherwise [`MIN_SLOTS`].
+/// Out of the upkeep reserve, a checkpoint or trim gets its wish up to this, and otherwise [`MIN_SLOTS`].
 const SMALL_WISH_SLOTS: u32 = 64;
 
 const QUIET_WAITING_SLOTS: u32 = 8;
+
+struct Homes {
+    scheme: Scheme,
+    slots: u32,
+    nodes: Nodes,
+}
+
+impl Homes {
+    fn piece_bytes(&self) -> u64 {
+        slot::bytes_of(self.scheme.piece_slots(self.slots))
+    }
+}
 
 fn least_grade(purpose: Purpose) -> Grade {
     match purpose {
         Purpose::Growth => Grade::NewBlocks,
         Purpose::Writes => Grade::Overwrites,
+        Purpose::Trims => Grade::Trims,
         Purpose::Upkeep | Purpose::Cleaning { .. } => Grade::Upkeep,
     }
 }
@@ -31,9 +45,11 @@ impl Cell {
         let next = next.ok_or_else(|| Refusal::Invalid(format!("extent {id} is empty or out of range")))?;
         let policy = self.volumes[id.volume].record.info.policy;
         if let Some(extent) = self.extents.all.get(&id).cloned() {
+            // If it may have been borrowed, it takes no more than it was asked for.
+            let grade = Some(self.grade(policy, &open)).filter(|&grade| grade > Grade::Trims);
             return Ok(Opened::Extent {
                 extent,
-                grade: self.grade(policy, &open).max(least_grade(open.purpose)),
+                grade: grade.unwrap_or(Grade::Upkeep).max(least_grade(open.purpose)),
                 space: self.room.space,
                 stamp: self.stamp,
             });
@@ -44,6 +60,7 @@ impl Cell {
         }
         // Even if the answer is to wait: a late repeat of this call must not open an extent that nobody wants.
         record.next_extent.0 = next;
+        self.volumes[id.volume].is_mending_log |= !open.avoid.is_empty();
         self.set_garbage(id.volume, open.garbage);
         self.judge_room();
 
@@ -52,12 +69,15 @@ impl Cell {
         }
         let grade = self.grade(policy, &open);
         let allowed = self.allowed_slots(policy, grade, &open).filter(|_| self.stale_store().is_none());
-        let Some((scheme, slots, nodes)) = allowed.and_then(|slots| self.find_homes(policy, slots, &open))
-        else {
+        let homes =
+            allowed.and_then(|slots| self.find_homes(policy, slots, &open)).map(|homes| (homes, grade));
+        let homes = homes.or_else(|| Some((self.borrow_homes(policy, allowed?, &open)?, Grade::Upkeep)));
+        let Some((Homes { scheme, slots, nodes }, grade)) = homes else {
             tracing::debug!(?open, level = ?self.room.level(policy.copies()), "no room for an extent");
             self.note_waiting(policy);
             return Ok(Opened::Wait { space: self.room.space });
         };
+        let grade = grade.max(least_grade(open.purpose));
         let incarnations = nodes.iter().map(|&node| self.nodes[node].record.incarnation).collect();
         let extent = Extent {
             number: open.number,
@@ -73,17 +93,17 @@ impl Cell {
         Ok(Opened::Extent { extent, grade, space: self.room.space, stamp: self.stamp })
     }
 
-    /// The best that a new log extent could be.
+    /// The best that a new log extent could be, unless it comes out of the last reserve.
     fn grade(&self, policy: Policy, open: &Open) -> Grade {
         let level = self.room.level(policy.copies());
         // While busy writers wait for the cleaners, a quiet one need not queue with them.
         let is_quiet = open.slots <= SMALL_WISH_SLOTS && open.waiting_slots <= QUIET_WAITING_SLOTS;
         let floor_bytes = level.upkeep_bytes - if is_quiet { level.upkeep_bytes / 8 } else { 0 };
         match level.intake {
-            _ if level.free_bytes <= floor_bytes => Grade::Upkeep,
+            _ if level.free_bytes <= floor_bytes => Grade::Trims,
             Intake::Everything => Grade::NewBlocks,
             Intake::Overwrites => Grade::Overwrites,
-            Intake::Paused | Intake::Nothing => Grade::Upkeep,
+            Intake::Paused | Intake::Nothing => Grade::Trims,
         }
     }
 
@@ -94,11 +114,12 @@ impl Cell {
             (bytes / parts / SLOT_BYTES as u64).max(MIN_SLOTS.into()).min(wish.into()) as u32
         };
         match (open.purpose, grade) {
-            (Purpose::Cleaning { .. }, _) if self.placement_mode(policy) == Mode::RoomOnly => Some(wish),
-            (Purpose::Cleaning { .. }, _) => (level.free_bytes > level.last_bytes())
-                .then(|| part_of(level.free_bytes - level.last_bytes(), 2)),
+            (Purpose::Cleaning { .. }, _) if self.is_broken(policy) => Some(wish),
+            (Purpose::Cleaning { .. }, _) => {
+                Some(part_of(level.free_bytes.saturating_sub(level.checkpoint_bytes()), 2))
+            }
             _ if grade < least_grade(open.purpose) => None,
-            (Purpose::Upkeep, Grade::Upkeep) => Some(if wish <= SMALL_WISH_SLOTS { wish } else { MIN_SLOTS }),
+            (_, Grade::Trims) => Some(if wish <= SMALL_WISH_SLOTS { wish } else { MIN_SLOTS }),
             // If every volume opened one now, they would take no more than what is there for them.
             _ => {
                 let writers = self.volumes.all.len() as u64;
@@ -110,28 +131,53 @@ impl Cell {
     }
 
     /// Gives way on the nodes to avoid, then on the stripe, then on the size.
-    fn find_homes(&mut self, policy: Policy, most_slots: u32, open: &Open) -> Option<(Scheme, u32, Nodes)> {
-        let is_for_clients = least_grade(open.purpose) > Grade::Upkeep;
-        let mode = if is_for_clients { Mode::KeepHeadroom } else { self.placement_mode(policy) };
+    fn find_homes(&mut self, policy: Policy, most_slots: u32, open: &Open) -> Option<Homes> {
+        let limits = self.common_limits(policy, open.purpose);
+        let smaller = (most_slots > MIN_SLOTS).then_some(MIN_SLOTS);
+        [most_slots]
+            .into_iter()
+            .chain(smaller)
+            .find_map(|slots| self.best_homes(policy, slots, open, &limits))
+    }
+
+    /// In the last reserve, any size is better than none.
+    fn borrow_homes(&mut self, policy: Policy, most_slots: u32, open: &Open) -> Option<Homes> {
+        let sizes = std::iter::successors(Some(most_slots), |&slots| (slots > 1).then_some(slots / 2));
+        let homes = self.borrowers_limits(policy, open).iter().find_map(|limits| {
+            sizes.clone().find_map(|slots| self.best_homes(policy, slots, open, limits))
+        })?;
+        self.lend(open.volume);
+        Some(homes)
+    }
+
+    /// Cold data goes into a stripe, unless room is tight and copies would leave more of it.
+    fn best_homes(&mut self, policy: Policy, slots: u32, open: &Open, limits: &Limits) -> Option<Homes> {
         let is_cold = open.purpose == Purpose::Cleaning { cold: true };
-        let stripe = self.stripe_for(policy, most_slots).filter(|_| is_cold);
-        let copies = Scheme::Copies(policy.copies());
-        let smaller = (most_slots > MIN_SLOTS).then_some((copies, MIN_SLOTS));
-        let choices = stripe.map(|stripe| (stripe, most_slots)).into_iter().chain([(copies, most_slots)]);
-        choices.chain(smaller).find_map(|(scheme, slots)| {
-            let piece_bytes = slot::bytes_of(scheme.piece_slots(slots));
-            let mut place =
-                |avoid| self.ledger.place(Request { scheme, piece_bytes, avoid, mode }, &mut self.rng);
-            let placed = match place(&open.avoid) {
-                Err(_) if !open.avoid.is_empty() => place(&[]),
-                placed => placed,
-            };
-            let mut nodes = placed.ok()?;
-            if scheme == copies {
-                self.choose_first_copy(&mut nodes);
-            }
-            Some((scheme, slots, nodes))
-        })
+        let stripe = self.stripe_for(policy, slots).filter(|_| is_cold);
+        let striped = stripe.and_then(|stripe| self.place(stripe, slots, &open.avoid, limits));
+        if striped.is_some() && !self.room.is_tight() {
+            return striped;
+        }
+        let mut copied = self.place(Scheme::Copies(policy.copies()), slots, &open.avoid, limits);
+        copied.iter_mut().for_each(|homes| self.choose_first_copy(&mut homes.nodes));
+        let in_use: Vec<Scheme> = self.volumes.copies_in_use().map(Scheme::Copies).collect();
+        let room_after = |homes: &Homes| self.ledger.room_after(&homes.nodes, homes.piece_bytes(), &in_use);
+        match (striped, copied) {
+            (Some(striped), Some(copied)) if room_after(&copied) > room_after(&striped) => Some(copied),
+            (striped, copied) => striped.or(copied),
+        }
+    }
+
+    fn place(&mut self, scheme: Scheme, slots: u32, avoid: &[NodeId], limits: &Limits) -> Option<Homes> {
+        let (piece_bytes, Limits { mode, guarded }) = (slot::bytes_of(scheme.piece_slots(slots)), limits);
+        let mut place = |avoid| {
+            self.ledger.place(Request { scheme, piece_bytes, avoid, mode: *mode, guarded }, &mut self.rng)
+        };
+        let placed = match place(avoid) {
+            Err(_) if !avoid.is_empty() => place(&[]),
+            placed => placed,
+        };
+        Some(Homes { scheme, slots, nodes: placed.ok()? })
     }
 
     /// Equally near readers use the first copy, so hot data should fall on nodes in proportion to their flash,

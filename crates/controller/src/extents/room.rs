@@ -6,9 +6,8 @@
 //!     +- growth reserve    new blocks get ENOSPC, once garbage and idle extents could not lift us above this
 //!     |  overwrites
 //!     +- upkeep reserve    client writes wait
-//!     |  cleaning and encoding
-//!     +- a quarter of it
-//!     |  checkpoints and trims
+//!     |  upkeep and trims
+//!     +- half of it        the last reserve, which `reserve.rs` lends to one volume at a time
 //!     0
 //! ```
 
@@ -17,17 +16,17 @@ use std::time::Duration;
 use weir_core::slot::{self, BLOCK_BYTES, MAX_EXTENT_SLOTS, SLOT_BYTES};
 use weir_core::{Policy, Scheme};
 use weir_host::Instant;
-use weir_placement::Mode;
 use weir_wire::control::{Intake, Settings, Space};
 
+use super::reserve::Loan;
 use crate::cell::Cell;
 
 /// Writes wait this long before they are refused, in case the shortage is only the moment's.
 const PATIENCE: Duration = Duration::from_secs(3);
 /// And this long after the last progress, if cleaning or encoding could make it up.
 const PATIENCE_WHILE_MENDING: Duration = Duration::from_secs(60);
-/// With even the last reserve gone for this long, upkeep may dip into the headroom rather than deadlock.
-const EXHAUSTED_AFTER: Duration = Duration::from_secs(2);
+/// Longer than it takes for idle extents to be sealed, and for nodes to confirm it.
+const RESERVE_LOST_AFTER: Duration = Duration::from_secs(2);
 /// A writer that was told to wait is taken to be waiting for this long.
 const WAITING_FOR: Duration = Duration::from_millis(300);
 /// The share of the spare room that garbage may fill. The rest absorbs bursts.
@@ -38,6 +37,8 @@ const LONGEST_GRACE: Duration = Duration::from_secs(10);
 const TIGHTENING: Duration = Duration::from_secs(20);
 /// Block maps and checkpoints take this much of what is written.
 const MAP_SHARE: f64 = 0.015;
+/// What a volume may come to hold in garbage that is too little to clean, or to report.
+const LITTER_SLOTS: u32 = 16;
 
 /// The state of the cell for one number of copies. Bytes are those of one copy.
 #[derive(Clone, Copy, Debug)]
@@ -48,25 +49,39 @@ pub struct Level {
     pub intake: Intake,
     /// Since when headroom has been short without getting better, and by how much.
     shortage: Option<(Instant, u64)>,
-    exhausted_since: Option<Instant>,
+    /// When there was a fault, if the last reserve has not been whole since.
+    shaken_at: Option<Instant>,
     /// New blocks would be taken if all the room in open extents turned out to be unwritten.
     could_grow: bool,
     /// Since when new blocks have been asked for, without the intake ever allowing them.
     growth_wanted_since: Option<Instant>,
+    /// It could grow at some time since then. The estimate dips while a cleaner's victims are not yet garbage.
+    growth_was_in_sight: bool,
 }
 
 impl Level {
-    /// Kept for checkpoints and trims, without which nothing is ever freed.
     pub fn last_bytes(&self) -> u64 {
-        self.upkeep_bytes / 4
+        self.upkeep_bytes / 2
     }
 
-    fn is_exhausted(&self, now: Instant) -> bool {
-        self.exhausted_since.is_some_and(|since| now - since >= EXHAUSTED_AFTER)
+    /// The part of the last reserve that is kept for the checkpoint, without which nothing is ever freed.
+    pub(super) fn checkpoint_bytes(&self) -> u64 {
+        self.upkeep_bytes / 8
     }
 
-    fn writable_bytes(&self) -> u64 {
-        let slots = self.free_bytes.saturating_sub(self.growth_bytes) / SLOT_BYTES as u64;
+    /// A fault has taken the last reserve, and what was under way has not brought it back.
+    pub(super) fn has_lost_its_reserve(&self, now: Instant) -> bool {
+        self.shaken_at.is_some_and(|at| now - at >= RESERVE_LOST_AFTER)
+    }
+
+    /// Nothing that is under way or could be done is sure to make room for overwrites.
+    pub(super) fn is_short(&self) -> bool {
+        self.shortage.is_some()
+    }
+
+    fn writable_bytes(&self, volumes: usize) -> u64 {
+        let litter_bytes = (volumes as u64 * slot::bytes_of(LITTER_SLOTS)).min(self.growth_bytes / 8);
+        let slots = self.free_bytes.saturating_sub(self.growth_bytes + litter_bytes) / SLOT_BYTES as u64;
         if self.shortage.is_some() {
             0
         } else {
@@ -74,9 +89,13 @@ impl Level {
         }
     }
 
+    pub(super) fn tight_bytes(&self) -> u64 {
+        self.growth_bytes + self.growth_bytes / 2
+    }
+
     /// New blocks are about to be refused, so all that can be encoded should be.
     pub fn is_tight(&self) -> bool {
-        self.free_bytes < self.growth_bytes + self.growth_bytes / 2
+        self.free_bytes < self.tight_bytes()
     }
 
     /// Zero until twice the growth reserve is free, and one from seven times.
@@ -98,6 +117,7 @@ pub struct Room {
     /// Raw bytes that are free as soon as nodes confirm it.
     pub unsettled_bytes: u64,
     levels: [Level; 2],
+    pub(super) loan: Option<Loan>,
     /// Raw bytes that have entered or left the ledger since the levels were read from it.
     drift_bytes: u64,
     is_tight: bool,
@@ -116,9 +136,10 @@ impl Default for Room {
             upkeep_bytes: 0,
             intake,
             shortage: None,
-            exhausted_since: None,
+            shaken_at: None,
             could_grow: false,
             growth_wanted_since: None,
+            growth_was_in_sight: false,
         };
         Self {
             space: Space {
@@ -136,6 +157,7 @@ impl Default for Room {
             deficit_bytes: 0,
             unsettled_bytes: 0,
             levels: [level; 2],
+            loan: None,
             drift_bytes: 0,
             is_tight: false,
             waiting_until: Instant::default(),
@@ -157,6 +179,11 @@ impl Room {
     /// For any policy that a volume has.
     pub fn is_tight(&self) -> bool {
         self.is_tight
+    }
+
+    /// There has been a fault, or a change of members. It is forgotten as soon as the last reserve is seen whole.
+    pub fn shake(&mut self, now: Instant) {
+        self.levels.iter_mut().for_each(|level| _ = level.shaken_at.get_or_insert(now));
     }
 
     pub fn drift(&mut self, bytes: u64) {
@@ -217,7 +244,7 @@ impl Cell {
             }
         }
         for level in self.room.levels.iter_mut().filter(|level| level.intake == Intake::Everything) {
-            level.growth_wanted_since = None;
+            (level.growth_wanted_since, level.growth_was_in_sight) = (None, false);
         }
 
         let (mut pressed, mut is_tight, mut spare_bytes) =
@@ -245,6 +272,7 @@ impl Cell {
         self.stirred |= (intake, pressed) != (room.space.intake, room.space.pressed);
         room.space = Space { intake, garbage_allowance: allowance as f32, garbage_grace, pressed };
         room.is_tight = is_tight;
+        room.loan = room.loan.filter(|_| is_tight);
     }
 
     /// The level of the volumes that have more copies, if any can be written. On unequal nodes their room runs
@@ -257,12 +285,12 @@ impl Cell {
 
     /// New user data that will be accepted.
     pub fn writable_bytes(&self, copies: u8) -> u64 {
-        let level = self.room.level(copies);
-        let Some(wider) = self.wider_level(copies) else { return level.writable_bytes() };
+        let (level, volumes) = (self.room.level(copies), self.volumes.all.len());
+        let Some(wider) = self.wider_level(copies) else { return level.writable_bytes(volumes) };
         // While the same raw bytes set both levels, three for two, they fall in step. Otherwise all that is sure
         // is that a new extent lowers the wider level by no more than its two pieces.
         let are_in_step = level.free_bytes / 16 * 10 <= wider.free_bytes;
-        level.writable_bytes().min(wider.writable_bytes() / 2 * if are_in_step { 3 } else { 1 })
+        level.writable_bytes(volumes).min(wider.writable_bytes(volumes) / 2 * if are_in_step { 3 } else { 1 })
     }
 
     /// Raw bytes that are in use, and will be free without any data being given up or encoded.
@@ -287,8 +315,9 @@ impl Cell {
     fn judge_level(&self, copies: u8) -> Level {
         let mut level = *self.room.level(copies);
         let (now, deficit_bytes) = (self.now, self.room.deficit_bytes);
-        let is_exhausted = level.free_bytes <= level.last_bytes();
-        level.exhausted_since = is_exhausted.then(|| level.exhausted_since.unwrap_or(now));
+        let is_harmed = deficit_bytes > 0 || self.repairs.degraded_bytes > 0;
+        let shaken_at = level.shaken_at.or(is_harmed.then_some(now));
+        level.shaken_at = shaken_at.filter(|_| level.free_bytes < level.last_bytes());
 
         let returning_bytes = self.returning_bytes();
         let hoped_for_bytes = returning_bytes + self.extents.open_raw_bytes + self.encoding.gain_bytes();
@@ -328,7 +357,8 @@ impl Cell {
             Intake::Nothing => true,
             Intake::Overwrites => {
                 let since = *level.growth_wanted_since.get_or_insert(self.now);
-                let is_patient = level.could_grow && self.now - since < PATIENCE;
+                level.growth_was_in_sight |= level.could_grow;
+                let is_patient = level.growth_was_in_sight && self.now - since < PATIENCE;
                 if is_patient {
                     self.press();
                 }
@@ -349,17 +379,10 @@ impl Cell {
         }
     }
 
-    /// Whether, for some policy that a volume has, all writes are refused or the last reserve is long gone.
+    /// Whether, for some policy that a volume has, all writes are refused or a fault has taken the last reserve.
     pub fn is_stuck(&self) -> bool {
-        let mut levels = self.volumes.copies_in_use().map(|copies| self.room.level(copies));
-        levels.any(|level| level.intake == Intake::Nothing || level.is_exhausted(self.now))
-    }
-
-    /// For upkeep. Once headroom is broken, refusing it would only keep it broken.
-    pub fn placement_mode(&self, policy: Policy) -> Mode {
-        let is_broken = self.room.deficit_bytes > 0
-            || self.room.domains <= policy.copies().into()
-            || self.room.level(policy.copies()).is_exhausted(self.now);
-        if is_broken { Mode::RoomOnly } else { Mode::KeepHeadroom }
+        let is_stuck =
+            |level: &Level| level.intake == Intake::Nothing || level.has_lost_its_reserve(self.now);
+        self.volumes.copies_in_use().map(|copies| self.room.level(copies)).any(is_stuck)
     }
 }

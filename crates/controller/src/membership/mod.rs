@@ -242,6 +242,7 @@ impl Cell {
     fn node_has_changed(&mut self, id: NodeId) {
         self.describe_node(id);
         self.measure_members();
+        self.room.shake(self.now);
         if !self.nodes[id].is_up() {
             self.abandon_jobs_of(id);
         }

@@ -127,6 +127,7 @@ impl Cell {
         self.sessions.entry(session).and_modify(|session| _ = session.volumes.insert(id));
         let volume = &mut self.volumes[id];
         volume.wanted = None;
+        volume.is_mending_log |= volume.open_extents > 0;
         volume.ask_again = self.now;
         let record = &mut volume.record;
         record.epoch.0 += 1;

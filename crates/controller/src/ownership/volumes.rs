@@ -20,6 +20,8 @@ pub struct Volume {
     pub extents: u64,
     pub open_extents: u64,
     pub striped_extents: u64,
+    /// Since its last checkpoint, an owner or a node has failed its log, whose tail may have to be written again.
+    pub is_mending_log: bool,
     /// The writer that is waiting for a hand-over, and until when it is believed to be.
     pub(super) wanted: Option<(SessionId, Instant)>,
     pub(super) ask_again: Instant,
@@ -197,6 +199,8 @@ impl Cell {
         *volumes.policies.entry(record.info.policy).or_default() += 1;
         volumes.garbage_bytes += record.garbage.0;
         let volume = Volume {
+            // If it has had an owner, that was under an earlier controller.
+            is_mending_log: owner.is_some(),
             record,
             raw_bytes: 0,
             extents: 0,

@@ -7,5 +7,6 @@ mod membership;
 mod ownership;
 mod precedence;
 mod repair;
+mod reserve;
 mod rig;
 mod space;

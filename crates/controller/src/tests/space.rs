@@ -228,3 +228,23 @@ fn the_garbage_of_a_volume_with_no_owner_shrinks_with_it_as_it_is_encoded() {
     assert_eq!(rig.cell.volumes[owned.volume].striped_extents, 16);
     assert!(space.garbage_bytes.abs_diff(space.stored_bytes) < 64, "{space:?}");
 }
+
+#[test]
+fn new_blocks_go_on_waiting_while_a_cleaners_output_is_sealed_and_its_victims_are_not_yet_garbage() {
+    let mut rig = Rig::new(&[256; 4]);
+    let (_, owned) = rig.attach(copies(2));
+    let ask = |rig: &mut Rig| {
+        let call = rig.open_call(owned, Purpose::Growth);
+        rig.cell.open(call).unwrap()
+    };
+    let victims = rig.write(owned, 2).iter().map(|extent| extent.number).collect();
+    rig.fill(owned);
+    rig.delete(owned, victims);
+    let victim = rig.write(owned, 1).remove(0);
+    let (output, _) = rig.open(owned, Purpose::Cleaning { cold: false }).unwrap();
+    assert!(matches!(ask(&mut rig), Opened::Wait { .. }));
+    rig.seal(owned, output.number, slots(&output)).unwrap();
+    assert!(matches!(ask(&mut rig), Opened::Wait { .. }));
+    rig.delete(owned, vec![victim.number]);
+    assert!(matches!(ask(&mut rig), Opened::Extent { grade: Grade::NewBlocks, .. }));
+}

@@ -9,7 +9,7 @@ use std::time::Duration;
 use rustc_hash::{FxHashMap, FxHashSet};
 use weir_core::{ExtentId, Layout, NodeId, Policy, Scheme, slot};
 use weir_host::Instant;
-use weir_placement::{NoGain, Request};
+use weir_placement::{NoGain, Refusal, Request};
 
 use super::jobs::Kind;
 use crate::cell::Cell;
@@ -19,8 +19,19 @@ use crate::extents::{is_open, piece_bytes, raw_bytes, slots};
 const MIN_SLOTS: u32 = 32;
 const JOBS_PER_NODE: (usize, usize) = (2, 8);
 const RETRY_PLACEMENT_AFTER: Duration = Duration::from_millis(100);
+const RETRY_AFTER_NO_GAIN: Duration = Duration::from_secs(1);
+/// Each takes several searches of the ledger.
+const MAX_FRUITLESS_TRIALS: usize = 16;
 const RETRY_AFTER_BAD_TARGET: Duration = Duration::from_secs(1);
 const RETRY_AFTER_BAD_SOURCE: Duration = Duration::from_secs(10);
+
+/// Why an extent whose turn has come is not being encoded.
+enum Unstarted {
+    /// For any stripe, or for another job.
+    NoRoom,
+    /// Room is tight, and this extent's copies leave more of it than its stripe would.
+    NoGain,
+}
 
 #[derive(Default)]
 struct Queue {
@@ -37,7 +48,8 @@ pub struct Encoding {
     sealed_at: FxHashMap<ExtentId, Instant>,
     /// Extents whose turn came while they were wounded.
     set_aside: FxHashSet<ExtentId>,
-    backing_off: BTreeSet<(Instant, ExtentId)>,
+    /// Until when, and the place in its queue that each then takes.
+    backing_off: BTreeSet<(Instant, ExtentId, Instant)>,
     /// The policies in use whose stripes the present members do not suit.
     pub pointless: BTreeMap<Policy, NoGain>,
     /// Raw bytes of the stripes that are being built.
@@ -113,24 +125,41 @@ impl Cell {
 
     pub(super) fn encoding_failed(&mut self, id: ExtentId, was_target: bool) {
         let pause = if was_target { RETRY_AFTER_BAD_TARGET } else { RETRY_AFTER_BAD_SOURCE };
-        self.encoding.backing_off.insert((self.now + pause, id));
+        self.encoding.backing_off.insert((self.now + pause, id, Instant::default()));
     }
 
     pub fn start_encodings(&mut self) {
-        while let Some(&(_, id)) = self.encoding.backing_off.first().filter(|(at, _)| *at <= self.now) {
+        while let Some(&(_, id, place)) = self.encoding.backing_off.first().filter(|(at, ..)| *at <= self.now)
+        {
             self.encoding.backing_off.pop_first();
-            self.consider_for_encoding(id, Instant::default());
+            self.consider_for_encoding(id, place);
         }
         let policies: Vec<Policy> = self.encoding.queues.keys().copied().collect();
-        for policy in policies {
-            while let Some(id) = self.next_to_encode(policy) {
-                if self.repairs.wounds.contains_key(&id) || self.jobs.is_busy(id) {
+        policies.into_iter().for_each(|policy| self.start_encodings_of(policy));
+    }
+
+    fn start_encodings_of(&mut self, policy: Policy) {
+        let mut fruitless = 0;
+        while let Some(id) = self.next_to_encode(policy) {
+            if self.repairs.wounds.contains_key(&id) || self.jobs.is_busy(id) {
+                self.withdraw_from_encoding(id);
+                self.encoding.set_aside.insert(id);
+                continue;
+            }
+            let must_pause = match self.start_encoding(policy, id) {
+                Ok(()) => false,
+                Err(Unstarted::NoRoom) => true,
+                // It must not hold up those that would gain, nor be counted on meanwhile.
+                Err(Unstarted::NoGain) => {
                     self.withdraw_from_encoding(id);
-                    self.encoding.set_aside.insert(id);
-                } else if !self.start_encoding(policy, id) {
-                    let retry_at = self.now + RETRY_PLACEMENT_AFTER;
-                    self.encoding.queues.entry(policy).and_modify(|queue| queue.not_before = retry_at);
+                    self.encoding.backing_off.insert((self.now + RETRY_AFTER_NO_GAIN, id, self.now));
+                    fruitless += 1;
+                    fruitless == MAX_FRUITLESS_TRIALS
                 }
+            };
+            if must_pause {
+                let retry_at = self.now + RETRY_PLACEMENT_AFTER;
+                self.encoding.queues.entry(policy).and_modify(|queue| queue.not_before = retry_at);
             }
         }
     }
@@ -147,8 +176,7 @@ impl Cell {
         }
         // A stripe takes room before it gives any, so the lower the level, the fewer at once.
         let running = self.jobs.running(Kind::Encode);
-        let has_room =
-            running == 0 || level.free_bytes > 2 * level.last_bytes() || self.room.deficit_bytes > 0;
+        let has_room = running == 0 || level.free_bytes > level.last_bytes() || self.room.deficit_bytes > 0;
         let lanes = self.nodes.iter().filter(|(_, node)| node.is_up()).map(|(id, _)| self.encode_lanes(id));
         (has_room && 2 * running < lanes.sum()).then_some(id)
     }
@@ -158,29 +186,33 @@ impl Cell {
         self.nodes[node].spindles().clamp(JOBS_PER_NODE.0, JOBS_PER_NODE.1)
     }
 
-    fn start_encoding(&mut self, policy: Policy, id: ExtentId) -> bool {
+    fn start_encoding(&mut self, policy: Policy, id: ExtentId) -> Result<(), Unstarted> {
         let extent = &self.extents.all[&id];
-        let Some(scheme) = self.stripe_for(policy, slots(extent)) else { return false };
+        let scheme = self.stripe_for(policy, slots(extent)).ok_or(Unstarted::NoRoom)?;
         let old_nodes: Vec<NodeId> = extent.layout.nodes().collect();
+        let limits = self.encoding_limits(policy);
         let request = Request {
-            mode: self.placement_mode(policy),
+            mode: limits.mode,
+            guarded: &limits.guarded,
             ..Request::new(scheme, slot::bytes_of(scheme.piece_slots(slots(extent))))
         };
-        let Ok(nodes) = self.ledger.place_replacing(request, &old_nodes, piece_bytes(extent), &mut self.rng)
-        else {
-            return false;
+        let nodes = match self.ledger.place_replacing(request, &old_nodes, piece_bytes(extent), &mut self.rng)
+        {
+            Ok(nodes) => nodes,
+            Err(Refusal::UnderFloor) => return Err(Unstarted::NoGain),
+            Err(_) => return Err(Unstarted::NoRoom),
         };
         // A node with a copy reads it locally. Failing that, a target at least writes one piece locally.
         let idlest = |nodes: &[NodeId]| {
             let load = |node| self.jobs.running_on(node, Kind::Encode) * 100 / self.encode_lanes(node);
             nodes.iter().copied().filter(|&node| load(node) < 100).min_by_key(|&node| load(node))
         };
-        let Some(runner) = idlest(&old_nodes).or_else(|| idlest(&nodes)) else { return false };
+        let runner = idlest(&old_nodes).or_else(|| idlest(&nodes)).ok_or(Unstarted::NoRoom)?;
         self.withdraw_from_encoding(id);
         let layout = self.new_layout(scheme, &nodes);
         self.start_job(Kind::Encode, id, layout, runner);
         self.judge_room();
-        true
+        Ok(())
     }
 
     pub(super) fn reserve_stripe(&mut self, layout: &Layout, piece_bytes: u64) {

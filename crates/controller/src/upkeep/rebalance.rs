@@ -46,7 +46,7 @@ impl Cell {
         if self.now < self.rebalancing.not_before || !self.may_change_disks() {
             return;
         }
-        let guarded = self.schemes_in_use();
+        let guarded = self.schemes_in_use(|level| 2 * level.growth_bytes);
         let gain_bytes = guarded.iter().find_map(|kept| self.start_round(kept.scheme, &guarded));
         let report = &mut self.rebalancing.report;
         match (std::mem::replace(&mut report.gain_bytes, gain_bytes.unwrap_or(0)), gain_bytes) {
@@ -56,17 +56,6 @@ impl Cell {
         }
         let pauses = if gain_bytes.is_some() { 1 } else { 1 + self.extents.all.len() / EXTENTS_PER_PAUSE };
         self.rebalancing.not_before = self.now + BETWEEN_ROUNDS * pauses as u32;
-    }
-
-    /// Copies first, since they are what new writes need.
-    fn schemes_in_use(&self) -> Vec<Guarded> {
-        let copies = self.volumes.copies_in_use().map(|copies| Guarded {
-            scheme: Scheme::Copies(copies),
-            floor_bytes: 2 * self.room.level(copies).growth_bytes,
-        });
-        let encoded = self.volumes.policies().filter(|policy| !self.encoding.pointless.contains_key(policy));
-        let stripes = encoded.filter_map(|policy| policy.stripe()).map(Scheme::Stripe);
-        copies.chain(stripes.map(|scheme| Guarded { scheme, floor_bytes: 0 })).collect()
     }
 
     /// Returns what there is to gain for `scheme`, if a round has begun.

@@ -16,8 +16,10 @@ use crate::volume::{Caller, IoError};
 /// What a run of records asks of the cell's space.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Need {
-    /// Trims, checkpoints, and whatever has been in the log once. Never refused, and never behind a write.
+    /// Checkpoints, and whatever has been in the log once. Never refused, and behind nothing else.
     Upkeep,
+    /// Never refused, and never behind a write.
+    Trim,
     Overwrite,
     NewBlocks,
 }
@@ -105,6 +107,7 @@ impl Drop for Entry {
 #[derive(Default)]
 pub struct Queue {
     upkeep: VecDeque<Entry>,
+    trims: VecDeque<Entry>,
     writes: VecDeque<Entry>,
     /// How many of the writes have come since the controller was last asked for room.
     newcomers: usize,
@@ -119,11 +122,13 @@ pub struct Room {
 
 impl Queue {
     pub fn push(&mut self, entry: Entry) {
-        if entry.need == Need::Upkeep {
-            self.upkeep.push_back(entry);
-        } else {
-            self.writes.push_back(entry);
-            self.newcomers = self.writes.len().min(self.newcomers + 1);
+        match entry.need {
+            Need::Upkeep => self.upkeep.push_back(entry),
+            Need::Trim => self.trims.push_back(entry),
+            Need::Overwrite | Need::NewBlocks => {
+                self.writes.push_back(entry);
+                self.newcomers = self.writes.len().min(self.newcomers + 1);
+            }
         }
     }
 
@@ -136,12 +141,16 @@ impl Queue {
         self.upkeep.iter().map(Entry::count).sum()
     }
 
+    pub fn trim_slots(&self) -> u32 {
+        self.trims.iter().map(Entry::count).sum()
+    }
+
     pub fn write_slots(&self) -> u32 {
         self.writes.iter().map(Entry::count).sum()
     }
 
     pub fn is_empty(&self) -> bool {
-        self.upkeep.is_empty() && self.writes.is_empty()
+        self.upkeep.is_empty() && self.trims.is_empty() && self.writes.is_empty()
     }
 
     /// Whether the next write can go on only with the controller's leave.
@@ -169,13 +178,19 @@ impl Queue {
 
     /// The next slots that may go into `room`.
     pub fn next(&mut self, room: Option<Room>, intake: Intake) -> Option<Entry> {
-        while self.upkeep.pop_front_if(|entry| entry.is_abandoned()).is_some() {}
-        while self.writes.pop_front_if(|entry| entry.is_abandoned()).is_some() {}
+        for lane in [&mut self.upkeep, &mut self.trims, &mut self.writes] {
+            while lane.pop_front_if(|entry| entry.is_abandoned()).is_some() {}
+        }
         let room = room.filter(|room| room.slots > 0)?;
-        let takes_writes = room.grade > Grade::Upkeep
+        let takes_writes = room.grade >= Grade::Overwrites
             && intake != Intake::Paused
             && !self.is_held_up(Some(room.grade), intake);
-        let lane = if takes_writes && self.upkeep.is_empty() { &mut self.writes } else { &mut self.upkeep };
+        let lane = match () {
+            _ if !self.upkeep.is_empty() => &mut self.upkeep,
+            _ if !self.trims.is_empty() && room.grade >= Grade::Trims => &mut self.trims,
+            _ if takes_writes => &mut self.writes,
+            _ => return None,
+        };
         let front = lane.front_mut()?;
         let mut entry =
             if front.count() > room.slots { front.split_to(room.slots) } else { lane.pop_front()? };

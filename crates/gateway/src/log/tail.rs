@@ -130,7 +130,7 @@ impl Tail {
         let unanswered = self.copies.iter().enumerate().map(append).collect();
         let at = Location::new(self.number, self.sent);
         self.sent += entry.count();
-        self.has_taken_writes |= entry.need != Need::Upkeep;
+        self.has_taken_writes |= matches!(entry.need, Need::Overwrite | Need::NewBlocks);
         Flight { entry, at, sent_at: now, unanswered }
     }
 }

@@ -102,7 +102,7 @@ impl Writer {
             Err(NoRoom::Full(intake)) => return Ok(Some(intake)),
         };
         // An extent that takes only upkeep must not keep writes from one that takes them too.
-        self.tails.iter_mut().filter(|tail| tail.grade == Grade::Upkeep).for_each(Tail::close);
+        self.tails.iter_mut().filter(|tail| tail.grade < Grade::Overwrites).for_each(Tail::close);
         self.tails.push_back(Tail::new(&placed, &self.volume.cell.nodes, now));
         Ok(None)
     }
@@ -154,8 +154,8 @@ impl Writer {
             .iter_mut()
             .filter(|tail| tail.is_ailing(&self.volume.cell.nodes, now) || unwanted.contains(&tail.number))
             .for_each(Tail::close);
-        if intake == Intake::Overwrites {
-            // The room in these may be all that keeps new blocks from being accepted.
+        if intake == Intake::Overwrites || volume.cell.space().pressed {
+            // The room in these may be all that keeps others waiting.
             self.tails.iter_mut().filter(|tail| tail.is_hoarding(now)).for_each(Tail::close);
         }
         let before = self.flights.len();
@@ -224,7 +224,8 @@ impl Writer {
         let (most, intake) = (volume.max_extent_slots(), volume.intake());
         let takes_writes = matches!(intake, Intake::Everything | Intake::Overwrites);
         let is_held_up = queue.is_held_up(self.current_grade(), intake);
-        let (upkeep, writes) = (queue.upkeep_slots(), if takes_writes { queue.write_slots() } else { 0 });
+        let (upkeep, trims) = (queue.upkeep_slots(), queue.trim_slots());
+        let writes = if takes_writes { queue.write_slots() } else { 0 };
         let ahead_of_need = takes_writes
             && !self.flights.is_empty()
             && !volume.cell.space().pressed
@@ -233,18 +234,20 @@ impl Writer {
             // Upkeep may be put off for ever, and the writes behind it are owed an answer.
             _ if is_held_up && self.refusals % 2 == 1 => Purpose::Growth,
             _ if upkeep > 0 && room(Grade::Upkeep) == 0 => Purpose::Upkeep,
+            _ if trims > 0 && room(Grade::Trims) == 0 => Purpose::Trims,
             _ if is_held_up => Purpose::Growth,
             _ if (writes > 0 && room(Grade::Overwrites) == 0) || ahead_of_need => Purpose::Writes,
             _ => return false,
         };
-        let slots = volume.log.pace.borrow().extent_slots(now, most).max((upkeep + writes).min(most));
+        let waiting = upkeep + trims + writes;
+        let slots = volume.log.pace.borrow().extent_slots(now, most).max(waiting.min(most));
         let failures = self.refusals.max(self.setbacks.saturating_sub(1));
         let delay = failures.checked_sub(1).map_or(Duration::ZERO, |earlier| BACKOFF.after(earlier));
         let blamed = self.blamed.clone();
         queue.note_asking();
         self.opening = Some(Box::pin(async move {
             volume.host().sleep(delay).await;
-            volume.open(purpose, slots, upkeep + writes, blamed).await
+            volume.open(purpose, slots, waiting, blamed).await
         }));
         true
     }

@@ -18,7 +18,7 @@ use weir_wire::control::Purpose;
 use weir_wire::node::Class;
 
 use super::output::Output;
-use super::victims::Candidate;
+use super::victims::{Candidate, by_output};
 use crate::log::Record;
 use crate::map::{Location, Move, page};
 use crate::read::{Want, slices_of};
@@ -52,6 +52,8 @@ struct Round<'a> {
     volume: &'a Rc<Volume>,
     /// An upper bound on the survivors that have not been written.
     slots_to_come: u32,
+    /// What the output was asked to hold.
+    wished_slots: u32,
     /// The mean of the survivors'.
     age: Duration,
     batch: Vec<Survivor>,
@@ -59,15 +61,44 @@ struct Round<'a> {
     moves: Vec<Move>,
 }
 
-/// Returns whether the round was completed, so that a checkpoint will free the victims.
-pub async fn clean(volume: &Rc<Volume>, victims: &[Candidate]) -> Result<bool, IoError> {
+enum Filled {
+    AsWished,
+    /// Room is short, and the extent was too small for all that it was meant for.
+    Partly,
+    Nothing,
+}
+
+/// Returns whether a checkpoint should follow. It should even after a setback, if anything was done before it: the
+/// room that the rest lacks may be what the checkpoint gives back.
+pub async fn clean(volume: &Rc<Volume>, victims: &[Candidate], most_slots: u32) -> Result<bool, IoError> {
+    let (mut runs, mut has_begun) = (by_output(victims, most_slots).into_iter().peekable(), false);
+    while let Some(run) = runs.peek() {
+        match fill_extent(volume, run, most_slots).await? {
+            Filled::AsWished => drop(runs.next()),
+            Filled::Partly => {}
+            Filled::Nothing => break,
+        }
+        has_begun = true;
+    }
+    Ok(has_begun)
+}
+
+async fn fill_extent(volume: &Rc<Volume>, victims: &[Candidate], most_slots: u32) -> Result<Filled, IoError> {
     let _turn = wait_for_turn(volume).await?;
     let slots_to_come: u32 = victims.iter().map(Candidate::live_slots).sum();
     let age = victims
         .iter()
         .map(|victim| victim.age.mul_f64(f64::from(victim.live_slots()) / f64::from(slots_to_come)))
         .sum();
-    let mut round = Round { volume, slots_to_come, age, batch: Vec::new(), output: None, moves: Vec::new() };
+    let mut round = Round {
+        volume,
+        slots_to_come,
+        wished_slots: 0,
+        age,
+        batch: Vec::new(),
+        output: None,
+        moves: Vec::new(),
+    };
     let copied = round.copy(victims).await;
     if let Some(output) = &round.output {
         let slots = if copied.is_ok() { output.slots() } else { 0 };
@@ -83,9 +114,13 @@ pub async fn clean(volume: &Rc<Volume>, victims: &[Candidate]) -> Result<bool, I
             }
         }
     }
+    let is_too_small =
+        |output: Output| output.room() == 0 && output.slots() < round.wished_slots.min(most_slots);
     match copied {
+        Ok(()) if round.output.is_some_and(is_too_small) => Ok(Filled::Partly),
+        Ok(()) => Ok(Filled::AsWished),
+        Err(Stop::Setback) => Ok(Filled::Nothing),
         Err(Stop::Closed) => Err(IoError::Closed),
-        copied => Ok(copied.is_ok()),
     }
 }
 
@@ -189,6 +224,7 @@ impl Round<'_> {
             Some(output) => output,
             none => {
                 let cold = self.age >= volume.cell.settings().encode_after || volume.cell.space().pressed;
+                self.wished_slots = self.slots_to_come;
                 let placed =
                     volume.open(Purpose::Cleaning { cold }, self.slots_to_come, 0, Vec::new()).await?.ok();
                 none.insert(Output::new(&placed.ok_or(Stop::Setback)?.extent, &volume.cell.nodes))

@@ -200,10 +200,8 @@ impl Volume {
             if victims.is_empty() {
                 return Ok(Step::NothingDue);
             }
-            for run in victims::by_output(&victims, terms.most_slots) {
-                if !cleaner::clean(self, run).await? {
-                    return Ok(Step::Setback);
-                }
+            if !cleaner::clean(self, &victims, terms.most_slots).await? {
+                return Ok(Step::Setback);
             }
         }
         self.checkpoint().await?;

@@ -127,7 +127,7 @@ impl Volume {
         {
             let _locked = self.lock(blocks_of(&edge), true, caller).await?;
             if self.locate(edge.start / BLOCK).await?.is_some() {
-                self.patch(edge.clone(), &ZEROS[..(edge.end - edge.start) as usize], Need::Upkeep, caller)
+                self.patch(edge.clone(), &ZEROS[..(edge.end - edge.start) as usize], Need::Trim, caller)
                     .await?;
             }
         }
@@ -141,7 +141,7 @@ impl Volume {
             let mut slot = BytesMut::with_capacity(SLOT_BYTES);
             Record::Trim(blocks).push(&mut slot, self.info.id, &[]);
             self.written_at.set(self.host().now());
-            self.log.append(slot.freeze(), Vec::new(), Need::Upkeep, Some(caller.clone())).await?;
+            self.log.append(slot.freeze(), Vec::new(), Need::Trim, Some(caller.clone())).await?;
             self.upkeep.stir();
         }
         Ok(())

@@ -2,7 +2,7 @@ use proptest::prelude::*;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use weir_core::NodeId;
-use weir_placement::{Mode, Nodes, Refusal, Request, Standing};
+use weir_placement::{Guarded, Mode, Nodes, Refusal, Request, Standing};
 
 use crate::model::{Cluster, any_scheme, any_shape, scheme, spec};
 
@@ -137,4 +137,35 @@ fn once_a_loss_has_broken_the_headroom_only_upkeep_is_placed() {
     assert!(matches!(cluster.write(scheme("2"), 1), Err(Refusal::NoHeadroom { .. })));
     let upkeep = Request { mode: Mode::RoomOnly, ..Request::new(scheme("2"), 1) };
     assert!(!cluster.ledger.place(upkeep, &mut cluster.rng).unwrap().contains(&NodeId(0)));
+}
+
+#[test]
+fn two_copies_keep_off_the_small_nodes_that_a_guarded_third_copy_needs() {
+    let lost_bytes = |guarded: &[Guarded]| {
+        let mut cluster = Cluster::of_sizes(&[600, 600, 600, 100, 100], 1, 1);
+        (0..150).for_each(|_| cluster.add([0, 1, 2].map(NodeId).into_iter().collect(), 1));
+        let before = cluster.ledger.free_bytes(scheme("3"));
+        for _ in 0..100 {
+            let request = Request { guarded, ..Request::new(scheme("2"), 1) };
+            let nodes = cluster.ledger.place(request, &mut cluster.rng).unwrap();
+            cluster.add(nodes, 1);
+        }
+        before - cluster.ledger.free_bytes(scheme("3"))
+    };
+    assert!(lost_bytes(&[]) > 0);
+    assert_eq!(lost_bytes(&[Guarded { scheme: scheme("3"), floor_bytes: 0 }]), 0);
+}
+
+#[test]
+fn under_the_floor_a_stripe_replaces_copies_only_if_it_gives_back_all_that_it_takes() {
+    let mut cluster = Cluster::of_sizes(&[1000, 1000, 100, 100, 100, 100], 16, 1);
+    let copies = [NodeId(0), NodeId(2)];
+    cluster.add(copies.into_iter().collect(), 16);
+    let guarded = &[Guarded { scheme: scheme("2"), floor_bytes: u64::MAX }];
+    let mut replace = |stripe, piece_bytes| {
+        let request = Request { guarded, ..Request::new(scheme(stripe), piece_bytes) };
+        cluster.ledger.place_replacing(request, &copies, 16, &mut cluster.rng).map(drop)
+    };
+    // Either has fewer raw bytes than the copies.
+    assert_eq!([replace("3+1", 6), replace("4+1", 4)], [Err(Refusal::UnderFloor), Ok(())]);
 }

@@ -1,7 +1,7 @@
 use std::rc::Rc;
 
-use weir_core::Policy;
 use weir_core::slot::BLOCK_BYTES;
+use weir_core::{Policy, Stripe};
 use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Outcome, Shape, Volume};
 use weir_wire::status::NodeState;
@@ -172,6 +172,37 @@ fn a_volume_of_two_copies_does_not_grow_into_the_reserves_of_one_with_three() {
     let guest = cluster.attach(&wide, 0);
     (0..blocks).map(|turn| turn * 97 % blocks).for_each(|block| guest.write(block..block + 1));
     cluster.check_headroom();
+}
+
+/// Fills a cluster in extents of 16 slots, and then overwrites blocks all over it.
+fn fill_and_overwrite(shape: Shape, policy: Policy) {
+    for seed in 0..3 {
+        let cluster = Cluster::new(seed, Shape { max_extent_slots: 16, ..shape.clone() });
+        let volume = cluster.create_volume("v0", 3000, policy, false);
+        let guest = cluster.attach(&volume, 0);
+        let blocks = guest.fill(volume.blocks);
+        for _ in 0..2 {
+            (0..300).map(|turn| turn * 97 % blocks).for_each(|block| guest.write(block..block + 1));
+            cluster.check_headroom();
+        }
+    }
+}
+
+fn striped(copies: u8, data_pieces: u8) -> Policy {
+    Policy::new(copies, Stripe::new(data_pieces, copies - 1).ok()).unwrap()
+}
+
+#[test]
+fn encoding_that_saves_raw_bytes_at_the_cost_of_the_small_machines_does_not_use_up_the_reserve() {
+    let shape =
+        Shape { nodes_per_machine: 2, encode_after: SECOND, ..small(&[24, 4, 2, 2, 2, 2, 6, 4, 2, 2]) };
+    fill_and_overwrite(shape, striped(2, 3));
+}
+
+#[test]
+fn copies_do_not_take_the_room_that_the_stripes_of_a_full_cluster_need_to_be_cleaned() {
+    let shape = Shape { throttle: false, encode_after: 5 * SECOND, ..small(&[2, 2, 24, 4, 6, 2, 24, 2]) };
+    fill_and_overwrite(shape, striped(3, 4));
 }
 
 /// Two volumes, of which the first has filled the cluster until `free_blocks` or a few less are on offer.

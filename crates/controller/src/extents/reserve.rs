@@ -1,0 +1,115 @@
+//! How far down each kind of work may take the free room. `journal/space-accounting.md` has the reasons.
+//!
+//! Freeing room takes room: a cleaner needs an extent for the survivors, and then a checkpoint. If volumes shared the
+//! last of it, each could hold a part and none finish. So everybody stops at the **last reserve**, which is lent to
+//! one volume at a time, until its checkpoint. Floors are checked by admission, against what would be left, and for
+//! every number of copies in use.
+//!
+//! Nothing is placed in the headroom unless a fault has broken it already, or has taken the last reserve.
+
+use std::time::Duration;
+
+use smallvec::SmallVec;
+use weir_core::{Policy, Scheme, VolumeId};
+use weir_host::Instant;
+use weir_placement::{Guarded, Mode};
+use weir_wire::control::{Open, Purpose};
+
+use super::room::Level;
+use crate::cell::Cell;
+
+/// A borrower that has had nothing open for this long is taken to have died, or to have nothing to commit.
+const IDLE_LOAN: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy)]
+pub struct Loan {
+    to: VolumeId,
+    drawn_at: Instant,
+}
+
+/// What a new extent may take.
+pub struct Limits {
+    pub mode: Mode,
+    pub guarded: Vec<Guarded>,
+}
+
+impl Cell {
+    /// For whoever has not borrowed the last reserve.
+    pub(super) fn common_limits(&self, policy: Policy, purpose: Purpose) -> Limits {
+        let is_for_clients = matches!(purpose, Purpose::Writes | Purpose::Growth);
+        if is_for_clients || !self.is_broken(policy) {
+            Limits { mode: Mode::KeepHeadroom, guarded: self.floors(Level::last_bytes) }
+        } else {
+            Limits { mode: Mode::RoomOnly, guarded: Vec::new() }
+        }
+    }
+
+    /// What to try in turn, for an extent that the common limits keep out. Empty if it must wait.
+    pub(super) fn borrowers_limits(&self, policy: Policy, open: &Open) -> SmallVec<[Limits; 2]> {
+        let level = self.room.level(policy.copies());
+        let floor: fn(&Level) -> u64 = match open.purpose {
+            _ if !self.room.is_tight() || self.is_lent_to_another(open.volume) => return SmallVec::new(),
+            Purpose::Upkeep => |_| 0,
+            Purpose::Cleaning { .. } => Level::checkpoint_bytes,
+            // Otherwise they can wait, as overwrites do, for the room that is on its way.
+            Purpose::Trims if level.is_short() => Level::checkpoint_bytes,
+            Purpose::Trims | Purpose::Writes | Purpose::Growth => return SmallVec::new(),
+        };
+        let within = Limits { mode: Mode::KeepHeadroom, guarded: self.floors(floor) };
+        let beyond = level
+            .has_lost_its_reserve(self.now)
+            .then(|| Limits { mode: Mode::RoomOnly, guarded: Vec::new() });
+        [within].into_iter().chain(beyond).collect()
+    }
+
+    /// A stripe is built in the last reserve too, since it needs no checkpoint to give it back. But where room is
+    /// tight, it must give back all that it takes.
+    pub fn encoding_limits(&self, policy: Policy) -> Limits {
+        let mode = if self.is_broken(policy) { Mode::RoomOnly } else { Mode::KeepHeadroom };
+        Limits { mode, guarded: self.floors(Level::tight_bytes) }
+    }
+
+    pub(super) fn lend(&mut self, to: VolumeId) {
+        self.room.loan = Some(Loan { to, drawn_at: self.now });
+        // No reserve is sized for what a log must write again.
+        if self.volumes[to].is_mending_log {
+            self.room.shake(self.now);
+        }
+    }
+
+    pub(super) fn end_loan(&mut self, volume: VolumeId) {
+        self.room.loan.take_if(|loan| loan.to == volume);
+        self.volumes[volume].is_mending_log = false;
+    }
+
+    fn is_lent_to_another(&self, asker: VolumeId) -> bool {
+        let is_in_use = |loan: Loan| {
+            let borrower = self.volumes.all.get(&loan.to);
+            borrower.is_some_and(|volume| volume.open_extents > 0 || self.now - loan.drawn_at < IDLE_LOAN)
+        };
+        self.room.loan.is_some_and(|loan| loan.to != asker && is_in_use(loan))
+    }
+
+    /// Once headroom is broken, refusing upkeep would only keep it broken.
+    pub(super) fn is_broken(&self, policy: Policy) -> bool {
+        self.room.deficit_bytes > 0 || self.room.domains <= policy.copies().into()
+    }
+
+    /// None while room is ample: each costs a search, and no one extent could reach it.
+    fn floors(&self, floor: fn(&Level) -> u64) -> Vec<Guarded> {
+        let mut guarded = if self.room.is_tight() { self.schemes_in_use(floor) } else { Vec::new() };
+        guarded.retain(|guarded| self.room.domains > guarded.scheme.width());
+        guarded
+    }
+
+    /// Copies first, since they are what new writes need. Stripes have no reserve, but their room must not be wasted.
+    pub fn schemes_in_use(&self, floor: fn(&Level) -> u64) -> Vec<Guarded> {
+        let copies = self.volumes.copies_in_use().map(|copies| Guarded {
+            scheme: Scheme::Copies(copies),
+            floor_bytes: floor(self.room.level(copies)),
+        });
+        let encoded = self.volumes.policies().filter(|policy| !self.encoding.pointless.contains_key(policy));
+        let stripes = encoded.filter_map(|policy| policy.stripe()).map(Scheme::Stripe);
+        copies.chain(stripes.map(|scheme| Guarded { scheme, floor_bytes: 0 })).collect()
+    }
+}
