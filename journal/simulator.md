@@ -122,16 +122,13 @@ These are fixed too:
 |---|---|---|
 | 5092628, 5096827, 5097930 | A write to a shared volume took 15 to 82 s after the last fault | It waited behind forwarded writes whose clients had gone. [They are now withdrawn](abandoned-writes.md#lines-that-grew-faster-than-they-moved) |
 | 5038555 | A gateway refused a connection, because the volume had 1,024 | Abandoned reads were retried for ever, and kept their seats. They now end |
+| 5015657, 5074409, 6273083, 5043509 | With no fault, a full cell of small nodes broke its headroom by 145 to 369 KiB, or refused overwrites | [Four ways to take the reserve and not give it back](space-accounting.md#why-the-reserve-ran-out). The tests are in the stories of capacity, and the controller's `tests/reserve.rs` |
+| 5009527 | ENOSPC for one block, where status had offered three | [The wait for room ended at a bad moment](space-accounting.md#enospc-beside-free-bytes). The test is `new_blocks_go_on_waiting_while_a_cleaners_output_is_sealed_and_its_victims_are_not_yet_garbage` |
 | 5001907 | Killed on the slowest VM | The history checker looked at every write of a block for each answer. It now stops where no earlier one can matter: 8 s of CPU instead of 40, on a busy machine. A test compares it with the full search |
 | 6251605 | A read took over 15 s. Given more time, redundancy missed its bound | One node had thousands of reads pending, and repair's reads waited for cache fills in that queue. [They no longer do](repair.md#nothing-else-may-hold-up-a-repair), and with only that changed the seed passes. A client's own read still waits its turn in such a queue |
 
-With the first three fixes, seeds 7,400,000 to 7,407,662 were clean: the first 5,000 just before f0d37f2 was rebased, and the rest at afb1a31. The machine
+With the fixes for 5092628, 5038555 and 5001907, seeds 7,400,000 to 7,407,662 were clean: the first 5,000 just before f0d37f2 was rebased, and the rest at afb1a31. The machine
 was too busy to finish 15,000, and so few would probably have missed a failure as rare as these.
 
-**The rest are open.** They replay at the commits above.
-
-| Seeds | What happened | Why |
-|---|---|---|
-| 5015657, 5074409, 6273083 | A full cell of small nodes broke its headroom by 145 to 369 KiB, with no fault. In the first two, overwrites then got ENOSPC | The last reserve had been gone for 2 s, so upkeep was let into the headroom. Not traced: why the reserve ran out |
-| 5043509 | Overwrites of a three-copy volume got ENOSPC on a full cell, with headroom intact | Its level was in the upkeep reserve, with nothing to lift it. The cleaning of a two-copy volume seems to have taken the room |
-| 5009527 | ENOSPC for one block, where status had offered three | Another volume opened an extent in that room, as in 2005367 |
+With the fixes on space, before they were rebased, seeds 7,000,000 to 7,008,027 were clean, and again the machine was too busy for 15,000. The four seeds
+that lost their reserve failed just before those fixes, and passed with them. 5009527 no longer replayed, so its fix rests on its trace and its test.

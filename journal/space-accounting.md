@@ -7,9 +7,11 @@ is really accepted, and into refusals that never leave the cleaner without room.
 |---|---|
 | Growth reserve, 6% of the bound, against F plus what is coming back | New blocks get ENOSPC |
 | Upkeep reserve, 2%, against F | Client writes wait |
-| A quarter of that | Cleaning waits. Checkpoints and trims still get 16 to 64 slots |
+| Last reserve, half of that | Trims wait. One volume at a time may clean and write a checkpoint |
+| An eighth of the upkeep reserve | Only that checkpoint is written |
 
-Reported free space is F less the growth reserve, the slots' own overhead, and 1.5% for block maps.
+Reported free space is F less the growth reserve, the slots' own overhead, 1.5% for block maps, and 16 slots a volume for garbage that
+is too little to clean (at most an eighth of the reserve). The table below is from before that last deduction.
 
 Measured on the state machine alone, with full extents and no block maps (`cargo test -p weir-controller --
 --show-output`):
@@ -34,8 +36,31 @@ Except where figures are given, the choices below rest on argument.
   is refused. ENOSPC pauses a VM until somebody resumes it, so a wrong one costs more than a wait.
 - **A loss can leave headroom intact and F inside the upkeep reserve, with no garbage to clean.** Overwrites would
   wait for ever, so that counts as a shortage too.
-- **If even the last quarter stays gone for 2 s**, upkeep is placed by physical room alone, as it is when headroom
-  is broken. The alternative is a cell that cannot record the trim that would free it.
+
+## Why the reserve ran out
+
+Upkeep used to be let into the headroom once the last reserve had been gone for 2 s. Four seeds in 150,000 then broke the headroom or
+refused overwrites, with no fault. I had taken them for one bug. A trace of F at every placement showed four ways to take reserve and not give it back.
+
+| Seed | What took it | Now, once room is tight |
+|---|---|---|
+| 5015657 | Encoding. Each 3+1 stripe saved 8 raw slots and cost F two, since it took more from the small machines than its copies had. In the headroom it went on doing so | A stripe must give back all that it takes. The cleaner writes copies if they leave more |
+| 5074409 | Copies fell on the small nodes that every 4+2 stripe needs. With no stripe placeable, the cleaner turned stripes into three copies | A placement wastes the room of no scheme in use |
+| 5043509 | The cleaner of a two-copy volume chose nodes by its own level alone, and took those that a third copy needed | The same, and floors hold for each number of copies |
+| 6273083 | Two cleaners shared the last of it, and left 4 slots. A checkpoint had to have 16, and trims were queued ahead of it | The last reserve is lent to one volume until it commits, in extents of any size. Checkpoints overtake trims, which stop higher |
+
+Floors were also compared with F before a placement, so each could be overshot by an extent. Admission now checks what would be left.
+
+**What is certain** is the headroom. Every placement keeps it, unless a loss has broken it already, or the last reserve has not been whole for 2 s
+since a fault: a node that changed state, a degraded extent, a new controller, or a log whose tail is written again. Even then, only the borrower enters it, and
+only if not one slot fits otherwise. With no fault, the worst that a mistake can do is to make writes wait.
+
+**Progress is argued, not proved.** The borrower starts with room for a largest extent and a checkpoint, except in cells of a few MiB, and no other volume's trims,
+checkpoints or cleaning can take that. But a round over thin garbage can cost more than it frees, until later checkpoints free its own, and placement is greedy.
+
+The four clusters were run again with other random timing and more overwrites, trims and load, still with no fault. Before, 41 of 100 runs failed. After, none of 400.
+A first version let the borrower into the headroom as soon as a slow disk had moved a log, and failed one run in 454. Hence the 2 s.
+Full cells of random shapes are a poor hunting ground: the old code passed 768 of them. On real processes `skew` and `skew-striped` took 0.928 and 0.925 of the bound.
 
 ## ENOSPC beside free bytes
 
@@ -52,6 +77,9 @@ refusals, which the overwrites queued behind them wait for too.
 Seed 3001654, from before this change, is the same case by its trace: 5 blocks were offered, and 19 ms later another volume opened a spare of 32 slots.
 The change had a fault of its own. A log that could get no extent for a trim or a checkpoint asked only for that, so the writes behind it hung instead of
 being refused. It now asks both questions in turn.
+
+Seed 5009527 was refused in the middle of such a wait. A cleaner had sealed its output, and its victims were not yet garbage, so for some milliseconds
+no room seemed to be coming. A wait that has begun now lasts. Only 3 blocks had been offered, which is less than one volume's unreported garbage: hence the 16 slots.
 
 ## The cost of asking
 
