@@ -130,5 +130,6 @@ These are fixed too:
 With the fixes for 5092628, 5038555 and 5001907, seeds 7,400,000 to 7,407,662 were clean: the first 5,000 just before f0d37f2 was rebased, and the rest at afb1a31. The machine
 was too busy to finish 15,000, and so few would probably have missed a failure as rare as these.
 
-With the fixes on space, before they were rebased, seeds 7,000,000 to 7,008,027 were clean, and again the machine was too busy for 15,000. The four seeds
+With the fixes on space, before they were rebased, 14,761 of the seeds 7,000,000 to 7,014,761 were clean. Seed 7009688 was killed at the limit of CPU time, most of
+it spent on a long line for range locks. It was slow without those fixes too, and has not been run on later code. The four seeds
 that lost their reserve failed just before those fixes, and passed with them. 5009527 no longer replayed, so its fix rests on its trace and its test.
