@@ -51,6 +51,7 @@ impl Store {
                 self.change_stamps(|stamps| stamps.relay(stamp))?;
             }
             self.catalog.borrow_mut().accept_append(&append, count)?;
+            self.retained.borrow_mut().offer(append.piece, append.at, &slots);
             let indices = append.at..append.at + count;
             Ok(Staged { piece: Some(append.piece), indices, slots, heat: append.heat.into_iter() })
         });

@@ -42,8 +42,8 @@ struct Move {
 
 struct Moved {
     from: Plan,
-    /// Bound alike in the journal, on the spindle and in the cache.
-    slots: Vec<Bytes>,
+    /// Bound alike in the journal, on the spindle and in the cache. Each slot is in as many parts as the others.
+    parts: Vec<Bytes>,
     damaged: Vec<u32>,
 }
 
@@ -97,34 +97,50 @@ impl Store {
 
     async fn finish(self: &Rc<Self>, spindle: usize, written: Vec<Moved>) -> io::Result<()> {
         self.files.sync_slow(spindle).await?;
-        for Moved { from, slots, damaged } in written {
+        for Moved { from, parts, damaged } in written {
             let entries = self.catalog.borrow_mut().drained(from.piece, from.slots.clone(), self.host.now());
             // In the same step, so that no read finds a warm slot on neither part of flash.
             let heat: Vec<_> = entries.iter().map(|entry| entry.heat).collect();
             let reserved = self.reserve_for_warm(from.piece, from.slots.start, &heat);
             self.fill_cache(reserved, |run| {
                 let wanted = run.first..run.end();
-                let start = (run.first - from.slots.start) as usize;
+                let place = |index| (index - from.slots.start) as usize * (parts.len() / from.slots.len());
                 let is_damaged = damaged.iter().any(|index| wanted.contains(index));
-                (!is_damaged).then(|| slots[start..start + wanted.len()].to_vec())
+                (!is_damaged).then(|| parts[place(wanted.start)..place(wanted.end)].to_vec())
             });
         }
+        self.prune_retained();
         self.dispatch_drains();
         self.commits.ask();
         Ok(())
     }
 
-    /// A damaged slot is written as it is, and goes on failing its checksum.
+    pub(super) fn prune_retained(&self) {
+        let catalog = self.catalog.borrow();
+        let to_drain = |id| catalog.piece(id).map_or(0..0, |piece| piece.drained..piece.accepted);
+        self.retained.borrow_mut().prune(to_drain);
+    }
+
     async fn write_out(&self, Move { from, to, writing }: Move) -> io::Result<Moved> {
-        let slots = persist(|| self.fetch_bound(&from, Class::Drain)).await?;
-        let is_damaged =
-            |&index: &u32| !self.binding().is_intact(from.piece, index, &slots[(index - to.first) as usize]);
-        let damaged: Vec<u32> = from.slots.clone().filter(is_damaged).collect();
+        let retained = self.retained.borrow().get(from.piece, from.slots.clone());
+        let bind = |(first, slots): (u32, Bytes)| self.binding().bound(from.piece, first, &slots);
+        let (parts, damaged) = match retained {
+            Some(runs) => (runs.into_iter().flat_map(bind).collect(), Vec::new()),
+            None => self.read_back(&from).await?,
+        };
+        self.write_span(to, parts.clone(), Class::Drain).await?;
+        drop(writing);
+        Ok(Moved { from, parts, damaged })
+    }
+
+    /// Also returns which slots are damaged. Those are written as they are, and go on failing their checksums.
+    async fn read_back(&self, from: &Plan) -> io::Result<(Vec<Bytes>, Vec<u32>)> {
+        let slots = persist(|| self.fetch_bound(from, Class::Drain)).await?;
+        let is_damaged = |(index, slot): &(u32, &Bytes)| !self.binding().is_intact(from.piece, *index, slot);
+        let damaged: Vec<u32> = from.slots.clone().zip(&slots).filter(is_damaged).map(|(at, _)| at).collect();
         if let Some(&index) = damaged.first() {
             self.catalog.borrow_mut().mark_damaged(from.piece, index);
         }
-        self.write_span(to, slots.clone(), Class::Drain).await?;
-        drop(writing);
-        Ok(Moved { from, slots, damaged })
+        Ok((slots, damaged))
     }
 }

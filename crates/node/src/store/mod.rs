@@ -15,6 +15,7 @@ mod promote;
 mod put;
 mod read;
 mod recover;
+mod retained;
 mod scrub;
 mod settle;
 mod writing;
@@ -37,6 +38,7 @@ use weir_wire::status::Counters;
 use self::commit::Commits;
 use self::drain::DrainQueue;
 use self::files::Files;
+use self::retained::Retained;
 use self::writing::Writes;
 use crate::cache::Cache;
 use crate::catalog::Catalog;
@@ -60,6 +62,7 @@ pub struct Store {
     cache: RefCell<Cache>,
     commits: Commits,
     drains: Vec<DrainQueue>,
+    retained: RefCell<Retained>,
     writes: Rc<Writes>,
     cache_filled: Signal,
     pending_reads: Pending,

@@ -69,6 +69,7 @@ impl Store {
             cache: RefCell::new(Cache::new(sizes.cache_berths, host.rng())),
             commits: Default::default(),
             drains: (0..sizes.shape.spindles).map(|_| Default::default()).collect(),
+            retained: Default::default(),
             writes: Default::default(),
             cache_filled: Default::default(),
             pending_reads: Default::default(),

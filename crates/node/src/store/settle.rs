@@ -52,6 +52,7 @@ impl Store {
             self.catalog.borrow_mut().delete(id, &mut vacated);
             self.cache.borrow_mut().forget(id, 0..u32::MAX);
         }
+        self.prune_retained();
         self.dispatch_drains();
         self.commit().await?;
         for id in cut {

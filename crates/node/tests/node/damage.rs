@@ -1,6 +1,6 @@
 //! Whatever is done to its disks, a node starts and is never wrong.
 
-use weir_core::PieceId;
+use weir_core::{Heat, PieceId};
 use weir_wire::node::{NodeError, Scrub};
 use weir_world::{Disk, DiskFaults};
 
@@ -48,6 +48,21 @@ fn a_copy_that_rots_in_the_journal_is_no_witness_and_comes_back_short() {
     assert!(!rig.fence(1, rig.incarnation()).unwrap().witness);
     rig.restart();
     assert_eq!(rig.holdings(), [(1, 4, 20)]);
+}
+
+#[test]
+fn large_appends_are_drained_as_they_arrived_and_not_as_the_journal_has_them() {
+    let mut rig = Rig::new(1, config(16, 8192, false));
+    rig.append(1, 100, 0..20).unwrap();
+    rig.wait(rig.send_append(1, 100, 20..50, Heat(9))).unwrap();
+    flip(&rig.flash, 1, 4);
+    assert!(rig.settle(&[(1, 45)], &[]).is_empty());
+    rig.world.run_for(SECOND);
+    let before = rig.next_heartbeat().counters;
+    rig.read(1, 20..45).unwrap();
+    assert_eq!(rig.next_heartbeat().counters.flash_hits, before.flash_hits + 1);
+    rig.restart();
+    rig.read(1, 0..45).unwrap();
 }
 
 #[test]
