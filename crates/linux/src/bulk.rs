@@ -6,16 +6,15 @@
 use std::cell::RefCell;
 use std::io::{self, IoSlice};
 use std::os::fd::OwnedFd;
-use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use bytes::{Bytes, BytesMut};
 use futures::FutureExt;
 use rustix::io::Errno;
 use tokio::task::{JoinHandle, spawn_blocking};
-use weir_host::MAX_INLINE_BYTES;
 use weir_host::net::slices_of;
 
+use crate::poller::Watched;
 use crate::socket::{Sent, receive_into_room, send};
 
 /// TCP hears no acknowledgement while a send holds the socket, so the reader would sit idle through a long one.
@@ -50,38 +49,44 @@ fn helping_of<'a, 'b>(parts: &'a [IoSlice<'b>]) -> (&'a [IoSlice<'b>], usize) {
 #[derive(Default)]
 pub struct Loan(RefCell<Option<JoinHandle<Returned>>>);
 
-type Returned = (BytesMut, Result<usize, Errno>);
+type Returned = (BytesMut, Result<(usize, usize), Errno>);
 
 impl Loan {
     pub fn is_out(&self) -> bool {
         self.0.borrow().is_some()
     }
 
-    /// Lends room for `missing_bytes`, if that is much and much has arrived.
-    pub fn offer(&self, fd: &Arc<OwnedFd>, into: &mut BytesMut, missing_bytes: usize) {
-        let much_has_arrived =
-            || rustix::io::ioctl_fionread(fd).is_ok_and(|bytes| bytes > MAX_INLINE_BYTES as u64);
-        if missing_bytes > MAX_INLINE_BYTES && !self.is_out() && much_has_arrived() {
-            into.reserve(missing_bytes);
-            let (fd, mut room) = (fd.clone(), into.split_off(into.len()));
-            self.0.replace(Some(spawn_blocking(move || {
-                let received = receive_into_room(&fd, &mut room, usize::MAX);
-                (room, received.map(|(bytes, _)| bytes))
-            })));
-        }
+    /// Has whatever has arrived received, up to at least `room_bytes`.
+    pub fn lend(&self, socket: &Watched, into: &mut BytesMut, room_bytes: usize) {
+        // Now, so that what arrives after the other thread has looked is not forgotten.
+        socket.note_drained();
+        into.reserve(room_bytes);
+        let (fd, mut room) = (socket.fd.clone(), into.split_off(into.len()));
+        self.0.replace(Some(spawn_blocking(move || {
+            let received = receive_into_room(&fd, &mut room, usize::MAX);
+            (room, received)
+        })));
     }
 
     /// Waits for the room, and appends what was received. None if there was no loan, or nothing came of it.
-    pub fn poll_return(&self, cx: &mut Context<'_>, into: &mut BytesMut) -> Poll<Option<io::Result<usize>>> {
+    pub fn poll_return(
+        &self,
+        cx: &mut Context<'_>,
+        socket: &Watched,
+        into: &mut BytesMut,
+    ) -> Poll<Option<io::Result<usize>>> {
         let mut loan = self.0.borrow_mut();
         let Some(receiving) = &mut *loan else { return Poll::Ready(None) };
         let returned = ready!(receiving.poll_unpin(cx));
         *loan = None;
         let (room, received) = returned.map_err(io::Error::from)?;
         into.unsplit(room);
+        if received.map_or_else(|error| error != Errno::AGAIN, |(bytes, room)| bytes == room) {
+            socket.note_input();
+        }
         Poll::Ready(match received {
             Err(Errno::AGAIN | Errno::INTR) => None,
-            received => Some(received.map_err(io::Error::from)),
+            received => Some(received.map(|(bytes, _)| bytes).map_err(io::Error::from)),
         })
     }
 }

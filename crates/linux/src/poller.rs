@@ -112,6 +112,10 @@ impl Watched {
         self.poller.sockets.borrow()[self.key].has_input
     }
 
+    pub fn note_input(&self) {
+        self.poller.sockets.borrow_mut()[self.key].has_input = true;
+    }
+
     pub fn note_empty(&self) {
         self.poller.sockets.borrow_mut()[self.key].has_input = false;
     }

@@ -1,6 +1,6 @@
 //! TCP and Unix sockets.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::ffi::c_int;
 use std::io::{self, IoSlice};
 use std::net::{IpAddr, SocketAddr};
@@ -107,6 +107,9 @@ struct Socket {
     events: Rc<EventLoop>,
     watched: Watched,
     handed_off: RefCell<Option<oneshot::Receiver<Sent>>>,
+    /// A large send is under way. TCP would put the loop to sleep in a receive until it ended, blocking or not.
+    is_held: Cell<bool>,
+    is_tcp: bool,
     loan: Loan,
     reads: Ration,
 }
@@ -130,11 +133,13 @@ impl Socket {
     }
 
     fn adopt(events: &Rc<EventLoop>, fd: OwnedFd) -> io::Result<Rc<dyn Stream>> {
-        let (handed_off, loan, reads) = Default::default();
+        let (handed_off, is_held, loan, reads) = Default::default();
         Ok(Rc::new(Self {
             events: events.clone(),
+            is_tcp: sockopt::socket_domain(&fd)? != AddressFamily::UNIX,
             watched: events.poller.watch(fd)?,
             handed_off,
+            is_held,
             loan,
             reads,
         }))
@@ -202,11 +207,15 @@ impl Stream for Socket {
         into: &mut BytesMut,
         wanted_bytes: usize,
     ) -> Poll<io::Result<usize>> {
-        if let Some(received) = ready!(self.loan.poll_return(cx, into)) {
-            return Poll::Ready(received);
-        }
         loop {
+            if let Some(received) = ready!(self.loan.poll_return(cx, &self.watched, into)) {
+                return Poll::Ready(received);
+            }
             ready!(self.watched.poll_input(cx));
+            if self.is_held.get() {
+                self.loan.lend(&self.watched, into, wanted_bytes.max(1));
+                continue;
+            }
             if self.reads.has_run_out() {
                 self.watched.yield_to_others(cx);
                 return Poll::Pending;
@@ -233,7 +242,13 @@ impl Stream for Socket {
         into: &mut BytesMut,
         missing_bytes: usize,
     ) -> Poll<io::Result<usize>> {
-        self.loan.offer(&self.watched.fd, into, missing_bytes);
+        let much_has_arrived = || {
+            rustix::io::ioctl_fionread(&self.watched.fd).is_ok_and(|bytes| bytes > MAX_INLINE_BYTES as u64)
+        };
+        let is_free = !self.loan.is_out() && !self.is_held.get();
+        if missing_bytes > MAX_INLINE_BYTES && is_free && much_has_arrived() {
+            self.loan.lend(&self.watched, into, missing_bytes);
+        }
         self.poll_read(cx, into, missing_bytes)
     }
 
@@ -257,6 +272,7 @@ impl Stream for Socket {
                 let (done, sent) = oneshot::channel();
                 let errand = move || _ = done.send(bulk::send_in_helpings(&fd, &parts));
                 if is_large {
+                    self.is_held.set(self.is_tcp);
                     drop(tokio::task::spawn_blocking(errand))
                 } else {
                     courier::run(errand)
@@ -265,6 +281,7 @@ impl Stream for Socket {
             });
             let sent = ready!(sending.poll_unpin(cx));
             *handed_off = None;
+            self.is_held.set(false);
             Poll::Ready(sent.unwrap_or(Err(Errno::CANCELED)))
         })
     }
@@ -276,7 +293,7 @@ impl Stream for Socket {
     }
 
     fn unacknowledged_bytes(&self) -> u64 {
-        if sockopt::socket_domain(&self.watched.fd) == Ok(AddressFamily::UNIX) {
+        if !self.is_tcp {
             return 0;
         }
         // SAFETY: for a socket this opcode is SIOCOUTQ, which writes one `int`.
@@ -352,6 +369,40 @@ mod tests {
             let mut inbox = Inbox::new(near);
             assert_eq!(inbox.take(4).await.unwrap(), b"last"[..]);
             assert!(inbox.take(1).await.is_err());
+        };
+        crate::run(story).unwrap();
+    }
+
+    #[test]
+    fn nothing_is_missed_that_arrives_during_large_sends() {
+        const ROUNDS: u8 = 100;
+        let story = async |host: Host| {
+            let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+            let near = host.connect(&listener.local_addr().unwrap().to_string()).await.unwrap();
+            let (mut far, _) = listener.accept().unwrap();
+            let question = |round: u8| vec![round; if round.is_multiple_of(7) { 100 << 10 } else { 28 }];
+            let asker = std::thread::spawn(move || {
+                let mut half_an_answer = vec![0; 1 << 20];
+                for round in 0..ROUNDS {
+                    io::Write::write_all(&mut far, &question(round)).unwrap();
+                    for _ in 0..2.min(round + 1) {
+                        io::Read::read_exact(&mut far, &mut half_an_answer).unwrap();
+                    }
+                }
+                far.shutdown(std::net::Shutdown::Write).unwrap();
+                io::copy(&mut far, &mut io::sink()).unwrap();
+            });
+            let (mut inbox, outbox) = (Inbox::new(near.clone()), Rc::new(Outbox::default()));
+            let (pumped, writing) = (outbox.clone(), near.clone());
+            host.spawn(async move { _ = pumped.pump(&*writing).await });
+            for question in (0..ROUNDS).map(question) {
+                assert!(inbox.take(question.len()).await.unwrap() == question);
+                outbox.push(vec![0; 2 << 20].into());
+            }
+            assert_eq!(inbox.take(1).await.unwrap_err().kind(), io::ErrorKind::UnexpectedEof);
+            outbox.drained_to(0).await;
+            near.close();
+            asker.join().unwrap();
         };
         crate::run(story).unwrap();
     }
