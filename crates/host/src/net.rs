@@ -50,7 +50,8 @@ pub trait Stream {
     /// After `Pending`, the next call must begin with the same bytes.
     fn poll_write(&self, cx: &mut Context<'_>, parts: &[IoSlice<'_>]) -> Poll<io::Result<usize>>;
 
-    /// The same, but a platform may go on writing between polls. So `Pending` is followed by this call again.
+    /// The same, but a platform may go on writing between polls, even after it has reported some. So this call is
+    /// repeated with what is left of the same parts, and perhaps more, until all are written.
     fn poll_write_shared(&self, cx: &mut Context<'_>, parts: &[Bytes]) -> Poll<io::Result<usize>> {
         self.poll_write(cx, &slices_of(parts))
     }

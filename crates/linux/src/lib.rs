@@ -1,13 +1,14 @@
 //! The real host: an event loop on one thread, with timers as fine as flash needs.
 
-mod bulk;
 mod clock;
 mod courier;
 mod disk;
 mod event_loop;
+mod loan;
 mod mailbox;
 mod nap;
 mod poller;
+mod porter;
 mod ration;
 mod shelter;
 mod shortcut;

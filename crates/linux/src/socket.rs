@@ -1,6 +1,6 @@
 //! TCP and Unix sockets.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::ffi::c_int;
 use std::io::{self, IoSlice};
 use std::net::{IpAddr, SocketAddr};
@@ -23,9 +23,10 @@ use tokio::sync::oneshot;
 use weir_host::MAX_INLINE_BYTES;
 use weir_host::net::{Listener, Network, Stream, slices_of};
 
-use crate::bulk::{self, Loan};
 use crate::event_loop::EventLoop;
+use crate::loan::Loan;
 use crate::poller::Watched;
+use crate::porter::Porter;
 use crate::ration::{RATION_BYTES, Ration};
 use crate::{Linux, courier, shortcut};
 
@@ -106,9 +107,8 @@ pub type Sent = Result<usize, Errno>;
 struct Socket {
     events: Rc<EventLoop>,
     watched: Watched,
-    handed_off: RefCell<Option<oneshot::Receiver<Sent>>>,
-    /// A large send is under way. TCP would put the loop to sleep in a receive until it ended, blocking or not.
-    is_held: Cell<bool>,
+    with_courier: RefCell<Option<oneshot::Receiver<Sent>>>,
+    porter: Porter,
     is_tcp: bool,
     loan: Loan,
     reads: Ration,
@@ -133,16 +133,21 @@ impl Socket {
     }
 
     fn adopt(events: &Rc<EventLoop>, fd: OwnedFd) -> io::Result<Rc<dyn Stream>> {
-        let (handed_off, is_held, loan, reads) = Default::default();
+        let (with_courier, porter, loan, reads) = Default::default();
         Ok(Rc::new(Self {
             events: events.clone(),
             is_tcp: sockopt::socket_domain(&fd)? != AddressFamily::UNIX,
             watched: events.poller.watch(fd)?,
-            handed_off,
-            is_held,
+            with_courier,
+            porter,
             loan,
             reads,
         }))
+    }
+
+    /// TCP puts a receive to sleep while a send is under way, even on a socket that does not block.
+    fn is_held(&self) -> bool {
+        self.is_tcp && self.porter.is_engaged()
     }
 
     /// Repeats `attempt` whenever there may be room, until it has found some.
@@ -212,8 +217,8 @@ impl Stream for Socket {
                 return Poll::Ready(received);
             }
             ready!(self.watched.poll_input(cx));
-            if self.is_held.get() {
-                self.loan.lend(&self.watched, into, wanted_bytes.max(1));
+            if self.is_held() {
+                self.porter.between_helpings(self.loan.lend(&self.watched, into, wanted_bytes.max(1)));
                 continue;
             }
             if self.reads.has_run_out() {
@@ -245,9 +250,9 @@ impl Stream for Socket {
         let much_has_arrived = || {
             rustix::io::ioctl_fionread(&self.watched.fd).is_ok_and(|bytes| bytes > MAX_INLINE_BYTES as u64)
         };
-        let is_free = !self.loan.is_out() && !self.is_held.get();
+        let is_free = !self.loan.is_out() && !self.is_held();
         if missing_bytes > MAX_INLINE_BYTES && is_free && much_has_arrived() {
-            self.loan.lend(&self.watched, into, missing_bytes);
+            tokio::task::spawn_blocking(self.loan.lend(&self.watched, into, missing_bytes));
         }
         self.poll_read(cx, into, missing_bytes)
     }
@@ -261,27 +266,23 @@ impl Stream for Socket {
     }
 
     fn poll_write_shared(&self, cx: &mut Context<'_>, parts: &[Bytes]) -> Poll<io::Result<usize>> {
-        let mut handed_off = self.handed_off.borrow_mut();
-        let is_large = parts.iter().map(Bytes::len).sum::<usize>() > MAX_INLINE_BYTES;
-        if handed_off.is_none() && !is_large && !self.events.napper.borrow().is_stretched {
-            return self.poll_write(cx, &slices_of(parts));
+        let mut with_courier = self.with_courier.borrow_mut();
+        if with_courier.is_none() {
+            if self.porter.is_engaged() || parts.iter().map(Bytes::len).sum::<usize>() > MAX_INLINE_BYTES {
+                return self.poll_send(cx, |cx| self.porter.poll_send(cx, &self.watched.fd, parts));
+            } else if !self.events.napper.borrow().is_stretched {
+                return self.poll_write(cx, &slices_of(parts));
+            }
         }
         self.poll_send(cx, |cx| {
-            let sending = handed_off.get_or_insert_with(|| {
+            let sending = with_courier.get_or_insert_with(|| {
                 let (fd, parts) = (self.watched.fd.clone(), parts.to_vec());
                 let (done, sent) = oneshot::channel();
-                let errand = move || _ = done.send(bulk::send_in_helpings(&fd, &parts));
-                if is_large {
-                    self.is_held.set(self.is_tcp);
-                    drop(tokio::task::spawn_blocking(errand))
-                } else {
-                    courier::run(errand)
-                }
+                courier::run(move || _ = done.send(send(&fd, &slices_of(&parts))));
                 sent
             });
             let sent = ready!(sending.poll_unpin(cx));
-            *handed_off = None;
-            self.is_held.set(false);
+            *with_courier = None;
             Poll::Ready(sent.unwrap_or(Err(Errno::CANCELED)))
         })
     }

@@ -1,0 +1,61 @@
+//! Receives that another thread does for the event loop: large ones, and those that would wait for a large send.
+
+use std::cell::RefCell;
+use std::io;
+use std::task::{Context, Poll, ready};
+
+use bytes::BytesMut;
+use futures::FutureExt;
+use rustix::io::Errno;
+use tokio::sync::oneshot;
+
+use crate::poller::Watched;
+use crate::socket::receive_into_room;
+
+/// The free end of a reader's buffer, while another thread receives into it.
+#[derive(Default)]
+pub struct Loan(RefCell<Option<oneshot::Receiver<Returned>>>);
+
+type Returned = (BytesMut, Result<(usize, usize), Errno>);
+
+impl Loan {
+    pub fn is_out(&self) -> bool {
+        self.0.borrow().is_some()
+    }
+
+    /// Returns the errand that receives what has arrived, into at least `room_bytes`. It does not wait for more.
+    pub fn lend(&self, socket: &Watched, into: &mut BytesMut, room_bytes: usize) -> impl FnOnce() + use<> {
+        // Now, so that what arrives after the other thread has looked is not forgotten.
+        socket.note_drained();
+        into.reserve(room_bytes);
+        let (fd, mut room, (done, returned)) =
+            (socket.fd.clone(), into.split_off(into.len()), oneshot::channel());
+        self.0.replace(Some(returned));
+        move || {
+            let received = receive_into_room(&fd, &mut room, usize::MAX);
+            let _unless_the_socket_is_gone = done.send((room, received));
+        }
+    }
+
+    /// Waits for the room, and appends what was received. None if there was no loan, or nothing came of it.
+    pub fn poll_return(
+        &self,
+        cx: &mut Context<'_>,
+        socket: &Watched,
+        into: &mut BytesMut,
+    ) -> Poll<Option<io::Result<usize>>> {
+        let mut loan = self.0.borrow_mut();
+        let Some(receiving) = &mut *loan else { return Poll::Ready(None) };
+        let returned = ready!(receiving.poll_unpin(cx));
+        *loan = None;
+        let (room, received) = returned.map_err(io::Error::other)?;
+        into.unsplit(room);
+        if received.map_or_else(|error| error != Errno::AGAIN, |(bytes, room)| bytes == room) {
+            socket.note_input();
+        }
+        Poll::Ready(match received {
+            Err(Errno::AGAIN | Errno::INTR) => None,
+            received => Some(received.map(|(bytes, _)| bytes).map_err(io::Error::from)),
+        })
+    }
+}
