@@ -3,19 +3,21 @@
 //! After random writes a long read is a hundred runs or more, and a call costs more than a short run's bytes.
 //! Only the healthy case is handled here: at any trouble, each run goes on by itself.
 
+use std::ops::Range;
 use std::pin::pin;
 use std::rc::Rc;
 
 use bytes::Bytes;
 use futures::future::{LocalBoxFuture, Shared, try_join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use weir_core::Geometry;
-use weir_core::slot::{self, are_intact};
+use weir_core::slot::{self, BLOCK_BYTES, SLOT_BYTES};
+use weir_core::{Geometry, VolumeId};
 use weir_wire::node::Gather;
 
 use super::fetch::{Errand, Failure, LATE_AFTER};
 use super::{Run, Want};
 use crate::cell::Node;
+use crate::log::Record;
 use crate::map::Location;
 use crate::volume::{Parts, Volume};
 
@@ -98,22 +100,25 @@ impl Volume {
         shares.iter().for_each(|_| self.cell.nodes.note_read());
         let call = Gather { reads: shares.iter().map(|share| share.errand.read).collect() };
         let (reply, host) = (node.call(&call, Bytes::new()), self.host().clone());
+        let wanted: Vec<_> = shares.iter().map(|share| share.run.blocks()).collect();
+        let volume = self.info.id;
         let checked = async move {
             let Ok((Ok(()), all)) = reply.await else { return None };
-            host.pass_over(all.len(), move || are_intact(&all, slots).then_some(all)).await
+            host.pass_over(all.len(), move || are_blocks(&all, slots, volume, wanted).then_some(all)).await
         };
         let answer: Answer = checked.boxed_local().shared();
+        if let Ok(Some(all)) = self.host().timeout(LATE_AFTER, answer.clone()).await {
+            let mut blocks = (0..all.len()).step_by(SLOT_BYTES).map(|at| all.slice(at..at + BLOCK_BYTES));
+            let place = |share: &Share| (share.nth, blocks.by_ref().take(share.run.count as usize).collect());
+            return Ok(shares.iter().map(place).collect());
+        }
         let starts = shares.iter().scan(0, |end, share| Some(std::mem::replace(end, *end + share.run.count)));
-        let shares = shares.iter().zip(starts);
-        let place = |share: &Share, slots: Result<Bytes, Failure>| {
+        let salvage = async |(share, start): (&Share, u32)| {
+            let slots = self.salvage(share, start, &answer).await;
             let blocks = slots.and_then(|slots| self.blocks_in(&slots, share.run));
             blocks.map(|blocks| (share.nth, blocks)).map_err(|failure| (share.first, failure))
         };
-        if let Ok(Some(all)) = self.host().timeout(LATE_AFTER, answer.clone()).await {
-            return shares.map(|(share, start)| place(share, Ok(share.cut_from(&all, start)))).collect();
-        }
-        let salvage = async |(share, start)| place(share, self.salvage(share, start, &answer).await);
-        try_join_all(shares.map(salvage)).await
+        try_join_all(shares.iter().zip(starts).map(salvage)).await
     }
 
     /// While the call is only late it is not made again, which would add to the load of a busy disk.
@@ -130,6 +135,15 @@ impl Volume {
             _ => self.fetch(share.first, share.run.count, share.want).await,
         }
     }
+}
+
+/// Whether `all` is `count` intact slots, which say that they are the `wanted` blocks. It is one pass, so that
+/// each tag is read while it is in the processor's cache.
+fn are_blocks(all: &[u8], count: u32, volume: VolumeId, wanted: Vec<Range<u64>>) -> bool {
+    let is_block =
+        |(slot, block)| slot::is_intact(slot) && Record::of(slot, volume) == Some(Record::Block(block));
+    all.len() == count as usize * SLOT_BYTES
+        && all.chunks(SLOT_BYTES).zip(wanted.into_iter().flatten()).all(is_block)
 }
 
 impl Share {
