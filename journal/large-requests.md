@@ -6,7 +6,7 @@ read and written in order, 1 MiB at a time at depth 8. The aim was about 1,800 a
 Everything below was measured on ten shared cores of a machine with a load average of 45 to 130, in runs of three
 seconds. Rates swing by a factor of three. The CPU time of the busiest event loop is steadier, and was the guide.
 
-There were two rounds. [The second](#the-second-round) has the latest figures.
+There were three rounds. [The third](#the-third-round) has the latest figures.
 
 ## Before and after
 
@@ -110,9 +110,46 @@ Handing off a read showed a flaw: a connection took any pending read to mean tha
 - **Having the allocator keep free memory for 10 s.** The nodes' page faults fell to a third once warm, but the rates
   went both ways.
 
+## The third round
+
+The aims were 1,950 and 1,100 MiB/s, and one 4 KiB read in 0.125 ms. **The machine was never quiet:** its load average was 40 to 450,
+and the cluster had in effect ten cores, some shared. Two clusters took turns, a464f13 and the same with the four changes below, in runs of one to three
+seconds. These are the two sessions that were run so, the second after the semicolon:
+
+| | Before | After |
+|---|---|---|
+| Reads, MiB/s | 1,736, 1,694, 1,549, 1,474; 914, 1,250, 1,482 | 1,850, 1,766, 1,544, 2,046; 1,302, 1,471, 1,934 |
+| Writes, MiB/s | 725, 625, 618, 634; 680, 612, 628 | 752, 692, 696, 755; 714, 701, 810 |
+| Nodes' CPU, ms for a MiB written | 7.2, 8.2, 8.5, 8.3; 8.0, 9.0, 8.7 | 6.5, 7.1, 6.9, 6.4; 7.1, 7.5, 6.4 |
+| Eight volumes, 4 KiB, thousand op/s | 207, 228, 195, 214, 229; 145 | 200, 222, 220, 215, 231; 208 |
+| and µs of CPU for each | 39.6, 37.6, 40.5, 38.1, 36.5; 38.4 | 43.0, 39.0, 37.5, 39.1, 35.8; 40.5 |
+| One volume, 4 KiB, thousand op/s | 66, 71, 79; 66 | 67, 71, 81; 52 |
+| One read, ms | 0.103, 0.091, 0.104 | 0.098, 0.109, 0.102 |
+
+**Reads reached the aim in one run of the seven, writes in none, and one read is no faster.** The guide was a chart of each thread's system calls, every 50 µs.
+
+1. **Large appends are drained from the bytes that arrived** (673bafd). A drain read, checked and then wrote, which took longer than the appends did.
+   Up to 16 MiB are kept. No read is served from them, and every access that is still made is charged as before. It has a cost: appends now run
+   further ahead, small journals are crowded sooner, and filling eight volumes left 206 to 308 extents in place of 196 to 239.
+2. **The loop does not receive from a TCP socket while a large send holds it** (04459cc). Such a receive sleeps on the socket's lock, blocking or
+   not: the gateway's loop spent 110 ms of 410 in small receives. No profile showed it. Reads went from 1,457 to 1,703 MiB/s to 1,837 to 1,969, in four runs each.
+3. **The sending thread goes on to the next reply, and takes in requests between helpings** (1dc23c2). Requests had been left unread until a whole batch
+   was sent. By itself this could not be told from the noise, perhaps because the loop was the bound again.
+4. **Tags are read with the checksums,** off the loop (041f0c0). With the third change, reads went from 1,728 to 1,843 MiB/s to 1,810 to 2,071, in four runs each.
+
+### What failed
+
+- **Nodes polling after each read,** for a lone client. One read took 0.10 and 0.12 ms without it, 0.13 and 0.16 with 150 µs of polling, and 0.19 and 0.23 with
+  400 µs, for 3 to 8 times the nodes' CPU. Cores were short, so a quiet machine might gain. Most of a lone read is waking the node and then the client.
+- **Reading further ahead** (four or five windows), windows of 2 MiB, and keeping the fast stride across a jump: no better than the noise, and the small windows worse.
+- **Helpings of 256 and 512 KiB,** commits or drains of 1 and 2 MiB, and never calling a journal crowded: no faster. The last left 173 to 185 extents.
+- **Having the receiving thread wait for the rest of a message.** The gateway's loop fell from 0.67 to 0.55 of a core, and the rates stayed.
+
 ## What is left
 
-A MiB written costs the nodes 7 to 8 ms of CPU, mostly in the kernel: three copies are each received, written to the journal,
-read back and written to a spindle. A commit of 1 MiB takes 0.45 ms when it has a core, so more cores should help; that
-has not been measured. What would remove the cost is letting a large append skip the journal, or draining it from the
-bytes that were received. TLS still encrypts, sends and receives on the loop, and was not measured.
+A MiB written costs the nodes 6 to 7 ms of CPU. Over half is the kernel copying it into files, twice for each copy, at 0.45 to 0.6 ms a time. Writes kept
+about eight cores busy and threads often waited for one, so more cores should help; that has not been measured. A node's commits are one at a time, which bounds
+a volume at about 1,500 MiB/s by that arithmetic.
+
+Letting a large append skip the journal would save a fifth of the CPU, and was not built: its answer would wait for a seek and for the spindle, and then for a
+commit of its row. TLS still encrypts, sends and receives on the loop, and was not measured.
