@@ -28,7 +28,10 @@ The design had a new controller wait a whole lease. That is safe, and without bo
 | **Record what is left of a silent lease, and count from the predecessor's last sign** | Chosen. It needs only durations, and writes nothing while all is well |
 
 Every renewal is confirmed by a change of the head, so none was answered after the standby first saw the head that it then replaced. Time in which the standby could not see the store
-is not taken off: a rollback may hide in it. The record is deleted in the round that confirms a renewal. What a rollback can still do with it is [stated](../docs/control-plane.md#rollbacks).
+is not taken off: a rollback may hide in it. The record is deleted in the round that confirms a renewal. 
+A rollback of just that round brought the record back, and a gateway that was cut off again then served old data. We first wrote that down as a limit.
+Then a story showed the stale read. Holding that renewal for a heartbeat, by when the nodes would expose the rollback, mended it, but let leases lapse under
+starved controllers. So for that long it is granted only what the record had left, and it is held only if that is under 2 s.
 
 The records brought a trap. A leader that nobody reaches writes them for every gateway, and its own writes used to count as proof that somebody reached it. Only confirmations count now.
 

@@ -173,6 +173,8 @@ pub struct Garbage(pub u64);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Renewal {
     pub cell: CellId,
+    /// From when the renewal was sent. It is [`LEASE`], except just after a silence.
+    pub lease: Duration,
     pub stamp: Stamp,
     pub cursor: Cursor,
     pub settings: Settings,

@@ -88,7 +88,8 @@ impl Cell {
     }
 
     pub fn renewal(&mut self, session: SessionId, cursor: Option<Cursor>) -> Result<Renewal, Refusal> {
-        let mailbox = &mut self.sessions.get_mut(&session).ok_or(Refusal::SessionEnded)?.mailbox;
+        let session = self.sessions.get_mut(&session).ok_or(Refusal::SessionEnded)?;
+        let (lease, mailbox) = (session.lease.grant(self.now), &mut session.mailbox);
         let space = self.room.space;
         mailbox.told = Some((space.intake, space.pressed));
         let news: Vec<News> = mailbox.queue.iter().take(MAX_PER_RENEWAL).cloned().collect();
@@ -96,6 +97,7 @@ impl Cell {
             Cursor { term: self.term, news: mailbox.first + news.len() as u64, nodes: self.nodes.version };
         let knows_nodes = cursor.is_some_and(|cursor| (cursor.term, cursor.nodes) == (next.term, next.nodes));
         Ok(Renewal {
+            lease,
             cell: self.record.id,
             stamp: self.stamp,
             cursor: next,

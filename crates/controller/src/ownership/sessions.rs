@@ -135,6 +135,10 @@ impl Cell {
         self.vouch_for_store(&name, seen)
     }
 
+    pub fn answer_renewal_at(&mut self, id: SessionId) -> Instant {
+        self.sessions.get_mut(&id).map_or(self.now, |session| session.lease.answer_at(self.now))
+    }
+
     pub fn watch_sessions(&mut self) {
         let mut abandoned = Vec::new();
         for (&id, session) in &mut self.sessions {

@@ -100,6 +100,7 @@ fn renew(office: Rc<Office>, renew: Renew) -> impl Future<Output = Answer<Result
         if let Err(refusal) = arrival.await? {
             return Ok(Err(refusal));
         }
+        host.sleep_until(office.decide(|cell| cell.answer_renewal_at(session))).await;
         let _ = host
             .timeout(started + GATHER_NEWS - host.now(), stirred.until(|| urgency() == Urgency::Now))
             .await;

@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use weir_core::SessionId;
-use weir_wire::control::{Cursor, Join, LEASE, News, PULSE, Refusal, Renew, Renewal};
+use weir_wire::control::{Cursor, Join, News, PULSE, Refusal, Renew, Renewal};
 
 use super::{Cell, Lease};
 use crate::Gateway;
@@ -69,7 +69,7 @@ async fn renew_until_ended(gateway: &Rc<Gateway>, cell: &Rc<Cell>, session: Sess
             Ok(Ok(renewal)) => {
                 report_all = cursor.is_none_or(|old| old.term != renewal.cursor.term);
                 cursor = Some(renewal.cursor);
-                cell.lease.set(Some(Lease { session, until: sent_at + LEASE }));
+                cell.lease.set(Some(Lease { session, until: sent_at + renewal.lease }));
                 cell.lease_changed.raise();
                 cell.see(renewal.stamp, renew.seen);
                 take_in(gateway, cell, renewal);

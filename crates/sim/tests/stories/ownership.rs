@@ -95,6 +95,36 @@ fn a_new_controller_waits_out_a_lease_that_its_predecessor_granted() {
     assert_ne!(read, Some(Outcome::Done));
 }
 
+/// The store goes back to when the lease was on record as over, just as the gateway has had it renewed.
+#[test]
+fn a_rollback_does_not_cut_short_the_lease_of_a_gateway_that_had_been_silent() {
+    for seed in 0..24 {
+        let cluster = Cluster::new(seed, Shape::roomy(4));
+        let volume = replicated(&cluster, 2, 8);
+        let cut_off = cluster.attach(&volume, 0);
+        cut_off.write(0..8);
+        cluster.stop_gateway(1);
+        cluster.partition(Gateway(0), Controller(0));
+        // With such news, the renewal is answered without delay.
+        cluster.restart(Node(0));
+        cluster.world.run_for(LEASE + SECOND + seed as u32 * 20 * MILLISECOND);
+        let old = cluster.stores[0].image();
+        cluster.world.heal();
+        cut_off.verify(0..8);
+
+        cluster.partition(Gateway(0), Controller(0));
+        cluster.process(Controller(0)).lose_power();
+        cluster.stores[0].replace(old);
+        cluster.revive(Controller(0));
+        cluster.revive(Gateway(1));
+        let successor = cluster.roam(&volume, &[1], 10 * SECOND);
+        cluster.world.run_for(3 * SECOND);
+        drop(successor);
+        // It need not be answered. An answer is checked.
+        cluster.world.try_block_on(SECOND, cut_off.begin_read(0..8));
+    }
+}
+
 #[test]
 fn a_failover_of_the_controller_drops_no_connection() {
     let cluster = Cluster::new(1, Shape { controllers: 3, ..Shape::roomy(4) });
