@@ -76,6 +76,11 @@ impl Device {
         outcome
     }
 
+    /// Puts `wider` in the place of an access that is waiting, unless that has begun.
+    pub fn widen(&self, class: Class, waiting: Access, wider: Access) -> bool {
+        self.scheduler.borrow_mut().widen(class, waiting, wider, self.host.now())
+    }
+
     pub fn busy(&self) -> Duration {
         self.scheduler.borrow().busy()
     }

@@ -15,7 +15,7 @@ pub enum Model {
     Flash { iops: u64, bytes_per_second: u64 },
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Access {
     /// Where the head must be. Flash has none.
     pub offset: u64,

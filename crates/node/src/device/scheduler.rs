@@ -83,6 +83,15 @@ impl<T> Scheduler<T> {
         self.queues[class as usize].push_back(Transfer { access, remaining, arrived: now, waiter });
     }
 
+    /// Puts `wider` in the place of a transfer that has not begun. It cannot begin before it was asked for.
+    pub fn widen(&mut self, class: Class, waiting: Access, wider: Access, now: Instant) -> bool {
+        let whole = self.model.transfer(waiting);
+        let is_it = |transfer: &&mut Transfer<T>| transfer.access == waiting && transfer.remaining == whole;
+        let Some(transfer) = self.queues[class as usize].iter_mut().find(is_it) else { return false };
+        (transfer.access, transfer.remaining, transfer.arrived) = (wider, self.model.transfer(wider), now);
+        true
+    }
+
     /// Books one slice. If it is the last of its transfer, returns the waiter and when the transfer ends.
     pub fn step(&mut self, journal_fill: f32) -> Option<(T, Instant)> {
         let class = self.choose()?;

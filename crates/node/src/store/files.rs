@@ -13,6 +13,7 @@ use weir_host::disk::{BULK_READ_BYTES, Directory, File};
 use weir_wire::node::Class;
 
 use super::health::Health;
+use super::passes::Passes;
 use super::perforated::Perforated;
 use crate::device::{Access, Device, Devices};
 use crate::format::PAGE_BYTES;
@@ -44,6 +45,7 @@ pub struct Files {
 
 struct Spindle {
     file: Rc<dyn File>,
+    passes: Passes,
     syncs_begun: Cell<u64>,
     syncs_ended: Cell<u64>,
     synced: Signal,
@@ -52,9 +54,10 @@ struct Spindle {
 impl Files {
     pub fn open(directories: &Directories, devices: Rc<Devices>) -> io::Result<Self> {
         let spindle = |number| {
-            let (syncs_begun, syncs_ended, synced) = Default::default();
+            let (passes, syncs_begun, syncs_ended, synced) = Default::default();
             Ok(Spindle {
                 file: directories.slow.open(&format!("spindle-{number}"))?,
+                passes,
                 syncs_begun,
                 syncs_ended,
                 synced,
@@ -89,14 +92,12 @@ impl Files {
         offset: u64,
         bytes: usize,
     ) -> io::Result<BytesMut> {
-        let file = &self.spindles[spindle].file;
-        let read = async {
-            match bytes > BULK_READ_BYTES {
-                true => file.read_each(vec![(offset, bytes)]).await,
-                false => file.read(offset, bytes).await,
-            }
+        let Spindle { file, passes, .. } = &self.spindles[spindle];
+        let read = async |Access { offset, bytes, .. }| match bytes as usize {
+            bytes if bytes > BULK_READ_BYTES => file.read_each(vec![(offset, bytes)]).await,
+            bytes => file.read(offset, bytes).await,
         };
-        self.devices.spindles[spindle].access(class, Access::at(offset, bytes), read).await
+        passes.read(&self.devices.spindles[spindle], class, Access::at(offset, bytes), read).await
     }
 
     pub async fn write_slow(
@@ -115,7 +116,7 @@ impl Files {
     /// One sync at a time serves all who asked before it began. Two at once would not be safe either: only
     /// one of them might hear of a failure that cost both their data.
     pub async fn sync_slow(&self, spindle: usize) -> io::Result<()> {
-        let Spindle { file, syncs_begun: begun, syncs_ended: ended, synced } = &self.spindles[spindle];
+        let Spindle { file, syncs_begun: begun, syncs_ended: ended, synced, .. } = &self.spindles[spindle];
         let needed = begun.get() + 1;
         synced
             .until(|| ended.get() >= needed || ended.get() == begun.get() || self.health.has_failed())

@@ -10,6 +10,7 @@ mod fetch;
 mod files;
 mod gather;
 mod health;
+mod passes;
 mod perforated;
 mod promote;
 mod put;
