@@ -35,9 +35,9 @@ impl Passes {
         device: &Device,
         class: Class,
         wanted: Access,
-        read: impl AsyncFnOnce(Access) -> io::Result<BytesMut>,
+        read: impl AsyncFn(Access) -> io::Result<BytesMut>,
     ) -> io::Result<BytesMut> {
-        // If the pass fails, each rider finds out for itself whether the fault lies in its own bytes.
+        // If the pass fails, each reader finds out for itself whether the fault lies in its own bytes.
         if let Some(ride) = self.join(device, class, wanted)
             && let Ok(bytes) = ride.await
         {
@@ -51,12 +51,17 @@ impl Passes {
                 .retain(|other| other.upgrade().is_some_and(|other| !Rc::ptr_eq(&other, &pass)));
             read(pass.access.get()).await
         };
-        let all = device.access(class, wanted, begin).await?;
-        if pass.riders.borrow().is_empty() {
-            return Ok(all);
+        let outcome = device.access(class, wanted, begin).await;
+        let riders = pass.riders.take();
+        if riders.is_empty() {
+            return outcome;
         }
+        let Ok(all) = outcome else {
+            drop(riders);
+            return device.access(class, wanted, read(wanted)).await;
+        };
         let share = |part: Access| BytesMut::from(&all[within(pass.access.get(), part)]);
-        pass.riders.take().into_iter().for_each(|(part, rider)| _ = rider.send(share(part)));
+        riders.into_iter().for_each(|(part, rider)| _ = rider.send(share(part)));
         Ok(share(wanted))
     }
 

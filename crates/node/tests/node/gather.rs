@@ -75,3 +75,21 @@ fn numbers_out_of_range_get_errors() {
     assert_eq!(gather(&rig, &[(1, 0..1), (1, 7..9)], None), Err(NodeError::Short { slots: 8 }));
     assert_eq!(gather(&rig, &[(1, 0..1), (2, 0..1)], None), Err(NodeError::Absent));
 }
+
+#[test]
+fn separate_reads_that_wait_for_a_spindle_share_seeks_and_are_charged_for_the_gaps() {
+    let rig = Rig::new(1, config(16, 2048, true));
+    rig.put(1, 400).unwrap();
+    let started = rig.world.elapsed();
+    let send = |at| {
+        let read = Read { piece: PieceId(1), at, count: 2, class: Class::Client, granule: None };
+        (at, rig.link.call_with(&read, Bytes::new()))
+    };
+    for (at, answer) in (0..40).rev().map(|nth| send(nth * 10)).collect::<Vec<_>>() {
+        let (outcome, got) = rig.world.block_on(answer).unwrap();
+        assert!(outcome.is_ok() && got == slots(1, at..at + 2), "slot {at} is wrong");
+    }
+    // Forty seeks would take 80 ms at the least. Passing over the whole piece takes nine.
+    let took = (rig.world.elapsed() - started).as_millis();
+    assert!((11..60).contains(&took), "{took} ms");
+}
