@@ -79,17 +79,19 @@ fn an_owner_that_dies_while_it_is_waited_for_is_replaced_when_its_lease_ends() {
 
 #[test]
 fn a_recovery_does_not_queue_behind_volumes_that_are_catching_up() {
-    let cluster = Cluster::new(1, Shape::roomy(4));
+    // Reads that lie close share a seek, so a long queue takes this much data.
+    const BLOCKS: u32 = 1 << 17;
+    let cluster = Cluster::new(1, Shape { max_extent_slots: 1024, ..Shape::of_mebibytes(&[1024; 3]) });
     let volume = replicated(&cluster, 2, 64);
-    let busy = cluster.create_volume("busy", 4096, volume.policy, false);
+    let busy = cluster.create_volume("busy", BLOCKS, volume.policy, false);
     cluster.attach(&volume, 0).write(0..64);
     cluster.world.run_for(15 * SECOND);
     cluster.stop_gateway(0);
-    cluster.attach(&busy, 1).write(0..4096);
+    cluster.attach(&busy, 1).write(0..BLOCKS);
     cluster.world.run_for(30 * SECOND);
 
     let readers: Vec<Guest> = (0..32).map(|_| cluster.attach(&busy, 1)).collect();
-    let scattered = (0..4096).map(|nth| nth * 1237 % 4096).zip(readers.iter().cycle());
+    let scattered = (0..16_384).map(|nth| nth * 40_507 % BLOCKS).zip(readers.iter().cycle());
     let mut backlog = join_all(scattered.map(|(block, reader)| reader.begin_read(block..block + 1)));
     cluster.world.run_for(100 * MILLISECOND);
 
