@@ -38,6 +38,9 @@ hang-up arrive 250 to 450 ms after their writes, and **three after 7 s**. That i
 | Drop a doubted connection whose write has a rival | Not built. An idle guest of a cluster file system would be dropped in normal use |
 | **Wait for TCP to acknowledge one early byte of the next reply** | Kept. No stale block in twelve of those runs, and it needs no guess about time |
 
+A later reader found that the byte was sent as the 250 ms began. A client could acknowledge it, give up unheard and write elsewhere,
+and the wait itself then made its write late. A story showed that. The byte is now sent as the wait ends, which costs one more round trip.
+
 ## Read by an adversary
 
 Someone who had not written it found three faults. Each has a story that failed before its fix.

@@ -91,13 +91,16 @@ impl Client {
     pub async fn wait_out_doubt(&self, host: &Host, latest: Mark) {
         let mut looks = 0;
         while let Some(proof) = self.doubt.proof_wanted() {
-            if self.replies.outbox.position() == proof.beyond && !self.replies.send_early_byte() {
-                return self.close();
-            }
             if self.replies.outbox.is_closed() || self.stream.peer_has_closed() {
                 return;
             }
-            if self.has_given(proof, host.now()) {
+            // Only at the end of the wait, or the client could give its proof, give up and write elsewhere meanwhile.
+            if !proof.is_asked_for && host.now() >= proof.not_before {
+                self.doubt.ask_for_proof(self.replies.outbox.position());
+                if !self.replies.send_early_byte() {
+                    return self.close();
+                }
+            } else if self.has_given(proof, host.now()) {
                 return self.doubt.clear(latest.max(self.doubt.mark()));
             }
             host.sleep_until(proof.not_before.max(host.now() + LOOKS_FOR_PROOF.after(looks))).await;

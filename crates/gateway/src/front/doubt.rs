@@ -32,6 +32,8 @@ pub struct Proof {
     pub not_before: Instant,
     /// and has received more than this much of our replies.
     pub beyond: u64,
+    /// A write is waiting for it, so something has been sent on purpose.
+    pub is_asked_for: bool,
 }
 
 /// What had happened by the last time that the client was there beyond doubt.
@@ -56,8 +58,18 @@ impl Doubt {
     /// `replied` is how much has been sent to the client so far.
     pub fn note_request(&self, now: Instant, replied: u64) {
         if now - self.heard_at.replace(now) > LEAST_PATIENCE {
-            self.proof_wanted.set(Some(Proof { not_before: now + TRAIL, beyond: replied }));
+            self.proof_wanted.set(Some(Proof {
+                not_before: now + TRAIL,
+                beyond: replied,
+                is_asked_for: false,
+            }));
         }
+    }
+
+    /// What the client has received so far no longer counts. It may have given up since, having waited so long.
+    pub fn ask_for_proof(&self, replied: u64) {
+        self.proof_wanted
+            .update(|proof| proof.map(|proof| Proof { beyond: replied, is_asked_for: true, ..proof }));
     }
 
     pub fn proof_wanted(&self) -> Option<Proof> {

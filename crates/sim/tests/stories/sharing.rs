@@ -2,6 +2,7 @@ use std::pin::pin;
 use std::rc::Rc;
 
 use futures::FutureExt;
+use futures::future::join_all;
 use weir_core::Policy;
 use weir_sim::Machine::{Controller, Gateway};
 use weir_sim::{Cluster, Guest, Outcome, Shape, Volume};
@@ -163,6 +164,46 @@ fn a_write_held_up_on_the_way_does_not_land_however_far_behind_its_hang_up_is() 
         cluster.heal();
         cluster.world.run_for(SECOND);
         other.verify(0..8);
+    }
+}
+
+/// The partition heals for a moment. The client has waited for long already, and gives up as it returns.
+#[test]
+fn a_doubted_write_does_not_land_if_its_client_outlasts_the_silence_and_then_gives_up_unheard() {
+    for step in 0..32 {
+        let (cluster, volume) = shared_volume(step.into());
+        let gateway = step as usize % 2;
+        let [abandoned, other] = [gateway, 2].map(|gateway| cluster.attach(&volume, gateway));
+        abandoned.write(0..8);
+        let cut_off = || cluster.world.partition_one_way("test", &Gateway(gateway).to_string());
+        cut_off();
+        abandoned.leave_write(0..1);
+        cluster.world.run_for(2 * SECOND);
+        other.write(0..8);
+
+        cluster.heal();
+        cluster.world.run_for(20 * step * MILLISECOND);
+        cut_off();
+        drop(abandoned);
+        cluster.world.run_for(110 * MILLISECOND);
+        other.write(0..8);
+        cluster.world.run_for(SECOND);
+        other.verify(0..8);
+    }
+}
+
+#[test]
+fn doubted_writes_of_a_client_that_is_still_there_are_all_answered_however_many_silences_they_follow() {
+    for gateway in 0..2 {
+        let (cluster, volume) = shared_volume(1);
+        let [seldom, other] = [gateway, 2].map(|gateway| cluster.attach(&volume, gateway));
+        for _ in 0..6 {
+            cluster.world.run_for(2 * SECOND);
+            other.write(0..8);
+            let writes = join_all((0..8).map(|block| seldom.begin_write(block..block + 1)));
+            assert_eq!(cluster.wait("the doubted writes", writes), [Outcome::Done; 8]);
+            seldom.verify(0..8);
+        }
     }
 }
 
