@@ -12,8 +12,6 @@ use weir_wire::rpc::Call;
 
 use crate::office::Office;
 
-/// A cell that takes longer to tell its room is passed over.
-const ROOM_WITHIN: Duration = Duration::from_millis(700);
 const WORK_WITHIN: Duration = Duration::from_secs(3);
 const RETRY: Duration = Duration::from_millis(200);
 /// A census with no cause finds out if a cell has been restored from a backup.
@@ -43,8 +41,8 @@ impl Envoy {
         format!("cell {}: {}", self.cell, self.trouble.borrow().as_deref().unwrap_or("no answer yet"))
     }
 
-    pub async fn room(&self, copies: u8) -> Result<Room, String> {
-        self.ask(&GetRoom { cell: self.cell, copies }, ROOM_WITHIN).await
+    pub async fn room(&self, copies: u8, limit: Duration) -> Result<Room, String> {
+        self.ask(&GetRoom { cell: self.cell, copies }, limit).await
     }
 
     pub async fn serve(&self, office: &Office) {

@@ -20,6 +20,8 @@ use crate::spread::spread;
 
 /// How long a call waits for cells. It outlasts a failover in one.
 const PATIENCE: Duration = Duration::from_secs(6);
+/// A cell that takes longer to tell its room is passed over, if another has told its own.
+const ROOM_WITHIN: Duration = Duration::from_millis(700);
 
 pub struct Office {
     pub host: Host,
@@ -107,7 +109,13 @@ impl Office {
             ));
         }
         let (mut rooms, mut excuses) = (Vec::new(), Vec::new());
-        let answers = join_all(candidates.iter().map(|envoy| envoy.room(copies))).await;
+        let mut answers = join_all(candidates.iter().map(|envoy| envoy.room(copies, ROOM_WITHIN))).await;
+        if answers.iter().all(Result::is_err) {
+            let ask_again = async |(envoy, answer): (&Envoy, Result<Room, String>)| {
+                self.host.timeout(PATIENCE, envoy.room(copies, PATIENCE)).await.unwrap_or(answer)
+            };
+            answers = join_all(candidates.iter().zip(answers).map(ask_again)).await;
+        }
         for (envoy, answer) in candidates.iter().zip(answers) {
             match answer {
                 Ok(room) => rooms.push((envoy.cell, room)),

@@ -35,7 +35,7 @@ impl Machine {
         name.get(1..).and_then(|number| number.parse().ok()).expect("the name of a machine")
     }
 
-    pub(crate) fn address(self) -> String {
+    pub fn address(self) -> String {
         format!("{self}:7000")
     }
 

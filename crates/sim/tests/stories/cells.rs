@@ -1,9 +1,11 @@
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::rc::Rc;
 
 use weir_core::{CellId, Policy};
 use weir_sim::Machine::{Controller, Directory, Gateway, Node};
 use weir_sim::{Cluster, Shape, Volume};
+use weir_wire::Controllers;
 use weir_wire::admin::{CreateVolumes, ExtentReport, ListVolumes};
 use weir_wire::directory::{Amend, TakeCensus};
 
@@ -91,21 +93,29 @@ fn an_order_from_before_the_last_census_creates_nothing() {
     assert_eq!(cluster.ask_cell(1, &ListVolumes).len(), 1);
 }
 
+/// Asks once and waits for the answer, as the command does.
+fn create(
+    cluster: &Cluster,
+    names: Vec<String>,
+    cell: Option<u16>,
+) -> impl Future<Output = Result<(), String>> + use<> {
+    let (host, policy, cell) = (cluster.world.host(), Policy::new(3, None).unwrap(), cell.map(CellId));
+    let (directory, request) = (Controllers::new(&host, &[Directory(0).address()]), host.random());
+    let call =
+        CreateVolumes { request, names, size_bytes: 1 << 30, policy, shared: false, tenant: None, cell };
+    async move { directory.try_once(&call, 15 * SECOND).await.unwrap() }
+}
+
+fn volumes_in_each_cell(cluster: &Cluster) -> [usize; 2] {
+    [0, 1].map(|cell| cluster.ask_cell(cell, &ListVolumes).len())
+}
+
 #[test]
 fn a_volume_goes_to_the_cell_that_is_named_or_nowhere() {
     let (cluster, _volumes) = cells::<2>(1);
     let create = |names: &[&str], cell| {
-        let (policy, request) = (Policy::new(3, None).unwrap(), cluster.world.host().random());
-        let (names, cell) = (names.iter().map(|&name| name.into()).collect(), Some(CellId(cell)));
-        cluster.ask_front(&CreateVolumes {
-            request,
-            names,
-            size_bytes: 1 << 30,
-            policy,
-            shared: false,
-            tenant: None,
-            cell,
-        })
+        let names = names.iter().map(|&name| name.into()).collect();
+        cluster.wait("the directory", create(&cluster, names, Some(cell)))
     };
     assert_eq!(create(&["a", "b", "c"], 1), Ok(()));
     assert!(create(&["d"], 2).unwrap_err().contains("there is no cell 2"));
@@ -113,5 +123,26 @@ fn a_volume_goes_to_the_cell_that_is_named_or_nowhere() {
     assert!(create(&["e"], 1).unwrap_err().contains("in cell 1"));
     cluster.heal();
 
-    assert_eq!([0, 1].map(|cell| cluster.ask_cell(cell, &ListVolumes).len()), [1, 4]);
+    assert_eq!(volumes_in_each_cell(&cluster), [1, 4]);
+}
+
+#[test]
+fn volumes_that_name_no_cell_are_spread_over_like_cells_evenly() {
+    let (cluster, _volumes) = cells::<2>(1);
+    let names = (0..1000).map(|index| format!("thin{index}")).collect();
+    assert_eq!(cluster.wait("the directory", create(&cluster, names, None)), Ok(()));
+    assert!(volumes_in_each_cell(&cluster).iter().all(|&volumes| volumes > 400));
+}
+
+#[test]
+fn a_slow_cell_is_waited_for_if_no_other_can_take_the_volume() {
+    for cell in [Some(1), None] {
+        let (cluster, _volumes) = cells::<2>(1);
+        let controllers = [0, 1].map(|cell| cluster.process(Controller(cell)));
+        controllers.iter().for_each(|controller| controller.pause());
+        let mut created = pin!(create(&cluster, vec!["new".into()], cell));
+        assert_eq!(cluster.world.try_block_on(3 * SECOND, &mut created), None);
+        controllers.iter().for_each(|controller| controller.resume());
+        assert_eq!(cluster.wait("the directory", created), Ok(()));
+    }
 }

@@ -7,10 +7,12 @@ use std::process::Stdio;
 use crate::support::{Cluster, eventually, items, refuse, spec, succeed, weir};
 
 /// Two cells, with a full volume in each: `v0` in cell 0, and `v1` in cell 1.
+///
+/// These tests name the cell wherever it matters, since the directory's own choice passes over one that is slow just then.
 fn two_cells(settings: &str) -> Cluster {
     let cluster = Cluster::start(&spec(&format!("cells = 2\ngateways = 2\n{settings}"), &[64; 10]));
     for (cell, volume) in ["v0", "v1"].into_iter().enumerate() {
-        cluster.store(volume, 4, "");
+        cluster.store(volume, 4, &format!("--cell {cell}"));
         assert_eq!(cluster.json(&format!("volume show {volume}"))["cell"], cell);
     }
     cluster
@@ -20,11 +22,13 @@ fn two_cells(settings: &str) -> Cluster {
 fn every_command_works_across_cells() {
     let cluster = two_cells("");
     let names: Vec<_> = (0..1000).map(|index| format!("thin{index}")).collect();
-    cluster.run(&format!("volume create {} --size 1GiB", names.join(" ")));
+    for (cell, names) in names.chunks(500).enumerate() {
+        cluster.run(&format!("volume create {} --size 1GiB --cell {cell}", names.join(" ")));
+    }
     assert!(refuse(&mut cluster.command("volume create new v1 --size 1GiB")).contains("'v1' exists"));
     let status = cluster.json("status");
     assert_eq!((items(&status["nodes"]).len(), &status["volumes"]), (10, &1002.into()));
-    assert!(items(&status["cells"]).iter().all(|cell| cell["volumes"].as_u64() > Some(400)), "{status}");
+    assert!(items(&status["cells"]).iter().all(|cell| cell["volumes"] == 501), "{status}");
     assert!(cluster.run("status").contains("only its own cell's space"));
 
     for extent in items(&cluster.json("extents")) {
