@@ -32,12 +32,16 @@ type Orders = Rc<RefCell<BTreeMap<String, bool>>>;
 
 /// Panics if a promise is broken.
 pub fn run_cells(seed: u64) {
+    // Among other things, a nudged gateway leaves a cell as soon as it may.
+    [0.0, 0.2].into_iter().for_each(|nudge_rate| run_nudged(seed, nudge_rate));
+}
+
+fn run_nudged(seed: u64, nudge_rate: f64) {
     let rng = &mut SmallRng::seed_from_u64(seed);
     let (cells, controllers) = (rng.random_range(2..=3), rng.one_of([1, 3]));
     let cluster =
         Cluster::new(rng.random(), Shape { cells, controllers, gateways: 3, ..Shape::roomy(4 * cells) });
-    // Among other things, a nudged gateway leaves a cell as soon as it may.
-    cluster.world.adjust(|conditions| conditions.nudge_rate = if seed.is_multiple_of(2) { 0.0 } else { 0.2 });
+    cluster.world.adjust(|conditions| conditions.nudge_rate = nudge_rate);
     let (host, orders) = (cluster.world.host(), Orders::default());
     let volumes: Vec<_> =
         (0..cells).map(|n| cluster.create_volume(&format!("v{n}"), 64, policy(), false)).collect();

@@ -222,6 +222,19 @@ mod tests {
     }
 
     #[test]
+    fn a_layout_comes_back_as_it_was_however_far_apart_its_pieces_are() {
+        let (entry, _) = old_extent(&mut SmallRng::seed_from_u64(1), 1, Scheme::Copies(3), 0.0);
+        let mut catalogue = Catalogue::of(std::iter::empty()).unwrap();
+        for last in [(5, 0), (1 << 33, 0), (u64::MAX, 9), (8, 1 << 16), (0, u32::MAX)] {
+            let pieces =
+                [(7, 1), (6, 2), last].map(|(id, node)| Piece { id: PieceId(id), node: NodeId(node) });
+            let layout = Layout::new(entry.scheme, pieces).unwrap();
+            catalogue.put(entry, &layout);
+            assert_eq!(catalogue.get(entry.number), Some(Known { slots: entry.slots, layout }));
+        }
+    }
+
+    #[test]
     fn an_old_stripe_takes_25_bytes_and_each_rebuilt_piece_up_to_9_more() {
         let (rng, scheme) = (&mut SmallRng::seed_from_u64(1), Scheme::Stripe(Stripe::new(4, 2).unwrap()));
         for (rebuilt_pieces, most_bytes) in [(0.0, 25), (1.0, 34)] {
