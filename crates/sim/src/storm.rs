@@ -244,11 +244,9 @@ impl<'a> Storm<'a> {
                 Remedy::HealNetwork
             }
             Fault::ClientPartition => {
-                self.volumes.iter().for_each(|volume| volume.closes_may_be_late.set(true));
-                world.partition_one_way(
-                    "test",
-                    &Machine::Gateway(self.rng.random_range(0..shape.gateways)).to_string(),
-                );
+                let gateway = self.rng.random_range(0..shape.gateways);
+                self.volumes.iter().for_each(|volume| volume.note_cut_off(gateway));
+                world.partition_one_way("test", &Machine::Gateway(gateway).to_string());
                 Remedy::HealNetwork
             }
             Fault::Scrub => {
@@ -384,7 +382,10 @@ impl<'a> Storm<'a> {
             match remedy {
                 Remedy::Revive(machine) => self.cluster.revive(machine),
                 Remedy::Resume(node) => self.cluster.try_resume(node),
-                Remedy::HealNetwork => world.heal(),
+                Remedy::HealNetwork => {
+                    world.heal();
+                    self.volumes.iter().for_each(|volume| volume.note_healing());
+                }
                 Remedy::HealStore => store.set_faults(|faults| *faults = Default::default()),
                 Remedy::HealDisks(node) => {
                     disks[node].iter().for_each(|disk| disk.set_faults(DiskFaults::default()))

@@ -21,12 +21,13 @@ pub struct Volume {
     pub shared: bool,
     /// Raised as a client hears that a write is durable.
     pub acknowledged: Signal,
-    /// Whether the network may have kept a gateway from hearing that a client hung up.
-    pub closes_may_be_late: Cell<bool>,
     pub(super) tally: RefCell<Tally>,
     host: Host,
     salt: u32,
     events: Cell<u64>,
+    /// For each gateway that has been cut off from its clients, until when. It may be late to hear of the hang-up of a
+    /// connection that was opened by then.
+    cut_off_until: RefCell<BTreeMap<usize, Duration>>,
     histories: RefCell<Vec<History>>,
     /// Who sent each write, and when. By identifier, from 1.
     senders: RefCell<Vec<(Rc<Lifetime>, Moment)>>,
@@ -59,11 +60,11 @@ impl Volume {
             policy,
             shared,
             acknowledged: Signal::default(),
-            closes_may_be_late: Cell::new(false),
             tally: RefCell::default(),
             host: host.clone(),
             salt: host.random() as u32,
             events: Cell::new(0),
+            cut_off_until: RefCell::default(),
             histories: RefCell::new(vec![History::default(); (blocks * REGISTERS_PER_BLOCK) as usize]),
             senders: RefCell::default(),
             newest_writers: RefCell::default(),
@@ -72,6 +73,15 @@ impl Volume {
 
     pub fn tally(&self) -> Tally {
         *self.tally.borrow()
+    }
+
+    pub(crate) fn note_cut_off(&self, gateway: usize) {
+        self.cut_off_until.borrow_mut().insert(gateway, Duration::MAX);
+    }
+
+    pub(crate) fn note_healing(&self) {
+        let now = self.host.now() - Instant(0);
+        self.cut_off_until.borrow_mut().values_mut().for_each(|until| *until = now.min(*until));
     }
 
     pub(super) fn now(&self) -> Moment {
@@ -143,7 +153,9 @@ impl Volume {
     /// coming through another gateway if the volume is not shared.
     fn supersedes(&self, newer: &Lifetime, sent: Moment, older: &Lifetime) -> bool {
         let Some(closed) = older.closed.get() else { return false };
-        let close_is_known = !self.closes_may_be_late.get() && closed.time + CLOSE_ARRIVES_WITHIN < sent.time;
+        let was_cut_off =
+            self.cut_off_until.borrow().get(&older.gateway).is_some_and(|&until| older.opened.time <= until);
+        let close_is_known = !was_cut_off && closed.time + CLOSE_ARRIVES_WITHIN < sent.time;
         close_is_known || (!self.shared && closed < newer.opened && newer.gateway != older.gateway)
     }
 
