@@ -90,9 +90,24 @@ A third round, by someone who had changed none of these:
 | The random histories demand a wait or a grant, by who took pieces as the term began | Stricter. It borrows the controller's `takes_pieces`, which named tests pin. But nothing showed that any history meets a wait | Both must occur. There are 836 grants and 23 waits |
 | `no_volume_is_granted_while…` expects the time left in the warning, not `weir node forget` | Yes: that advice was withdrawn, and the new text is exact to the second. Neither checked that the nodes are named, as the docs promise | It does |
 
-Changed in the hunt for [flaky tests](flakes.md), and not yet checked by anybody else:
+A fourth round, by someone who had changed none of these:
+
+| Change | As strict? | Now |
+|---|---|---|
+| The checker's search for a rival skips old writes | Yes. Old and new agreed on all 21,985,407 verdicts in 300,000 random histories, of which 8,781,485 were refusals | Unchanged |
+| `scripts/plant` gave a bug 2,000 seeds, not 400 | No, and none had needed more than 281 | 400 again |
+| Odd seeds of several cells were nudged | No. Their histories without nudges were no longer run | Each seed runs with and without |
+| The test of a packed layout went with its type | No. The catalogue's had only likely numbers | The extreme ones are back |
+| A new controller no longer waits a whole lease from its own start | That is the [change itself](failover.md). The lease from the last renewal is now asserted at every tick, for a failover at each of 64 | Unchanged |
+| The interrupted takeover is swept from 300 ms, not from a second | Yes. It still goes on until a takeover completes, and must meet the gap | Unchanged |
+| The controller's rig answers `Inconsistent`, and a node in trouble settles nothing | Yes. The one older test of wrong parity has a single piece, and gets the same answer as before | Unchanged |
+| The guest boots with `no_timer_check`. `status_warns_of_a_directory…` waits until it listens | Yes. Both concern only the setting up | Unchanged |
+| Two stories share an ending, `carried` calls `load`, restores edit the backup, and a drain's test moved | Yes. The steps and assertions are the same | Unchanged |
+
+That round changed these, which nobody else has checked yet:
 
 | Change | Why |
 |---|---|
-| The guest boots with `no_timer_check`, and a failure prints its console | Its kernel panicked before it had touched the disk, if the emulator was kept waiting |
-| `status_warns_of_a_directory…` waits until the directory listens | It had not failed, but it gave a new store 3 s to sync |
+| Real tests of several cells name the cell. The simulator asserts the even spread | [The choice depends on timing](flakes.md) |
+| `a_volume_goes_to_the_cell_that_is_named…` asks once and waits 15 s, as the command does | The refusal now takes longer than the 1.5 s after which it used to ask again |
+| A late write is allowed only from a connection that was open while its own gateway was cut off | One cut used to excuse every connection for the rest of the run. Seeds 0 to 1,999 are clean |
