@@ -112,9 +112,9 @@ Handing off a read showed a flaw: a connection took any pending read to mean tha
 
 ## The third round
 
-The aims were 1,950 and 1,100 MiB/s, and one 4 KiB read in 0.125 ms. **The machine was never quiet:** its load average was 40 to 450,
+The aims were 1,950 and 1,100 MiB/s, and one 4 KiB read in 0.125 ms. **The machine was hardly ever quiet:** its load average was 40 to 450,
 and the cluster had in effect ten cores, some shared. Two clusters took turns, a464f13 and the same with the four changes below, in runs of one to three
-seconds. These are the two sessions that were run so, the second after the semicolon:
+seconds. These are the first two sessions that were run so, the second after the semicolon:
 
 | | Before | After |
 |---|---|---|
@@ -126,7 +126,10 @@ seconds. These are the two sessions that were run so, the second after the semic
 | One volume, 4 KiB, thousand op/s | 66, 71, 79; 66 | 67, 71, 81; 52 |
 | One read, ms | 0.103, 0.091, 0.104 | 0.098, 0.109, 0.102 |
 
-**Reads reached the aim in one run of the seven, writes in none, and one read is no faster.** The guide was a chart of each thread's system calls, every 50 µs.
+Other work came and went in two more. One pair fell in a few quiet seconds, on twenty cores: reads 1,773 and 2,108 MiB/s, writes 817 and 959. In the
+other pairs reads were 959 to 1,516 and 910 to 1,804, and writes 504 to 871 and 481 to 862.
+
+**Reads reached the aim in two runs, writes in none, and one read is no faster.** The guide was a chart of each thread's system calls, every 50 µs.
 
 1. **Large appends are drained from the bytes that arrived** (673bafd). A drain read, checked and then wrote, which took longer than the appends did.
    Up to 16 MiB are kept. No read is served from them, and every access that is still made is charged as before. It has a cost: appends now run
@@ -148,7 +151,9 @@ seconds. These are the two sessions that were run so, the second after the semic
 ## What is left
 
 A MiB written costs the nodes 6 to 7 ms of CPU. Over half is the kernel copying it into files, twice for each copy, at 0.45 to 0.6 ms a time. Writes kept
-about eight cores busy and threads often waited for one, so more cores should help; that has not been measured. A node's commits are one at a time, which bounds
+about eight cores busy, and more cores may not help: in the quiet pair too, the gateway's loop spent 30% of its time waiting to run, and the nodes' loops 1.5
+cores' worth. The chart shows loops preempted just after they wake another thread. A guess is that the kernel takes a halted virtual core for a busy one, and so
+puts the woken thread on its waker's. **Try next:** `SCHED_BATCH` or other cores for the threads that copy, though not for those that sync. A node's commits are one at a time, which bounds
 a volume at about 1,500 MiB/s by that arithmetic.
 
 Letting a large append skip the journal would save a fifth of the CPU, and was not built: its answer would wait for a seek and for the spindle, and then for a
