@@ -100,6 +100,7 @@ A fourth round, by someone who had changed none of these:
 | The test of a packed layout went with its type | No. The catalogue's had only likely numbers | The extreme ones are back |
 | A new controller no longer waits a whole lease from its own start | That is the [change itself](failover.md). The lease from the last renewal is now asserted at every tick, for a failover at each of 64 | Unchanged |
 | The interrupted takeover is swept from 300 ms, not from a second | Yes. It still goes on until a takeover completes, and must meet the gap | Unchanged |
+| The story of a recovery behind a backlog has 32 times the data, on three nodes | Yes. Its limits are the same, it asserts the backlog, and it fails without the second request | Unchanged |
 | The controller's rig answers `Inconsistent`, and a node in trouble settles nothing | Yes. The one older test of wrong parity has a single piece, and gets the same answer as before | Unchanged |
 | The guest boots with `no_timer_check`. `status_warns_of_a_directory…` waits until it listens | Yes. Both concern only the setting up | Unchanged |
 | Two stories share an ending, `carried` calls `load`, restores edit the backup, and a drain's test moved | Yes. The steps and assertions are the same | Unchanged |
