@@ -75,7 +75,7 @@ program: 16 journals and 88 spindles at the scenario's rates, while 2 GB are del
 
 | In the C program | Commit latency in the wipe, p50 and p99 | Discards |
 |---|---|---|
-| Buffered, as Weir is | 50 and 437 ms; 450 and 932 ms | 200 to 260 |
+| Buffered, as Weir is | 50 and 437 ms; 450 and 932 ms | 202; 263 |
 | Journals direct, each commit's writes in flight at once | 54 and 169 ms | 425 |
 | Spindles direct too | 47 and 151 ms | 414 |
 | Buffered, each commit in one run | 18 and 56 ms | 127 |
@@ -102,10 +102,40 @@ A hole of one page ends an extent and takes no room. That is format 3, and `stor
 whole-sector writes beside live berths. The price of holes is an extent for each MiB (12 bytes on ext4), and one more request for a transfer that spans one.
 It has not been measured on a real spindle.
 
+**That is not yet the target.** Two whole runs followed, on a slower VM (11 cores for what had taken 9.3) whose cores waited 16 and 23 s for the host.
+The old build was not run there.
+
+| Write p99 | By second, in the wipe | By second, from 18 s after it began | Slow reads in the three windows |
+|---|---|---|---|
+| 19.97 ms | 23 to 34 ms | 9 to 23 ms | 0.74, 1.07, 0.80% |
+| 28.4 ms | 20 to 50 ms | 12 to 29 ms | 0.44, 1.20, 0.78% |
+
+## The cache's write-back
+
+The cache's file is never synced, and these machines leave dirty pages alone for ten minutes. Linux's usual 30 s were imitated from outside, by starting
+the write-back of each node's cache in turn. One whole run each, on that VM.
+
+| | Write p99 | Slow reads in the three windows | Cores waited for the host |
+|---|---|---|---|
+| Every 30 s | 48 ms | 0.47, 2.8, 2.2% | 30 s |
+| The same, and a steady sweep every 10 s | 3.1 s | 12, 32, 0.78% | 126 s, which spoils this run |
+
+The burst that fell in the measurement took 4.5 s, with write p99 of up to 141 ms and some 15,000 more slow reads. Two other spikes in that run were not bursts.
+The sweep showed no gain, and was not built. **With usual settings, expect this whenever many nodes share one disk.**
+
 ## What is left
 
-**What to try next:** `O_DIRECT` for the journal, which that throttle exempts. It needs a copy of the journal's last few MiB in memory,
-or each drain would read the device. And one file for several spindles, since a quarter of the requests under stress are the file system's own.
+A trace of 2 s at peak, on a busy machine. Bridging adds only 105 MB a second to 276, so there are few bytes left to save.
 
-**Not dealt with:** the cache's file is never synced, and these machines leave dirty pages alone for ten minutes. With Linux's usual 30 s,
-the kernel would write it back in bursts. That has not been measured.
+| Each second | Writes | MB | Syncs |
+|---|---|---|---|
+| Berths | 8,300 | 381 | 8,400 |
+| Rows | 1,800 | 12 | the same ones |
+| Spindles | 1,700 | 300 | 920 |
+| The cache, to memory | 4,600 | 37 | |
+| The embedded store | | | 350 |
+| The file system's own | 4,500 | 18 | 4,300 flushes |
+
+- A sync is three steps in a row: data, inode, flush. The inode is presumably written because its time has changed, which direct writes would not spare.
+- The journal has no holes, since bridging would fill them. One late second of the wipe has a write p99 of 25 to 35 ms, which may be its deletion.
+- Fewer and larger commits, when the disk is slow, have not been tried.
