@@ -132,7 +132,7 @@ other pairs reads were 959 to 1,516 and 910 to 1,804, and writes 504 to 871 and 
 **Reads reached the aim in two runs, writes in none, and one read is no faster.** The guide was a chart of each thread's system calls, every 50 µs.
 
 1. **Large appends are drained from the bytes that arrived** (673bafd). A drain read, checked and then wrote, which took longer than the appends did.
-   Up to 16 MiB are kept. No read is served from them, and every access that is still made is charged as before. It has a cost: appends now run
+   Up to 16 MiB are kept. No read is served from them, and the stand-in flash is still charged for the read that is saved. It has a cost: appends now run
    further ahead, small journals are crowded sooner, and filling eight volumes left 206 to 308 extents in place of 196 to 239.
 2. **The loop does not receive from a TCP socket while a large send holds it** (04459cc). Such a receive sleeps on the socket's lock, blocking or
    not: the gateway's loop spent 110 ms of 410 in small receives. No profile showed it. Reads went from 1,457 to 1,703 MiB/s to 1,837 to 1,969, in four runs each.

@@ -125,7 +125,10 @@ impl Store {
         let retained = self.retained.borrow().get(from.piece, from.slots.clone());
         let bind = |(first, slots): (u32, Bytes)| self.binding().bound(from.piece, first, &slots);
         let (parts, damaged) = match retained {
-            Some(runs) => (runs.into_iter().flat_map(bind).collect(), Vec::new()),
+            Some(runs) => {
+                self.charge_for_journal(&from, Class::Drain).await;
+                (runs.into_iter().flat_map(bind).collect(), Vec::new())
+            }
             None => self.read_back(&from).await?,
         };
         self.write_span(to, parts.clone(), Class::Drain).await?;

@@ -13,6 +13,7 @@ use weir_wire::node::Class;
 use super::Store;
 use super::files::OnFlash;
 use crate::catalog::{Entry, Span};
+use crate::device::Access;
 use crate::format::BERTH_BYTES;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -147,6 +148,12 @@ impl Store {
                 .extend((0..bytes.len()).step_by(stride).map(|start| bytes.slice(start..start + SLOT_BYTES)));
         }
         Ok(slots)
+    }
+
+    /// Takes as long as reading them would, for slots that are at hand: memory does not get around the throttle.
+    pub(super) async fn charge_for_journal(&self, plan: &Plan, class: Class) {
+        let access = Access::scattered(plan.parts.len(), plan.slots.len() * BERTH_BYTES);
+        self.files.devices.flash.access(class, access, async {}).await;
     }
 
     async fn fetch_parts(&self, plan: &Plan, class: Class) -> io::Result<SmallVec<[Stored; 1]>> {
