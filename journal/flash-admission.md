@@ -44,6 +44,23 @@ to about 440 a second, of 52,500 reads. A quarter of the rest are in granules th
 We expected the strict rule to matter here too. It hardly applies: rewrites free berths all the time, free berths go
 to anyone, and nine misses in ten are promoted. In the model that is no worse (0.63% against 0.66%).
 
+### After a node has died
+
+A second model lost 12% of its cache at the kill. Misses in the next 20 s, where the cluster has about 1.0%:
+
+| | Misses |
+|---|---|
+| As built: coldest of 16, half-life 60 s | 0.99% |
+| Heat that fades smoothly | 0.97% |
+| Coldest of 64, half-life 300 s | 0.96% |
+| And the volume's own rate as a prior for granules read once or twice | 0.92% |
+| A cache that knows the true rates | 0.77% |
+
+We expected the prior to close most of the gap. It gains 4%, and was not built: two misses in five are a granule's first read, which no rule can foresee.
+Room matters more than the rule. Each 1% of cache is 2% of the misses.
+
+Also not built: keeping drains off the spindles that hold stripes. By calculation a miss would be slow 53% of the time and not 59%, but a flat load would have a third fewer spindles.
+
 ## Why promotion leaves the slow copy in place
 
 - Demotion is then free. Moving the copy would put a spindle write behind every eviction.

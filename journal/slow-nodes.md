@@ -56,6 +56,22 @@ its room away at a stroke, the garbage allowance fell with it, and so many volum
 Repair at full speed then did more harm than the death: see [many machines](many-machines.md). It is now paced while there are
 clients, except for extents with no redundancy left.
 
+### Where the slow reads are
+
+Logging every miss by its kind, in one run of a quarter of the main job:
+
+| Slow reads | 10 s before the kill | Its first second | The next four |
+|---|---|---|---|
+| A granule of a stripe, read for the first time | 993 | 92 | 367 |
+| Read before, and evicted or never promoted | 1,279 | 154 | 777 |
+| In copies | 32 | 566 | 99 |
+| Decoded, or waiting for a decode | 0 | 833 | 637 |
+| The longest | 34 ms | 947 ms | 627 ms |
+
+So the stall was not the decodes'. Hot blocks that had been rewritten lay scattered over a few recent extents, and each missed by itself at the
+next copy: hundreds of seeks on one spindle. **Now a read that waits for a spindle joins a waiting neighbour,** and the two are one longer access, charged
+for the gap too (`node/store/passes.rs`). The longest read of the next run was 182 ms. It needs no knowledge of deaths, and does the same for any crowd.
+
 ## A spare that kept a rebuild from finishing
 
 One run took 49 s to be whole, against a stated 38 s, and was whole just when its volumes came to rest. Reading the code showed a
