@@ -81,6 +81,14 @@ being refused. It now asks both questions in turn.
 Seed 5009527 was refused in the middle of such a wait. A cleaner had sealed its output, and its victims were not yet garbage, so for some milliseconds
 no room seemed to be coming. A wait that has begun now lasts. Only 3 blocks had been offered, which is less than one volume's unreported garbage: hence the 16 slots.
 
+## Cleaning ahead of a loss
+
+When two largest nodes died under 20,000 writes a second, every write stalled for 1.1 to 2.2 s: not at the kill, but when the nodes were declared lost. The outside
+check allows 2 s, and failed once. Garbage had filled the room that the rebuild now needed, and the cleaners began only then.
+
+They now begin while the nodes are suspect, if their loss would leave the cell tight. The stall was 1,249 and 2,121 ms in two runs before, and 60 ms in one after.
+The price is cleaning that was not needed, when a node of a fairly full cell comes back in time.
+
 ## The cost of asking
 
 Reading F is a search. It is repeated once a tick, or once the bytes that have moved come to a quarter of the distance

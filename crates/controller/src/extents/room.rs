@@ -17,6 +17,7 @@ use weir_core::slot::{self, BLOCK_BYTES, MAX_EXTENT_SLOTS, SLOT_BYTES};
 use weir_core::{Policy, Scheme};
 use weir_host::Instant;
 use weir_wire::control::{Intake, Settings, Space};
+use weir_wire::status::NodeState;
 
 use super::reserve::Loan;
 use crate::cell::Cell;
@@ -249,14 +250,20 @@ impl Cell {
 
         let (mut pressed, mut is_tight, mut spare_bytes) =
             (self.now < self.room.waiting_until, false, u64::MAX);
-        let mut garbage_grace = LONGEST_GRACE;
+        let (mut garbage_grace, mut may_be_tight, at_risk_bytes) =
+            (LONGEST_GRACE, false, self.at_risk_bytes());
         for copies in self.volumes.copies_in_use() {
             let level = self.room.level(copies);
             garbage_grace = garbage_grace.min(LONGEST_GRACE.mul_f64(level.roominess()));
             pressed |= level.is_pressed();
             is_tight |= level.is_tight();
             let raw = |bytes: u64| bytes.saturating_mul(copies.into());
-            let reachable_bytes = raw(level.free_bytes).saturating_add(self.returning_bytes());
+            let mut reachable_bytes = raw(level.free_bytes).saturating_add(self.returning_bytes());
+            // Writes would wait for the cleaners once the suspects were lost, so those begin now.
+            if at_risk_bytes > 0 && raw(level.free_bytes) < raw(level.tight_bytes()) + at_risk_bytes {
+                (may_be_tight, garbage_grace) = (true, Duration::ZERO);
+                reachable_bytes = reachable_bytes.saturating_sub(at_risk_bytes);
+            }
             spare_bytes = spare_bytes.min(reachable_bytes.saturating_sub(raw(level.upkeep_bytes)));
         }
         let live_bytes = self.extents.raw_bytes.saturating_sub(self.volumes.garbage_bytes).max(1);
@@ -265,7 +272,11 @@ impl Cell {
         let room = &mut self.room;
         // Losing a node takes much room at a stroke. Every volume would clean at once, just as the repair begins.
         let elapsed = self.now - std::mem::replace(&mut room.judged_at, self.now);
-        let kept = if pressed || is_tight { 0.0 } else { (-elapsed.div_duration_f64(TIGHTENING)).exp() };
+        let kept = if pressed || is_tight || may_be_tight {
+            0.0
+        } else {
+            (-elapsed.div_duration_f64(TIGHTENING)).exp()
+        };
         let allowance = allowance.max(f64::from(room.space.garbage_allowance) * kept);
         let garbage_grace = garbage_grace.max(room.space.garbage_grace.mul_f64(kept));
         let intake = room.levels.map(|level| level.intake);
@@ -291,6 +302,14 @@ impl Cell {
         // is that a new extent lowers the wider level by no more than its two pieces.
         let are_in_step = level.free_bytes / 16 * 10 <= wider.free_bytes;
         level.writable_bytes(volumes).min(wider.writable_bytes(volumes) / 2 * if are_in_step { 3 } else { 1 })
+    }
+
+    /// The capacity of the suspects. None counts if they are many, since that is probably the network.
+    fn at_risk_bytes(&self) -> u64 {
+        let suspects = self.nodes.iter().filter(|(_, node)| node.state == NodeState::Suspect);
+        let (count, bytes) = suspects
+            .fold((0, 0), |(count, bytes), (_, node)| (count + 1, bytes + node.record.profile.usable_bytes));
+        if 3 * count > self.nodes.ids().count() { 0 } else { bytes }
     }
 
     /// Raw bytes that are in use, and will be free without any data being given up or encoded.

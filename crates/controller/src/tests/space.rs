@@ -141,6 +141,21 @@ fn suspect_nodes_make_writes_wait_and_are_given_nothing() {
 }
 
 #[test]
+fn cleaning_begins_while_a_node_is_only_suspect_if_its_loss_would_leave_too_little_room() {
+    for (extents, must_clean) in [(10, false), (600, true)] {
+        let mut rig = Rig::new(&[768, 768, 192, 192, 192, 192, 192]);
+        rig.cell.config.rebuild_after *= 100;
+        let (_, owned) = rig.attach(copies(2));
+        rig.write(owned, extents);
+        let allowed = rig.cell.room.space.garbage_allowance;
+        rig.kill(0);
+        rig.run(2.0);
+        assert_eq!(rig.cell.room.space.garbage_allowance < allowed / 2.0, must_clean, "{extents} extents");
+        assert_eq!(intake(&rig), Intake::Everything);
+    }
+}
+
+#[test]
 fn a_full_cluster_rebuilds_its_largest_node_and_then_refuses_writes_until_it_grows() {
     let mut rig = Rig::new(&[768, 768, 192, 64, 64, 64, 64]);
     let (_, owned) = rig.attach(copies(2));
