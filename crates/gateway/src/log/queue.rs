@@ -172,7 +172,7 @@ impl Queue {
     }
 
     pub fn drop_abandoned(&mut self) {
-        self.upkeep.retain(|entry| !entry.is_abandoned());
+        self.trims.retain(|entry| !entry.is_abandoned());
         self.writes.retain(|entry| !entry.is_abandoned());
     }
 

@@ -1,5 +1,6 @@
 //! Clients that give up, and leave their requests behind.
 
+use std::cell::Cell;
 use std::rc::Rc;
 
 use weir_core::Policy;
@@ -67,4 +68,25 @@ fn abandoned_writes_behind_one_that_is_held_up_do_not_use_up_a_volume_s_seats() 
         assert_eq!(cluster.wait("the patient write", held_up), Outcome::Done);
         patient.verify(0..2);
     }
+}
+
+/// Each is of another block, so they wait in the log's queue and not for their turn.
+#[test]
+fn abandoned_trims_behind_one_that_is_held_up_do_not_use_up_a_volume_s_seats() {
+    let cluster = Cluster::new(1, Shape { rebuild_after: 600 * SECOND, ..Shape::roomy(4) });
+    let volume = cluster.create_volume("disk", 2000, Policy::new(3, None).unwrap(), true);
+    let patient = cluster.attach(&volume, 0);
+    patient.write(0..1);
+    (0..2).for_each(|node| cluster.process(Node(node)).crash());
+    cluster.world.run_for(30 * SECOND);
+    let held_up = patient.begin_trim(0..1);
+
+    let next = Cell::new(1);
+    keep_giving_up(&cluster, &volume, 0, |guest| {
+        let block = next.replace(next.get() + 1);
+        drop(guest.begin_trim(block..block + 1));
+    });
+    cluster.heal();
+    assert_eq!(cluster.wait("the patient trim", held_up), Outcome::Done);
+    patient.verify(0..2);
 }
