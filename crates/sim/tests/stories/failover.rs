@@ -3,6 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use rand::Rng;
 use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Outcome, Shape, Volume};
 use weir_wire::control::LEASE;
@@ -154,5 +155,58 @@ fn controllers_that_are_all_starved_keep_their_leader_and_still_renew_leases() {
             cluster.world.run_for(SECOND / 5);
         }
         assert_eq!(cluster.status().term, term);
+    }
+}
+
+/// One blow to the control plane, or the end of one, and then up to 1.5 s.
+fn trouble_the_controllers(cluster: &Cluster, rng: &mut impl Rng) -> Duration {
+    let (controller, store) = (Controller(rng.random_range(0..3)), &cluster.stores[0]);
+    match rng.random_range(0..10) {
+        0 => cluster.process(controller).lose_power(),
+        1 => cluster.restart(controller),
+        2 | 3 => cluster.process(controller).pause(),
+        4 => store.set_faults(|faults| _ = faults.cut_off.insert(controller.to_string())),
+        5 => store.set_faults(|faults| faults.down = true),
+        6 => store.set_faults(|faults| (faults.unknown_percent, faults.latency) = (20, 100 * MILLISECOND)),
+        _ => {
+            store.set_faults(|faults| *faults = Default::default());
+            (0..3).for_each(|nth| cluster.revive(Controller(nth)));
+        }
+    }
+    rng.random_range(0..1500) * MILLISECOND
+}
+
+/// The owner comes and goes, so that what is left of its lease is recorded, inherited and deleted in every order.
+#[test]
+fn however_controllers_fail_an_owner_has_stopped_serving_before_its_successor_writes() {
+    for seed in 0..200 {
+        let (cluster, volume) = with_controllers(seed, 3);
+        let (mut rng, owner) = (cluster.world.host().rng(), cluster.attach(&volume, 0));
+        let mut successor = cluster.attach(&volume, 1);
+        let cut_off = || (0..3).for_each(|nth| cluster.partition(Gateway(0), Controller(nth)));
+        for _ in 0..rng.random_range(0..16) {
+            if rng.random() {
+                cut_off()
+            } else {
+                cluster.world.heal()
+            }
+            cluster.world.run_for(trouble_the_controllers(&cluster, &mut rng));
+        }
+        cut_off();
+
+        let mut write = Box::pin(successor.begin_write(0..1));
+        loop {
+            match cluster.world.try_block_on(trouble_the_controllers(&cluster, &mut rng), &mut write) {
+                None => continue,
+                Some(Outcome::Done) => break,
+                Some(_) => cluster.stores[0].set_faults(|faults| *faults = Default::default()),
+            }
+            // Its own session has ended.
+            (0..3).for_each(|nth| cluster.revive(Controller(nth)));
+            successor = cluster.attach(&volume, 1);
+            write = Box::pin(successor.begin_write(0..1));
+        }
+        let read = cluster.world.try_block_on(SECOND, owner.begin_read(0..1));
+        assert_ne!(read, Some(Outcome::Done), "seed {seed}");
     }
 }
