@@ -41,7 +41,7 @@ use weir_wire::vitals::{Figures, Monitor, Vitals};
 use crate::cell::Atlas;
 use crate::front::{Accounts, Budget, LoneClient, Routes};
 use crate::read::{MAX_BLOCKS_AHEAD, Sketch};
-use crate::upkeep::{Brake, MapPressure};
+use crate::upkeep::{Brake, Joining, MapPressure};
 
 /// How long a gateway that is told to stop spends on handing its volumes back.
 const FAREWELL: Duration = Duration::from_millis(1800);
@@ -90,6 +90,7 @@ struct Shared {
     heat: RefCell<Sketch>,
     cleaners: Semaphore,
     cleaning_brake: Brake,
+    joining: Joining,
     map_pressure: MapPressure,
     merges: Semaphore,
     blocks_ahead: Arc<Semaphore>,
@@ -143,6 +144,7 @@ pub async fn run_monitored(
         heat: RefCell::new(Sketch::new(config.map_cache_bytes / MAP_BYTES_PER_SKETCH_BYTE)),
         cleaners: Semaphore::new(MAX_CLEANERS),
         cleaning_brake: Brake::default(),
+        joining: Joining::default(),
         map_pressure: MapPressure::default(),
         merges: Semaphore::new(MAX_MERGES),
         blocks_ahead: Arc::new(Semaphore::new(MAX_BLOCKS_AHEAD)),

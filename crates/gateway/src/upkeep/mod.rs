@@ -3,6 +3,7 @@
 mod brake;
 mod checkpoint;
 mod cleaner;
+mod joining;
 mod output;
 mod pressure;
 mod victims;
@@ -13,6 +14,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 pub use brake::Brake;
+pub use joining::Joining;
 pub use pressure::MapPressure;
 use victims::{Candidate, Census, Terms};
 use weir_core::slot::BLOCK_BYTES;
@@ -44,7 +46,7 @@ pub struct Upkeep {
     signal: Signal,
     has_nothing_due: Cell<bool>,
     was_at_rest: Cell<bool>,
-    /// Garbage is waiting only for time to pass.
+    /// Garbage or slivers are waiting only for time to pass.
     is_putting_off: Cell<bool>,
     next_look_at: Cell<Instant>,
 
@@ -179,18 +181,24 @@ impl Volume {
         candidates.retain(|extent| !upkeep.troublesome.borrow().contains(&extent.number));
         let (cold_after, most_slots) = (self.rest_after(), self.cell.settings().max_extent_slots);
         let terms = Terms { allowance, at_rest, cold_after, most_slots };
-        let victims = victims::choose(&candidates, census, terms);
+        let mut victims = victims::choose(&candidates, census, terms);
         drop(candidates);
         if victims.is_empty() {
             upkeep.troublesome.take();
+        }
+        let (joining, now) = (&self.shared.joining, self.host().now());
+        let can_wait = !space.pressed && victims::can_wait(&victims, census, terms);
+        let must_wait = can_wait && !joining.may_begin(now);
+        if must_wait {
+            victims.clear();
         }
 
         let has_dead = census.dead > census.floor;
         let room_is_needed = at_rest
             || space.pressed
             || census.dead + census.scattered > allowance * census.live + census.floor;
-        let has_waited = self.host().now() - upkeep.checkpointed_at.get() >= CHECKPOINT_INTERVAL;
-        upkeep.is_putting_off.set(has_dead);
+        let has_waited = now - upkeep.checkpointed_at.get() >= CHECKPOINT_INTERVAL;
+        upkeep.is_putting_off.set(has_dead || must_wait);
         // With little room, what is dead is given back before the cleaner asks for more.
         let dead_goes_first =
             has_dead && (space.pressed || (victims.is_empty() && (room_is_needed || has_waited)));
@@ -200,7 +208,14 @@ impl Volume {
             if victims.is_empty() {
                 return Ok(Step::NothingDue);
             }
-            if !cleaner::clean(self, &victims, terms.most_slots).await? {
+            if can_wait {
+                joining.begin(now);
+            }
+            let cleaned = cleaner::clean(self, &victims, terms.most_slots).await;
+            if can_wait {
+                joining.end(now, self.host().now());
+            }
+            if !cleaned? {
                 return Ok(Step::Setback);
             }
         }

@@ -17,6 +17,8 @@ const MAX_OUTPUTS: u32 = 8;
 /// Slow writers and full clusters leave small extents. Each costs metadata, and as many seeks to repair as a large
 /// one. They are joined once there are this many that would fit in one.
 const SLIVERS_PER_EXTENT: u32 = 4;
+/// A volume that has this many to join does not wait for its turn.
+const MANY_SLIVERS: usize = 16;
 /// An extent that has lost this share is left to the cleaner, and not encoded.
 const DYING_SHARE: f64 = 0.3;
 /// The least share of garbage that is ever worth moving the rest for.
@@ -85,6 +87,11 @@ impl Census {
         census
     }
 
+    /// What is left over the `allowance` once the dead extents are gone.
+    fn excess(&self, allowance: f64) -> f64 {
+        self.scattered - allowance * self.live - self.floor
+    }
+
     pub fn reclaimable(&self) -> u64 {
         (self.dead + self.scattered - self.floor) as u64
     }
@@ -103,12 +110,11 @@ pub struct Terms {
 /// The victims of one round, best first. Empty if no cleaning is due.
 pub fn choose(candidates: &[Candidate], census: Census, terms: Terms) -> Vec<Candidate> {
     let holding = || candidates.iter().copied().filter(|extent| extent.live_bytes > 0);
-    let excess = census.dead + census.scattered - terms.allowance * census.live - census.floor;
-    if excess - census.dead > 0.0 {
+    let excess = census.excess(terms.allowance);
+    if excess > 0.0 {
         // Some extent has at least the average share, so this always leaves one.
         let least = (terms.allowance / (1.0 + terms.allowance) / 2.0).max(LEAST_SHARE);
-        let victims =
-            best_first(holding().filter(|extent| extent.dead_share() >= least), excess - census.dead, terms);
+        let victims = best_first(holding().filter(|extent| extent.dead_share() >= least), excess, terms);
         return if_worth_a_round(victims);
     }
     let stranded = if_worth_a_round(best_first(
@@ -117,6 +123,11 @@ pub fn choose(candidates: &[Candidate], census: Census, terms: Terms) -> Vec<Can
         terms,
     ));
     if stranded.is_empty() { slivers(holding(), terms) } else { stranded }
+}
+
+/// Whether the `chosen` are only a few slivers of a volume that is in use.
+pub fn can_wait(chosen: &[Candidate], census: Census, terms: Terms) -> bool {
+    !terms.at_rest && census.excess(terms.allowance) <= 0.0 && (1..MANY_SLIVERS).contains(&chosen.len())
 }
 
 /// Small extents that are worth joining. None is over half of the result, so a block is moved again only each

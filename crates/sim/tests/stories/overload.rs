@@ -11,9 +11,9 @@ use crate::{MILLISECOND, SECOND};
 const BLOCKS: u32 = 512;
 
 /// Unthrottled nodes, and volumes that have gone cold and been encoded.
-fn striped(nodes: usize, volumes: usize) -> (Cluster, Vec<Rc<Volume>>) {
+fn striped(seed: u64, nodes: usize, volumes: usize) -> (Cluster, Vec<Rc<Volume>>) {
     let shape = Shape { throttle: false, encode_after: SECOND, max_extent_slots: 256, ..Shape::roomy(nodes) };
-    let cluster = Cluster::new(1, shape);
+    let cluster = Cluster::new(seed, shape);
     let policy = Policy::new(3, Some("4+2".parse().unwrap())).unwrap();
     let volumes: Vec<_> =
         (0..volumes).map(|nth| cluster.create_volume(&format!("v{nth}"), BLOCKS, policy, false)).collect();
@@ -49,19 +49,22 @@ async fn load(cluster: &Cluster, guests: &[Guest<'_>], depth: u32) -> (u32, Dura
     (done.get(), longest.get())
 }
 
+/// In all but the first seed, the volumes came to have slivers to join at the same moment.
 #[test]
 fn a_gateway_whose_own_network_is_full_carries_as_much_with_a_long_queue_as_with_a_short_one() {
-    let (cluster, volumes) = striped(40, 8);
-    let guests: Vec<_> = volumes.iter().map(|volume| cluster.attach(volume, 0)).collect();
-    cluster.world.narrow(&Machine::Gateway(0).to_string(), 4 << 20);
-    let [short, long, after] = [1, 16, 1].map(|depth| carried(&cluster, &guests, depth));
-    assert!(4 * long.min(after) > 3 * short, "{short} requests, then {long}, then {after}");
+    for seed in [1, 19, 21, 27, 31] {
+        let (cluster, volumes) = striped(seed, 40, 8);
+        let guests: Vec<_> = volumes.iter().map(|volume| cluster.attach(volume, 0)).collect();
+        cluster.world.narrow(&Machine::Gateway(0).to_string(), 4 << 20);
+        let [short, long, after] = [1, 16, 1].map(|depth| carried(&cluster, &guests, depth));
+        assert!(4 * long.min(after) > 3 * short, "seed {seed}: {short} requests, then {long}, then {after}");
+    }
 }
 
 /// Here the longest queues are not the same everywhere, so some nodes do look worse than others.
 #[test]
 fn nodes_whose_networks_are_full_carry_as_much_with_a_long_queue_as_with_a_short_one() {
-    let (cluster, volumes) = striped(12, 8);
+    let (cluster, volumes) = striped(1, 12, 8);
     let guests: Vec<_> = volumes.iter().map(|volume| cluster.attach(volume, 0)).collect();
     (0..12).for_each(|node| cluster.world.narrow(&Machine::Node(node).to_string(), 2 << 20));
     let [short, long] = [2, 64].map(|depth| carried(&cluster, &guests, depth));
@@ -71,7 +74,7 @@ fn nodes_whose_networks_are_full_carry_as_much_with_a_long_queue_as_with_a_short
 /// Every node is slow here, so each is excused, and probed only once in two seconds.
 #[test]
 fn a_node_that_freezes_during_an_overload_is_not_waited_for_until_its_next_probes() {
-    let (cluster, volumes) = striped(40, 8);
+    let (cluster, volumes) = striped(1, 40, 8);
     let guests: Vec<_> = volumes.iter().map(|volume| cluster.attach(volume, 0)).collect();
     cluster.world.narrow(&Machine::Gateway(0).to_string(), 4 << 20);
     let freeze = async {
@@ -85,7 +88,7 @@ fn a_node_that_freezes_during_an_overload_is_not_waited_for_until_its_next_probe
 /// There are more reads than may be hedged.
 #[test]
 fn a_frozen_node_is_gone_around_at_once_whichever_it_is() {
-    let (cluster, volumes) = striped(7, 1);
+    let (cluster, volumes) = striped(1, 7, 1);
     let guest = cluster.attach(&volumes[0], 0);
     for node in (0..7).map(Machine::Node) {
         cluster.process(node).pause();
