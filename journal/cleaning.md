@@ -23,6 +23,7 @@ little over a second, and were cleaned of blocks that were about to die anyway.
 A full cluster handed out extents of 16 slots. As stripes they had pieces of 4, and 16,000 of them filled the nodes' tables,
 so that `skew-striped` could not finish its repair. Slow writers leave small extents too, and each costs as many seeks to repair as
 a large one. Extents now stay a decent size when the cluster is full, and the cleaner joins four or more that would fit in one.
+Busy volumes [take turns at that](overload.md).
 
 ## Known to be poor
 

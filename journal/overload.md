@@ -41,9 +41,22 @@ the median of the longest read after a freeze, and the mean of the requests answ
 In the last three rows the longest read takes 2 to 3 s with no freeze at all, and the seeds differ widely. With 100 and 300 ms, the first row was no better (1.5 s),
 and lost 10% of its requests instead of 4%. A frozen node cannot be told from a long queue in less than that queue's length.
 
+**Dips at some seeds.** The first story failed in 4 of 100 seeds, and logs moved in 8. We took the moves for the cause, but they were an effect.
+In the five such dips that we traced, all eight volumes came to have four [slivers](cleaning.md#slivers), and joined them within a few seconds. One join alone
+costs 5% of the story's 10 s. Together they made the queue longer than the 700 ms after which a log leaves even a node that answers, and each move left another sliver.
+
+Now a gateway's busy volumes join one at a time, and each join is followed by a pause four times as long (`upkeep/joining`). A volume does not wait if it is at rest, has
+sixteen slivers to join, or room is short. Not joining during an overload was not tried: it would only move the burst to when the queue is short and the network still full.
+
+| 100 seeds | Failed | Logs moved in | Worst 10 s, as a share of the first |
+|---|---|---|---|
+| Before | 4 | 8 | 52% |
+| After | 0 | 0 | 84% |
+
 **What is left.**
 
 - No load that we tried now stays stuck, though one took over 10 s to drain, and not all run at full speed. With queues of over a second at the gateway, some stretches of 10 s carried a third to a half,
   and once a seventh. With nodes of 512 KiB/s they carried as little as 4%, even with a short queue. A cleaner's burst seems to start that, and going around the first few nodes to prolong it.
+- A log still leaves its extent after 700 ms without asking a witness, so a queue that long from any other cause still has records sent twice. Cleaning for garbage is not spaced out.
 - A node that freezes *during* an overload can still hold readers for over a second. Limping nodes are waited for, if they are over a third.
 - It has not been run on many machines again.
