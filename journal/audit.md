@@ -185,3 +185,42 @@ A sixth independent audit ran 39 scenarios once, with 519 faults and 2,669,514 a
   but that was not the cause. **Since reproduced and [fixed](abandoned-writes.md#a-hang-up-can-trail-by-seconds).**
 - The other four promises were not seen broken. The closest of 24 recoveries had 5.0 s to spare.
 - By reading: repairs are still *planned* in order of what they can spare alone, so a drain of over 32,768 extents could delay one.
+
+## Repeated at 4c7d079
+
+A seventh independent audit read all that had changed since 1719e7a, which had not been tested together. **It found one way to a stale read,
+which takes a rollback of the store, and is still open.** No other promise about data, placement or the bound was seen broken.
+The machine's load was two to five times its cores.
+
+| On real processes | Runs | Faults | Aligned requests | Unaligned |
+|---|---|---|---|---|
+| The 39 scenarios | 39 | 511 | 2,771,898 | 642,165 |
+| The drain under two policies, both ways, and five times the cuts that gave the last audit's stale blocks | 7 | 32 | 1,669,872 | |
+| Ten new ones | 10 | 300 | 731,962 | 336,012 |
+| Eight of those and eight old ones, with other faults | 16 | 560 | 883,897 | 267,591 |
+
+All passed, with no wrong answer or late write, and no extent co-located or narrow in 10,579 samples. Of 25 recoveries that were held to their bounds,
+the closest had 7.0 s to spare. The new scenarios are:
+
+- A gateway frozen or cut off for about its lease, while two controllers, an etcd member and a node fail. Controllers and gateways that run in bursts.
+- Clients that give up after 1.5 s, behind stalling nodes.
+- 40 volumes that trim and write on a full cluster, with headroom checked at every sample, also while gateways and controllers fail.
+- Two drains through random faults, and gateways that leave idle cells during failovers.
+- Disks of formats 1 and 2, written by older builds, killed under load and started with this one.
+
+In the simulator 3,794 new seeds were clean, and 687 of several cells. So were 1,389 nearly full cells that lost a node after a drain had only just been allowed
+(in 307 it had already ended), and 4,000 seeds of `however_controllers_fail_an_owner_has_stopped_serving_before_its_successor_writes`.
+That story catches a doubled interregnum, and a lease's record that is not deleted.
+
+### Found
+
+1. **A rollback can cut a lease short.** A silent gateway's lease is on record as over. It renews, and is cut off again, and the store goes back to the record.
+   Its volumes are taken at once, while it still answers reads. The guard against that assumes that the nodes have a later stamp half a second after the record
+   is deleted, and only the controller that deleted it knows to wait. In the simulator there were stale reads in 57 of 60 seeds with the nodes cut off from the controller meanwhile,
+   and in 19 of 60 with the controller restarted around the renewal. By the code it is new: every successor used to wait a whole lease.
+   It is now a [stated limit](../docs/control-plane.md#rollbacks). A fix would keep a record until heartbeats bring the later stamp back, and must decide what to grant while none come.
+2. **Abandoned trims kept their connections' seats.** One change dropped abandoned requests from two lanes of the log's queue, as another gave trims a third.
+   Behind a trim that was held up, a volume refused connections after 1,024. **Fixed.**
+3. The promises did not say that upkeep may enter the headroom after a fault, even a mere change of controller. They do now. The scenarios did not catch it happening.
+4. **Not traced:** stalls under faults that never let up. With a gateway away for about its lease, the longest of a phase was 6.4 to 10.6 s in seven phases, and 21.8 s in the eighth.
+   With stalling nodes and the only controller away for half of the time, it was 41 s. Those two clusters used 0.4 and 0.2 cores.
