@@ -142,6 +142,7 @@ impl Cell {
 
     pub fn tick(&mut self) {
         self.watch_nodes();
+        self.pace_inventories();
         self.watch_sessions();
         self.offer_ownerless_volumes();
         self.watch_repairs();

@@ -15,7 +15,7 @@ use weir_wire::node::{Holding, Holdings};
 use weir_wire::status::NodeState;
 
 use super::Flaw;
-use crate::cell::{Cell, Chore};
+use crate::cell::{Cell, Chore, TICK};
 
 const RETRY: Duration = Duration::from_millis(200);
 const FIRST_REPEAT: Duration = Duration::from_secs(10);
@@ -68,6 +68,11 @@ impl Progress {
 }
 
 impl Cell {
+    /// The pace counts ticks and not time. A controller that falls behind ticks less often, and so asks for less.
+    pub fn pace_inventories(&mut self) {
+        self.nodes.left_to_compare = self.nodes.left_to_compare.saturating_sub(TICK);
+    }
+
     pub fn start_inventories(&mut self) {
         self.nodes.ids().for_each(|id| self.start_inventory(id));
     }
@@ -75,11 +80,10 @@ impl Cell {
     pub(super) fn start_inventory(&mut self, id: NodeId) {
         let node = &self.nodes[id];
         let is_due = node.inventory.too_new.is_none() && node.inventory.due <= self.now;
-        let has_time =
-            self.nodes.compared_by <= self.now + if node.is_up() { BURST } else { BURST_FOR_RETURNING };
+        let has_time = self.nodes.left_to_compare <= if node.is_up() { BURST } else { BURST_FOR_RETURNING };
         if is_due && has_time && node.answers(self.now) && self.stale_store().is_none() {
-            self.nodes.compared_by =
-                self.nodes.compared_by.max(self.now) + TIME_PER_PIECE * node.pieces.len() as u32;
+            let cost = TIME_PER_PIECE * node.pieces.len() as u32;
+            self.nodes.left_to_compare += cost;
             let progress = &mut self.nodes[id].inventory;
             progress.serial += 1;
             progress.too_new = Some(FxHashSet::default());

@@ -126,8 +126,8 @@ impl Node {
 
 #[derive(Default)]
 pub struct Nodes {
-    /// When the inventories that have been asked for should all have been compared.
-    compared_by: Instant,
+    /// How long it should take to compare the inventories that have been asked for.
+    left_to_compare: Duration,
     all: Vec<Node>,
     by_name: FxHashMap<String, NodeId>,
     /// Rises with every change that gateways can see.
