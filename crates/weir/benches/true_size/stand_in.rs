@@ -3,7 +3,7 @@
 //! A write is acknowledged at once. A read takes the time that the design gives for flash, or for a spindle.
 //! Nothing is ever promoted, and no job ever ends.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::net::TcpListener;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
@@ -12,7 +12,7 @@ use std::time::Duration;
 use anyhow::Result;
 use bytes::{Bytes, BytesMut};
 use futures::future::join_all;
-use weir_core::slot::{self, SLOT_BYTES};
+use weir_core::slot::{self, BLOCK_BYTES, SLOT_BYTES};
 use weir_core::{DiskId, Incarnation, PieceId};
 use weir_host::{Host, Instant};
 use weir_wire::control::{Heartbeat, NodeProfile, PULSE};
@@ -38,8 +38,9 @@ pub struct Common {
     pub content: OnceLock<Fragmented>,
     pub reads_from_spindles: AtomicBool,
     pub first_job_at: OnceLock<Instant>,
-    /// Every slot that has been written, once for all its copies.
-    slots: [Mutex<HashSet<Bytes>>; SHARDS],
+    /// Every slot that has been written, once for all its copies, by what follows its block. If the whole slot were the
+    /// key, a table that grows would hash gigabytes, and every node would be silent meanwhile.
+    slots: [Mutex<HashMap<[u8; SLOT_BYTES - BLOCK_BYTES], Bytes>>; SHARDS],
 }
 
 pub struct StandIn {
@@ -231,11 +232,9 @@ impl Common {
         let keep = |slot: &[u8]| {
             let mut kept =
                 self.slots[slot[SLOT_BYTES - 1] as usize % SHARDS].lock().expect("no thread has panicked");
-            kept.get(slot).cloned().unwrap_or_else(|| {
-                let slot = Bytes::copy_from_slice(slot);
-                kept.insert(slot.clone());
-                slot
-            })
+            let trailer = *slot.last_chunk().expect("a whole slot");
+            let first = kept.entry(trailer).or_insert_with(|| Bytes::copy_from_slice(slot));
+            if *first == slot { first.clone() } else { Bytes::copy_from_slice(slot) }
         };
         slots.chunks_exact(SLOT_BYTES).map(keep).collect()
     }
