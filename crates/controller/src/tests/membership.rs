@@ -1,7 +1,7 @@
 use std::mem::take;
 use std::time::Duration;
 
-use weir_core::{DiskId, Incarnation, NodeId, PieceId, StoreId};
+use weir_core::{DiskId, ExtentId, Incarnation, NodeId, PieceId, StoreId};
 use weir_wire::control::{Claimed, Purpose, Refusal};
 use weir_wire::node::Holding;
 use weir_wire::status::NodeState::{self, Lost, Suspect, Up};
@@ -85,6 +85,28 @@ fn an_inventory_does_not_judge_pieces_sealed_after_it_was_asked_for() {
     rig.write(owned, 10);
     rig.cell.inventory_taken(NodeId(0), serial, Some(holdings));
     assert!(rig.cell.repairs.wounds.is_empty());
+}
+
+#[test]
+fn a_controller_that_is_too_busy_to_tick_asks_for_no_more_inventories() {
+    let mut rig = Rig::new(&[64; 3]);
+    let (_, owned) = rig.attach(copies(2));
+    let extent = ExtentId { volume: owned.volume, number: rig.write(owned, 1)[0].number };
+    rig.fail_over();
+    for id in rig.cell.nodes.ids() {
+        rig.cell.nodes[id].pieces.extend((0..120_000).map(|piece| (PieceId(piece), extent)));
+    }
+    let asked = |rig: &Rig| {
+        rig.cell.chores.iter().filter(|(_, chore)| matches!(chore, Chore::Inventory { .. })).count()
+    };
+    for _ in 0..10 {
+        rig.cell.advance(rig.cell.now + Duration::from_millis(300), rig.store.stamp);
+        rig.hear_nodes();
+        rig.cell.dispatch();
+    }
+    assert_eq!(asked(&rig), 1);
+    (0..3).for_each(|_| rig.cell.tick());
+    assert_eq!(asked(&rig), 3);
 }
 
 #[test]
