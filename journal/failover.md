@@ -31,7 +31,10 @@ Every renewal is confirmed by a change of the head, so none was answered after t
 is not taken off: a rollback may hide in it. The record is deleted in the round that confirms a renewal. 
 A rollback of just that round brought the record back, and a gateway that was cut off again then served old data. We first wrote that down as a limit.
 Then a story showed the stale read. Holding that renewal for a heartbeat, by when the nodes would expose the rollback, mended it, but let leases lapse under
-starved controllers. So for that long it is granted only what the record had left, and it is held only if that is under 2 s.
+starved controllers. So for that long it was granted only what the record had left.
+
+That was still wrong: it took a heartbeat's time for a heartbeat. An independent audit cut the nodes off, or restarted the controller just then, and had stale
+reads in 57 and 19 of 60 seeds. The limit is now in the record, so it outlives a term, and ends only when heartbeats bring the later stamp back.
 
 The records brought a trap. A leader that nobody reaches writes them for every gateway, and its own writes used to count as proof that somebody reached it. Only confirmations count now.
 

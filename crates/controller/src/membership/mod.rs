@@ -48,6 +48,8 @@ pub struct Node {
     pub state: NodeState,
     /// Whether it has been welcomed in this term.
     pub heard: bool,
+    /// The revision of the store that it has shown it knows of, in this term.
+    seen_revision: u64,
     /// Whether it took pieces when this term began, and so may have been given a new extent just before.
     took_pieces: bool,
     last_heard: Instant,
@@ -197,6 +199,7 @@ impl Cell {
             domain: String::new(),
             state,
             heard: false,
+            seen_revision: 0,
             took_pieces: false,
             last_heard: self.now,
             downtime: Duration::ZERO,

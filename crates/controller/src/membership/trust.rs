@@ -8,7 +8,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use weir_core::Stamp;
+use weir_core::{Policy, Stamp};
 use weir_host::Instant;
 use weir_wire::control::Refusal;
 
@@ -95,6 +95,18 @@ impl Cell {
     pub fn wait_for_witnesses(&self) -> Duration {
         let left = |node: &Node| node.last_heard + WITNESS_AWAITED - self.now;
         self.silent_witnesses().map(left).max().unwrap_or_default()
+    }
+
+    /// Whether a rollback to before `revision` would be exposed before any volume was granted: the nodes that know
+    /// of it lie in more failure domains than a new term would go without, or in all that are up.
+    pub fn is_witnessed(&self, revision: u64) -> bool {
+        let domains_that = |holds: &dyn Fn(&Node) -> bool| {
+            let nodes = self.nodes.iter().map(|(_, node)| node).filter(|node| node.is_up() && holds(node));
+            nodes.map(|node| &node.domain).collect::<BTreeSet<_>>().len()
+        };
+        let [.., most_copies] = Policy::COPIES;
+        let enough = domains_that(&|_| true).clamp(1, most_copies.into());
+        domains_that(&|node| node.seen_revision >= revision) >= enough || self.nodes.ids().next().is_none()
     }
 
     pub fn may_change_disks(&mut self) -> bool {

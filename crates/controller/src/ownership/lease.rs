@@ -5,85 +5,93 @@
 //!
 //! A new term must assume a renewal at the last moment at which its predecessor could confirm one. That would start a
 //! dead gateway's lease again with every failover. So what is left of a silent session's lease is recorded as it runs
-//! down, and the record is deleted before a renewal is answered. Until the nodes have heard of that commit, a rollback
-//! could bring the record back unnoticed. For that long, no more is granted than the record had left.
+//! down, and that is withdrawn before a renewal is answered. A rollback could bring it back, so no more than it
+//! had left is granted until nodes have shown that they would expose one.
 
 use std::time::Duration;
 
 use weir_host::Instant;
-use weir_wire::control::{LEASE, LEASE_MARGIN, PULSE};
+use weir_wire::control::{LEASE, LEASE_MARGIN};
+
+use crate::records::LeaseRecord;
 
 /// Two renewals are overdue by then.
 const SILENT_AFTER: Duration = Duration::from_secs(1);
 /// A failover adds up to this much to the lease of a session that is known to be silent.
 const RECORD_EVERY: Duration = Duration::from_millis(250);
-/// By then every node that is in touch has had a later stamp.
-const WITNESSED_AFTER: Duration = PULSE.saturating_add(Duration::from_millis(100));
-/// A shorter lease might not last until the next renewal, so the answer waits until a whole one can be granted.
-const LEAST_GRANT: Duration = Duration::from_secs(2);
 
+/// Each method that returns a record has changed it.
 pub struct Lease {
     end: Instant,
-    /// None unless it has been silent while a controller was listening.
-    recorded_left: Option<Duration>,
-    deleted: Option<Deleted>,
+    record: LeaseRecord,
+    withdrawal: Withdrawal,
 }
 
-/// A record.
+/// Of the last time that a record was withdrawn.
 #[derive(Clone, Copy)]
-struct Deleted {
-    left: Duration,
-    /// None until the deletion has been confirmed.
-    witnessed_at: Option<Instant>,
+enum Withdrawal {
+    DecidedAt(Instant),
+    CommittedBy { revision: u64 },
 }
 
 impl Lease {
     pub fn new(now: Instant) -> Self {
-        Self::inherited(None, Duration::ZERO, now)
+        Self::inherited(LeaseRecord::default(), Duration::ZERO, now)
     }
 
     /// The last term had committed and confirmed nothing for `interregnum`.
-    pub fn inherited(recorded_left: Option<Duration>, interregnum: Duration, now: Instant) -> Self {
-        let left = recorded_left.unwrap_or(LEASE + LEASE_MARGIN);
-        Self { end: now + left.saturating_sub(interregnum), recorded_left, deleted: None }
+    pub fn inherited(record: LeaseRecord, interregnum: Duration, now: Instant) -> Self {
+        let left = record.left.unwrap_or(LEASE + LEASE_MARGIN);
+        Self { end: now + left.saturating_sub(interregnum), record, withdrawal: Withdrawal::DecidedAt(now) }
     }
 
-    /// Returns whether there is a record to delete.
     #[must_use]
-    pub fn renew(&mut self, now: Instant) -> bool {
-        let deleted = self.recorded_left.map(|left| Deleted { left, witnessed_at: None });
-        *self = Self { deleted: deleted.or(self.deleted), ..Self::new(now) };
-        deleted.is_some()
+    pub fn renew(&mut self, now: Instant) -> Option<LeaseRecord> {
+        self.end = now + LEASE + LEASE_MARGIN;
+        let left = self.record.left.take()?;
+        self.record.withdrawn = Some(self.record.withdrawn.map_or(left, |earlier| earlier.min(left)));
+        self.withdrawal = Withdrawal::DecidedAt(now);
+        Some(self.record)
     }
 
-    /// When to answer a renewal that has just been confirmed.
-    pub fn answer_at(&mut self, now: Instant) -> Instant {
-        let Some(deleted) = &mut self.deleted else { return now };
-        let witnessed_at = *deleted.witnessed_at.get_or_insert(now + WITNESSED_AFTER);
-        if deleted.left < LEAST_GRANT { witnessed_at } else { now }
-    }
-
-    /// How long the gateway may serve, from when it sent the renewal that is answered now.
-    pub fn grant(&self, now: Instant) -> Duration {
-        match self.deleted.filter(|deleted| deleted.witnessed_at.is_none_or(|at| now < at)) {
-            Some(deleted) => deleted.left.saturating_sub(LEASE_MARGIN).min(LEASE),
-            None => LEASE,
+    /// All that had been decided when a renewal `arrived` is in the store at `revision`.
+    pub fn note_confirmed(&mut self, arrived: Instant, revision: u64) {
+        if matches!(self.withdrawal, Withdrawal::DecidedAt(at) if at <= arrived) {
+            self.withdrawal = Withdrawal::CommittedBy { revision };
         }
     }
 
-    /// Returns what to record, if that is due. `silence` leaves out the controller's own pauses.
+    /// The revision that nodes must have seen before whole leases are granted again.
+    pub fn awaits_witnesses_of(&self) -> Option<u64> {
+        match self.withdrawal {
+            Withdrawal::CommittedBy { revision } if self.record.withdrawn.is_some() => Some(revision),
+            _ => None,
+        }
+    }
+
     #[must_use]
-    pub fn run_down(&mut self, now: Instant, silence: Duration) -> Option<Duration> {
+    pub fn note_witnessed(&mut self) -> LeaseRecord {
+        self.record.withdrawn = None;
+        self.record
+    }
+
+    /// How long the gateway may serve, from when it sent a renewal.
+    pub fn grant(&self) -> Duration {
+        self.record.withdrawn.map_or(LEASE, |left| left.saturating_sub(LEASE_MARGIN).min(LEASE))
+    }
+
+    /// `silence` leaves out the controller's own pauses.
+    #[must_use]
+    pub fn run_down(&mut self, now: Instant, silence: Duration) -> Option<LeaseRecord> {
         let left = self.end - now;
-        let is_due = match self.recorded_left {
+        let is_due = match self.record.left {
             Some(recorded) => left < recorded && (left.is_zero() || recorded - left >= RECORD_EVERY),
             None => silence >= SILENT_AFTER,
         };
-        is_due.then(|| *self.recorded_left.insert(left))
-    }
-
-    fn is_recorded(&self) -> bool {
-        self.recorded_left.is_some()
+        is_due.then(|| {
+            self.record.left = Some(left);
+            self.record
+        })
     }
 
     pub fn end(&self) -> Instant {
@@ -92,6 +100,6 @@ impl Lease {
 
     /// After a pause of our own, its renewal may be waiting to be read. So it must have been found silent too.
     pub fn has_run_out(&self, now: Instant) -> bool {
-        now > self.end && self.is_recorded()
+        now > self.end && self.record.left.is_some()
     }
 }

@@ -89,7 +89,7 @@ impl Cell {
 
     pub fn renewal(&mut self, session: SessionId, cursor: Option<Cursor>) -> Result<Renewal, Refusal> {
         let session = self.sessions.get_mut(&session).ok_or(Refusal::SessionEnded)?;
-        let (lease, mailbox) = (session.lease.grant(self.now), &mut session.mailbox);
+        let (lease, mailbox) = (session.lease.grant(), &mut session.mailbox);
         let space = self.room.space;
         mailbox.told = Some((space.intake, space.pressed));
         let news: Vec<News> = mailbox.queue.iter().take(MAX_PER_RENEWAL).cloned().collect();

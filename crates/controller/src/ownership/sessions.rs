@@ -93,14 +93,13 @@ impl Cell {
     pub fn renew(&mut self, mut renew: Renew) -> Result<(), Refusal> {
         let id = renew.session;
         self.vouch_for_session(id, renew.seen)?;
+        self.review_lease(id);
         let session = self.sessions.get_mut(&id).ok_or(Refusal::SessionEnded)?;
         if session.steady_for(self.now).is_none() {
             session.steady_since = Some(self.now);
         }
         session.renewed = session.renewed.max(self.now);
-        if session.lease.renew(self.now) {
-            self.changes.push(records::delete(Key::Lease(id)));
-        }
+        self.changes.extend(session.lease.renew(self.now).map(|record| record.change(id)));
         session.bereft = false;
         if let Some(cursor) = renew.cursor.filter(|cursor| cursor.term == self.term) {
             session.mailbox.confirm(cursor.news);
@@ -135,15 +134,27 @@ impl Cell {
         self.vouch_for_store(&name, seen)
     }
 
-    pub fn answer_renewal_at(&mut self, id: SessionId) -> Instant {
-        self.sessions.get_mut(&id).map_or(self.now, |session| session.lease.answer_at(self.now))
+    pub fn note_renewal_confirmed(&mut self, id: SessionId, arrived: Instant) {
+        if let Some(session) = self.sessions.get_mut(&id) {
+            session.lease.note_confirmed(arrived, self.stamp.revision);
+        }
+    }
+
+    /// Ends the limit on a session's leases, if the nodes would now expose the rollback that it is for.
+    fn review_lease(&mut self, id: SessionId) {
+        let awaited = self.sessions.get(&id).and_then(|session| session.lease.awaits_witnesses_of());
+        if awaited.is_some_and(|revision| self.is_witnessed(revision))
+            && let Some(session) = self.sessions.get_mut(&id)
+        {
+            self.changes.push(session.lease.note_witnessed().change(id));
+        }
     }
 
     pub fn watch_sessions(&mut self) {
         let mut abandoned = Vec::new();
         for (&id, session) in &mut self.sessions {
-            let left = session.lease.run_down(self.now, self.now - session.renewed);
-            self.changes.extend(left.map(|left| records::put(Key::Lease(id), &left)));
+            let record = session.lease.run_down(self.now, self.now - session.renewed);
+            self.changes.extend(record.map(|record| record.change(id)));
             if !session.lease.has_run_out(self.now) {
                 continue;
             }

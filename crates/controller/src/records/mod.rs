@@ -49,6 +49,21 @@ pub struct SessionRecord {
     pub address: String,
 }
 
+/// Kept only while it says anything.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeaseRecord {
+    /// The gateway is silent, and this is the most that was left of its lease when the record was committed.
+    pub left: Option<Duration>,
+    /// The least that was left in the records which a rollback could still bring back unnoticed.
+    pub withdrawn: Option<Duration>,
+}
+
+impl LeaseRecord {
+    pub fn change(self, session: SessionId) -> Change {
+        if self == Self::default() { delete(Key::Lease(session)) } else { put(Key::Lease(session), &self) }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VolumeRecord {
     pub info: VolumeInfo,
@@ -110,8 +125,7 @@ pub struct Records {
     pub issued: BTreeMap<PieceId, PieceId>,
     pub nodes: BTreeMap<NodeId, NodeRecord>,
     pub sessions: BTreeMap<SessionId, SessionRecord>,
-    /// Of the sessions that have fallen silent: the most that was left of each lease when this was committed.
-    pub leases: BTreeMap<SessionId, Duration>,
+    pub leases: BTreeMap<SessionId, LeaseRecord>,
     pub volumes: BTreeMap<VolumeId, VolumeRecord>,
     pub extents: BTreeMap<ExtentId, Extent>,
 }

@@ -93,6 +93,7 @@ fn renew(office: Rc<Office>, renew: Renew) -> impl Future<Output = Answer<Result
     let (session, cursor) = (renew.session, renew.cursor);
     // A successor counts a whole lease from no earlier than this confirmation.
     let arrival = office.confirmed(office.decide(|cell| cell.renew(renew)));
+    let arrived = office.look(|cell| cell.now);
     async move {
         let urgency = || office.look(|cell| cell.urgency(session, cursor));
         let (host, stirred) = (&office.host, &office.stirred);
@@ -100,7 +101,7 @@ fn renew(office: Rc<Office>, renew: Renew) -> impl Future<Output = Answer<Result
         if let Err(refusal) = arrival.await? {
             return Ok(Err(refusal));
         }
-        host.sleep_until(office.decide(|cell| cell.answer_renewal_at(session))).await;
+        office.decide(|cell| cell.note_renewal_confirmed(session, arrived));
         let _ = host
             .timeout(started + GATHER_NEWS - host.now(), stirred.until(|| urgency() == Urgency::Now))
             .await;

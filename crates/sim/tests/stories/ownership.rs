@@ -112,16 +112,52 @@ fn a_rollback_does_not_cut_short_the_lease_of_a_gateway_that_had_been_silent() {
         cluster.world.heal();
         cut_off.verify(0..8);
 
+        roll_back_and_write_elsewhere(&cluster, &volume, old, &cut_off);
+    }
+}
+
+/// The read of the guest that is `cut_off` need not be answered. An answer is checked.
+fn roll_back_and_write_elsewhere(
+    cluster: &Cluster,
+    volume: &std::rc::Rc<weir_sim::Volume>,
+    old: weir_metastore::store::Image,
+    cut_off: &weir_sim::Guest,
+) {
+    cluster.partition(Gateway(0), Controller(0));
+    cluster.process(Controller(0)).lose_power();
+    cluster.stores[0].replace(old);
+    cluster.revive(Controller(0));
+    cluster.revive(Gateway(1));
+    let successor = cluster.roam(volume, &[1], 10 * SECOND);
+    cluster.world.run_for(3 * SECOND);
+    drop(successor);
+    cluster.world.try_block_on(SECOND, cut_off.begin_read(0..8));
+}
+
+/// As above, but the nodes hear nothing of the renewal: they are cut off, or the controller changes just then.
+#[test]
+fn a_rollback_that_no_node_could_expose_does_not_cut_short_a_lease_either() {
+    for seed in 0..120 {
+        let cluster = Cluster::new(seed, Shape::roomy(4));
+        let volume = replicated(&cluster, 2, 8);
+        let cut_off = cluster.attach(&volume, 0);
+        cut_off.write(0..8);
+        cluster.stop_gateway(1);
         cluster.partition(Gateway(0), Controller(0));
-        cluster.process(Controller(0)).lose_power();
-        cluster.stores[0].replace(old);
-        cluster.revive(Controller(0));
-        cluster.revive(Gateway(1));
-        let successor = cluster.roam(&volume, &[1], 10 * SECOND);
-        cluster.world.run_for(3 * SECOND);
-        drop(successor);
-        // It need not be answered. An answer is checked.
-        cluster.world.try_block_on(SECOND, cut_off.begin_read(0..8));
+        cluster.world.run_for(LEASE + SECOND + seed as u32 * 20 * MILLISECOND);
+        let old = cluster.stores[0].image();
+        cluster.world.heal();
+        if seed % 2 == 0 {
+            cluster.world.run_for((seed as u32 * 7 % 50) * 10 * MILLISECOND);
+            cluster.restart(Controller(0));
+            cut_off.verify(0..8);
+        } else {
+            (0..4).for_each(|node| cluster.partition(Node(node), Controller(0)));
+            cluster.world.try_block_on(3 * SECOND, cut_off.begin_read(0..8));
+        }
+
+        cluster.world.heal();
+        roll_back_and_write_elsewhere(&cluster, &volume, old, &cut_off);
     }
 }
 
