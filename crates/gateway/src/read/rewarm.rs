@@ -4,13 +4,10 @@ use std::cmp::Reverse;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::future::join_all;
 use futures::{StreamExt, stream};
-use rustc_hash::FxHashMap;
 use weir_core::{Heat, NodeId};
 use weir_wire::node::Class;
 
-use super::Want;
 use super::heat::GRANULE_BLOCKS;
 use super::stand_in::WORTH_A_READ;
 use crate::Gateway;
@@ -21,7 +18,7 @@ use crate::volume::Volume;
 /// For this long the readers of the hottest blocks keep the spindles busy by themselves.
 const READERS_FIRST: Duration = Duration::from_millis(200);
 const MAX_READS: usize = 1 << 20;
-const STRETCHES_AT_ONCE: usize = 12;
+const READS_AT_ONCE: usize = 12;
 const LEAVES_BETWEEN_PAUSES: usize = 64;
 const PAUSE: Duration = Duration::from_micros(200);
 
@@ -34,61 +31,40 @@ pub async fn keep_warm(gateway: Rc<Gateway>, cell: Rc<Cell>) {
     }
 }
 
-/// The hot blocks of one stretch of a fallen piece. Asked for together, they share their seeks.
-struct Stretch<'a> {
-    volume: &'a Volume,
-    heat: u32,
-    blocks: Vec<u64>,
-}
-
 /// Reads the hottest first, behind clients and drains. The read itself promotes, on whichever node now serves the block.
 async fn rewarm(volumes: Vec<Rc<Volume>>, fallen: Vec<NodeId>) {
     let Some(any) = volumes.first() else { return };
     any.host().sleep(READERS_FIRST).await;
-    let mut stretches = hot_stretches(&volumes, &fallen).await;
-    stretches.sort_by_key(|stretch| Reverse(stretch.heat));
-    let read = async |Stretch { volume, blocks, .. }| {
-        join_all(blocks.into_iter().map(|block| volume.read_back(block))).await;
-    };
-    stream::iter(stretches).for_each_concurrent(STRETCHES_AT_ONCE, read).await;
-}
-
-async fn hot_stretches<'a>(volumes: &'a [Rc<Volume>], fallen: &[NodeId]) -> Vec<Stretch<'a>> {
+    let mut hot = Vec::new();
     let leaves = volumes.iter().flat_map(|volume| {
         volume.map.borrow().leaves_in_memory().into_iter().map(move |leaf| (volume, leaf))
     });
-    let (mut stretches, mut reads) = (FxHashMap::default(), 0);
-    for (seen, (volume, leaf)) in (1..).zip(leaves) {
-        for (heat, block, at) in volume.hot_blocks_on(fallen, leaf) {
-            let Ok(errand) = volume.errand(at, 1, Want::plain(Class::Repair)) else { continue };
-            let empty = || Stretch { volume, heat: 0, blocks: Vec::new() };
-            let stretch = stretches.entry(errand.stretch()).or_insert_with(empty);
-            stretch.heat += u32::from(heat.0);
-            stretch.blocks.push(block);
-            reads += 1;
+    for (seen, (volume, leaf)) in leaves.enumerate() {
+        if hot.len() < MAX_READS {
+            hot.extend(
+                volume.hot_blocks_on(&fallen, leaf).into_iter().map(|(heat, block, _)| (heat, volume, block)),
+            );
         }
-        if reads >= MAX_READS {
-            break;
-        } else if seen % LEAVES_BETWEEN_PAUSES == 0 {
+        if seen.is_multiple_of(LEAVES_BETWEEN_PAUSES) {
             volume.host().sleep(PAUSE).await;
         }
     }
-    stretches.into_values().collect()
+    hot.sort_by_key(|&(heat, ..)| Reverse(heat));
+    let read = async |(_, volume, block): (Heat, &Rc<Volume>, u64)| {
+        if volume.cell.nodes.are_overloaded() {
+            return;
+        }
+        let found = volume.map.borrow().locate(block);
+        if let (Ok(Some(at)), false) = (found, volume.is_closed()) {
+            let mut want = volume.want_for(block, at, true);
+            want.class = Class::Repair;
+            let _ = volume.fetch(at, 1, want).await;
+        }
+    };
+    stream::iter(hot).for_each_concurrent(READS_AT_ONCE, read).await;
 }
 
 impl Volume {
-    async fn read_back(&self, block: u64) {
-        let found = self.map.borrow().locate(block);
-        if let Ok(Some(at)) = found
-            && !self.is_closed()
-            && !self.cell.nodes.are_overloaded()
-        {
-            let mut want = self.want_for(block, at, true);
-            want.class = Class::Repair;
-            let _ = self.fetch(at, 1, want).await;
-        }
-    }
-
     /// One block for each stretch of a hot granule that was being read from one of `nodes`.
     pub(super) fn hot_blocks_on(&self, nodes: &[NodeId], leaf: u64) -> Vec<(Heat, u64, Location)> {
         let (map, mut hot) = (self.map.borrow(), Vec::new());

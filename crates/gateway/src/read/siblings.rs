@@ -13,7 +13,7 @@ use futures::future::{LocalBoxFuture, pending};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use weir_core::slot::are_intact;
-use weir_core::{Layout, PieceId, Scheme, Stripe};
+use weir_core::{Layout, Scheme, Stripe};
 use weir_wire::node::{Gather, Read};
 
 use super::fetch::{Errand, Failure};
@@ -23,12 +23,6 @@ use crate::volume::Volume;
 pub const STRETCH_SLOTS: u32 = 256;
 /// A decode that has waited this long asks the siblings that it could do without, too.
 const SPARE_AFTER: Duration = Duration::from_millis(80);
-
-impl Errand {
-    pub(super) fn stretch(&self) -> (PieceId, u32) {
-        (self.read.piece, self.read.at / STRETCH_SLOTS)
-    }
-}
 
 impl Volume {
     /// The same errand to each of the other pieces, in the order in which to try them.

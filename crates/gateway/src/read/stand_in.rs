@@ -64,9 +64,10 @@ impl Volume {
         if heat < WORTH_A_READ {
             return Vec::new();
         }
+        let stretch_of = |errand: &Errand| (errand.read.piece, errand.read.at / STRETCH_SLOTS);
         let near = self.hot_blocks_on(&[errand.node.id], errand.block / page::FANOUT).into_iter();
         let near = near.filter_map(|(_, block, at)| self.errand(at, 1, self.want_for(block, at, true)).ok());
-        near.filter(|other| other.stretch() == errand.stretch() && !own.contains(&other.read.at))
+        near.filter(|other| stretch_of(other) == stretch_of(errand) && !own.contains(&other.read.at))
             .map(|other| span_of(&other))
             .take(MAX_NEIGHBOURS)
             .collect()
