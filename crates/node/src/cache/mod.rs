@@ -30,7 +30,7 @@ use weir_core::{Heat, PieceId};
 use weir_host::Instant;
 
 /// The victim is the coldest of this many, drawn at random.
-const SAMPLES: usize = 16;
+const SAMPLES: usize = 64;
 const READS_PER_PROMOTION: u32 = 10;
 /// Budget that was not needed is saved up to here, for when a dead node's readers arrive all at once.
 const MAX_SAVED_PROMOTIONS: u32 = 2000;
