@@ -63,6 +63,8 @@ pub enum Class {
     Repair,
     /// Cleaning, encoding, and moving pieces that are still good.
     Upkeep,
+    /// Bringing hot blocks back to flash before anyone has asked for them.
+    Warming,
     Scrub,
 }
 

@@ -16,9 +16,9 @@ use crate::map::{Location, PageKey, page};
 use crate::volume::Volume;
 
 /// For this long the readers of the hottest blocks keep the spindles busy by themselves.
-const READERS_FIRST: Duration = Duration::from_millis(200);
+const READERS_FIRST: Duration = Duration::from_millis(100);
 const MAX_READS: usize = 1 << 20;
-const READS_AT_ONCE: usize = 12;
+const READS_AT_ONCE: usize = 24;
 const LEAVES_BETWEEN_PAUSES: usize = 64;
 const PAUSE: Duration = Duration::from_micros(200);
 
@@ -31,7 +31,7 @@ pub async fn keep_warm(gateway: Rc<Gateway>, cell: Rc<Cell>) {
     }
 }
 
-/// Reads the hottest first, behind clients and drains. The read itself promotes, on whichever node now serves the block.
+/// Reads the hottest first, behind all other work. The read itself promotes, on whichever node now serves the block.
 async fn rewarm(volumes: Vec<Rc<Volume>>, fallen: Vec<NodeId>) {
     let Some(any) = volumes.first() else { return };
     any.host().sleep(READERS_FIRST).await;
@@ -57,7 +57,7 @@ async fn rewarm(volumes: Vec<Rc<Volume>>, fallen: Vec<NodeId>) {
         let found = volume.map.borrow().locate(block);
         if let (Ok(Some(at)), false) = (found, volume.is_closed()) {
             let mut want = volume.want_for(block, at, true);
-            want.class = Class::Repair;
+            want.class = Class::Warming;
             let _ = volume.fetch(at, 1, want).await;
         }
     };

@@ -14,16 +14,17 @@ use weir_wire::node::Class;
 
 use super::model::{Access, Model};
 
-const CLASSES: [Class; 5] = [Class::Client, Class::Drain, Class::Repair, Class::Upkeep, Class::Scrub];
+const CLASSES: [Class; 6] =
+    [Class::Client, Class::Drain, Class::Repair, Class::Upkeep, Class::Warming, Class::Scrub];
 
-/// What a class is guaranteed. Even with a full journal, the shares leave clients 18%.
+/// What a class is guaranteed. Even with a full journal, the shares leave clients 16%.
 fn share(class: Class, journal_fill: f32) -> f32 {
     match class {
         Class::Client => 0.0,
         Class::Drain => 0.1 + 0.25 * ((journal_fill - 0.5) / 0.4).clamp(0.0, 1.0),
         Class::Repair => 0.3,
         Class::Upkeep => 0.15,
-        Class::Scrub => 0.02,
+        Class::Warming | Class::Scrub => 0.02,
     }
 }
 
@@ -169,8 +170,8 @@ mod tests {
     }
 
     /// The share of a spindle's time that each class gets while all of `eager` always have work waiting.
-    fn shares(eager: &[Class], journal_fill: f32) -> [f32; 5] {
-        let (mut scheduler, mut time) = (spindle(), [Duration::ZERO; 5]);
+    fn shares(eager: &[Class], journal_fill: f32) -> [f32; CLASSES.len()] {
+        let (mut scheduler, mut time) = (spindle(), [Duration::ZERO; CLASSES.len()]);
         for _ in 0..100_000 {
             for &class in eager.iter().filter(|&&class| !scheduler.waits(class)).collect::<Vec<_>>() {
                 let bytes = if class == Class::Client { 4096 } else { 1 << 20 };

@@ -3,6 +3,7 @@
 
 use std::ops::Range;
 use std::rc::Rc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use weir_core::slot::{self, MAX_EXTENT_SLOTS};
@@ -14,6 +15,9 @@ use super::fetch::{Place, Plan};
 use super::files::OnFlash;
 use crate::cache::{Found, Reserved};
 use crate::format::PAGE_BYTES;
+
+/// Longer than a client's read takes. The other read may be a warming one, which waits behind all clients.
+const FILL_AWAITED: Duration = Duration::from_millis(40);
 
 /// How a read may use the cache. Each setback leaves it less.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -50,7 +54,7 @@ impl Store {
         read: Read,
         mut cache_use: CacheUse,
     ) -> Result<Bytes, NodeError> {
-        let granule = read.granule.filter(|_| matches!(read.class, Class::Client | Class::Repair));
+        let granule = read.granule.filter(|_| matches!(read.class, Class::Client | Class::Warming));
         let (wanted, heat) = (read.at..read.at + read.count, granule.map(|granule| granule.heat));
         let (mut missed, mut read_failed) = (false, false);
         loop {
@@ -58,7 +62,7 @@ impl Store {
                 let must_wait = || {
                     self.plan(read.piece, wanted.clone(), None, cache_use).is_ok_and(|plan| plan.is_none())
                 };
-                self.cache_filled.until(|| !must_wait()).await;
+                let _ = self.host.timeout(FILL_AWAITED, self.cache_filled.until(|| !must_wait())).await;
                 (missed, cache_use) = (true, CacheUse::WhatIsReady);
                 continue;
             };
