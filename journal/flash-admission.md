@@ -57,7 +57,7 @@ A second model lost 12% of its cache at the kill. Misses in the next 20 s, where
 | A cache that knows the true rates | 0.77% |
 
 We expected the prior to close most of the gap. It gains 4%, and was not built: two misses in five are a granule's first read, which no rule can foresee.
-Room matters more than the rule. Each 1% of cache is 2% of the misses.
+We took the coldest of 64, which on the cluster missed 10,381 times in 20 s against 10,658 beside it. Room matters more than the rule. Each 1% of cache is 2% of the misses.
 
 Also not built: keeping drains off the spindles that hold stripes. By calculation a miss would be slow 53% of the time and not 59%, but a flat load would have a third fewer spindles.
 

@@ -72,6 +72,24 @@ So the stall was not the decodes'. Hot blocks that had been rewritten lay scatte
 next copy: hundreds of seeks on one spindle. **Now a read that waits for a spindle joins a waiting neighbour,** and the two are one longer access, charged
 for the gap too (`node/store/passes.rs`). The longest read of the next run was 182 ms. It needs no knowledge of deaths, and does the same for any crowd.
 
+Then, two clusters side by side on tmpfs on a VM of their own, one run each. Some runs lost cores to the host, so compare within a pair:
+
+| Pair | Longest read | Longest stall | Decodes by clients in 5 s |
+|---|---|---|---|
+| Without shared passes | 1,727 ms | 739 ms | 1,446 |
+| With them | 596 ms | 301 ms | 1,297 |
+| Hot blocks read back one by one, as a repair | 262 ms | 179 ms | 1,391 |
+| A stretch at a time (8f59622, removed in 3b9e13f) | 223 ms | 185 ms | 1,306 |
+| One by one, as a repair, after 450 ms | 488 ms | 109 ms | 1,237 |
+| **One by one, after 100 ms, behind all other work** | 171 ms | 151 ms | 1,269 |
+
+By stretches, three other runs on a quiet host stalled for 201 to 275 ms. What was left of the stall was the read-back's own doing: as a repair it was
+guaranteed 30% of spindles that its readers were queueing at. It has a class of its own now, and a client waits at most 40 ms for a granule that it is fetching.
+**No order or pace changed the number of decodes by much.** Readers reach the hot granules within a second, and the spindles cannot be quicker.
+
+Shorter naps were tried too. At 120 µs in place of 300, slow reads before and after the rebuild were 0.43 and 0.56%, where earlier runs had 0.42 to 0.76 and 0.57 to 0.66%,
+for 11.4 cores against 9.3 to 10.2. We kept 300.
+
 ## A spare that kept a rebuild from finishing
 
 One run took 49 s to be whole, against a stated 38 s, and was whole just when its volumes came to rest. Reading the code showed a
