@@ -45,7 +45,7 @@ Comparing all inventories at once, and planning a whole repair, were steps of th
 | Step | Now |
 |---|---|
 | Ledger and index | Kept up to date on standbys, which now take as much memory as the leader. Taking over costs 0.6 s of CPU |
-| Inventories | Paced at 1.5 µs a piece, with returning nodes first |
+| Inventories | Paced at 1.5 µs a piece, [counted in ticks](large-volumes.md#stalls-of-half-a-minute), with returning nodes first |
 | Repair plans | 32,768 extents at a time, most endangered first. A later slice cannot move what an earlier one placed |
 
 Longer timeouts would have slowed every failover, and failed again at the next size.

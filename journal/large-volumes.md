@@ -1,6 +1,6 @@
 # Taking over large volumes, and keeping them in memory
 
-Single runs of `cargo bench -p weir --bench true_size -- gateway`, at low priority on a machine with a load of 40 to 160, and for the last two sections 100 to 450.
+Single runs of `cargo bench -p weir --bench true_size -- gateway`, at low priority on a machine with a load of 40 to 160, for the sections on 6,400 TiB and starved controllers 100 to 450, and elsewhere as stated.
 
 ## Takeover
 
@@ -55,15 +55,19 @@ The tables take up to half of the map's cache. Attached, 100 volumes of 1 TiB fe
 What is done for a whole volume at once had to be bounded too. Large volumes take turns to be claimed, and to read or store their summaries. One with very many extents takes its census less often.
 
 Under random writes the gateway then reached 845 MiB, in a run that we cut short. **We guessed that changed pages were piling up**, since nothing held writes back for checkpoints. Now something does,
-a census is cheaper, and a checkpoint is not asked for twice. The peaks were then 835 and 862 MiB, so the guess was wrong, or too small to show. The bound stays, since there was none.
+a census is cheaper, and a checkpoint is not asked for twice. The peaks were then 835 and 862 MiB, so the guess was wrong, or too small to show. The bound [stays](#whether-writes-should-wait-for-checkpoints).
 By our estimate about 170 MiB of the peak is not accounted for; it may be the allocator's.
 
-**Still slow.** After a takeover of all 100, one write waited for 29 s, and in another run for 62 s. In the first, the gateway went around nodes over 1,400 times in that half minute.
-How much of the wait was for a checkpoint is not shown. With 12 such volumes the longest was 4.3 s, and with 100 of 1 TiB, 1.2 s. Before any takeover, the longest write
-to those of 1 TiB was 1.8 to 3.5 s, where two runs without the bound had 1.2 and 1.5 s. Both large runs ended when they deleted their volumes in one call, which the benchmark no longer does.
+**What it cost,** with 100 volumes of 1 TiB. Each figure is one run, and the build before these changes ran its own benchmark.
 
-A takeover of 100 volumes of 1 TiB took 0.50 s in one run before these changes, and 1.03 to 1.97 s in five after. About half of that was spent waiting for a core, and the
-packed tables were about 6% of a profile. So we put the difference down to the machine, but the two builds were not run side by side.
+| | Before | After |
+|---|---|---|
+| Takeover of all, side by side at a load of 110 | 1.25 s | 0.81 s |
+| The same, at loads of 13 to 30 | 0.42 s | 0.47 and 0.52 s |
+| CPU for a random write, at loads of 12 to 50 | 88 µs | 88 and 104 µs |
+| The same, after the takeover | 98 µs | **146 and 141 µs**. Why is not known |
+
+So the takeovers of 1 to 2 s that we had seen were the machine's.
 
 ## Starved controllers
 
@@ -71,3 +75,36 @@ The first run in eight cells never began: with half a core or less, each control
 its own pauses, but only single ones of 0.4 s. By our reading, several shorter steps in a row kept heartbeats unread, and suspecting a node is itself a long step.
 Now the lateness of its tick is excused too. In the next run, on as busy a machine, none had been suspected when the gateway started. In each of two later runs
 about 22 were, in one of them every sixth node of a cell, which is what one thread of the benchmark serves.
+
+## Stalls of half a minute
+
+**Problem.** After a takeover of 100 volumes of 64 TiB, one write waited for 29 s, and in another run for 62 s. We suspected the new wait for checkpoints.
+We timed each stage of every slow request, at a load of about 170. The slowest had not waited there, but in two other stalls, neither of which needs a takeover.
+
+**Inventories.** Reads waited 16 to 36 s for a lease, in each of eight cells in turn, about 210 s after its controller had started. That is when
+it repeats its inventories, and comparing them led its profile. They were paced by the clock, so a controller with a part of a core asked for them faster than it compared them.
+
+| Option | |
+|---|---|
+| A slower pace | Not built. It would fail again on a slower controller |
+| A bound on those that are unanswered | Not built. One stuck node would hold up all others for a minute |
+| **Count the pace in ticks** | Chosen. A controller that is behind ticks late, and so asks for less |
+
+With 12 such volumes in one cell at a load of 145 to 170, the slowest read then took 0.13 s; with 100, at a load of 70 to 120, 0.16 s. The price is slower comparing: after a failover
+of a full cell, 29 s against 27, and over two minutes for a starved controller that had just started.
+
+**The benchmark.** In two runs with volumes of 1 TiB, writes stalled for 31 and 51 s at nearly the same point, while the stand-in nodes fell silent, one thread's worth after another.
+They shared a set of all slots, hashed whole under a lock. By our reading its shards all grew at once, and hashed gigabytes again; we did not profile it. Keyed by a slot's last 16 bytes, it has not
+stalled in eight runs, one of them nearly as starved. The 29 s came with going around nodes 1,400 times, so it was probably this. Which of the two the 62 s was, if either, is not known. It has not recurred in two runs, on a quieter machine.
+
+## Whether writes should wait for checkpoints
+
+With the usual cache the wait was never entered: pages peaked at 1.2 times their room, and it begins at 1.5. So there it neither lowers peaks nor lengthens writes.
+But nothing else holds writes back while a checkpoint awaits its turn. Twelve volumes of 64 TiB with a cache of 32 MiB, side by side at a load of 12 to 24, one run each:
+
+| | Pages, over their room | Peak memory | Random writes a second | The slowest |
+|---|---|---|---|---|
+| Without the wait | 8.8 times | 370 MiB | 6,200 | 0.20 s |
+| **With it** | 2.4 times | 260 MiB | 4,300 | 0.91 s |
+
+It stays. It costs only where the cache is too small for the load, and there it is the only bound.
