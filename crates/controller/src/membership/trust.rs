@@ -100,8 +100,11 @@ impl Cell {
     /// Whether a rollback to before `revision` would be exposed before any volume was granted: the nodes that know
     /// of it lie in more failure domains than a new term would go without, or in all that are up.
     pub fn is_witnessed(&self, revision: u64) -> bool {
+        // Nodes that can store nothing are never up, but still serve reads. They may be all that there is.
+        let is_any_up = self.nodes.iter().any(|(_, node)| node.is_up());
+        let counts = |node: &Node| if is_any_up { node.is_up() } else { node.answers(self.now) };
         let domains_that = |holds: &dyn Fn(&Node) -> bool| {
-            let nodes = self.nodes.iter().map(|(_, node)| node).filter(|node| node.is_up() && holds(node));
+            let nodes = self.nodes.iter().map(|(_, node)| node).filter(|node| counts(node) && holds(node));
             nodes.map(|node| &node.domain).collect::<BTreeSet<_>>().len()
         };
         let [.., most_copies] = Policy::COPIES;

@@ -1,7 +1,8 @@
 use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Outcome, Shape};
 use weir_wire::control::{LEASE, LEASE_MARGIN};
-use weir_world::Latency;
+use weir_wire::status::NodeState;
+use weir_world::{DiskFaults, Latency};
 
 use crate::{MILLISECOND, SECOND, replicated};
 
@@ -159,6 +160,25 @@ fn a_rollback_that_no_node_could_expose_does_not_cut_short_a_lease_either() {
         cluster.world.heal();
         roll_back_and_write_elsewhere(&cluster, &volume, old, &cut_off);
     }
+}
+
+#[test]
+fn a_gateway_that_had_been_silent_reads_again_though_no_node_can_store_anything() {
+    let cluster = Cluster::new(1, Shape::roomy(3));
+    let volume = replicated(&cluster, 2, 8);
+    let guest = cluster.attach(&volume, 0);
+    guest.write(0..8);
+    cluster.stop_gateway(1);
+    for disk in cluster.disks.iter().flatten() {
+        disk.set_faults(DiskFaults { capacity_bytes: Some(disk.used_bytes()), ..DiskFaults::default() });
+    }
+    cluster.world.try_block_on(10 * SECOND, guest.begin_write(4..8));
+    assert!(cluster.status().nodes.iter().all(|node| node.state != NodeState::Up));
+
+    cluster.partition(Gateway(0), Controller(0));
+    cluster.world.run_for(LEASE + SECOND);
+    cluster.world.heal();
+    guest.verify(0..4);
 }
 
 #[test]
