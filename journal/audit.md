@@ -189,7 +189,7 @@ A sixth independent audit ran 39 scenarios once, with 519 faults and 2,669,514 a
 ## Repeated at 4c7d079
 
 A seventh independent audit read all that had changed since 1719e7a, which had not been tested together. **It found one way to a stale read,
-which takes a rollback of the store, and is still open.** No other promise about data, placement or the bound was seen broken.
+which takes a rollback of the store.** That has been fixed, but for a [narrower case](#repeated-at-535a97e). No other promise about data, placement or the bound was seen broken.
 The machine's load was two to five times its cores.
 
 | On real processes | Runs | Faults | Aligned requests | Unaligned |
@@ -218,9 +218,43 @@ That story catches a doubled interregnum, and a lease's record that is not delet
    Its volumes are taken at once, while it still answers reads. The guard against that assumes that the nodes have a later stamp half a second after the record
    is deleted, and only the controller that deleted it knows to wait. In the simulator there were stale reads in 57 of 60 seeds with the nodes cut off from the controller meanwhile,
    and in 19 of 60 with the controller restarted around the renewal. By the code it is new: every successor used to wait a whole lease.
-   It is now a [stated limit](../docs/control-plane.md#rollbacks). A fix would keep a record until heartbeats bring the later stamp back, and must decide what to grant while none come.
+   **Fixed** in 38d8eec: a record is kept until heartbeats bring the later stamp back, and all 120 seeds pass.
 2. **Abandoned trims kept their connections' seats.** One change dropped abandoned requests from two lanes of the log's queue, as another gave trims a third.
    Behind a trim that was held up, a volume refused connections after 1,024. **Fixed.**
 3. The promises did not say that upkeep may enter the headroom after a fault, even a mere change of controller. They do now. The scenarios did not catch it happening.
 4. **Not traced:** stalls under faults that never let up. With a gateway away for about its lease, the longest of a phase was 6.4 to 10.6 s in seven phases, and 21.8 s in the eighth.
    With stalling nodes and the only controller away for half of the time, it was 41 s. Those two clusters used 0.4 and 0.2 cores.
+
+## Repeated at 535a97e
+
+An eighth independent audit read what had changed since 4c7d079, and ran the 47 scenarios once with new random faults. All passed: 788 faults,
+no wrong answer or late write in 4,422,909 aligned requests, no wrong byte in 1,596,723 unaligned ones, and no extent co-located or narrow in 7,174 samples.
+Of 21 recoveries that were held to their bounds, the closest had 6.0 s to spare. The machine's load was one to two times its cores.
+
+**Stalls.** None over 10 s followed the death of one process. Where a gateway died with up to two nodes, or with a node and the controller, clients
+stalled for 6.3 to 6.7 s. With gateways away for about a lease, among other faults, the longest of four phases were 7.3 to 8.7 s. Those over 10 s were:
+
+| Stall | When |
+|---|---|
+| 11.2 to 13.0 s, and 60.8 s | The cluster was full or had no headroom, and writes were refused. Where a gateway died meanwhile, no read took over 6.6 s |
+| 10.0 to 10.5 s | Ten nodes were frozen for 9 s, etcd had no majority for 12 s, or the store had been rolled back |
+| 14.5 s | The power failed twice in 7 s |
+| 10.1 to 39.8 s, in eleven phases | Faults that never let up, or two full disks and a blackout. **Not traced** |
+
+### Found
+
+Both were found by reading 38d8eec, and shown in the simulator.
+
+1. **A rollback can still cut a lease short, if most nodes were away as the gateway renewed.** "All domains that are up" may then be one or two, which a new term goes without.
+   The witness need not be away afterwards, as the docs had it, only be heard a little after the others. With one witness among four nodes there were stale reads in 16 of 60 seeds,
+   or in 1 if the controller stayed down for 3 s. Among seven nodes it was 3 of 60 with one witness, 1 with two, and none with three.
+   **It is open, and a [stated limit](../docs/control-plane.md#rollbacks).** With no inherited lease ending in a term's first half second, all those seeds passed.
+   But that again takes a heartbeat's time for a heartbeat, and can add as much to the slowest failover. To ask for half of all nodes would stop reads when two large racks of four are down.
+2. **With every node's file system full, a gateway that had been silent never read again,** in 20 of 20 seeds. Such nodes serve reads but are not up, so there was no witness
+   and its leases stayed at zero. **Fixed:** if no node is up, those that answer count.
+
+Otherwise a revived gateway read again in all of 20 seeds each: within 1.5 s with an idle store, a node dead, full or draining, all nodes in maintenance, or the controller restarted.
+It took up to 1.9 s if one of three nodes had just died, 5.6 s with a store that takes up to a second, and 7.8 s if one of three was cut off one way. It also did after a restore, and after all nodes had been down.
+
+The record of a lease changed its shape under the same version number. By the code, a controller can refuse a store in which an earlier build left a silent gateway on record.
+Reading found no fault in the spacing of joins, in cleaning ahead of a loss, or in the class for warming.

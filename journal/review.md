@@ -105,10 +105,12 @@ A fourth round, by someone who had changed none of these:
 | The guest boots with `no_timer_check`. `status_warns_of_a_directory…` waits until it listens | Yes. Both concern only the setting up | Unchanged |
 | Two stories share an ending, `carried` calls `load`, restores edit the backup, and a drain's test moved | Yes. The steps and assertions are the same | Unchanged |
 
-That round changed these, which nobody else has checked yet:
+A fifth round, by someone else again, checked what that one had changed, and two more:
 
-| Change | Why |
-|---|---|
-| Real tests of several cells name the cell. The simulator asserts the even spread | [The choice depends on timing](flakes.md) |
-| `a_volume_goes_to_the_cell_that_is_named…` asks once and waits 15 s, as the command does | The refusal now takes longer than the 1.5 s after which it used to ask again |
-| A late write is allowed only from a connection that was open while its own gateway was cut off | One cut used to excuse every connection for the rest of the run. Seeds 0 to 1,999 are clean |
+| Change | Why | As strict? |
+|---|---|---|
+| Real tests of several cells name the cell | [The choice depends on timing](flakes.md) | Yes. They demand 501 volumes in each cell, not over 400. The simulator asserts the old spread of the same 1,000, and one volume in each of two cells |
+| `a_volume_goes_to_the_cell_that_is_named…` asks once and waits 15 s, as the command does | The refusal now takes longer than the 1.5 s after which it used to ask again | Yes. The assertions are the same, and it no longer has 120 s of retries |
+| A late write is allowed only from a connection that was open while its own gateway was cut off | One cut used to excuse every connection for the rest of the run. Seeds 0 to 1,999 are clean | Stricter. Whatever it excuses was excused before |
+| The story of a gateway's full network runs five seeds | [Four of them dipped](overload.md) | Stricter. The old seed, load and limit are kept |
+| `a_rollback_that_no_node_could_expose…` replaces the audit's probe | It must assert, not print | Yes, with the same 120 seeds and faults. With the nodes cut off the first read may now go unanswered, which is the fix. It fails if every renewal counts as witnessed, and if a new term forgets the limit |
