@@ -248,8 +248,8 @@ Both were found by reading 38d8eec, and shown in the simulator.
 1. **A rollback can still cut a lease short, if most nodes were away as the gateway renewed.** "All domains that are up" may then be one or two, which a new term goes without.
    The witness need not be away afterwards, as the docs had it, only be heard a little after the others. With one witness among four nodes there were stale reads in 16 of 60 seeds,
    or in 1 if the controller stayed down for 3 s. Among seven nodes it was 3 of 60 with one witness, 1 with two, and none with three.
-   **It is open, and a [stated limit](../docs/control-plane.md#rollbacks).** With no inherited lease ending in a term's first half second, all those seeds passed.
-   But that again takes a heartbeat's time for a heartbeat, and can add as much to the slowest failover. To ask for half of all nodes would stop reads when two large racks of four are down.
+   **Since fixed** for a witness that is in touch: no inherited lease ends in a term's first half second, and all those seeds pass. One that is slower is a [stated limit](../docs/control-plane.md#rollbacks),
+   since that again takes a heartbeat's time for a heartbeat, and can add as much to the slowest failover. To ask for half of all nodes would stop reads when two large racks of four are down.
 2. **With every node's file system full, a gateway that had been silent never read again,** in 20 of 20 seeds. Such nodes serve reads but are not up, so there was no witness
    and its leases stayed at zero. **Fixed:** if no node is up, those that answer count.
 

@@ -19,6 +19,8 @@ use crate::records::LeaseRecord;
 const SILENT_AFTER: Duration = Duration::from_secs(1);
 /// A failover adds up to this much to the lease of a session that is known to be silent.
 const RECORD_EVERY: Duration = Duration::from_millis(250);
+/// No inherited lease ends sooner. A node that would expose a rollback, and is in touch, has spoken by then.
+const WITNESSES_HEARD_WITHIN: Duration = Duration::from_millis(500);
 
 /// Each method that returns a record has changed it.
 pub struct Lease {
@@ -41,8 +43,8 @@ impl Lease {
 
     /// The last term had committed and confirmed nothing for `interregnum`.
     pub fn inherited(record: LeaseRecord, interregnum: Duration, now: Instant) -> Self {
-        let left = record.left.unwrap_or(LEASE + LEASE_MARGIN);
-        Self { end: now + left.saturating_sub(interregnum), record, withdrawal: Withdrawal::DecidedAt(now) }
+        let left = record.left.unwrap_or(LEASE + LEASE_MARGIN).saturating_sub(interregnum);
+        Self { end: now + left.max(WITNESSES_HEARD_WITHIN), record, withdrawal: Withdrawal::DecidedAt(now) }
     }
 
     #[must_use]

@@ -182,6 +182,38 @@ fn a_gateway_that_had_been_silent_reads_again_though_no_node_can_store_anything(
 }
 
 #[test]
+fn a_rollback_that_few_nodes_could_expose_waits_for_them() {
+    for (nodes, copies, witnesses, down) in [(4, 2, 1, 0), (4, 2, 1, 3), (7, 3, 2, 3), (7, 3, 1, 3)] {
+        for seed in 0..60 {
+            let cluster = Cluster::new(seed, Shape::roomy(nodes));
+            let volume = replicated(&cluster, copies, 8);
+            let cut_off = cluster.attach(&volume, 0);
+            cut_off.write(0..8);
+            cluster.stop_gateway(1);
+            cluster.partition(Gateway(0), Controller(0));
+            cluster.world.run_for(LEASE + SECOND + seed as u32 * 20 * MILLISECOND);
+            let old = cluster.stores[0].image();
+            cluster.world.heal();
+            (witnesses..nodes).for_each(|node| cluster.partition(Node(node), Controller(0)));
+            cluster.world.run_for(5 * SECOND);
+            cluster.world.try_block_on(3 * SECOND, cut_off.begin_read(0..8));
+
+            cluster.process(Controller(0)).lose_power();
+            cluster.world.heal();
+            cluster.partition(Gateway(0), Controller(0));
+            cluster.stores[0].replace(old);
+            cluster.revive(Gateway(1));
+            let successor = cluster.roam(&volume, &[1], 10 * SECOND);
+            cluster.world.run_for(down * SECOND + seed as u32 * 7 * MILLISECOND);
+            cluster.revive(Controller(0));
+            cluster.world.run_for(1500 * MILLISECOND);
+            drop(successor);
+            cluster.world.try_block_on(SECOND, cut_off.begin_read(0..8));
+        }
+    }
+}
+
+#[test]
 fn a_failover_of_the_controller_drops_no_connection() {
     let cluster = Cluster::new(1, Shape { controllers: 3, ..Shape::roomy(4) });
     let volume = replicated(&cluster, 3, 300);
