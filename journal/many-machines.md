@@ -64,6 +64,26 @@ where the median VM used 71 to 75%. Its load generator kept time to within 8 ms,
   for the late node fill it, and the rest queue behind them. That is not shown.
 - **A stall of 1.06 s with nothing failing,** at 100,000 op/s before the first run. Echoes between other machines took up to 0.37 s in that step. Its cause was not found.
 
+## A slow end to a rebuild
+
+On the commit "Record a fourth check of tests that had been changed", on a third set of 64 VMs. Several times as many reads were slow as in the runs above, so the build of those runs was
+put on the same VMs. It did about as badly, so the VMs explain most of it. In each of the later build's runs, the median gateway had 1.2 to 1.4% of its reads slow, and the worst 29 to 67%.
+That was each time the same busy one, whose clients ran on a neighbour. The fill had had 45 s to be encoded, at 100,000 op/s for the last 30.
+
+MiB degraded, at about these seconds from the cut:
+
+| Build, and cut | 5 | 7 | 9 | 11 | 13 | 20 | 26 | 33 | Whole again |
+|---|---|---|---|---|---|---|---|---|---|
+| Later, first | 2,221 | 1,054 | 80 | 0 | | | | | 10.9 s |
+| Later, second | 2,514 | 1,354 | 277 | 66 | 55 | 29 | 5 | 4 | **33 s, by the machine's return** |
+| Later, third | 2,709 | 1,316 | 290 | 72 | 8 | 0 | | | 14.7 s |
+| Earlier, first | 2,291 | 155 | under 1 | 0 | | | | | 9.6 s |
+| Earlier, second | 2,549 | 161 | 5 | 0 | | | | | 10.6 s |
+
+The bulk is slower because the starts of repairs are now spaced out, we suppose. The tail is another matter: status first said 25 s, and then said 6 s for over 20 s on end. The controller logged nothing about it.
+Both long tails came when a 48 TB node had returned 29 s before, so one guess is that the last repairs waited for that node. Another is the network: at three other moments, a single link of a machine
+that had been cut off was found silent. Links were not looked at during this tail, and the earlier build finished its second rebuild in time. **Neither guess is shown.**
+
 ## 1,000 nodes
 
 The plan was 250 machines, and then 1,000. At first only 125 could be had, so each ran eight nodes, and the smaller clusters did too, side by side on the same VMs.
@@ -116,6 +136,25 @@ cluster took the same faults at a third of the rate. It adds to the first run, a
   true late write a wrong answer, and there were none.
 
 1,000 machines were not tried. This run was not clean, and starting 250 had taken so long that 1,000 would not have fitted in the machine time that we had.
+
+## The overload again, on fewer machines
+
+On the commit "Record a fourth check of tests that had been changed". 250 VMs did not start, so the 64 four-core VMs above ran 16 nodes each. A clean run on other machines would say little about
+a collapse, so the commit of the 250 machines ran on them too. At 300,000 op/s neither collapsed. At 614,000, for 20 s:
+
+| | Before | Mended |
+|---|---|---|
+| Op/s carried meanwhile | 518,000 | 612,000 |
+| Read p50 and p99 | 213 ms and 21 s | 39 ms and 3.0 s |
+| Echo, p50 and p99 | 40 and 365 ms | 23 and 207 ms |
+| Cores taken by the hosts | 20 | 13 |
+| Times that a gateway went around a node, in the cluster's life | 289,000 in one minute | 91,000 in four, with five machines failing |
+
+- The old build's volumes had been filled 35 s before, and the new one's two minutes. One link between two VMs was silent when the old build started, and no longer when it ended. Its step at 300,000 op/s had no stall over 0.43 s.
+- The mended build carried nearly all that was offered, so this shows it at its limit, and not far beyond.
+- **A closed loop is not the most that these VMs carry.** With 64 requests outstanding for each VM it was 405,000 op/s.
+- **Failover is slow when a gateway dies with a controller:** 14.3 and 15.3 s, against 8.2 to 9.1 s for the other three. Both controllers were replaced within 3 s, so that alone does not explain it. It may be chance: in the second run on 250 machines such gateways were no slower.
+  The five neighbours that took over these clients then carried twice their load.
 
 ## 100,000 seeds
 

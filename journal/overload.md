@@ -59,4 +59,4 @@ sixteen slivers to join, or room is short. Not joining during an overload was no
   and once a seventh. With nodes of 512 KiB/s they carried as little as 4%, even with a short queue. A cleaner's burst seems to start that, and going around the first few nodes to prolong it.
 - A log still leaves its extent after 700 ms without asking a witness, so a queue that long from any other cause still has records sent twice. Cleaning for garbage is not spaced out.
 - A node that freezes *during* an overload can still hold readers for over a second. Limping nodes are waited for, if they are over a third.
-- It has not been run on many machines again.
+- On [64 machines](many-machines.md#the-overload-again-on-fewer-machines) it held where the old build collapsed. It has not been run on 250 again.
