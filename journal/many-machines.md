@@ -84,6 +84,9 @@ The bulk is slower because the starts of repairs are now spaced out, we suppose.
 Both long tails came when a 48 TB node had returned 29 s before, so one guess is that the last repairs waited for that node. Another is the network: at three other moments, a single link of a machine
 that had been cut off was found silent. Links were not looked at during this tail, and the earlier build finished its second rebuild in time. **Neither guess is shown.**
 
+The tail's 3 MiB a second is what one node's six lanes do if every job first waits 3 s for a source, and each job did find out about a dead link for itself. In the simulator,
+one dead link between two survivors held a rebuild past its bound. A node now remembers such a link for 30 s, and that story passes. The VMs were not run again.
+
 ## 1,000 nodes
 
 The plan was 250 machines, and then 1,000. At first only 125 could be had, so each ran eight nodes, and the smaller clusters did too, side by side on the same VMs.

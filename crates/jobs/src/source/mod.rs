@@ -54,7 +54,13 @@ impl Run {
 
 impl<'a> Reader<'a> {
     pub fn new(shared: &'a Shared, source: &'a Source, class: Class) -> Self {
-        let standings = source.pieces.iter().map(|(_, address)| Standing::new(address.is_some())).collect();
+        let standing = |(_, address): &(_, Option<String>)| {
+            let mut standing = Standing::new(address.is_some());
+            standing.strikes =
+                address.as_ref().is_some_and(|address| shared.links.is_shunned(address)).into();
+            standing
+        };
+        let standings = source.pieces.iter().map(standing).collect();
         let first_turn = (shared.host.random() % source.pieces.len() as u64) as usize;
         Self { shared, source, class, standings: RefCell::new(standings), first_turn }
     }
@@ -171,7 +177,9 @@ impl<'a> Reader<'a> {
         let count = range.end - range.start;
         let read = Read { piece, at: range.start, count, class: self.class, granule: None };
         let link = links.to(address);
-        match host.timeout(limit, link.call_with(&read, Bytes::new())).await.map_err(|_| if_late)? {
+        let answer = host.timeout(limit, link.call_with(&read, Bytes::new())).await;
+        links.note_outcome(address, matches!(answer, Ok(Ok(_))));
+        match answer.map_err(|_| if_late)? {
             Ok((Ok(()), slots)) if slots.len() as u64 == slot::bytes_of(count) => {
                 match pace.first_damaged(&slots).await {
                     Some(within) => Err(Setback::Damaged { at: range.start + within }),

@@ -2,6 +2,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use weir_core::Policy;
+use weir_sim::Machine::Node;
 use weir_sim::{Cluster, Outcome, Shape};
 use weir_world::Latency;
 
@@ -69,4 +70,18 @@ fn only_a_read_that_will_probably_miss_flash_is_sent_to_two_copies() {
         served() - before
     };
     assert_eq!([requests_for(2), requests_for(10)], [4, 10]);
+}
+
+/// Both its ends are up, so the plan sends repairs across it. A client keeps them paced.
+#[test]
+fn one_dead_link_between_survivors_does_not_hold_a_rebuild_past_its_bound() {
+    let cluster = Cluster::new(1, Shape { max_extent_slots: 16, ..Shape::roomy(5) });
+    let volume = replicated(&cluster, 3, 4000);
+    cluster.attach(&volume, 0).write(0..4000);
+    cluster.world.run_for(20 * SECOND);
+    let idle = cluster.create_volume("other", 8, volume.policy, false);
+    let _client = cluster.roam(&idle, &[0], 10 * SECOND);
+    cluster.partition(Node(1), Node(2));
+    cluster.process(Node(0)).lose_power();
+    cluster.settle();
 }
