@@ -248,7 +248,7 @@ Both were found by reading 38d8eec, and shown in the simulator.
 1. **A rollback can still cut a lease short, if most nodes were away as the gateway renewed.** "All domains that are up" may then be one or two, which a new term goes without.
    The witness need not be away afterwards, as the docs had it, only be heard a little after the others. With one witness among four nodes there were stale reads in 16 of 60 seeds,
    or in 1 if the controller stayed down for 3 s. Among seven nodes it was 3 of 60 with one witness, 1 with two, and none with three.
-   **Since fixed** for a witness that is in touch: no inherited lease ends in a term's first half second, and all those seeds pass. One that is slower is a [stated limit](../docs/control-plane.md#rollbacks),
+   **Since narrowed** ([not closed](#repeated-at-56a8218)): no inherited lease ends in a term's first half second, and all those seeds pass. One that is slower is a [stated limit](../docs/control-plane.md#rollbacks),
    since that again takes a heartbeat's time for a heartbeat, and can add as much to the slowest failover. To ask for half of all nodes would stop reads when two large racks of four are down.
 2. **With every node's file system full, a gateway that had been silent never read again,** in 20 of 20 seeds. Such nodes serve reads but are not up, so there was no witness
    and its leases stayed at zero. **Fixed:** if no node is up, those that answer count.
@@ -258,3 +258,28 @@ It took up to 1.9 s if one of three nodes had just died, 5.6 s with a store that
 
 The record of a lease changed its shape under the same version number. By the code, a controller can refuse a store in which an earlier build left a silent gateway on record.
 Reading found no fault in the spacing of joins, in cleaning ahead of a loss, or in the class for warming.
+
+## Repeated at 56a8218
+
+A ninth independent audit read the two fixes since 535a97e, and ran the 47 scenarios once with new random faults. All passed: 781 faults,
+no wrong answer or late write in 3,834,986 aligned requests, no wrong byte in 1,420,692 unaligned ones, and no extent co-located or narrow in 6,944 samples.
+Of 23 recoveries that were held to their bounds, the closest had 5.8 s to spare. The machine's load was up to three and a half times its cores.
+Stalls over 10 s were of the same kinds as before, and were not traced: up to 40.3 s under faults that never let up, and 60.8 s where writes were refused.
+
+Both new stories fail without their fixes. `a_rollback_that_few_nodes_could_expose_waits_for_them` has the steps and seeds of the last audit's probe.
+Of its six shapes it leaves out one that passed before the fix, and one whose volume cannot be created.
+
+### Found
+
+**Half a second is too short for a healthy witness, if the cell has three controllers.** The story has one. With three that all lose power for up to 2.1 s as the store is rolled back,
+a witness misses an answer from the one that will lead, and passes it over for 2 s. Nodes that know less are heard meanwhile, and the lease is cut short. **Open,** and a [stated limit](../docs/control-plane.md#rollbacks).
+
+| Nodes | Copies | Witnesses | Seeds of 300 with a stale read |
+|---|---|---|---|
+| 4 | 2 | 1 | 153 |
+| 7 | 3 | 1 | 154 |
+| 7 | 3 | 2 | 131 |
+| 4 or 7 | 2 or 3 | as many as copies, or all | 0 |
+
+The first three rows had none when no controller was ever passed over, and none with a wait of 2.5 s, whose cost to failover was not measured.
+Nor were there any, in the shapes tried, when only the leader lost power, or when a lone controller froze for 0.6 s just after its start.
