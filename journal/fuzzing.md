@@ -38,3 +38,8 @@ ten minutes on one machine: 18,997,898 runs, clean.
 
 **A trap.** `controller_calls` and `gateway_calls` had stopped after about 256 runs, and still ended as a success. libFuzzer's
 entropic schedule spent the rest of the minute on its own lists of rare features. `make fuzz` now turns it off.
+
+## Again, at 56a8218
+
+`block_map` found the other half of that: a forged page with an entry at slot 2^20 - 1 and the next at the following extent's first slot. Storing it again made one run of
+the two, which was then refused. A run now stays within its extent. No real extent is a quarter that long.

@@ -61,7 +61,11 @@ pub fn encode(key: PageKey, entries: &Entries) -> Option<Vec<u8>> {
     for (index, location) in entries.iter().enumerate().filter_map(|(index, entry)| Some((index, (*entry)?)))
     {
         match (runs.last_mut(), last) {
-            (Some(run), Some((at, before))) if at + 1 == index && before.plus(key.stride()) == location => {
+            (Some(run), Some((at, before)))
+                if at + 1 == index
+                    && before.extent() == location.extent()
+                    && before.slot() + key.stride() == location.slot() =>
+            {
                 run.more += 1;
             }
             _ => runs.push(Run {
