@@ -133,3 +133,9 @@ was too busy to finish 15,000, and so few would probably have missed a failure a
 With the fixes on space, before they were rebased, 14,761 of the seeds 7,000,000 to 7,014,761 were clean. Seed 7009688 was killed at the limit of CPU time, most of
 it spent on a long line for range locks. It was slow without those fixes too, and has not been run on later code. The four seeds
 that lost their reserve failed just before those fixes, and passed with them. 5009527 no longer replayed, so its fix rests on its trace and its test.
+
+## 100,000 seeds at 56a8218
+
+From 8,000,000, on 32 eight-core VMs. One failed. In 8102189 a trim waited for ever on a full cell: it was told to wait for room on its way, but the only room in prospect was what encoding
+might gain, and no stripe could be placed. A trim now borrows the last reserve when nothing is being freed. That seed passes with the fix alone, and it has no other test.
+By the code, an overwrite in that state would still wait until something was trimmed or a node added, and not be refused.

@@ -52,7 +52,7 @@ impl Cell {
             Purpose::Upkeep => |_| 0,
             Purpose::Cleaning { .. } => Level::checkpoint_bytes,
             // Otherwise they can wait, as overwrites do, for the room that is on its way.
-            Purpose::Trims if level.is_short() => Level::checkpoint_bytes,
+            Purpose::Trims if level.is_short() || !self.is_room_on_its_way() => Level::checkpoint_bytes,
             Purpose::Trims | Purpose::Writes | Purpose::Growth => return SmallVec::new(),
         };
         let within = Limits { mode: Mode::KeepHeadroom, guarded: self.floors(floor) };

@@ -317,6 +317,11 @@ impl Cell {
         self.volumes.garbage_bytes + self.room.unsettled_bytes + self.encoding.building_bytes
     }
 
+    /// What encoding might gain does not count: its stripes may never find a place.
+    pub(super) fn is_room_on_its_way(&self) -> bool {
+        self.returning_bytes() + self.extents.open_raw_bytes > 0
+    }
+
     /// Room that is about to return to nodes that have plenty. It is the other nodes that set the level.
     fn unsettled_where_ample(&self) -> u64 {
         let free_bytes =
