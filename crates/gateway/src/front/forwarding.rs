@@ -100,8 +100,11 @@ pub async fn serve_peers(gateway: Rc<Gateway>, listener: Box<dyn Listener>) {
 
 fn owned(gateway: &Gateway, id: VolumeId, epoch: Epoch) -> Result<(Rc<Route>, Rc<Volume>), ForwardError> {
     let route = gateway.routes.get(id).ok_or(ForwardError::NotOwner)?;
-    let volume = route.owned().filter(|volume| volume.epoch == epoch && volume.takes_requests());
-    Ok((route, volume.ok_or(ForwardError::NotOwner)?))
+    let Some(volume) = route.owned().filter(|volume| volume.epoch == epoch && volume.takes_requests()) else {
+        gateway.shared.host.spawn(async move { route.catch_up_with(epoch).await });
+        return Err(ForwardError::NotOwner);
+    };
+    Ok((route, volume))
 }
 
 async fn answer(

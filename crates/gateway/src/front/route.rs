@@ -343,6 +343,15 @@ impl Route {
         }
     }
 
+    /// Another gateway has been told that we own `epoch`. A claim of ours that the network held up may have been
+    /// granted a second time, and then nobody would serve the volume until we claimed it again.
+    pub(super) async fn catch_up_with(&self, epoch: Epoch) {
+        let is_behind = matches!(&*self.owner.borrow(), Owner::Here(volume) if volume.epoch < epoch);
+        if is_behind && let Ok(_turn) = self.turn.try_lock() {
+            let _ = self.claim(None).await;
+        }
+    }
+
     /// Gives up `epoch`, and any earlier one that we hold.
     pub async fn hand_over(&self, epoch: Epoch) {
         let released_before = self.released.get();
