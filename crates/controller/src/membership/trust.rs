@@ -8,7 +8,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use weir_core::{Policy, Stamp};
+use weir_core::Stamp;
 use weir_host::Instant;
 use weir_wire::control::Refusal;
 
@@ -98,18 +98,15 @@ impl Cell {
     }
 
     /// Whether a rollback to before `revision` would be exposed before any volume was granted: the nodes that know
-    /// of it lie in more failure domains than a new term would go without, or in all that are up.
+    /// of it lie in more failure domains than a new term would go without, or in all that there are.
     pub fn is_witnessed(&self, revision: u64) -> bool {
-        // Nodes that can store nothing are never up, but still serve reads. They may be all that there is.
-        let is_any_up = self.nodes.iter().any(|(_, node)| node.is_up());
-        let counts = |node: &Node| if is_any_up { node.is_up() } else { node.answers(self.now) };
         let domains_that = |holds: &dyn Fn(&Node) -> bool| {
-            let nodes = self.nodes.iter().map(|(_, node)| node).filter(|node| counts(node) && holds(node));
+            let nodes = self.nodes.iter().map(|(_, node)| node).filter(|node| holds(node));
             nodes.map(|node| &node.domain).collect::<BTreeSet<_>>().len()
         };
-        let [.., most_copies] = Policy::COPIES;
-        let enough = domains_that(&|_| true).clamp(1, most_copies.into());
-        domains_that(&|node| node.seen_revision >= revision) >= enough || self.nodes.ids().next().is_none()
+        let most_copies = self.volumes.copies_in_use().max().unwrap_or(0);
+        let members = domains_that(&|node| !node.record.forgotten);
+        domains_that(&|node| node.seen_revision >= revision) >= members.max(1).min(most_copies.into())
     }
 
     pub fn may_change_disks(&mut self) -> bool {

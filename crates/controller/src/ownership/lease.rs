@@ -11,7 +11,7 @@
 use std::time::Duration;
 
 use weir_host::Instant;
-use weir_wire::control::{LEASE, LEASE_MARGIN};
+use weir_wire::control::{LEASE, LEASE_MARGIN, PULSE};
 
 use crate::records::LeaseRecord;
 
@@ -19,7 +19,7 @@ use crate::records::LeaseRecord;
 const SILENT_AFTER: Duration = Duration::from_secs(1);
 /// A failover adds up to this much to the lease of a session that is known to be silent.
 const RECORD_EVERY: Duration = Duration::from_millis(250);
-/// No inherited lease ends sooner. A node that would expose a rollback, and is in touch, has spoken by then.
+/// No inherited lease ends sooner. By then most nodes have spoken, and any of them may expose a rollback.
 const WITNESSES_HEARD_WITHIN: Duration = Duration::from_millis(500);
 
 /// Each method that returns a record has changed it.
@@ -80,6 +80,11 @@ impl Lease {
     /// How long the gateway may serve, from when it sent a renewal.
     pub fn grant(&self) -> Duration {
         self.record.withdrawn.map_or(LEASE, |left| left.saturating_sub(LEASE_MARGIN).min(LEASE))
+    }
+
+    /// What is granted would not last until the next renewal.
+    pub fn is_withheld(&self) -> bool {
+        self.grant() < 2 * PULSE
     }
 
     /// `silence` leaves out the controller's own pauses.

@@ -82,6 +82,14 @@ impl Cell {
     }
 
     fn warn_of_gateways(&self, warnings: &mut Vec<String>) {
+        let unleased = self.sessions.values().filter(|session| session.lease.is_withheld());
+        let unleased = list(unleased.map(|session| session.record.name.as_str()));
+        if !unleased.is_empty() {
+            warnings.push(format!(
+                "The lease of {unleased} ran out, and is renewed once nodes in as many failure domains as there are \
+                 copies know of it. If this lasts, bring back a node, or forget those that are gone."
+            ));
+        }
         for copies in self.volumes.copies_in_use().filter(|&copies| !self.has_heard_enough_nodes(copies)) {
             let silent = self.nodes.iter().filter(|(_, node)| !node.heard && !node.record.forgotten);
             let advice = match self.wait_for_witnesses().as_secs() {

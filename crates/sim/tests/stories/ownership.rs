@@ -213,6 +213,42 @@ fn a_rollback_that_few_nodes_could_expose_waits_for_them() {
     }
 }
 
+/// After an outage of every controller, a node may be seconds late in finding the new one.
+#[test]
+fn a_gateway_whose_renewal_too_few_nodes_know_of_waits_and_status_says_so() {
+    for ((nodes, copies, witnesses), seed) in
+        [(4, 2, 1), (7, 3, 2)].into_iter().flat_map(|shape| (50..150).map(move |seed| (shape, seed)))
+    {
+        let cluster = Cluster::new(seed, Shape { controllers: 3, ..Shape::roomy(nodes) });
+        let controllers = [0, 1, 2].map(Controller);
+        let cut = |machine| controllers.iter().for_each(|&controller| cluster.partition(machine, controller));
+        let volume = replicated(&cluster, copies, 8);
+        let cut_off = cluster.attach(&volume, 0);
+        cut_off.write(0..8);
+        cluster.stop_gateway(1);
+        cut(Gateway(0));
+        cluster.world.run_for(LEASE + SECOND + seed as u32 % 60 * 20 * MILLISECOND);
+        let old = cluster.stores[0].image();
+        cluster.world.heal();
+        (witnesses..nodes).map(Node).for_each(cut);
+        cluster.world.run_for(5 * SECOND);
+        assert_eq!(cluster.world.try_block_on(3 * SECOND, cut_off.begin_read(0..8)), None);
+        assert!(cluster.status().warnings.iter().any(|warning| warning.contains("The lease of g0")));
+
+        controllers.iter().for_each(|&controller| cluster.process(controller).lose_power());
+        cluster.world.heal();
+        cut(Gateway(0));
+        cluster.stores[0].replace(old);
+        cluster.revive(Gateway(1));
+        let successor = cluster.roam(&volume, &[1], 10 * SECOND);
+        cluster.world.run_for(seed as u32 * 7 * MILLISECOND);
+        controllers.iter().for_each(|&controller| cluster.revive(controller));
+        cluster.world.run_for(3 * SECOND);
+        drop(successor);
+        cluster.world.try_block_on(SECOND, cut_off.begin_read(0..8));
+    }
+}
+
 #[test]
 fn a_failover_of_the_controller_drops_no_connection() {
     let cluster = Cluster::new(1, Shape { controllers: 3, ..Shape::roomy(4) });
