@@ -139,3 +139,8 @@ that lost their reserve failed just before those fixes, and passed with them. 50
 From 8,000,000, on 32 eight-core VMs. One failed. In 8102189 a trim waited for ever on a full cell: it was told to wait for room on its way, but the only room in prospect was what encoding
 might gain, and no stripe could be placed. A trim now borrows the last reserve when nothing is being freed. That seed passes with the fix alone, and it has no other test.
 By the code, an overwrite in that state would still wait until something was trimmed or a node added, and not be refused.
+
+A second hunt, at 66c7337, was cut short after finding 9100441, in which a read waited for ever. By its trace, a claim that a partition had held up was granted a second time, so the
+controller named an owner under an epoch that the gateway had never heard of. A gateway that is asked for a later epoch than it has now claims again. That seed passes, and it has no other test.
+
+100,000 seeds from 10,000,000 were clean at f675588, which had only the first of those two fixes.
