@@ -272,7 +272,8 @@ Of its six shapes it leaves out one that passed before the fix, and one whose vo
 ### Found
 
 **Half a second is too short for a healthy witness, if the cell has three controllers.** The story has one. With three that all lose power for up to 2.1 s as the store is rolled back,
-a witness misses an answer from the one that will lead, and passes it over for 2 s. Nodes that know less are heard meanwhile, and the lease is cut short. **Open,** and a [stated limit](../docs/control-plane.md#rollbacks).
+a witness misses an answer from the one that will lead, and passes it over for 2 s. Nodes that know less are heard meanwhile, and the lease is cut short.
+**Fixed** in b4160df for every shape below, but [not if a witness is draining or in maintenance](#repeated-at-b4160df).
 
 | Nodes | Copies | Witnesses | Seeds of 300 with a stale read |
 |---|---|---|---|
@@ -283,3 +284,25 @@ a witness misses an answer from the one that will lead, and passes it over for 2
 
 The first three rows had none when no controller was ever passed over, and none with a wait of 2.5 s, whose cost to failover was not measured.
 Nor were there any, in the shapes tried, when only the leader lost power, or when a lone controller froze for 0.6 s just after its start.
+
+## Repeated at b4160df
+
+A tenth independent audit read the five fixes since 56a8218, and ran the 47 scenarios once with new random faults. All passed: 773 faults,
+no wrong answer or late write in 4,219,168 aligned requests, no wrong byte in 1,560,132 unaligned ones, and no extent co-located or narrow in 7,162 samples.
+Of 22 recoveries that were held to their bounds, the closest had 6.0 s to spare. The machine was busy, and stalls were not traced.
+
+The last audit's probe found no stale read in 14 shapes of 300 seeds each. With the old rule for witnesses put back, its first row again had 153,
+and `a_gateway_whose_renewal_too_few_nodes_know_of_waits_and_status_says_so` failed.
+
+### Found
+
+1. **A node that is draining or in maintenance counts as a witness, but a new term does not wait for it.** So one witness too few is awaited, and the last finding returns,
+   though every node is running and in reach after the rollback. With five nodes, two copies and two witnesses, there were stale reads in 65 of 100 seeds if one witness was in maintenance,
+   in 60 if it was draining, and in none if it was neither. The old rule had 62 and 63. By the code the same holds for a node that the old store has as lost.
+   **Open,** and within the [stated limit](../docs/control-plane.md#rollbacks) of witnesses that are not waited for.
+2. **The fix has a price within the policy's tolerance.** With three copies on four nodes, two of them dead, a gateway that was cut off for a lease did not read in the next minute, in 10 of 10 seeds.
+   It did under the old rule, and does once the dead are forgotten. With two dead of five, or one of three or four, it read again unaided.
+3. **By reading only:** a gateway claims again only if it still holds an earlier epoch. If a delayed claim is granted after it has given the volume up,
+   reads through other gateways may wait until a writer asks for the volume.
+
+Reading found no fault in the trims' borrowing, the memory of dead links, or the runs of a map page.
