@@ -143,4 +143,4 @@ By the code, an overwrite in that state would still wait until something was tri
 A second hunt, at 66c7337, was cut short after finding 9100441, in which a read waited for ever. By its trace, a claim that a partition had held up was granted a second time, so the
 controller named an owner under an epoch that the gateway had never heard of. A gateway that is asked for a later epoch than it has now claims again. That seed passes, and it has no other test.
 
-100,000 seeds from 10,000,000 were clean at f675588, which had only the first of those two fixes.
+100,000 seeds from 10,000,000 were clean at f675588, which had only the first of those two fixes. So were 100,000 from 11,000,000 at b4160df, which has both.
