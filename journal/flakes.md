@@ -15,6 +15,17 @@ overlay of it, and many had up to 300 ms added to a sync.
 
 The other real-time tests (bench, linux, nbd, observe, stores, tls) passed all of 21 or 22 runs.
 
+## A stuck write that was not dropped
+
+A write behind unread replies landed on a later one, once in CI. With 30 copies of its test and 12 busy loops on ten cores, that took 55 of 375 runs.
+**The wrong guess** was Nagle's algorithm: in every failure the client had nothing left to send. A trace showed two causes.
+
+- **The gateway's.** It measured a backlog in the bytes that requests *ask for*, so one read of 32 MiB passed for all that a socket can hold.
+  Counting only data would make a newcomer wait for 4,096 large reads at a volume's cap. So a client that has received 16 MiB of replies
+  meanwhile also ends the wait: a closed socket receives nothing.
+- **The test's,** in 7 of the next 1,143 runs. It took the first reply to mean that its other requests had arrived. In the five that were traced, TCP had not yet acknowledged them.
+  It now sends all in one segment, and a second test has the gateway take in a large read at the right moment.
+
 ## What is left
 
 Two of the last 22 runs of the real-process tests failed.

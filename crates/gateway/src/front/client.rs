@@ -116,8 +116,9 @@ impl Client {
         self.backlog.set(self.backlog.get().or(Some(0)));
     }
 
-    pub fn note_read(&self, bytes: u64) {
-        self.backlog.set(self.backlog.get().map(|read| read + bytes.max(LEAST_REQUEST_BYTES)));
+    /// `data_bytes` came with the request. What a read asks for took no room in the socket.
+    pub fn note_taken_in(&self, data_bytes: u64) {
+        self.backlog.set(self.backlog.get().map(|read| read + data_bytes.max(LEAST_REQUEST_BYTES)));
         self.caught_up.raise();
     }
 
@@ -132,12 +133,19 @@ impl Client {
     /// A client that gives up on a connection which we were not reading leaves its hang-up stuck behind its
     /// writes. They must get their place in the log before any from the connection that replaces it.
     ///
-    /// A client that does not read its replies could keep this waiting for ever, so it is overtaken instead.
+    /// One that goes on reading its replies has not given up. One that does not could keep this waiting for ever, so
+    /// it is overtaken instead.
     pub async fn backlog_taken_in(&self, host: &Host) {
         let Some(before) = self.backlog.get() else { return };
         let is_through = |read: u64| read < before || read - before > SOCKET_BUFFER_BYTES;
-        let is_harmless =
-            || self.has_hung_up() || self.is_overtaken.get() || self.backlog.get().is_none_or(is_through);
+        let received = || self.replies.outbox.received(&*self.stream);
+        let most_unread = received() + SOCKET_BUFFER_BYTES;
+        let is_harmless = || {
+            self.has_hung_up()
+                || self.is_overtaken.get()
+                || self.backlog.get().is_none_or(is_through)
+                || received() > most_unread
+        };
         loop {
             let replies_read = self.replies.outbox.flushed();
             if host.timeout(PATIENCE_WITH_THE_DEAF, self.caught_up.until(is_harmless)).await.is_ok() {

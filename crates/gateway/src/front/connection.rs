@@ -119,7 +119,7 @@ async fn take_requests(
                 if writes && client.is_overtaken.get() {
                     break;
                 }
-                client.note_read(bytes);
+                client.note_taken_in(if writes { bytes } else { 0 });
                 let route = route.clone();
                 gateway.shared.host.spawn(async move {
                     answer(&charge.gateway, &route, &charge.client, request).await;

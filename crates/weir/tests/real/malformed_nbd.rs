@@ -4,6 +4,8 @@ use std::io::{ErrorKind, Read, Write};
 use std::net::TcpStream;
 use std::time::Duration;
 
+use rustix::net::sockopt::set_socket_recv_buffer_size;
+
 use crate::support::{Cluster, spec};
 
 const READ: u16 = 0;
@@ -17,6 +19,11 @@ fn cluster() -> Cluster {
     let cluster = Cluster::start(&spec("", &[128; 4]));
     cluster.run(&format!("volume create disk --size {SIZE}"));
     cluster
+}
+
+fn request(command: u16, offset: u64, length: u32, data: &[u8]) -> Vec<u8> {
+    let (command, offset, length) = (command.to_be_bytes(), offset.to_be_bytes(), length.to_be_bytes());
+    [b"\x25\x60\x95\x13\0\0", &command[..], b"a cookie", &offset, &length, data].concat()
 }
 
 /// The oldest kind of client: it takes no structured replies.
@@ -48,8 +55,7 @@ impl Raw {
     }
 
     fn request(&mut self, command: u16, offset: u64, length: u32, data: &[u8]) {
-        let (command, offset, length) = (command.to_be_bytes(), offset.to_be_bytes(), length.to_be_bytes());
-        self.send(&[b"\x25\x60\x95\x13\0\0", &command[..], b"a cookie", &offset, &length, data].concat());
+        self.send(&request(command, offset, length, data));
     }
 
     fn errno(&mut self) -> u32 {
@@ -132,16 +138,42 @@ fn a_client_that_never_reads_its_replies_holds_up_no_other() {
     bystander.expect_to_read(0, b"kept");
 }
 
+/// A client whose write of "late" has reached the gateway, and waits there behind eight reads.
+fn with_a_stuck_write(cluster: &Cluster, first_read_bytes: u32) -> Raw {
+    let mut deaf = Raw::attached(cluster);
+    // Or the kernel might grow it until it took whole replies.
+    set_socket_recv_buffer_size(&deaf.0, 256 << 10).unwrap();
+    let reads = [request(READ, 0, first_read_bytes, b""), request(READ, 0, 32 << 20, b"").repeat(7)].concat();
+    // In one segment, so that the first reply shows that all of it has arrived.
+    deaf.send(&[reads, request(WRITE, 0, 4, b"late")].concat());
+    assert_eq!(deaf.errno(), 0);
+    deaf
+}
+
 #[test]
 fn a_write_stuck_behind_unread_replies_neither_holds_up_nor_undoes_a_later_one() {
     let cluster = cluster();
-    let mut deaf = Raw::attached(&cluster);
-    (0..8).for_each(|_| deaf.request(READ, 0, 32 << 20, b""));
-    deaf.request(WRITE, 0, 4, b"late");
-    assert_eq!(deaf.errno(), 0);
+    let deaf = with_a_stuck_write(&cluster, 32 << 20);
 
     let mut newer = Raw::attached(&cluster);
     newer.request(WRITE, 0, 4, b"kept");
+    assert_eq!(newer.errno(), 0);
+
+    deaf.expect_hang_up();
+    newer.expect_to_read(0, b"kept");
+}
+
+#[test]
+fn a_large_read_that_is_taken_in_does_not_pass_for_the_backlog_behind_it() {
+    let cluster = cluster();
+    // Reads that wait for the volume to be attached may be answered in any order.
+    Raw::attached(&cluster).expect_to_read(0, b"\0");
+    let mut deaf = with_a_stuck_write(&cluster, 12 << 20);
+
+    let mut newer = Raw::attached(&cluster);
+    newer.request(WRITE, 0, 4, b"kept");
+    // That makes room for one more read, and no more.
+    deaf.0.read_exact(&mut vec![0; 12 << 20]).unwrap();
     assert_eq!(newer.errno(), 0);
 
     deaf.expect_hang_up();
