@@ -299,7 +299,7 @@ and `a_gateway_whose_renewal_too_few_nodes_know_of_waits_and_status_says_so` fai
 1. **A node that is draining or in maintenance counts as a witness, but a new term does not wait for it.** So one witness too few is awaited, and the last finding returns,
    though every node is running and in reach after the rollback. With five nodes, two copies and two witnesses, there were stale reads in 65 of 100 seeds if one witness was in maintenance,
    in 60 if it was draining, and in none if it was neither. The old rule had 62 and 63. By the code the same holds for a node that the old store has as lost.
-   **Open,** and within the [stated limit](../docs/control-plane.md#rollbacks) of witnesses that are not waited for.
+   **Fixed** by [a redesign](jury.md).
 2. **The fix has a price within the policy's tolerance.** With three copies on four nodes, two of them dead, a gateway that was cut off for a lease did not read in the next minute, in 10 of 10 seeds.
    It did under the old rule, and does once the dead are forgotten. With two dead of five, or one of three or four, it read again unaided.
 3. **By reading only:** a gateway claims again only if it still holds an earlier epoch. If a delayed claim is granted after it has given the volume up,

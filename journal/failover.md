@@ -40,7 +40,7 @@ The records brought a trap. A leader that nobody reaches writes them for every g
 
 The next audit found that with most nodes away, the one or two witnesses might be heard just after the others. So no inherited lease now ends in a term's first half second.
 That can add as much to the figures above, which were not measured again. A third audit beat that too, with an outage of all controllers. So few witnesses no longer do:
-the gateway waits for as many domains as there are copies. Four repairs in a row is the price of leaving the design's simple rule, and it is still weaker than that rule.
+the gateway waits for as many domains as there are copies. Four repairs in a row is the price of leaving the design's simple rule, and a fourth audit beat the last. [The jury](jury.md) replaced them all.
 
 ## A starved leader
 

@@ -31,6 +31,7 @@ fn heartbeat(name: &str) -> Heartbeat {
         incarnation: Incarnation(1),
         seen: None,
         relayed: Vec::new(),
+        welcomed_for: Default::default(),
         counters: Default::default(),
         load: Default::default(),
         damaged: vec![PieceId(1)],

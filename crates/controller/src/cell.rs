@@ -19,7 +19,7 @@ use weir_wire::status::Counters;
 use crate::Config;
 use crate::estate::Estate;
 use crate::extents::{Extents, PieceIds, Room};
-use crate::membership::{History, Nodes, Settlement, Trust};
+use crate::membership::{History, Jury, Nodes, Settlement, Trust};
 use crate::ownership::{Lease, Session, Volumes};
 use crate::records::{self, CellRecord, Change, Key};
 use crate::upkeep::{Encoding, JobId, Jobs, Rebalancing, Repairs, Scrubbing};
@@ -32,6 +32,7 @@ pub const OWN_PAUSE: Duration = Duration::from_millis(400);
 /// A call to make to a node. The shell adds the stamp, and reports the outcome.
 #[derive(Clone, Debug)]
 pub enum Chore {
+    Witness,
     Inventory { serial: u64 },
     Settle(Settlement),
     Build(JobId, Build),
@@ -58,6 +59,7 @@ pub struct Cell {
     pub record: CellRecord,
 
     pub trust: Trust,
+    pub jury: Jury,
     pub nodes: Nodes,
     pub sessions: BTreeMap<SessionId, Session>,
     pub volumes: Volumes,
@@ -94,6 +96,7 @@ impl Cell {
         let mut cell = Self {
             piece_ids: PieceIds::new(records.issued, record.piece_floor, &mut rng),
             trust: Trust::new(history),
+            jury: Jury::new(records.jury.unwrap_or(0), !records.volumes.is_empty(), now),
             sessions: sessions.collect(),
             config,
             term,
@@ -143,6 +146,7 @@ impl Cell {
 
     pub fn tick(&mut self) {
         self.watch_nodes();
+        self.watch_jury();
         self.pace_inventories();
         self.watch_sessions();
         self.offer_ownerless_volumes();

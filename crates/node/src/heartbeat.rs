@@ -3,6 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use weir_core::Incarnation;
 use weir_host::Instant;
 use weir_wire::Controllers;
 use weir_wire::control::{Heartbeat, NodeProfile, PULSE, Refusal};
@@ -56,19 +57,21 @@ pub async fn beat_for_ever(node: Rc<Node>) {
         spindles: config.spindles,
     };
     let (mut earlier, mut rates) = (Reading::of(&node, &node.store()), NodeLoad::default());
-    let mut setbacks = 0;
+    let (mut setbacks, mut first_welcome) = (0, None::<(Incarnation, Instant)>);
     loop {
         let store = node.store();
         let reading = Reading::of(&node, &store);
         if reading.at - earlier.at >= LOAD_WINDOW {
             (rates, earlier) = (reading.rates_since(&earlier), reading);
         }
+        first_welcome.take_if(|(incarnation, _)| *incarnation != store.incarnation);
         let heartbeat = Heartbeat {
             profile: profile.clone(),
             disk: store.disk,
             incarnation: store.incarnation,
             seen: store.stamps().seen,
             relayed: store.stamps().relayed().collect(),
+            welcomed_for: first_welcome.map_or(Duration::ZERO, |(_, at)| reading.at - at),
             counters: reading.counters,
             load: NodeLoad {
                 cached_bytes: store.cached_bytes(),
@@ -80,7 +83,7 @@ pub async fn beat_for_ever(node: Rc<Node>) {
         };
 
         node.last_beat.borrow_mut().load = heartbeat.load;
-        let mut answered = false;
+        let mut is_settled = false;
         match controllers.try_each(&heartbeat, ANSWER_LIMIT).await {
             Ok(Ok(welcome)) => {
                 store.welcome(welcome, &heartbeat);
@@ -89,7 +92,9 @@ pub async fn beat_for_ever(node: Rc<Node>) {
                     welcomed_at: Some(reading.at),
                     refusal: None,
                 });
-                answered = true;
+                first_welcome.get_or_insert((store.incarnation, host.now()));
+                // A new controller waits to hear its own stamp back.
+                is_settled = heartbeat.seen.is_some_and(|seen| seen.reign == welcome.stamp.reign);
             }
             Ok(Err(refusal)) if node.last_beat.borrow().refusal.as_ref() != Some(&refusal) => {
                 tracing::error!(%refusal, "the controller refuses this node");
@@ -98,7 +103,7 @@ pub async fn beat_for_ever(node: Rc<Node>) {
             Ok(Err(_)) => {}
             Err(unreachable) => tracing::debug!(%unreachable),
         }
-        setbacks = if answered && store.is_reconciled() { 0 } else { (setbacks + 1).min(EAGER_BEATS) };
+        setbacks = if is_settled && store.is_reconciled() { 0 } else { (setbacks + 1).min(EAGER_BEATS) };
         host.sleep_until(reading.at + if (1..EAGER_BEATS).contains(&setbacks) { EAGER_PULSE } else { PULSE })
             .await;
     }

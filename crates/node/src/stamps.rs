@@ -1,8 +1,7 @@
 //! What a node remembers of how far the metadata had come, so that it can expose a store that has been rolled back.
 //!
-//! A controller's stamp replaces the last one, because that controller has checked it. A gateway's has been checked
-//! by nobody, and may belong to either side of a rollback. So it replaces only an earlier one of its own reign, and
-//! is kept until a controller has vouched for it.
+//! Any stamp may belong to either side of a rollback. So it replaces only an earlier one of its own reign. The others
+//! are kept until a controller has vouched for them.
 
 use weir_core::Stamp;
 use weir_wire::node::NodeError;
@@ -14,7 +13,7 @@ pub const MAX_RELAYED: usize = 4;
 pub struct Stamps {
     /// The newest from a controller.
     pub seen: Option<Stamp>,
-    /// Those that came with appends, at most one for each reign.
+    /// The others, at most one for each reign.
     pub relayed: [Option<Stamp>; MAX_RELAYED],
 }
 
@@ -27,7 +26,10 @@ impl Stamps {
         if self.seen.is_some_and(|seen| !stamp.follows(seen)) {
             return Err(NodeError::StaleStore);
         }
-        self.seen = Some(stamp);
+        let former = self.seen;
+        let mut next = Self { seen: Some(stamp), ..*self };
+        former.map_or(Ok(()), |former| next.relay(former))?;
+        *self = next;
         Ok(())
     }
 

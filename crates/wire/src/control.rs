@@ -81,8 +81,10 @@ pub struct Heartbeat {
     pub incarnation: Incarnation,
     /// None on a fresh disk.
     pub seen: Option<Stamp>,
-    /// The stamps that appends have brought, and that no controller has vouched for yet.
+    /// The stamps that have come with calls, and that no controller has vouched for yet.
     pub relayed: Vec<Stamp>,
+    /// How long ago a controller first answered this incarnation.
+    pub welcomed_for: Duration,
     /// Since this incarnation started.
     pub counters: Counters,
     pub load: NodeLoad,

@@ -4,13 +4,13 @@
 //! over, so that its successor is found at once. A slow one gets more time, or no call to it would ever succeed.
 
 use std::cell::Cell;
-use std::pin::pin;
 use std::time::Duration;
 
+use bytes::Bytes;
 use weir_host::{Host, Instant, TimedOut};
 
 use crate::control::NotActive;
-use crate::rpc::{Call, Link, LinkError};
+use crate::rpc::{Call, Link, LinkError, Pending};
 
 /// Longer than a controller holds any call of a gateway or node.
 const ATTEMPT: Duration = Duration::from_millis(1500);
@@ -58,14 +58,14 @@ impl Controller {
         self.last_miss.get().is_some_and(|miss| now - miss.at < PASSED_OVER_FOR) && !self.is_slow()
     }
 
-    async fn ask<C: Call>(
+    async fn wait_for<F: Future + Unpin>(
         &self,
         host: &Host,
-        call: &C,
+        reply: &mut F,
         limit: Duration,
-    ) -> Result<Result<C::Reply, LinkError>, TimedOut> {
-        let (asked, mut reply) = (host.now(), pin!(self.link.call(call)));
-        let mut outcome = host.timeout(limit, &mut reply).await;
+    ) -> Result<F::Output, TimedOut> {
+        let asked = host.now();
+        let mut outcome = host.timeout(limit, &mut *reply).await;
         if outcome.is_err() && self.is_slow() {
             outcome = host.timeout(limit, reply).await;
         }
@@ -122,18 +122,35 @@ impl Controllers {
     where
         C: Call<Reply = Result<T, NotActive>>,
     {
+        self.try_once_or_later(call, limit, drop).await
+    }
+
+    /// Likewise, for an answer that is worth having even when it is late. `later` is given the call if it times out.
+    pub async fn try_once_or_later<C, T>(
+        &self,
+        call: &C,
+        limit: Duration,
+        later: impl FnOnce(Pending<C>),
+    ) -> Result<T, Unreachable>
+    where
+        C: Call<Reply = Result<T, NotActive>>,
+    {
         let asked = self.choose();
         let controller = &self.controllers[asked];
-        let (link, outcome) = (&controller.link, controller.ask(&self.host, call, limit).await);
+        let (link, mut pending) = (&controller.link, controller.link.call_with(call, Bytes::new()));
+        let outcome = controller.wait_for(&self.host, &mut pending, limit).await;
         let is_mismatch = matches!(outcome, Ok(Err(LinkError::Incompatible(_))));
         let why = match outcome {
-            Ok(Ok(Ok(reply))) => {
+            Ok(Ok((Ok(reply), _))) => {
                 self.favourite.set(asked);
                 return Ok(reply);
             }
-            Ok(Ok(Err(standing_by))) => standing_by.to_string(),
+            Ok(Ok((Err(standing_by), _))) => standing_by.to_string(),
             Ok(Err(broken)) => broken.to_string(),
-            Err(silent) => silent.to_string(),
+            Err(silent) => {
+                later(pending);
+                silent.to_string()
+            }
         };
         if is_mismatch && self.host.now() >= self.quiet_until.get() {
             self.quiet_until.set(self.host.now() + MISMATCH_LOGGED_EVERY);

@@ -25,6 +25,7 @@ crate::service! {
         123: Scrub by Controller => Result<Scrubbed, NodeError>,
         124: CheckParity by Controller => Result<Vec<PieceId>, JobError>,
         125: Limp by Controller => (),
+        126: Witness by Controller => Result<(), NodeError>,
     }
 }
 
@@ -188,6 +189,12 @@ pub struct Cool {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct TakeHeat {
     pub piece: PieceId,
+}
+
+/// Asks the node to expose any store that has not come this far.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Witness {
+    pub stamp: Stamp,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -42,9 +42,9 @@ impl Cell {
         {
             self.reincarnate(id, &beat);
         }
+        self.hear_testimony(id, &beat);
         let node = &mut self.nodes[id];
         node.heard = true;
-        node.seen_revision = beat.seen.map_or(0, |seen| seen.revision);
         node.last_heard = self.now;
         node.load = beat.load;
         Self::add_counters(&mut self.counters, &mut node.counters, beat.counters);

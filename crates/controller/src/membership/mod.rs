@@ -3,6 +3,7 @@
 mod health;
 mod heartbeat;
 mod inventory;
+mod jury;
 mod maintenance;
 mod retire;
 mod settings;
@@ -14,6 +15,7 @@ use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
 pub use heartbeat::MAX_NODES;
+pub use jury::Jury;
 use rustc_hash::{FxHashMap, FxHashSet};
 pub use settle::Settlement;
 pub use trust::{History, Trust};
@@ -48,8 +50,7 @@ pub struct Node {
     pub state: NodeState,
     /// Whether it has been welcomed in this term.
     pub heard: bool,
-    /// The revision of the store that it has shown it knows of, in this term.
-    seen_revision: u64,
+    testimony: jury::Testimony,
     /// Whether it took pieces when this term began, and so may have been given a new extent just before.
     took_pieces: bool,
     last_heard: Instant,
@@ -199,7 +200,7 @@ impl Cell {
             domain: String::new(),
             state,
             heard: false,
-            seen_revision: 0,
+            testimony: jury::Testimony::default(),
             took_pieces: false,
             last_heard: self.now,
             downtime: Duration::ZERO,

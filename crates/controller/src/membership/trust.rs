@@ -97,18 +97,6 @@ impl Cell {
         self.silent_witnesses().map(left).max().unwrap_or_default()
     }
 
-    /// Whether a rollback to before `revision` would be exposed before any volume was granted: the nodes that know
-    /// of it lie in more failure domains than a new term would go without, or in all that there are.
-    pub fn is_witnessed(&self, revision: u64) -> bool {
-        let domains_that = |holds: &dyn Fn(&Node) -> bool| {
-            let nodes = self.nodes.iter().map(|(_, node)| node).filter(|node| holds(node));
-            nodes.map(|node| &node.domain).collect::<BTreeSet<_>>().len()
-        };
-        let most_copies = self.volumes.copies_in_use().max().unwrap_or(0);
-        let members = domains_that(&|node| !node.record.forgotten);
-        domains_that(&|node| node.seen_revision >= revision) >= members.max(1).min(most_copies.into())
-    }
-
     pub fn may_change_disks(&mut self) -> bool {
         let trust = &mut self.trust;
         trust.all_have_spoken =

@@ -87,7 +87,8 @@ impl Cell {
             None if is_kept_for_another => return Ok(Claimed::Wait),
             None => {}
         }
-        if !self.has_heard_enough_nodes(self.volumes[id].record.info.policy.copies()) {
+        let copies = self.volumes[id].record.info.policy.copies();
+        if self.wait_for_probation() || !self.has_heard_enough_nodes(copies) {
             return Ok(Claimed::Wait);
         }
         Ok(Claimed::Granted(self.grant(id, session, writer)))

@@ -6,7 +6,7 @@
 //! A new term must assume a renewal at the last moment at which its predecessor could confirm one. That would start a
 //! dead gateway's lease again with every failover. So what is left of a silent session's lease is recorded as it runs
 //! down, and that is withdrawn before a renewal is answered. A rollback could bring it back, so no more than it
-//! had left is granted until nodes have shown that they would expose one.
+//! had left is granted until the [jury](crate::membership::Jury) would expose one.
 
 use std::time::Duration;
 
@@ -19,8 +19,6 @@ use crate::records::LeaseRecord;
 const SILENT_AFTER: Duration = Duration::from_secs(1);
 /// A failover adds up to this much to the lease of a session that is known to be silent.
 const RECORD_EVERY: Duration = Duration::from_millis(250);
-/// No inherited lease ends sooner. By then most nodes have spoken, and any of them may expose a rollback.
-const WITNESSES_HEARD_WITHIN: Duration = Duration::from_millis(500);
 
 /// Each method that returns a record has changed it.
 pub struct Lease {
@@ -44,7 +42,7 @@ impl Lease {
     /// The last term had committed and confirmed nothing for `interregnum`.
     pub fn inherited(record: LeaseRecord, interregnum: Duration, now: Instant) -> Self {
         let left = record.left.unwrap_or(LEASE + LEASE_MARGIN).saturating_sub(interregnum);
-        Self { end: now + left.max(WITNESSES_HEARD_WITHIN), record, withdrawal: Withdrawal::DecidedAt(now) }
+        Self { end: now + left, record, withdrawal: Withdrawal::DecidedAt(now) }
     }
 
     #[must_use]

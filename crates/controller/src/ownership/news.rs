@@ -88,6 +88,7 @@ impl Cell {
     }
 
     pub fn renewal(&mut self, session: SessionId, cursor: Option<Cursor>) -> Result<Renewal, Refusal> {
+        self.review_lease(session);
         let session = self.sessions.get_mut(&session).ok_or(Refusal::SessionEnded)?;
         let (lease, mailbox) = (session.lease.grant(), &mut session.mailbox);
         let space = self.room.space;

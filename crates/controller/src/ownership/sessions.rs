@@ -93,7 +93,6 @@ impl Cell {
     pub fn renew(&mut self, mut renew: Renew) -> Result<(), Refusal> {
         let id = renew.session;
         self.vouch_for_session(id, renew.seen)?;
-        self.review_lease(id);
         let session = self.sessions.get_mut(&id).ok_or(Refusal::SessionEnded)?;
         if session.steady_for(self.now).is_none() {
             session.steady_since = Some(self.now);
@@ -137,11 +136,14 @@ impl Cell {
     pub fn note_renewal_confirmed(&mut self, id: SessionId, arrived: Instant) {
         if let Some(session) = self.sessions.get_mut(&id) {
             session.lease.note_confirmed(arrived, self.stamp.revision);
+            if session.lease.awaits_witnesses_of().is_some() {
+                self.call_witnesses();
+            }
         }
     }
 
     /// Ends the limit on a session's leases, if the nodes would now expose the rollback that it is for.
-    fn review_lease(&mut self, id: SessionId) {
+    pub(super) fn review_lease(&mut self, id: SessionId) {
         let awaited = self.sessions.get(&id).and_then(|session| session.lease.awaits_witnesses_of());
         if awaited.is_some_and(|revision| self.is_witnessed(revision))
             && let Some(session) = self.sessions.get_mut(&id)

@@ -12,6 +12,8 @@ pub enum Key {
     /// A run of piece identifiers, by its first.
     Issued(PieceId),
     Node(NodeId),
+    /// How many of the nodes can witness.
+    Jury,
     Session(SessionId),
     /// What is left of a silent session's lease.
     Lease(SessionId),
@@ -32,6 +34,7 @@ impl Key {
         };
         Some(match text.split_once('/').unwrap_or((text, "")) {
             ("cell", "") => Key::Cell,
+            ("jury", "") => Key::Jury,
             ("p", first) => Key::Issued(PieceId(first.parse().ok()?)),
             ("n", id) => Key::Node(NodeId(id.parse().ok()?)),
             ("s", id) => Key::Session(SessionId(id.parse().ok()?)),
@@ -50,6 +53,7 @@ impl fmt::Display for Key {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Key::Cell => f.write_str("cell"),
+            Key::Jury => f.write_str("jury"),
             Key::Issued(first) => write!(f, "p/{first}"),
             Key::Node(id) => write!(f, "n/{id}"),
             Key::Session(id) => write!(f, "s/{id}"),

@@ -124,6 +124,7 @@ pub struct Records {
     /// The first and one past the last piece identifier that each term issued.
     pub issued: BTreeMap<PieceId, PieceId>,
     pub nodes: BTreeMap<NodeId, NodeRecord>,
+    pub jury: Option<u32>,
     pub sessions: BTreeMap<SessionId, SessionRecord>,
     pub leases: BTreeMap<SessionId, LeaseRecord>,
     pub volumes: BTreeMap<VolumeId, VolumeRecord>,
@@ -146,6 +147,7 @@ impl Records {
             Key::Cell => self.cell = decode(key, value)?,
             Key::Issued(first) => set(&mut self.issued, first, decode(key, value)?),
             Key::Node(id) => set(&mut self.nodes, id, decode(key, value)?),
+            Key::Jury => self.jury = decode(key, value)?,
             Key::Session(id) => set(&mut self.sessions, id, decode(key, value)?),
             Key::Lease(id) => set(&mut self.leases, id, decode(key, value)?),
             Key::Volume(id) => set(&mut self.volumes, id, decode(key, value)?),

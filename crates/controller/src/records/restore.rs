@@ -30,7 +30,8 @@ pub fn restore(backup: &mut BTreeMap<Vec<u8>, Vec<u8>>) -> Result<(), RecordErro
     cell.next_session = cell.next_session.saturating_add(SKIPPED);
     cell.rolled_back = None;
 
-    let mut changes = vec![put(Key::Cell, &cell)];
+    // No node will object to this store, so their word cannot end the wait for the leases that it forgets.
+    let mut changes = vec![put(Key::Cell, &cell), delete(Key::Jury)];
     changes.extend(records.sessions.keys().map(|&session| delete(Key::Session(session))));
     changes.extend(records.leases.keys().map(|&session| delete(Key::Lease(session))));
     for (id, mut volume) in records.volumes {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use weir_core::NodeId;
 use weir_core::slot::MAX_EXTENT_SLOTS;
-use weir_wire::node::{Inventory, Settle};
+use weir_wire::node::{Inventory, Settle, Witness};
 use weir_wire::rpc::Call;
 
 use super::office::Office;
@@ -23,6 +23,12 @@ pub async fn run(office: Rc<Office>, node: NodeId, chore: Chore) {
     }
     let stamp = office.leadership.stamp();
     match chore {
+        Chore::Witness => {
+            if let Some(Ok(())) = ask(&office, node, &Witness { stamp }, 0).await {
+                office.decide(|cell| cell.note_witness(node, stamp.revision));
+                office.stirred.raise();
+            }
+        }
         Chore::Inventory { serial } => {
             let holdings = ask(&office, node, &Inventory { stamp }, 0).await.and_then(Result::ok);
             office.decide(|cell| cell.inventory_taken(node, serial, holdings));

@@ -19,6 +19,8 @@ use crate::ownership::Urgency;
 const GATHER_NEWS: Duration = Duration::from_millis(20);
 /// A claim waits this long for a release, or for the owner's lease to run out.
 const HOLD_CLAIM: Duration = Duration::from_millis(250);
+/// Long enough for nodes that cannot be called to learn of a grant by their heartbeats.
+const HOLD_GRANT: Duration = Duration::from_secs(1);
 /// A node that is kept waiting for longer would miss its next heartbeat.
 const HOLD_HEARTBEAT: Duration = Duration::from_millis(800);
 
@@ -122,6 +124,12 @@ fn claim(office: Rc<Office>, claim: Claim) -> impl Future<Output = Answer<Result
             // If the volume has come to this session by another call, claiming it again would end that epoch.
             if office.host.timeout(HOLD_CLAIM, released).await.is_ok() && owner().is_none() {
                 reply = office.decide(|cell| cell.claim(claim));
+            }
+        }
+        if let Ok(Claimed::Granted(_)) = reply {
+            office.durable(()).await?;
+            if office.host.timeout(HOLD_GRANT, office.witnessed()).await.is_err() {
+                reply = Ok(Claimed::Wait);
             }
         }
         let mut reply = office.confirmed(reply).await?;

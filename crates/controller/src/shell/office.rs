@@ -98,6 +98,13 @@ impl Office {
         self.leadership.confirm().map_ok(|()| reply).map_err(|_| NotActive)
     }
 
+    /// Waits until nodes would expose a rollback of what is durable now. That holds only if the term is then
+    /// [`confirmed`](Self::confirmed): otherwise they may have vouched for its successor first.
+    pub async fn witnessed(self: &Rc<Self>) {
+        let revision = self.decide(Cell::call_witnesses);
+        self.stirred.until(|| self.look(|cell| cell.is_witnessed(revision))).await;
+    }
+
     pub fn with_link<T>(&self, node: NodeId, call: impl FnOnce(&Link) -> T) -> T {
         let cell = self.cell.borrow();
         let address = &cell.nodes[node].record.profile.address;

@@ -86,8 +86,15 @@ impl Cell {
         let unleased = list(unleased.map(|session| session.record.name.as_str()));
         if !unleased.is_empty() {
             warnings.push(format!(
-                "The lease of {unleased} ran out, and is renewed once nodes in as many failure domains as there are \
-                 copies know of it. If this lasts, bring back a node, or forget those that are gone."
+                "The lease of {unleased} ran out, and is renewed once enough nodes know of it.\
+                 If this lasts, bring back a node, or forget those that are gone."
+            ));
+        }
+        if let Some(left) = self.probation_left() {
+            warnings.push(format!(
+                "This controller has just taken over, and too few nodes have vouched for its store. \
+                 No volume changes gateways for up to {} s, until the leases that it may not know of have ended.",
+                left.as_secs() + 1
             ));
         }
         for copies in self.volumes.copies_in_use().filter(|&copies| !self.has_heard_enough_nodes(copies)) {
@@ -117,6 +124,13 @@ impl Cell {
 
     fn warn_of_room(&self, warnings: &mut Vec<String>) {
         let (domains, deficit_bytes) = (self.room.domains, self.room.deficit_bytes);
+        if let Some(left) = self.probation_left() {
+            warnings.push(format!(
+                "This controller has just taken over, and too few nodes have vouched for its store. \
+                 No volume changes gateways for up to {} s, until the leases that it may not know of have ended.",
+                left.as_secs() + 1
+            ));
+        }
         for copies in self.volumes.copies_in_use() {
             let level = self.room.level(copies);
             let shortage = || match deficit_bytes {

@@ -64,7 +64,7 @@ fn whatever_happens_the_cell_comes_to_rest_with_nothing_lost_or_leaked() {
                 (49..64, _) => rig.restart(node),
                 (64..66, _) => rig.wipe(fragile[node % 2]),
                 (66..68, _) => {
-                    rig.fail_over();
+                    rig.fail_over_without_probation();
                     took_pieces =
                         rig.cell.nodes.ids().filter(|&id| rig.cell.nodes[id].takes_pieces()).collect();
                 }

@@ -153,7 +153,7 @@ fn a_rolled_back_store_deletes_nothing_even_on_nodes_that_do_not_notice() {
 
     // The only witness is the last to call, after a grant has already dropped the cleaner's extent.
     rig.store = backup;
-    rig.fail_over();
+    rig.fail_over_without_probation();
     rig.nodes[..3].iter_mut().for_each(|node| node.beat.seen = None);
     rig.kill(3);
     rig.run(0.5);
@@ -164,7 +164,7 @@ fn a_rolled_back_store_deletes_nothing_even_on_nodes_that_do_not_notice() {
     rig.run(1.0);
 
     rig.kill(3);
-    rig.fail_over();
+    rig.fail_over_without_probation();
     rig.run(60.0);
     assert_eq!(rig.pieces_on_disks(), pieces);
     assert!(matches!(rig.claim(session, owned.volume, None), Claimed::Wait));

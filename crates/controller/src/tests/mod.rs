@@ -3,6 +3,7 @@
 mod encoding;
 mod fleet;
 mod histories;
+mod jury;
 mod membership;
 mod ownership;
 mod precedence;

@@ -115,10 +115,10 @@ fn a_rolled_back_store_hands_no_old_checkpoint_to_a_gateway_that_knows_better() 
 }
 
 #[test]
-fn a_new_controller_grants_a_volume_as_soon_as_most_nodes_have_spoken_and_no_sooner() {
+fn after_probation_a_volume_is_granted_as_soon_as_most_nodes_have_spoken_and_no_sooner() {
     let mut rig = Rig::new(&[64; 4]);
     let (session, owned) = rig.attach(copies(2));
-    rig.fail_over();
+    rig.fail_over_without_probation();
     for node in 0..3 {
         assert!(matches!(rig.claim(session, owned.volume, None), Claimed::Wait), "{node} of 4 have spoken");
         rig.cell.heartbeat(rig.nodes[node].beat.clone()).unwrap();
@@ -165,7 +165,7 @@ fn once_the_silent_nodes_are_suspect_a_grant_needs_no_majority() {
     let mut rig = Rig::new(&[64; 4]);
     let (session, owned) = rig.attach(copies(3));
     (0..2).for_each(|node| rig.kill(node));
-    rig.fail_over();
+    rig.fail_over_without_probation();
     rig.run(3.0);
     assert!(matches!(rig.claim(session, owned.volume, None), Claimed::Wait));
     rig.run(2.0);
@@ -185,7 +185,7 @@ fn nodes_that_do_not_return_from_a_power_cut_hold_up_grants_for_five_minutes_and
 }
 
 #[test]
-fn nodes_that_were_drained_and_switched_off_hold_up_no_grant() {
+fn nodes_that_were_drained_and_switched_off_hold_up_no_grant_beyond_probation() {
     let mut rig = Rig::new(&[64; 7]);
     let (session, owned) = rig.attach(copies(2));
     for node in 0..2 {
@@ -193,7 +193,7 @@ fn nodes_that_were_drained_and_switched_off_hold_up_no_grant() {
         rig.run(1.0);
     }
     (0..2).for_each(|node| rig.kill(node));
-    rig.fail_over();
+    rig.fail_over_without_probation();
     rig.hear_nodes();
     assert!(matches!(rig.claim(session, owned.volume, None), Claimed::Granted(_)));
 }
@@ -220,7 +220,7 @@ fn once_a_newer_connection_has_written_elsewhere_older_ones_never_write_again() 
     let second = rig.join("g1");
     let [oldest, older, middle, newer] = [(); 4].map(|()| connect(&mut rig));
     assert!(matches!(claim_held(&mut rig, first, owned, older), Claimed::Kept));
-    rig.fail_over();
+    rig.fail_over_without_probation();
     assert!(matches!(rig.claim(second, owned.volume, oldest), Claimed::Superseded));
 
     release(&mut rig, owned);
@@ -245,10 +245,10 @@ fn a_successor_gets_the_checkpoint_and_the_log_but_not_the_cleaners_unfinished_w
     let (early, late) = (rig.commit_call(owned, vec![]), rig.commit_call(owned, vec![log.number]));
     rig.cell.commit(late.clone()).unwrap();
     rig.flush();
-    rig.fail_over();
+    rig.fail_over_without_probation();
     rig.cell.commit(early).unwrap();
     rig.take_over(session, owned.volume, None);
-    rig.fail_over();
+    rig.fail_over_without_probation();
 
     rig.hear_nodes();
     let Claimed::Granted(attachment) = rig.claim(session, owned.volume, None) else { panic!("not granted") };

@@ -17,6 +17,7 @@ use weir_wire::status::{Counters, NodeLoad};
 use crate::Config;
 use crate::cell::{Cell, Chore, Reign, TICK};
 use crate::extents::{is_open, piece_bytes, slots};
+use crate::membership::Jury;
 use crate::records::Records;
 use crate::upkeep::JobId;
 
@@ -123,6 +124,7 @@ impl Rig {
             incarnation: Incarnation(index << 32),
             seen: None,
             relayed: Vec::new(),
+            welcomed_for: Duration::ZERO,
             counters: Counters::default(),
             load: NodeLoad::default(),
             damaged: Vec::new(),
@@ -139,6 +141,7 @@ impl Rig {
         let node = &mut self.nodes[node];
         node.is_alive = true;
         node.beat.incarnation.0 += 1;
+        node.beat.welcomed_for = Duration::ZERO;
         node.beat.counters = Counters::default();
     }
 
@@ -160,10 +163,17 @@ impl Rig {
         self.store.stamp.reign = ReignId(term.0);
     }
 
+    /// For tests of what else a new term must wait for.
+    pub fn fail_over_without_probation(&mut self) {
+        self.fail_over();
+        self.cell.jury = Jury::new(self.nodes.len() as u32, false, self.cell.now);
+    }
+
     pub fn run(&mut self, seconds: f64) {
         for _ in 0..(seconds / TICK.as_secs_f64()).round() as u64 {
             self.cell.advance(self.cell.now + TICK, self.store.stamp);
             self.hear_nodes();
+            self.nodes.iter_mut().for_each(|node| node.beat.welcomed_for += TICK);
             for session in self.gateways.keys().copied().collect::<Vec<_>>() {
                 let _ = self.renew(session);
             }
@@ -216,6 +226,8 @@ impl Rig {
         let node = &mut self.nodes[id.0 as usize];
         let is_alive = node.is_alive;
         match chore {
+            Chore::Witness if is_alive => self.cell.note_witness(id, self.store.stamp.revision),
+            Chore::Witness => {}
             Chore::Inventory { serial } => {
                 let holdings = self.holdings(id.0 as usize);
                 self.cell.inventory_taken(id, serial, is_alive.then_some(holdings));

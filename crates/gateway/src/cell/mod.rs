@@ -89,6 +89,12 @@ impl Cell {
         self.lease.get().map(|lease| lease.session)
     }
 
+    fn extend_lease(&self, session: SessionId, until: Instant) {
+        let held = self.lease.get().filter(|held| held.session == session);
+        self.lease.set(Some(Lease { session, until: held.map_or(until, |held| held.until.max(until)) }));
+        self.lease_changed.raise();
+    }
+
     fn note_session_ended(self: &Rc<Self>, gateway: &Gateway) {
         self.lease.set(None);
         gateway.routes.within(self).iter().for_each(|route| route.depose());

@@ -4,9 +4,11 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use weir_core::SessionId;
-use weir_wire::control::{Cursor, Join, News, PULSE, Refusal, Renew, Renewal};
+use weir_host::{Host, Instant};
+use weir_wire::control::{Cursor, Join, LEASE, News, PULSE, Refusal, Renew, Renewal};
+use weir_wire::rpc::Pending;
 
-use super::{Cell, Lease};
+use super::Cell;
 use crate::Gateway;
 
 /// Beyond the time for which a controller may hold a renewal.
@@ -65,12 +67,13 @@ async fn renew_until_ended(gateway: &Rc<Gateway>, cell: &Rc<Cell>, session: Sess
         // The controller's count starts when this arrives, which is later.
         let sent_at = host.now();
         report_all = true;
-        match cell.controllers.try_once(&renew, PULSE + ANSWER_WITHIN).await {
+        let later =
+            |pending| host.spawn(take_late_lease(host.clone(), cell.clone(), session, sent_at, pending));
+        match cell.controllers.try_once_or_later(&renew, PULSE + ANSWER_WITHIN, later).await {
             Ok(Ok(renewal)) => {
                 report_all = cursor.is_none_or(|old| old.term != renewal.cursor.term);
                 cursor = Some(renewal.cursor);
-                cell.lease.set(Some(Lease { session, until: sent_at + renewal.lease }));
-                cell.lease_changed.raise();
+                cell.extend_lease(session, sent_at + renewal.lease);
                 cell.see(renewal.stamp, renew.seen);
                 take_in(gateway, cell, renewal);
             }
@@ -78,6 +81,21 @@ async fn renew_until_ended(gateway: &Rc<Gateway>, cell: &Rc<Cell>, session: Sess
             Ok(Err(refusal)) => wait_after(gateway, refusal).await,
             Err(_) => host.sleep(RETRY).await,
         }
+    }
+}
+
+/// A starved controller may answer every renewal late. The news is sent again, but the lease would be missed.
+async fn take_late_lease(
+    host: Host,
+    cell: Rc<Cell>,
+    session: SessionId,
+    sent_at: Instant,
+    pending: Pending<Renew>,
+) {
+    if let Ok(Ok((Ok(Ok(renewal)), _))) = host.timeout(sent_at + LEASE - host.now(), pending).await
+        && cell.session() == Some(session)
+    {
+        cell.extend_lease(session, sent_at + renewal.lease);
     }
 }
 

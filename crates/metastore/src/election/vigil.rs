@@ -41,6 +41,8 @@ pub struct Vigil {
     was_active: bool,
     pulse: Stillness,
     served: Stillness,
+    /// The part of the pulse's stillness since the store was last out of sight. A rollback may hide in such a gap.
+    watched_still_for: Duration,
     silent_for: Duration,
     late_pulses: Stalls,
     late_echoes: Stalls,
@@ -94,6 +96,7 @@ impl Vigil {
             was_active: false,
             pulse: Stillness::default(),
             served: Stillness::default(),
+            watched_still_for: Duration::ZERO,
             silent_for: Duration::ZERO,
             late_pulses: Stalls::default(),
             late_echoes: Stalls::default(),
@@ -103,7 +106,7 @@ impl Vigil {
 
     /// For how long, at least, the head has been as it was at the last look.
     pub fn still_for(&self) -> Duration {
-        self.pulse.lasted
+        self.watched_still_for
     }
 
     pub fn finds_leader_slow(&self) -> bool {
@@ -122,7 +125,9 @@ impl Vigil {
         }
         self.late_pulses.observe(now, still_for);
         self.late_echoes.observe(now, self.silent_for);
+        self.watched_still_for = still_for.min(self.watched_still_for + passed);
         if since_last_look >= STALL {
+            self.watched_still_for = Duration::ZERO;
             // This controller would do no better.
             (self.late_pulses, self.late_echoes) = Default::default();
         }

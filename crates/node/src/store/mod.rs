@@ -99,6 +99,10 @@ impl Store {
         self.stamps.get()
     }
 
+    pub fn relay(&self, stamp: Stamp) -> Result<(), NodeError> {
+        self.change_stamps(|stamps| stamps.relay(stamp))
+    }
+
     pub fn is_reconciled(&self) -> bool {
         self.reconciled.get()
     }
@@ -107,8 +111,10 @@ impl Store {
     /// against the answer.
     pub fn welcome(&self, welcome: Welcome, heartbeat: &Heartbeat) {
         if heartbeat.seen.is_none_or(|seen| welcome.stamp.follows(seen)) {
-            let _ = self.see(welcome.stamp);
+            // The first makes room for the stamp that is replaced.
             self.change_stamps(|stamps| stamps.forget_vouched(&heartbeat.relayed));
+            let _ = self.see(welcome.stamp);
+            self.change_stamps(|stamps| stamps.forget_vouched(heartbeat.seen.as_slice()));
             self.cache.borrow_mut().set_half_life(welcome.settings.heat_half_life, self.host.now());
             self.reconciled.set(self.reconciled.get() || welcome.reconciled);
         }

@@ -13,6 +13,7 @@ mod impatience;
 mod large_requests;
 mod overload;
 mod ownership;
+mod rollbacks;
 mod sharing;
 mod slowness;
 

@@ -13,7 +13,7 @@ use anyhow::Result;
 use bytes::{Bytes, BytesMut};
 use futures::future::join_all;
 use weir_core::slot::{self, BLOCK_BYTES, SLOT_BYTES};
-use weir_core::{DiskId, Incarnation, PieceId};
+use weir_core::{DiskId, Incarnation, PieceId, Stamp};
 use weir_host::{Host, Instant};
 use weir_wire::control::{Heartbeat, NodeProfile, PULSE};
 use weir_wire::node::{Fenced, Holding, Holdings, JournalRoom, NodeCall, NodeError, Read, Scrubbed};
@@ -85,7 +85,7 @@ impl Fleet {
             let state =
                 Mutex::new(State { spindles: vec![host.now(); size as usize / 4], ..State::default() });
             let node = Arc::new(StandIn { profile, is_silent: false.into(), common: common.clone(), state });
-            enrolment.call(&node.heartbeat()).await?;
+            enrolment.call(&node.heartbeat(None, Duration::ZERO)).await?;
             nodes.push(node);
             sockets.push(socket);
         }
@@ -116,10 +116,21 @@ impl StandIn {
         self.state.lock().expect("no thread has panicked")
     }
 
-    fn heartbeat(&self) -> Heartbeat {
-        let (seen, counters, load, damaged, trouble) = Default::default();
+    fn heartbeat(&self, seen: Option<Stamp>, welcomed_for: Duration) -> Heartbeat {
+        let (relayed, counters, load, damaged, trouble) = Default::default();
         let (profile, disk, incarnation) = (self.profile.clone(), DiskId(1), Incarnation(1));
-        Heartbeat { profile, disk, incarnation, seen, relayed: Vec::new(), counters, load, damaged, trouble }
+        Heartbeat {
+            profile,
+            disk,
+            incarnation,
+            seen,
+            relayed,
+            welcomed_for,
+            counters,
+            load,
+            damaged,
+            trouble,
+        }
     }
 
     async fn live(self: &Arc<Self>, host: &Host, controllers: &[String]) {
@@ -130,9 +141,13 @@ impl StandIn {
         }));
         let controllers = Controllers::new(host, controllers);
         host.sleep(PULSE.mul_f64((host.random() % 1000) as f64 / 1000.0)).await;
+        let (started, mut seen) = (host.now(), None);
         while !self.is_silent.load(Relaxed) {
             let next = host.now() + PULSE;
-            let _ = controllers.try_each(&self.heartbeat(), ANSWER_LIMIT).await;
+            let heartbeat = self.heartbeat(seen, host.now() - started);
+            if let Ok(Ok(welcome)) = controllers.try_each(&heartbeat, ANSWER_LIMIT).await {
+                seen = Some(welcome.stamp);
+            }
             host.sleep_until(next).await;
         }
         std::future::pending().await
@@ -197,6 +212,7 @@ impl StandIn {
             }
             NodeCall::CheckParity(_, to) => to.reply(Ok(Vec::new())),
             NodeCall::TakeHeat(_, to) => to.reply(Vec::new()),
+            NodeCall::Witness(_, to) => to.reply(Ok(())),
             NodeCall::Probe(_, to) => to.reply(Ok(())),
             NodeCall::Warm(_, to) => to.reply(()),
             NodeCall::Cool(_, to) => to.reply(()),

@@ -1,0 +1,142 @@
+//! Why a new term need not always wait a whole lease before it grants a volume.
+//!
+//! Its store may have been rolled back, and so have forgotten a gateway that is cut off and still serves. Two rules
+//! rule that out, because the nodes that they involve must overlap:
+//!
+//! - Whatever lets a gateway serve is **witnessed** first, by nodes in a quorum of failure domains.
+//! - A term is on **probation**, and grants nothing, until fewer domains than that have yet to vouch for its store.
+//!
+//! If the nodes stay silent, probation ends with the last lease that can have been granted before the term.
+//!
+//! The nodes that count are the jury. A store that is rolled back would not wait for a node that it has never heard
+//! of, so a newcomer is seated only once its own enrolment has been witnessed.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use weir_core::NodeId;
+use weir_host::Instant;
+use weir_wire::control::{Heartbeat, LEASE, LEASE_MARGIN};
+
+use super::Node;
+use crate::cell::{Cell, Chore};
+use crate::records::{self, Key};
+
+const LONGEST_LEASE: Duration = LEASE.saturating_add(LEASE_MARGIN);
+/// So the two machines that a policy may lose do not prolong probation.
+const LARGEST_QUORUM: usize = 3;
+/// Beyond a quorum, in case some have just died. The others hear with their next heartbeat.
+const SPARE_WITNESSES: usize = 3;
+
+pub struct Jury {
+    /// The first so many nodes.
+    seats: u32,
+    probation_ends: Option<Instant>,
+    /// Whether probation has kept anyone waiting.
+    is_awaited: bool,
+}
+
+/// What one node has shown in this term.
+#[derive(Default)]
+pub struct Testimony {
+    /// It would expose a rollback to before this revision.
+    knows_revision: u64,
+    /// The last one that it was called to witness.
+    called_for: u64,
+    vouches: bool,
+}
+
+impl Jury {
+    pub fn new(seats: u32, has_volumes: bool, now: Instant) -> Self {
+        Self { seats, probation_ends: has_volumes.then_some(now + LONGEST_LEASE), is_awaited: false }
+    }
+}
+
+impl Cell {
+    fn jurors(&self) -> impl Iterator<Item = (NodeId, &Node)> {
+        self.nodes.iter().take(self.jury.seats as usize).filter(|(_, node)| !node.record.forgotten)
+    }
+
+    fn domains_of_jurors(&self, that: impl Fn(&Testimony) -> bool) -> usize {
+        let jurors = self.jurors().filter(|(_, node)| that(&node.testimony));
+        jurors.map(|(_, node)| &node.domain).collect::<BTreeSet<_>>().len()
+    }
+
+    /// It is there for as long as one domain in three is.
+    fn quorum(&self) -> usize {
+        self.domains_of_jurors(|_| true).div_ceil(3).min(LARGEST_QUORUM)
+    }
+
+    /// Whether a rollback to before `revision` would be exposed before probation ended early.
+    pub fn is_witnessed(&self, revision: u64) -> bool {
+        self.domains_of_jurors(|testimony| testimony.knows_revision >= revision) >= self.quorum()
+    }
+
+    /// Tells a few jurors how far the store has come, so that nobody waits for heartbeats. Returns that revision.
+    pub fn call_witnesses(&mut self) -> u64 {
+        let (revision, mut domains) = (self.stamp.revision, BTreeSet::new());
+        let at_hand =
+            self.jurors().filter(|(_, node)| node.answers(self.now) && domains.insert(&node.domain));
+        let called: Vec<_> = at_hand.map(|(id, _)| id).take(self.quorum() + SPARE_WITNESSES).collect();
+        for id in called {
+            if std::mem::replace(&mut self.nodes[id].testimony.called_for, revision) < revision {
+                self.chores.push((id, Chore::Witness));
+            }
+        }
+        revision
+    }
+
+    pub fn note_witness(&mut self, id: NodeId, revision: u64) {
+        let known = &mut self.nodes[id].testimony.knows_revision;
+        *known = revision.max(*known);
+    }
+
+    /// The store has been found to hold all that the node knows of.
+    pub(super) fn hear_testimony(&mut self, id: NodeId, beat: &Heartbeat) {
+        // Without a stamp of ours, it may have been sent before the last term called its last witnesses.
+        let Some(seen) = beat.seen.filter(|seen| seen.reign == self.stamp.reign) else { return };
+        self.note_witness(id, seen.revision);
+        // A restart may have made it forget. But then it has been told again, or any rollback is older than any lease.
+        if beat.welcomed_for >= LONGEST_LEASE {
+            self.nodes[id].testimony.vouches = true;
+            self.review_probation();
+        }
+    }
+
+    fn review_probation(&mut self) {
+        let Some(end) = self.jury.probation_ends else { return };
+        if self.now > end || self.domains_of_jurors(|testimony| !testimony.vouches) < self.quorum() {
+            self.jury.probation_ends = None;
+            self.stirred = true;
+        }
+    }
+
+    /// Whether a grant must wait for the end of probation.
+    pub fn wait_for_probation(&mut self) -> bool {
+        self.jury.is_awaited = self.jury.probation_ends.is_some();
+        self.jury.is_awaited
+    }
+
+    /// For how much longer at most, if anyone is waiting.
+    pub fn probation_left(&self) -> Option<Duration> {
+        self.jury.probation_ends.filter(|_| self.jury.is_awaited).map(|end| end - self.now)
+    }
+
+    pub fn watch_jury(&mut self) {
+        self.review_probation();
+        if self.jury.probation_ends.is_some() {
+            return;
+        }
+        // A newcomer's stamp is from after its enrolment, and after that of every node before it.
+        let may_be_seated = |node: &Node| match node.testimony.knows_revision {
+            _ if self.record.next_volume == 0 => true,
+            0 => false,
+            revision => self.is_witnessed(revision),
+        };
+        let newcomers = self.nodes.iter().skip(self.jury.seats as usize);
+        if let Some((last, _)) = newcomers.filter(|(_, node)| may_be_seated(node)).last() {
+            self.jury.seats = last.0 + 1;
+            self.changes.push(records::put(Key::Jury, &self.jury.seats));
+        }
+    }
+}

@@ -1,0 +1,88 @@
+use weir_core::{NodeId, SessionId, VolumeId};
+use weir_wire::control::Claimed;
+
+use super::rig::*;
+
+/// A cell that has run for a while, with a volume that nobody owns.
+fn mature(nodes: usize) -> (Rig, SessionId, VolumeId) {
+    let mut rig = Rig::new(&vec![64; nodes]);
+    let (session, volume) = (rig.join("g0"), rig.create("v", copies(nodes.min(4) as u8 - 1)).unwrap());
+    rig.run(10.0);
+    (rig, session, volume)
+}
+
+/// To the tenth of a second.
+fn seconds_until_granted(rig: &mut Rig, session: SessionId, volume: VolumeId) -> f64 {
+    let is_granted = |_: &u32| {
+        rig.run(0.1);
+        matches!(rig.claim(session, volume, None), Claimed::Granted(_))
+    };
+    f64::from((1..100).find(is_granted).expect("granted in the end")) / 10.0
+}
+
+#[test]
+fn probation_ends_at_once_unless_the_silent_nodes_could_be_a_quorum() {
+    for (nodes, quorum) in [(3, 1), (4, 2), (6, 2), (7, 3), (20, 3)] {
+        for silent in 0..=quorum.min(2) {
+            let (mut rig, session, volume) = mature(nodes);
+            (0..silent).for_each(|node| rig.kill(node));
+            rig.fail_over();
+            let expected = if silent < quorum { 0.2 } else { 6.5 };
+            assert_eq!(seconds_until_granted(&mut rig, session, volume), expected, "{silent} of {nodes}");
+        }
+    }
+}
+
+#[test]
+fn nodes_that_have_just_restarted_cannot_end_probation_however_often_the_controller_changes() {
+    let (mut rig, session, volume) = mature(4);
+    (0..2).for_each(|node| rig.restart(node));
+    for _ in 0..6 {
+        rig.fail_over();
+        rig.run(1.0);
+        assert!(matches!(rig.claim(session, volume, None), Claimed::Wait));
+        assert!(rig.warns("too few nodes have vouched"));
+    }
+    assert_eq!(seconds_until_granted(&mut rig, session, volume), 0.5);
+}
+
+#[test]
+fn a_heartbeat_from_before_the_term_vouches_for_nothing() {
+    let (mut rig, session, volume) = mature(4);
+    rig.fail_over();
+    rig.hear_nodes();
+    assert!(matches!(rig.claim(session, volume, None), Claimed::Wait));
+    rig.hear_nodes();
+    assert!(matches!(rig.claim(session, volume, None), Claimed::Granted(_)));
+}
+
+#[test]
+fn a_restored_store_waits_a_whole_lease_whatever_the_nodes_say() {
+    let (mut rig, _, volume) = mature(4);
+    crate::records::restore(&mut rig.store.records).unwrap();
+    rig.gateways.clear();
+    rig.fail_over();
+    let session = rig.join("g1");
+    assert_eq!(seconds_until_granted(&mut rig, session, volume), 6.5);
+}
+
+#[test]
+fn a_newcomer_witnesses_nothing_until_older_nodes_know_that_it_has_joined() {
+    let (mut rig, ..) = mature(3);
+    (0..3).for_each(|node| rig.kill(node));
+    (0..3).for_each(|_| rig.add_node(64));
+    rig.run(0.1);
+    // A real welcome has the stamp from after its commit.
+    rig.nodes[3..].iter_mut().for_each(|node| node.beat.seen = Some(rig.store.stamp));
+    rig.run(1.0);
+    let revision = rig.store.stamp.revision + 1;
+    (3..6).for_each(|node| rig.cell.note_witness(NodeId(node), revision));
+    assert!(!rig.cell.is_witnessed(revision));
+
+    rig.restart(0);
+    rig.run(1.0);
+    rig.kill(0);
+    let revision = rig.store.stamp.revision + 1;
+    (3..5).for_each(|node| rig.cell.note_witness(NodeId(node), revision));
+    assert!(rig.cell.is_witnessed(revision));
+}

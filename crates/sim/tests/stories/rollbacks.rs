@@ -1,0 +1,361 @@
+//! The metadata store goes back in time. That must come to light, or do no harm.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use rand::Rng;
+use weir_metastore::store::Image;
+use weir_sim::Machine::{self, Controller, Gateway, Node};
+use weir_sim::{Cluster, Guest, Shape, Volume};
+use weir_wire::admin::MaintainNode;
+use weir_wire::control::LEASE;
+use weir_wire::status::NodeState;
+use weir_world::DiskFaults;
+
+use crate::{MILLISECOND, SECOND, replicated};
+
+#[test]
+fn an_empty_or_rolled_back_store_is_refused_and_deletes_nothing() {
+    for is_emptied in [true, false] {
+        let cluster = Cluster::new(1, Shape::roomy(4));
+        let volume = replicated(&cluster, 2, 400);
+        cluster.attach(&volume, 0).write(0..100);
+        let old = if is_emptied { Default::default() } else { cluster.stores[0].image() };
+        cluster.attach(&volume, 0).write(50..400);
+        cluster.settle();
+        cluster.black_out();
+        let current = cluster.stores[0].image();
+        cluster.stores[0].replace(old);
+        cluster.heal();
+        cluster.world.run_for(60 * SECOND);
+
+        cluster.black_out();
+        cluster.stores[0].replace(current);
+        cluster.heal();
+        cluster.attach(&volume, 0).verify(0..400);
+    }
+}
+
+#[test]
+fn a_rolled_back_store_serves_no_old_data_to_a_gateway_that_is_up_before_the_nodes_are_heard() {
+    for are_cut_off in [false, true] {
+        let cluster = Cluster::new(1, Shape::roomy(4));
+        let volume = replicated(&cluster, 2, 400);
+        cluster.attach(&volume, 0).write(0..400);
+        cluster.stop_gateway(0);
+        let old = cluster.stores[0].image();
+        cluster.attach(&volume, 1).write(0..8);
+        cluster.settle();
+        cluster.black_out();
+        cluster.stores[0].replace(old);
+
+        if are_cut_off {
+            (0..4).for_each(|node| cluster.partition(Controller(0), Node(node)));
+            (0..4).for_each(|node| cluster.revive(Node(node)));
+        }
+        cluster.revive(Controller(0));
+        cluster.revive(Gateway(0));
+        cluster.world.run_for(100 * MILLISECOND);
+        let guest = cluster.attach(&volume, 0);
+        let mut read = Box::pin(guest.begin_read(0..8));
+        assert_eq!(cluster.world.try_block_on(20 * SECOND, &mut read), None);
+        assert!(cluster.status().warnings.iter().any(|warning| warning.contains("store is current")));
+        cluster.heal();
+        assert_eq!(cluster.world.try_block_on(20 * SECOND, &mut read), None);
+    }
+}
+
+#[test]
+fn a_store_that_is_rolled_back_by_less_than_a_heartbeat_serves_no_old_data() {
+    for are_witnesses_late in [false, true] {
+        let cluster = Cluster::new(1, Shape::roomy(7));
+        let volume = replicated(&cluster, 2, 8);
+        let guest = cluster.attach(&volume, 0);
+        guest.write(0..8);
+        cluster.world.run_for(30 * SECOND);
+        // No node gets an answer to a heartbeat between the image and the blackout.
+        (0..7).for_each(|node| cluster.partition(Controller(0), Node(node)));
+        let (old, known) = (cluster.stores[0].image(), cluster.extents());
+        guest.write(0..8);
+        let mut witnesses = cluster.extents();
+        witnesses.retain(|extent| known.iter().all(|old| old.id != extent.id));
+        cluster.black_out();
+        let current = cluster.stores[0].image();
+        cluster.stores[0].replace(old);
+        cluster.heal();
+
+        let is_witness =
+            |node: &usize| witnesses.iter().any(|extent| extent.nodes.contains(&Node(*node).to_string()));
+        assert!((2..=3).contains(&(0..7).filter(is_witness).count()), "a majority must know no better");
+        let late = (0..7).filter(is_witness).filter(|_| are_witnesses_late);
+        late.for_each(|node| cluster.partition(Controller(0), Node(node)));
+        let guest = cluster.attach(&volume, 1);
+        let mut read = Box::pin(guest.begin_read(0..8));
+        assert_eq!(cluster.world.try_block_on(10 * SECOND, &mut read), None);
+        cluster.heal();
+        assert_eq!(cluster.world.try_block_on(10 * SECOND, &mut read), None);
+        assert!(cluster.status().warnings.iter().any(|warning| warning.contains("store is older")));
+
+        cluster.black_out();
+        cluster.stores[0].replace(current);
+        // Nodes that believed the old store take this one for a rollback, until it has been restored.
+        cluster.restore_store_from_itself();
+        cluster.heal();
+        cluster.attach(&volume, 0).verify(0..8);
+    }
+}
+
+#[test]
+fn a_gateway_exposes_a_store_that_has_forgotten_giving_it_a_volume() {
+    let cluster = Cluster::new(1, Shape::roomy(4));
+    let volume = replicated(&cluster, 2, 8);
+    cluster.world.run_for(2 * SECOND);
+    let guest = cluster.attach(&volume, 0);
+    let old = cluster.stores[0].image();
+    guest.verify(0..8);
+    cluster.process(Controller(0)).lose_power();
+    cluster.stores[0].replace(old);
+    (0..4).for_each(|node| cluster.partition(Controller(0), Node(node)));
+    cluster.revive(Controller(0));
+    cluster.wait_until("the rollback to come to light", || {
+        cluster.status().warnings.iter().any(|warning| warning.contains("older than one that g0 has seen"))
+    });
+}
+
+/// A guest on gateway 0, and a store that will go back to `old` behind its back.
+struct Stage<'a> {
+    cluster: &'a Cluster,
+    volume: Rc<Volume>,
+    guest: Guest<'a>,
+    old: Image,
+}
+
+impl<'a> Stage<'a> {
+    /// In `old`, the guest's lease has been on record as over for a second and `more`.
+    fn after_a_silence(cluster: &'a Cluster, copies: u8, more: Duration, meanwhile: impl FnOnce()) -> Self {
+        let volume = replicated(cluster, copies, 8);
+        let guest = cluster.attach(&volume, 0);
+        guest.write(0..8);
+        cluster.stop_gateway(1);
+        cut_off(cluster, Gateway(0));
+        meanwhile();
+        cluster.world.run_for(LEASE + SECOND + more);
+        let old = cluster.stores[0].image();
+        cluster.world.heal();
+        Self { cluster, volume, guest, old }
+    }
+
+    fn roll_back(&self) {
+        self.cluster
+            .shape
+            .controllers_of(0)
+            .for_each(|controller| self.cluster.process(controller).lose_power());
+        self.cluster.stores[0].replace(self.old.clone());
+    }
+
+    /// The guest is cut off, and the controllers stay `down` for a while. Another guest then has `time` to write.
+    /// The first guest's read need not be answered. An answer is checked.
+    fn write_elsewhere(self, down: Duration, time: Duration) {
+        let Self { cluster, volume, guest, .. } = self;
+        cut_off(cluster, Gateway(0));
+        cluster.revive(Gateway(1));
+        let successor = cluster.roam(&volume, &[1], 10 * SECOND);
+        cluster.world.run_for(down);
+        cluster.shape.controllers_of(0).for_each(|controller| cluster.revive(controller));
+        cluster.world.run_for(time);
+        drop(successor);
+        cluster.world.try_block_on(SECOND, guest.begin_read(0..8));
+    }
+}
+
+fn cut_off(cluster: &Cluster, machine: Machine) {
+    cluster.shape.controllers_of(0).for_each(|controller| cluster.partition(machine, controller));
+}
+
+/// The store goes back to when the lease was on record as over, just as the gateway has had it renewed.
+#[test]
+fn a_rollback_does_not_cut_short_the_lease_of_a_gateway_that_had_been_silent() {
+    for seed in 0..24 {
+        let cluster = Cluster::new(seed, Shape::roomy(4));
+        // With such news, the renewal is answered without delay.
+        let stage =
+            Stage::after_a_silence(&cluster, 2, seed as u32 * 20 * MILLISECOND, || cluster.restart(Node(0)));
+        stage.guest.verify(0..8);
+        stage.roll_back();
+        stage.write_elsewhere(Duration::ZERO, 3 * SECOND);
+    }
+}
+
+/// As above, but the nodes hear nothing of the renewal: they are cut off, or the controller changes just then.
+#[test]
+fn a_rollback_that_no_node_could_expose_does_not_cut_short_a_lease_either() {
+    for seed in 0..120 {
+        let cluster = Cluster::new(seed, Shape::roomy(4));
+        let stage = Stage::after_a_silence(&cluster, 2, seed as u32 * 20 * MILLISECOND, || ());
+        if seed % 2 == 0 {
+            cluster.world.run_for((seed as u32 * 7 % 50) * 10 * MILLISECOND);
+            cluster.restart(Controller(0));
+            stage.guest.verify(0..8);
+        } else {
+            (0..4).for_each(|node| cut_off(&cluster, Node(node)));
+            cluster.world.try_block_on(3 * SECOND, stage.guest.begin_read(0..8));
+        }
+        cluster.world.heal();
+        stage.roll_back();
+        stage.write_elsewhere(Duration::ZERO, 3 * SECOND);
+    }
+}
+
+#[test]
+fn a_rollback_that_few_nodes_could_expose_waits_for_them() {
+    for (nodes, copies, witnesses, down) in [(4, 2, 1, 0), (4, 2, 1, 3), (7, 3, 2, 3), (7, 3, 1, 3)] {
+        for seed in 0..60 {
+            let cluster = Cluster::new(seed, Shape::roomy(nodes));
+            let stage = Stage::after_a_silence(&cluster, copies, seed as u32 * 20 * MILLISECOND, || ());
+            (witnesses..nodes).for_each(|node| cut_off(&cluster, Node(node)));
+            cluster.world.run_for(5 * SECOND);
+            cluster.world.try_block_on(3 * SECOND, stage.guest.begin_read(0..8));
+            stage.roll_back();
+            cluster.world.heal();
+            stage.write_elsewhere(down * SECOND + seed as u32 * 7 * MILLISECOND, 1500 * MILLISECOND);
+        }
+    }
+}
+
+/// After an outage of every controller, a node may be seconds late in finding the new one.
+#[test]
+fn a_gateway_whose_renewal_too_few_nodes_know_of_waits_and_status_says_so() {
+    for ((nodes, copies, witnesses), seed) in
+        [(4, 2, 1), (7, 3, 2)].into_iter().flat_map(|shape| (50..150).map(move |seed| (shape, seed)))
+    {
+        let cluster = Cluster::new(seed, Shape { controllers: 3, ..Shape::roomy(nodes) });
+        let stage = Stage::after_a_silence(&cluster, copies, seed as u32 % 60 * 20 * MILLISECOND, || ());
+        (witnesses..nodes).for_each(|node| cut_off(&cluster, Node(node)));
+        cluster.world.run_for(5 * SECOND);
+        assert_eq!(cluster.world.try_block_on(3 * SECOND, stage.guest.begin_read(0..8)), None);
+        assert!(cluster.status().warnings.iter().any(|warning| warning.contains("The lease of g0")));
+        stage.roll_back();
+        cluster.world.heal();
+        stage.write_elsewhere(seed as u32 * 7 * MILLISECOND, 3 * SECOND);
+    }
+}
+
+#[test]
+fn a_witness_that_stands_aside_is_waited_for_like_any_other() {
+    for (is_drained, seed) in (50..150).flat_map(|seed| [(false, seed), (true, seed)]) {
+        let cluster = Cluster::new(seed, Shape { controllers: 3, ..Shape::roomy(5) });
+        let stage = Stage::after_a_silence(&cluster, 2, seed as u32 % 60 * 20 * MILLISECOND, || {
+            if is_drained {
+                assert!(cluster.drain(0));
+            } else {
+                cluster.ask(&MaintainNode { name: Node(0).to_string(), period: 600 * SECOND }).unwrap();
+            }
+        });
+        (2..5).for_each(|node| cut_off(&cluster, Node(node)));
+        // Until the controller has given up on them, or its calls would reach them when the network heals.
+        cluster.process(Gateway(0)).pause();
+        cluster.world.run_for(2 * SECOND);
+        cluster.revive(Gateway(0));
+        cluster.world.run_for(5 * SECOND);
+        stage.guest.verify(0..8);
+        stage.roll_back();
+        cluster.world.heal();
+        (0..seed as usize % 3).for_each(|node| cut_off(&cluster, Node(node)));
+        stage.write_elsewhere(seed as u32 * 7 * MILLISECOND, 3 * SECOND);
+    }
+}
+
+/// The guest only reads, so no append tells the nodes that it has the volume.
+#[test]
+fn a_store_that_has_forgotten_a_grant_gives_the_volume_to_nobody_else() {
+    for seed in 0..40 {
+        let cluster = Cluster::new(seed, Shape::roomy(4));
+        let volume = replicated(&cluster, 2, 8);
+        cluster.attach(&volume, 1).write(0..8);
+        cluster.stop_gateway(1);
+        cluster.world.run_for(10 * SECOND + seed as u32 * 10 * MILLISECOND);
+        let (guest, old) = (cluster.attach(&volume, 0), cluster.stores[0].image());
+        guest.verify(0..8);
+        if seed % 2 == 0 {
+            (0..4).for_each(|node| cluster.restart(Node(node)));
+        }
+        let stage = Stage { cluster: &cluster, volume, guest, old };
+        stage.roll_back();
+        stage.write_elsewhere(Duration::ZERO, 3 * SECOND);
+    }
+}
+
+/// One blow to a node, a controller or the guest's gateway, or the end of all of them.
+fn trouble(cluster: &Cluster, rng: &mut impl Rng) {
+    let node = rng.random_range(0..cluster.shape.nodes());
+    match rng.random_range(0..12) {
+        0 | 1 => cut_off(cluster, Gateway(0)),
+        2 => cut_off(cluster, Node(node)),
+        3 => (node..cluster.shape.nodes()).for_each(|node| cut_off(cluster, Node(node))),
+        4 => (0..node).for_each(|node| cluster.restart(Node(node))),
+        5 => cluster.process(Node(node)).pause(),
+        6 => cluster.restart(Controller(rng.random_range(0..cluster.shape.controllers))),
+        7 => (0..=node).for_each(|node| cluster.revive(Node(node))),
+        _ => cluster.world.heal(),
+    }
+}
+
+#[test]
+fn whoever_is_away_or_restarts_and_wherever_the_store_goes_back_to_no_read_is_stale() {
+    for seed in 0..1500 {
+        let shape = Shape { controllers: [1, 3][seed % 2], ..Shape::roomy(3 + seed % 7) };
+        let cluster = Cluster::new(seed as u64, shape);
+        let (mut rng, volume) = (cluster.world.host().rng(), replicated(&cluster, 2, 8));
+        cluster.attach(&volume, 1).write(0..8);
+        cluster.stop_gateway(1);
+        cluster.world.run_for(LEASE + SECOND);
+
+        let (guest, mut images) = (cluster.attach(&volume, 0), Vec::new());
+        for _ in 0..rng.random_range(1..8) {
+            images.push(cluster.stores[0].image());
+            trouble(&cluster, &mut rng);
+            if rng.random() {
+                cluster.world.try_block_on(3 * SECOND, guest.begin_read(0..8));
+            } else {
+                cluster.world.run_for(rng.random_range(0..8000) * MILLISECOND);
+            }
+        }
+        (0..rng.random_range(0..4)).for_each(|_| trouble(&cluster, &mut rng));
+        let old = images.into_iter().rev().take(rng.random_range(1..4)).last().unwrap();
+        let [down, time] = [0..1000, 500..4000].map(|range| rng.random_range(range) * MILLISECOND);
+        let stage = Stage { cluster: &cluster, volume, guest, old };
+        stage.roll_back();
+        stage.write_elsewhere(down, time);
+    }
+}
+
+#[test]
+fn a_gateway_that_had_been_silent_reads_again_though_no_node_can_store_anything() {
+    let cluster = Cluster::new(1, Shape::roomy(3));
+    let volume = replicated(&cluster, 2, 8);
+    let guest = cluster.attach(&volume, 0);
+    guest.write(0..8);
+    cluster.stop_gateway(1);
+    for disk in cluster.disks.iter().flatten() {
+        disk.set_faults(DiskFaults { capacity_bytes: Some(disk.used_bytes()), ..DiskFaults::default() });
+    }
+    cluster.world.try_block_on(10 * SECOND, guest.begin_write(4..8));
+    assert!(cluster.status().nodes.iter().all(|node| node.state != NodeState::Up));
+
+    cluster.partition(Gateway(0), Controller(0));
+    cluster.world.run_for(LEASE + SECOND);
+    cluster.world.heal();
+    guest.verify(0..4);
+}
+
+#[test]
+fn a_gateway_that_had_been_silent_reads_again_with_as_many_nodes_dead_as_its_policy_allows() {
+    for (nodes, copies) in [(3, 2), (4, 3), (5, 3), (7, 3)] {
+        let cluster = Cluster::new(1, Shape::roomy(nodes));
+        let dead = (0..usize::from(copies) - 1).map(|node| cluster.process(Node(node)));
+        let stage = Stage::after_a_silence(&cluster, copies, Duration::ZERO, || {
+            dead.for_each(|node| node.lose_power())
+        });
+        stage.guest.verify(0..8);
+    }
+}

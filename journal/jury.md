@@ -1,0 +1,44 @@
+# Two gateways after a rollback
+
+**Problem.** [Leases that outlive a controller](failover.md#a-lease-that-outlives-its-controller) rest on a record that a rollback can bring back. Four patches each
+closed the case that an audit had found, and the next audit found a narrower one. They all borrowed the rule that protects acknowledged writes, whose witnesses are
+other nodes: those that take pieces. So the nodes that had to know and the nodes that were waited for were chosen by different predicates, and did not always overlap.
+
+Writing the argument down, instead of the fifth patch, showed a hole that the design's own rule has too. It waits a whole lease before it *takes* a volume from anyone.
+But a store that has forgotten a grant takes nothing: it gives away a volume that has no owner. A gateway that has only read has told no node. A story had its stale read at once.
+
+| Option | |
+|---|---|
+| Every term waits a whole lease before any grant | Sound, and needs no node. But a gateway's death and a controller's add up to 14 s, and a controller that keeps restarting never grants |
+| Trust a standby that has watched the store without a break | Nothing for a lone controller, and an etcd election is a break |
+| Wait for every gateway to speak, and have nodes witness only sessions | No cost to a hand-over. But a second more to join a cell, and a grant that is still on its way is known to nobody |
+| **Wait a whole lease, unless a quorum argument says that it is needless** | Chosen. When in doubt the price is 6.4 s, and never a wrong answer or an outage |
+
+What made it simple was that last point. The patches had no fallback, so each had to wait for few enough nodes to stay available. With one, the rule can ask for nearly all of them.
+
+## What the argument needed
+
+Each of these was a gap in the first draft of it.
+
+| Gap | Mended by |
+|---|---|
+| A witness restarts and forgets, or comes back wiped | It vouches only after a whole lease in touch. Then it has been told again, or the rollback is older than any lease |
+| Comparing incarnations with the store would do that too, but a term that dies young records the new ones for the next | The same: the node counts, and not the store |
+| A heartbeat that was sent before the witnessing arrives after the rollback | Only one with the new term's own stamp vouches. And a stamp of another reign is kept until a controller has checked it |
+| A deposed controller gathers its witnesses after they have vouched for its successor | It confirms its term after witnessing, and not before |
+| The witnesses joined after the point that the store goes back to | A newcomer's enrolment is witnessed first |
+| No node objects to a restored store | A restore empties the jury, so its first term waits |
+| A standby counts time in which the leader stood still, but a rollback hides in a gap of its watch | The count starts again after a gap |
+
+`rollbacks.rs` has a story that draws faults and the point of the rollback at random, over 1,500 seeds. It fails without witnessing, without probation, and without the rule for restarts.
+
+## What it costs
+
+- A grant takes one more commit, and a round trip to nodes.
+- After a restart of the whole cell, the first attachment waits 6.4 s, even if the stop was orderly.
+- A cell with a quorum of dead nodes that nobody has forgotten has the design's slower failover.
+
+It also gives something back. The last patch needed as many live domains as copies before a lapsed gateway could read. A third of them now do.
+
+**A surprise.** The story with every controller starved began to fail. Its cause was older: a gateway threw away renewals that came late, though a lease counts from when it was
+asked for and is good whenever it arrives. It now takes them.
