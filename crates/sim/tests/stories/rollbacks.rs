@@ -250,12 +250,10 @@ fn a_witness_that_stands_aside_is_waited_for_like_any_other() {
             } else {
                 cluster.ask(&MaintainNode { name: Node(0).to_string(), period: 600 * SECOND }).unwrap();
             }
+            // Or a call that was on its way would tell them of the renewal when the network heals.
+            (2..5).for_each(|node| cut_off(&cluster, Node(node)));
         });
         (2..5).for_each(|node| cut_off(&cluster, Node(node)));
-        // Until the controller has given up on them, or its calls would reach them when the network heals.
-        cluster.process(Gateway(0)).pause();
-        cluster.world.run_for(2 * SECOND);
-        cluster.revive(Gateway(0));
         cluster.world.run_for(5 * SECOND);
         stage.guest.verify(0..8);
         stage.roll_back();
