@@ -42,6 +42,6 @@ entropic schedule spent the rest of the minute on its own lists of rare features
 ## Again, at 56a8218
 
 `block_map` found the other half of that: a forged page with an entry at slot 2^20 - 1 and the next at the following extent's first slot. Storing it again made one run of
-the two, which was then refused. A run now stays within its extent. No real extent is a quarter that long.
+the two, which was then refused. A run now stays within its extent. No real extent is a quarter that long. Both halves have a test in the map's `tests.rs`.
 
 At b4160df all twelve targets ran for ten minutes each, clean: from 167,556 runs of `gateway_calls` to 147,654,017 of `nbd_requests`.

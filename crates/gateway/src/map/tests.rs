@@ -173,3 +173,12 @@ fn a_run_that_goes_past_the_last_slot_of_its_extent_is_malformed() {
     assert!(with_more(0).is_ok());
     assert_eq!(with_more(1), Err(Malformed));
 }
+
+#[test]
+fn neighbours_on_either_side_of_an_extents_end_are_not_stored_as_one_run() {
+    let mut entries = [None; page::FANOUT as usize];
+    entries[0] = Some(Location::new(ExtentNumber(1), (1 << 20) - 1));
+    entries[1] = Some(Location::new(ExtentNumber(2), 0));
+    let encoded = page::encode(PageKey::Leaf(0), &entries).unwrap();
+    assert_eq!(page::unpack(&page::pack([&encoded[..]]).0[0]).unwrap()[0].entries(), Ok(Box::new(entries)));
+}
