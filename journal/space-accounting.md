@@ -36,6 +36,11 @@ Except where figures are given, the choices below rest on argument.
   is refused. ENOSPC pauses a VM until somebody resumes it, so a wrong one costs more than a wait.
 - **A loss can leave headroom intact and F inside the upkeep reserve, with no garbage to clean.** Overwrites would
   wait for ever, so that counts as a shortage too.
+- **What encoding would gain is counted on for 60 s without a stripe being built.** It used to be counted for as long as
+  extents were queued, so where the nodes that a stripe needs were full, overwrites were neither taken nor refused. The
+  time does not run while a job does, unless the last one failed, or while a node is suspect. After 3 s of it, pieces are
+  moved off the fullest nodes, as in any cell that is stuck. In the test that alone lets the overwrites through.
+  A moving piece takes room twice, and those moves at first broke the headroom by it. Only a fault now allows that.
 
 ## Why the reserve ran out
 

@@ -95,6 +95,12 @@ impl Cell {
         self.room.deficit_bytes > 0 || self.room.domains <= policy.copies().into()
     }
 
+    /// Only a fault allows it.
+    pub fn may_enter_headroom(&self) -> bool {
+        let has_lost_its_reserve = |copies| self.room.level(copies).has_lost_its_reserve(self.now);
+        self.room.deficit_bytes > 0 || self.volumes.copies_in_use().any(has_lost_its_reserve)
+    }
+
     /// None while room is ample: each costs a search, and no one extent could reach it.
     fn floors(&self, floor: fn(&Level) -> u64) -> Vec<Guarded> {
         let mut guarded = if self.room.is_tight() { self.schemes_in_use(floor) } else { Vec::new() };

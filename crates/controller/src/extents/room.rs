@@ -50,6 +50,8 @@ pub struct Level {
     pub intake: Intake,
     /// Since when headroom has been short without getting better, and by how much.
     shortage: Option<(Instant, u64)>,
+    /// Since when only encoding could make room for overwrites, and it has got nowhere.
+    stalled_at: Option<Instant>,
     /// When there was a fault, if the last reserve has not been whole since.
     shaken_at: Option<Instant>,
     /// New blocks would be taken if all the room in open extents turned out to be unwritten.
@@ -73,6 +75,10 @@ impl Level {
     /// A fault has taken the last reserve, and what was under way has not brought it back.
     pub(super) fn has_lost_its_reserve(&self, now: Instant) -> bool {
         self.shaken_at.is_some_and(|at| now - at >= RESERVE_LOST_AFTER)
+    }
+
+    fn has_stalled_for(&self, time: Duration, now: Instant) -> bool {
+        self.stalled_at.is_some_and(|at| now - at >= time)
     }
 
     /// Nothing that is under way or could be done is sure to make room for overwrites.
@@ -137,6 +143,7 @@ impl Default for Room {
             upkeep_bytes: 0,
             intake,
             shortage: None,
+            stalled_at: None,
             shaken_at: None,
             could_grow: false,
             growth_wanted_since: None,
@@ -344,15 +351,21 @@ impl Cell {
         level.shaken_at = shaken_at.filter(|_| level.free_bytes < level.last_bytes());
 
         let returning_bytes = self.returning_bytes();
-        let hoped_for_bytes = returning_bytes + self.extents.open_raw_bytes + self.encoding.gain_bytes();
+        let likely_bytes = returning_bytes + self.extents.open_raw_bytes;
+        let hoped_for_bytes = likely_bytes + self.encoding.gain_bytes();
         let with = |raw_bytes: u64| level.free_bytes + raw_bytes / u64::from(copies);
         let has_domains = self.room.domains > copies.into();
+        let has_headroom = has_domains && deficit_bytes == 0;
+        let is_stalled =
+            has_headroom && with(likely_bytes) <= level.upkeep_bytes && !self.is_encoding_likely();
+        level.stalled_at = is_stalled.then(|| level.stalled_at.unwrap_or(now));
+        let has_given_up = level.has_stalled_for(PATIENCE_WHILE_MENDING, now);
         // If nothing could lift us out of the upkeep reserve, overwrites would wait for ever.
-        if has_domains && deficit_bytes == 0 && with(hoped_for_bytes) > level.upkeep_bytes {
+        if has_headroom && with(hoped_for_bytes) > level.upkeep_bytes && !has_given_up {
             let may_grow = level.free_bytes > level.growth_bytes
                 || with(returning_bytes - self.unsettled_where_ample()) > level.growth_bytes;
             level.intake = if may_grow { Intake::Everything } else { Intake::Overwrites };
-            level.could_grow = with(returning_bytes + self.extents.open_raw_bytes) > level.growth_bytes;
+            level.could_grow = with(likely_bytes) > level.growth_bytes;
             level.shortage = None;
             return level;
         }
@@ -403,10 +416,14 @@ impl Cell {
         }
     }
 
-    /// Whether, for some policy that a volume has, all writes are refused or a fault has taken the last reserve.
+    /// Whether, for some policy that a volume has, writes are refused or wait in vain, or a fault has taken the last
+    /// reserve.
     pub fn is_stuck(&self) -> bool {
-        let is_stuck =
-            |level: &Level| level.intake == Intake::Nothing || level.has_lost_its_reserve(self.now);
+        let is_stuck = |level: &Level| {
+            level.intake == Intake::Nothing
+                || level.has_stalled_for(PATIENCE, self.now)
+                || level.has_lost_its_reserve(self.now)
+        };
         self.volumes.copies_in_use().map(|copies| self.room.level(copies)).any(is_stuck)
     }
 }

@@ -1,5 +1,5 @@
 use weir_core::{ExtentNumber, Policy};
-use weir_wire::control::{Garbage, Grade, Purpose};
+use weir_wire::control::{Garbage, Grade, Intake, Purpose};
 
 use super::rig::*;
 use crate::extents::slots;
@@ -80,4 +80,65 @@ fn once_a_fault_has_left_no_reserve_a_checkpoint_may_enter_the_headroom() {
     rig.restart(0);
     rig.run(3.0);
     assert!(rig.open(first, Purpose::Upkeep).is_some());
+}
+
+/// Writes and then trims have taken all that they are given, and there is no garbage. Encoding would make room, but a
+/// stripe needs six nodes, and all but four are full of another volume's copies. Also returns that volume's extents.
+fn with_no_place_for_a_stripe() -> (Rig, Owned, (Owned, Vec<ExtentNumber>)) {
+    let mut rig = Rig::new(&[128; 7]);
+    let squatter = another_volume(&mut rig, "squatter", copies(2));
+    let (gone, kept) = take_all(&mut rig, squatter, Purpose::Writes)
+        .into_iter()
+        .partition(|&number| rig.extent(squatter, number).layout.nodes().all(|node| node.0 < 4));
+    rig.delete(squatter, gone);
+    let owned = another_volume(&mut rig, "striped", striped(3));
+    while !take_all(&mut rig, owned, Purpose::Writes).is_empty() {
+        rig.run(2.0);
+    }
+    take_all(&mut rig, owned, Purpose::Trims);
+    let level = rig.cell.room.level(3);
+    assert!(level.free_bytes + rig.cell.encoding.gain_bytes() / 3 > level.upkeep_bytes);
+    assert_eq!(level.intake, Intake::Overwrites);
+    (rig, owned, (squatter, kept))
+}
+
+#[test]
+fn pieces_are_moved_to_make_a_place_for_stripes_before_any_overwrite_is_refused() {
+    let (mut rig, owned, _) = with_no_place_for_a_stripe();
+    for _ in 0..70 {
+        rig.run(1.0);
+        assert_ne!(rig.cell.room.level(3).intake, Intake::Nothing);
+    }
+    assert!(rig.open(owned, Purpose::Writes).is_some());
+}
+
+#[test]
+fn overwrites_are_refused_once_stripes_that_have_no_place_have_been_waited_for() {
+    let (mut rig, owned, (squatter, its_extents)) = with_no_place_for_a_stripe();
+    // No move makes a place either.
+    rig.hold_builds = true;
+    rig.run(30.0);
+    assert!(rig.open(owned, Purpose::Writes).is_none() && !rig.warns("All writes"));
+    rig.run(40.0);
+    assert_eq!(rig.cell.room.level(3).intake, Intake::Nothing);
+
+    rig.delete(squatter, its_extents);
+    assert!(rig.open(owned, Purpose::Writes).is_some());
+}
+
+#[test]
+fn overwrites_go_on_waiting_for_stripes_while_a_node_is_only_suspect() {
+    let (mut rig, ..) = with_no_place_for_a_stripe();
+    rig.cell.config.rebuild_after *= 100;
+    rig.kill(6);
+    rig.run(100.0);
+    assert_eq!(rig.cell.ledger.deficit_bytes(), 0, "moves off the silent node took the headroom");
+    assert_eq!(rig.cell.room.level(3).intake, Intake::Overwrites);
+}
+
+#[test]
+fn trims_borrow_the_last_reserve_rather_than_wait_for_stripes_that_have_no_place() {
+    let (rig, ..) = with_no_place_for_a_stripe();
+    let level = rig.cell.room.level(3);
+    assert!(level.free_bytes < level.last_bytes());
 }

@@ -10,6 +10,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use weir_core::{ExtentId, Layout, NodeId, Policy, Scheme, slot};
 use weir_host::Instant;
 use weir_placement::{NoGain, Refusal, Request};
+use weir_wire::status::NodeState;
 
 use super::jobs::Kind;
 use crate::cell::Cell;
@@ -54,6 +55,8 @@ pub struct Encoding {
     pub pointless: BTreeMap<Policy, NoGain>,
     /// Raw bytes of the stripes that are being built.
     pub building_bytes: u64,
+    /// Of the jobs that have ended, the last one failed.
+    pub(super) is_failing: bool,
 }
 
 impl Encoding {
@@ -78,6 +81,12 @@ impl Cell {
         let stripe =
             policy.stripe().filter(|_| is_worthwhile && !self.encoding.pointless.contains_key(&policy));
         stripe.map(Scheme::Stripe)
+    }
+
+    /// Whether stripes are being built, or may lack only a node that is expected back.
+    pub fn is_encoding_likely(&self) -> bool {
+        (self.jobs.running(Kind::Encode) > 0 && !self.encoding.is_failing)
+            || self.nodes.iter().any(|(_, node)| node.state == NodeState::Suspect)
     }
 
     fn min_striped_slots(&self) -> u32 {
@@ -124,6 +133,7 @@ impl Cell {
     }
 
     pub(super) fn encoding_failed(&mut self, id: ExtentId, was_target: bool) {
+        self.encoding.is_failing = true;
         let pause = if was_target { RETRY_AFTER_BAD_TARGET } else { RETRY_AFTER_BAD_SOURCE };
         self.encoding.backing_off.insert((self.now + pause, id, Instant::default()));
     }

@@ -197,7 +197,10 @@ impl Cell {
                 self.counters.pieces_rebuilt += job.new_pieces.len() as u64;
                 self.repairs.repaired_bytes += slot::bytes_of(slots(&new));
             }
-            Kind::Encode => self.counters.extents_encoded += 1,
+            Kind::Encode => {
+                self.counters.extents_encoded += 1;
+                self.encoding.is_failing = false;
+            }
         }
         self.put_extent(id, new.clone());
         self.shrink_unreported_garbage(id.volume, raw_bytes_before);

@@ -75,8 +75,12 @@ impl Cell {
         self.ledger.remove(before.iter().copied(), bytes);
         self.ledger.add(after.clone(), bytes);
         let comfort_after = comfort(&self.ledger);
+        // Until the old piece is deleted, it takes room twice.
+        self.ledger.add_loose(planned.piece.node, bytes);
+        let keeps_headroom = self.ledger.deficit_bytes() == 0;
+        self.ledger.remove_loose(planned.piece.node, bytes);
         self.ledger.remove(after, bytes);
         self.ledger.add(before.iter().copied(), bytes);
-        comfort_after >= comfort_before
+        comfort_after >= comfort_before && (keeps_headroom || self.may_enter_headroom())
     }
 }
