@@ -137,10 +137,14 @@ that lost their reserve failed just before those fixes, and passed with them. 50
 ## 100,000 seeds at 56a8218
 
 From 8,000,000, on 32 eight-core VMs. One failed. In 8102189 a trim waited for ever on a full cell: it was told to wait for room on its way, but the only room in prospect was what encoding
-might gain, and no stripe could be placed. A trim now borrows the last reserve when nothing is being freed. That seed passes with the fix alone, and it has no other test.
-By the code, an overwrite in that state would still wait until something was trimmed or a node added, and not be refused.
+might gain, and no stripe could be placed. A trim now borrows the last reserve when nothing is being freed. That seed passes with the fix alone.
+An overwrite in that state waited for ever too, and is now [refused](space-accounting.md). The controller's `tests/reserve.rs` has both.
 
 A second hunt, at 66c7337, was cut short after finding 9100441, in which a read waited for ever. By its trace, a claim that a partition had held up was granted a second time, so the
-controller named an owner under an epoch that the gateway had never heard of. A gateway that is asked for a later epoch than it has now claims again. That seed passes, and it has no other test.
+controller named an owner under an epoch that the gateway had never heard of. A gateway that is asked for a later epoch than it has now claims again. That seed passes.
+
+That fix was too narrow, as `stories/late_claims.rs` showed. A gateway that had handed the volume over meanwhile did not claim again, so reads still hung. And with no reader, nothing told
+it at all, so the volume's open extent was never repaired. It now also claims a volume that it is told to close an extent of, and a pressed cell reminds owners of their volumes with garbage.
+Refusing stale claims at the controller would take a number on every attempt, remembered across failovers.
 
 100,000 seeds from 10,000,000 were clean at f675588, which had only the first of those two fixes. So were 100,000 from 11,000,000 at b4160df, which has both.

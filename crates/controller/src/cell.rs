@@ -150,6 +150,7 @@ impl Cell {
         self.pace_inventories();
         self.watch_sessions();
         self.offer_ownerless_volumes();
+        self.remind_owners_of_garbage();
         self.watch_repairs();
         self.watch_room();
         self.watch_balance();

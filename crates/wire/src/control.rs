@@ -232,7 +232,7 @@ pub enum News {
     Moved(VolumeId, Extent),
     /// Another gateway wants the volume: stop serving it, and [`Release`] this epoch.
     HandOver(VolumeId, Epoch),
-    /// The volume has no owner, and has open extents or garbage: [`Claim`] it.
+    /// The volume has open extents or garbage, and perhaps nobody serves it: [`Claim`] it, unless you do.
     Adopt(VolumeInfo),
     Deleted(VolumeId),
     /// An open extent has a piece that is damaged or out of reach, and cannot be repaired until it is sealed.

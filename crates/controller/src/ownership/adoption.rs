@@ -75,6 +75,20 @@ impl Cell {
         }
     }
 
+    /// A claim that the network held up may have been granted without its gateway hearing of it. Nobody would clean
+    /// that volume, while other volumes' writes waited for its garbage.
+    pub fn remind_owners_of_garbage(&mut self) {
+        if !self.room.space.pressed || self.now < self.volumes.next_reminder {
+            return;
+        }
+        self.volumes.next_reminder = self.now + GARBAGE_OFFER_AGAIN_AFTER;
+        let records = self.volumes.all.values().map(|volume| &volume.record);
+        let littered = records.filter(|record| record.garbage.0 > 0).map(|record| record.info.clone());
+        for info in littered.collect::<Vec<_>>() {
+            self.tell_owner(info.id, News::Adopt(info));
+        }
+    }
+
     fn needs_owner(&self, id: VolumeId) -> bool {
         let (volume, space) = (&self.volumes[id], self.room.space);
         let garbage_bytes = volume.record.garbage.0;

@@ -43,6 +43,7 @@ pub struct Volumes {
     pub(super) tickets: u64,
     /// When to look next at each volume that may have no owner.
     pub(super) offers: BTreeSet<(Instant, VolumeId)>,
+    pub(super) next_reminder: Instant,
 }
 
 impl Volumes {

@@ -1,5 +1,5 @@
 use weir_core::{ExtentNumber, Policy};
-use weir_wire::control::{Garbage, Grade, Intake, Purpose};
+use weir_wire::control::{Garbage, Grade, Intake, News, Purpose};
 
 use super::rig::*;
 use crate::extents::slots;
@@ -61,6 +61,15 @@ fn a_borrower_that_never_commits_does_not_keep_the_last_reserve() {
     take_all(&mut rig, first, CLEANING);
     rig.run(2.0);
     assert!(rig.open(second, Purpose::Upkeep).is_some());
+}
+
+#[test]
+fn while_writes_wait_for_garbage_its_owner_is_reminded_that_it_has_the_volume() {
+    let (mut rig, [littered, _]) = overwritten();
+    rig.run(1.0);
+    let news = rig.gateways.values().flat_map(|(_, news)| news);
+    let adopted = news.filter_map(|news| if let News::Adopt(info) = news { Some(info.id) } else { None });
+    assert_eq!(adopted.collect::<Vec<_>>(), [littered.volume]);
 }
 
 #[test]

@@ -119,6 +119,9 @@ fn take_in(gateway: &Rc<Gateway>, cell: &Rc<Cell>, renewal: Renewal) {
             News::Close(extent) => {
                 if let Some(volume) = routes.owner_of(extent.volume) {
                     host.spawn(async move { volume.close_extent(extent.number).await });
+                } else if let Some(route) = routes.get(extent.volume) {
+                    // Only an owner is told, so a late claim of ours may have been granted. We will be told again.
+                    host.spawn(async move { route.adopt().await });
                 }
             }
             News::HandOver(id, epoch) => {

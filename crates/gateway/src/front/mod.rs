@@ -46,7 +46,7 @@ impl Routes {
         route.clone()
     }
 
-    fn get(&self, id: VolumeId) -> Option<Rc<Route>> {
+    pub fn get(&self, id: VolumeId) -> Option<Rc<Route>> {
         self.routes.borrow().get(&id).cloned()
     }
 

@@ -216,7 +216,7 @@ impl Route {
             match host.timeout(BETWEEN_INQUIRIES, &mut answer).await {
                 Ok(answer) => return Ok(Some(answer)),
                 Err(_) if link.times_heard() != times_heard => {}
-                Err(_) if self.has_owner_after(epoch) => return Ok(None),
+                Err(_) if self.owners_epoch() > Some(epoch) => return Ok(None),
                 Err(_) => self.inquire(&host)?,
             }
         }
@@ -233,11 +233,11 @@ impl Route {
         Ok(())
     }
 
-    fn has_owner_after(&self, epoch: Epoch) -> bool {
+    fn owners_epoch(&self) -> Option<Epoch> {
         match &*self.owner.borrow() {
-            Owner::Here(volume) => volume.epoch > epoch,
-            Owner::Elsewhere(_, later) => *later > epoch,
-            Owner::Unknown => false,
+            Owner::Here(volume) => Some(volume.epoch),
+            Owner::Elsewhere(_, epoch) => Some(*epoch),
+            Owner::Unknown => None,
         }
     }
 
@@ -344,9 +344,9 @@ impl Route {
     }
 
     /// Another gateway has been told that we own `epoch`. A claim of ours that the network held up may have been
-    /// granted a second time, and then nobody would serve the volume until we claimed it again.
+    /// granted since we last asked, even after a hand-over. Nobody would serve the volume until we claimed it again.
     pub(super) async fn catch_up_with(&self, epoch: Epoch) {
-        let is_behind = matches!(&*self.owner.borrow(), Owner::Here(volume) if volume.epoch < epoch);
+        let is_behind = self.owners_epoch().max(self.released.get()) < Some(epoch);
         if is_behind && let Ok(_turn) = self.turn.try_lock() {
             let _ = self.claim(None).await;
         }

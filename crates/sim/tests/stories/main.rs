@@ -11,6 +11,7 @@ mod hand_over;
 mod idleness;
 mod impatience;
 mod large_requests;
+mod late_claims;
 mod overload;
 mod ownership;
 mod rollbacks;
