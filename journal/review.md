@@ -53,8 +53,8 @@ It also found three faults:
 Left as it is:
 
 - `Room`, `Writer`, `Terms`, `Place` and `Census` each name a different type in two or more modules. Few of them meet in one file.
-- The controller's upkeep was being changed at the time. `wounds.rs` also holds the planning of repairs, and "is up, or
-  answers" and a node's free bytes are each written out in several places.
+- The controller's upkeep was being changed at the time. "Is up, or answers" and a node's free bytes are each written out
+  in several places.
 - `weir plan` takes 1% of a node for its metadata, and a node keeps back 0.1% and 64 KiB. So plans for large nodes are a little low.
 - The Fenwick tree, the bitmap of vacancies and the latency histogram are written by hand. Each is shaped by a budget
   of memory, or by being summed over the wire. The token bucket is too, because it runs on the simulated clock.

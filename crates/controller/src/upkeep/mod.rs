@@ -6,6 +6,7 @@
 mod bound;
 mod encoding;
 mod jobs;
+mod planning;
 mod rebalance;
 mod relief;
 mod repair;
