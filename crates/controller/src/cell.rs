@@ -113,7 +113,7 @@ impl Cell {
             repairs: Repairs::default(),
             encoding: Encoding::default(),
             rebalancing: Rebalancing::default(),
-            scrubbing: Scrubbing::default(),
+            scrubbing: Scrubbing::new(records.inconsistent),
             counters: Counters::default(),
             latencies: Latencies::default(),
             changes: Vec::new(),

@@ -124,6 +124,7 @@ impl Cell {
     pub fn delete_extent(&mut self, id: ExtentId) {
         let extent = self.take_extent(id);
         self.changes.push(records::delete(Key::Extent(id)));
+        self.forget_inconsistency(id);
         for &piece in extent.layout.pieces() {
             self.doom(piece, piece_bytes(&extent));
             self.nodes[piece.node].unsettled.delete(piece.id);

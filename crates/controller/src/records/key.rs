@@ -19,6 +19,8 @@ pub enum Key {
     Lease(SessionId),
     Volume(VolumeId),
     Extent(ExtentId),
+    /// A stripe whose data disagrees with all of its parity.
+    Inconsistent(ExtentId),
 }
 
 impl Key {
@@ -32,6 +34,10 @@ impl Key {
             let (cell, serial) = text.split_once('.')?;
             Some(VolumeId { cell: CellId(cell.parse().ok()?), serial: serial.parse().ok()? })
         };
+        let extent = |text: &str| {
+            let (owner, number) = text.rsplit_once('.')?;
+            Some(ExtentId { volume: volume(owner)?, number: ExtentNumber(number.parse().ok()?) })
+        };
         Some(match text.split_once('/').unwrap_or((text, "")) {
             ("cell", "") => Key::Cell,
             ("jury", "") => Key::Jury,
@@ -40,10 +46,8 @@ impl Key {
             ("s", id) => Key::Session(SessionId(id.parse().ok()?)),
             ("l", id) => Key::Lease(SessionId(id.parse().ok()?)),
             ("v", id) => Key::Volume(volume(id)?),
-            ("x", id) => {
-                let (owner, number) = id.rsplit_once('.')?;
-                Key::Extent(ExtentId { volume: volume(owner)?, number: ExtentNumber(number.parse().ok()?) })
-            }
+            ("x", id) => Key::Extent(extent(id)?),
+            ("i", id) => Key::Inconsistent(extent(id)?),
             _ => return None,
         })
     }
@@ -60,6 +64,7 @@ impl fmt::Display for Key {
             Key::Lease(id) => write!(f, "l/{id}"),
             Key::Volume(id) => write!(f, "v/{id}"),
             Key::Extent(id) => write!(f, "x/{id}"),
+            Key::Inconsistent(id) => write!(f, "i/{id}"),
         }
     }
 }

@@ -6,7 +6,7 @@
 mod key;
 mod restore;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 pub use key::Key;
@@ -112,7 +112,7 @@ pub enum RecordError {
     Version { key: Key, version: u8 },
     #[error("record '{0}' is malformed")]
     Malformed(Key),
-    #[error("record '{0}' refers to a node or volume that the store does not have")]
+    #[error("record '{0}' refers to a node, volume or extent that the store does not have")]
     Dangling(Key),
 }
 
@@ -129,6 +129,7 @@ pub struct Records {
     pub leases: BTreeMap<SessionId, LeaseRecord>,
     pub volumes: BTreeMap<VolumeId, VolumeRecord>,
     pub extents: BTreeMap<ExtentId, Extent>,
+    pub inconsistent: BTreeSet<ExtentId>,
 }
 
 impl Records {
@@ -152,15 +153,22 @@ impl Records {
             Key::Lease(id) => set(&mut self.leases, id, decode(key, value)?),
             Key::Volume(id) => set(&mut self.volumes, id, decode(key, value)?),
             Key::Extent(id) => set(&mut self.extents, id, decode(key, value)?),
+            Key::Inconsistent(id) => match decode(key, value)? {
+                Some(()) => _ = self.inconsistent.insert(id),
+                None => _ = self.inconsistent.remove(&id),
+            },
         }
         Ok(())
     }
 
-    /// Whether nodes are numbered densely, and every extent's volume and nodes exist.
+    /// Whether nodes are numbered densely, and all that a record refers to exists.
     pub fn check(&self) -> Result<(), RecordError> {
         let is_node = |node: NodeId| (node.0 as usize) < self.nodes.len();
         if let Some(&node) = self.nodes.keys().find(|&&node| !is_node(node)) {
             return Err(RecordError::Dangling(Key::Node(node)));
+        }
+        if let Some(&id) = self.inconsistent.iter().find(|id| !self.extents.contains_key(id)) {
+            return Err(RecordError::Dangling(Key::Inconsistent(id)));
         }
         let dangling = self.extents.iter().find(|(id, extent)| {
             !self.volumes.contains_key(&id.volume) || !extent.layout.nodes().all(is_node)

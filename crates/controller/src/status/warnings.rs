@@ -48,14 +48,13 @@ impl Cell {
                 self.volumes_of(&repairs.critical),
             ));
         }
-        let exists = |id: &ExtentId| self.extents.all.contains_key(id);
-        let inconsistent: BTreeSet<_> = self.scrubbing.inconsistent.iter().copied().filter(exists).collect();
+        let inconsistent = &self.scrubbing.inconsistent;
         if !inconsistent.is_empty() {
             warnings.push(format!(
                 "{} stripes of {} hold data that disagrees with all of their parity, though every checksum is \
                  right. That is not repaired: check the data against a backup.",
                 inconsistent.len(),
-                self.volumes_of(&inconsistent),
+                self.volumes_of(inconsistent),
             ));
         }
         if !repairs.stranded.is_empty() {

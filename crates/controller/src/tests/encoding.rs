@@ -27,7 +27,7 @@ fn cold_extents_become_stripes_and_their_copies_go_only_after_the_switch() {
 }
 
 #[test]
-fn a_stripe_whose_data_disagrees_with_all_its_parity_is_reported_and_left_alone() {
+fn a_stripe_whose_data_disagrees_with_all_its_parity_is_left_alone_and_reported_until_it_is_gone() {
     let mut rig = Rig::new(&[64; 8]);
     let (_, owned) = rig.attach(striped(3));
     let number = rig.write(owned, 1)[0].number;
@@ -41,7 +41,13 @@ fn a_stripe_whose_data_disagrees_with_all_its_parity_is_reported_and_left_alone(
     assert!(rig.warns("disagrees with all of their parity"));
     assert_eq!(rig.extent(owned, number).layout, layout);
 
+    rig.fail_over();
+    assert!(rig.warns("disagrees with all of their parity"));
+
     rig.cell.delete_volumes(&rig.cell.volumes.names()).unwrap();
+    assert!(!rig.warns("parity"));
+    rig.flush();
+    rig.fail_over();
     assert!(!rig.warns("parity"));
 }
 

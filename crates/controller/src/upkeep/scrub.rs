@@ -18,6 +18,7 @@ use weir_wire::status::{NodeState, ScrubReport};
 use crate::cell::{Cell, Chore};
 use crate::extents::is_open;
 use crate::membership::Flaw;
+use crate::records::{self, Key};
 
 const PATROL_PERIOD: Duration = Duration::from_secs(14 * 24 * 3600);
 const PATROL_STEP_BYTES: u64 = 4 * MIB;
@@ -62,7 +63,8 @@ struct Pass {
 #[derive(Default)]
 pub struct Scrubbing {
     pub report: ScrubReport,
-    /// Stripes whose data disagrees with all of their parity, so that no piece can be blamed. Some may be gone.
+    /// Stripes whose data disagrees with all of their parity, so that no piece can be blamed. They are recorded, since
+    /// a patrol would take up to two weeks to find them again.
     pub inconsistent: BTreeSet<ExtentId>,
     passes: u64,
     pass: Option<Pass>,
@@ -70,6 +72,12 @@ pub struct Scrubbing {
     parity_after: Option<ExtentId>,
     parity_not_before: Option<Instant>,
     next_patrol_look: Instant,
+}
+
+impl Scrubbing {
+    pub fn new(inconsistent: BTreeSet<ExtentId>) -> Self {
+        Self { inconsistent, ..Self::default() }
+    }
 }
 
 impl Cell {
@@ -229,8 +237,9 @@ impl Cell {
         if outcome == Some(Err(JobError::Inconsistent)) {
             tracing::error!(%extent, "a stripe's data disagrees with all of its parity");
             self.scrubbing.report.damaged_pieces += 1;
-            self.scrubbing.inconsistent.retain(|id| self.extents.all.contains_key(id));
-            self.scrubbing.inconsistent.insert(extent);
+            if self.extents.all.contains_key(&extent) && self.scrubbing.inconsistent.insert(extent) {
+                self.changes.push(records::put(Key::Inconsistent(extent), &()));
+            }
         }
         for piece in outcome.and_then(Result::ok).unwrap_or_default() {
             if let Some(id) = self.nodes.ids().find(|&id| self.nodes[id].pieces.contains_key(&piece)) {
@@ -241,6 +250,14 @@ impl Cell {
             current.parity_checks -= 1;
         }
         self.dispatch();
+    }
+
+    /// Only for an extent that is deleted. A later check proves nothing: a repair may have made parity from the
+    /// wrong data.
+    pub fn forget_inconsistency(&mut self, extent: ExtentId) {
+        if self.scrubbing.inconsistent.remove(&extent) {
+            self.changes.push(records::delete(Key::Inconsistent(extent)));
+        }
     }
 
     fn found_damage(&mut self, id: NodeId, piece: PieceId, flaw: Flaw) {
