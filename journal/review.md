@@ -55,7 +55,6 @@ Left as it is:
 - `Room`, `Writer`, `Terms`, `Place` and `Census` each name a different type in two or more modules. Few of them meet in one file.
 - The controller's upkeep was being changed at the time. "Is up, or answers" and a node's free bytes are each written out
   in several places.
-- `weir plan` takes 1% of a node for its metadata, and a node keeps back 0.1% and 64 KiB. So plans for large nodes are a little low.
 - The Fenwick tree, the bitmap of vacancies and the latency histogram are written by hand. Each is shaped by a budget
   of memory, or by being summed over the wire. The token bucket is too, because it runs on the simulated clock.
 

@@ -42,6 +42,11 @@ Except where figures are given, the choices below rest on argument.
   moved off the fullest nodes, as in any cell that is stuck. In the test that alone lets the overwrites through.
   A moving piece takes room twice, and those moves at first broke the headroom by it. Only a fault now allows that.
 
+## A plan and its cluster
+
+`weir plan` took 1% of a node for its metadata, where a node keeps 0.1% and 64 KiB, so it was thought to be low. But it also left out the
+block maps. For 48 + 10x4 TB with two copies it said 18.53 TB, a live plan said 18.70, and that cluster's status 18.42. All three now use the same two rules.
+
 ## Why the reserve ran out
 
 Upkeep used to be let into the headroom once the last reserve had been gone for 2 s. Four seeds in 150,000 then broke the headroom or

@@ -3,6 +3,8 @@
 use std::fmt;
 use std::str::FromStr;
 
+use crate::slot::SLOT_BYTES;
+
 pub const KIB: u64 = 1 << 10;
 pub const MIB: u64 = 1 << 20;
 pub const GIB: u64 = 1 << 30;
@@ -11,6 +13,13 @@ pub const TIB: u64 = 1 << 40;
 /// A slow tier has one spindle for each 4 TB, unless the operator says otherwise.
 pub fn usual_spindles(capacity_bytes: u64) -> u32 {
     (capacity_bytes / 4_000_000_000_000).max(1) as u32
+}
+
+/// The part of a slow tier that pieces may fill: a whole number of slots. The rest is for the spindles'
+/// labels and the file system's own blocks.
+pub fn usable_bytes(capacity_bytes: u64) -> u64 {
+    let usable = capacity_bytes.saturating_sub(capacity_bytes / 1024 + (64 << 10));
+    usable - usable % SLOT_BYTES as u64
 }
 
 const BINARY: [(&str, u64); 5] = [("PiB", 1 << 50), ("TiB", TIB), ("GiB", GIB), ("MiB", MIB), ("KiB", KIB)];

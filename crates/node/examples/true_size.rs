@@ -63,7 +63,7 @@ async fn start(host: &Host, directory: &Path, state: &str) -> anyhow::Result<Lin
 }
 
 async fn fill(link: &Link, capacity_slots: u32) -> anyhow::Result<()> {
-    let pieces = weir_node::usable_bytes(CAPACITY_BYTES) / bytes_of(capacity_slots);
+    let pieces = weir_core::size::usable_bytes(CAPACITY_BYTES) / bytes_of(capacity_slots);
     for first in (0..pieces).step_by(BATCH as usize) {
         let create = |piece| link.call(&Mend { piece: PieceId(piece), capacity_slots, at: 0 });
         let replies = try_join_all((first..pieces.min(first + BATCH)).map(create)).await;

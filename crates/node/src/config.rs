@@ -3,7 +3,6 @@
 use std::io;
 
 use weir_core::Labels;
-use weir_core::slot::SLOT_BYTES;
 
 use crate::format::{FORMAT, Shape, Sizes};
 
@@ -62,11 +61,4 @@ pub enum StartError {
 /// Whether a node could be started with these sizes.
 pub fn check_disks(capacity_bytes: u64, flash_bytes: u64, spindles: u32) -> Result<(), StartError> {
     Sizes::of(Shape { format: FORMAT, capacity_bytes, flash_bytes, spindles }).map(drop)
-}
-
-/// The part of a slow tier that pieces may fill: a whole number of slots. The rest is for the spindles'
-/// labels and the file system's own blocks.
-pub fn usable_bytes(capacity_bytes: u64) -> u64 {
-    let usable = capacity_bytes.saturating_sub(capacity_bytes / 1024 + (64 << 10));
-    usable - usable % SLOT_BYTES as u64
 }

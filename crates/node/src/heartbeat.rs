@@ -4,14 +4,15 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use weir_core::Incarnation;
+use weir_core::size::usable_bytes;
 use weir_host::Instant;
 use weir_wire::Controllers;
 use weir_wire::control::{Heartbeat, NodeProfile, PULSE, Refusal};
 use weir_wire::status::NodeLoad;
 use weir_wire::vitals::{Figures, Vitals};
 
+use crate::Node;
 use crate::load::Reading;
-use crate::{Node, usable_bytes};
 
 /// A controller that takes longer is passed over for the next.
 const ANSWER_LIMIT: Duration = Duration::from_millis(500);

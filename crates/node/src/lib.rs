@@ -25,7 +25,7 @@ use std::convert::Infallible;
 use std::rc::Rc;
 use std::time::Duration;
 
-pub use config::{Config, StartError, check_disks, usable_bytes};
+pub use config::{Config, StartError, check_disks};
 use weir_host::Host;
 use weir_host::disk::Directory;
 use weir_jobs::Jobs;

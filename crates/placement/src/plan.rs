@@ -3,14 +3,11 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use weir_core::size::{Size, usual_spindles};
+use weir_core::size::{Size, usable_bytes, usual_spindles};
 use weir_core::{NodeId, Policy, Scheme};
 
 use crate::bound::water_level;
 use crate::{Breakdown, Ledger, Lost, NodeSpec, RepairModel, Standing, Survivor, bound_bytes};
-
-/// About one part in this many of a node's slow tier goes to its own metadata.
-const METADATA_ONE_IN: u64 = 100;
 
 /// The maps are keyed by scheme: `2`, `3`, `4+1` and `4+2`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -21,7 +18,7 @@ pub struct Plan {
     pub largest_extent_bytes: u64,
     /// The water-filling bound, with headroom.
     pub bound_bytes: BTreeMap<String, u64>,
-    /// User bytes, after metadata, checksums and reserves.
+    /// User bytes, after metadata, checksums, block maps and reserves.
     pub usable_bytes: BTreeMap<String, u64>,
     pub schemes: BTreeMap<String, SchemePlan>,
 }
@@ -54,7 +51,7 @@ impl Plan {
     pub fn new(nodes: &[NodeSpec], model: &RepairModel) -> Self {
         let (mut raw, mut net) = (Ledger::new(0), Ledger::new(0));
         for (node, spec) in (0..).map(NodeId).zip(nodes) {
-            let capacity_bytes = spec.capacity_bytes - spec.capacity_bytes / METADATA_ONE_IN;
+            let capacity_bytes = usable_bytes(spec.capacity_bytes);
             raw.set_node(node, spec.clone());
             net.set_node(node, NodeSpec { capacity_bytes, ..spec.clone() });
         }
@@ -91,7 +88,7 @@ impl SchemePlan {
             Scheme::Stripe(stripe) => ledger.stripe_gain(stripe, copies).err().map(|why| why.to_string()),
         };
         Self {
-            space: ledger.breakdown(scheme),
+            space: ledger.breakdown(scheme).with_block_maps(),
             stranded_because: why_stranded(&ledger.domain_capacities(), scheme.width()),
             not_encoded_because,
             worst_rebuild_seconds: worst_rebuild_seconds(ledger, scheme, model),

@@ -10,6 +10,14 @@ use crate::bound_bytes;
 const EXTENTS_ON_SMALLEST_NODE: u64 = 128;
 const MIN_EXTENT_SLOTS: u64 = MIB / BLOCK_BYTES as u64;
 
+/// Block maps and checkpoints take this much of what is written.
+const MAP_SHARE: f64 = 0.015;
+
+/// The part of some room for blocks that is left for the users' own.
+pub fn less_block_maps(bytes: u64) -> u64 {
+    ((bytes / BLOCK_BYTES as u64) as f64 * (1.0 - MAP_SHARE)) as u64 * BLOCK_BYTES as u64
+}
+
 /// Two levels to compare with [`Ledger::free_bytes`](crate::Ledger::free_bytes) for the same scheme.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Reserves {
@@ -47,7 +55,7 @@ impl Reserves {
         self.level(scheme, 2, 4)
     }
 
-    /// The new user data that will be accepted, given the ledger's `free_bytes`: the figure to report.
+    /// The new user data that will be accepted, given the ledger's `free_bytes`, if it needed no block maps.
     pub fn user_bytes(&self, scheme: Scheme, free_bytes: u64) -> u64 {
         free_bytes.saturating_sub(self.growth_bytes(scheme)) / SLOT_BYTES as u64 * BLOCK_BYTES as u64
     }

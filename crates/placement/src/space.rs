@@ -5,7 +5,7 @@ use weir_core::{Scheme, Stripe};
 
 use crate::bound::water_level;
 use crate::headroom::{Headroom, WhatIf, clamp};
-use crate::{Ledger, NoGain, Reserves, stripe_gain};
+use crate::{Ledger, NoGain, Reserves, less_block_maps, stripe_gain};
 
 /// The members' raw free space, if all of it were offered to one scheme. The parts add up to `raw_bytes`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,6 +21,14 @@ pub struct Breakdown {
     pub headroom_bytes: u64,
     /// On domains so much freer than the rest that pieces there would find no siblings.
     pub stranded_bytes: u64,
+}
+
+impl Breakdown {
+    /// Counts what block maps will take as reserve.
+    pub fn with_block_maps(self) -> Self {
+        let usable_bytes = less_block_maps(self.usable_bytes);
+        Self { usable_bytes, reserve_bytes: self.reserve_bytes + (self.usable_bytes - usable_bytes), ..self }
+    }
 }
 
 impl Ledger {

@@ -16,6 +16,7 @@ use std::time::Duration;
 use weir_core::slot::{self, BLOCK_BYTES, MAX_EXTENT_SLOTS, SLOT_BYTES};
 use weir_core::{Policy, Scheme};
 use weir_host::Instant;
+use weir_placement::less_block_maps;
 use weir_wire::control::{Intake, Settings, Space};
 use weir_wire::status::NodeState;
 
@@ -36,8 +37,6 @@ const GARBAGE_SHARE: f64 = 0.8;
 const LONGEST_GRACE: Duration = Duration::from_secs(10);
 /// While there is room, what garbage is allowed falls no faster than by a factor of e in this long.
 const TIGHTENING: Duration = Duration::from_secs(20);
-/// Block maps and checkpoints take this much of what is written.
-const MAP_SHARE: f64 = 0.015;
 /// What a volume may come to hold in garbage that is too little to clean, or to report.
 const LITTER_SLOTS: u32 = 16;
 
@@ -89,11 +88,7 @@ impl Level {
     fn writable_bytes(&self, volumes: usize) -> u64 {
         let litter_bytes = (volumes as u64 * slot::bytes_of(LITTER_SLOTS)).min(self.growth_bytes / 8);
         let slots = self.free_bytes.saturating_sub(self.growth_bytes + litter_bytes) / SLOT_BYTES as u64;
-        if self.shortage.is_some() {
-            0
-        } else {
-            (slots as f64 * (1.0 - MAP_SHARE)) as u64 * BLOCK_BYTES as u64
-        }
+        if self.shortage.is_some() { 0 } else { less_block_maps(slots * BLOCK_BYTES as u64) }
     }
 
     pub(super) fn tight_bytes(&self) -> u64 {

@@ -1,9 +1,10 @@
 //! How the two caps are divided, and where everything lies. No file can outgrow its part.
 
+use weir_core::size::usable_bytes;
 use weir_core::slot::{SLOT_BYTES, bytes_of};
 
 use super::{BERTH_BYTES, ROW_BYTES, Shape};
-use crate::{StartError, usable_bytes};
+use crate::StartError;
 
 pub const PAGE_BYTES: usize = 4096;
 const PAGE: u64 = PAGE_BYTES as u64;

@@ -1,12 +1,12 @@
 //! The hexadecimal here was written by the first release. If it must change, so must the format's version.
 
 use bytes::BytesMut;
+use weir_core::size::usable_bytes;
 use weir_core::slot::{self, BODY_BYTES, bytes_of};
 use weir_core::{DiskId, PieceId, ReignId, Stamp, StoreId};
 
 use super::*;
 use crate::stamps::Stamps;
-use crate::usable_bytes;
 
 const DISK: DiskId = DiskId(0x0123_4567_89ab_cdef);
 const SHAPE: Shape = Shape { format: 1, capacity_bytes: 243 << 20, flash_bytes: 13 << 20, spindles: 2 };

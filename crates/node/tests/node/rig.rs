@@ -210,7 +210,7 @@ impl Rig {
     }
 
     pub fn usable_slots(&self) -> u32 {
-        (weir_node::usable_bytes(self.config.capacity_bytes) / slot::SLOT_BYTES as u64) as u32
+        (weir_core::size::usable_bytes(self.config.capacity_bytes) / slot::SLOT_BYTES as u64) as u32
     }
 
     pub fn assert_within_caps(&self) {

@@ -19,7 +19,7 @@ impl Placement {
     /// Panics if pieces share a domain, or a node holds more than it can.
     pub fn of(shape: &Shape, extents: &[ExtentReport]) -> Self {
         let mut node_free: Vec<u64> =
-            shape.capacities.iter().map(|&bytes| weir_node::usable_bytes(bytes)).collect();
+            shape.capacities.iter().map(|&bytes| weir_core::size::usable_bytes(bytes)).collect();
         let mut piece_bytes = BTreeMap::new();
         for extent in extents {
             let nodes = extent.nodes.iter().map(|name| crate::Machine::number_in(name));

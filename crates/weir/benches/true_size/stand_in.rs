@@ -78,7 +78,7 @@ impl Fleet {
                 address: socket.local_addr()?.to_string(),
                 labels: Default::default(),
                 capacity_bytes,
-                usable_bytes: weir_node::usable_bytes(capacity_bytes),
+                usable_bytes: weir_core::size::usable_bytes(capacity_bytes),
                 flash_bytes: size * TERABYTE / 20,
                 spindles: size as u32 / 4,
             };

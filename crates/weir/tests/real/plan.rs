@@ -18,6 +18,15 @@ fn a_change_gives_the_plan_of_the_changed_nodes() {
 }
 
 #[test]
+fn a_plan_is_what_an_empty_cluster_of_those_nodes_offers() {
+    let cluster = Cluster::start(&spec("", &[512, 256, 256, 128, 128]));
+    let offered = cluster.json("status")["free_bytes"].take();
+    assert_eq!(cluster.json("plan")["free_bytes"], offered);
+    let planned = plan("512MiB 2x256MiB 2x128MiB")["usable_bytes"].take();
+    assert_eq!([&planned["2"], &planned["3"]], [&offered["2"], &offered["3"]]);
+}
+
+#[test]
 fn a_live_plan_foretells_what_adding_and_draining_do() {
     let cluster = Cluster::start(&spec("", &[256, 128, 64, 64]));
     cluster.store("resting", 64, "--copies 2 --stripe none");

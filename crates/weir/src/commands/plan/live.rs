@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
+use weir_core::size::usable_bytes;
 use weir_core::{NodeId, Policy, Scheme};
 use weir_placement::{Ledger, NodeSpec, Nodes, Standing};
 use weir_wire::status::{NodeReport, NodeState};
@@ -45,10 +46,8 @@ impl Contents {
     pub(super) fn on(&self, nodes: &[Node], retired: &[usize]) -> (BTreeMap<String, u64>, Option<String>) {
         let mut ledger = Ledger::new(0);
         for (id, Node { spec, .. }) in (0..).map(NodeId).zip(nodes) {
-            ledger.set_node(
-                id,
-                NodeSpec { capacity_bytes: weir_node::usable_bytes(spec.capacity_bytes), ..spec.clone() },
-            );
+            ledger
+                .set_node(id, NodeSpec { capacity_bytes: usable_bytes(spec.capacity_bytes), ..spec.clone() });
         }
         self.0.iter().for_each(|(homes, piece_bytes)| ledger.add(homes.iter().copied(), *piece_bytes));
         ledger.set_largest_piece(ledger.reserves().largest_extent_bytes());
@@ -62,7 +61,9 @@ impl Contents {
             ledger.set_standing(id, Standing::Gone);
         }
         ledger.rebuild_everything();
-        let free = |copies: u8| (copies.to_string(), ledger.breakdown(Scheme::Copies(copies)).usable_bytes);
+        let free = |copies: u8| {
+            (copies.to_string(), ledger.breakdown(Scheme::Copies(copies)).with_block_maps().usable_bytes)
+        };
         (Policy::COPIES.map(free).into(), refusal)
     }
 }
