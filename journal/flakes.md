@@ -36,4 +36,5 @@ Two of the last 22 runs of the real-process tests failed.
 - In the other, `two_cells` found its first volume in the second cell. The directory passes over a cell that takes
   700 ms to tell its room. That is the likely cause, but it is not logged. Those tests now name the cell, and the simulator tests the
   choice. A named cell also had only 700 ms, so a cell now gets 6 s more if no other has answered.
-- A launcher that gets SIGKILL between starting processes and saving `processes.json` leaves them running and unlisted.
+- A launcher that got SIGKILL between starting processes and saving `processes.json` left them running and unlisted. They now
+  wait until it is saved, and end if the launcher does first. Saving after each would still have left one.

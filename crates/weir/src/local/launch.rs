@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::net::TcpListener;
 use std::os::unix::process::CommandExt;
-use std::process::{Child, Stdio};
+use std::process::Child;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
@@ -11,6 +11,7 @@ use weir_host::Host;
 use weir_wire::status::{NodeReport, NodeState, Status};
 
 use super::command;
+use super::gate::{self, Gate};
 use super::manifest::Manifest;
 use super::member::{Member, Role};
 use super::process::Process;
@@ -32,7 +33,7 @@ pub async fn start<'a>(
 ) -> Result<Launch<'a>> {
     manifest.issue_credentials()?;
     let mut launch = Launch::new(host, manifest);
-    launch.spawn_all(members, roster).and(roster.save(manifest))?;
+    launch.spawn_all(members, roster)?;
     launch.until_listening().await.map(|()| launch)
 }
 
@@ -48,18 +49,20 @@ impl<'a> Launch<'a> {
         Self { host, manifest, children: Vec::new() }
     }
 
-    /// Starts all that can be started, and returns the first failure.
+    /// Starts all that can be started, saves the roster, and returns the first failure.
     pub fn spawn_all(&mut self, members: &[Member], roster: &mut Roster) -> Result<()> {
         files::create_directory(&self.manifest.root().join("logs"))?;
-        let mut outcome = Ok(());
+        let (gate, mut outcome) = (Gate::new()?, Ok(()));
         for &member in members {
-            outcome =
-                outcome.and(self.spawn(member, roster).with_context(|| format!("cannot start {member}")));
+            outcome = outcome
+                .and(self.spawn(member, &gate, roster).with_context(|| format!("cannot start {member}")));
         }
+        roster.save(self.manifest)?;
+        gate.let_through(self.children.len())?;
         outcome
     }
 
-    fn spawn(&mut self, member: Member, roster: &mut Roster) -> Result<()> {
+    fn spawn(&mut self, member: Member, gate: &Gate, roster: &mut Roster) -> Result<()> {
         // Otherwise a stranger on one of its ports would later pass for the member, listening.
         for address in self.manifest.addresses(member).all() {
             TcpListener::bind(address).context(address)?;
@@ -69,11 +72,13 @@ impl<'a> Launch<'a> {
         let log = log.with_context(|| format!("cannot open {}", path.display()))?;
         let mut command = command::of(member, self.manifest)?;
         // It keeps no hold on our terminal, pipes or directory.
-        command.process_group(0).current_dir("/").stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
-        let child = command.spawn().context(match member.role {
-            Role::Etcd => "cannot run etcd (on Debian it is in etcd-server)",
-            _ => "cannot run weir",
-        })?;
+        command
+            .process_group(0)
+            .current_dir("/")
+            .stdin(gate.entrance()?)
+            .stdout(log.try_clone()?)
+            .stderr(log);
+        let child = command.spawn().context("cannot run a shell")?;
         roster.record(member, Process::identify(child.id())?);
         self.children.push((member, child));
         Ok(())
@@ -163,6 +168,9 @@ impl<'a> Launch<'a> {
         let log = fs::read_to_string(&path).unwrap_or_default();
         Some(match log.lines().last().and_then(|line| line.strip_prefix("weir: ")) {
             Some(reason) if status.code().is_some() => format!("{member} stopped: {reason}"),
+            _ if member.role == Role::Etcd && status.code() == Some(gate::NOT_FOUND) => {
+                format!("cannot start {member}: there is no etcd (on Debian it is in etcd-server)")
+            }
             _ => format!("{member} stopped ({status}): see {}", path.display()),
         })
     }

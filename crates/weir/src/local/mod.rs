@@ -13,6 +13,7 @@ mod addresses;
 mod command;
 mod disks;
 mod down;
+mod gate;
 mod job;
 mod launch;
 mod manifest;

@@ -54,7 +54,7 @@ impl Up {
         // From here on Ctrl-C is an event, so that no process is left running and unlisted.
         let mut interrupted = pin!(signals::stop_request()?);
         let mut launch = Launch::new(host, &manifest);
-        let spawned = launch.spawn_all(&absent, &mut roster).and(roster.save(&manifest));
+        let spawned = launch.spawn_all(&absent, &mut roster);
         let ready = async {
             spawned?;
             launch.until_listening().await?;

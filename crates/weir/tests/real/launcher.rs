@@ -1,12 +1,14 @@
 //! `weir up` and `weir down`.
 
+use std::fs;
 use std::io::{BufRead, BufReader};
 use std::net::TcpListener;
 use std::process::Stdio;
 
+use rustix::fs::{CWD, Mode, mkfifoat};
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::support::{Cluster, items, refuse, spec, succeed};
+use crate::support::{Cluster, eventually, items, refuse, spec, succeed};
 
 const ALL: [&str; 5] = ["c0", "n0", "n1", "n2", "g0"];
 
@@ -53,6 +55,39 @@ fn in_the_foreground_ctrl_c_stops_everything() {
     kill_process(Pid::from_child(&up), Signal::INT).unwrap();
     assert!(up.wait().unwrap().success());
     assert!(ALL.iter().all(|name| !cluster.is_alive(name)));
+}
+
+#[test]
+fn a_launcher_that_is_killed_halfway_leaves_nothing_that_down_would_miss() {
+    let cluster = Cluster::unstarted(&spec("", &[64; 3]));
+    // Opening this log blocks, so the launcher gets no further than the last node.
+    let snag = cluster.path("cluster/logs/g0.log");
+    fs::create_dir_all(cluster.path("cluster/logs")).unwrap();
+    mkfifoat(CWD, &snag, Mode::RWXU).unwrap();
+    let root = cluster.path("cluster/").into_os_string().into_string().unwrap();
+    let running = || {
+        let processes = fs::read_dir("/proc").unwrap().flatten();
+        let lines = processes.filter_map(|process| fs::read_to_string(process.path().join("cmdline")).ok());
+        lines.filter(|line| line.contains(&root)).count()
+    };
+
+    let mut up = cluster.command("up --detach --spec").arg(cluster.path("spec.toml")).spawn().unwrap();
+    eventually("the controller and the nodes have been started", || running() == 4);
+    up.kill().unwrap();
+    up.wait().unwrap();
+    fs::remove_file(snag).unwrap();
+
+    cluster.run("down");
+    eventually("nothing of the cluster runs", || running() == 0);
+    cluster.revive();
+}
+
+#[test]
+fn without_etcd_the_launcher_says_where_to_get_it() {
+    let cluster = Cluster::unstarted(&spec("metadata = \"etcd\"", &[64; 3]));
+    let mut up = cluster.command("up --detach --spec");
+    let error = refuse(up.arg(cluster.path("spec.toml")).env("PATH", cluster.path("nowhere")));
+    assert!(error.contains("etcd-server"), "{error}");
 }
 
 #[test]
