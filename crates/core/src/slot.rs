@@ -18,6 +18,8 @@ pub const TAG_BYTES: usize = 12;
 pub const BODY_BYTES: usize = BLOCK_BYTES + TAG_BYTES;
 pub const SLOT_BYTES: usize = BODY_BYTES + 4;
 
+pub type Tag = [u8; TAG_BYTES];
+
 /// An extent never has more: 1 GiB of blocks.
 pub const MAX_EXTENT_SLOTS: u32 = 1 << 18;
 
@@ -27,7 +29,7 @@ pub const fn bytes_of(slots: u32) -> u64 {
 }
 
 /// Appends one slot. A short `block` is padded with zeros.
-pub fn push(slots: &mut BytesMut, block: &[u8], tag: [u8; TAG_BYTES]) {
+pub fn push(slots: &mut BytesMut, block: &[u8], tag: Tag) {
     let start = slots.len();
     slots.put_slice(block);
     slots.put_bytes(0, BLOCK_BYTES - block.len());
@@ -53,6 +55,16 @@ pub fn first_damaged(slots: &[u8]) -> Option<usize> {
 /// Whether these are exactly `count` slots, and none is damaged.
 pub fn are_intact(slots: &[u8], count: u32) -> bool {
     slots.len() == count as usize * SLOT_BYTES && first_damaged(slots).is_none()
+}
+
+/// None if the slot is cut short.
+#[inline]
+pub fn tag_of(slot: &[u8]) -> Option<&Tag> {
+    slot.get(BLOCK_BYTES..)?.first_chunk()
+}
+
+pub fn tags_of(slots: &[u8]) -> Vec<Tag> {
+    slots.chunks(SLOT_BYTES).filter_map(tag_of).copied().collect()
 }
 
 pub fn count(slots: &[u8]) -> u32 {

@@ -31,6 +31,14 @@ pub(crate) fn interpolate(codec: Codec, known: &Known, wanted: usize) -> Bytes {
     slots.into()
 }
 
+/// As [`interpolate`], for any equally long parts of the slots' bodies.
+pub(crate) fn interpolate_bytes(codec: Codec, known: &Known, wanted: usize) -> Bytes {
+    let Codec::ReedSolomon8 = codec;
+    let mut sum = vec![0; known[0].1.len()];
+    known.iter().for_each(|&(piece, term)| mul_slice_xor(weight(known, piece, wanted), term, &mut sum));
+    sum.into()
+}
+
 /// The value at `wanted` of the polynomial that is 1 at `piece` and 0 at the other known pieces.
 fn weight(known: &Known, piece: usize, wanted: usize) -> u8 {
     let others = known.iter().map(|&(other, _)| other).filter(|&other| other != piece);

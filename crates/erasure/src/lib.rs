@@ -7,5 +7,5 @@ mod interpolate;
 mod rebuild;
 mod row;
 
-pub use rebuild::{RebuildError, rebuild};
+pub use rebuild::{RebuildError, rebuild, rebuild_tags};
 pub use row::{cut_row, data_units};

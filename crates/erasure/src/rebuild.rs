@@ -2,9 +2,9 @@
 
 use bytes::Bytes;
 use weir_core::Stripe;
-use weir_core::slot::{self, SLOT_BYTES};
+use weir_core::slot::{self, SLOT_BYTES, TAG_BYTES};
 
-use crate::interpolate::{Known, interpolate};
+use crate::interpolate::{Known, interpolate, interpolate_bytes};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum RebuildError {
@@ -23,6 +23,26 @@ pub enum RebuildError {
 /// The first k distinct pieces are used. Their checksums are verified here, since the result gets a fresh
 /// one and would otherwise pass damage off as good data.
 pub fn rebuild(stripe: Stripe, have: &[(usize, Bytes)], wanted: usize) -> Result<Bytes, RebuildError> {
+    let known = first_distinct(stripe, have, wanted, SLOT_BYTES)?;
+    for &(piece, slots) in &known {
+        if let Some(at) = slot::first_damaged(slots) {
+            return Err(RebuildError::Damaged { piece, at });
+        }
+    }
+    Ok(interpolate(stripe.codec(), &known, wanted))
+}
+
+/// As [`rebuild`], from the slots' tags alone and for them alone. They have no checksums, so the caller vouches for them.
+pub fn rebuild_tags(stripe: Stripe, have: &[(usize, Bytes)], wanted: usize) -> Result<Bytes, RebuildError> {
+    Ok(interpolate_bytes(stripe.codec(), &first_distinct(stripe, have, wanted, TAG_BYTES)?, wanted))
+}
+
+fn first_distinct(
+    stripe: Stripe,
+    have: &[(usize, Bytes)],
+    wanted: usize,
+    bytes_per_slot: usize,
+) -> Result<Known<'_>, RebuildError> {
     let mut named = have.iter().map(|&(piece, _)| piece).chain([wanted]);
     if let Some(piece) = named.find(|&piece| piece >= stripe.width()) {
         return Err(RebuildError::NoSuchPiece { piece });
@@ -30,11 +50,8 @@ pub fn rebuild(stripe: Stripe, have: &[(usize, Bytes)], wanted: usize) -> Result
     let mut known = Known::new();
     for &(piece, ref slots) in have {
         if known.len() < stripe.data() && known.iter().all(|&(other, _)| other != piece) {
-            if !slots.len().is_multiple_of(SLOT_BYTES) || slots.len() != have[0].1.len() {
+            if !slots.len().is_multiple_of(bytes_per_slot) || slots.len() != have[0].1.len() {
                 return Err(RebuildError::BadLength { piece, bytes: slots.len() });
-            }
-            if let Some(at) = slot::first_damaged(slots) {
-                return Err(RebuildError::Damaged { piece, at });
             }
             known.push((piece, slots));
         }
@@ -42,5 +59,5 @@ pub fn rebuild(stripe: Stripe, have: &[(usize, Bytes)], wanted: usize) -> Result
     if known.len() < stripe.data() {
         return Err(RebuildError::TooFewPieces { have: known.len(), need: stripe.data() });
     }
-    Ok(interpolate(stripe.codec(), &known, wanted))
+    Ok(known)
 }

@@ -3,7 +3,7 @@ use proptest::prelude::*;
 use rustfs_erasure_codec::galois_8::ReedSolomon;
 use weir_core::slot::{self, BLOCK_BYTES, BODY_BYTES, SLOT_BYTES, TAG_BYTES};
 use weir_core::{Geometry, Stripe, checksum};
-use weir_erasure::{RebuildError, cut_row, rebuild};
+use weir_erasure::{RebuildError, cut_row, rebuild, rebuild_tags};
 
 /// The golden vectors depend on this, so it uses no library's generator.
 fn slots(count: usize, mut seed: u32) -> Bytes {
@@ -25,6 +25,19 @@ fn stripe(text: &str) -> Stripe {
 
 fn bodies(unit: &Bytes) -> Vec<u8> {
     unit.chunks(SLOT_BYTES).flat_map(|slot| &slot[..BODY_BYTES]).copied().collect()
+}
+
+#[test]
+fn the_tags_of_any_piece_come_back_from_the_tags_of_others() {
+    for count in [1, 7, 200] {
+        let units = cut_row(stripe("4+2"), slots(count, 1));
+        let tags = |piece: usize| Bytes::from(slot::tags_of(&units[piece]).into_flattened());
+        for (lost, unasked) in (0..6).flat_map(|lost| (0..6).map(move |unasked| (lost, unasked))) {
+            let others = (0..6).filter(|piece| ![lost, unasked].contains(piece));
+            let have: Vec<_> = others.map(|piece| (piece, tags(piece))).collect();
+            assert_eq!(rebuild_tags(stripe("4+2"), &have, lost), Ok(tags(lost)));
+        }
+    }
 }
 
 /// If this fails, stripes already on disk cannot be decoded. Add a codec instead of changing the numbers.

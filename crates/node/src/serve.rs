@@ -4,7 +4,8 @@
 use std::rc::Rc;
 
 use bytes::Bytes;
-use weir_wire::node::{Class, NodeCall, Probe};
+use weir_core::slot;
+use weir_wire::node::{Class, NodeCall, Probe, ReadTags};
 use weir_wire::rpc::{Call, Responder};
 
 use crate::Node;
@@ -24,6 +25,9 @@ impl Node {
                     Err(error) => responder.reply(Err(error)),
                 }
             }),
+            NodeCall::ReadTags(ReadTags(read), responder) => {
+                self.answer_later(responder, async move { Ok(slot::tags_of(&store.read(read).await?)) });
+            }
             NodeCall::Gather(gather, responder) => self.host.spawn(async move {
                 match store.gather(&gather.reads).await {
                     Ok(slots) => responder.reply_with_parts(Ok(()), slots),

@@ -5,6 +5,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use weir_core::slot::Tag;
 use weir_core::{DiskId, Heat, Incarnation, PieceId, Scheme, Stamp};
 
 crate::service! {
@@ -16,6 +17,7 @@ crate::service! {
         104: Mend by Gateway => Result<(), NodeError>,
         105: Probe by Gateway => Result<(), NodeError>,
         106: Gather by Gateway => Result<(), NodeError>,
+        107: ReadTags by Gateway => Result<Vec<Tag>, NodeError>,
         110: Warm by Gateway => (),
         111: Cool by Gateway => (),
         112: TakeHeat by Node => Vec<(u32, Heat)>,
@@ -118,6 +120,10 @@ pub struct Read {
     /// Without one, the read promotes nothing.
     pub granule: Option<Granule>,
 }
+
+/// The slots are read and checked as for a [`Read`], but only their tags are sent.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ReadTags(pub Read);
 
 /// Reads of one class, answered together: the payload is their slots in order, and if one fails all do.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use bytes::BytesMut;
 use weir_core::VolumeId;
-use weir_core::slot::{self, BLOCK_BYTES, BODY_BYTES, TAG_BYTES};
+use weir_core::slot::{self, TAG_BYTES};
 
 pub const MAX_TRIM_BLOCKS: u64 = 1 << 16;
 
@@ -41,7 +41,11 @@ impl Record {
 
     /// None if the slot is not a record of this volume.
     pub fn of(slot: &[u8], volume: VolumeId) -> Option<Record> {
-        let (word, owner) = slot.get(BLOCK_BYTES..BODY_BYTES)?.split_first_chunk()?;
+        Self::tagged(slot::tag_of(slot)?, volume)
+    }
+
+    pub fn tagged(tag: &[u8], volume: VolumeId) -> Option<Record> {
+        let (word, owner) = tag.split_first_chunk()?;
         let word = u64::from_le_bytes(*word);
         let first = (word >> 8) % (1 << 40);
         match word as u8 {

@@ -125,6 +125,10 @@ impl Volume {
             {
                 self.read_from_stand_in(stripe, errand, siblings).await
             }
+            Scheme::Stripe(stripe) if errand.only_tags => {
+                let have = self.run_until_enough(siblings, stripe.data()).await?;
+                weir_erasure::rebuild_tags(stripe, &have, errand.index).map_err(|_| Failure::Damaged)
+            }
             Scheme::Stripe(stripe) => self.decode(stripe, errand.index, siblings).await,
         }
     }

@@ -7,10 +7,12 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::FutureExt;
+use futures::future::{Either, try_join_all};
 use weir_core::slot::are_intact;
 use weir_core::{ExtentNumber, Geometry, Heat};
-use weir_wire::node::{Class, Granule, NodeError, Read};
+use weir_wire::node::{Class, Granule, NodeError, Read, ReadTags};
+use weir_wire::rpc::{Call, LinkError, Pending};
 
 use super::home::{Home, home_of};
 use crate::cell::Node;
@@ -45,15 +47,25 @@ pub struct Want {
     neighbours: u32,
     /// Counts on from the nearest copy, for a long read that is spread over them all.
     turn: u32,
+    only_tags: bool,
 }
 
 impl Want {
     pub fn plain(class: Class) -> Self {
-        Self { class, heat: Heat::COLD, block: 0, neighbours: 0, turn: 0 }
+        Self { class, heat: Heat::COLD, block: 0, neighbours: 0, turn: 0, only_tags: false }
     }
 
     pub fn in_turn(turn: u32) -> Self {
         Self { turn, ..Self::plain(Class::Client) }
+    }
+
+    /// What is fetched is then the slots' tags, one after another.
+    pub fn only_tags(self) -> Self {
+        Self { only_tags: true, ..self }
+    }
+
+    pub(super) fn as_repair(self) -> Self {
+        Self { only_tags: self.only_tags, ..Self::plain(Class::Repair) }
     }
 
     pub fn map_page(heat: Heat, class: Class) -> Self {
@@ -75,26 +87,41 @@ pub(super) struct Errand {
     pub read: Read,
     /// As in its [`Want`].
     pub block: u64,
+    pub only_tags: bool,
 }
 
 impl Errand {
     /// It is sent at once.
     pub fn run(&self) -> impl Future<Output = Result<Bytes, Failure>> + use<> {
         let (node, read) = (self.node.clone(), self.read);
-        let call = if read.class == Class::Client { Node::call } else { Node::call_in_bulk };
-        let pending = call(&node, &read, Bytes::new());
-        async move {
-            match pending.await {
+        if self.only_tags {
+            Either::Left(self.send(&ReadTags(read)).map(move |answer| match answer {
+                Ok((Ok(tags), _)) if tags.len() == read.count as usize => Ok(tags.into_flattened().into()),
+                other => Err(failure_of(&node, other)),
+            }))
+        } else {
+            Either::Right(self.send(&read).map(move |answer| match answer {
                 Ok((Ok(()), slots)) if are_intact(&slots, read.count) => Ok(slots),
-                Ok((Err(NodeError::Absent | NodeError::Short { .. }), _)) => Err(Failure::Gone),
-                Ok((Err(NodeError::Damaged { .. }), _)) => Err(Failure::Damaged),
-                Ok(_) => Err(Failure::OutOfReach),
-                Err(_) if node.is_forgotten() => Err(Failure::Gone),
-                Err(_) => {
-                    node.lost_contact();
-                    Err(Failure::OutOfReach)
-                }
-            }
+                other => Err(failure_of(&node, other)),
+            }))
+        }
+    }
+
+    fn send<C: Call>(&self, call: &C) -> Pending<C> {
+        let send = if self.read.class == Class::Client { Node::call } else { Node::call_in_bulk };
+        send(&self.node, call, Bytes::new())
+    }
+}
+
+fn failure_of<T>(node: &Rc<Node>, answer: Result<(Result<T, NodeError>, Bytes), LinkError>) -> Failure {
+    match answer {
+        Ok((Err(NodeError::Absent | NodeError::Short { .. }), _)) => Failure::Gone,
+        Ok((Err(NodeError::Damaged { .. }), _)) => Failure::Damaged,
+        Ok(_) => Failure::OutOfReach,
+        Err(_) if node.is_forgotten() => Failure::Gone,
+        Err(_) => {
+            node.lost_contact();
+            Failure::OutOfReach
         }
     }
 }
@@ -166,6 +193,7 @@ impl Volume {
             node,
             read: Read { piece, at, count, class: want.class, granule },
             block: want.block,
+            only_tags: want.only_tags,
         })
     }
 }

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{Either, select};
-use weir_wire::node::Class;
 
 use super::{Failure, Retry, Want};
 use crate::map::Location;
@@ -25,7 +24,7 @@ impl Volume {
             let as_repair = Box::pin(async {
                 self.host().sleep(RECOVERY_LATE_AFTER).await;
                 self.no_progress_for(RECOVERY_LATE_AFTER).await;
-                self.fetch(first, count, Want::plain(Class::Repair)).await
+                self.fetch(first, count, want.as_repair()).await
             });
             match select(&mut in_turn, as_repair).await {
                 Either::Left((outcome, _)) | Either::Right((outcome @ Ok(_), _)) => outcome,

@@ -33,7 +33,7 @@ impl Volume {
                 index,
                 node: self.cell.nodes.get(piece.node),
                 read: Read { piece: piece.id, ..errand.read },
-                block: errand.block,
+                ..*errand
             })
             .collect();
         if let Scheme::Stripe(_) = layout.scheme() {

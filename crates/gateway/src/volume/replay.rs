@@ -1,5 +1,8 @@
 //! Bringing the map up to date from a checkpoint and the log after it.
 //!
+//! Only the tags are fetched. The tails of all the volumes of a dead gateway may be gigabytes, and their clients
+//! are waiting.
+//!
 //! A tail of random writes touches more pages than can be read in a second, so a replayed block waits in the map
 //! for its leaf, which is read when a request needs it, or else in the background.
 
@@ -7,9 +10,10 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::try_join;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::Semaphore;
-use weir_core::slot::{BLOCK_BYTES, SLOT_BYTES};
+use weir_core::slot::{BLOCK_BYTES, SLOT_BYTES, TAG_BYTES};
 use weir_wire::control::Origin;
 
 use super::takeover::Ended;
@@ -43,7 +47,7 @@ pub async fn read_summary(volume: &Volume, slots: &[Location]) -> Result<Summary
     let _turn = volume.cell.gangway.board(volume.info.size_bytes).await;
     let (runs, window) = (slots.chunk_by(|one, next| one.plus(1) == *next), Semaphore::new(SLOTS_AT_ONCE));
     let reads = stream::iter(runs.flat_map(|run| run.chunks(READ_SLOTS as usize)))
-        .map(|run| read(volume, &window, run[0], run.len() as u32));
+        .map(|run| read(volume, &window, run[0], run.len() as u32, in_turn(run[0])));
     let slots: Vec<Bytes> = reads.buffered(READS_AT_ONCE).try_collect().await?;
     let blocks = slots.iter().flat_map(|slots| slots.chunks(SLOT_BYTES)).map(|slot| &slot[..BLOCK_BYTES]);
     Summary::decode(&blocks.collect::<Vec<_>>().concat()).map_err(|_| IoError::Unreadable)
@@ -76,9 +80,19 @@ pub async fn replay(volume: &Volume, from: Location, ended: &[Ended]) -> Result<
     Ok(thin)
 }
 
-async fn read(volume: &Volume, window: &Semaphore, first: Location, count: u32) -> Result<Bytes, IoError> {
+fn in_turn(first: Location) -> Want {
+    Want::in_turn(first.slot() / READ_SLOTS)
+}
+
+async fn read(
+    volume: &Volume,
+    window: &Semaphore,
+    first: Location,
+    count: u32,
+    want: Want,
+) -> Result<Bytes, IoError> {
     let _room = window.acquire_many(count).await;
-    volume.fetch_surely(first, count, Want::in_turn(first.slot() / READ_SLOTS)).await
+    volume.fetch_surely(first, count, want).await
 }
 
 async fn read_slice(
@@ -88,15 +102,24 @@ async fn read_slice(
     count: u32,
     ended: &[Ended],
 ) -> Result<Slice, IoError> {
-    let slots = read(volume, window, first, count).await?;
-    let records = slots.chunks(SLOT_BYTES).map(|slot| Record::of(slot, volume.info.id));
-    let records = records.collect::<Option<Vec<Record>>>().ok_or(IoError::Unreadable)?;
+    let end = first.slot() + count;
     let thin_from =
-        ended.iter().find(|end| end.number == first.extent()).map_or(u32::MAX, |end| end.thin_from);
-    let each = (0..).map(|index| first.plus(index)).zip(slots.chunks(SLOT_BYTES));
-    let thin = each.filter(|(at, _)| at.slot() >= thin_from).map(|(at, slot)| (at, slots.slice_ref(slot)));
-    let thin: Thin = thin.collect();
-    drop(slots);
+        ended.iter().find(|ended| ended.number == first.extent()).map_or(end, |ended| ended.thin_from);
+    let first_thin = Location::new(first.extent(), thin_from.clamp(first.slot(), end));
+    let read_unless_empty = async |first, count, want| match count {
+        0 => Ok(Bytes::new()),
+        _ => read(volume, window, first, count, want).await,
+    };
+    let (tags, slots) = try_join(
+        read_unless_empty(first, first_thin.slot() - first.slot(), in_turn(first).only_tags()),
+        read_unless_empty(first_thin, end - first_thin.slot(), in_turn(first)),
+    )
+    .await?;
+    let records = (tags.chunks(TAG_BYTES).map(|tag| Record::tagged(tag, volume.info.id)))
+        .chain(slots.chunks(SLOT_BYTES).map(|slot| Record::of(slot, volume.info.id)));
+    let records = records.collect::<Option<Vec<Record>>>().ok_or(IoError::Unreadable)?;
+    let each = (0..).map(|index| first_thin.plus(index)).zip(slots.chunks(SLOT_BYTES));
+    let thin: Thin = each.map(|(at, slot)| (at, slots.slice_ref(slot))).collect();
 
     // Thin blocks are about to be looked up anyway, and here their leaves are read side by side.
     let may_defer = volume.map.borrow().deferred_blocks() < MAX_DEFERRED_BLOCKS;

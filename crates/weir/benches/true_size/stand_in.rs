@@ -16,7 +16,9 @@ use weir_core::slot::{self, BLOCK_BYTES, SLOT_BYTES};
 use weir_core::{DiskId, Incarnation, PieceId, Stamp};
 use weir_host::{Host, Instant};
 use weir_wire::control::{Heartbeat, NodeProfile, PULSE};
-use weir_wire::node::{Fenced, Holding, Holdings, JournalRoom, NodeCall, NodeError, Read, Scrubbed};
+use weir_wire::node::{
+    Fenced, Holding, Holdings, JournalRoom, NodeCall, NodeError, Read, ReadTags, Scrubbed,
+};
 use weir_wire::{Controllers, rpc};
 
 use crate::fragmented::Fragmented;
@@ -174,6 +176,14 @@ impl StandIn {
                         Some(slots) => to.reply_with(Ok(()), slots),
                         None => to.reply(Err(NodeError::Absent)),
                     }
+                });
+            }
+            NodeCall::ReadTags(ReadTags(read), to) => {
+                let (done, slots) =
+                    (host.sleep_until(self.finish_time(host, &mut state, read)), self.read(&state, read));
+                host.spawn(async move {
+                    done.await;
+                    to.reply(slots.map(|slots| slot::tags_of(&slots)).ok_or(NodeError::Absent));
                 });
             }
             NodeCall::Gather(call, to) => {
