@@ -42,6 +42,7 @@ use crate::cell::Atlas;
 use crate::front::{Accounts, Budget, LoneClient, Routes};
 use crate::read::{MAX_BLOCKS_AHEAD, Sketch};
 use crate::upkeep::{Brake, Joining, MapPressure};
+use crate::volume::RightOfWay;
 
 /// How long a gateway that is told to stop spends on handing its volumes back.
 const FAREWELL: Duration = Duration::from_millis(1800);
@@ -93,6 +94,7 @@ struct Shared {
     joining: Joining,
     map_pressure: MapPressure,
     merges: Semaphore,
+    right_of_way: RightOfWay,
     blocks_ahead: Arc<Semaphore>,
 }
 
@@ -147,6 +149,7 @@ pub async fn run_monitored(
         joining: Joining::default(),
         map_pressure: MapPressure::default(),
         merges: Semaphore::new(MAX_MERGES),
+        right_of_way: RightOfWay::default(),
         blocks_ahead: Arc::new(Semaphore::new(MAX_BLOCKS_AHEAD)),
         config,
     });

@@ -21,7 +21,7 @@ const SAY_EVERY: Duration = Duration::from_secs(1);
 const TIMES_SAID_UNREADABLE: u32 = 10;
 
 pub async fn attach(volume: Rc<Volume>, attachment: Attachment) -> Result<(), IoError> {
-    let recovered = recover(&volume, attachment).await;
+    let recovered = volume.shared.right_of_way.hold_during(volume.host(), recover(&volume, attachment)).await;
     if recovered == Err(IoError::Unreadable) {
         // Attaching again would find the same. Until a node returns, waiting is all that is right.
         for _ in 0..TIMES_SAID_UNREADABLE {

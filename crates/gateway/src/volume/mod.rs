@@ -11,11 +11,13 @@ mod catalogue;
 mod control;
 mod extents;
 mod leave;
+mod line;
 mod pages;
 mod progress;
 mod range_locks;
 mod replay;
 mod request;
+mod right_of_way;
 mod survey;
 mod takeover;
 mod tally;
@@ -35,6 +37,8 @@ pub use control::{NoRoom, Placed};
 pub use extents::Extents;
 use range_locks::RangeLocks;
 pub use request::{IoError, Parts, Reply, Request};
+pub use right_of_way::RightOfWay;
+use right_of_way::Yielding;
 use tally::Tally;
 pub use terms::Terms;
 use turns::Turns;
@@ -81,6 +85,7 @@ pub struct Volume {
     progressed_at: cell::Cell<Instant>,
     /// Shared by the requests that arrived while it was attaching, until they are answered.
     early_requests: tokio::sync::RwLock<()>,
+    yielding: Yielding,
     tasks: RefCell<Vec<Task>>,
 
     pub extents: Extents,
@@ -120,6 +125,7 @@ impl Volume {
             phase_changed: Signal::default(),
             progressed_at: now.into(),
             early_requests: Default::default(),
+            yielding: Yielding::default(),
             tasks: RefCell::default(),
             map: RefCell::default(),
             log: Log::new(),

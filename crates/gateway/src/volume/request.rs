@@ -83,6 +83,10 @@ impl Volume {
                 .await?;
             caller.check_waiting()?;
         }
+        let _lane = match self.is_yielding() {
+            true => caller.while_waiting(self.host(), Box::pin(self.yield_to_recoveries()).as_mut()).await?,
+            false => None,
+        };
         // A survey is not a guest's I/O, and is neither capped nor counted.
         let moved_bytes = match request.operation {
             Operation::Read | Operation::Write | Operation::Zero => Some(u64::from(request.bytes)),

@@ -5,12 +5,12 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use tokio::sync::Mutex;
 use weir_host::{Host, Instant, Signal};
 use weir_wire::control::VolumeInfo;
 use weir_wire::usage::Caps;
 
 use super::bucket::Bucket;
+use super::line::Line;
 
 /// A request that waits for a cap looks this often whether it is still wanted.
 const LOOK_AGAIN: Duration = Duration::from_millis(100);
@@ -23,9 +23,7 @@ pub struct Terms {
     changed: Signal,
     /// For requests, and for bytes.
     buckets: Cell<[Bucket; 2]>,
-    /// First come, first served: a write left by an abandoned connection must not fall behind a newer one.
-    line: Mutex<()>,
-    in_line: Cell<usize>,
+    line: Line,
 }
 
 impl Terms {
@@ -50,14 +48,17 @@ impl Terms {
 
     /// Whether requests must go through [`Self::take_turn`]. After a cap is lifted they do until the line is empty.
     pub fn is_capped(&self) -> bool {
-        self.caps.get() != Caps::default() || self.in_line.get() > 0
+        self.caps.get() != Caps::default() || !self.line.is_empty()
     }
 
     /// Waits until the caps allow one request of `bytes`, or it is no longer wanted. Returns whether it waited.
     pub async fn take_turn(&self, host: &Host, bytes: u64, is_wanted: impl Fn() -> bool) -> bool {
-        let mut has_waited = self.in_line.get() > 0;
-        let _place = Place::new(&self.in_line);
-        let _front = self.line.lock().await;
+        let is_behind_others = !self.line.is_empty();
+        self.line.go_through(self.wait_for_buckets(host, bytes, is_wanted)).await || is_behind_others
+    }
+
+    async fn wait_for_buckets(&self, host: &Host, bytes: u64, is_wanted: impl Fn() -> bool) -> bool {
+        let mut has_waited = false;
         while is_wanted() {
             let (caps, pause) = (self.caps.get(), self.try_take(host.now(), bytes));
             if pause.is_zero() {
@@ -80,21 +81,5 @@ impl Terms {
             ]);
         }
         pause
-    }
-}
-
-/// Counts a request as being in line, however its wait ends.
-struct Place<'a>(&'a Cell<usize>);
-
-impl<'a> Place<'a> {
-    fn new(in_line: &'a Cell<usize>) -> Self {
-        in_line.set(in_line.get() + 1);
-        Self(in_line)
-    }
-}
-
-impl Drop for Place<'_> {
-    fn drop(&mut self) {
-        self.0.set(self.0.get() - 1);
     }
 }

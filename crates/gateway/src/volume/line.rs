@@ -1,0 +1,41 @@
+//! First come, first served: a write left by an abandoned connection must not fall behind a newer one.
+
+use std::cell::Cell;
+
+use tokio::sync::Mutex;
+
+/// While it is not empty every request must go through it, even if the reason for it has passed.
+#[derive(Default)]
+pub struct Line {
+    front: Mutex<()>,
+    length: Cell<usize>,
+}
+
+impl Line {
+    pub fn is_empty(&self) -> bool {
+        self.length.get() == 0
+    }
+
+    /// Runs `wait` once all who came earlier are through.
+    pub async fn go_through<T>(&self, wait: impl Future<Output = T>) -> T {
+        let _place = Place::new(&self.length);
+        let _front = self.front.lock().await;
+        wait.await
+    }
+}
+
+/// Counts a request as being in line, however its wait ends.
+struct Place<'a>(&'a Cell<usize>);
+
+impl<'a> Place<'a> {
+    fn new(length: &'a Cell<usize>) -> Self {
+        length.update(|length| length + 1);
+        Self(length)
+    }
+}
+
+impl Drop for Place<'_> {
+    fn drop(&mut self) {
+        self.0.update(|length| length - 1);
+    }
+}
