@@ -29,6 +29,11 @@ pub fn serve(desk: &Desk, call: ControlCall) {
     match call {
         ControlCall::Ping(_, to) => desk.answer(to, |_| ready(Ok(()))),
         ControlCall::Heartbeat(call, to) => desk.answer(to, |office| heartbeat(office, call)),
+        // After a pause of ours, these may be from a gateway that has long been dead. They would start its lease
+        // again, and give it volumes.
+        ControlCall::Join(_, to) if to.caller_has_hung_up() => {}
+        ControlCall::Renew(_, to) if to.caller_has_hung_up() => {}
+        ControlCall::Claim(_, to) if to.caller_has_hung_up() => {}
         ControlCall::Join(call, to) => desk.answer(to, |office| fallible(&office, |cell| cell.join(call))),
         ControlCall::Renew(call, to) => desk.answer(to, |office| renew(office, call)),
         ControlCall::Lookup(call, to) => {

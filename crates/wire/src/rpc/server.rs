@@ -1,7 +1,7 @@
 //! The answering end.
 
 use std::marker::PhantomData;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -60,6 +60,7 @@ pub struct Replier {
 struct Line {
     outbox: Outbox,
     caller: Option<Identity>,
+    stream: Option<Weak<dyn Stream>>,
 }
 
 impl Replier {
@@ -102,6 +103,11 @@ impl<C: Call> Responder<C> {
 
     pub fn caller_is_gone(&self) -> bool {
         self.0.caller_is_gone()
+    }
+
+    /// Also sees a hang-up that has arrived behind calls which have yet to be read. It costs a system call.
+    pub fn caller_has_hung_up(&self) -> bool {
+        self.0.line.stream.as_ref().and_then(Weak::upgrade).is_none_or(|stream| stream.peer_has_closed())
     }
 
     pub fn caller(&self) -> Option<&Identity> {
@@ -152,7 +158,11 @@ impl<F> Server<F> {
         F: Fn(S, Bytes),
     {
         let Some(stream) = self.identify(stream).await else { return };
-        let line = Rc::new(Line { outbox: Outbox::default(), caller: stream.peer().cloned() });
+        let line = Rc::new(Line {
+            outbox: Outbox::default(),
+            caller: stream.peer().cloned(),
+            stream: Some(Rc::downgrade(&stream)),
+        });
         let (pumped, writing) = (line.clone(), stream.clone());
         let _writer = self.host.spawn_scoped(async move {
             let _ = pumped.outbox.pump(&*writing).await;
