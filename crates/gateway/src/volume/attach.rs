@@ -36,7 +36,7 @@ pub async fn attach(volume: Rc<Volume>, attachment: Attachment) -> Result<(), Io
     Ok(())
 }
 
-async fn recover(volume: &Rc<Volume>, attachment: Attachment) -> Result<(), IoError> {
+async fn recover(volume: &Rc<Volume>, mut attachment: Attachment) -> Result<(), IoError> {
     let Root { replay_from, summary } =
         Root::decode(&attachment.checkpoint).map_err(|_| IoError::Unreadable)?;
     let mut ended = end_open_extents(volume, &attachment).await;
@@ -56,6 +56,8 @@ async fn recover(volume: &Rc<Volume>, attachment: Attachment) -> Result<(), IoEr
     volume.start(log::keep_writing(volume.clone()));
     volume.start(log::keep_sealing(volume.clone()));
     if !thin.is_empty() {
+        // The empty ones may be sealed and deleted meanwhile, and then no copy could vouch for their ends again.
+        attachment.extents.retain(|extent| volume.extents.get(extent.number).is_some());
         select(pin!(thicken(volume, thin)), pin!(watch_lacking(volume, &attachment)))
             .await
             .factor_first()
