@@ -39,7 +39,10 @@ pub async fn attach(volume: Rc<Volume>, attachment: Attachment) -> Result<(), Io
 async fn recover(volume: &Rc<Volume>, mut attachment: Attachment) -> Result<(), IoError> {
     let Root { replay_from, summary } =
         Root::decode(&attachment.checkpoint).map_err(|_| IoError::Unreadable)?;
+    let mut lap_began = volume.host().now();
+    let mut lap = || volume.host().now() - std::mem::replace(&mut lap_began, volume.host().now());
     let mut ended = end_open_extents(volume, &attachment).await;
+    let fencing = lap();
     volume.note_progress();
     for end in &mut ended {
         volume.extents.set_length(end.number, end.slots);
@@ -51,6 +54,7 @@ async fn recover(volume: &Rc<Volume>, mut attachment: Attachment) -> Result<(), 
         volume.map.replace(BlockMap::new(summary));
     }
     let thin = replay(volume, replay_from, &ended).await?;
+    let replay = lap();
 
     volume.log.skip_to(volume.extents.next_number());
     volume.start(log::keep_writing(volume.clone()));
@@ -67,6 +71,7 @@ async fn recover(volume: &Rc<Volume>, mut attachment: Attachment) -> Result<(), 
     if !ended.is_empty() {
         volume.seal(&ended.iter().map(|end| (end.number, end.thin_from)).collect::<Vec<_>>()).await?;
         ended.iter().for_each(|end| volume.extents.settle(end.number));
+        tracing::info!(volume = volume.info.name, ?fencing, ?replay, ending = ?lap(), "took over an open log");
     }
     Ok(())
 }
