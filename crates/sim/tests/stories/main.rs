@@ -17,6 +17,7 @@ mod ownership;
 mod rollbacks;
 mod sharing;
 mod slowness;
+mod takeover;
 
 use std::rc::Rc;
 use std::time::Duration;

@@ -1,0 +1,96 @@
+//! What a client waits for besides its dead gateway's lease. Times are virtual: they test the rules, not the machine.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use weir_core::Policy;
+use weir_sim::Machine::{Controller, Gateway, Node};
+use weir_sim::{Cluster, Roamer, Shape, Volume};
+use weir_wire::control::LEASE;
+
+use crate::{MILLISECOND, SECOND, replicated};
+
+const CLIENT_PATIENCE: Duration = Duration::from_secs(5);
+
+fn volumes(cluster: &Cluster, count: usize, blocks: u32, policy: Policy) -> Vec<Rc<Volume>> {
+    let create = |nth| cluster.create_volume(&format!("v{nth}"), blocks, policy, false);
+    let volumes: Vec<_> = (0..count).map(create).collect();
+    volumes.iter().for_each(|volume| cluster.attach(volume, 0).write(0..blocks));
+    volumes
+}
+
+/// With a node of the same machine. Returns when.
+fn lose_the_first_gateway(cluster: &Cluster) -> Duration {
+    [Gateway(0), Node(0)].into_iter().for_each(|machine| cluster.process(machine).lose_power());
+    cluster.world.elapsed()
+}
+
+/// The tails alone would fill the successor's network for 8 s.
+#[test]
+fn long_tails_do_not_cross_the_network_even_if_they_must_be_decoded() {
+    for stripe in [None, Some("4+2".parse().unwrap())] {
+        let shape = Shape { encode_after: SECOND, rebuild_after: 60 * SECOND, ..Shape::roomy(7) };
+        let cluster = Cluster::new(1, Shape { max_extent_slots: 256, ..shape });
+        let volumes = volumes(&cluster, 4, 1024, Policy::new(3, stripe).unwrap());
+        cluster.world.run_for(5 * SECOND);
+        assert_eq!(cluster.extents().iter().any(|extent| extent.nodes.len() == 6), stripe.is_some());
+        cluster.world.narrow(&Gateway(1).to_string(), 2 << 20);
+        let died = lose_the_first_gateway(&cluster);
+        volumes.iter().for_each(|volume| cluster.attach(volume, 1).write(0..1));
+        let stall = cluster.world.elapsed() - died;
+        assert!(stall < LEASE + 2 * SECOND, "{stall:?}, with {stripe:?}");
+        volumes.iter().for_each(|volume| cluster.read_back(volume, 1));
+    }
+}
+
+/// A client that gave up on the successor too would try the dead gateway again, and lose another 5 s.
+#[test]
+fn volumes_that_are_catching_up_do_not_hold_up_the_recovery_of_the_rest() {
+    for seed in 0..6 {
+        let cluster = Cluster::new(seed, Shape { throttle: false, ..Shape::roomy(8) });
+        let volumes = volumes(&cluster, 16, 256, Policy::new(3, None).unwrap());
+        let roam = |volume| cluster.roam(volume, &[0, 1], CLIENT_PATIENCE);
+        let clients: Vec<_> = volumes.iter().map(roam).collect();
+        cluster.world.run_for(2 * SECOND);
+        cluster.world.narrow(&Gateway(1).to_string(), 12 << 20);
+        let (died, mut stall) = (lose_the_first_gateway(&cluster), Duration::ZERO);
+        while cluster.world.elapsed() - died < 17 * SECOND {
+            cluster.world.run_for(10 * MILLISECOND);
+            stall = clients.iter().map(Roamer::stalled_for).fold(stall, Duration::max);
+        }
+        assert!(stall < 2 * CLIENT_PATIENCE, "seed {seed}: {stall:?}");
+    }
+}
+
+#[test]
+fn the_calls_that_a_gateway_left_with_a_paused_controller_do_not_start_its_lease_again() {
+    let cluster = Cluster::new(1, Shape::roomy(6));
+    let volume = replicated(&cluster, 3, 256);
+    cluster.attach(&volume, 0).write(0..256);
+    cluster.process(Controller(0)).pause();
+    cluster.world.run_for(3 * SECOND);
+    cluster.process(Gateway(0)).crash();
+    cluster.world.run_for(5 * SECOND);
+    cluster.revive(Controller(0));
+    let resumed = cluster.world.elapsed();
+    cluster.attach(&volume, 1).write(0..1);
+    let waited = cluster.world.elapsed() - resumed;
+    assert!(waited < 2 * SECOND, "{waited:?}");
+}
+
+/// A busy log has an empty extent ready. Its seal does not wait for the rest of the takeover.
+#[test]
+fn a_takeover_that_lacks_room_says_so_and_does_not_advise_giving_up_a_node_for_an_empty_extent() {
+    for seed in 0..8 {
+        let cluster = Cluster::new(seed, Shape::roomy(4));
+        let volume = replicated(&cluster, 3, 256);
+        let _client = cluster.roam(&volume, &[0, 1], CLIENT_PATIENCE);
+        cluster.world.run_for(2 * SECOND + 300 * seed as u32 * MILLISECOND);
+        lose_the_first_gateway(&cluster);
+        cluster.process(Node(1)).lose_power();
+        cluster.world.run_for(2 * LEASE);
+        let warnings = cluster.status().warnings.join("\n");
+        let is_right = warnings.contains("has nowhere to put") && !warnings.contains("cannot tell where");
+        assert!(is_right, "seed {seed}: {warnings}");
+    }
+}
