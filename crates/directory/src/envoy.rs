@@ -17,6 +17,11 @@ const RETRY: Duration = Duration::from_millis(200);
 /// A census with no cause finds out if a cell has been restored from a backup.
 const CENSUS_EVERY: Duration = Duration::from_secs(300);
 
+pub enum NoRoom {
+    Refused(String),
+    Unreachable(String),
+}
+
 pub struct Envoy {
     pub cell: CellId,
     controllers: Controllers,
@@ -41,8 +46,9 @@ impl Envoy {
         format!("cell {}: {}", self.cell, self.trouble.borrow().as_deref().unwrap_or("no answer yet"))
     }
 
-    pub async fn room(&self, copies: u8, limit: Duration) -> Result<Room, String> {
-        self.ask(&GetRoom { cell: self.cell, copies }, limit).await
+    pub async fn room(&self, copies: u8, limit: Duration) -> Result<Room, NoRoom> {
+        let answer = self.controllers.try_each(&GetRoom { cell: self.cell, copies }, limit).await;
+        answer.map_err(|why| NoRoom::Unreachable(why.to_string()))?.map_err(NoRoom::Refused)
     }
 
     pub async fn serve(&self, office: &Office) {

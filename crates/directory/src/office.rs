@@ -14,7 +14,7 @@ use weir_wire::admin::{CreateVolumes, Outcome};
 use weir_wire::control::{Answer, NotActive};
 use weir_wire::directory::Room;
 
-use crate::envoy::Envoy;
+use crate::envoy::{Envoy, NoRoom};
 use crate::ledger::Ledger;
 use crate::spread::spread;
 
@@ -22,6 +22,7 @@ use crate::spread::spread;
 const PATIENCE: Duration = Duration::from_secs(6);
 /// A cell that takes longer to tell its room is passed over, if another has told its own.
 const ROOM_WITHIN: Duration = Duration::from_millis(700);
+const BETWEEN_SURVEYS: Duration = Duration::from_millis(100);
 
 pub struct Office {
     pub host: Host,
@@ -110,16 +111,25 @@ impl Office {
         }
         let (mut rooms, mut excuses) = (Vec::new(), Vec::new());
         let mut answers = join_all(candidates.iter().map(|envoy| envoy.room(copies, ROOM_WITHIN))).await;
-        if answers.iter().all(Result::is_err) {
-            let ask_again = async |(envoy, answer): (&Envoy, Result<Room, String>)| {
-                self.host.timeout(PATIENCE, envoy.room(copies, PATIENCE)).await.unwrap_or(answer)
+        // Standbys refuse at once, and they are all that is asked while the active controller is passed over or dead.
+        let deadline = self.host.now() + PATIENCE;
+        while answers.iter().all(Result::is_err)
+            && answers.iter().any(|answer| matches!(answer, Err(NoRoom::Unreachable(_))))
+            && self.host.now() < deadline
+        {
+            self.host.sleep(BETWEEN_SURVEYS).await;
+            let ask_again = async |(envoy, answer): (&Envoy, Result<Room, NoRoom>)| {
+                let left = deadline - self.host.now();
+                self.host.timeout(left, envoy.room(copies, PATIENCE)).await.unwrap_or(answer)
             };
             answers = join_all(candidates.iter().zip(answers).map(ask_again)).await;
         }
         for (envoy, answer) in candidates.iter().zip(answers) {
             match answer {
                 Ok(room) => rooms.push((envoy.cell, room)),
-                Err(why) => excuses.push(format!("in cell {}, {why}", envoy.cell)),
+                Err(NoRoom::Refused(why) | NoRoom::Unreachable(why)) => {
+                    excuses.push(format!("in cell {}, {why}", envoy.cell))
+                }
             }
         }
         match excuses.first() {

@@ -6,7 +6,7 @@ use weir_core::{CellId, Policy};
 use weir_sim::Machine::{Controller, Directory, Gateway, Node};
 use weir_sim::{Cluster, Shape, Volume};
 use weir_wire::Controllers;
-use weir_wire::admin::{CreateVolumes, ExtentReport, ListVolumes};
+use weir_wire::admin::{CreateVolumes, ExtentReport, GetStatus, ListVolumes};
 use weir_wire::directory::{Amend, TakeCensus};
 
 use crate::SECOND;
@@ -132,6 +132,22 @@ fn volumes_that_name_no_cell_are_spread_over_like_cells_evenly() {
     let names = (0..1000).map(|index| format!("thin{index}")).collect();
     assert_eq!(cluster.wait("the directory", create(&cluster, names, None)), Ok(()));
     assert!(volumes_in_each_cell(&cluster).iter().all(|&volumes| volumes > 400));
+}
+
+#[test]
+fn a_cell_is_waited_for_though_its_standbys_refuse_at_once() {
+    let cluster = Cluster::new(1, Shape { cells: 2, controllers: 3, ..Shape::roomy(10) });
+    cluster.create_volume("first", 8, Policy::new(3, None).unwrap(), false);
+    let active = cluster.ask_cell(1, &GetStatus).active_controller;
+    cluster.process(Controller(active[1..].parse().unwrap())).lose_power();
+
+    let (host, policy) = (cluster.world.host(), Policy::new(3, None).unwrap());
+    let directories: Vec<_> = (0..3).map(|nth| Directory(nth).address()).collect();
+    let (names, cell) = (vec!["new".into()], Some(CellId(1)));
+    let call =
+        CreateVolumes { request: 1, names, size_bytes: 4096, policy, shared: false, tenant: None, cell };
+    let directory = Controllers::new(&host, &directories);
+    assert_eq!(cluster.wait("the directory", directory.try_each(&call, 15 * SECOND)).unwrap(), Ok(()));
 }
 
 #[test]
