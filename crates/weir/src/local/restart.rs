@@ -12,7 +12,7 @@ use serde_json::json;
 use weir_core::size::Size;
 use weir_host::Host;
 use weir_wire::admin::{GetStatus, MaintainNode, ResumeNode};
-use weir_wire::status::NodeState;
+use weir_wire::status::{NodeReport, NodeState};
 
 use super::job::{self, Job, Summary};
 use super::manifest::Manifest;
@@ -28,6 +28,8 @@ use crate::terminal::{Output, Standing, Unit};
 
 /// If the job is killed while a node is down, the node is rebuilt after this long.
 const MAINTENANCE: Duration = Duration::from_secs(300);
+/// A node may falter just after the cluster was seen to be whole, and then no other can be spared until it is back.
+const MAX_REFUSALS: u32 = 10;
 const POLL: Duration = Duration::from_millis(50);
 
 #[derive(clap::Args)]
@@ -49,6 +51,14 @@ struct Round<'a> {
     /// Those that were running at the start.
     running: Vec<Member>,
     patience: Duration,
+}
+
+struct Turn {
+    member: Member,
+    /// As it was before, if it is a node.
+    node: Option<NodeReport>,
+    /// We have put it in maintenance.
+    is_excused: bool,
 }
 
 impl Restart {
@@ -78,11 +88,19 @@ impl Restart {
             let (doing, total) = (format!("Restarting {member}"), order.len() as u64);
             job::report(Standing { doing, done: done as u64, total, unit: Unit::Steps });
             let step = async {
-                match select(&mut cancelled, pin!(round.until_whole())).await {
-                    Either::Left(_) => bail!("the restart was called off"),
-                    Either::Right((whole, _)) => whole?,
-                }
-                round.restart(member).await
+                let mut refusals = 0;
+                let turn = loop {
+                    match select(&mut cancelled, pin!(round.until_whole())).await {
+                        Either::Left(_) => bail!("the restart was called off"),
+                        Either::Right((whole, _)) => whole?,
+                    }
+                    match round.begin_turn(member).await? {
+                        Ok(turn) => break turn,
+                        Err(_) if refusals < MAX_REFUSALS => refusals += 1,
+                        Err(refusal) => bail!(refusal),
+                    }
+                };
+                round.restart(turn).await
             };
             step.await
                 .map_err(|why| anyhow!("{why:#}. To go on: weir restart {}", names[done..].join(" ")))?;
@@ -117,17 +135,24 @@ impl Round<'_> {
         Ok(order)
     }
 
-    async fn restart(&self, member: Member) -> Result<()> {
-        let (host, name) = (self.client.host(), member.to_string());
+    /// The inner error is the controller's reason why it cannot do without the member.
+    async fn begin_turn(&self, member: Member) -> Result<Result<Turn, String>> {
+        let name = member.to_string();
         let node = self.client.status().await?.nodes.into_iter().find(|node| node.name == name);
         // The operator's own maintenance or drain stands in for ours, and must not be ended by it.
         let is_excused =
             node.as_ref().is_some_and(|node| node.maintenance_seconds.is_none() && !node.draining);
         if is_excused {
             let call = MaintainNode { name: name.clone(), period: MAINTENANCE };
-            self.client.cell_of_node(&name).await?.order(&call).await?;
+            if let Err(refusal) = self.client.cell_of_node(&name).await?.ask(&call).await? {
+                return Ok(Err(refusal));
+            }
         }
+        Ok(Ok(Turn { member, node, is_excused }))
+    }
 
+    async fn restart(&self, Turn { member, node, is_excused }: Turn) -> Result<()> {
+        let (host, name) = (self.client.host(), member.to_string());
         let mut roster = Roster::lock(self.manifest.root())?;
         // Nodes may have been added or replaced since the last step.
         let manifest = Manifest::load(self.manifest.root())?;
