@@ -59,9 +59,11 @@ impl Cluster {
 
     /// A process's entry in `processes.json`: its `pid`, `address`, `dir`, `nbd`, `nbd_socket` and `log`.
     pub fn process(&self, name: &str) -> Value {
-        let listed = fs::read(self.path("cluster/processes.json")).unwrap();
-        let listed: Vec<Value> = serde_json::from_slice(&listed).unwrap();
-        listed.into_iter().find(|process| process["name"] == name).unwrap()
+        self.processes().into_iter().find(|process| process["name"] == name).unwrap()
+    }
+
+    pub fn processes(&self) -> Vec<Value> {
+        serde_json::from_slice(&fs::read(self.path("cluster/processes.json")).unwrap()).unwrap()
     }
 
     /// Like `nbd://127.9.9.9:10809/disk`.

@@ -7,7 +7,7 @@ use std::thread::JoinHandle;
 use clap::{Args, FromArgMatches};
 use weir_bench::{BenchError, Report};
 
-use super::{Cluster, items};
+use super::Cluster;
 
 const VOLUMES: &str = "load-0 load-1 load-2 load-3";
 const SHAPE: &str = "--rate 400 --reads 50 --sizes 4KiB:80,32KiB:20 --skew 0.8 --threads 1 --warm-up 0s \
@@ -24,10 +24,10 @@ impl<'a> Load<'a> {
     /// On four new volumes, spread over all gateways. `bench_flags` are more flags of `weir bench`.
     pub fn start(cluster: &'a Cluster, policy_flags: &str, bench_flags: &str) -> Self {
         cluster.run(&format!("volume create {VOLUMES} --size 4MiB {policy_flags}"));
-        let address = |name: &serde_json::Value| {
-            cluster.process(name.as_str().unwrap())["nbd"].as_str().unwrap().to_owned()
-        };
-        let gateways: Vec<_> = items(&cluster.json("status")["gateways"]).iter().map(address).collect();
+        // Not from status, which leaves out a gateway whose renewal is late just then.
+        let processes = cluster.processes();
+        let gateways: Vec<_> =
+            processes.iter().filter_map(|process| Some(process["nbd"].as_str()?.to_owned())).collect();
         let line = format!("bench {VOLUMES} {SHAPE} {bench_flags}");
         let parser = weir_bench::Args::augment_args(clap::Command::new("bench"));
         let matches = parser.try_get_matches_from(line.split_whitespace()).unwrap();
