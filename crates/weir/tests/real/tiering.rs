@@ -1,6 +1,7 @@
 //! Only the copy nearest its reader moves to flash.
 
 use std::collections::BTreeSet;
+use std::fs;
 
 use rustix::process::Signal;
 use serde_json::Value;
@@ -23,9 +24,23 @@ fn caching(status: &Value) -> BTreeSet<&'static str> {
     NODES.into_iter().filter(|name| node(status, name)["load"]["cached_bytes"] != 0).collect()
 }
 
+/// A node that stands still for a tenth of a second is gone around, and then another copy is rightly promoted.
+fn a_node_has_stalled(cluster: &Cluster) -> bool {
+    let log = |process: &Value| fs::read_to_string(process["log"].as_str().unwrap()).unwrap();
+    cluster
+        .processes()
+        .iter()
+        .map(log)
+        .any(|log| log.contains("going around a node") || log.contains("to=Suspect"))
+}
+
 #[test]
 fn a_hot_block_is_on_the_flash_nearest_its_reader_and_follows_when_the_reader_moves() {
-    let cluster = labelled();
+    eventually("no stall spoils the story", || only_the_nearest_copies_are_promoted(&labelled()));
+}
+
+/// False if a stall was why another copy was promoted. Any other reason is a failure.
+fn only_the_nearest_copies_are_promoted(cluster: &Cluster) -> bool {
     // A volume of 1 MiB would have it in four slivers, which the cleaner joins, on other nodes, whenever it rests.
     cluster.run("volume create hot --size 64MiB --copies 3 --stripe none");
     let written =
@@ -49,20 +64,28 @@ fn a_hot_block_is_on_the_flash_nearest_its_reader_and_follows_when_the_reader_mo
         if reader != owner {
             cluster.signal(&owner, Signal::TERM);
             eventually("the old reader has gone", || !cluster.is_alive(&owner));
+            // Any gateway may adopt the volume meanwhile, and only a write would take it from there.
+            cluster
+                .attach(&reader, "hot", async |client| client.write(32 << 20, vec![1; 4096].into()).await)
+                .unwrap();
         }
         let status = cluster.await_status("the nearest copy is promoted", |status| {
-            read_again_and_again(&cluster, &reader);
+            read_again_and_again(cluster, &reader);
             caching(status).contains(NODES[holder])
         });
         // The old reader's copy may stay until its room is needed.
         expected.insert(NODES[holder]);
-        assert!(caching(&status).is_subset(&expected), "{:?} for {reader}", caching(&status));
+        if !caching(&status).is_subset(&expected) {
+            assert!(a_node_has_stalled(cluster), "{:?} for {reader}", caching(&status));
+            return false;
+        }
         cluster.await_status("its flash serves the reads", |status| {
-            read_again_and_again(&cluster, &reader);
+            read_again_and_again(cluster, &reader);
             node(status, NODES[holder])["load"]["flash_hit_ratio"].as_f64().unwrap() > 0.5
         });
         owner = reader;
     }
+    true
 }
 
 fn read_again_and_again(cluster: &Cluster, gateway: &str) {

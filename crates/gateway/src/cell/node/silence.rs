@@ -37,6 +37,9 @@ impl Node {
             let verdict = async {
                 join(self.host.sleep(MUTE_AFTER), self.witnesses.hear(&self.host)).await;
                 self.is_mute.set(is_silent());
+                if self.is_mute.get() && !self.fails_reads.get() {
+                    tracing::info!(node = self.name(), "going around a node that has fallen silent");
+                }
                 self.fell.raise();
                 pending::<()>().await;
             };
