@@ -13,7 +13,8 @@ use super::Desk;
 use super::office::Office;
 use crate::cell::Cell;
 
-const THROTTLE_TIMEOUT: Duration = Duration::from_secs(1);
+/// Outlasts a node's hiccup, and is well within a command's patience.
+const THROTTLE_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub fn serve(desk: &Desk, call: AdminCall) {
     match call {
