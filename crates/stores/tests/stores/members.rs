@@ -1,11 +1,13 @@
 //! Real etcd members on loopback, which can be killed and frozen.
 
 use std::fs::File;
-use std::net::TcpListener;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::os::fd::OwnedFd;
 use std::process::{Child, Command};
 use std::rc::Rc;
 use std::time::Duration;
 
+use rustix::net::{AddressFamily, SocketFlags, SocketType, bind, getsockname, socket_with, sockopt};
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 use weir_host::Host;
@@ -20,15 +22,22 @@ pub struct Members {
     pub directory: TempDir,
 }
 
+/// It does not listen, so etcd can have the port even while a child that another test is starting has the socket too.
+fn on_a_free_port(ip: Ipv4Addr) -> OwnedFd {
+    let socket = socket_with(AddressFamily::INET, SocketType::STREAM, SocketFlags::CLOEXEC, None).unwrap();
+    sockopt::set_socket_reuseaddr(&socket, true).unwrap();
+    bind(&socket, &SocketAddr::from((ip, 0))).unwrap();
+    socket
+}
+
 impl Members {
     /// Returns once they answer.
     pub async fn start(host: &Host, count: usize) -> Self {
         // An address of their own, so that nobody else takes the ports before they do.
         let [_, b, c, d, ..] = host.random().to_le_bytes().map(|byte| byte % 250 + 1);
-        let sockets: Vec<_> =
-            (0..2 * count).map(|_| TcpListener::bind(format!("127.{b}.{c}.{d}:0")).unwrap()).collect();
-        let urls: Vec<_> =
-            sockets.into_iter().map(|socket| format!("http://{}", socket.local_addr().unwrap())).collect();
+        let sockets: Vec<_> = (0..2 * count).map(|_| on_a_free_port(Ipv4Addr::new(127, b, c, d))).collect();
+        let url = |socket| format!("http://{}", SocketAddr::try_from(getsockname(socket).unwrap()).unwrap());
+        let urls: Vec<_> = sockets.into_iter().map(url).collect();
         let (endpoints, peers) = urls.split_at(count);
         let cluster: Vec<_> =
             peers.iter().enumerate().map(|(index, url)| format!("e{index}={url}")).collect();
