@@ -1,6 +1,8 @@
 CLUSTER ?= local
 VOLUME ?= demo
 FUZZ_SECONDS ?= 60
+# So that `make test` cannot fail by luck. A bare `cargo test` draws new cases.
+export PROPTEST_RNG_SEED ?= 1
 WEIR := target/release/weir --cluster $(CLUSTER)
 
 .PHONY: run stop test fuzz build
