@@ -32,6 +32,19 @@ Each of these was a gap in the first draft of it.
 
 `rollbacks.rs` has a story that draws faults and the point of the rollback at random, over 1,500 seeds. It fails without witnessing, without probation, and without the rule for restarts.
 
+## What an audit found in it
+
+The argument was about grants, and an independent audit found three stale reads beside it, the same hour.
+
+| Found | Mended by |
+|---|---|
+| **An owner needs no grant, only a renewal.** Its replacement is rolled back, and it comes back and serves, even from a store that has been exposed. 20 seeds of 20, with no node away, and far older than the jury | A lease that has run out is revived only on the terms of a grant |
+| An old store gives a lease, and the true one is put back and does not wait for it | No term gives a lease before it has been witnessed. So the limit after a silence need not be stored any more |
+| A frozen leader finds its own head again, and carries on without probation | Probation begins again after 3 s out of touch. Resigning was tried first, but then every outage of etcd is a failover |
+| A newcomer's seat is rolled back, but not its enrolment | Every node must vouch, seated or not |
+
+The audit's own random story, with three gateways and many rollbacks, had failed in 19 of 9,400 seeds. It is now among the tests.
+
 ## What it costs
 
 - A grant takes one more commit, and a round trip to nodes.

@@ -89,8 +89,7 @@ impl Cell {
         let Reign { term, stamp, history, interregnum } = reign;
         let is_new = records.cell.is_none();
         let record = records.cell.unwrap_or(CellRecord { id: config.cell, ..CellRecord::default() });
-        let lease_of =
-            |id| Lease::inherited(records.leases.get(&id).copied().unwrap_or_default(), interregnum, now);
+        let lease_of = |id| Lease::inherited(records.leases.get(&id).copied(), interregnum, now);
         let sessions =
             records.sessions.into_iter().map(|(id, record)| (id, Session::new(record, lease_of(id), now)));
         let mut cell = Self {

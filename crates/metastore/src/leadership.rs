@@ -22,6 +22,8 @@ use crate::store::{Patient, Transaction};
 const PULSE: Duration = Duration::from_millis(250);
 /// A leader that the store has kept waiting for this long may have been replaced without knowing it.
 const OUT_OF_TOUCH: Duration = Duration::from_secs(1);
+/// Less than a failover and a rollback take together.
+const LONGEST_ABSENCE: Duration = Duration::from_secs(3);
 const COMPACTION_CHECK: Duration = Duration::from_millis(500);
 /// Most of a full cell's state. A leader that falls this far behind resigns.
 const MAX_QUEUED_BYTES: usize = 256 << 20;
@@ -71,6 +73,8 @@ struct Reign {
     writing_round: Cell<u64>,
     /// When the request that is on its way to the store was first sent.
     waiting_since: Cell<Option<Instant>>,
+    swapped_at: Cell<Instant>,
+    was_absent: Cell<bool>,
     progress: Signal,
 
     committed: Cell<Stamp>,
@@ -95,6 +99,8 @@ impl Leadership {
             rounds_done: Cell::new(0),
             writing_round: Cell::new(0),
             waiting_since: Cell::new(None),
+            swapped_at: Cell::new(store.host.now()),
+            was_absent: Cell::new(false),
             progress: Signal::default(),
             committed: Cell::new(head.stamp),
             log_weight: Cell::new(log_weight),
@@ -114,6 +120,12 @@ impl Leadership {
     /// confirmed anything in that time.
     pub fn interregnum(&self) -> Duration {
         self.0.reign.interregnum
+    }
+
+    /// Whether, since this was last asked, the reign has come back from so long an absence that a successor may have
+    /// come and been rolled back. The head would look the same.
+    pub fn take_absence(&self) -> bool {
+        self.0.reign.was_absent.take()
     }
 
     /// Of the last batch that is known to be durable.
@@ -244,6 +256,10 @@ impl Reign {
         self.waiting_since.set(Some(self.store.host.now()));
         let swapped = self.store.swap(HEAD, Some(from), codec::seal(HEAD, &new), rest).await;
         self.waiting_since.set(None);
+        let now = self.store.host.now();
+        if now - self.swapped_at.replace(now) > LONGEST_ABSENCE && self.store.is_shared() {
+            self.was_absent.set(true);
+        }
         if swapped.map_err(ReadError::from)? { Ok(new) } else { Err(TurnError::Lost) }
     }
 

@@ -45,7 +45,7 @@ impl Node {
                 responder.reply(());
             }
             NodeCall::TakeHeat(take, responder) => responder.reply(store.take_heat(take.piece)),
-            NodeCall::Witness(witness, responder) => responder.reply(store.relay(witness.stamp)),
+            NodeCall::Witness(witness, responder) => responder.reply(store.witness(witness.stamp)),
             NodeCall::Inventory(inventory, responder) => responder.reply(store.inventory(inventory)),
             NodeCall::Settle(settle, responder) => self.answer_later(responder, store.settle(settle)),
             NodeCall::Scrub(scrub, responder) => {

@@ -47,6 +47,14 @@ impl Stamps {
         Ok(())
     }
 
+    /// Refuses while another reign is known here, which the caller's store may have lost.
+    pub fn witness(&mut self, stamp: Stamp) -> Result<(), NodeError> {
+        if self.seen.into_iter().chain(self.relayed()).any(|known| known.reign != stamp.reign) {
+            return Err(NodeError::StaleStore);
+        }
+        self.relay(stamp)
+    }
+
     /// `seen` now stands for these, and for all of its own reign up to itself.
     pub fn forget_vouched(&mut self, vouched: &[Stamp]) {
         for relayed in &mut self.relayed {
@@ -87,6 +95,16 @@ mod tests {
         stamps.see(stamp(2, 9)).unwrap();
         stamps.forget_vouched(&[stamp(1, 6)]);
         assert!(stamps.relayed().eq([stamp(1, 7)]));
+    }
+
+    #[test]
+    fn a_new_reign_erases_no_other_and_gets_no_witness_until_it_has_vouched_for_that() {
+        let mut stamps = Stamps { seen: Some(stamp(1, 5)), ..Stamps::default() };
+        stamps.see(stamp(2, 9)).unwrap();
+        assert!(stamps.relayed().eq([stamp(1, 5)]));
+        assert_eq!(stamps.witness(stamp(2, 10)), Err(NodeError::StaleStore));
+        stamps.forget_vouched(&[stamp(1, 5)]);
+        assert_eq!(stamps.witness(stamp(2, 10)), Ok(()));
     }
 
     #[test]

@@ -175,8 +175,7 @@ pub struct Garbage(pub u64);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Renewal {
     pub cell: CellId,
-    /// From when the renewal was sent. It is [`LEASE`], except just after a silence.
-    pub lease: Duration,
+    pub lease: LeaseTerms,
     pub stamp: Stamp,
     pub cursor: Cursor,
     pub settings: Settings,
@@ -184,6 +183,15 @@ pub struct Renewal {
     /// Every node, if any has changed since the caller's cursor.
     pub nodes: Option<Vec<NodeView>>,
     pub news: Vec<News>,
+}
+
+/// Ordered from worse to better.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LeaseTerms {
+    /// From when the renewal was sent. It is [`LEASE`], except just after a silence or a failover.
+    pub lasts: Duration,
+    /// Whether it also holds for a gateway whose lease has run out, and that may therefore have been replaced.
+    pub revives: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

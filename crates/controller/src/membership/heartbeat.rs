@@ -111,6 +111,7 @@ impl Cell {
         let id = self.add_node(record, NodeState::Suspect);
         self.save_node(id);
         self.measure_members();
+        self.watch_jury();
         id
     }
 

@@ -3,7 +3,7 @@
 //! Its store may have been rolled back, and so have forgotten a gateway that is cut off and still serves. Two rules
 //! rule that out, because the nodes that they involve must overlap:
 //!
-//! - Whatever lets a gateway serve is **witnessed** first, by nodes in a quorum of failure domains.
+//! - Whatever lets a gateway serve for longer than the store says is **witnessed** first, by nodes in a quorum of failure domains.
 //! - A term is on **probation**, and grants nothing, until fewer domains than that have yet to vouch for its store.
 //!
 //! If the nodes stay silent, probation ends with the last lease that can have been granted before the term.
@@ -14,7 +14,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use weir_core::NodeId;
+use weir_core::{NodeId, Stamp};
 use weir_host::Instant;
 use weir_wire::control::{Heartbeat, LEASE, LEASE_MARGIN};
 
@@ -32,6 +32,8 @@ pub struct Jury {
     /// The first so many nodes.
     seats: u32,
     probation_ends: Option<Instant>,
+    /// A stamp of this term from before this revision is also from before probation began.
+    first_revision: u64,
     /// Whether probation has kept anyone waiting.
     is_awaited: bool,
 }
@@ -40,16 +42,27 @@ pub struct Jury {
 #[derive(Default)]
 pub struct Testimony {
     /// It would expose a rollback to before this revision.
-    knows_revision: u64,
+    knows_revision: Option<u64>,
     /// The last one that it was called to witness.
-    called_for: u64,
+    called_for: Option<u64>,
     vouches: bool,
+    /// Probation has begun again, and it has not been heard since.
+    pub(super) is_outdated: bool,
 }
 
 impl Jury {
     pub fn new(seats: u32, has_volumes: bool, now: Instant) -> Self {
-        Self { seats, probation_ends: has_volumes.then_some(now + LONGEST_LEASE), is_awaited: false }
+        Self {
+            seats,
+            probation_ends: has_volumes.then_some(now + LONGEST_LEASE),
+            first_revision: 0,
+            is_awaited: false,
+        }
     }
+}
+
+fn count_domains<'a>(nodes: impl Iterator<Item = (NodeId, &'a Node)>) -> usize {
+    nodes.map(|(_, node)| &node.domain).collect::<BTreeSet<_>>().len()
 }
 
 impl Cell {
@@ -57,19 +70,22 @@ impl Cell {
         self.nodes.iter().take(self.jury.seats as usize).filter(|(_, node)| !node.record.forgotten)
     }
 
-    fn domains_of_jurors(&self, that: impl Fn(&Testimony) -> bool) -> usize {
-        let jurors = self.jurors().filter(|(_, node)| that(&node.testimony));
-        jurors.map(|(_, node)| &node.domain).collect::<BTreeSet<_>>().len()
-    }
-
     /// It is there for as long as one domain in three is.
     fn quorum(&self) -> usize {
-        self.domains_of_jurors(|_| true).div_ceil(3).min(LARGEST_QUORUM)
+        count_domains(self.jurors()).div_ceil(3).min(LARGEST_QUORUM)
     }
 
     /// Whether a rollback to before `revision` would be exposed before probation ended early.
     pub fn is_witnessed(&self, revision: u64) -> bool {
-        self.domains_of_jurors(|testimony| testimony.knows_revision >= revision) >= self.quorum()
+        let knows = |node: &Node| node.testimony.knows_revision.is_some_and(|known| known >= revision);
+        count_domains(self.jurors().filter(|(_, node)| knows(node))) >= self.quorum()
+    }
+
+    /// The jurors that are away, if the others are too few to witness anything.
+    pub fn missed_jurors(&self) -> impl Iterator<Item = &Node> {
+        let is_away = |node: &Node| !node.is_up() && !node.answers(self.now);
+        let lacks_quorum = count_domains(self.jurors().filter(|(_, node)| !is_away(node))) < self.quorum();
+        self.jurors().map(|(_, node)| node).filter(move |node| lacks_quorum && is_away(node))
     }
 
     /// Tells a few jurors how far the store has come, so that nobody waits for heartbeats. Returns that revision.
@@ -79,7 +95,7 @@ impl Cell {
             self.jurors().filter(|(_, node)| node.answers(self.now) && domains.insert(&node.domain));
         let called: Vec<_> = at_hand.map(|(id, _)| id).take(self.quorum() + SPARE_WITNESSES).collect();
         for id in called {
-            if std::mem::replace(&mut self.nodes[id].testimony.called_for, revision) < revision {
+            if self.nodes[id].testimony.called_for.replace(revision) != Some(revision) {
                 self.chores.push((id, Chore::Witness));
             }
         }
@@ -88,13 +104,16 @@ impl Cell {
 
     pub fn note_witness(&mut self, id: NodeId, revision: u64) {
         let known = &mut self.nodes[id].testimony.knows_revision;
-        *known = revision.max(*known);
+        *known = Some(revision).max(*known);
     }
 
     /// The store has been found to hold all that the node knows of.
     pub(super) fn hear_testimony(&mut self, id: NodeId, beat: &Heartbeat) {
         // Without a stamp of ours, it may have been sent before the last term called its last witnesses.
-        let Some(seen) = beat.seen.filter(|seen| seen.reign == self.stamp.reign) else { return };
+        let is_ours =
+            |seen: &Stamp| seen.reign == self.stamp.reign && seen.revision >= self.jury.first_revision;
+        let Some(seen) = beat.seen.filter(is_ours) else { return };
+        self.nodes[id].testimony.is_outdated = false;
         self.note_witness(id, seen.revision);
         // A restart may have made it forget. But then it has been told again, or any rollback is older than any lease.
         if beat.welcomed_for >= LONGEST_LEASE {
@@ -103,9 +122,26 @@ impl Cell {
         }
     }
 
+    /// For a term that knows no more than a new one what has happened to its store.
+    pub fn begin_probation_again(&mut self) {
+        self.jury =
+            Jury { first_revision: self.stamp.revision + 1, ..Jury::new(self.jury.seats, true, self.now) };
+        // So that there is such a revision.
+        self.save_cell();
+        for id in self.nodes.ids() {
+            let node = &mut self.nodes[id];
+            node.testimony = Testimony { is_outdated: true, ..Testimony::default() };
+            node.took_pieces |= node.takes_pieces();
+        }
+        self.sessions.values_mut().for_each(|session| session.lease.withhold(self.now));
+    }
+
     fn review_probation(&mut self) {
         let Some(end) = self.jury.probation_ends else { return };
-        if self.now > end || self.domains_of_jurors(|testimony| !testimony.vouches) < self.quorum() {
+        // Not only jurors: a seat may be just what has been rolled back.
+        let doubters =
+            self.nodes.iter().filter(|(_, node)| !node.record.forgotten && !node.testimony.vouches);
+        if self.now > end || count_domains(doubters) < self.quorum() {
             self.jury.probation_ends = None;
             self.stirred = true;
         }
@@ -128,10 +164,9 @@ impl Cell {
             return;
         }
         // A newcomer's stamp is from after its enrolment, and after that of every node before it.
-        let may_be_seated = |node: &Node| match node.testimony.knows_revision {
-            _ if self.record.next_volume == 0 => true,
-            0 => false,
-            revision => self.is_witnessed(revision),
+        let may_be_seated = |node: &Node| {
+            self.record.next_volume == 0
+                || node.testimony.knows_revision.is_some_and(|known| self.is_witnessed(known))
         };
         let newcomers = self.nodes.iter().skip(self.jury.seats as usize);
         if let Some((last, _)) = newcomers.filter(|(_, node)| may_be_seated(node)).last() {

@@ -37,6 +37,12 @@ impl Trust {
     }
 }
 
+impl Node {
+    pub fn has_spoken(&self) -> bool {
+        self.heard && !self.testimony.is_outdated
+    }
+}
+
 impl Cell {
     /// A controller that has been deposed is behind too. Its verdict is never committed, and the shell confirms
     /// the term before the refusal goes out.
@@ -77,8 +83,8 @@ impl Cell {
     /// Any node can expose a longer rollback, but may have been wiped. So it also takes a majority, until the
     /// silent are suspect, and never none.
     pub fn has_heard_enough_nodes(&self, copies: u8) -> bool {
-        let heard = self.nodes.iter().filter(|(_, node)| node.heard).count();
-        let awaited = self.nodes.iter().filter(|(_, node)| !node.heard && node.is_up()).count();
+        let heard = self.nodes.iter().filter(|(_, node)| node.has_spoken()).count();
+        let awaited = self.nodes.iter().filter(|(_, node)| !node.has_spoken() && node.is_up()).count();
         let silent_domains: BTreeSet<_> = self.silent_witnesses().map(|node| &node.domain).collect();
         heard > awaited && silent_domains.len() < copies.into()
     }
@@ -88,7 +94,9 @@ impl Cell {
     fn silent_witnesses(&self) -> impl Iterator<Item = &Node> {
         let is_awaited = |node: &&Node| self.now - node.last_heard < WITNESS_AWAITED;
         let nodes = self.nodes.iter().map(|(_, node)| node);
-        nodes.filter(|node| node.took_pieces && !node.heard && !node.record.forgotten).filter(is_awaited)
+        nodes
+            .filter(|node| node.took_pieces && !node.has_spoken() && !node.record.forgotten)
+            .filter(is_awaited)
     }
 
     /// At most, whatever the nodes do, provided that one of them has spoken.

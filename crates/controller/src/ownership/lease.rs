@@ -5,98 +5,93 @@
 //!
 //! A new term must assume a renewal at the last moment at which its predecessor could confirm one. That would start a
 //! dead gateway's lease again with every failover. So what is left of a silent session's lease is recorded as it runs
-//! down, and that is withdrawn before a renewal is answered. A rollback could bring it back, so no more than it
-//! had left is granted until the [jury](crate::membership::Jury) would expose one.
+//! down, and that is withdrawn before a renewal is answered.
+//!
+//! A rollback could bring the record back. So a lease is limited to what it had left until the
+//! [jury](crate::membership::Jury) has witnessed the withdrawal. A new term knows nothing of what other histories of its store
+//! may have on record, so its limit is zero.
 
 use std::time::Duration;
 
 use weir_host::Instant;
-use weir_wire::control::{LEASE, LEASE_MARGIN, PULSE};
-
-use crate::records::LeaseRecord;
+use weir_wire::control::{LEASE, LEASE_MARGIN};
 
 /// Two renewals are overdue by then.
 const SILENT_AFTER: Duration = Duration::from_secs(1);
 /// A failover adds up to this much to the lease of a session that is known to be silent.
 const RECORD_EVERY: Duration = Duration::from_millis(250);
 
-/// Each method that returns a record has changed it.
 pub struct Lease {
     end: Instant,
-    record: LeaseRecord,
-    withdrawal: Withdrawal,
+    /// The gateway is silent, and the store has it that no more than this was left.
+    recorded: Option<Duration>,
+    limit: Option<Limit>,
 }
 
-/// Of the last time that a record was withdrawn.
 #[derive(Clone, Copy)]
-enum Withdrawal {
-    DecidedAt(Instant),
-    CommittedBy { revision: u64 },
+struct Limit {
+    left: Duration,
+    set_at: Instant,
+    /// A revision that is known to come after that. Once it is witnessed, the limit may be lifted.
+    revision: Option<u64>,
 }
 
 impl Lease {
     pub fn new(now: Instant) -> Self {
-        Self::inherited(LeaseRecord::default(), Duration::ZERO, now)
+        Self { end: now + LEASE + LEASE_MARGIN, recorded: None, limit: None }
     }
 
     /// The last term had committed and confirmed nothing for `interregnum`.
-    pub fn inherited(record: LeaseRecord, interregnum: Duration, now: Instant) -> Self {
-        let left = record.left.unwrap_or(LEASE + LEASE_MARGIN).saturating_sub(interregnum);
-        Self { end: now + left, record, withdrawal: Withdrawal::DecidedAt(now) }
+    pub fn inherited(recorded: Option<Duration>, interregnum: Duration, now: Instant) -> Self {
+        let left = recorded.unwrap_or(LEASE + LEASE_MARGIN).saturating_sub(interregnum);
+        let mut lease = Self { end: now + left, recorded, limit: None };
+        lease.withhold(now);
+        lease
     }
 
+    pub fn withhold(&mut self, now: Instant) {
+        self.limit = Some(Limit { left: Duration::ZERO, set_at: now, revision: None });
+    }
+
+    /// Returns whether there is a record to withdraw.
     #[must_use]
-    pub fn renew(&mut self, now: Instant) -> Option<LeaseRecord> {
+    pub fn renew(&mut self, now: Instant) -> bool {
         self.end = now + LEASE + LEASE_MARGIN;
-        let left = self.record.left.take()?;
-        self.record.withdrawn = Some(self.record.withdrawn.map_or(left, |earlier| earlier.min(left)));
-        self.withdrawal = Withdrawal::DecidedAt(now);
-        Some(self.record)
+        let Some(left) = self.recorded.take() else { return false };
+        let left = self.limit.map_or(left, |limit| limit.left.min(left));
+        self.limit = Some(Limit { left, set_at: now, revision: None });
+        true
     }
 
     /// All that had been decided when a renewal `arrived` is in the store at `revision`.
     pub fn note_confirmed(&mut self, arrived: Instant, revision: u64) {
-        if matches!(self.withdrawal, Withdrawal::DecidedAt(at) if at <= arrived) {
-            self.withdrawal = Withdrawal::CommittedBy { revision };
+        if let Some(limit) = self.limit.as_mut().filter(|limit| limit.set_at <= arrived) {
+            limit.revision.get_or_insert(revision);
         }
     }
 
-    /// The revision that nodes must have seen before whole leases are granted again.
     pub fn awaits_witnesses_of(&self) -> Option<u64> {
-        match self.withdrawal {
-            Withdrawal::CommittedBy { revision } if self.record.withdrawn.is_some() => Some(revision),
-            _ => None,
-        }
+        self.limit?.revision
     }
 
-    #[must_use]
-    pub fn note_witnessed(&mut self) -> LeaseRecord {
-        self.record.withdrawn = None;
-        self.record
+    pub fn lift_limit(&mut self) {
+        self.limit = None;
     }
 
     /// How long the gateway may serve, from when it sent a renewal.
-    pub fn grant(&self) -> Duration {
-        self.record.withdrawn.map_or(LEASE, |left| left.saturating_sub(LEASE_MARGIN).min(LEASE))
+    pub fn lasts(&self) -> Duration {
+        self.limit.map_or(LEASE, |limit| limit.left.saturating_sub(LEASE_MARGIN).min(LEASE))
     }
 
-    /// What is granted would not last until the next renewal.
-    pub fn is_withheld(&self) -> bool {
-        self.grant() < 2 * PULSE
-    }
-
-    /// `silence` leaves out the controller's own pauses.
+    /// Returns what to record, if that is due. `silence` leaves out the controller's own pauses.
     #[must_use]
-    pub fn run_down(&mut self, now: Instant, silence: Duration) -> Option<LeaseRecord> {
+    pub fn run_down(&mut self, now: Instant, silence: Duration) -> Option<Duration> {
         let left = self.end - now;
-        let is_due = match self.record.left {
+        let is_due = match self.recorded {
             Some(recorded) => left < recorded && (left.is_zero() || recorded - left >= RECORD_EVERY),
             None => silence >= SILENT_AFTER,
         };
-        is_due.then(|| {
-            self.record.left = Some(left);
-            self.record
-        })
+        is_due.then(|| *self.recorded.insert(left))
     }
 
     pub fn end(&self) -> Instant {
@@ -105,6 +100,6 @@ impl Lease {
 
     /// After a pause of our own, its renewal may be waiting to be read. So it must have been found silent too.
     pub fn has_run_out(&self, now: Instant) -> bool {
-        now > self.end && self.record.left.is_some()
+        now > self.end && self.recorded.is_some()
     }
 }

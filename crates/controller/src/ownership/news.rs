@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use weir_core::{SessionId, VolumeId};
-use weir_wire::control::{Cursor, Intake, News, Refusal, Renewal};
+use weir_wire::control::{Cursor, Intake, LeaseTerms, News, Refusal, Renewal};
 
 use crate::cell::Cell;
 
@@ -27,6 +27,9 @@ pub struct Mailbox {
     /// One past the last item that somebody is waiting on.
     urgent_end: u64,
     told: Option<([Intake; 2], bool)>,
+    terms: LeaseTerms,
+    /// Than the gateway has been told. It may be waiting for them.
+    has_better_terms: bool,
 }
 
 impl Mailbox {
@@ -37,6 +40,10 @@ impl Mailbox {
 
     pub fn has_confirmed(&self, end: u64) -> bool {
         self.first >= end
+    }
+
+    pub(super) fn note_terms(&mut self, terms: LeaseTerms) {
+        self.has_better_terms = terms > std::mem::replace(&mut self.terms, terms);
     }
 
     pub(super) fn confirm(&mut self, end: u64) {
@@ -69,13 +76,13 @@ impl Cell {
     }
 
     /// How soon a renewal that came with `cursor` should be answered.
-    pub fn urgency(&self, session: SessionId, cursor: Option<Cursor>) -> Urgency {
+    pub fn urgency(&self, id: SessionId, cursor: Option<Cursor>) -> Urgency {
         let cursor = cursor.filter(|cursor| cursor.term == self.term);
-        let (Some(session), Some(cursor)) = (self.sessions.get(&session), cursor) else {
+        let (Some(session), Some(cursor)) = (self.sessions.get(&id), cursor) else {
             return Urgency::Now;
         };
         let (mailbox, space) = (&session.mailbox, self.room.space);
-        if !mailbox.has_confirmed(mailbox.urgent_end) {
+        if !mailbox.has_confirmed(mailbox.urgent_end) || mailbox.has_better_terms || self.may_lift_limit(id) {
             Urgency::Now
         } else if !mailbox.queue.is_empty()
             || cursor.nodes != self.nodes.version
@@ -87,10 +94,13 @@ impl Cell {
         }
     }
 
-    pub fn renewal(&mut self, session: SessionId, cursor: Option<Cursor>) -> Result<Renewal, Refusal> {
-        self.review_lease(session);
-        let session = self.sessions.get_mut(&session).ok_or(Refusal::SessionEnded)?;
-        let (lease, mailbox) = (session.lease.grant(), &mut session.mailbox);
+    pub fn renewal(
+        &mut self,
+        session: SessionId,
+        cursor: Option<Cursor>,
+        lease: LeaseTerms,
+    ) -> Result<Renewal, Refusal> {
+        let mailbox = &mut self.sessions.get_mut(&session).ok_or(Refusal::SessionEnded)?.mailbox;
         let space = self.room.space;
         mailbox.told = Some((space.intake, space.pressed));
         let news: Vec<News> = mailbox.queue.iter().take(MAX_PER_RENEWAL).cloned().collect();

@@ -6,9 +6,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use weir_core::{SessionId, Stamp, VolumeId};
+use weir_core::{Policy, SessionId, Stamp, VolumeId};
 use weir_host::Instant;
-use weir_wire::control::{Join, Refusal, Renew};
+use weir_wire::control::{Join, LeaseTerms, Refusal, Renew};
 use weir_wire::status::Counters;
 
 use super::Lease;
@@ -90,15 +90,23 @@ impl Cell {
     }
 
     /// Takes a renewal's arrival. The term must be confirmed after this, and before [`Self::renewal`] goes out.
-    pub fn renew(&mut self, mut renew: Renew) -> Result<(), Refusal> {
+    pub fn renew(&mut self, mut renew: Renew) -> Result<LeaseTerms, Refusal> {
         let id = renew.session;
         self.vouch_for_session(id, renew.seen)?;
+        let (is_witnessed, revives) = (self.may_lift_limit(id), self.is_surely_not_replaced(id));
         let session = self.sessions.get_mut(&id).ok_or(Refusal::SessionEnded)?;
         if session.steady_for(self.now).is_none() {
             session.steady_since = Some(self.now);
         }
         session.renewed = session.renewed.max(self.now);
-        self.changes.extend(session.lease.renew(self.now).map(|record| record.change(id)));
+        if is_witnessed {
+            session.lease.lift_limit();
+        }
+        if session.lease.renew(self.now) {
+            self.changes.push(records::delete(Key::Lease(id)));
+        }
+        let terms = LeaseTerms { lasts: session.lease.lasts(), revives };
+        session.mailbox.note_terms(terms);
         session.bereft = false;
         if let Some(cursor) = renew.cursor.filter(|cursor| cursor.term == self.term) {
             session.mailbox.confirm(cursor.news);
@@ -124,7 +132,7 @@ impl Cell {
                 self.withdraw_from_encoding(extent);
             }
         }
-        Ok(())
+        Ok(terms)
     }
 
     /// A store that has lost the session is stale too, so this comes before asking whether it has ended.
@@ -133,30 +141,37 @@ impl Cell {
         self.vouch_for_store(&name, seen)
     }
 
-    pub fn note_renewal_confirmed(&mut self, id: SessionId, arrived: Instant) {
-        if let Some(session) = self.sessions.get_mut(&id) {
-            session.lease.note_confirmed(arrived, self.stamp.revision);
-            if session.lease.awaits_witnesses_of().is_some() {
-                self.call_witnesses();
-            }
+    /// Returns the `terms` that it was given on arrival, unless the confirmation has cast doubt on them.
+    pub fn confirm_renewal(&mut self, id: SessionId, arrived: Instant, terms: LeaseTerms) -> LeaseTerms {
+        let Some(session) = self.sessions.get_mut(&id) else { return terms };
+        session.lease.note_confirmed(arrived, self.stamp.revision);
+        let lasts = terms.lasts.min(session.lease.lasts());
+        if session.lease.awaits_witnesses_of().is_some() {
+            self.call_witnesses();
         }
+        LeaseTerms { lasts, ..terms }
     }
 
-    /// Ends the limit on a session's leases, if the nodes would now expose the rollback that it is for.
-    pub(super) fn review_lease(&mut self, id: SessionId) {
+    pub(super) fn may_lift_limit(&self, id: SessionId) -> bool {
         let awaited = self.sessions.get(&id).and_then(|session| session.lease.awaits_witnesses_of());
-        if awaited.is_some_and(|revision| self.is_witnessed(revision))
-            && let Some(session) = self.sessions.get_mut(&id)
-        {
-            self.changes.push(session.lease.note_witnessed().change(id));
-        }
+        awaited.is_some_and(|revision| self.is_witnessed(revision))
+    }
+
+    /// A rollback may have forgotten a successor, and what it wrote. So this takes all that a grant does.
+    fn is_surely_not_replaced(&self, id: SessionId) -> bool {
+        let volumes = || self.sessions.get(&id).into_iter().flat_map(|session| &session.volumes);
+        let has_none = |copies| volumes().all(|&id| self.volumes[id].record.info.policy.copies() != copies);
+        self.stale_store().is_none()
+            && Policy::COPIES
+                .into_iter()
+                .all(|copies| self.has_heard_enough_nodes(copies) || has_none(copies))
     }
 
     pub fn watch_sessions(&mut self) {
         let mut abandoned = Vec::new();
         for (&id, session) in &mut self.sessions {
-            let record = session.lease.run_down(self.now, self.now - session.renewed);
-            self.changes.extend(record.map(|record| record.change(id)));
+            let left = session.lease.run_down(self.now, self.now - session.renewed);
+            self.changes.extend(left.map(|left| records::put(Key::Lease(id), &left)));
             if !session.lease.has_run_out(self.now) {
                 continue;
             }

@@ -49,21 +49,6 @@ pub struct SessionRecord {
     pub address: String,
 }
 
-/// Kept only while it says anything.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LeaseRecord {
-    /// The gateway is silent, and this is the most that was left of its lease when the record was committed.
-    pub left: Option<Duration>,
-    /// The least that was left in the records which a rollback could still bring back unnoticed.
-    pub withdrawn: Option<Duration>,
-}
-
-impl LeaseRecord {
-    pub fn change(self, session: SessionId) -> Change {
-        if self == Self::default() { delete(Key::Lease(session)) } else { put(Key::Lease(session), &self) }
-    }
-}
-
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VolumeRecord {
     pub info: VolumeInfo,
@@ -126,7 +111,8 @@ pub struct Records {
     pub nodes: BTreeMap<NodeId, NodeRecord>,
     pub jury: Option<u32>,
     pub sessions: BTreeMap<SessionId, SessionRecord>,
-    pub leases: BTreeMap<SessionId, LeaseRecord>,
+    /// The most that was left of each silent session's lease, when that was committed.
+    pub leases: BTreeMap<SessionId, Duration>,
     pub volumes: BTreeMap<VolumeId, VolumeRecord>,
     pub extents: BTreeMap<ExtentId, Extent>,
     pub inconsistent: BTreeSet<ExtentId>,

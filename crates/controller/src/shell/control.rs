@@ -105,16 +105,16 @@ fn renew(office: Rc<Office>, renew: Renew) -> impl Future<Output = Answer<Result
         let urgency = || office.look(|cell| cell.urgency(session, cursor));
         let (host, stirred) = (&office.host, &office.stirred);
         let started = host.now();
-        if let Err(refusal) = arrival.await? {
-            return Ok(Err(refusal));
-        }
-        office.decide(|cell| cell.note_renewal_confirmed(session, arrived));
+        let lease = match arrival.await? {
+            Ok(terms) => office.decide(|cell| cell.confirm_renewal(session, arrived, terms)),
+            Err(refusal) => return Ok(Err(refusal)),
+        };
         let _ = host
             .timeout(started + GATHER_NEWS - host.now(), stirred.until(|| urgency() == Urgency::Now))
             .await;
         let _ =
             host.timeout(started + PULSE - host.now(), stirred.until(|| urgency() > Urgency::Quiet)).await;
-        let reply = office.durable(office.decide(|cell| cell.renewal(session, cursor))).await?;
+        let reply = office.durable(office.decide(|cell| cell.renewal(session, cursor, lease))).await?;
         Ok(reply.map(|renewal| Renewal { stamp: office.leadership.stamp(), ..renewal }))
     }
 }
@@ -139,6 +139,10 @@ fn claim(office: Rc<Office>, claim: Claim) -> impl Future<Output = Answer<Result
         }
         let mut reply = office.confirmed(reply).await?;
         if let Ok(Claimed::Granted(attachment)) = &mut reply {
+            // The confirmation may have begun it again.
+            if office.decide(Cell::wait_for_probation) {
+                return Ok(Ok(Claimed::Wait));
+            }
             attachment.stamp = office.leadership.stamp();
         }
         Ok(reply)

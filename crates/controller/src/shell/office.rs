@@ -70,6 +70,9 @@ impl Office {
     pub fn decide<T>(self: &Rc<Self>, step: impl FnOnce(&mut Cell) -> T) -> T {
         let mut cell = self.cell.borrow_mut();
         cell.advance(self.host.now(), self.leadership.stamp());
+        if self.leadership.take_absence() {
+            cell.begin_probation_again();
+        }
         let result = step(&mut cell);
         for (key, value) in cell.take_changes() {
             self.leadership.write(key.as_bytes(), value.as_deref());

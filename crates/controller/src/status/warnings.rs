@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use weir_core::ExtentId;
 use weir_core::size::Size;
 use weir_wire::control::Intake;
+use weir_wire::control::PULSE;
 
 use crate::cell::Cell;
 
@@ -81,13 +82,18 @@ impl Cell {
     }
 
     fn warn_of_gateways(&self, warnings: &mut Vec<String>) {
-        let unleased = self.sessions.values().filter(|session| session.lease.is_withheld());
-        let unleased = list(unleased.map(|session| session.record.name.as_str()));
-        if !unleased.is_empty() {
+        let missed = list(self.missed_jurors().map(|node| node.name()));
+        if !missed.is_empty() {
             warnings.push(format!(
-                "The lease of {unleased} ran out, and is renewed once enough nodes know of it.\
-                 If this lasts, bring back a node, or forget those that are gone."
+                "No volume can be attached, since too few nodes reach the controller to witness it. \
+                 Bring back some of {missed}, or forget those that are gone for good."
             ));
+            let renewing = self.sessions.values().filter(|session| session.steady_for(self.now).is_some());
+            let unleased = renewing.filter(|session| session.lease.lasts() < 2 * PULSE);
+            let unleased = list(unleased.map(|session| session.record.name.as_str()));
+            if !unleased.is_empty() {
+                warnings.push(format!("The lease of {unleased} cannot be renewed, for the same reason."));
+            }
         }
         if let Some(left) = self.probation_left() {
             warnings.push(format!(
@@ -97,7 +103,7 @@ impl Cell {
             ));
         }
         for copies in self.volumes.copies_in_use().filter(|&copies| !self.has_heard_enough_nodes(copies)) {
-            let silent = self.nodes.iter().filter(|(_, node)| !node.heard && !node.record.forgotten);
+            let silent = self.nodes.iter().filter(|(_, node)| !node.has_spoken() && !node.record.forgotten);
             let advice = match self.wait_for_witnesses().as_secs() {
                 seconds @ 1.. if self.nodes.iter().any(|(_, node)| node.heard) => {
                     format!(" Otherwise the wait ends within {seconds} s.")
@@ -105,7 +111,7 @@ impl Cell {
                 _ => String::new(),
             };
             warnings.push(format!(
-                "No volume with {copies} copies can be attached until more nodes have confirmed that the metadata \
+                "No volume with {copies} copies can be attached, or served again after a lapsed lease, until more nodes have confirmed that the metadata \
                  store is current. Start {}, or let them reach the controller.{advice}",
                 list(silent.map(|(_, node)| node.name()))
             ));

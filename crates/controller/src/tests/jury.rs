@@ -86,3 +86,14 @@ fn a_newcomer_witnesses_nothing_until_older_nodes_know_that_it_has_joined() {
     (3..5).for_each(|node| rig.cell.note_witness(NodeId(node), revision));
     assert!(rig.cell.is_witnessed(revision));
 }
+
+#[test]
+fn a_newcomer_whose_seat_may_have_been_rolled_back_must_vouch_too() {
+    let (mut rig, session, volume) = mature(4);
+    rig.add_node(64);
+    rig.hear_nodes();
+    rig.flush();
+    [0, 4].into_iter().for_each(|node| rig.kill(node));
+    rig.fail_over();
+    assert_eq!(seconds_until_granted(&mut rig, session, volume), 6.5);
+}

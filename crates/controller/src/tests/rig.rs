@@ -307,9 +307,9 @@ impl Rig {
     }
 
     pub fn renew(&mut self, session: SessionId) -> Result<(), Refusal> {
-        self.cell.renew(self.renewal_call(session))?;
+        let lease = self.cell.renew(self.renewal_call(session))?;
         let (cursor, news) = self.gateways.entry(session).or_default();
-        let renewal = self.cell.renewal(session, *cursor)?;
+        let renewal = self.cell.renewal(session, *cursor, lease)?;
         *cursor = Some(renewal.cursor);
         news.extend(renewal.news);
         Ok(())

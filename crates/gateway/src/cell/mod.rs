@@ -26,7 +26,7 @@ use renewal::keep_lease;
 use weir_core::{Labels, SessionId, Stamp};
 use weir_host::{Host, Instant, Signal};
 use weir_wire::Controllers;
-use weir_wire::control::{Intake, Settings, Space};
+use weir_wire::control::{Intake, LeaseTerms, Settings, Space};
 use weir_wire::status::Counters;
 
 use crate::Gateway;
@@ -89,7 +89,10 @@ impl Cell {
         self.lease.get().map(|lease| lease.session)
     }
 
-    fn extend_lease(&self, session: SessionId, until: Instant) {
+    /// Takes the answer to a renewal that was `sent_at` that time.
+    fn extend_lease(&self, session: SessionId, sent_at: Instant, terms: LeaseTerms) {
+        let holds = terms.revives || self.leased_session() == Some(session);
+        let until = if holds { sent_at + terms.lasts } else { sent_at };
         let held = self.lease.get().filter(|held| held.session == session);
         self.lease.set(Some(Lease { session, until: held.map_or(until, |held| held.until.max(until)) }));
         self.lease_changed.raise();

@@ -73,7 +73,7 @@ async fn renew_until_ended(gateway: &Rc<Gateway>, cell: &Rc<Cell>, session: Sess
             Ok(Ok(renewal)) => {
                 report_all = cursor.is_none_or(|old| old.term != renewal.cursor.term);
                 cursor = Some(renewal.cursor);
-                cell.extend_lease(session, sent_at + renewal.lease);
+                cell.extend_lease(session, sent_at, renewal.lease);
                 cell.see(renewal.stamp, renew.seen);
                 take_in(gateway, cell, renewal);
             }
@@ -95,7 +95,7 @@ async fn take_late_lease(
     if let Ok(Ok((Ok(Ok(renewal)), _))) = host.timeout(sent_at + LEASE - host.now(), pending).await
         && cell.session() == Some(session)
     {
-        cell.extend_lease(session, sent_at + renewal.lease);
+        cell.extend_lease(session, sent_at, renewal.lease);
     }
 }
 

@@ -48,7 +48,7 @@ impl Store {
                 return Err(NodeError::Closed);
             }
             if let Some(stamp) = append.opened {
-                self.relay(stamp)?;
+                self.change_stamps(|stamps| stamps.relay(stamp))?;
             }
             self.catalog.borrow_mut().accept_append(&append, count)?;
             self.retained.borrow_mut().offer(append.piece, append.at, &slots);

@@ -99,8 +99,8 @@ impl Store {
         self.stamps.get()
     }
 
-    pub fn relay(&self, stamp: Stamp) -> Result<(), NodeError> {
-        self.change_stamps(|stamps| stamps.relay(stamp))
+    pub fn witness(&self, stamp: Stamp) -> Result<(), NodeError> {
+        self.change_stamps(|stamps| stamps.witness(stamp))
     }
 
     pub fn is_reconciled(&self) -> bool {

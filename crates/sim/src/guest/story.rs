@@ -23,6 +23,12 @@ impl Cluster {
         Guest { cluster: self, connection: connection.expect("the gateway hung up on a handshake") }
     }
 
+    pub fn try_attach(&self, volume: &Rc<Volume>, gateway: usize, limit: Duration) -> Option<Guest<'_>> {
+        let connection =
+            self.world.try_block_on(limit, Connection::open(&self.world.host(), volume, gateway))??;
+        Some(Guest { cluster: self, connection })
+    }
+
     /// Reads a whole volume, over as many connections as it takes.
     #[track_caller]
     pub fn read_back(&self, volume: &Rc<Volume>, gateway: usize) {

@@ -4,9 +4,10 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use rand::Rng;
+use weir_core::Policy;
 use weir_metastore::store::Image;
 use weir_sim::Machine::{self, Controller, Gateway, Node};
-use weir_sim::{Cluster, Guest, Shape, Volume};
+use weir_sim::{Cluster, Guest, Outcome, Shape, Volume};
 use weir_wire::admin::MaintainNode;
 use weir_wire::control::LEASE;
 use weir_wire::status::NodeState;
@@ -280,6 +281,158 @@ fn a_store_that_has_forgotten_a_grant_gives_the_volume_to_nobody_else() {
         let stage = Stage { cluster: &cluster, volume, guest, old };
         stage.roll_back();
         stage.write_elsewhere(Duration::ZERO, 3 * SECOND);
+    }
+}
+
+fn swap_store(cluster: &Cluster, image: &Image) {
+    cluster.shape.controllers_of(0).for_each(|controller| cluster.process(controller).lose_power());
+    cluster.stores[0].replace(image.clone());
+    cluster.shape.controllers_of(0).for_each(|controller| cluster.revive(controller));
+}
+
+/// It needs no grant, only a renewal.
+#[test]
+fn an_owner_whose_replacement_is_rolled_back_does_not_serve_again() {
+    for seed in 0..40 {
+        let cluster = Cluster::new(seed, Shape { controllers: [1, 3][seed as usize % 2], ..Shape::roomy(6) });
+        let volume = replicated(&cluster, 2, 8);
+        let guest = cluster.attach(&volume, 0);
+        guest.write(0..8);
+        cluster.world.run_for(10 * SECOND);
+        cut_off(&cluster, Gateway(0));
+        // These know no better, and are enough to witness.
+        let ignorant: Vec<_> = (0..6).filter(|node| !cluster.first_homes().contains(node)).take(2).collect();
+        ignorant.iter().for_each(|&node| cluster.process(Node(node)).lose_power());
+        cluster.world.run_for(seed as u32 % 3 * 2 * SECOND);
+        let old = cluster.stores[0].image();
+        cluster.attach(&volume, 1).write(0..8);
+        cluster.process(Gateway(1)).lose_power();
+
+        swap_store(&cluster, &old);
+        cluster.world.heal();
+        ignorant.iter().for_each(|&node| cluster.revive(Node(node)));
+        let late = (0..6).filter(|node| seed % 4 < 2 && !ignorant.contains(node));
+        late.for_each(|node| cut_off(&cluster, Node(node)));
+        assert_eq!(cluster.world.try_block_on(20 * SECOND, guest.begin_read(0..8)), None);
+    }
+}
+
+#[test]
+fn an_old_store_gives_no_lease_that_the_true_one_would_not_wait_for() {
+    for seed in 0..40 {
+        let cluster = Cluster::new(seed, Shape::roomy(4));
+        let volume = replicated(&cluster, 2, 8);
+        let guest = cluster.attach(&volume, 0);
+        guest.write(0..8);
+        cluster.stop_gateway(1);
+        cluster.world.run_for(10 * SECOND);
+        cut_off(&cluster, Gateway(0));
+        let false_store = cluster.stores[0].image();
+        cluster.world.run_for((3 + seed as u32 % 5) * SECOND);
+        let stage = Stage { cluster: &cluster, volume, guest, old: cluster.stores[0].image() };
+
+        swap_store(&cluster, &false_store);
+        cluster.world.heal();
+        (0..4 * (seed as usize % 2)).for_each(|node| cut_off(&cluster, Node(node)));
+        cluster.world.run_for(20 * SECOND);
+        stage.roll_back();
+        cluster.world.heal();
+        stage.write_elsewhere(Duration::ZERO, 4500 * MILLISECOND);
+    }
+}
+
+#[test]
+fn a_frozen_leader_that_finds_its_own_head_again_does_not_carry_on() {
+    for seed in 0..40 {
+        let cluster = Cluster::new(seed, Shape { controllers: 3, ..Shape::roomy(6) });
+        let volume = replicated(&cluster, 3, 8);
+        cluster.attach(&volume, 1).write(0..8);
+        cluster.stop_gateway(1);
+        cluster.revive(Gateway(1));
+        cluster.world.run_for(10 * SECOND + seed as u32 * 10 * MILLISECOND);
+        let (leader, writer) = (cluster.active_controller(), cluster.attach(&volume, 1));
+        [leader, Gateway(1)].into_iter().for_each(|machine| cluster.process(machine).pause());
+        cluster.world.run_for(50 * MILLISECOND);
+        let old = cluster.stores[0].image();
+        cluster.partition(Gateway(0), leader);
+        // These are the witnesses that the leader will call. It then has only the length of its absence to go by.
+        let ignorant = (0..2).filter(|_| seed % 2 == 0).map(Node);
+        ignorant.for_each(|node| cut_off(&cluster, node));
+        let guest = cluster.attach(&volume, 0);
+        guest.verify(0..8);
+
+        let others = cluster.shape.controllers_of(0).filter(|&other| other != leader);
+        others.for_each(|other| cluster.process(other).lose_power());
+        cluster.stores[0].replace(old);
+        if seed % 2 == 0 {
+            cluster.world.heal();
+            cut_off(&cluster, Gateway(0));
+            (2..6).for_each(|node| cut_off(&cluster, Node(node)));
+        }
+        cluster.revive(leader);
+        cluster.world.run_for(20 * MILLISECOND);
+        cluster.revive(Gateway(1));
+        cluster.world.run_for(seed as u32 * 10 * MILLISECOND);
+        cluster.world.try_block_on(3 * SECOND, writer.begin_write(0..8));
+        cluster.world.try_block_on(SECOND, guest.begin_read(0..8));
+    }
+}
+
+#[test]
+fn status_says_what_to_do_when_too_few_nodes_are_left_to_witness_a_grant() {
+    let cluster = Cluster::new(1, Shape::roomy(7));
+    let volume = replicated(&cluster, 2, 8);
+    for node in 0..4 {
+        assert!(cluster.drain(node));
+        cluster.process(Node(node)).lose_power();
+    }
+    cluster.process(Node(6)).lose_power();
+    cluster.wait_until("status to say what would help", || {
+        cluster.status().warnings.iter().any(|warning| warning.contains("forget those that are gone"))
+    });
+    (0..4).for_each(|node| cluster.forget(node));
+    cluster.attach(&volume, 0).verify(0..8);
+}
+
+/// Unlike the next story, this has writes between the rollbacks. So no node is lost, which could lose the last of them.
+#[test]
+fn three_gateways_behave_as_one_disk_whichever_store_is_put_in_when() {
+    for seed in 0..600 {
+        let (nodes_per_machine, machines) = (1 + usize::from(seed % 5 == 0), 3 + seed % 6);
+        let shape = Shape {
+            controllers: [1, 3][seed / 6 % 2],
+            gateways: 3,
+            nodes_per_machine,
+            rebuild_after: 3600 * SECOND,
+            ..Shape::roomy(nodes_per_machine * machines)
+        };
+        let cluster = Cluster::new(seed as u64, shape);
+        let (world, mut rng) = (&cluster.world, cluster.world.host().rng());
+        let volume = cluster.create_volume("disk", 8, Policy::new(2, None).unwrap(), seed % 7 < 2);
+        let mut guests = [0, 1, 2].map(|gateway| Some(cluster.attach(&volume, gateway)));
+        world.run_for(LEASE + SECOND);
+        let mut images = Vec::new();
+        for step in 0..30 {
+            images.push(cluster.stores[0].image());
+            let (gateway, limit) = (rng.random_range(0..3), rng.random_range(100..8000) * MILLISECOND);
+            match rng.random_range(0..20) {
+                what @ 0..9 => {
+                    let guest =
+                        guests[gateway].take().or_else(|| cluster.try_attach(&volume, gateway, SECOND));
+                    guests[gateway] = guest.filter(|guest| {
+                        let outcome = match what {
+                            0..3 => world.try_block_on(limit, guest.begin_write(0..8)),
+                            _ => world.try_block_on(limit, guest.begin_read(0..8)),
+                        };
+                        outcome != Some(Outcome::Disconnected)
+                    });
+                }
+                9 => cut_off(&cluster, Gateway(gateway)),
+                10 => world.run_for(limit),
+                11 | 12 if step > 10 => swap_store(&cluster, &images[step - rng.random_range(0..6)]),
+                _ => trouble(&cluster, &mut rng),
+            }
+        }
     }
 }
 
