@@ -44,7 +44,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [rollbacks](rollbacks.md): exposing a store that has lost its last moments
 - [jury](jury.md): why no rollback lets two gateways serve one volume, after four patches that did not do
 - [metadata-store](metadata-store.md): a log of batches on etcd or a file, and failover
-- [failover](failover.md): a dead gateway's lease across failovers, and replacing a starved controller
+- [failover](failover.md): a dead gateway's lease across failovers, replacing a starved controller, and where the time after the lease goes
 - [cells](cells.md): growing past one controller
 - [security](security.md): mutual TLS, and bounds on what a client can hold
 - [monitoring](monitoring.md): metrics and a dashboard that cannot hold up a role

@@ -64,3 +64,60 @@ longest stalls in the outside checks, and where a row has both figures, the two 
 
 **So a starved gateway still misses the 10 s.** In the run of 19.6 s each session ended on time, and the whole cluster had 0.6 cores. The rest of the stall came after the lease, and was not traced.
 That is near the limit: with every controller running for 1 ms in 500, a lease still lapsed for a moment in 6 of 24 seeds.
+
+## After the lease
+
+**Problem.** [On 64 VMs](../docs/scale.md#1024-nodes-on-64-machines-overloaded) the clients of two dead gateways stalled for 14.3 and 15.3 s. Those logs have no
+times for a takeover's steps, and gateways now log them. But the counts say something. Each client had two paths and waited 5 s on each, so
+**one that is not answered by 10 s goes back to the dead gateway, and loses 5 s more.** About 17 and 32 of the 64 had given up once more than the others. Their successors were the two
+slowest of the five, with 65 and 97% of their reads slow in that step. The controllers that died with them will have brought the 10 s nearer, by how much is not known.
+
+So the same loss was staged on ten machines: a gateway with 64 volumes and 4,700 op/s, two nodes, the active controller and an etcd member, all cut off silently.
+With the successor's network capped at 500 Mbit/s, which carries that load and its own with room to spare, the old build did worse than on the 64.
+
+| On ten VMs, two runs each | Before | After |
+|---|---|---|
+| The session ends | 6.7 to 7.2 s | 6.8 to 7.1 s |
+| The last volume is recovered | 8.0, 7.5 s | 7.4, 7.2 s |
+| Longest stall | 8.0, 7.6 s | 7.4, 7.2 s |
+| Capped: the slowest replay | 4.6, 12.5 s | 0.13, 0.12 s |
+| Capped: the last volume is recovered | 19.7, over 20 s | 7.8, 7.4 s |
+| Capped: longest stall | **19.8, 25.5 s** | 7.9, 7.5 s |
+
+The lease is 6.4 s of that, and the controller's failover the other 0.3 to 0.8. Finding a log's end took 0.1 s, which is the wait for the dead node's copy. Writing its last
+records again and sealing took up to 0.33 s. No answer was wrong. The two causes:
+
+- **Replay fetched whole slots, to look at 12 bytes of each.** Up to 1,000 records in each of 64 tails are 250 MB, and tails may be 16 times as long. Reads that were late in that queue were asked
+  again, as repairs and of other copies: in the simulator, tails that were 8 s of a link took 26. Now the node checks the slots and sends their tags. Parity is bytewise, so tags are decoded from tags.
+- **The first volumes back starved the rest.** Each has 7 s to catch up on, 128 requests at a time. A volume whose log was on the dead node needs about a dozen round trips,
+  and each waited behind all that. Now, for up to 3 s of any recovery, volumes that began to serve in the last 5 s run 8 requests at a time.
+
+| In the simulator: 16 volumes, a link of 12 MiB/s, six seeds | The last volume's first write |
+|---|---|
+| Tags alone | 16.3 to 17.9 s |
+| Hold back only requests that arrive after the recovery | 8.5 to 9.6 s. At 10 MiB/s, over 18 s: those that had waited fill the link by themselves |
+| Hold back all, until every waiting request has been answered | 7.3 to 7.5 s, but they go 8 at a time even if the link is idle |
+| **Hold back all, until the recoveries end** | 7.4 to 7.7 s, and under 8 s at 10 MiB/s |
+
+**Not mended.** Every volume now answers by 8 s, but on the capped link 56 and 65 connections were given up afterwards, for a request that took over 5 s, and such a client
+then waits out its dead path. In a run on one machine, the link was full from 7 to 12 s, while clients caught up, the dead nodes' pieces were decoded, and their rebuild ran. Takeovers whose
+time is a starved processor's are not helped much either: at a load of 150 on 32 cores, which the cluster could not carry even before the cut, the stalls were 9 to 23 s, against 27 to 28.
+
+**Dropped.** A write that waits for a lease sleeps up to 0.2 s between claims. Waking it sooner gained 0.15 s at most.
+
+## Stalls under relentless faults
+
+[The audit](audit.md) has phases with a fault every second or two, and stalls of 10 s and more. Six of its scenarios were run twice with each connection, grant and recovery logged, and a dozen
+of the longest stalls, of up to 26 s, were laid against the faults. Recoveries took under 0.5 s, unless nodes were paused or the controller was away. The rest:
+
+| The time went to | |
+|---|---|
+| No controller, for up to 8 s at a time | A fault in force |
+| One lease after another, as each new owner was killed in its turn | A fault in force: 6.4 s each |
+| A whole lease after a lone controller's restart, however long it had been down | Ours, and kept: nothing tells it how long that was |
+| Writes waiting for room, on a full cell or one that had lost its largest nodes | Ours, and meant: up to 60 s while room may come. A client with a fixed depth then sends no reads either |
+| **A whole lease after a paused controller resumed** | Mended. It read the renewals and claims that a gateway had sent before it died, and even gave it volumes. It now drops those of a caller that has hung up: 0.4 s instead of 6.5 in the simulator |
+
+A gateway that dies during the 250 ms for which its claim is held can still be granted the volume, which costs a lease.
+
+One false alarm turned up too. A takeover that had to wait fenced its empty extents again after they had been deleted, found no witness, and had status advise `weir node forget`.

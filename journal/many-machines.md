@@ -157,7 +157,7 @@ a collapse, so the commit of the 250 machines ran on them too. At 300,000 op/s n
 - The mended build carried nearly all that was offered, so this shows it at its limit, and not far beyond.
 - **A closed loop is not the most that these VMs carry.** With 64 requests outstanding for each VM it was 405,000 op/s.
 - **Failover is slow when a gateway dies with a controller:** 14.3 and 15.3 s, against 8.2 to 9.1 s for the other three. Both controllers were replaced within 3 s, so that alone does not explain it. It may be chance: in the second run on 250 machines such gateways were no slower.
-  The five neighbours that took over these clients then carried twice their load.
+  The five neighbours that took over these clients then carried twice their load. [Two causes](failover.md#after-the-lease) were found later.
 
 ## 100,000 seeds
 
