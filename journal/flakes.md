@@ -26,9 +26,26 @@ A write behind unread replies landed on a later one, once in CI. With 30 copies 
 - **The test's,** in 7 of the next 1,143 runs. It took the first reply to mean that its other requests had arrived. In the five that were traced, TCP had not yet acknowledged them.
   It now sends all in one segment, and a second test has the gateway take in a large read at the right moment.
 
+## Disks that stand still
+
+Want of processor time broke nothing more, at a load of 90 on ten cores. So the clusters were put on an ext4 of their own, which was frozen about
+once a second, for a random time of up to 0.6, 0.9 or 1.5 s. Six of the first 11 whole runs failed.
+
+| What went wrong | Cause | Now |
+|---|---|---|
+| The directory refused a volume | Its 6 s of patience ended at the first round of refusals, and standbys refuse at once while the active controller is slow or changing | It keeps asking. A story failed before |
+| A rolling restart gave up | A node was suspected between the look at status and the request for maintenance | It waits and asks again, up to ten times |
+| A test's load had no gateway | It took them from status, which leaves out one whose renewal is late | It takes them from `processes.json` |
+| A second copy was promoted, in 11 of 237 runs | The gateway had rightly gone around a node. Once it had logged nothing: a silent node was not logged, and another gateway may adopt the volume | The reader first writes, and silence is logged. The story is told again if the logs show a stall: 0 of 472 |
+| Data was degraded while nodes were added or replaced | Other nodes had stood still for over a second, and were rightly suspected | The story is told again if the log shows that |
+
+A story that is told again must still come out clean once, and fails at once if no stall is on record.
+
+The property tests held for 85,000 cases each (placement), 915,000 (jobs), 580,000 (erasure) and 330,000 (gateway). `make test` now fixes their seed.
+
 ## What is left
 
-Two of the last 22 runs of the real-process tests failed.
+Two of the last 22 runs of the first hunt failed.
 
 - One ran at low priority beside another at normal priority, and its processes stood still for ten seconds at a time.
   Besides the handshakes above, three tests ran out of patience, and one lost a second node and rightly refused writes.
