@@ -50,9 +50,11 @@ impl Index {
         self.weight().saturating_sub(self.max_weight)
     }
 
-    pub fn draw(&self, rng: &mut impl Rng) -> Option<Run> {
-        let (window, nth) = self.ranks.locate((self.runs > 0).then(|| rng.random_range(0..self.runs))?);
-        Some(self.windows[window].get(nth))
+    /// All are located before any is fetched, so that the processor waits for their memory side by side.
+    pub fn draw<const RUNS: usize>(&self, rng: &mut impl Rng) -> Option<[Run; RUNS]> {
+        let locate = |_| self.ranks.locate(rng.random_range(0..self.runs));
+        let places = (self.runs > 0).then(|| std::array::from_fn(locate))?;
+        Some(places.map(|(window, nth)| self.windows[window].get(nth)))
     }
 
     /// The run that has a slot, once `change` has seen to its heat or its filling.

@@ -240,8 +240,8 @@ impl Cache {
     }
 
     fn sample(&mut self, chosen: &[Run], now: Tick) -> Option<Run> {
-        let drawn = (0..SAMPLES).filter_map(|_| self.index.draw(&mut self.rng));
-        let is_eligible = |run: &Run| !run.filling && chosen.iter().all(|other| other.key() != run.key());
-        drawn.filter(is_eligible).min_by_key(|run| run.heat_at(now))
+        let drawn = self.index.draw::<SAMPLES>(&mut self.rng)?;
+        let is_eligible = |run: &&Run| !run.filling && chosen.iter().all(|other| other.key() != run.key());
+        drawn.iter().filter(is_eligible).min_by_key(|run| run.heat_at(now)).copied()
     }
 }

@@ -1,5 +1,7 @@
 //! Counts for a row of bins, as a Fenwick tree. It finds the nth item of them all, so that one can be drawn fairly.
 
+use std::hint::select_unpredictable;
+
 #[derive(Default)]
 pub struct Ranks {
     /// Counting from one, node `n` sums the `lowest_bit(n)` bins that end with bin `n`.
@@ -29,9 +31,12 @@ impl Ranks {
     pub fn locate(&self, mut nth: u32) -> (usize, usize) {
         let mut bin = 0;
         for level in (0..usize::BITS - self.sums.len().leading_zeros()).rev() {
-            if let Some(&sum) = self.sums.get(bin + (1 << level) - 1).filter(|&&sum| sum <= nth) {
-                (bin, nth) = (bin + (1 << level), nth - sum);
-            }
+            let further = bin + (1 << level);
+            let sum = self.sums[further.min(self.sums.len()) - 1];
+            // Each step is a coin toss. Without branches, the processor gets on with several draws at once.
+            let goes_further = (further <= self.sums.len()) & (sum <= nth);
+            bin = select_unpredictable(goes_further, further, bin);
+            nth -= select_unpredictable(goes_further, sum, 0);
         }
         (bin, nth as usize)
     }

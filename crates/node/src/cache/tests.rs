@@ -181,6 +181,7 @@ fn the_index_agrees_with_a_map_of_single_slots() {
 
     let mut drawn = BTreeMap::<Key, u32>::new();
     let runs: usize = (0..7).map(|piece| index.overlapping(PieceId(piece), 0..u32::MAX).len()).sum();
-    (0..runs * 1000).for_each(|_| *drawn.entry(index.draw(&mut rng).unwrap().key()).or_default() += 1);
+    (0..runs * 1000)
+        .for_each(|_| *drawn.entry(index.draw::<1>(&mut rng).unwrap()[0].key()).or_default() += 1);
     assert!(drawn.len() == runs && drawn.values().all(|times| (850..1150).contains(times)), "{drawn:?}");
 }
