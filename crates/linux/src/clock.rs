@@ -4,6 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::io;
 use std::os::fd::OwnedFd;
 use std::task::Waker;
+use std::time::Duration;
 
 use rustix::time::{
     ClockId, DynamicClockId, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec,
@@ -17,6 +18,14 @@ pub fn now() -> Instant {
     let time = rustix::time::clock_gettime_dynamic(DynamicClockId::Known(ClockId::Boottime))
         .expect("Linux has had this clock since 2.6.39");
     Instant(time.tv_sec as u64 * NANOS_PER_SECOND + time.tv_nsec as u64)
+}
+
+/// A signal may end it early. It does without the C library, whose pages a thread that has just woken would have to find.
+pub fn sleep(time: Duration) {
+    let _ = rustix::thread::nanosleep(&Timespec {
+        tv_sec: time.as_secs() as _,
+        tv_nsec: time.subsec_nanos() as _,
+    });
 }
 
 pub struct Clock {

@@ -87,7 +87,7 @@ impl EventLoop {
             !wake::any_ready() && !self.poller.has_yielded_readers() && now >= self.awake_until.get();
         let nap = self.napper.borrow_mut().end_turn(began, now, self.clock.earliest());
         if let Some(nap) = nap.filter(|_| is_idle) {
-            std::thread::sleep(nap);
+            clock::sleep(nap);
         }
         let may_wait = is_idle && self.clock.prepare_to_wait() && self.mailbox.prepare_to_wait();
         let messages = self.poller.look(may_wait);
