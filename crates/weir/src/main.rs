@@ -3,6 +3,7 @@
 //! [`roles`] runs a node, gateway, controller or directory. [`local`] launches a whole cluster of those on one machine.
 //! [`commands`] are what an operator asks of a running cluster.
 
+mod allocator;
 mod authority;
 mod client;
 mod commands;
@@ -25,9 +26,8 @@ use weir_host::Host;
 use crate::client::{Client, Target};
 use crate::terminal::Output;
 
-/// Built without transparent huge pages, which would count 2 MiB for each arena that an idle node has touched.
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: allocator::Allocator = allocator::Allocator;
 
 /// A block store for VM disks on nodes of unequal size.
 #[derive(Parser)]
@@ -108,6 +108,7 @@ enum NodeAction {
 }
 
 fn main() -> ExitCode {
+    allocator::keep_spares_on_this_thread();
     let cli = match Cli::try_parse() {
         Ok(cli) => cli,
         Err(help) if !help.use_stderr() => help.exit(),
