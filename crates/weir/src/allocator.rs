@@ -8,6 +8,7 @@
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
+use std::time::Duration;
 
 // Built without transparent huge pages, which would count 2 MiB for each arena that an idle node has touched.
 use mimalloc::MiMalloc;
@@ -17,6 +18,7 @@ const LARGEST_BYTES: usize = 32 << 10;
 /// A stack's bounds. All of them together hold 1.75 MiB at most.
 const MAX_SPARE_BLOCKS: usize = 64;
 const MAX_SPARE_BYTES: usize = 64 << 10;
+const BETWEEN_PURGES: Duration = Duration::from_secs(2);
 const CLASSES: usize = Class::for_bytes(LARGEST_BYTES).index + 1;
 
 thread_local!(static STACKS: [Stack; CLASSES] = const { [const { Stack::without_room() }; CLASSES] });
@@ -29,6 +31,18 @@ pub fn keep_spares_on_this_thread() {
         let room = MAX_SPARE_BLOCKS.min(MAX_SPARE_BYTES / class.bytes);
         STACKS.with(|stacks| stacks[class.index].room.set(room));
     }
+}
+
+/// mimalloc returns memory that has been free for a second, but looks for it only when more is freed. So a process that
+/// falls idle would keep what its last burst took.
+pub fn keep_returning_free_memory() {
+    let purge = || loop {
+        std::thread::sleep(BETWEEN_PURGES);
+        // SAFETY: any thread may call it at any time. This one has next to no heap of its own to go through.
+        unsafe { libmimalloc_sys::mi_collect(false) };
+    };
+    // Without the thread, the memory is only kept for longer.
+    let _ = std::thread::Builder::new().name("purger".into()).spawn(purge);
 }
 
 /// Sizes are rounded up as mimalloc would: to the alignment, and in four steps for each doubling.

@@ -109,6 +109,7 @@ enum NodeAction {
 
 fn main() -> ExitCode {
     allocator::keep_spares_on_this_thread();
+    allocator::keep_returning_free_memory();
     let cli = match Cli::try_parse() {
         Ok(cli) => cli,
         Err(help) if !help.use_stderr() => help.exit(),
