@@ -66,4 +66,4 @@ kernel whether a client has hung up would matter: it was 0.4% of a gateway.
 
 **What to try next.** Nodes take three fifths of the CPU. A fifth of theirs is coming back from sleep, twice for each read, and as much
 is copying to and from files. The gateway's profile is flat, and it looks like cache misses. Only sharding its volumes over threads would
-give it much more room. That was not built.
+give it much more room. That was not built. [Small requests](small-requests.md) goes on from here.
