@@ -45,6 +45,19 @@ The argument was about grants, and an independent audit found three stale reads 
 
 The audit's own random story, with three gateways and many rollbacks, had failed in 19 of 9,400 seeds. It is now among the tests.
 
+A second audit was asked first whether *ordinary* faults had got worse. They had, and that mattered more than the two stale reads that it also found.
+
+| Found | Mended by |
+|---|---|
+| After 8 s without etcd, nodes that had been rebuilt long before were waited for: a stall of 273 s, where it had been 2.4 | Beginning again counts only the nodes that take pieces now |
+| A volume with 2 copies that had to wait for two dead nodes held up its gateway's volumes with 3 | A lease is revived for each number of copies apart |
+| The first renewal after an outage was held for news, so a store that kept going away never gave a lease | It is answered at once |
+| A join is rolled back, and the next gateway gets the same session. Older than the jury | Each term skips a random stretch of numbers |
+| A heartbeat from before the last write counts as its node's word. Older too | Only one with the term's stamp does |
+
+**Not mended.** A new leader that reaches gateways but no nodes now stops reads too, where it stopped only writes. Resigning would help, but with every node really gone the leaders would take turns,
+and each term starts the long waits again. Lapsed leases come back 0.2 to 0.8 s later than they did.
+
 ## What it costs
 
 - A grant takes one more commit, and a round trip to nodes.

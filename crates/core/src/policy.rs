@@ -43,6 +43,11 @@ impl Policy {
         Self::new(copies, Some(Stripe::new(4, copies - 1)?))
     }
 
+    /// The place of its number of copies in [`Self::COPIES`].
+    pub fn rank(self) -> usize {
+        usize::from(self.copies() > Self::COPIES[0])
+    }
+
     pub fn copies(self) -> u8 {
         self.copies
     }

@@ -59,6 +59,7 @@ pub async fn beat_for_ever(node: Rc<Node>) {
     };
     let (mut earlier, mut rates) = (Reading::of(&node, &node.store()), NodeLoad::default());
     let (mut setbacks, mut first_welcome) = (0, None::<(Incarnation, Instant)>);
+    let mut last_reign = None;
     loop {
         let store = node.store();
         let reading = Reading::of(&node, &store);
@@ -96,6 +97,9 @@ pub async fn beat_for_ever(node: Rc<Node>) {
                 first_welcome.get_or_insert((store.incarnation, host.now()));
                 // A new controller waits to hear its own stamp back.
                 is_settled = heartbeat.seen.is_some_and(|seen| seen.reign == welcome.stamp.reign);
+                if last_reign.replace(welcome.stamp.reign) != Some(welcome.stamp.reign) {
+                    setbacks = 0;
+                }
             }
             Ok(Err(refusal)) if node.last_beat.borrow().refusal.as_ref() != Some(&refusal) => {
                 tracing::error!(%refusal, "the controller refuses this node");

@@ -190,8 +190,9 @@ pub struct Renewal {
 pub struct LeaseTerms {
     /// From when the renewal was sent. It is [`LEASE`], except just after a silence or a failover.
     pub lasts: Duration,
-    /// Whether it also holds for a gateway whose lease has run out, and that may therefore have been replaced.
-    pub revives: bool,
+    /// Whether it also holds if the lease has run out, so that the gateway may have been replaced. For volumes with 2
+    /// and with 3 copies.
+    pub revives: [bool; 2],
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -46,8 +46,8 @@ pub struct Testimony {
     /// The last one that it was called to witness.
     called_for: Option<u64>,
     vouches: bool,
-    /// Probation has begun again, and it has not been heard since.
-    pub(super) is_outdated: bool,
+    /// It has sent back a stamp from after probation began. An earlier heartbeat may be from before the last writes.
+    pub(super) is_current: bool,
 }
 
 impl Jury {
@@ -113,7 +113,7 @@ impl Cell {
         let is_ours =
             |seen: &Stamp| seen.reign == self.stamp.reign && seen.revision >= self.jury.first_revision;
         let Some(seen) = beat.seen.filter(is_ours) else { return };
-        self.nodes[id].testimony.is_outdated = false;
+        self.nodes[id].testimony.is_current = true;
         self.note_witness(id, seen.revision);
         // A restart may have made it forget. But then it has been told again, or any rollback is older than any lease.
         if beat.welcomed_for >= LONGEST_LEASE {
@@ -130,8 +130,8 @@ impl Cell {
         self.save_cell();
         for id in self.nodes.ids() {
             let node = &mut self.nodes[id];
-            node.testimony = Testimony { is_outdated: true, ..Testimony::default() };
-            node.took_pieces |= node.takes_pieces();
+            node.took_pieces = node.takes_pieces() || (node.took_pieces && !node.has_spoken());
+            node.testimony = Testimony::default();
         }
         self.sessions.values_mut().for_each(|session| session.lease.withhold(self.now));
     }

@@ -39,7 +39,7 @@ impl Trust {
 
 impl Node {
     pub fn has_spoken(&self) -> bool {
-        self.heard && !self.testimony.is_outdated
+        self.testimony.is_current
     }
 }
 

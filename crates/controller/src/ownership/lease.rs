@@ -74,6 +74,11 @@ impl Lease {
         self.limit?.revision
     }
 
+    /// Only the next renewal can call witnesses.
+    pub fn awaits_renewal(&self) -> bool {
+        self.limit.is_some_and(|limit| limit.revision.is_none())
+    }
+
     pub fn lift_limit(&mut self) {
         self.limit = None;
     }

@@ -82,7 +82,8 @@ impl Cell {
             return Urgency::Now;
         };
         let (mailbox, space) = (&session.mailbox, self.room.space);
-        if !mailbox.has_confirmed(mailbox.urgent_end) || mailbox.has_better_terms || self.may_lift_limit(id) {
+        let is_held_back = session.lease.awaits_renewal() || self.may_lift_limit(id);
+        if !mailbox.has_confirmed(mailbox.urgent_end) || mailbox.has_better_terms || is_held_back {
             Urgency::Now
         } else if !mailbox.queue.is_empty()
             || cursor.nodes != self.nodes.version

@@ -93,7 +93,8 @@ impl Cell {
     pub fn renew(&mut self, mut renew: Renew) -> Result<LeaseTerms, Refusal> {
         let id = renew.session;
         self.vouch_for_session(id, renew.seen)?;
-        let (is_witnessed, revives) = (self.may_lift_limit(id), self.is_surely_not_replaced(id));
+        let is_witnessed = self.may_lift_limit(id);
+        let revives = Policy::COPIES.map(|copies| self.is_surely_not_replaced(id, copies));
         let session = self.sessions.get_mut(&id).ok_or(Refusal::SessionEnded)?;
         if session.steady_for(self.now).is_none() {
             session.steady_since = Some(self.now);
@@ -158,13 +159,11 @@ impl Cell {
     }
 
     /// A rollback may have forgotten a successor, and what it wrote. So this takes all that a grant does.
-    fn is_surely_not_replaced(&self, id: SessionId) -> bool {
-        let volumes = || self.sessions.get(&id).into_iter().flat_map(|session| &session.volumes);
-        let has_none = |copies| volumes().all(|&id| self.volumes[id].record.info.policy.copies() != copies);
+    fn is_surely_not_replaced(&self, id: SessionId, copies: u8) -> bool {
+        let mut volumes = self.sessions.get(&id).into_iter().flat_map(|session| &session.volumes);
         self.stale_store().is_none()
-            && Policy::COPIES
-                .into_iter()
-                .all(|copies| self.has_heard_enough_nodes(copies) || has_none(copies))
+            && (self.has_heard_enough_nodes(copies)
+                || volumes.all(|&id| self.volumes[id].record.info.policy.copies() != copies))
     }
 
     pub fn watch_sessions(&mut self) {

@@ -129,13 +129,6 @@ impl Cell {
 
     fn warn_of_room(&self, warnings: &mut Vec<String>) {
         let (domains, deficit_bytes) = (self.room.domains, self.room.deficit_bytes);
-        if let Some(left) = self.probation_left() {
-            warnings.push(format!(
-                "This controller has just taken over, and too few nodes have vouched for its store. \
-                 No volume changes gateways for up to {} s, until the leases that it may not know of have ended.",
-                left.as_secs() + 1
-            ));
-        }
         for copies in self.volumes.copies_in_use() {
             let level = self.room.level(copies);
             let shortage = || match deficit_bytes {

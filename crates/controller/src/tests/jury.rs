@@ -27,7 +27,7 @@ fn probation_ends_at_once_unless_the_silent_nodes_could_be_a_quorum() {
             let (mut rig, session, volume) = mature(nodes);
             (0..silent).for_each(|node| rig.kill(node));
             rig.fail_over();
-            let expected = if silent < quorum { 0.2 } else { 6.5 };
+            let expected = if silent < quorum { 0.1 } else { 6.5 };
             assert_eq!(seconds_until_granted(&mut rig, session, volume), expected, "{silent} of {nodes}");
         }
     }
@@ -50,7 +50,7 @@ fn nodes_that_have_just_restarted_cannot_end_probation_however_often_the_control
 fn a_heartbeat_from_before_the_term_vouches_for_nothing() {
     let (mut rig, session, volume) = mature(4);
     rig.fail_over();
-    rig.hear_nodes();
+    rig.nodes.iter().for_each(|node| _ = rig.cell.heartbeat(node.beat.clone()).unwrap());
     assert!(matches!(rig.claim(session, volume, None), Claimed::Wait));
     rig.hear_nodes();
     assert!(matches!(rig.claim(session, volume, None), Claimed::Granted(_)));
@@ -96,4 +96,24 @@ fn a_newcomer_whose_seat_may_have_been_rolled_back_must_vouch_too() {
     [0, 4].into_iter().for_each(|node| rig.kill(node));
     rig.fail_over();
     assert_eq!(seconds_until_granted(&mut rig, session, volume), 6.5);
+}
+
+#[test]
+fn a_heartbeat_from_before_the_term_does_not_count_as_its_nodes_word_on_the_last_writes() {
+    let (mut rig, session, volume) = mature(7);
+    (0..3).for_each(|node| rig.kill(node));
+    rig.fail_over();
+    rig.cell.heartbeat(rig.nodes[0].beat.clone()).unwrap();
+    rig.run(20.0);
+    assert!(matches!(rig.claim(session, volume, None), Claimed::Wait));
+}
+
+#[test]
+fn a_session_that_a_rollback_has_lost_is_not_given_out_again() {
+    let (mut rig, ..) = mature(4);
+    let old = rig.store.clone();
+    let lost = rig.join("g1");
+    rig.store = old;
+    rig.fail_over();
+    assert_ne!(rig.join("g2"), lost);
 }

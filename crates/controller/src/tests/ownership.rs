@@ -121,7 +121,7 @@ fn after_probation_a_volume_is_granted_as_soon_as_most_nodes_have_spoken_and_no_
     rig.fail_over_without_probation();
     for node in 0..3 {
         assert!(matches!(rig.claim(session, owned.volume, None), Claimed::Wait), "{node} of 4 have spoken");
-        rig.cell.heartbeat(rig.nodes[node].beat.clone()).unwrap();
+        rig.hear(node);
     }
     assert!(matches!(rig.claim(session, owned.volume, None), Claimed::Granted(_)));
 }

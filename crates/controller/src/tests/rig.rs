@@ -183,9 +183,17 @@ impl Rig {
     }
 
     pub fn hear_nodes(&mut self) {
-        for node in self.nodes.iter_mut().filter(|node| node.is_alive) {
-            if let Ok(welcome) = self.cell.heartbeat(node.beat.clone()) {
-                node.beat.seen = Some(welcome.stamp);
+        (0..self.nodes.len()).for_each(|node| self.hear(node));
+    }
+
+    /// As a real node does, it sends a new reign's stamp straight back.
+    pub fn hear(&mut self, node: usize) {
+        let node = &mut self.nodes[node];
+        while node.is_alive
+            && let Ok(welcome) = self.cell.heartbeat(node.beat.clone())
+        {
+            if node.beat.seen.replace(welcome.stamp).is_none_or(|seen| seen.reign == welcome.stamp.reign) {
+                break;
             }
         }
     }

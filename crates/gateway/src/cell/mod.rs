@@ -23,7 +23,7 @@ pub use meter::Meter;
 pub use node::{Appending, Node};
 pub use nodes::Nodes;
 use renewal::keep_lease;
-use weir_core::{Labels, SessionId, Stamp};
+use weir_core::{Labels, Policy, SessionId, Stamp};
 use weir_host::{Host, Instant, Signal};
 use weir_wire::Controllers;
 use weir_wire::control::{Intake, LeaseTerms, Settings, Space};
@@ -50,7 +50,8 @@ pub struct Cell {
 #[derive(Clone, Copy)]
 struct Lease {
     session: SessionId,
-    until: Instant,
+    /// For volumes with 2 and with 3 copies.
+    until: [Instant; 2],
 }
 
 impl Cell {
@@ -79,9 +80,18 @@ impl Cell {
         }
     }
 
-    /// The session whose lease holds at this instant.
+    /// The session whose lease holds at this instant, at least for some volumes.
     pub fn leased_session(&self) -> Option<SessionId> {
-        self.lease.get().filter(|lease| self.meter.read_clock() < lease.until).map(|lease| lease.session)
+        let now = self.meter.read_clock();
+        self.lease
+            .get()
+            .filter(|lease| lease.until.iter().any(|&until| now < until))
+            .map(|lease| lease.session)
+    }
+
+    pub fn may_serve(&self, session: SessionId, policy: Policy) -> bool {
+        let holds = |lease: Lease| self.meter.read_clock() < lease.until[policy.rank()];
+        self.lease.get().is_some_and(|lease| lease.session == session && holds(lease))
     }
 
     /// The session that has not ended as far as we know, though its lease may have run out.
@@ -91,10 +101,14 @@ impl Cell {
 
     /// Takes the answer to a renewal that was `sent_at` that time.
     fn extend_lease(&self, session: SessionId, sent_at: Instant, terms: LeaseTerms) {
-        let holds = terms.revives || self.leased_session() == Some(session);
-        let until = if holds { sent_at + terms.lasts } else { sent_at };
         let held = self.lease.get().filter(|held| held.session == session);
-        self.lease.set(Some(Lease { session, until: held.map_or(until, |held| held.until.max(until)) }));
+        let (now, mut until) = (self.meter.read_clock(), held.map_or([sent_at; 2], |held| held.until));
+        for (until, revives) in until.iter_mut().zip(terms.revives) {
+            if revives || now < *until {
+                *until = (sent_at + terms.lasts).max(*until);
+            }
+        }
+        self.lease.set(Some(Lease { session, until }));
         self.lease_changed.raise();
     }
 

@@ -212,7 +212,7 @@ impl Volume {
     }
 
     pub fn intake(&self) -> Intake {
-        self.cell.space().intake[usize::from(self.info.policy.copies() > 2)]
+        self.cell.space().intake[self.info.policy.rank()]
     }
 
     pub fn max_extent_slots(&self) -> u32 {

@@ -112,7 +112,7 @@ impl Volume {
             Operation::Zero => Box::pin(self.write_zeros(range, &caller)).await.map(|()| Reply::Done),
             Operation::Trim => Box::pin(self.trim(range, &caller)).await.map(|()| Reply::Done),
         };
-        let is_settled = || self.is_closed() || self.cell.leased_session() == Some(self.session);
+        let is_settled = || self.is_closed() || self.cell.may_serve(self.session, self.info.policy);
         self.cell.lease_changed.until(is_settled).await;
         self.check_open()?;
         if let Some(bytes) = moved_bytes.filter(|_| outcome.is_ok()) {

@@ -4,6 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use rand::Rng;
+use weir_core::Policy;
 use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Outcome, Shape, Volume};
 use weir_wire::control::LEASE;
@@ -208,5 +209,51 @@ fn however_controllers_fail_an_owner_has_stopped_serving_before_its_successor_wr
         }
         let read = cluster.world.try_block_on(SECOND, owner.begin_read(0..1));
         assert_ne!(read, Some(Outcome::Done), "seed {seed}");
+    }
+}
+
+fn lose_the_store_for(cluster: &Cluster, time: Duration) {
+    cluster.stores[0].set_faults(|faults| faults.down = true);
+    cluster.world.run_for(time);
+    cluster.stores[0].set_faults(|faults| faults.down = false);
+}
+
+#[test]
+fn nodes_that_were_rebuilt_long_ago_are_not_waited_for_after_an_outage_of_the_store() {
+    let cluster = Cluster::new(1, Shape { controllers: 3, ..Shape::roomy(8) });
+    let guest = cluster.attach(&replicated(&cluster, 2, 8), 0);
+    guest.write(0..8);
+    cluster.restart(cluster.active_controller());
+    for node in 0..2 {
+        cluster.world.run_for(10 * SECOND);
+        cluster.process(Node(node)).lose_power();
+        cluster.world.run_for(25 * SECOND);
+    }
+    lose_the_store_for(&cluster, 8 * SECOND);
+    assert_eq!(cluster.world.try_block_on(3 * SECOND, guest.begin_read(0..8)), Some(Outcome::Done));
+}
+
+#[test]
+fn a_volume_that_must_wait_for_dead_nodes_does_not_hold_up_one_with_more_copies() {
+    let cluster = Cluster::new(1, Shape::roomy(8));
+    let narrow = cluster.create_volume("narrow", 8, Policy::new(2, None).unwrap(), false);
+    let guests = [narrow, replicated(&cluster, 3, 8)].map(|volume| cluster.attach(&volume, 0));
+    guests.iter().for_each(|guest| guest.write(0..8));
+    cluster.world.run_for(10 * SECOND);
+    [Controller(0), Node(0), Node(1)].into_iter().for_each(|machine| cluster.process(machine).lose_power());
+    cluster.world.run_for(LEASE + 2 * SECOND);
+    cluster.revive(Controller(0));
+    let [narrow, wide] = guests.map(|guest| cluster.world.try_block_on(5 * SECOND, guest.begin_read(0..8)));
+    assert_eq!((narrow, wide), (None, Some(Outcome::Done)));
+}
+
+#[test]
+fn a_store_that_keeps_going_away_for_half_a_lease_stalls_no_read() {
+    let (cluster, volume) = with_controllers(1, 1);
+    let guest = cluster.attach(&volume, 0);
+    for _ in 0..15 {
+        lose_the_store_for(&cluster, 3200 * MILLISECOND);
+        assert_eq!(cluster.world.try_block_on(SECOND / 10, guest.begin_read(0..1)), Some(Outcome::Done));
+        cluster.world.run_for(600 * MILLISECOND);
     }
 }
