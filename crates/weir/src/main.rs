@@ -26,9 +26,6 @@ use weir_host::Host;
 use crate::client::{Client, Target};
 use crate::terminal::Output;
 
-#[global_allocator]
-static ALLOCATOR: allocator::Allocator = allocator::Allocator;
-
 /// A block store for VM disks on nodes of unequal size.
 #[derive(Parser)]
 #[command(name = "weir", version)]
@@ -108,7 +105,6 @@ enum NodeAction {
 }
 
 fn main() -> ExitCode {
-    allocator::keep_spares_on_this_thread();
     allocator::keep_returning_free_memory();
     let cli = match Cli::try_parse() {
         Ok(cli) => cli,
