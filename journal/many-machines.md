@@ -85,7 +85,27 @@ Both long tails came when a 48 TB node had returned 29 s before, so one guess is
 that had been cut off was found silent. Links were not looked at during this tail, and the earlier build finished its second rebuild in time. **Neither guess is shown.**
 
 The tail's 3 MiB a second is what one node's six lanes do if every job first waits 3 s for a source, and each job did find out about a dead link for itself. In the simulator,
-one dead link between two survivors held a rebuild past its bound. A node now remembers such a link for 30 s, and that story passes. The VMs were not run again.
+one dead link between two survivors held a rebuild past its bound. A node now remembers such a link for 30 s, and that story passes.
+
+## The same cuts, and a dead link on purpose
+
+On the commit "Record where the time after a dead gateway's lease went", on a fourth set of 64 VMs. The jury's rules were refined once more afterwards. The load and the three cuts were as above. This time each VM also sent a packet to every other, every 2 s,
+to find dead links. It found none but those that we made, so the three cuts could not have tried the change. Hence a fourth loss, with the link between two surviving 48 TB machines cut. MiB degraded:
+
+| Loss | 5 s | 7 s | 9 s | 10 s | Whole again |
+|---|---|---|---|---|---|
+| First cut | 2,321 | 913 | 26 | 0 | 10.1 s |
+| Second cut | 2,520 | 940 | 14 | 0 | 9.8 s |
+| Third cut | 2,709 | 1,243 | 120 | 2 | 10.2 s |
+| Frozen, with a dead link | 1,389 | 227 | 11 | 5 | 10.9 s |
+
+The dead link left a tail of about 2 s, and no repair failed. That node held less, having been rebuilt elsewhere once already, and the old build was not given the same fault.
+The second and third cuts again came 29 s after a 48 TB node's return, and had no tail, which speaks against the first guess above. **Neither is shown yet.**
+
+- **Two encoding jobs failed,** 17 and 18 s after the link was cut, unable to connect to a target. That was presumably across the dead link: only sources are shunned.
+- **The two longest stalls beside the cuts, 0.27 and 0.31 s,** were each at the gateway that had been cut off the time before, whose clients were coming back to it. Stalls are not dated, so that is only a likely cause.
+- **A controller's death costs one bad second.** 10% of reads were slow in it, against 2.2 and 1.7% on either side, and none took over 0.14 s. The median gateway had 1.0%, and the six busiest 21 to 67%.
+  Three of those shared a VM with a controller. The echo showed nothing over 11 ms, and the cause is not known. The 0.25 s in that row of the table therefore probably fell elsewhere: that gateway was behind in the load's first second.
 
 ## 1,000 nodes
 
