@@ -17,6 +17,7 @@ use std::time::Duration;
 use weir_core::{NodeId, Stamp};
 use weir_host::Instant;
 use weir_wire::control::{Heartbeat, LEASE, LEASE_MARGIN};
+use weir_wire::status::NodeState;
 
 use super::Node;
 use crate::cell::{Cell, Chore};
@@ -130,7 +131,9 @@ impl Cell {
         self.save_cell();
         for id in self.nodes.ids() {
             let node = &mut self.nodes[id];
-            node.took_pieces = node.takes_pieces() || (node.took_pieces && !node.has_spoken());
+            // A successor would have taken a suspect node to be up.
+            let may_have_taken = node.state != NodeState::Lost && !node.stands_aside();
+            node.took_pieces = may_have_taken || (node.took_pieces && !node.has_spoken());
             node.testimony = Testimony::default();
         }
         self.sessions.values_mut().for_each(|session| session.lease.withhold(self.now));

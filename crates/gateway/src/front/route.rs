@@ -344,10 +344,16 @@ impl Route {
     }
 
     /// Another gateway has been told that we own `epoch`. A claim of ours that the network held up may have been
-    /// granted since we last asked, even after a hand-over. Nobody would serve the volume until we claimed it again.
+    /// granted since we last asked, even after a hand-over. Or the volume has closed to be attached afresh, and its own
+    /// clients have left. Nobody would serve it until we claimed it again.
     pub(super) async fn catch_up_with(&self, epoch: Epoch) {
-        let is_behind = self.owners_epoch().max(self.released.get()) < Some(epoch);
-        if is_behind && let Ok(_turn) = self.turn.try_lock() {
+        let has_closed = matches!(&*self.owner.borrow(), Owner::Here(volume) if volume.is_closed());
+        let known = self.owners_epoch();
+        let is_behind = known < Some(epoch) || (known == Some(epoch) && has_closed);
+        if is_behind
+            && self.released.get() < Some(epoch)
+            && let Ok(_turn) = self.turn.try_lock()
+        {
             let _ = self.claim(None).await;
         }
     }

@@ -510,3 +510,39 @@ fn a_gateway_that_had_been_silent_reads_again_with_as_many_nodes_dead_as_its_pol
         stage.guest.verify(0..8);
     }
 }
+
+#[test]
+fn a_leader_that_wakes_waits_for_the_suspect_nodes_that_its_lost_successor_wrote_to() {
+    for seed in 0..20 {
+        let cluster =
+            Cluster::new(seed, Shape { controllers: 3, rebuild_after: 3600 * SECOND, ..Shape::roomy(6) });
+        let volume = replicated(&cluster, 2, 8);
+        let writer = cluster.attach(&volume, 0);
+        writer.write(0..8);
+        cluster.world.run_for(30 * SECOND);
+        let (leader, homes) = (cluster.active_controller(), cluster.first_homes());
+        let others: Vec<_> = cluster.shape.controllers_of(0).filter(|&other| other != leader).collect();
+        let suspects: Vec<_> = (0..6).filter(|node| !homes.contains(node)).take(2).map(Node).collect();
+        for node in (0..6).map(Node) {
+            let out_of_reach = if suspects.contains(&node) { &[leader][..] } else { &others };
+            out_of_reach.iter().for_each(|&controller| cluster.partition(node, controller));
+        }
+        cluster.stop_gateway(1);
+        cluster.world.run_for(6 * SECOND + seed as u32 * 10 * MILLISECOND);
+        cluster.process(leader).pause();
+        cluster.world.run_for(50 * MILLISECOND);
+        let old = cluster.stores[0].image();
+        cluster.partition(Gateway(0), leader);
+        cluster.world.run_for(7 * SECOND);
+        writer.write(0..8);
+
+        let witnesses = others.into_iter().chain(suspects).chain([Gateway(0)]);
+        witnesses.for_each(|machine| cluster.process(machine).lose_power());
+        cluster.stores[0].replace(old);
+        cluster.revive(leader);
+        cluster.world.run_for(SECOND);
+        cluster.revive(Gateway(1));
+        let reader = cluster.attach(&volume, 1);
+        assert_eq!(cluster.world.try_block_on(60 * SECOND, reader.begin_read(0..8)), None);
+    }
+}

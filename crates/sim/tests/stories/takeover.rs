@@ -3,6 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use rand::Rng;
 use weir_core::Policy;
 use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Roamer, Shape, Volume};
@@ -92,5 +93,37 @@ fn a_takeover_that_lacks_room_says_so_and_does_not_advise_giving_up_a_node_for_a
         let warnings = cluster.status().warnings.join("\n");
         let is_right = warnings.contains("has nowhere to put") && !warnings.contains("cannot tell where");
         assert!(is_right, "seed {seed}: {warnings}");
+    }
+}
+
+/// Nodes keep pausing, so some takeovers must begin again, by when their impatient clients have gone elsewhere.
+#[test]
+fn a_volume_whose_takeover_was_left_unfinished_is_read_through_any_gateway() {
+    for seed in 0..100 {
+        let cluster = Cluster::new(seed, Shape { throttle: false, gateways: 3, ..Shape::roomy(6) });
+        let (mut rng, policy) = (cluster.world.host().rng(), Policy::new(2, None).unwrap());
+        let volumes: Vec<_> =
+            (0..6).map(|nth| cluster.create_volume(&format!("v{nth}"), 8, policy, nth == 0)).collect();
+        let paths = [&[0, 1, 1, 1][..], &[0, 1, 2], &[0, 1]].into_iter().cycle();
+        let roam = |(volume, paths)| cluster.roam(volume, paths, rng.random_range(150..1500) * MILLISECOND);
+        let clients: Vec<_> = volumes.iter().zip(paths).map(roam).collect();
+        cluster.world.run_for(SECOND);
+        cluster.world.narrow(&Gateway(1).to_string(), rng.random_range(1..6) << 20);
+        if seed % 2 == 0 {
+            cluster.process(Gateway(0)).lose_power();
+            cluster.world.run_for(LEASE);
+        } else {
+            cluster.stop_gateway(0);
+        }
+        for _ in 0..8 {
+            let node = Node(rng.random_range(0..6));
+            cluster.process(node).pause();
+            cluster.world.run_for(rng.random_range(0..900) * MILLISECOND);
+            cluster.revive(node);
+        }
+        drop(clients);
+        cluster.heal();
+        cluster.world.run_for(5 * SECOND);
+        volumes.iter().for_each(|volume| cluster.read_back(volume, 2));
     }
 }
