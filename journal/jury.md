@@ -49,14 +49,15 @@ A second audit was asked first whether *ordinary* faults had got worse. They had
 
 | Found | Mended by |
 |---|---|
-| After 8 s without etcd, nodes that had been rebuilt long before were waited for: a stall of 273 s, where it had been 2.4 | Beginning again counts only the nodes that take pieces now |
+| After 8 s without etcd, nodes that had been rebuilt long before were waited for: a stall of 273 s, where it had been 2.4 | Beginning again leaves out the nodes that are lost. Leaving out the suspect ones too was a stale read, which a third audit found |
 | A volume with 2 copies that had to wait for two dead nodes held up its gateway's volumes with 3 | A lease is revived for each number of copies apart |
 | The first renewal after an outage was held for news, so a store that kept going away never gave a lease | It is answered at once |
 | A join is rolled back, and the next gateway gets the same session. Older than the jury | Each term skips a random stretch of numbers |
 | A heartbeat from before the last write counts as its node's word. Older too | Only one with the term's stamp does |
 
 **Not mended.** A new leader that reaches gateways but no nodes now stops reads too, where it stopped only writes. Resigning would help, but with every node really gone the leaders would take turns,
-and each term starts the long waits again. Lapsed leases come back 0.2 to 0.8 s later than they did.
+and each term starts the long waits again. Lapsed leases come back 0.2 to 0.8 s later than they did. A lease or a grant now takes several commits, so a store that keeps going away
+stalled reads for up to 54 s where it had been 17, and a hand-over on a busy store with a latency of 1 s took 39 s where it had taken 19.
 
 ## What it costs
 

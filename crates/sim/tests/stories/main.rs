@@ -18,6 +18,7 @@ mod rollbacks;
 mod sharing;
 mod slowness;
 mod takeover;
+mod tiering;
 
 use std::rc::Rc;
 use std::time::Duration;

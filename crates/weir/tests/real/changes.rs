@@ -29,32 +29,18 @@ fn restart_worker(cluster: &Cluster, earlier: Option<Pid>) -> Pid {
     }
 }
 
-/// Runs `work`, and looks at status all the while. False if one of the `bystanders` stood still for so long that it
-/// was suspected, and its data rightly counted as degraded. Any other degradation is a failure.
-fn never_degraded(cluster: &Cluster, bystanders: &[&str], work: impl FnOnce() + Send) -> bool {
-    let one_has_stalled = || {
-        let log = fs::read_to_string(cluster.path("cluster/logs/c0.log")).unwrap();
-        bystanders.iter().any(|name| log.contains(&format!("node=\"{name}\" from=Up to=Suspect")))
-    };
+/// Runs `work`, and looks at status all the while.
+fn never_degraded(cluster: &Cluster, work: impl FnOnce() + Send) {
     std::thread::scope(|scope| {
         let worker = scope.spawn(work);
         while !worker.is_finished() {
-            let status = cluster.json("status");
-            if status["degraded_bytes"] != 0 {
-                assert!(one_has_stalled(), "{status}");
-                return false;
-            }
+            assert_eq!(cluster.json("status")["degraded_bytes"], 0);
         }
-        true
-    })
+    });
 }
 
 #[test]
 fn new_nodes_add_free_space_at_once_and_more_once_stranded_space_is_rebalanced() {
-    eventually("no stall spoils the story", nodes_are_added_with_nothing_degraded);
-}
-
-fn nodes_are_added_with_nothing_degraded() -> bool {
     let cluster = Cluster::start(&spec("", &[128; 4]));
     cluster.store("resting", 80, "--stripe none");
     let load = Load::start(&cluster, "--stripe none", "");
@@ -62,7 +48,7 @@ fn nodes_are_added_with_nothing_degraded() -> bool {
     assert_eq!(before["rebalance"]["moved_bytes"], 0);
     assert!(refuse(&mut cluster.command("node add --capacity 1GiB --flash 1KiB")).contains("flash"));
 
-    let was_whole = never_degraded(&cluster, &["n0", "n1", "n2", "n3", "n4", "n5"], || {
+    never_degraded(&cluster, || {
         let added = cluster.json("node add --count 2 --capacity 512MiB");
         assert_eq!(added["added"], serde_json::json!(["n4", "n5"]));
         assert!(free_bytes(&added) > free_bytes(&before) + 32 * MIB, "{added}");
@@ -78,22 +64,17 @@ fn nodes_are_added_with_nothing_degraded() -> bool {
     cluster.store("more", 140, "--stripe none");
     cluster.kill(&["n0", "n4"]);
     cluster.verify("g0", "resting");
-    was_whole
 }
 
 #[test]
 fn a_disk_is_replaced_by_a_larger_one_with_nothing_degraded_though_the_command_is_interrupted() {
-    eventually("no stall spoils the story", a_disk_is_replaced_with_nothing_degraded);
-}
-
-fn a_disk_is_replaced_with_nothing_degraded() -> bool {
     let cluster = Cluster::start(&spec("", &[128; 5]));
     cluster.store("resting", 32, "--copies 2");
     let load = Load::start(&cluster, "--copies 2", "");
     assert!(refuse(&mut cluster.command("node replace n1 --capacity 256MiB")).contains("--yes"));
     assert_eq!(node(&cluster.json("status"), "n1")["draining"], false);
 
-    let was_whole = never_degraded(&cluster, &["n0", "n2", "n3", "n4"], || {
+    never_degraded(&cluster, || {
         let replace = "node replace n1 --capacity 256MiB --yes";
         // While the cluster's lock is held, the job cannot get past the drain.
         let lock = fs::File::create(cluster.path("cluster/run/lock")).unwrap();
@@ -119,7 +100,6 @@ fn a_disk_is_replaced_with_nothing_degraded() -> bool {
     assert_eq!(node(&cluster.json("status"), "n1")["capacity_bytes"], 256 * MIB);
     cluster.kill(&["n0"]);
     cluster.verify("g0", "resting");
-    was_whole
 }
 
 #[test]

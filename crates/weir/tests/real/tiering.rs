@@ -24,23 +24,15 @@ fn caching(status: &Value) -> BTreeSet<&'static str> {
     NODES.into_iter().filter(|name| node(status, name)["load"]["cached_bytes"] != 0).collect()
 }
 
-/// A node that stands still for a tenth of a second is gone around, and then another copy is rightly promoted.
-fn a_node_has_stalled(cluster: &Cluster) -> bool {
-    let log = |process: &Value| fs::read_to_string(process["log"].as_str().unwrap()).unwrap();
-    cluster
-        .processes()
-        .iter()
-        .map(log)
-        .any(|log| log.contains("going around a node") || log.contains("to=Suspect"))
+/// If the nearest node stands still for a tenth of a second, the next copy is rightly promoted.
+fn has_gone_around(cluster: &Cluster, gateway: &str, node: &str) -> bool {
+    let log = fs::read_to_string(cluster.process(gateway)["log"].as_str().unwrap()).unwrap();
+    log.lines().any(|line| line.contains("going around") && line.contains(&format!("node=\"{node}\"")))
 }
 
 #[test]
 fn a_hot_block_is_on_the_flash_nearest_its_reader_and_follows_when_the_reader_moves() {
-    eventually("no stall spoils the story", || only_the_nearest_copies_are_promoted(&labelled()));
-}
-
-/// False if a stall was why another copy was promoted. Any other reason is a failure.
-fn only_the_nearest_copies_are_promoted(cluster: &Cluster) -> bool {
+    let cluster = labelled();
     // A volume of 1 MiB would have it in four slivers, which the cleaner joins, on other nodes, whenever it rests.
     cluster.run("volume create hot --size 64MiB --copies 3 --stripe none");
     let written =
@@ -70,22 +62,21 @@ fn only_the_nearest_copies_are_promoted(cluster: &Cluster) -> bool {
                 .unwrap();
         }
         let status = cluster.await_status("the nearest copy is promoted", |status| {
-            read_again_and_again(cluster, &reader);
+            read_again_and_again(&cluster, &reader);
             caching(status).contains(NODES[holder])
         });
         // The old reader's copy may stay until its room is needed.
         expected.insert(NODES[holder]);
-        if !caching(&status).is_subset(&expected) {
-            assert!(a_node_has_stalled(cluster), "{:?} for {reader}", caching(&status));
-            return false;
+        if has_gone_around(&cluster, &reader, NODES[holder]) {
+            expected.extend(holders.iter().map(|&holder| NODES[holder]));
         }
+        assert!(caching(&status).is_subset(&expected), "{:?} for {reader}", caching(&status));
         cluster.await_status("its flash serves the reads", |status| {
-            read_again_and_again(cluster, &reader);
+            read_again_and_again(&cluster, &reader);
             node(status, NODES[holder])["load"]["flash_hit_ratio"].as_f64().unwrap() > 0.5
         });
         owner = reader;
     }
-    true
 }
 
 fn read_again_and_again(cluster: &Cluster, gateway: &str) {
