@@ -306,3 +306,14 @@ and `a_gateway_whose_renewal_too_few_nodes_know_of_waits_and_status_says_so` fai
    reads through other gateways may wait until a writer asks for the volume.
 
 Reading found no fault in the trims' borrowing, the memory of dead links, or the runs of a map page.
+
+## Repeated at 3ceb98c
+
+Two independent audits attacked [the jury](jury.md) in the simulator, and their findings are told there. An eleventh then ran the scenarios, and read all that had changed. It stopped early, to report the
+first of these. By then 39 scenarios had passed, with no wrong answer or late write in 3,091,105 requests under 549 faults.
+
+1. **A stale read, an hour old.** A leader that came back from a freeze did not wait for nodes that it had as suspect, though a successor that was rolled back may have written to just those. 20 seeds of 20. **Fixed.**
+2. **Reads waited for ever,** in 8 of 200 seeds. A takeover had closed its volume to begin again, its own client had left, and reads that were forwarded to it did not make it claim. **Fixed.**
+3. **Three tests had been made weaker** in [the hunt for flakes](flakes.md#disks-that-stand-still). Two were put back, and the third has a strict twin in the simulator.
+
+Replay from tags alone took no flipped, misplaced or stale slot for good in 92 seeds, and yielding to recoveries reordered nothing in 200.

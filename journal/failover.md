@@ -63,7 +63,7 @@ longest stalls in the outside checks, and where a row has both figures, the two 
 | 90 to 120 | 7.9 s, 7.3 s | 0.07 s, 0.06 s |
 
 **So a starved gateway still misses the 10 s.** In the run of 19.6 s each session ended on time, and the whole cluster had 0.6 cores. The rest of the stall came after the lease, and was not traced.
-That is near the limit: with every controller running for 1 ms in 500, a lease still lapsed for a moment in 6 of 24 seeds.
+That is near the limit: with every controller running for 1 ms in 500, a lease still lapsed for a moment in 6 of 24 seeds. Taking late renewals has not ended that.
 
 ## After the lease
 

@@ -153,8 +153,24 @@ other pairs reads were 959 to 1,516 and 910 to 1,804, and writes 504 to 871 and 
 A MiB written costs the nodes 6 to 7 ms of CPU. Over half is the kernel copying it into files, twice for each copy, at 0.45 to 0.6 ms a time. Writes kept
 about eight cores busy, and more cores may not help: in the quiet pair too, the gateway's loop spent 30% of its time waiting to run, and the nodes' loops 1.5
 cores' worth. The chart shows loops preempted just after they wake another thread. A guess is that the kernel takes a halted virtual core for a busy one, and so
-puts the woken thread on its waker's. **Try next:** `SCHED_BATCH` or other cores for the threads that copy, though not for those that sync. A node's commits are one at a time, which bounds
+puts the woken thread on its waker's. That was [tried](#scheduling-the-threads-that-copy). A node's commits are one at a time, which bounds
 a volume at about 1,500 MiB/s by that arithmetic.
 
 Letting a large append skip the journal would save a fifth of the CPU, and was not built: its answer would wait for a seek and for the spindle, and then for a
 commit of its row. TLS still encrypts, sends and receives on the loop, and was not measured.
+
+## Scheduling the threads that copy
+
+If a woken thread is put on its waker's core, it should help to have it not preempt (`SCHED_BATCH`), or to keep it elsewhere. Weir's side of `peers/compare`, on VMs that ran nothing
+else, in turn, with every thread of the pool so treated. The first run on a new VM is left out: it has a third fewer op/s whatever the build.
+
+| | Sequential writes, MiB/s | Sequential reads, MiB/s |
+|---|---|---|
+| As it is | 862, 641, 786, 895, 896 | 1,740, 1,689, 1,704, 1,732, 1,853 |
+| `SCHED_BATCH` | 747, 1,037, 1,007, 1,052, 986 | 1,666, 1,832, 1,835, 1,838, 1,835 |
+| Each pinned to a core | 958, 1,068 | 1,552, 1,707 |
+| All on half of the cores | 772, 962 | 1,680, 1,723 |
+
+So the guess was right, and worth about a sixth for writes. **It was not kept.** The same pool does the syncs of the main job, and we could not show that it does them no harm: both runs
+of `quarter-peak` with it failed (1.6 and 1.4% slow from the kill), but in both the host took cores, for 102 and 247 s. `peak` at half rate passed once with it and once without, and failed once each way.
+Batching the nodes' loops too could not be judged either. **Try next:** a pool of its own for large copies, so that syncs are left as they are.
