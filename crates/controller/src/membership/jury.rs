@@ -133,7 +133,8 @@ impl Cell {
             let node = &mut self.nodes[id];
             // A successor would have taken a suspect node to be up.
             let may_have_taken = node.state != NodeState::Lost && !node.stands_aside();
-            node.took_pieces = may_have_taken || (node.took_pieces && !node.has_spoken());
+            let still_awaited = node.awaited_since.filter(|_| !node.has_spoken());
+            node.awaited_since = may_have_taken.then_some(self.now).or(still_awaited);
             node.testimony = Testimony::default();
         }
         self.sessions.values_mut().for_each(|session| session.lease.withhold(self.now));

@@ -51,8 +51,8 @@ pub struct Node {
     /// Whether it has been welcomed in this term.
     pub heard: bool,
     testimony: jury::Testimony,
-    /// Whether it took pieces when this term began, and so may have been given a new extent just before.
-    took_pieces: bool,
+    /// It may have been given a new extent that the store has forgotten, and so has been waited for since then.
+    awaited_since: Option<Instant>,
     last_heard: Instant,
     /// Grows while it is not up and shrinks slowly while it is, so that a node that flaps is lost in the end.
     pub downtime: Duration,
@@ -188,8 +188,9 @@ impl Cell {
         let state = if record.lost { NodeState::Lost } else { NodeState::Up };
         let id = self.add_node(record, state);
         self.nodes[id].pieces = pieces;
-        self.nodes[id].took_pieces = self.nodes[id].takes_pieces();
-        self.nodes[id].last_heard += FAILOVER_GRACE;
+        let node = &mut self.nodes[id];
+        node.last_heard += FAILOVER_GRACE;
+        node.awaited_since = node.takes_pieces().then_some(node.last_heard);
     }
 
     fn add_node(&mut self, record: NodeRecord, state: NodeState) -> NodeId {
@@ -201,7 +202,7 @@ impl Cell {
             state,
             heard: false,
             testimony: jury::Testimony::default(),
-            took_pieces: false,
+            awaited_since: None,
             last_heard: self.now,
             downtime: Duration::ZERO,
             absent_since: self.now,

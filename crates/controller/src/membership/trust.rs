@@ -85,24 +85,23 @@ impl Cell {
     pub fn has_heard_enough_nodes(&self, copies: u8) -> bool {
         let heard = self.nodes.iter().filter(|(_, node)| node.has_spoken()).count();
         let awaited = self.nodes.iter().filter(|(_, node)| !node.has_spoken() && node.is_up()).count();
-        let silent_domains: BTreeSet<_> = self.silent_witnesses().map(|node| &node.domain).collect();
+        let silent_domains: BTreeSet<_> = self.silent_witnesses().map(|(node, _)| &node.domain).collect();
         heard > awaited && silent_domains.len() < copies.into()
     }
 
-    /// The nodes that may know more than the store. Rebuilding one recovers only what the store knew it to hold,
-    /// so being lost does not end the wait for it.
-    fn silent_witnesses(&self) -> impl Iterator<Item = &Node> {
-        let is_awaited = |node: &&Node| self.now - node.last_heard < WITNESS_AWAITED;
-        let nodes = self.nodes.iter().map(|(_, node)| node);
-        nodes
-            .filter(|node| node.took_pieces && !node.has_spoken() && !node.record.forgotten)
-            .filter(is_awaited)
+    /// The nodes that may know more than the store, each with how much longer it is waited for. Rebuilding one recovers
+    /// only what the store knew it to hold, so being lost does not end the wait.
+    fn silent_witnesses(&self) -> impl Iterator<Item = (&Node, Duration)> {
+        let silent = self.nodes.iter().filter(|(_, node)| !node.has_spoken() && !node.record.forgotten);
+        let awaited = silent.filter_map(|(_, node)| {
+            Some((node, node.awaited_since?.max(node.last_heard) + WITNESS_AWAITED - self.now))
+        });
+        awaited.filter(|(_, left)| !left.is_zero())
     }
 
     /// At most, whatever the nodes do, provided that one of them has spoken.
     pub fn wait_for_witnesses(&self) -> Duration {
-        let left = |node: &Node| node.last_heard + WITNESS_AWAITED - self.now;
-        self.silent_witnesses().map(left).max().unwrap_or_default()
+        self.silent_witnesses().map(|(_, left)| left).max().unwrap_or_default()
     }
 
     pub fn may_change_disks(&mut self) -> bool {

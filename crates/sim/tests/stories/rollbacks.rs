@@ -513,7 +513,7 @@ fn a_gateway_that_had_been_silent_reads_again_with_as_many_nodes_dead_as_its_pol
 
 #[test]
 fn a_leader_that_wakes_waits_for_the_suspect_nodes_that_its_lost_successor_wrote_to() {
-    for seed in 0..20 {
+    for (seed, suspect_for) in (0..20).map(|seed| (seed, 6)).chain((0..4).map(|seed| (seed, 310))) {
         let cluster =
             Cluster::new(seed, Shape { controllers: 3, rebuild_after: 3600 * SECOND, ..Shape::roomy(6) });
         let volume = replicated(&cluster, 2, 8);
@@ -528,7 +528,7 @@ fn a_leader_that_wakes_waits_for_the_suspect_nodes_that_its_lost_successor_wrote
             out_of_reach.iter().for_each(|&controller| cluster.partition(node, controller));
         }
         cluster.stop_gateway(1);
-        cluster.world.run_for(6 * SECOND + seed as u32 * 10 * MILLISECOND);
+        cluster.world.run_for(suspect_for * SECOND + seed as u32 * 10 * MILLISECOND);
         cluster.process(leader).pause();
         cluster.world.run_for(50 * MILLISECOND);
         let old = cluster.stores[0].image();
