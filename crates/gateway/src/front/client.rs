@@ -122,9 +122,12 @@ impl Client {
         self.caught_up.raise();
     }
 
-    pub fn note_nothing_to_read(&self) {
+    /// A request of which a part has come was sent before now, so it is still overtaken.
+    pub fn note_nothing_to_read(&self, is_between_requests: bool) {
         self.backlog.set(None);
-        self.is_overtaken.set(false);
+        if is_between_requests {
+            self.is_overtaken.set(false);
+        }
         self.caught_up.raise();
     }
 

@@ -142,12 +142,13 @@ async fn take_requests(
 }
 
 async fn fill(client: &Client, inbox: &mut Inbox, bytes: usize) -> io::Result<()> {
+    let is_between_requests = inbox.buffer.is_empty();
     let mut fill = pin!(inbox.fill(bytes));
     poll_fn(|cx| {
         let filled = fill.as_mut().poll(cx);
         match filled {
             Poll::Pending if client.stream.is_behind() => client.note_held_back(),
-            Poll::Pending => client.note_nothing_to_read(),
+            Poll::Pending => client.note_nothing_to_read(is_between_requests),
             Poll::Ready(_) => {}
         }
         filled
