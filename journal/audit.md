@@ -317,3 +317,13 @@ first of these. By then 39 scenarios had passed, with no wrong answer or late wr
 3. **Three tests had been made weaker** in [the hunt for flakes](flakes.md#disks-that-stand-still). Two were put back, and the third has a strict twin in the simulator.
 
 Replay from tags alone took no flipped, misplaced or stale slot for good in 92 seeds, and yielding to recoveries reordered nothing in 200.
+
+## Repeated at 97bd27f
+
+A twelfth independent audit ran all 47 scenarios with new random faults, and all passed: 790 faults, and no wrong answer or late write in 3,035,723 aligned requests and 879,084 unaligned ones.
+Both findings above were gone. Its own probes found more:
+
+1. **The first fix was incomplete.** The five minutes for which a node is awaited ran from when it was last heard, so one that had been suspect for longer was not waited for. They now run from the absence. **Fixed.**
+2. **A large stuck write landed on a later one,** in 5 of 17 runs, on a connection that was still open. The socket ran dry in the middle of it, which passed for the end of the backlog. **Fixed.**
+3. **So does the write of a client that half closes,** goes on reading, and has its hang-up stuck behind a long backlog. Nothing tells it from a busy client. It is now a [stated limit](../docs/abandoned-writes.md#what-no-server-can-stop).
+4. The simulator's story of the nearest copy had no reader that shares only a rack. It has now.

@@ -8,7 +8,7 @@ use weir_controller::FailureDomain;
 use weir_core::{CellId, Labels};
 use weir_world::Process;
 
-use super::Cluster;
+use super::{Cluster, Shape};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Machine {
@@ -44,8 +44,9 @@ impl Machine {
     }
 }
 
-fn on_machine(number: usize) -> Labels {
-    Labels { machine: Some(format!("m{number}")), rack: None }
+/// Each machine with nodes has a rack of its own. The machines after those share them.
+fn on_machine(shape: &Shape, number: usize) -> Labels {
+    Labels { machine: Some(format!("m{number}")), rack: Some(format!("r{}", number % shape.domains())) }
 }
 
 impl Cluster {
@@ -104,7 +105,7 @@ impl Cluster {
             listen: machine.address(),
             advertise: machine.address(),
             controllers: shape.controller_addresses(shape.cell_of(number)),
-            labels: on_machine(shape.domain_of(number)),
+            labels: on_machine(shape, shape.domain_of(number)),
             capacity_bytes: shape.capacities[number],
             flash_bytes: shape.flash_bytes,
             spindles: shape.spindles,
@@ -131,7 +132,7 @@ impl Cluster {
                 1 => weir_gateway::Cluster::Controllers(self.shape.front_addresses()),
                 _ => weir_gateway::Cluster::Directory(self.shape.front_addresses()),
             },
-            labels: on_machine(number),
+            labels: on_machine(&self.shape, number),
             map_cache_bytes: self.shape.map_cache_bytes,
         };
         let (stop, stopped) = oneshot::channel();
