@@ -107,6 +107,8 @@ pub struct Storm<'a> {
     /// Nodes.
     harmed: BTreeSet<usize>,
     limping: BTreeSet<usize>,
+    /// The order to limp got no answer, so it may still be on its way.
+    may_limp_later: BTreeSet<usize>,
     old_images: BTreeMap<usize, [DiskImage; 2]>,
     /// By when each is due.
     remedies: Vec<(Duration, Remedy)>,
@@ -122,8 +124,20 @@ impl<'a> Storm<'a> {
         let tolerance =
             volumes.iter().map(|volume| usize::from(volume.policy.copies()) - 1).min().unwrap_or(0);
         let rng = cluster.world.host().rng();
-        let (harmed, limping, old_images, remedies) = Default::default();
-        Self { cluster, volumes, workloads, rng, faults, tolerance, harmed, limping, old_images, remedies }
+        let (harmed, limping, may_limp_later, old_images, remedies) = Default::default();
+        Self {
+            cluster,
+            volumes,
+            workloads,
+            rng,
+            faults,
+            tolerance,
+            harmed,
+            limping,
+            may_limp_later,
+            old_images,
+            remedies,
+        }
     }
 
     pub fn rage(&mut self, strikes: u32) {
@@ -154,6 +168,12 @@ impl<'a> Storm<'a> {
         std::mem::take(&mut self.limping)
             .into_iter()
             .for_each(|node| self.cluster.restart(Machine::Node(node)));
+        for node in std::mem::take(&mut self.may_limp_later) {
+            // This follows the order over the same connections. If it fails, so has that.
+            let _ = self
+                .cluster
+                .ask(&ThrottleNode { name: Machine::Node(node).to_string(), added_latency: Duration::ZERO });
+        }
         self.cluster.expecting_answers(self.volumes, || self.cluster.settle_and_scrub());
     }
 
@@ -282,7 +302,10 @@ impl<'a> Storm<'a> {
             Fault::Limp => {
                 let (node, added_latency) =
                     (self.any_node(), self.rng.duration_up_to(Duration::from_millis(500)));
-                self.cluster.try_ask(&ThrottleNode { name: Machine::Node(node).to_string(), added_latency });
+                let order = ThrottleNode { name: Machine::Node(node).to_string(), added_latency };
+                if self.cluster.try_ask(&order).is_none() {
+                    self.may_limp_later.insert(node);
+                }
                 self.limping.insert(node);
                 return;
             }
