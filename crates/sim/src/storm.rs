@@ -169,10 +169,9 @@ impl<'a> Storm<'a> {
             .into_iter()
             .for_each(|node| self.cluster.restart(Machine::Node(node)));
         for node in std::mem::take(&mut self.may_limp_later) {
-            // This follows the order over the same connections. If it fails, so has that.
-            let _ = self
-                .cluster
-                .ask(&ThrottleNode { name: Machine::Node(node).to_string(), added_latency: Duration::ZERO });
+            // This follows the order over the same connections. No clock of the checks waits for it.
+            self.cluster
+                .tell(ThrottleNode { name: Machine::Node(node).to_string(), added_latency: Duration::ZERO });
         }
         self.cluster.expecting_answers(self.volumes, || self.cluster.settle_and_scrub());
     }

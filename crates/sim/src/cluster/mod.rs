@@ -7,6 +7,7 @@ mod shape;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::rc::Rc;
 
 use std::time::Duration;
 
@@ -32,7 +33,7 @@ pub struct Cluster {
     stop_buttons: RefCell<BTreeMap<usize, oneshot::Sender<()>>>,
     /// The directory, or the only cell.
     front: Controllers,
-    cells: Vec<Controllers>,
+    cells: Vec<Rc<Controllers>>,
     pub world: World,
 }
 
@@ -48,6 +49,7 @@ impl Cluster {
             front: Controllers::new(&world.host(), &shape.front_addresses()),
             cells: (0..shape.cells)
                 .map(|cell| Controllers::new(&world.host(), &shape.controller_addresses(cell)))
+                .map(Rc::new)
                 .collect(),
             shape,
             world,

@@ -51,6 +51,12 @@ impl Cluster {
         self.world.try_block_on(GLANCE, self.cells[0].call(call))
     }
 
+    /// As [`Cluster::ask`], without waiting for the answer.
+    pub(crate) fn tell<C: Call<Reply = Answer<T>> + 'static, T: 'static>(&self, call: C) {
+        let controllers = self.cells[0].clone();
+        self.world.host().spawn(async move { drop(controllers.call(&call).await) });
+    }
+
     pub fn create_volume(&self, name: &str, blocks: u32, policy: Policy, shared: bool) -> Rc<Volume> {
         let host = self.world.host();
         let size_bytes = u64::from(blocks) * BLOCK_BYTES as u64;
