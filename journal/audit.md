@@ -327,3 +327,8 @@ Both findings above were gone. Its own probes found more:
 2. **A large stuck write landed on a later one,** in 5 of 17 runs, on a connection that was still open. The socket ran dry in the middle of it, which passed for the end of the backlog. **Fixed.**
 3. **So does the write of a client that half closes,** goes on reading, and has its hang-up stuck behind a long backlog. Nothing tells it from a busy client. It is now a [stated limit](../docs/abandoned-writes.md#what-no-server-can-stop).
 4. The simulator's story of the nearest copy had no reader that shares only a rack. It has now.
+
+## Repeated at 6b81270
+
+A thirteenth independent audit **found no broken promise.** All 47 scenarios passed: 792 faults, no wrong answer or late write in 3,000,099 aligned and 718,848 unaligned requests, and 27 recoveries
+within their bounds, the closest by 4.9 s. The last audit's first two findings were gone, and came back when their fixes were undone. The third is as stated. The probes of rollbacks had no stale read in 1,760 seeds.

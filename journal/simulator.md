@@ -148,3 +148,9 @@ it at all, so the volume's open extent was never repaired. It now also claims a 
 Refusing stale claims at the controller would take a number on every attempt, remembered across failovers.
 
 100,000 seeds from 10,000,000 were clean at f675588, which had only the first of those two fixes. So were 100,000 from 11,000,000 at b4160df, which has both.
+
+## 100,000 seeds at 6b81270
+
+100,800 from 16,000,000, on 14 eight-core VMs. One failed: in 16116760 a rebuild missed its bound. Each of one node's jobs took half a second, because an order to limp had been held up, and reached it
+after the storm was over. So the test was wrong, and it now cancels such orders. The first attempt waited for that, which an independent check found to start the checks' clocks late.
+The twelve fuzz targets ran for ten minutes each on the same commit, and found nothing.
