@@ -16,14 +16,14 @@ use std::time::Duration;
 
 use weir_core::{NodeId, Stamp};
 use weir_host::Instant;
-use weir_wire::control::{Heartbeat, LEASE, LEASE_MARGIN};
+use weir_wire::control::Heartbeat;
 use weir_wire::status::NodeState;
 
 use super::Node;
 use crate::cell::{Cell, Chore};
+use crate::ownership::LONGEST_LEASE;
 use crate::records::{self, Key};
 
-const LONGEST_LEASE: Duration = LEASE.saturating_add(LEASE_MARGIN);
 /// So the two machines that a policy may lose do not prolong probation.
 const LARGEST_QUORUM: usize = 3;
 /// Beyond a quorum, in case some have just died. The others hear with their next heartbeat.

@@ -16,6 +16,8 @@ use std::time::Duration;
 use weir_host::Instant;
 use weir_wire::control::{LEASE, LEASE_MARGIN};
 
+/// As a controller counts it.
+pub const LONGEST_LEASE: Duration = LEASE.saturating_add(LEASE_MARGIN);
 /// Two renewals are overdue by then.
 const SILENT_AFTER: Duration = Duration::from_secs(1);
 /// A failover adds up to this much to the lease of a session that is known to be silent.
@@ -38,12 +40,12 @@ struct Limit {
 
 impl Lease {
     pub fn new(now: Instant) -> Self {
-        Self { end: now + LEASE + LEASE_MARGIN, recorded: None, limit: None }
+        Self { end: now + LONGEST_LEASE, recorded: None, limit: None }
     }
 
     /// The last term had committed and confirmed nothing for `interregnum`.
     pub fn inherited(recorded: Option<Duration>, interregnum: Duration, now: Instant) -> Self {
-        let left = recorded.unwrap_or(LEASE + LEASE_MARGIN).saturating_sub(interregnum);
+        let left = recorded.unwrap_or(LONGEST_LEASE).saturating_sub(interregnum);
         let mut lease = Self { end: now + left, recorded, limit: None };
         lease.withhold(now);
         lease
@@ -56,7 +58,7 @@ impl Lease {
     /// Returns whether there is a record to withdraw.
     #[must_use]
     pub fn renew(&mut self, now: Instant) -> bool {
-        self.end = now + LEASE + LEASE_MARGIN;
+        self.end = now + LONGEST_LEASE;
         let Some(left) = self.recorded.take() else { return false };
         let left = self.limit.map_or(left, |limit| limit.left.min(left));
         self.limit = Some(Limit { left, set_at: now, revision: None });

@@ -9,7 +9,7 @@ mod sessions;
 mod terms;
 mod volumes;
 
-pub use lease::Lease;
+pub use lease::{LONGEST_LEASE, Lease};
 pub use news::Urgency;
 pub use sessions::Session;
 pub use volumes::Volumes;

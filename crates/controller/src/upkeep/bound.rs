@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use weir_core::{ExtentId, NodeId, Scheme, slot};
 use weir_placement::{Lost, RepairModel, Survivor};
-use weir_wire::control::{Extent, LEASE, LEASE_MARGIN};
+use weir_wire::control::Extent;
 use weir_wire::status::NodeState;
 
 use super::Repairs;
@@ -13,6 +13,7 @@ use super::repair::LEAST_PACED_JOB;
 use crate::cell::Cell;
 use crate::extents::{is_open, piece_bytes, slots};
 use crate::membership::Node;
+use crate::ownership::LONGEST_LEASE;
 
 /// A heartbeat's delay in showing a second failure of the same moment, planning, and one round of retries.
 const SLACK: Duration = Duration::from_secs(5);
@@ -95,7 +96,7 @@ impl Cell {
         };
         let detection = suspects.map(|(_, node)| wait_for(node)).max();
         let damping = self.repairs.damped_until.map(|until| until - self.now);
-        let sealing = doubts.has_open.then_some(LEASE + LEASE_MARGIN + TAKEOVER);
+        let sealing = doubts.has_open.then_some(LONGEST_LEASE + TAKEOVER);
         detection.max(damping).max(sealing).unwrap_or_default()
     }
 
