@@ -5,6 +5,7 @@
 
 mod alarms;
 mod backoff;
+pub mod device;
 pub mod disk;
 mod inbox;
 mod lobby;

@@ -22,6 +22,7 @@
 mod clock;
 mod conditions;
 mod disk;
+mod drive;
 mod kernel;
 mod net;
 mod process;
@@ -35,6 +36,7 @@ use std::time::Duration;
 pub use clock::Clock;
 pub use conditions::{Conditions, Latency};
 pub use disk::{Disk, DiskFaults, DiskImage};
+pub use drive::{Drive, DriveImage, Drives, DrivesImage};
 pub use process::Process;
 use weir_host::{Host, Instant};
 
@@ -79,6 +81,11 @@ impl World {
     /// A new, empty disk. It outlives the processes that mount it.
     pub fn disk(&self) -> Disk {
         Disk::new(self.kernel.clone())
+    }
+
+    /// The block devices of one machine, none so far. They outlive the processes that open them.
+    pub fn drives(&self) -> Drives {
+        Drives::new(self.kernel.clone())
     }
 
     pub fn adjust(&self, change: impl FnOnce(&mut Conditions)) {

@@ -7,13 +7,14 @@ use std::task::Waker;
 use std::time::Duration;
 
 use futures::future::LocalBoxFuture;
+use weir_host::device::Devices;
 use weir_host::disk::Directory;
 use weir_host::net::{Listener, Network, Stream};
 use weir_host::{AlarmId, Host, Instant, Platform};
 
 use crate::kernel::{Group, Kernel, Life};
 use crate::net::Net;
-use crate::{Clock, Disk};
+use crate::{Clock, Disk, Drives};
 
 /// A handle to a process. The process runs on when it is dropped. To restart one, start another of its name.
 #[derive(Clone)]
@@ -25,6 +26,7 @@ struct Simulated {
     group: Rc<Group>,
     clock: Clock,
     disks: RefCell<Vec<Disk>>,
+    drives: RefCell<Vec<Drives>>,
 }
 
 impl Process {
@@ -37,6 +39,7 @@ impl Process {
             group,
             clock,
             disks: RefCell::default(),
+            drives: RefCell::default(),
         }))
     }
 
@@ -55,6 +58,12 @@ impl Process {
     pub fn mount(&self, disk: &Disk) -> Rc<dyn Directory> {
         self.0.disks.borrow_mut().push(disk.clone());
         disk.mounted_by(self.0.group.clone())
+    }
+
+    /// Lets this process open the drives, which then lose power when it does.
+    pub fn attach(&self, drives: &Drives) -> Rc<dyn Devices> {
+        self.0.drives.borrow_mut().push(drives.clone());
+        drives.attached_to(self.0.group.clone())
     }
 
     pub fn is_alive(&self) -> bool {
@@ -81,6 +90,7 @@ impl Process {
         self.0.net.power_off(self.name());
         self.become_if_alive(Life::LostPower);
         self.0.disks.borrow().iter().for_each(Disk::lose_power);
+        self.0.drives.borrow().iter().for_each(Drives::lose_power);
     }
 
     fn become_if_alive(&self, life: Life) {

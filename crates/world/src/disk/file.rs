@@ -10,7 +10,7 @@ use futures::future::LocalBoxFuture;
 use weir_host::disk::{Directory, File};
 
 use super::Disk;
-use super::contents::{Contents, PAGE_BYTES};
+use crate::drive::contents::{Contents, PAGE_BYTES};
 use crate::kernel::Group;
 
 #[derive(Clone)]

@@ -1,6 +1,5 @@
 //! Disks, which outlive processes, and what can go wrong with them.
 
-mod contents;
 mod file;
 
 use std::cell::{Cell, RefCell};
@@ -9,7 +8,7 @@ use std::rc::Rc;
 
 use weir_host::disk::Directory;
 
-use self::contents::{Contents, PAGE_BYTES, Pages};
+use crate::drive::contents::{Contents, PAGE_BYTES, Pages};
 use crate::kernel::{Group, Kernel};
 
 /// One directory of sparse files.
@@ -47,7 +46,7 @@ impl Disk {
     }
 
     pub(crate) fn lose_power(&self) {
-        self.0.files.borrow().values().for_each(|file| file.borrow_mut().lose_power(&self.0.kernel));
+        self.0.files.borrow().values().for_each(|file| file.borrow_mut().lose_power(&self.0.kernel, 0.0));
     }
 
     pub fn set_faults(&self, faults: DiskFaults) {

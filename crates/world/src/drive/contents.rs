@@ -7,11 +7,13 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use bytes::BytesMut;
+use rand::rngs::SmallRng;
+use rand::{RngCore, SeedableRng};
 
 use crate::kernel::Kernel;
 
 pub const PAGE_BYTES: usize = 4096;
-const SECTOR_BYTES: usize = 512;
+pub const SECTOR_BYTES: usize = 512;
 const ZEROS: [u8; PAGE_BYTES] = [0; PAGE_BYTES];
 
 type Page = Rc<[u8; PAGE_BYTES]>;
@@ -106,7 +108,18 @@ impl Contents {
         }
     }
 
-    pub fn lose_power(&mut self, kernel: &Kernel) {
+    /// Makes the pages of a range durable as they are now, and no others.
+    pub fn persist(&mut self, offset: u64, bytes: usize) {
+        let numbers = offset / PAGE_BYTES as u64..(offset + bytes as u64).div_ceil(PAGE_BYTES as u64);
+        self.unsynced.retain(|change| !numbers.contains(&change.number));
+        for number in numbers {
+            put(&mut self.durable, number, self.visible.get(&number).cloned());
+        }
+    }
+
+    /// Keeps, drops or tears each change that was not durable. A sector of a torn page is left as garbage at
+    /// `garbage_rate`, even if the write would not have changed it.
+    pub fn lose_power(&mut self, kernel: &Kernel, garbage_rate: f64) {
         let keep_rate = [0.0, 0.1, 0.5, 0.9, 1.0][kernel.pick(0..5)];
         let tear_rate = [0.0, 0.1, 1.0][kernel.pick(0..3)];
         for Change { number, page, .. } in std::mem::take(&mut self.unsynced) {
@@ -114,7 +127,9 @@ impl Contents {
                 let mut torn = self.durable.get(&number).map_or(ZEROS, |old| **old);
                 let new = page.as_deref().unwrap_or(&ZEROS);
                 for (old, new) in torn.chunks_mut(SECTOR_BYTES).zip(new.chunks(SECTOR_BYTES)) {
-                    if kernel.chance(keep_rate) {
+                    if garbage_rate > 0.0 && kernel.chance(garbage_rate) {
+                        SmallRng::seed_from_u64(kernel.pick(0..=u64::MAX)).fill_bytes(old);
+                    } else if kernel.chance(keep_rate) {
                         old.copy_from_slice(new);
                     }
                 }

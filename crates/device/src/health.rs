@@ -1,0 +1,43 @@
+//! Whether a device can still be trusted, and the errors that it has had.
+
+use std::cell::{Cell, RefCell};
+use std::io;
+
+use weir_host::Signal;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ErrorCounts {
+    pub read: u64,
+    /// Failed writes and syncs.
+    pub write: u64,
+    /// Reads that succeeded, but returned bytes that failed their checksum.
+    pub checksum: u64,
+}
+
+#[derive(Default)]
+pub struct Health {
+    pub errors: Cell<ErrorCounts>,
+    failure: RefCell<Option<String>>,
+    pub changed: Signal,
+}
+
+impl Health {
+    pub fn failure(&self) -> Option<String> {
+        self.failure.borrow().clone()
+    }
+
+    pub fn check(&self) -> io::Result<()> {
+        self.failure().map_or(Ok(()), |reason| Err(io::Error::other(reason)))
+    }
+
+    /// The first reason is the one that is kept.
+    pub fn fail(&self, reason: &str) {
+        self.failure.borrow_mut().get_or_insert_with(|| reason.into());
+        self.changed.raise();
+    }
+
+    pub fn clear_failure(&self) {
+        self.failure.take();
+        self.changed.raise();
+    }
+}

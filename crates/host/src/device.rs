@@ -1,0 +1,84 @@
+//! Block devices, which are read and written directly, with no cache of the operating system in between.
+//!
+//! Requests that are in flight together complete in any order. A request goes ahead even if its future is
+//! dropped. A write is durable once a `sync` that began after it completed has returned. A power loss may leave
+//! each sector of a write that was not durable old, new or garbage.
+
+use std::io;
+use std::rc::Rc;
+
+use bytes::{Buf, Bytes, BytesMut};
+use futures::future::LocalBoxFuture;
+
+/// The unit of writes and discards, and the alignment of buffers. No supported device has a larger sector.
+pub const PAGE_BYTES: usize = 4096;
+
+pub type Completion<T> = LocalBoxFuture<'static, io::Result<T>>;
+
+/// The devices of a machine.
+pub trait Devices {
+    /// Opens a block device or a file for this process alone.
+    ///
+    /// With `file_bytes`, a file that is missing is created, and has that size. Without it, the size is found from
+    /// the device or the file.
+    fn open(&self, path: &str, file_bytes: Option<u64>) -> Completion<Rc<dyn BlockDevice>>;
+}
+
+pub trait BlockDevice {
+    /// A multiple of [`PAGE_BYTES`].
+    fn size_bytes(&self) -> u64;
+
+    /// The unit of reads, which is a power of two and at most [`PAGE_BYTES`].
+    fn sector_bytes(&self) -> usize;
+
+    /// Reads whole sectors into `into`, which is an empty [`aligned_buffer`] with room for `bytes`.
+    ///
+    /// What was never written, or was discarded, may read as anything.
+    fn read(&self, offset: u64, bytes: usize, into: BytesMut) -> Completion<BytesMut>;
+
+    /// Writes the parts one after another. Together they cover whole pages. The device copies them first unless
+    /// each part [`is_aligned`].
+    fn write(&self, offset: u64, parts: Vec<Bytes>, durability: Durability) -> Completion<()>;
+
+    fn sync(&self) -> Completion<()>;
+
+    /// Tells the device that whole pages are no longer needed. A device that cannot discard does nothing.
+    fn discard(&self, offset: u64, bytes: u64) -> Completion<()>;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Durability {
+    /// The write is durable after the next sync.
+    AtNextSync,
+    /// The write is durable when it completes. Earlier writes need not be.
+    OnCompletion,
+}
+
+/// An empty buffer that starts on a page boundary and has room for at least `bytes`. It stays aligned as long as it
+/// does not outgrow that room, and `freeze` turns it into [`Bytes`] without a copy.
+pub fn aligned_buffer(bytes: usize) -> BytesMut {
+    let mut buffer = BytesMut::with_capacity(bytes + PAGE_BYTES - 1);
+    let padding = buffer.as_ptr().addr().wrapping_neg() % PAGE_BYTES;
+    buffer.resize(padding, 0);
+    buffer.advance(padding);
+    buffer
+}
+
+/// Whether `part` starts and ends on a page boundary in memory.
+pub fn is_aligned(part: &[u8]) -> bool {
+    part.as_ptr().addr().is_multiple_of(PAGE_BYTES) && part.len().is_multiple_of(PAGE_BYTES)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_buffer_stays_aligned_when_it_is_filled_and_frozen() {
+        for pages in [1, 3, 256] {
+            let mut buffer = aligned_buffer(pages * PAGE_BYTES);
+            buffer.resize(pages * PAGE_BYTES, 7);
+            assert!(is_aligned(&buffer.freeze()));
+        }
+    }
+}

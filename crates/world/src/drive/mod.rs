@@ -1,0 +1,197 @@
+//! Block devices, which outlive processes, and what can go wrong with them.
+
+pub(crate) mod contents;
+mod open;
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use weir_host::device::Devices;
+
+use self::contents::{Contents, PAGE_BYTES, Pages};
+use crate::DiskFaults;
+use crate::kernel::{Group, Kernel};
+
+/// The drives of one machine, by path.
+#[derive(Clone)]
+pub struct Drives {
+    kernel: Rc<Kernel>,
+    by_path: Rc<RefCell<BTreeMap<String, Drive>>>,
+}
+
+/// One path, and the device that is there.
+#[derive(Clone)]
+pub struct Drive(Rc<State>);
+
+struct State {
+    kernel: Rc<Kernel>,
+    size_bytes: u64,
+    /// A process that has the device open keeps these contents when the device is replaced.
+    contents: RefCell<Rc<RefCell<Contents>>>,
+    faults: Cell<DiskFaults>,
+    presence: Cell<Presence>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Presence {
+    Working,
+    Failed,
+    Missing,
+    Hung,
+}
+
+/// A copy of what one drive holds.
+#[derive(Clone, Default)]
+pub struct DriveImage(Pages);
+
+/// A copy of what all of a machine's drives hold.
+#[derive(Clone, Default)]
+pub struct DrivesImage(BTreeMap<String, DriveImage>);
+
+impl Drives {
+    pub(crate) fn new(kernel: Rc<Kernel>) -> Self {
+        Self { kernel, by_path: Rc::default() }
+    }
+
+    pub(crate) fn attached_to(&self, user: Rc<Group>) -> Rc<dyn Devices> {
+        Rc::new(open::Attachment { drives: self.clone(), user })
+    }
+
+    pub(crate) fn lose_power(&self) {
+        let garbage_rate = [0.0, 0.05, 0.5][self.kernel.pick(0..3)];
+        for (_, drive) in self.all() {
+            drive.contents().borrow_mut().lose_power(&self.kernel, garbage_rate);
+        }
+    }
+
+    /// Puts a new, empty drive at `path`, in the place of any that was there. Opening a path with a size does the
+    /// same if nothing is there.
+    pub fn insert(&self, path: &str, size_bytes: u64) -> Drive {
+        let drive = Drive(Rc::new(State {
+            kernel: self.kernel.clone(),
+            size_bytes: size_bytes - size_bytes % PAGE_BYTES as u64,
+            contents: RefCell::default(),
+            faults: Cell::default(),
+            presence: Cell::new(Presence::Working),
+        }));
+        if let Some(old) = self.by_path.borrow_mut().insert(path.into(), drive.clone()) {
+            old.unplug();
+        }
+        drive
+    }
+
+    pub fn get(&self, path: &str) -> Option<Drive> {
+        self.by_path.borrow().get(path).cloned()
+    }
+
+    pub fn all(&self) -> Vec<(String, Drive)> {
+        self.by_path.borrow().iter().map(|(path, drive)| (path.clone(), drive.clone())).collect()
+    }
+
+    pub fn image(&self) -> DrivesImage {
+        DrivesImage(self.all().into_iter().map(|(path, drive)| (path, drive.image())).collect())
+    }
+
+    /// Empties the drives that the image does not hold.
+    pub fn restore(&self, image: &DrivesImage) {
+        for (path, drive) in self.all() {
+            drive.restore(image.0.get(&path).unwrap_or(&DriveImage::default()));
+        }
+    }
+
+    pub fn wipe(&self) {
+        self.restore(&DrivesImage::default());
+    }
+}
+
+impl Drive {
+    fn contents(&self) -> Rc<RefCell<Contents>> {
+        self.0.contents.borrow().clone()
+    }
+
+    pub fn size_bytes(&self) -> u64 {
+        self.0.size_bytes
+    }
+
+    pub fn set_faults(&self, faults: DiskFaults) {
+        self.0.faults.set(faults);
+    }
+
+    /// From now on the drive can be opened, but every request fails.
+    pub fn fail(&self) {
+        self.0.presence.set(Presence::Failed);
+    }
+
+    /// From now on the drive cannot be opened, and every request fails.
+    pub fn unplug(&self) {
+        self.0.presence.set(Presence::Missing);
+    }
+
+    /// From now on no request completes. Those that wait go ahead if the drive is revived.
+    pub fn hang(&self) {
+        self.0.presence.set(Presence::Hung);
+    }
+
+    /// The drive works again, and holds what it held.
+    pub fn revive(&self) {
+        self.0.presence.set(Presence::Working);
+    }
+
+    /// How much has been written and not discarded.
+    pub fn used_bytes(&self) -> u64 {
+        (self.contents().borrow().pages().len() * PAGE_BYTES) as u64
+    }
+
+    pub fn image(&self) -> DriveImage {
+        DriveImage(self.contents().borrow().pages().clone())
+    }
+
+    /// A process that has the drive open keeps the old contents, as it would keep a replaced file on Linux.
+    pub fn restore(&self, image: &DriveImage) {
+        self.0.contents.replace(Rc::new(RefCell::new(Contents::holding(image.0.clone()))));
+    }
+
+    pub fn wipe(&self) {
+        self.restore(&DriveImage::default());
+    }
+
+    /// Writes durably from outside any process, as another program would.
+    pub fn overwrite(&self, offset: u64, data: &[u8]) {
+        let contents = self.contents();
+        contents.borrow_mut().write(offset, data, u64::MAX);
+        contents.borrow_mut().persist(offset, data.len());
+    }
+
+    pub fn read(&self, offset: u64, bytes: usize) -> Vec<u8> {
+        self.contents().borrow().read(offset, bytes).into()
+    }
+
+    pub fn flip_bit(&self, offset: u64) {
+        self.contents().borrow_mut().flip(offset, 1 << self.0.kernel.pick(0..8));
+    }
+
+    /// Flips one bit of what has been written, if anything has.
+    pub fn flip_random_bit(&self) {
+        let pages: Vec<u64> = self.contents().borrow().pages().keys().copied().collect();
+        if !pages.is_empty() {
+            let number = pages[self.0.kernel.pick(0..pages.len())];
+            let offset = number * PAGE_BYTES as u64 + self.0.kernel.pick(0..PAGE_BYTES as u64);
+            tracing::info!("flipping a bit at {offset}");
+            self.flip_bit(offset);
+        }
+    }
+
+    /// The offsets at which `needle`, of at most a page, is stored.
+    pub fn find(&self, needle: &[u8]) -> Vec<u64> {
+        let contents = self.contents();
+        let contents = contents.borrow();
+        let mut found = Vec::new();
+        for start in contents.pages().keys().map(|number| number * PAGE_BYTES as u64) {
+            let data = contents.read(start, PAGE_BYTES + needle.len() - 1);
+            let matches = (start..).zip(data.windows(needle.len())).filter(|(_, window)| *window == needle);
+            found.extend(matches.map(|(offset, _)| offset));
+        }
+        found
+    }
+}

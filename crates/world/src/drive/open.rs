@@ -1,0 +1,155 @@
+//! Drives as a process sees them. Each request takes a random time, so those in flight land in any order.
+
+use std::cell::RefCell;
+use std::io;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::{Bytes, BytesMut};
+use futures::channel::oneshot;
+use weir_host::device::{BlockDevice, Completion, Devices, Durability};
+
+use super::contents::{Contents, PAGE_BYTES, SECTOR_BYTES};
+use super::{Drive, Drives, Presence};
+use crate::kernel::Group;
+
+/// How often a request to a hung drive looks whether it has been revived.
+const HUNG_POLL: Duration = Duration::from_millis(100);
+
+pub struct Attachment {
+    pub drives: Drives,
+    pub user: Rc<Group>,
+}
+
+impl Devices for Attachment {
+    fn open(&self, path: &str, file_bytes: Option<u64>) -> Completion<Rc<dyn BlockDevice>> {
+        let drive = self.drives.get(path).or_else(|| Some(self.drives.insert(path, file_bytes?)));
+        let outcome = match drive.filter(|drive| drive.0.presence.get() != Presence::Missing) {
+            Some(drive) => {
+                Ok(Rc::new(Handle { contents: drive.contents(), drive, user: self.user.clone() }) as _)
+            }
+            None => Err(io::Error::new(io::ErrorKind::NotFound, "no such device")),
+        };
+        Box::pin(std::future::ready(outcome))
+    }
+}
+
+#[derive(Clone)]
+struct Handle {
+    drive: Drive,
+    contents: Rc<RefCell<Contents>>,
+    user: Rc<Group>,
+}
+
+fn device_error() -> io::Error {
+    io::Error::other("input/output error")
+}
+
+impl Handle {
+    /// A request goes ahead even if its future is dropped, unless the process dies.
+    fn request<T: 'static>(&self, act: impl FnOnce(&Self) -> io::Result<T> + 'static) -> Completion<T> {
+        let (done, outcome) = oneshot::channel();
+        let kernel = &self.drive.0.kernel;
+        let latency = kernel.delay(kernel.conditions.borrow().disk_latency);
+        self.clone().act_after(
+            latency,
+            Box::new(move |handle| _ = done.send(handle.check().and_then(|()| act(handle)))),
+        );
+        Box::pin(async { outcome.await.unwrap_or_else(|_| Err(io::Error::other("the process is dead"))) })
+    }
+
+    fn act_after(self, delay: Duration, act: Box<dyn FnOnce(&Self)>) {
+        let kernel = self.drive.0.kernel.clone();
+        kernel.schedule(kernel.now() + delay, move || match self.drive.0.presence.get() {
+            _ if !self.user.is_alive() => {}
+            Presence::Hung => self.act_after(HUNG_POLL, act),
+            _ => act(&self),
+        });
+    }
+
+    fn check(&self) -> io::Result<()> {
+        if self.drive.0.presence.get() == Presence::Working { Ok(()) } else { Err(device_error()) }
+    }
+
+    /// A real device would refuse the request, so the caller has a bug.
+    fn assert_fits(&self, offset: u64, bytes: u64, unit: usize) {
+        let is_aligned = offset.is_multiple_of(unit as u64) && bytes.is_multiple_of(unit as u64);
+        assert!(is_aligned, "{bytes} bytes at {offset} are not aligned to {unit}");
+        assert!(offset + bytes <= self.size_bytes(), "{bytes} bytes at {offset} go past the device's end");
+    }
+
+    /// Puts the data into the drive's volatile cache.
+    fn store(&self, offset: u64, data: &[u8]) -> io::Result<()> {
+        let (kernel, faults) = (&self.drive.0.kernel, self.drive.0.faults.get());
+        let used_bytes = self.drive.used_bytes();
+        let spare_bytes = faults.capacity_bytes.map_or(u64::MAX, |all| all.saturating_sub(used_bytes));
+        let fails = kernel.chance(faults.write_failure_rate);
+        let bytes = if fails { kernel.pick(0..=data.len()) } else { data.len() };
+        if !self.contents.borrow_mut().write(offset, &data[..bytes], spare_bytes / PAGE_BYTES as u64) {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        if fails { Err(device_error()) } else { Ok(()) }
+    }
+
+    fn sync_fails(&self) -> bool {
+        self.drive.0.kernel.chance(self.drive.0.faults.get().sync_failure_rate)
+    }
+}
+
+impl BlockDevice for Handle {
+    fn size_bytes(&self) -> u64 {
+        self.drive.size_bytes()
+    }
+
+    fn sector_bytes(&self) -> usize {
+        SECTOR_BYTES
+    }
+
+    fn read(&self, offset: u64, bytes: usize, mut into: BytesMut) -> Completion<BytesMut> {
+        self.assert_fits(offset, bytes as u64, SECTOR_BYTES);
+        assert!(into.is_empty() && into.capacity() >= bytes, "the buffer has no room for the read");
+        assert!(into.as_ptr().addr().is_multiple_of(SECTOR_BYTES), "the buffer is not aligned");
+        self.request(move |handle| {
+            if handle.drive.0.kernel.chance(handle.drive.0.faults.get().read_failure_rate) {
+                return Err(device_error());
+            }
+            into.extend_from_slice(&handle.contents.borrow().read(offset, bytes));
+            Ok(into)
+        })
+    }
+
+    fn write(&self, offset: u64, parts: Vec<Bytes>, durability: Durability) -> Completion<()> {
+        let data = parts.concat();
+        self.assert_fits(offset, data.len() as u64, PAGE_BYTES);
+        // Half of all writes reach the drive at once, so that a crash also finds writes that have not completed.
+        let is_early = self.user.is_alive() && self.check().is_ok() && self.drive.0.kernel.chance(0.5);
+        let early = is_early.then(|| self.store(offset, &data));
+        self.request(move |handle| {
+            early.unwrap_or_else(|| handle.store(offset, &data))?;
+            if durability == Durability::OnCompletion {
+                if handle.sync_fails() {
+                    return Err(device_error());
+                }
+                handle.contents.borrow_mut().persist(offset, data.len());
+            }
+            Ok(())
+        })
+    }
+
+    fn sync(&self) -> Completion<()> {
+        let mark = self.contents.borrow().mark();
+        self.request(move |handle| {
+            let fails = handle.sync_fails();
+            handle.contents.borrow_mut().sync(mark, || !fails || handle.drive.0.kernel.chance(0.5));
+            if fails { Err(device_error()) } else { Ok(()) }
+        })
+    }
+
+    fn discard(&self, offset: u64, bytes: u64) -> Completion<()> {
+        self.assert_fits(offset, bytes, PAGE_BYTES);
+        self.request(move |handle| {
+            handle.contents.borrow_mut().discard(offset, bytes);
+            Ok(())
+        })
+    }
+}
