@@ -2,7 +2,8 @@
 //!
 //! | Folder | Holds |
 //! |---|---|
-//! | `front` | Client connections, and finding or becoming each volume's owner |
+//! | `front` | Client connections |
+//! | `route` | Finding or becoming each volume's owner |
 //! | `volume` | One owned volume: attaching, writing, its extents |
 //! | `log` | Records, and getting them onto every copy |
 //! | `map` | Where each block lives |
@@ -18,6 +19,7 @@ mod log;
 mod map;
 mod packed;
 mod read;
+mod route;
 mod under_way;
 mod upkeep;
 mod volume;
@@ -39,8 +41,9 @@ use weir_wire::status::Counters;
 use weir_wire::vitals::{Figures, Monitor, Vitals};
 
 use crate::cell::Atlas;
-use crate::front::{Accounts, Budget, LoneClient, Routes};
+use crate::front::{Accounts, Budget, LoneClient};
 use crate::read::{MAX_BLOCKS_AHEAD, Sketch};
+use crate::route::Routes;
 use crate::upkeep::{Brake, Joining, MapPressure};
 use crate::volume::RightOfWay;
 
@@ -163,7 +166,7 @@ pub async fn run_monitored(
     let roamer = gateway.clone();
     let _roaming = host.spawn_scoped(async move { roamer.atlas.roam(&roamer).await });
     let _housekeeping = host.spawn_scoped(housekeeping::keep_house(gateway.clone()));
-    let _peers = host.spawn_scoped(front::serve_peers(gateway.clone(), peers));
+    let _peers = host.spawn_scoped(route::serve_peers(gateway.clone(), peers));
     let accepting: Vec<_> = clients
         .into_iter()
         .map(|listener| host.spawn_scoped(front::serve_clients(gateway.clone(), listener)))

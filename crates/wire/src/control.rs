@@ -298,7 +298,7 @@ pub struct Claim {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Claimed {
     /// Under a new epoch. Extents that the cleaner had not sealed are gone.
-    Granted(Attachment),
+    Granted(Grant),
     /// The epoch that the caller holds is still good.
     Kept,
     Elsewhere {
@@ -313,7 +313,7 @@ pub enum Claimed {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Attachment {
+pub struct Grant {
     pub info: VolumeInfo,
     pub epoch: Epoch,
     /// As last committed. Empty for a new volume.

@@ -3,9 +3,7 @@
 use std::time::Duration;
 
 use weir_core::{Epoch, SessionId, Ticket, VolumeId};
-use weir_wire::control::{
-    Attachment, Claim, Claimed, ExtentState, News, Origin, Refusal, Release, VolumeInfo,
-};
+use weir_wire::control::{Claim, Claimed, ExtentState, Grant, News, Origin, Refusal, Release, VolumeInfo};
 
 use crate::cell::Cell;
 use crate::records::Writer;
@@ -113,7 +111,7 @@ impl Cell {
         }
     }
 
-    fn grant(&mut self, id: VolumeId, session: SessionId, writer: Writer) -> Attachment {
+    fn grant(&mut self, id: VolumeId, session: SessionId, writer: Writer) -> Grant {
         // No checkpoint can refer to these, and nobody knows how much of them was written.
         let unfinished = self.extents.of(id).filter(|(_, extent)| {
             extent.origin == Origin::Cleaner && matches!(extent.state, ExtentState::Open { .. })
@@ -135,7 +133,7 @@ impl Cell {
         record.owner = Some(session);
         record.writer = writer;
         record.committed = None;
-        let attachment = Attachment {
+        let attachment = Grant {
             stamp: self.stamp,
             info: record.info.clone(),
             epoch: record.epoch,

@@ -125,7 +125,7 @@ fn take_in(gateway: &Rc<Gateway>, cell: &Rc<Cell>, renewal: Renewal) {
                 }
             }
             News::HandOver(id, epoch) => {
-                host.spawn(crate::front::hand_over(gateway.clone(), cell.clone(), id, epoch))
+                host.spawn(crate::route::hand_over(gateway.clone(), cell.clone(), id, epoch))
             }
             News::Adopt(info) => {
                 let route = routes.to(gateway, cell, info);

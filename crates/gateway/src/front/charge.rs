@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use super::Budget;
 use super::client::Client;
-use super::route::Route;
 use crate::Gateway;
+use crate::route::Route;
 
 /// While a client has no more than this unread, a reply is as good as gone once it is queued.
 const UNCHARGED_REPLY_BYTES: usize = 256 << 10;

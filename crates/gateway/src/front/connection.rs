@@ -17,9 +17,9 @@ use super::charge::Charge;
 use super::client::Client;
 use super::doubt::Doubt;
 use super::exports::Exports;
-use super::route::Route;
 use crate::Gateway;
 use crate::cell::Found;
+use crate::route::Route;
 use crate::volume::{IoError, Reply, Request};
 
 /// Long enough to outlast the absence of a controller, since it takes one to find a volume.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::BytesMut;
 use futures::future::{join_all, select};
-use weir_wire::control::{Attachment, ExtentState};
+use weir_wire::control::{ExtentState, Grant};
 
 use super::replay::{Thin, merge_deferred, read_summary, replay};
 use super::takeover::{Ended, end_extent};
@@ -20,7 +20,7 @@ const SAY_EVERY: Duration = Duration::from_secs(1);
 /// Before the volume closes, and the next request attaches it afresh.
 const TIMES_SAID_UNREADABLE: u32 = 10;
 
-pub async fn attach(volume: Rc<Volume>, attachment: Attachment) -> Result<(), IoError> {
+pub async fn attach(volume: Rc<Volume>, attachment: Grant) -> Result<(), IoError> {
     let recovered = volume.shared.right_of_way.hold_during(volume.host(), recover(&volume, attachment)).await;
     if recovered == Err(IoError::Unreadable) {
         // Attaching again would find the same. Until a node returns, waiting is all that is right.
@@ -36,7 +36,7 @@ pub async fn attach(volume: Rc<Volume>, attachment: Attachment) -> Result<(), Io
     Ok(())
 }
 
-async fn recover(volume: &Rc<Volume>, mut attachment: Attachment) -> Result<(), IoError> {
+async fn recover(volume: &Rc<Volume>, mut attachment: Grant) -> Result<(), IoError> {
     let Root { replay_from, summary } =
         Root::decode(&attachment.checkpoint).map_err(|_| IoError::Unreadable)?;
     let mut lap_began = volume.host().now();
@@ -76,7 +76,7 @@ async fn recover(volume: &Rc<Volume>, mut attachment: Attachment) -> Result<(), 
     Ok(())
 }
 
-async fn end_open_extents(volume: &Volume, attachment: &Attachment) -> Vec<Ended> {
+async fn end_open_extents(volume: &Volume, attachment: &Grant) -> Vec<Ended> {
     let open = attachment.extents.iter().filter(|extent| matches!(extent.state, ExtentState::Open { .. }));
     join_all(open.map(|extent| end_extent(volume, extent))).await
 }
@@ -99,7 +99,7 @@ async fn thicken(volume: &Rc<Volume>, thin: Thin) -> Result<(), IoError> {
 
 /// With too few nodes or too little room, the tail cannot be written again. Says so, and keeps trying to even out
 /// the copies. Has the volume attached afresh once each node that lacked the tail has it, or has been given up.
-async fn watch_lacking(volume: &Volume, attachment: &Attachment) -> Result<(), IoError> {
+async fn watch_lacking(volume: &Volume, attachment: &Grant) -> Result<(), IoError> {
     loop {
         volume.host().sleep(SAY_EVERY).await;
         let ended = end_open_extents(volume, attachment).await;

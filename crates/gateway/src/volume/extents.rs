@@ -4,7 +4,7 @@ use std::cell::{Cell, Ref, RefCell};
 
 use weir_core::{ExtentNumber, Layout};
 use weir_host::Instant;
-use weir_wire::control::{Attachment, Extent, ExtentState};
+use weir_wire::control::{Extent, ExtentState, Grant};
 
 use super::catalogue::{Catalogue, Entry, Known, Stage};
 use crate::map::Location;
@@ -28,7 +28,7 @@ fn entry_of(extent: &Extent, written_at: Instant) -> Entry {
 }
 
 impl Extents {
-    pub fn new(attachment: &Attachment, now: Instant) -> Self {
+    pub fn new(attachment: &Grant, now: Instant) -> Self {
         let is_addressable = |extent: &&Extent| Location::checked(extent.number, 0).is_some();
         let mut extents: Vec<&Extent> = attachment.extents.iter().filter(is_addressable).collect();
         extents.sort_unstable_by_key(|extent| extent.number);

@@ -45,7 +45,7 @@ use turns::Turns;
 use weir_core::slot::{BLOCK_BYTES, MAX_EXTENT_SLOTS};
 use weir_core::{Epoch, PieceId, SessionId};
 use weir_host::{Host, Instant, Signal, Task};
-use weir_wire::control::{Activity, Attachment, ExtentState, Intake, Renew, VolumeInfo};
+use weir_wire::control::{Activity, ExtentState, Grant, Intake, Renew, VolumeInfo};
 
 use crate::Shared;
 use crate::cell::Cell;
@@ -112,7 +112,7 @@ impl Volume {
         cell: Rc<Cell>,
         terms: Rc<Terms>,
         session: SessionId,
-        mut attachment: Attachment,
+        mut attachment: Grant,
     ) -> Rc<Self> {
         let now = shared.host.now();
         terms.learn(&attachment.info);

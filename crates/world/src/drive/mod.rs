@@ -55,7 +55,7 @@ impl Drives {
     }
 
     pub(crate) fn attached_to(&self, user: Rc<Group>) -> Rc<dyn Devices> {
-        Rc::new(open::Attachment { drives: self.clone(), user })
+        Rc::new(open::Grant { drives: self.clone(), user })
     }
 
     pub(crate) fn lose_power(&self) {

@@ -16,12 +16,12 @@ use crate::kernel::Group;
 /// How often a request to a hung drive looks whether it has been revived.
 const HUNG_POLL: Duration = Duration::from_millis(100);
 
-pub struct Attachment {
+pub struct Grant {
     pub drives: Drives,
     pub user: Rc<Group>,
 }
 
-impl Devices for Attachment {
+impl Devices for Grant {
     fn open(&self, path: &str, file_bytes: Option<u64>) -> Completion<Rc<dyn BlockDevice>> {
         let drive = self.drives.get(path).or_else(|| Some(self.drives.insert(path, file_bytes?)));
         let outcome = match drive.filter(|drive| drive.0.presence.get() != Presence::Missing) {

@@ -3,22 +3,28 @@
 //! A connection's first write is cleared with the controller, which moves the ownership here, or says that a
 //! newer connection has written elsewhere. Reads, and a shared volume's writes, go to whoever the owner is.
 
+mod forwarding;
+mod remote_clients;
+mod routes;
+
 use std::cell::{self, RefCell};
 use std::pin::pin;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
+use forwarding::Undelivered;
+pub use forwarding::serve_peers;
+pub use routes::{Routes, hand_over};
 use weir_core::{Epoch, Ticket};
 use weir_host::{Backoff, Host, Instant};
 use weir_wire::control::{Claim, Claimed, Release, VolumeInfo};
 use weir_wire::forward::{Mark, Rival, Writer};
 use weir_wire::rpc::Link;
 
-use super::client::Client;
-use super::doubt;
-use super::forwarding::{self, Undelivered};
 use crate::Gateway;
 use crate::cell::Cell;
+use crate::front::client::Client;
+use crate::front::doubt;
 use crate::volume::{Arrivals, Caller, IoError, Reply, Request, Terms, Volume};
 
 /// After being told to wait, however many requests are waiting.
@@ -38,9 +44,9 @@ enum Owner {
 
 pub struct Route {
     gateway: Weak<Gateway>,
-    pub(super) cell: Rc<Cell>,
+    pub cell: Rc<Cell>,
     info: VolumeInfo,
-    pub(super) terms: Rc<Terms>,
+    pub terms: Rc<Terms>,
     owner: RefCell<Owner>,
     /// Held for each claim and release, so that we never give up an epoch that we are about to hear of.
     turn: tokio::sync::Mutex<()>,
@@ -89,11 +95,11 @@ impl Route {
         }
     }
 
-    pub(super) fn has_clients(&self) -> bool {
+    pub fn has_clients(&self) -> bool {
         !self.clients.borrow().is_empty()
     }
 
-    pub(super) async fn welcome(&self, host: &Host, client: &Rc<Client>) {
+    pub async fn welcome(&self, host: &Host, client: &Rc<Client>) {
         let older = self.clients.borrow().clone();
         self.clients.borrow_mut().push(client.clone());
         older.iter().for_each(|older| older.doubt.note_newcomer());
@@ -102,14 +108,14 @@ impl Route {
         }
     }
 
-    pub(super) fn see_off(&self, client: &Rc<Client>) {
+    pub fn see_off(&self, client: &Rc<Client>) {
         self.clients.borrow_mut().retain(|other| !Rc::ptr_eq(other, client));
         if !self.has_clients() {
             self.arrivals.clear();
         }
     }
 
-    pub(super) async fn execute(
+    pub async fn execute(
         &self,
         client: &Rc<Client>,
         request: &Request,
@@ -241,7 +247,7 @@ impl Route {
         }
     }
 
-    pub(super) fn mark(&self) -> Mark {
+    pub fn mark(&self) -> Mark {
         match &*self.owner.borrow() {
             _ if !self.info.shared => self.arrivals.mark(),
             Owner::Here(volume) => volume.turns.mark(),
@@ -346,7 +352,7 @@ impl Route {
     /// Another gateway has been told that we own `epoch`. A claim of ours that the network held up may have been
     /// granted since we last asked, even after a hand-over. Or the volume has closed to be attached afresh, and its own
     /// clients have left. Nobody would serve it until we claimed it again.
-    pub(super) async fn catch_up_with(&self, epoch: Epoch) {
+    pub async fn catch_up_with(&self, epoch: Epoch) {
         let has_closed = matches!(&*self.owner.borrow(), Owner::Here(volume) if volume.is_closed());
         let known = self.owners_epoch();
         let is_behind = known < Some(epoch) || (known == Some(epoch) && has_closed);
@@ -406,7 +412,7 @@ impl Route {
         self.close_clients();
     }
 
-    pub(super) fn shut(&self) {
+    pub fn shut(&self) {
         self.is_shut.set(true);
         self.depose();
     }

@@ -12,8 +12,8 @@ use weir_wire::forward::{
 };
 use weir_wire::rpc::{self, Link, LinkError};
 
+use super::Route;
 use super::remote_clients::RemoteClients;
-use super::route::Route;
 use crate::Gateway;
 use crate::volume::{Caller, IoError, Parts, Reply, Request, Volume};
 
