@@ -156,7 +156,7 @@ impl Cell {
         self.watch_repairs();
         self.watch_room();
         self.watch_balance();
-        self.watch_for_stranded_room();
+        self.rebalance_if_stuck();
         self.dispatch();
     }
 

@@ -9,8 +9,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use weir_core::{Geometry, Row, Scheme, Stripe};
 use weir_wire::node::{Build, JobError, Put};
 
+use crate::compute::Compute;
 use crate::heat::Warmth;
-use crate::pace::Pace;
 use crate::source::Reader;
 use crate::{Shared, target};
 
@@ -25,7 +25,7 @@ struct Units {
 
 pub async fn run(shared: &Shared, build: &Build) -> Result<(), JobError> {
     let reader = Reader::new(shared, &build.source, build.class);
-    let made = stream::iter(rows(build)).map(|row| make(&shared.pace, build, &reader, row));
+    let made = stream::iter(rows(build)).map(|row| make(&shared.compute, build, &reader, row));
     let mut made = pin!(made.buffered(ROWS_AHEAD));
     let mut next = made.try_next().await?;
     // Not sooner: a job that cannot read should leave the old pieces' flash alone.
@@ -48,13 +48,13 @@ fn rows(build: &Build) -> Vec<Row> {
     }
 }
 
-async fn make(pace: &Pace, build: &Build, reader: &Reader<'_>, row: Row) -> Result<Units, JobError> {
+async fn make(compute: &Compute, build: &Build, reader: &Reader<'_>, row: Row) -> Result<Units, JobError> {
     let wanted: Vec<usize> = build.targets.iter().map(|target| target.index.into()).collect();
     let units = match build.scheme {
         Scheme::Copies(_) => vec![reader.extent(row.extent_slots).await?; wanted.len()],
         same if same == build.source.scheme => reader.pieces(&wanted, row.piece_slots.clone()).await?,
         Scheme::Stripe(stripe) => {
-            let all = encode(pace, stripe, reader.extent(row.extent_slots).await?).await?;
+            let all = encode(compute, stripe, reader.extent(row.extent_slots).await?).await?;
             wanted.iter().map(|&piece| all[piece].1.clone()).collect()
         }
     };
@@ -62,13 +62,13 @@ async fn make(pace: &Pace, build: &Build, reader: &Reader<'_>, row: Row) -> Resu
 }
 
 /// The copies are deleted on the strength of this, so each parity unit must first give some data back.
-async fn encode(pace: &Pace, stripe: Stripe, row: Bytes) -> Result<Vec<(usize, Bytes)>, JobError> {
+async fn encode(compute: &Compute, stripe: Stripe, row: Bytes) -> Result<Vec<(usize, Bytes)>, JobError> {
     let mut units: Vec<_> = weir_erasure::data_units(stripe, row).into_iter().enumerate().collect();
     for piece in stripe.data()..stripe.width() {
         let mut have = units[..stripe.data()].to_vec();
-        let parity = (piece, pace.rebuild(stripe, &have, piece).await?);
+        let parity = (piece, compute.rebuild(stripe, &have, piece).await?);
         let left_out = std::mem::replace(&mut have[piece % stripe.data()], parity.clone());
-        if !pace.agrees(stripe, &have, &left_out).await? {
+        if !compute.agrees(stripe, &have, &left_out).await? {
             return Err(JobError::Inconsistent);
         }
         units.push(parity);

@@ -16,7 +16,7 @@ pub async fn run(shared: &Shared, stripe: Stripe, source: &Source) -> Result<Vec
         let units: Vec<_> = reader.as_stored(&all, row.piece_slots).await?.into_iter().enumerate().collect();
         let (data, parity) = units.split_at(stripe.data());
         for unit in parity {
-            if !shared.pace.agrees(stripe, data, unit).await? {
+            if !shared.compute.agrees(stripe, data, unit).await? {
                 wrong.insert(unit.0);
             }
         }

@@ -30,7 +30,7 @@ impl Warmth {
         let mut warmth = Self { scheme: build.scheme, pieces: vec![Vec::new(); build.scheme.data_pieces()] };
         for (piece, warm) in join_all(questions(build).into_iter().map(ask)).await.into_iter().flatten() {
             for slice in warm.chunks(SLOTS_PER_TURN) {
-                shared.pace.turn().await;
+                shared.compute.turn().await;
                 for &(at, heat) in slice {
                     if let Some((piece, at)) = new_place(build, piece, at) {
                         warmth.raise(piece, at as usize, heat);
@@ -64,7 +64,7 @@ fn questions(build: &Build) -> Vec<(usize, usize)> {
     match old {
         _ if old != build.scheme => (0..old.width()).map(|piece| (piece, piece)).collect(),
         Scheme::Copies(_) => replaced.map(|piece| (piece, piece)).collect(),
-        // Any sibling's flash may be standing in for a data piece that is out of reach.
+        // Any sibling's flash may be state in for a data piece that is out of reach.
         Scheme::Stripe(stripe) => replaced
             .filter(|&piece| piece < stripe.data())
             .flat_map(|piece| (0..stripe.width()).map(move |node| (node, piece)))

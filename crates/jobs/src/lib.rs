@@ -6,9 +6,9 @@
 
 mod build;
 mod check_parity;
+mod compute;
 mod heat;
 mod links;
-mod pace;
 mod source;
 mod target;
 mod validate;
@@ -19,8 +19,8 @@ use weir_core::PieceId;
 use weir_host::Host;
 use weir_wire::node::{Build, CheckParity, JobError};
 
+use crate::compute::Compute;
 use crate::links::Links;
-use crate::pace::Pace;
 
 /// A cheap handle to what the jobs of one node share.
 #[derive(Clone)]
@@ -29,12 +29,12 @@ pub struct Jobs(Rc<Shared>);
 struct Shared {
     host: Host,
     links: Links,
-    pace: Pace,
+    compute: Compute,
 }
 
 impl Jobs {
     pub fn new(host: &Host) -> Self {
-        Self(Rc::new(Shared { host: host.clone(), links: Links::new(host), pace: Pace::new(host) }))
+        Self(Rc::new(Shared { host: host.clone(), links: Links::new(host), compute: Compute::new(host) }))
     }
 
     /// Returns once every target is durable.

@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use weir_core::slot;
-use weir_wire::node::{Class, NodeCall, Probe, ReadTags};
+use weir_wire::node::{NodeCall, Probe, ReadTags};
 use weir_wire::rpc::{Call, Responder};
 
 use crate::Node;
@@ -52,7 +52,7 @@ impl Node {
                 self.host.spawn(async move { node.job_queue.run(responder, store.scrub(scrub)).await });
             }
             NodeCall::Build(build, responder) => self.host.spawn(async move {
-                let queue = if build.class == Class::Repair { &node.repair_queue } else { &node.job_queue };
+                let queue = if build.class.is_repair() { &node.repair_queue } else { &node.job_queue };
                 queue.run(responder, node.jobs.build(&build)).await;
             }),
             NodeCall::CheckParity(check, responder) => {

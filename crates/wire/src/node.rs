@@ -63,12 +63,20 @@ pub enum NodeError {
 pub enum Class {
     Client,
     Drain,
+    /// Rebuilding data that has no redundancy left.
+    UrgentRepair,
     Repair,
     /// Cleaning, encoding, and moving pieces that are still good.
     Upkeep,
     /// Bringing hot blocks back to flash before anyone has asked for them.
     Warming,
     Scrub,
+}
+
+impl Class {
+    pub fn is_repair(self) -> bool {
+        matches!(self, Class::UrgentRepair | Class::Repair)
+    }
 }
 
 /// Adds slots to an open copy, through the journal. The reply means that they, and all before them in the

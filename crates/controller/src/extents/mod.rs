@@ -80,7 +80,7 @@ impl Cell {
         }
         self.extents.all = all;
         encodable.into_iter().for_each(|id| self.consider_for_encoding(id, self.now));
-        unsound.into_iter().for_each(|id| self.assess(id));
+        unsound.into_iter().for_each(|id| self.update_health(id));
     }
 
     fn tally_in(&mut self, id: ExtentId, extent: &Extent) {
@@ -98,7 +98,7 @@ impl Cell {
         self.tally_in(id, &extent);
         self.extents.all.insert(id, extent);
         self.consider_for_encoding(id, self.now);
-        self.assess(id);
+        self.update_health(id);
     }
 
     pub fn put_extent(&mut self, id: ExtentId, extent: Extent) {
@@ -109,7 +109,7 @@ impl Cell {
     /// Takes an extent out of every account, and abandons the job on it, if there is one.
     pub fn take_extent(&mut self, id: ExtentId) -> Extent {
         self.abandon_job_on(id);
-        self.close_wound(id);
+        self.remove_pending_repair(id);
         self.withdraw_from_encoding(id);
         let extent = self.extents.all.remove(&id).expect("the extent exists");
         self.ledger.remove(extent.layout.nodes(), piece_bytes(&extent));

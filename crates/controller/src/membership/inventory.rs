@@ -138,7 +138,7 @@ impl Cell {
                     }
                     if self.nodes[id].flaws.get(&piece) == Some(&Flaw::Missing) {
                         self.nodes[id].flaws.remove(&piece);
-                        self.assess(extent_id);
+                        self.update_health(extent_id);
                     }
                 }
                 _ => self.mark_flawed(id, piece, Flaw::Missing),

@@ -253,7 +253,7 @@ impl Cell {
         }
         let node = &self.nodes[id];
         let concerned: Vec<ExtentId> = node.pieces.values().chain(&node.incoming).copied().collect();
-        self.assess_afresh(concerned);
+        self.update_health_and_retry(concerned);
     }
 
     /// Notes a flaw in a piece, unless no layout names the piece any more.
@@ -266,7 +266,7 @@ impl Cell {
             if flaw != Flaw::Missing {
                 tracing::warn!(node = node.name(), %extent, %piece, ?flaw, "a piece is bad");
             }
-            self.assess(extent);
+            self.update_health(extent);
         }
     }
 }

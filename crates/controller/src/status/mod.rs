@@ -26,8 +26,8 @@ impl Cell {
         let gateways: BTreeSet<&String> = live.map(|session| &session.record.name).collect();
         let listed = self.nodes.iter().filter(|(_, node)| !node.record.forgotten || !node.pieces.is_empty());
         let free = |copies: u8| (copies.to_string(), self.writable_bytes(copies));
-        let outlook = self.outlook();
-        let bound_seconds = outlook.bound.as_secs_f64().ceil() as u64;
+        let forecast = self.repair_forecast();
+        let bound_seconds = forecast.bound.as_secs_f64().ceil() as u64;
         let space = Policy::COPIES.map(|copies| (copies, self.space_report(copies)));
         let node_spaces = space.map(|(copies, whole)| (copies, self.node_spaces(copies, &whole)));
         let space_of = |id| node_spaces.iter().map(|(copies, all)| (copies.to_string(), all[&id])).collect();
@@ -36,9 +36,9 @@ impl Cell {
             term: self.term,
             free_bytes: Policy::COPIES.map(free).into(),
             space: space.map(|(copies, whole)| (copies.to_string(), whole)).into(),
-            degraded_bytes: outlook.degraded_bytes,
+            degraded_bytes: forecast.degraded_bytes,
             redundancy_bound_seconds: bound_seconds.min(LONGEST_BOUND_SECONDS),
-            repaired_bytes: if self.repairs.wounds.is_empty() { 0 } else { self.repairs.repaired_bytes },
+            repaired_bytes: if self.repairs.pending.is_empty() { 0 } else { self.repairs.repaired_bytes },
             rebalance: self.rebalancing.report,
             scrub: self.scrubbing.report,
             counters: self.counters,

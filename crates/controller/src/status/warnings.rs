@@ -58,11 +58,11 @@ impl Cell {
                 self.volumes_of(inconsistent),
             ));
         }
-        if !repairs.stranded.is_empty() {
+        if !repairs.unplaceable.is_empty() {
             warnings.push(format!(
                 "{} extents have no node with room to be rebuilt on, so no bound holds for them. \
                  Bring back a node, add one, or delete data.",
-                repairs.stranded.len()
+                repairs.unplaceable.len()
             ));
         }
         let unchecked = self.nodes.iter().filter(|(_, node)| node.is_unchecked() && !node.pieces.is_empty());
@@ -72,7 +72,7 @@ impl Cell {
                 "This controller has just taken over. Until it has checked {unchecked}, the data there counts as degraded."
             ));
         }
-        if let Some(until) = repairs.damped_until {
+        if let Some(until) = repairs.held_off_until {
             warnings.push(format!(
                 "Many nodes vanished at once, which is probably the network. \
                  For {} s more, only data with no redundancy left is repaired.",

@@ -84,7 +84,7 @@ fn an_inventory_does_not_judge_pieces_sealed_after_it_was_asked_for() {
     let holdings = rig.holdings(0);
     rig.write(owned, 10);
     rig.cell.inventory_taken(NodeId(0), serial, Some(holdings));
-    assert!(rig.cell.repairs.wounds.is_empty());
+    assert!(rig.cell.repairs.pending.is_empty());
 }
 
 #[test]

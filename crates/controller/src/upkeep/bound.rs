@@ -20,7 +20,7 @@ const SLACK: Duration = Duration::from_secs(5);
 /// After a dead owner's lease: offering its volumes, fencing and sealing.
 const TAKEOVER: Duration = Duration::from_secs(5);
 /// More wounds than this are sampled.
-const MAX_WOUNDS_WEIGHED: usize = 8192;
+const MAX_SAMPLED_EXTENTS: usize = 8192;
 
 /// Bytes and pieces, in fractions where work is shared.
 #[derive(Clone, Copy, Default)]
@@ -33,7 +33,7 @@ impl Work {
 }
 
 #[derive(Default)]
-pub struct Outlook {
+pub struct Forecast {
     /// In the extents that are not known to have their full redundancy.
     pub degraded_bytes: u64,
     pub bound: Duration,
@@ -41,7 +41,7 @@ pub struct Outlook {
 
 /// The extents in doubt, of which one in `step` is weighed.
 #[derive(Default)]
-struct Doubts<'a> {
+struct SuspectExtents<'a> {
     degraded_bytes: u64,
     has_open: bool,
     step: usize,
@@ -49,44 +49,47 @@ struct Doubts<'a> {
 }
 
 impl Cell {
-    pub fn outlook(&self) -> Outlook {
+    pub fn repair_forecast(&self) -> Forecast {
         let is_unchecked = |(_, node): (_, &Node)| node.is_unchecked() && !node.pieces.is_empty();
-        let doubts =
-            if self.nodes.iter().any(is_unchecked) { self.doubts_of_a_new_term() } else { self.wounded() };
-        if doubts.degraded_bytes == 0 {
-            return Outlook::default();
+        let extents = if self.nodes.iter().any(is_unchecked) {
+            self.suspects_of_a_new_term()
+        } else {
+            self.degraded_extents()
+        };
+        if extents.degraded_bytes == 0 {
+            return Forecast::default();
         }
-        let bound = self.wait_before_repair(&doubts).saturating_add(self.time_to_repair(&doubts));
-        Outlook { degraded_bytes: doubts.degraded_bytes, bound: bound.saturating_add(SLACK) }
+        let bound = self.wait_before_repair(&extents).saturating_add(self.time_to_repair(&extents));
+        Forecast { degraded_bytes: extents.degraded_bytes, bound: bound.saturating_add(SLACK) }
     }
 
-    fn wounded(&self) -> Doubts<'_> {
-        let Repairs { wounds, open, degraded_bytes, .. } = &self.repairs;
+    fn degraded_extents(&self) -> SuspectExtents<'_> {
+        let Repairs { pending, open, degraded_bytes, .. } = &self.repairs;
         // A sample of all wounds could miss the few degraded ones among those of a drain.
-        let degraded = wounds.iter().filter(|(_, wound)| wound.degraded_bytes > 0);
-        let step = degraded.clone().count().div_ceil(MAX_WOUNDS_WEIGHED).max(1);
+        let degraded = pending.iter().filter(|(_, repair)| repair.degraded_bytes > 0);
+        let step = degraded.clone().count().div_ceil(MAX_SAMPLED_EXTENTS).max(1);
         let sample = degraded.step_by(step).map(|(id, _)| (*id, &self.extents.all[id])).collect();
-        Doubts { degraded_bytes: *degraded_bytes, has_open: !open.is_empty(), step, sample }
+        SuspectExtents { degraded_bytes: *degraded_bytes, has_open: !open.is_empty(), step, sample }
     }
 
     /// An unchecked node may have died with the last controller. It causes no wounds, which would start repairs.
-    fn doubts_of_a_new_term(&self) -> Doubts<'_> {
-        let step = self.extents.all.len().div_ceil(MAX_WOUNDS_WEIGHED).max(1);
-        let mut doubts = Doubts { step, ..Doubts::default() };
+    fn suspects_of_a_new_term(&self) -> SuspectExtents<'_> {
+        let step = self.extents.all.len().div_ceil(MAX_SAMPLED_EXTENTS).max(1);
+        let mut extents = SuspectExtents { step, ..SuspectExtents::default() };
         let is_unchecked: Vec<bool> = self.nodes.iter().map(|(_, node)| node.is_unchecked()).collect();
         let in_doubt = self.extents.all.iter().filter(|(id, extent)| {
             extent.layout.nodes().any(|node| is_unchecked[node.0 as usize])
-                || self.repairs.wounds.get(id).is_some_and(|wound| wound.degraded_bytes > 0)
+                || self.repairs.pending.get(id).is_some_and(|repair| repair.degraded_bytes > 0)
         });
         for (nth, (&id, extent)) in in_doubt.enumerate() {
-            doubts.degraded_bytes += slot::bytes_of(slots(extent));
-            doubts.has_open |= is_open(extent);
-            doubts.sample.extend((nth % step == 0).then_some((id, extent)));
+            extents.degraded_bytes += slot::bytes_of(slots(extent));
+            extents.has_open |= is_open(extent);
+            extents.sample.extend((nth % step == 0).then_some((id, extent)));
         }
-        doubts
+        extents
     }
 
-    fn wait_before_repair(&self, doubts: &Doubts) -> Duration {
+    fn wait_before_repair(&self, extents: &SuspectExtents) -> Duration {
         let suspects =
             self.nodes.iter().filter(|(_, node)| node.state == NodeState::Suspect || node.is_unchecked());
         let wait_for = |node: &Node| {
@@ -95,19 +98,19 @@ impl Cell {
             until_lost.max(node.record.maintenance.unwrap_or_default())
         };
         let detection = suspects.map(|(_, node)| wait_for(node)).max();
-        let damping = self.repairs.damped_until.map(|until| until - self.now);
-        let sealing = doubts.has_open.then_some(LONGEST_LEASE + TAKEOVER);
-        detection.max(damping).max(sealing).unwrap_or_default()
+        let hold_off = self.repairs.held_off_until.map(|until| until - self.now);
+        let sealing = extents.has_open.then_some(LONGEST_LEASE + TAKEOVER);
+        detection.max(hold_off).max(sealing).unwrap_or_default()
     }
 
     /// Assumes that no absent node returns.
-    fn time_to_repair(&self, doubts: &Doubts) -> Duration {
-        let weight = doubts.step as f64;
+    fn time_to_repair(&self, extents: &SuspectExtents) -> Duration {
+        let weight = extents.step as f64;
         let mut lost: BTreeMap<Scheme, Work> = BTreeMap::new();
         let mut traffic: BTreeMap<NodeId, Work> = BTreeMap::new();
         let mut unplanned = Work::default();
-        for (id, extent) in &doubts.sample {
-            let moves = self.repairs.wounds.get(id).map_or(&[][..], |wound| &wound.moves);
+        for (id, extent) in &extents.sample {
+            let moves = self.repairs.pending.get(id).map_or(&[][..], |repair| &repair.moves);
             let (scheme, bytes) = (extent.layout.scheme(), piece_bytes(extent));
             let good = extent
                 .layout

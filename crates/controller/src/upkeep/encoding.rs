@@ -151,7 +151,7 @@ impl Cell {
     fn start_encodings_of(&mut self, policy: Policy) {
         let mut fruitless = 0;
         while let Some(id) = self.next_to_encode(policy) {
-            if self.repairs.wounds.contains_key(&id) || self.jobs.is_busy(id) {
+            if self.repairs.pending.contains_key(&id) || self.jobs.is_busy(id) {
                 self.withdraw_from_encoding(id);
                 self.encoding.set_aside.insert(id);
                 continue;
@@ -187,12 +187,13 @@ impl Cell {
         // A stripe takes room before it gives any, so the lower the level, the fewer at once.
         let running = self.jobs.running(Kind::Encode);
         let has_room = running == 0 || level.free_bytes > level.last_bytes() || self.room.deficit_bytes > 0;
-        let lanes = self.nodes.iter().filter(|(_, node)| node.is_up()).map(|(id, _)| self.encode_lanes(id));
-        (has_room && 2 * running < lanes.sum()).then_some(id)
+        let concurrency =
+            self.nodes.iter().filter(|(_, node)| node.is_up()).map(|(id, _)| self.encode_concurrency(id));
+        (has_room && 2 * running < concurrency.sum()).then_some(id)
     }
 
     /// How many encodings a node runs at once.
-    fn encode_lanes(&self, node: NodeId) -> usize {
+    fn encode_concurrency(&self, node: NodeId) -> usize {
         self.nodes[node].spindles().clamp(JOBS_PER_NODE.0, JOBS_PER_NODE.1)
     }
 
@@ -214,13 +215,13 @@ impl Cell {
         };
         // A node with a copy reads it locally. Failing that, a target at least writes one piece locally.
         let idlest = |nodes: &[NodeId]| {
-            let load = |node| self.jobs.running_on(node, Kind::Encode) * 100 / self.encode_lanes(node);
+            let load = |node| self.jobs.running_on(node, Kind::Encode) * 100 / self.encode_concurrency(node);
             nodes.iter().copied().filter(|&node| load(node) < 100).min_by_key(|&node| load(node))
         };
-        let runner = idlest(&old_nodes).or_else(|| idlest(&nodes)).ok_or(Unstarted::NoRoom)?;
+        let worker = idlest(&old_nodes).or_else(|| idlest(&nodes)).ok_or(Unstarted::NoRoom)?;
         self.withdraw_from_encoding(id);
         let layout = self.new_layout(scheme, &nodes);
-        self.start_job(Kind::Encode, id, layout, runner);
+        self.start_job(Kind::Encode, id, layout, worker);
         self.judge_room();
         Ok(())
     }

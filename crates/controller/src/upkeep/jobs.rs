@@ -39,7 +39,7 @@ struct Job {
     extent: ExtentId,
     /// Of the layout that it read from.
     version: u32,
-    runner: NodeId,
+    worker: NodeId,
     /// The layout to switch to, and the pieces of it that are being built.
     layout: Layout,
     new_pieces: Vec<Piece>,
@@ -58,7 +58,7 @@ pub struct Jobs {
     all: BTreeMap<JobId, Job>,
     /// The jobs that have not been abandoned. An extent has one at most.
     by_extent: FxHashMap<ExtentId, JobId>,
-    by_runner: FxHashMap<(NodeId, Kind), usize>,
+    by_worker: FxHashMap<(NodeId, Kind), usize>,
     by_kind: FxHashMap<Kind, usize>,
     serial: u64,
     replaced: VecDeque<Replaced>,
@@ -74,7 +74,7 @@ impl Jobs {
     }
 
     pub fn running_on(&self, node: NodeId, kind: Kind) -> usize {
-        self.by_runner.get(&(node, kind)).copied().unwrap_or(0)
+        self.by_worker.get(&(node, kind)).copied().unwrap_or(0)
     }
 
     pub fn running(&self, kind: Kind) -> usize {
@@ -104,8 +104,8 @@ impl Cell {
         (node.is_up() || node.answers(self.now)) && node.flaws.get(&piece.id) != Some(&Flaw::Wrong)
     }
 
-    /// Has `runner` build the pieces of `layout` that the extent does not have yet.
-    pub(super) fn start_job(&mut self, kind: Kind, id: ExtentId, layout: Layout, runner: NodeId) {
+    /// Has `worker` build the pieces of `layout` that the extent does not have yet.
+    pub(super) fn start_job(&mut self, kind: Kind, id: ExtentId, layout: Layout, worker: NodeId) {
         let extent = &self.extents.all[&id];
         let (mut targets, mut new_pieces) = (Vec::new(), Vec::new());
         for (index, &piece) in (0..).zip(layout.pieces()) {
@@ -119,7 +119,7 @@ impl Cell {
         let class = if kind == Kind::Repair { Class::Repair } else { Class::Upkeep };
         let build = Build { source: self.source(extent), scheme: layout.scheme(), targets, class };
         let piece_bytes = slot::bytes_of(layout.scheme().piece_slots(slots(extent)));
-        let job = Job { kind, extent: id, version: extent.version, runner, layout, new_pieces, piece_bytes };
+        let job = Job { kind, extent: id, version: extent.version, worker, layout, new_pieces, piece_bytes };
         // A repair's homes are in the ledger since they were planned.
         if kind == Kind::Encode {
             self.reserve_stripe(&job.layout, piece_bytes);
@@ -129,18 +129,18 @@ impl Cell {
         jobs.serial += 1;
         let job_id = JobId(jobs.serial);
         *jobs.by_kind.entry(kind).or_default() += 1;
-        *jobs.by_runner.entry((runner, kind)).or_default() += 1;
+        *jobs.by_worker.entry((worker, kind)).or_default() += 1;
         let other = jobs.by_extent.insert(id, job_id);
         assert!(other.is_none(), "extent {id} has two jobs");
         jobs.all.insert(job_id, job);
-        self.chores.push((runner, Chore::Build(job_id, build)));
+        self.chores.push((worker, Chore::Build(job_id, build)));
     }
 
-    /// `outcome` is the runner's answer, if there was one.
+    /// `outcome` is the worker's answer, if there was one.
     pub fn job_ended(&mut self, job_id: JobId, outcome: Option<Result<(), JobError>>) {
         let job = self.jobs.all.remove(&job_id).expect("a job ends once");
         self.jobs.by_kind.entry(job.kind).and_modify(|count| *count -= 1);
-        self.jobs.by_runner.entry((job.runner, job.kind)).and_modify(|count| *count -= 1);
+        self.jobs.by_worker.entry((job.worker, job.kind)).and_modify(|count| *count -= 1);
         let is_wanted = self.jobs.by_extent.get(&job.extent) == Some(&job_id);
         if is_wanted {
             self.jobs.by_extent.remove(&job.extent);
@@ -171,7 +171,7 @@ impl Cell {
                 Some(JobError::Unwritable { piece, .. }) => {
                     job.new_pieces.iter().find(|new| new.id == piece).map(|new| new.node)
                 }
-                Some(JobError::Node(_)) | None => Some(job.runner),
+                Some(JobError::Node(_)) | None => Some(job.worker),
             };
             match job.kind {
                 Kind::Repair | Kind::Move => self.repair_failed(job.extent, culprit),
@@ -183,7 +183,7 @@ impl Cell {
 
     fn switch(&mut self, job: Job) {
         let id = job.extent;
-        let is_relief = self.repairs.wounds.get(&id).is_some_and(|wound| wound.is_relief);
+        let is_optional = self.repairs.pending.get(&id).is_some_and(|repair| repair.is_optional);
         let raw_bytes_before = self.volumes[id.volume].raw_bytes;
         let old = self.take_extent(id);
         let new = Extent { version: old.version + 1, layout: job.layout, ..old.clone() };
@@ -192,7 +192,7 @@ impl Cell {
         pieces.iter().for_each(|&piece| self.doom(piece, piece_bytes(&old)));
         job.new_pieces.iter().for_each(|piece| self.nodes[piece.node].inventory.note_final(piece.id));
         match job.kind {
-            Kind::Move if is_relief => self.rebalancing.report.moved_bytes += job.piece_bytes,
+            Kind::Move if is_optional => self.rebalancing.report.moved_bytes += job.piece_bytes,
             Kind::Repair | Kind::Move => {
                 self.counters.pieces_rebuilt += job.new_pieces.len() as u64;
                 self.repairs.repaired_bytes += slot::bytes_of(slots(&new));
@@ -236,7 +236,7 @@ impl Cell {
     /// A piece that was built before its node restarted may be gone, and no inventory would have judged it.
     pub fn abandon_jobs_of(&mut self, node: NodeId) {
         let involves =
-            |job: &Job| job.runner == node || job.new_pieces.iter().any(|piece| piece.node == node);
+            |job: &Job| job.worker == node || job.new_pieces.iter().any(|piece| piece.node == node);
         let wanted = self.jobs.by_extent.iter().filter(|(_, job)| involves(&self.jobs.all[job]));
         for extent in wanted.map(|(&extent, _)| extent).collect::<Vec<_>>() {
             self.abandon_job_on(extent);

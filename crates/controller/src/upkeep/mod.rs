@@ -4,17 +4,17 @@
 //! inventories alone.
 
 mod bound;
+mod emergency_rebalance;
 mod encoding;
 mod jobs;
+mod pending;
 mod planning;
 mod rebalance;
-mod relief;
 mod repair;
 mod scrub;
-mod wounds;
 
 pub use encoding::Encoding;
 pub use jobs::{JobId, Jobs};
+pub use pending::Repairs;
 pub use rebalance::Rebalancing;
 pub use scrub::Scrubbing;
-pub use wounds::Repairs;

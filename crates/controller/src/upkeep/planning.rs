@@ -6,7 +6,7 @@ use std::time::Duration;
 use weir_core::{ExtentId, NodeId, Piece};
 use weir_placement::{Damage, Nodes};
 
-use super::wounds::{Move, Moves, home};
+use super::pending::{Move, Moves, home};
 use crate::cell::Cell;
 use crate::extents::piece_bytes;
 
@@ -21,50 +21,50 @@ impl Cell {
             return;
         }
         let mut ids: Vec<ExtentId> = take(&mut self.repairs.unplanned).into_iter().collect();
-        ids.sort_by_cached_key(|id| self.repairs.wounds[id].rank());
+        ids.sort_by_cached_key(|id| self.repairs.pending[id].rank());
         if ids.len() > MAX_PLANNED_AT_ONCE {
             self.repairs.unplanned.extend(ids.drain(MAX_PLANNED_AT_ONCE..));
             self.repairs.next_plan = self.now + BETWEEN_PLANS;
         }
         let needs: Vec<(Moves, Vec<Piece>)> = ids.iter().map(|&id| self.plan_in_place(id)).collect();
-        let damage = ids.iter().zip(&needs).map(|(id, (moves, homeless))| {
+        let damage = ids.iter().zip(&needs).map(|(id, (moves, unplaced))| {
             let extent = &self.extents.all[id];
-            let staying = extent.layout.pieces().iter().filter(|piece| !homeless.contains(piece));
+            let staying = extent.layout.pieces().iter().filter(|piece| !unplaced.contains(piece));
             let mut siblings: Nodes = staying.map(|&piece| home(piece, moves)).collect();
-            siblings.extend(self.repairs.wounds[id].shunned);
-            Damage { piece_bytes: piece_bytes(extent), siblings, missing: homeless.len() }
+            siblings.extend(self.repairs.pending[id].shunned);
+            Damage { piece_bytes: piece_bytes(extent), siblings, missing: unplaced.len() }
         });
         let plan = self.ledger.plan_repair(&damage.collect::<Vec<_>>());
 
-        for ((id, (mut moves, mut homeless)), mut targets) in ids.into_iter().zip(needs).zip(plan.targets) {
+        for ((id, (mut moves, mut unplaced)), mut targets) in ids.into_iter().zip(needs).zip(plan.targets) {
             // A target in the domain of a lost piece replaces that very piece, which may yet come back.
-            let local_to = |homeless: &[Piece], to: NodeId| {
-                homeless.iter().position(|piece| self.nodes[piece.node].domain == self.nodes[to].domain)
+            let local_to = |unplaced: &[Piece], to: NodeId| {
+                unplaced.iter().position(|piece| self.nodes[piece.node].domain == self.nodes[to].domain)
             };
-            targets.sort_by_key(|&to| local_to(&homeless, to).is_none());
-            homeless.sort_by_key(|&piece| self.is_good(piece));
+            targets.sort_by_key(|&to| local_to(&unplaced, to).is_none());
+            unplaced.sort_by_key(|&piece| self.is_good(piece));
             for to in targets {
-                moves.push(Move { piece: homeless.remove(local_to(&homeless, to).unwrap_or(0)), to });
+                moves.push(Move { piece: unplaced.remove(local_to(&unplaced, to).unwrap_or(0)), to });
             }
-            self.give_homes_to_lost_pieces(&mut moves, &mut homeless);
-            if homeless.is_empty() {
-                self.repairs.stranded.remove(&id);
+            self.give_homes_to_lost_pieces(&mut moves, &mut unplaced);
+            if unplaced.is_empty() {
+                self.repairs.unplaceable.remove(&id);
             } else {
-                self.repairs.stranded.insert(id);
+                self.repairs.unplaceable.insert(id);
             }
-            self.repairs.wounds.entry(id).and_modify(|wound| wound.shunned = None);
+            self.repairs.pending.entry(id).and_modify(|repair| repair.shunned = None);
             self.set_moves(id, moves);
             self.queue_repair(id);
         }
     }
 
     /// Where homes are too few, a good piece stays where it is, though it had found one first.
-    fn give_homes_to_lost_pieces(&self, moves: &mut [Move], homeless: &mut [Piece]) {
+    fn give_homes_to_lost_pieces(&self, moves: &mut [Move], unplaced: &mut [Piece]) {
         let domain = |node: NodeId| &self.nodes[node].domain;
         let targets: Vec<NodeId> = moves.iter().map(|planned| planned.to).collect();
         let can_stay =
             |piece: Piece| self.is_good(piece) && targets.iter().all(|&to| domain(to) != domain(piece.node));
-        let lost = homeless.iter_mut().filter(|piece| !self.is_good(**piece));
+        let lost = unplaced.iter_mut().filter(|piece| !self.is_good(**piece));
         for (lost, planned) in lost.zip(moves.iter_mut().filter(|planned| can_stay(planned.piece))) {
             std::mem::swap(lost, &mut planned.piece);
         }
@@ -73,18 +73,18 @@ impl Cell {
     /// A bad piece on a member is rebuilt where it is, which no admission can object to. Returns the moves so
     /// far, and the pieces that still need a home.
     fn plan_in_place(&self, id: ExtentId) -> (Moves, Vec<Piece>) {
-        let (extent, wound) = (&self.extents.all[&id], &self.repairs.wounds[&id]);
-        let (mut moves, mut homeless) = (wound.moves.clone(), Vec::new());
+        let (extent, repair) = (&self.extents.all[&id], &self.repairs.pending[&id]);
+        let (mut moves, mut unplaced) = (repair.moves.clone(), Vec::new());
         for &piece in extent.layout.pieces() {
             if !self.must_move(extent, piece) || moves.iter().any(|planned| planned.piece == piece) {
                 continue;
             }
-            if self.must_leave_its_node(extent, piece) || wound.shunned == Some(piece.node) {
-                homeless.push(piece);
+            if self.must_leave_its_node(extent, piece) || repair.shunned == Some(piece.node) {
+                unplaced.push(piece);
             } else {
                 moves.push(Move { piece, to: piece.node });
             }
         }
-        (moves, homeless)
+        (moves, unplaced)
     }
 }

@@ -13,7 +13,7 @@ use weir_placement::{Guarded, Movable, bound_bytes};
 use weir_wire::control::Extent;
 use weir_wire::status::RebalanceReport;
 
-use super::wounds::Move;
+use super::pending::Move;
 use crate::cell::Cell;
 use crate::extents::{is_open, piece_bytes};
 
@@ -35,7 +35,7 @@ pub struct Rebalancing {
 
 impl Cell {
     pub fn watch_balance(&mut self) {
-        let is_calm = self.repairs.wounds.is_empty()
+        let is_calm = self.repairs.pending.is_empty()
             && self
                 .nodes
                 .iter()

@@ -15,7 +15,7 @@ use weir_wire::control::News;
 use weir_wire::status::NodeState;
 
 use super::jobs::Kind;
-use super::wounds::{Moves, Rank};
+use super::pending::{Moves, Rank};
 use crate::cell::{Cell, TICK};
 use crate::membership::Node;
 
@@ -40,10 +40,10 @@ const REVIEW_EVERY: Duration = Duration::from_secs(1);
 const MASS_FAILURE_NODES: usize = 3;
 const MASS_FAILURE_SHARE: f64 = 0.25;
 /// In multiples of `rebuild_after`, from when they vanished.
-const DAMPED_FOR: u32 = 6;
+const HELD_OFF_FOR: u32 = 6;
 
 /// How many repairs a node runs at once.
-fn repair_lanes(node: &Node, is_paced: bool) -> usize {
+fn repair_concurrency(node: &Node, is_paced: bool) -> usize {
     if is_paced {
         node.spindles().div_ceil(SPINDLES_PER_PACED_JOB)
     } else {
@@ -65,8 +65,8 @@ impl Cell {
         if self.now >= self.repairs.next_review {
             let repairs = &mut self.repairs;
             // Planning takes time in proportion, and must not become all that the controller does.
-            repairs.next_review = self.now + REVIEW_EVERY * (1 + repairs.stranded.len() as u32 / 10_000);
-            repairs.unplanned.extend(&repairs.stranded);
+            repairs.next_review = self.now + REVIEW_EVERY * (1 + repairs.unplaceable.len() as u32 / 10_000);
+            repairs.unplanned.extend(&repairs.unplaceable);
         }
         if self.now >= self.repairs.next_reminder {
             self.repairs.next_reminder = self.now + REVIEW_EVERY;
@@ -77,7 +77,7 @@ impl Cell {
     }
 
     fn detect_mass_failure(&mut self) {
-        let window = self.config.rebuild_after.saturating_mul(DAMPED_FOR);
+        let window = self.config.rebuild_after.saturating_mul(HELD_OFF_FOR);
         let (mut present, mut ends) = (0, Vec::new());
         for (_, node) in self.nodes.iter().filter(|(_, node)| !node.record.forgotten && !node.stands_aside())
         {
@@ -89,20 +89,20 @@ impl Cell {
         }
         let share = ((present + ends.len()) as f64 * MASS_FAILURE_SHARE) as usize + 1;
         ends.sort_unstable();
-        self.repairs.damped_until = ends.iter().rev().nth(share.max(MASS_FAILURE_NODES) - 1).copied();
+        self.repairs.held_off_until = ends.iter().rev().nth(share.max(MASS_FAILURE_NODES) - 1).copied();
     }
 
     /// Whether a shortage may be no more than the absence of nodes that are expected back.
     pub fn repairs_await_nodes(&self) -> bool {
-        self.repairs.damped_until.is_some()
-            || (!self.repairs.stranded.is_empty()
+        self.repairs.held_off_until.is_some()
+            || (!self.repairs.unplaceable.is_empty()
                 && self.nodes.iter().any(|(_, node)| node.state == NodeState::Suspect))
     }
 
     pub(super) fn queue_repair(&mut self, id: ExtentId) {
-        let Some(wound) = self.repairs.wounds.get(&id) else { return };
-        if let Some(first) = wound.moves.first() {
-            self.repairs.ready.entry(first.to).or_default().insert((wound.rank(), id));
+        let Some(repair) = self.repairs.pending.get(&id) else { return };
+        if let Some(first) = repair.moves.first() {
+            self.repairs.ready.entry(first.to).or_default().insert((repair.rank(), id));
         }
     }
 
@@ -112,25 +112,29 @@ impl Cell {
     }
 
     pub fn start_repairs(&mut self) {
-        let most_spare = if self.repairs.damped_until.is_some() { 0 } else { i8::MAX };
-        let runners: Vec<NodeId> = self.repairs.ready.keys().copied().collect();
+        let most_redundancy = if self.repairs.held_off_until.is_some() { 0 } else { i8::MAX };
+        let workers: Vec<NodeId> = self.repairs.ready.keys().copied().collect();
         let mut gap = None;
-        for runner in runners {
+        for worker in workers {
             loop {
-                let first = self.repairs.ready.get(&runner).and_then(|queue| queue.first());
-                let Some(&(rank, id)) = first.filter(|(rank, _)| rank.spare <= most_spare) else { break };
-                let is_paced = rank.spare > 0 && self.now < self.repairs.paced_until;
+                let first = self.repairs.ready.get(&worker).and_then(|queue| queue.first());
+                let Some(&(rank, id)) = first.filter(|(rank, _)| rank.redundancy <= most_redundancy) else {
+                    break;
+                };
+                let is_paced = rank.redundancy > 0 && self.now < self.repairs.paced_until;
                 let is_spaced = is_paced && !rank.is_whole;
                 // We may not be asked again for a tick, so what is due by then starts now.
                 let is_early = is_spaced && self.repairs.next_paced_start > self.now + TICK;
                 let kind = if rank.is_whole { Kind::Move } else { Kind::Repair };
-                if is_early || self.lanes_taken(runner, kind) >= repair_lanes(&self.nodes[runner], is_paced) {
+                if is_early
+                    || self.jobs_ahead(worker, kind) >= repair_concurrency(&self.nodes[worker], is_paced)
+                {
                     break;
                 }
-                self.repairs.ready.entry(runner).or_default().pop_first();
-                if self.can_repair(id, rank, runner) {
+                self.repairs.ready.entry(worker).or_default().pop_first();
+                if self.can_repair(id, rank, worker) {
                     let layout = self.repaired_layout(id);
-                    self.start_job(kind, id, layout, runner);
+                    self.start_job(kind, id, layout, worker);
                     if is_spaced {
                         let gap = *gap.get_or_insert_with(|| LEAST_PACED_JOB / self.paced_lanes() as u32);
                         self.repairs.next_paced_start = self.repairs.next_paced_start.max(self.now) + gap;
@@ -142,17 +146,18 @@ impl Cell {
     }
 
     /// A move waits for repairs, but no repair for a move.
-    fn lanes_taken(&self, runner: NodeId, kind: Kind) -> usize {
-        let moves = if kind == Kind::Move { self.jobs.running_on(runner, Kind::Move) } else { 0 };
-        self.jobs.running_on(runner, Kind::Repair) + moves
+    fn jobs_ahead(&self, worker: NodeId, kind: Kind) -> usize {
+        let moves = if kind == Kind::Move { self.jobs.running_on(worker, Kind::Move) } else { 0 };
+        self.jobs.running_on(worker, Kind::Repair) + moves
     }
 
     /// Whatever makes this false queues the extent again when it changes, or a retry is set here.
-    fn can_repair(&mut self, id: ExtentId, rank: Rank, runner: NodeId) -> bool {
-        let Some(wound) = self.repairs.wounds.get(&id) else { return false };
-        let is_current = wound.rank() == rank && wound.moves.first().is_some_and(|first| first.to == runner);
-        let has_targets = wound.moves.iter().all(|planned| self.nodes[planned.to].is_up());
-        if !is_current || !has_targets || self.now < wound.not_before || self.jobs.is_busy(id) {
+    fn can_repair(&mut self, id: ExtentId, rank: Rank, worker: NodeId) -> bool {
+        let Some(repair) = self.repairs.pending.get(&id) else { return false };
+        let is_current =
+            repair.rank() == rank && repair.moves.first().is_some_and(|first| first.to == worker);
+        let has_targets = repair.moves.iter().all(|planned| self.nodes[planned.to].is_up());
+        if !is_current || !has_targets || self.now < repair.not_before || self.jobs.is_busy(id) {
             return false;
         }
         let layout = &self.extents.all[&id].layout;
@@ -166,7 +171,7 @@ impl Cell {
 
     /// A stripe's pieces keep their places. A new copy goes last, so that readers stay with their warm one.
     fn repaired_layout(&mut self, id: ExtentId) -> Layout {
-        let (layout, moves) = (&self.extents.all[&id].layout, &self.repairs.wounds[&id].moves);
+        let (layout, moves) = (&self.extents.all[&id].layout, &self.repairs.pending[&id].moves);
         let mut replace = |&old: &Piece| match moves.iter().find(|planned| planned.piece == old) {
             Some(planned) => Piece { id: self.piece_ids.issue(), node: planned.to },
             None => old,
@@ -180,14 +185,14 @@ impl Cell {
 
     /// `culprit` is the target to blame, unless it was the sources that failed.
     pub(super) fn repair_failed(&mut self, id: ExtentId, culprit: Option<NodeId>) {
-        let Some(wound) = self.repairs.wounds.get_mut(&id) else { return };
-        wound.not_before = self.now + BACKOFF.after(wound.failures);
-        wound.failures = wound.failures.saturating_add(1);
-        self.repairs.backing_off.insert((wound.not_before, id));
-        if culprit.is_some() && wound.failures.is_multiple_of(FAILURES_PER_TARGET) {
-            wound.shunned = culprit;
+        let Some(repair) = self.repairs.pending.get_mut(&id) else { return };
+        repair.not_before = self.now + BACKOFF.after(repair.failures);
+        repair.failures = repair.failures.saturating_add(1);
+        self.repairs.backing_off.insert((repair.not_before, id));
+        if culprit.is_some() && repair.failures.is_multiple_of(FAILURES_PER_TARGET) {
+            repair.shunned = culprit;
             self.set_moves(id, Moves::new());
-            self.assess(id);
+            self.update_health(id);
         }
     }
 }

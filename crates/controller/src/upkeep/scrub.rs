@@ -1,6 +1,6 @@
 //! Looking for rot: nodes verify their pieces' checksums, and stripes are checked for parity that disagrees.
 //!
-//! A patrol goes round for ever at a pace that covers everything in [`PATROL_PERIOD`]. Each term starts it at a
+//! A background scrub goes round for ever at a pace that covers everything in [`BACKGROUND_PERIOD`]. Each term starts it at a
 //! random place, so frequent failovers leave no part out. A pass is asked for, and runs at full speed.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,11 +20,11 @@ use crate::extents::is_open;
 use crate::membership::Flaw;
 use crate::records::{self, Key};
 
-const PATROL_PERIOD: Duration = Duration::from_secs(14 * 24 * 3600);
-const PATROL_STEP_BYTES: u64 = 4 * MIB;
+const BACKGROUND_PERIOD: Duration = Duration::from_secs(14 * 24 * 3600);
+const BACKGROUND_STEP_BYTES: u64 = 4 * MIB;
 const PASS_STEP_BYTES: u64 = 64 * MIB;
-/// A patrol of parity that is further behind than this many extents does not catch up.
-const MAX_PATROL_STEPS: u32 = 8;
+/// A background scrub of parity that is further behind than this many extents does not catch up.
+const MAX_BACKGROUND_STEPS: u32 = 8;
 const RETRY: Duration = Duration::from_millis(500);
 /// A pass goes on without a node that has failed it this often, or has been away for this long.
 const MAX_FAILURES: u32 = 10;
@@ -34,14 +34,14 @@ const MAX_EXTENTS_PER_STEP: usize = 4096;
 
 /// One node's way through its pieces.
 #[derive(Default)]
-struct Walk {
+struct Cursor {
     after: Option<PieceId>,
     under_way: bool,
     not_before: Instant,
     failures: u32,
 }
 
-impl Walk {
+impl Cursor {
     fn step(&mut self, now: Instant, budget_bytes: u64) -> Option<Scrub> {
         let is_due = !self.under_way && now >= self.not_before;
         self.under_way |= is_due;
@@ -54,7 +54,7 @@ struct Pass {
     /// Pieces from here on are newer than the pass, which would otherwise chase them for ever.
     horizon: PieceId,
     /// Of the nodes that have not finished.
-    walks: BTreeMap<NodeId, Walk>,
+    cursors: BTreeMap<NodeId, Cursor>,
     /// The last extent looked at for parity. None once all have been.
     parity_after: Option<Option<ExtentId>>,
     parity_checks: usize,
@@ -64,14 +64,14 @@ struct Pass {
 pub struct Scrubbing {
     pub report: ScrubReport,
     /// Stripes whose data disagrees with all of their parity, so that no piece can be blamed. They are recorded, since
-    /// a patrol would take up to two weeks to find them again.
+    /// a background scrub would take up to two weeks to find them again.
     pub inconsistent: BTreeSet<ExtentId>,
     passes: u64,
     pass: Option<Pass>,
-    patrols: BTreeMap<NodeId, Walk>,
+    background_cursors: BTreeMap<NodeId, Cursor>,
     parity_after: Option<ExtentId>,
     parity_not_before: Option<Instant>,
-    next_patrol_look: Instant,
+    next_background_check: Instant,
 }
 
 impl Scrubbing {
@@ -88,7 +88,7 @@ impl Cell {
         scrubbing.pass = Some(Pass {
             number: scrubbing.passes,
             horizon: self.piece_ids.next(),
-            walks: self.nodes.ids().map(|id| (id, Walk::default())).collect(),
+            cursors: self.nodes.ids().map(|id| (id, Cursor::default())).collect(),
             parity_after: Some(None),
             parity_checks: 0,
         });
@@ -101,29 +101,29 @@ impl Cell {
     pub fn start_scrubs(&mut self) {
         if let Some(pass) = self.scrubbing.pass.take() {
             self.scrubbing.pass = self.continue_pass(pass);
-        } else if self.now >= self.scrubbing.next_patrol_look {
-            self.scrubbing.next_patrol_look = self.now + RETRY;
-            self.patrol_pieces();
-            self.patrol_parity();
+        } else if self.now >= self.scrubbing.next_background_check {
+            self.scrubbing.next_background_check = self.now + RETRY;
+            self.scrub_pieces_in_background();
+            self.scrub_parity_in_background();
         }
     }
 
     fn continue_pass(&mut self, mut pass: Pass) -> Option<Pass> {
         let number = Some(pass.number);
-        pass.walks.retain(|&id, walk| {
+        pass.cursors.retain(|&id, cursor| {
             let node = &self.nodes[id];
             if node.is_up() {
-                let step = walk.step(self.now, PASS_STEP_BYTES);
+                let step = cursor.step(self.now, PASS_STEP_BYTES);
                 self.chores.extend(step.map(|call| (id, Chore::Scrub { pass: number, call })));
             }
             node.is_up() || (node.state == NodeState::Suspect && self.now - node.absent_since < MAX_ABSENCE)
         });
 
         // Checksums first: a stripe with a damaged piece is repaired, not compared.
-        let lanes = 2 * self.nodes.iter().filter(|(_, node)| node.is_up()).count().max(1);
+        let concurrency = 2 * self.nodes.iter().filter(|(_, node)| node.is_up()).count().max(1);
         for _ in 0..MAX_EXTENTS_PER_STEP {
             let Some(after) =
-                pass.parity_after.filter(|_| pass.walks.is_empty() && pass.parity_checks < lanes)
+                pass.parity_after.filter(|_| pass.cursors.is_empty() && pass.parity_checks < concurrency)
             else {
                 break;
             };
@@ -145,33 +145,34 @@ impl Cell {
 
     fn parity_check(&self, id: ExtentId, extent: &Extent, pass: Option<u64>) -> Option<(NodeId, Chore)> {
         let is_stripe = matches!(extent.layout.scheme(), Scheme::Stripe(_));
-        let is_whole = !is_open(extent) && !self.repairs.wounds.contains_key(&id);
-        let runner = extent.layout.nodes().last().filter(|_| is_stripe && is_whole)?;
+        let is_whole = !is_open(extent) && !self.repairs.pending.contains_key(&id);
+        let worker = extent.layout.nodes().last().filter(|_| is_stripe && is_whole)?;
         Some((
-            runner,
+            worker,
             Chore::CheckParity { pass, extent: id, call: CheckParity { source: self.source(extent) } },
         ))
     }
 
-    fn patrol_pieces(&mut self) {
+    fn scrub_pieces_in_background(&mut self) {
         for id in self.nodes.ids() {
             let node = &self.nodes[id];
             if !node.is_up() || node.pieces.is_empty() {
                 continue;
             }
-            let walk = self.scrubbing.patrols.entry(id).or_insert_with(|| Walk {
+            let cursor = self.scrubbing.background_cursors.entry(id).or_insert_with(|| Cursor {
                 after: node.pieces.keys().copied().choose(&mut self.rng),
-                not_before: self.now + patrol_pause(PATROL_STEP_BYTES, node.record.profile.usable_bytes),
-                ..Walk::default()
+                not_before: self.now
+                    + background_pause(BACKGROUND_STEP_BYTES, node.record.profile.usable_bytes),
+                ..Cursor::default()
             });
-            let step = walk.step(self.now, PATROL_STEP_BYTES);
+            let step = cursor.step(self.now, BACKGROUND_STEP_BYTES);
             self.chores.extend(step.map(|call| (id, Chore::Scrub { pass: None, call })));
         }
     }
 
-    fn patrol_parity(&mut self) {
+    fn scrub_parity_in_background(&mut self) {
         let count = self.extents.all.len();
-        let pause = PATROL_PERIOD / u32::try_from(count).unwrap_or(u32::MAX).max(1);
+        let pause = BACKGROUND_PERIOD / u32::try_from(count).unwrap_or(u32::MAX).max(1);
         let Some(not_before) = self.scrubbing.parity_not_before else {
             if count > 0 {
                 self.scrubbing.parity_after =
@@ -182,13 +183,13 @@ impl Cell {
         };
         // The pause is worked out anew each time, since it shrinks as the cell fills.
         for step in 1..=((self.now - not_before).as_nanos() / pause.as_nanos().max(1))
-            .min(MAX_PATROL_STEPS.into()) as u32
+            .min(MAX_BACKGROUND_STEPS.into()) as u32
         {
             let next = self.extents.after(self.scrubbing.parity_after).next();
             self.chores.extend(next.and_then(|(&id, extent)| self.parity_check(id, extent, None)));
             self.scrubbing.parity_after = next.map(|(&id, _)| id);
             self.scrubbing.parity_not_before =
-                Some(if step == MAX_PATROL_STEPS { self.now } else { not_before + pause * step });
+                Some(if step == MAX_BACKGROUND_STEPS { self.now } else { not_before + pause * step });
         }
     }
 
@@ -199,35 +200,36 @@ impl Cell {
         }
         let scrubbing = &mut self.scrubbing;
         if pass.is_none() {
-            let walk = scrubbing.patrols.entry(id).or_default();
+            let cursor = scrubbing.background_cursors.entry(id).or_default();
             let read_bytes =
-                outcome.as_ref().map_or(0, |scrubbed| scrubbed.read_bytes).max(PATROL_STEP_BYTES);
-            walk.not_before = self.now + patrol_pause(read_bytes, self.nodes[id].record.profile.usable_bytes);
-            walk.after = outcome.map_or(walk.after, |scrubbed| scrubbed.resume_after);
-            walk.under_way = false;
+                outcome.as_ref().map_or(0, |scrubbed| scrubbed.read_bytes).max(BACKGROUND_STEP_BYTES);
+            cursor.not_before =
+                self.now + background_pause(read_bytes, self.nodes[id].record.profile.usable_bytes);
+            cursor.after = outcome.map_or(cursor.after, |scrubbed| scrubbed.resume_after);
+            cursor.under_way = false;
         } else if let Some(current) = scrubbing.pass.as_mut().filter(|current| Some(current.number) == pass)
-            && let Some(walk) = current.walks.get_mut(&id)
+            && let Some(cursor) = current.cursors.get_mut(&id)
         {
-            walk.under_way = false;
+            cursor.under_way = false;
             let is_finished = if let Some(scrubbed) = outcome {
                 let report = &mut scrubbing.report;
                 report.checked_bytes =
                     report.checked_bytes.saturating_add(scrubbed.read_bytes).min(report.total_bytes);
-                walk.after = scrubbed.resume_after;
-                walk.after.is_none_or(|after| after >= current.horizon)
+                cursor.after = scrubbed.resume_after;
+                cursor.after.is_none_or(|after| after >= current.horizon)
             } else {
-                walk.failures += 1;
-                walk.not_before = self.now + RETRY;
-                walk.failures >= MAX_FAILURES
+                cursor.failures += 1;
+                cursor.not_before = self.now + RETRY;
+                cursor.failures >= MAX_FAILURES
             };
             if is_finished {
-                current.walks.remove(&id);
+                current.cursors.remove(&id);
             }
         }
         self.dispatch();
     }
 
-    /// `outcome` is the runner's answer, if there was one.
+    /// `outcome` is the worker's answer, if there was one.
     pub fn parity_checked(
         &mut self,
         pass: Option<u64>,
@@ -267,6 +269,6 @@ impl Cell {
 }
 
 /// The time that `read_bytes` earn, at the pace that covers a full node in one period.
-fn patrol_pause(read_bytes: u64, node_bytes: u64) -> Duration {
-    PATROL_PERIOD.mul_f64((read_bytes as f64 / node_bytes.max(1) as f64).min(1.0))
+fn background_pause(read_bytes: u64, node_bytes: u64) -> Duration {
+    BACKGROUND_PERIOD.mul_f64((read_bytes as f64 / node_bytes.max(1) as f64).min(1.0))
 }

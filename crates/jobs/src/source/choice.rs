@@ -7,11 +7,11 @@ use std::ops::Range;
 use weir_core::Scheme;
 
 /// A piece is given up after this many busy or late answers in a row.
-const MAX_STRIKES: u32 = 8;
+const MAX_FAILURES: u32 = 8;
 
 /// Why a read brought nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Setback {
+pub enum ReadError {
     Damaged {
         at: u32,
     },
@@ -24,24 +24,24 @@ pub enum Setback {
 }
 
 #[derive(Clone, Debug)]
-pub struct Standing {
+pub struct PieceState {
     /// It has nothing from here on.
     end: u32,
     damaged: BTreeSet<u32>,
-    pub strikes: u32,
+    pub failures: u32,
 }
 
-impl Standing {
+impl PieceState {
     pub fn new(is_worth_asking: bool) -> Self {
-        Self { end: if is_worth_asking { u32::MAX } else { 0 }, damaged: BTreeSet::new(), strikes: 0 }
+        Self { end: if is_worth_asking { u32::MAX } else { 0 }, damaged: BTreeSet::new(), failures: 0 }
     }
 
-    /// Every setback rules something out, even one that makes no sense, and that is what ends a job's retries.
-    pub fn learn(&mut self, asked: &Range<u32>, setback: Setback) {
-        match setback {
-            Setback::Damaged { at } if asked.contains(&at) => drop(self.damaged.insert(at)),
-            Setback::Short { slots } if slots < asked.end => self.end = self.end.min(slots),
-            Setback::Slow if self.strikes < MAX_STRIKES => self.strikes += 1,
+    /// Every error rules something out, even one that makes no sense, and that is what ends a job's retries.
+    pub fn learn(&mut self, asked: &Range<u32>, error: ReadError) {
+        match error {
+            ReadError::Damaged { at } if asked.contains(&at) => drop(self.damaged.insert(at)),
+            ReadError::Short { slots } if slots < asked.end => self.end = self.end.min(slots),
+            ReadError::Slow if self.failures < MAX_FAILURES => self.failures += 1,
             _ => self.end = 0,
         }
     }
@@ -54,28 +54,32 @@ impl Standing {
 
 /// A piece that can supply the next slot, as far as is known.
 #[derive(Clone, Copy, Debug)]
-pub struct Offer {
+pub struct Candidate {
     pub piece: usize,
-    pub strikes: u32,
+    pub failures: u32,
     pub reach: u32,
     /// It has been read already.
-    pub in_hand: bool,
+    pub buffered: bool,
 }
 
 /// The pieces that `wanted` can be had from: themselves if they are healthy, else the best to decode.
-/// Of equal offers the first is taken.
-pub fn any_way(scheme: Scheme, wanted: &[usize], mut offers: Vec<Offer>) -> Option<Vec<Offer>> {
-    let themselves = as_stored(wanted, &offers).filter(|_| matches!(scheme, Scheme::Stripe(_)));
-    let are_healthy = themselves.as_ref().is_some_and(|own| own.iter().all(|offer| offer.strikes == 0));
-    if are_healthy || offers.len() < scheme.data_pieces() {
+/// Of equal candidates the first is taken.
+pub fn any_way(scheme: Scheme, wanted: &[usize], mut candidates: Vec<Candidate>) -> Option<Vec<Candidate>> {
+    let themselves = as_stored(wanted, &candidates).filter(|_| matches!(scheme, Scheme::Stripe(_)));
+    let are_healthy =
+        themselves.as_ref().is_some_and(|own| own.iter().all(|candidate| candidate.failures == 0));
+    if are_healthy || candidates.len() < scheme.data_pieces() {
         return themselves;
     }
     // The longest reach first, so that damage costs a few large reads and not a seek for every slot.
-    offers.sort_by_key(|offer| (offer.strikes, Reverse(offer.reach), !offer.in_hand));
-    offers.truncate(scheme.data_pieces());
-    Some(offers)
+    candidates.sort_by_key(|candidate| (candidate.failures, Reverse(candidate.reach), !candidate.buffered));
+    candidates.truncate(scheme.data_pieces());
+    Some(candidates)
 }
 
-pub fn as_stored(wanted: &[usize], offers: &[Offer]) -> Option<Vec<Offer>> {
-    wanted.iter().map(|&piece| offers.iter().find(|offer| offer.piece == piece).copied()).collect()
+pub fn as_stored(wanted: &[usize], candidates: &[Candidate]) -> Option<Vec<Candidate>> {
+    wanted
+        .iter()
+        .map(|&piece| candidates.iter().find(|candidate| candidate.piece == piece).copied())
+        .collect()
 }

@@ -16,7 +16,7 @@ use weir_core::{Geometry, Scheme};
 use weir_host::Backoff;
 use weir_wire::node::{Class, JobError, MAX_CALL_SLOTS, NodeError, Read, Source};
 
-use self::choice::{Offer, Setback, Standing};
+use self::choice::{Candidate, PieceState, ReadError};
 use crate::Shared;
 
 /// After this, another piece is tried.
@@ -31,7 +31,7 @@ pub struct Reader<'a> {
     shared: &'a Shared,
     source: &'a Source,
     class: Class,
-    standings: RefCell<Vec<Standing>>,
+    states: RefCell<Vec<PieceState>>,
     /// Drawn at random, which spreads jobs over the pieces.
     first_turn: usize,
 }
@@ -54,15 +54,14 @@ impl Run {
 
 impl<'a> Reader<'a> {
     pub fn new(shared: &'a Shared, source: &'a Source, class: Class) -> Self {
-        let standing = |(_, address): &(_, Option<String>)| {
-            let mut standing = Standing::new(address.is_some());
-            standing.strikes =
-                address.as_ref().is_some_and(|address| shared.links.is_shunned(address)).into();
-            standing
+        let state = |(_, address): &(_, Option<String>)| {
+            let mut state = PieceState::new(address.is_some());
+            state.failures = address.as_ref().is_some_and(|address| shared.links.is_shunned(address)).into();
+            state
         };
-        let standings = source.pieces.iter().map(standing).collect();
+        let states = source.pieces.iter().map(state).collect();
         let first_turn = (shared.host.random() % source.pieces.len() as u64) as usize;
-        Self { shared, source, class, standings: RefCell::new(standings), first_turn }
+        Self { shared, source, class, states: RefCell::new(states), first_turn }
     }
 
     /// Slots of the extent, whatever its scheme.
@@ -80,99 +79,104 @@ impl<'a> Reader<'a> {
             parts.extend(self.pieces(&[piece], at..at + count).await?);
             range.start += count;
         }
-        Ok(self.shared.pace.concat(parts).await)
+        Ok(self.shared.compute.concat(parts).await)
     }
 
     /// The same range of each of the `wanted` pieces, copied where it can be and otherwise decoded.
     pub async fn pieces(&self, wanted: &[usize], range: Range<u32>) -> Result<Vec<Bytes>, JobError> {
-        self.assemble(wanted, range, |offers| choice::any_way(self.source.scheme, wanted, offers)).await
+        self.assemble(wanted, range, |candidates| choice::any_way(self.source.scheme, wanted, candidates))
+            .await
     }
 
     /// As [`Self::pieces`], but no piece stands in for another.
     pub async fn as_stored(&self, wanted: &[usize], range: Range<u32>) -> Result<Vec<Bytes>, JobError> {
-        self.assemble(wanted, range, |offers| choice::as_stored(wanted, &offers)).await
+        self.assemble(wanted, range, |candidates| choice::as_stored(wanted, &candidates)).await
     }
 
     /// Where a piece is, unless its node has been slow to answer.
     pub fn prompt_address(&self, piece: usize) -> Option<&'a str> {
-        self.source.pieces[piece].1.as_deref().filter(|_| self.standings.borrow()[piece].strikes == 0)
+        self.source.pieces[piece].1.as_deref().filter(|_| self.states.borrow()[piece].failures == 0)
     }
 
     async fn assemble(
         &self,
         wanted: &[usize],
         mut range: Range<u32>,
-        choose: impl Fn(Vec<Offer>) -> Option<Vec<Offer>>,
+        choose: impl Fn(Vec<Candidate>) -> Option<Vec<Candidate>>,
     ) -> Result<Vec<Bytes>, JobError> {
-        let mut in_hand: Vec<Option<Run>> = self.source.pieces.iter().map(|_| None).collect();
+        let mut buffered: Vec<Option<Run>> = self.source.pieces.iter().map(|_| None).collect();
         let mut parts = vec![Vec::new(); wanted.len()];
         while !range.is_empty() {
             let at = range.start;
-            let chosen = choose(self.offers(&in_hand, &range)).ok_or(JobError::Unreadable { at })?;
-            let unread: Vec<&Offer> = chosen.iter().filter(|offer| !offer.in_hand).collect();
+            let chosen = choose(self.candidates(&buffered, &range)).ok_or(JobError::Unreadable { at })?;
+            let unread: Vec<&Candidate> = chosen.iter().filter(|candidate| !candidate.buffered).collect();
             if !unread.is_empty() {
-                let runs = join_all(unread.iter().map(|offer| self.read(offer, at))).await;
-                unread.iter().zip(runs).for_each(|(offer, run)| in_hand[offer.piece] = run);
+                let runs = join_all(unread.iter().map(|candidate| self.read(candidate, at))).await;
+                unread.iter().zip(runs).for_each(|(candidate, run)| buffered[candidate.piece] = run);
                 continue;
             }
-            let end = chosen.iter().map(|offer| offer.reach).fold(range.end, u32::min);
-            let slice = |offer: &Offer| Some((offer.piece, in_hand[offer.piece].as_ref()?.slice(at..end)));
+            let end = chosen.iter().map(|candidate| candidate.reach).fold(range.end, u32::min);
+            let slice = |candidate: &Candidate| {
+                Some((candidate.piece, buffered[candidate.piece].as_ref()?.slice(at..end)))
+            };
             let have: Vec<_> = chosen.iter().filter_map(slice).collect();
             for (parts, &piece) in parts.iter_mut().zip(wanted) {
                 parts.push(self.derive(&have, piece).await?);
             }
             range.start = end;
         }
-        Ok(join_all(parts.into_iter().map(|parts| self.shared.pace.concat(parts))).await)
+        Ok(join_all(parts.into_iter().map(|parts| self.shared.compute.concat(parts))).await)
     }
 
-    fn offers(&self, in_hand: &[Option<Run>], range: &Range<u32>) -> Vec<Offer> {
-        let standings = self.standings.borrow();
+    fn candidates(&self, buffered: &[Option<Run>], range: &Range<u32>) -> Vec<Candidate> {
+        let states = self.states.borrow();
         let turn = self.first_turn + (range.start / STRETCH_SLOTS) as usize;
-        let offer = |piece: usize| match &in_hand[piece] {
+        let candidate = |piece: usize| match &buffered[piece] {
             Some(run) if run.end() > range.start => {
-                Offer { piece, strikes: 0, reach: run.end(), in_hand: true }
+                Candidate { piece, failures: 0, reach: run.end(), buffered: true }
             }
             _ => {
-                let standing = &standings[piece];
-                Offer { piece, strikes: standing.strikes, reach: standing.reach(range), in_hand: false }
+                let state = &states[piece];
+                Candidate { piece, failures: state.failures, reach: state.reach(range), buffered: false }
             }
         };
-        let in_turn = (turn..turn + standings.len()).map(|index| index % standings.len());
-        in_turn.map(offer).filter(|offer| offer.reach > range.start).collect()
+        let in_turn = (turn..turn + states.len()).map(|index| index % states.len());
+        in_turn.map(candidate).filter(|candidate| candidate.reach > range.start).collect()
     }
 
     async fn derive(&self, have: &[(usize, Bytes)], wanted: usize) -> Result<Bytes, JobError> {
         match (self.source.scheme, have.iter().find(|&&(piece, _)| piece == wanted)) {
             (_, Some((_, itself))) => Ok(itself.clone()),
             (Scheme::Copies(_), None) => Ok(have[0].1.clone()),
-            (Scheme::Stripe(stripe), None) => self.shared.pace.rebuild(stripe, have, wanted).await,
+            (Scheme::Stripe(stripe), None) => self.shared.compute.rebuild(stripe, have, wanted).await,
         }
     }
 
-    /// Takes up an offer, and remembers how that went.
-    async fn read(&self, offer: &Offer, at: u32) -> Option<Run> {
-        let asked = at..offer.reach;
-        let outcome = self.ask(offer, &asked).await;
-        let standing = &mut self.standings.borrow_mut()[offer.piece];
+    /// Takes up an candidate, and remembers how that went.
+    async fn read(&self, candidate: &Candidate, at: u32) -> Option<Run> {
+        let asked = at..candidate.reach;
+        let outcome = self.ask(candidate, &asked).await;
+        let state = &mut self.states.borrow_mut()[candidate.piece];
         match outcome {
-            Ok(_) => standing.strikes = 0,
-            Err(setback) => {
-                tracing::debug!(piece = %self.source.pieces[offer.piece].0, ?setback, "a job's read failed");
-                standing.learn(&asked, setback);
+            Ok(_) => state.failures = 0,
+            Err(error) => {
+                tracing::debug!(piece = %self.source.pieces[candidate.piece].0, ?error, "a job's read failed");
+                state.learn(&asked, error);
             }
         }
         outcome.ok().map(|slots| Run { at, slots })
     }
 
-    async fn ask(&self, offer: &Offer, range: &Range<u32>) -> Result<Bytes, Setback> {
-        let Shared { host, links, pace, .. } = self.shared;
-        let &(piece, Some(ref address)) = &self.source.pieces[offer.piece] else { return Err(Setback::Gone) };
-        let (limit, if_late) = if offer.strikes == 0 {
-            (FIRST_LIMIT, Setback::Slow)
+    async fn ask(&self, candidate: &Candidate, range: &Range<u32>) -> Result<Bytes, ReadError> {
+        let Shared { host, links, compute, .. } = self.shared;
+        let &(piece, Some(ref address)) = &self.source.pieces[candidate.piece] else {
+            return Err(ReadError::Gone);
+        };
+        let (limit, if_late) = if candidate.failures == 0 {
+            (FIRST_LIMIT, ReadError::Slow)
         } else {
-            host.sleep(BACKOFF.after(offer.strikes)).await;
-            (LAST_LIMIT, Setback::Gone)
+            host.sleep(BACKOFF.after(candidate.failures)).await;
+            (LAST_LIMIT, ReadError::Gone)
         };
         let count = range.end - range.start;
         let read = Read { piece, at: range.start, count, class: self.class, granule: None };
@@ -181,15 +185,15 @@ impl<'a> Reader<'a> {
         links.note_outcome(address, matches!(answer, Ok(Ok(_))));
         match answer.map_err(|_| if_late)? {
             Ok((Ok(()), slots)) if slots.len() as u64 == slot::bytes_of(count) => {
-                match pace.first_damaged(&slots).await {
-                    Some(within) => Err(Setback::Damaged { at: range.start + within }),
+                match compute.first_damaged(&slots).await {
+                    Some(within) => Err(ReadError::Damaged { at: range.start + within }),
                     None => Ok(slots),
                 }
             }
-            Ok((Err(NodeError::Damaged { at }), _)) => Err(Setback::Damaged { at }),
-            Ok((Err(NodeError::Short { slots }), _)) => Err(Setback::Short { slots }),
-            Ok((Err(NodeError::Busy), _)) => Err(Setback::Slow),
-            _ => Err(Setback::Gone),
+            Ok((Err(NodeError::Damaged { at }), _)) => Err(ReadError::Damaged { at }),
+            Ok((Err(NodeError::Short { slots }), _)) => Err(ReadError::Short { slots }),
+            Ok((Err(NodeError::Busy), _)) => Err(ReadError::Slow),
+            _ => Err(ReadError::Gone),
         }
     }
 }

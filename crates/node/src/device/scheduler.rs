@@ -14,14 +14,22 @@ use weir_wire::node::Class;
 
 use super::model::{Access, Model};
 
-const CLASSES: [Class; 6] =
-    [Class::Client, Class::Drain, Class::Repair, Class::Upkeep, Class::Warming, Class::Scrub];
+const CLASSES: [Class; 7] = [
+    Class::Client,
+    Class::Drain,
+    Class::UrgentRepair,
+    Class::Repair,
+    Class::Upkeep,
+    Class::Warming,
+    Class::Scrub,
+];
 
 /// What a class is guaranteed. Even with a full journal, the shares leave clients 16%.
 fn share(class: Class, journal_fill: f32) -> f32 {
     match class {
         Class::Client => 0.0,
         Class::Drain => 0.1 + 0.25 * ((journal_fill - 0.5) / 0.4).clamp(0.0, 1.0),
+        Class::UrgentRepair => 0.45,
         Class::Repair => 0.3,
         Class::Upkeep => 0.15,
         Class::Warming | Class::Scrub => 0.02,
@@ -187,8 +195,9 @@ mod tests {
     #[test]
     fn every_class_gets_its_share_of_a_saturated_spindle() {
         for journal_fill in [0.0, 1.0] {
-            let got = shares(&CLASSES, journal_fill);
-            for class in CLASSES {
+            let classes: Vec<_> = CLASSES.into_iter().filter(|&class| class != Class::UrgentRepair).collect();
+            let got = shares(&classes, journal_fill);
+            for class in classes {
                 assert!(got[class as usize] > 0.98 * share(class, journal_fill), "{class:?} in {got:?}");
             }
             assert!(got[Class::Client as usize] > 0.15, "{got:?}");

@@ -180,7 +180,7 @@ struct Pending {
 
 impl Pending {
     fn of(&self, class: Class) -> &Cell<u32> {
-        if class == Class::Repair { &self.repair } else { &self.other }
+        if class.is_repair() { &self.repair } else { &self.other }
     }
 
     fn enter(&self, class: Class, slots: u32) -> Result<(), NodeError> {

@@ -26,18 +26,18 @@ pub struct Move {
 pub type Moves = SmallVec<[Move; 2]>;
 
 #[derive(Default)]
-pub struct Wound {
+pub struct PendingRepair {
     /// Zero while all pieces are good, as in a drain.
     pub degraded_bytes: u64,
     /// How many more good pieces it could lose. Negative if it may be unreadable already.
-    pub spare: i8,
+    pub redundancy: i8,
     pub moves: Moves,
     pub failures: u32,
     pub not_before: Instant,
     /// A target on which it has failed too often, for the next plan to avoid.
     pub shunned: Option<NodeId>,
     /// Its one move is only to relieve a full node, and is given up at the first trouble.
-    pub(super) is_relief: bool,
+    pub(super) is_optional: bool,
 }
 
 /// The least goes first. A whole extent of two copies has no more to spare than a degraded one of three, but only
@@ -45,18 +45,18 @@ pub struct Wound {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Rank {
     pub is_whole: bool,
-    pub spare: i8,
+    pub redundancy: i8,
 }
 
-impl Wound {
+impl PendingRepair {
     pub(super) fn rank(&self) -> Rank {
-        Rank { is_whole: self.degraded_bytes == 0, spare: self.spare }
+        Rank { is_whole: self.degraded_bytes == 0, redundancy: self.redundancy }
     }
 }
 
 #[derive(Default)]
 pub struct Repairs {
-    pub wounds: FxHashMap<ExtentId, Wound>,
+    pub pending: FxHashMap<ExtentId, PendingRepair>,
     pub degraded_bytes: u64,
     pub repaired_bytes: u64,
     /// The wounds that must wait for their owner's seal.
@@ -64,13 +64,13 @@ pub struct Repairs {
     /// The wounds with fewer good pieces than it takes to read them.
     pub critical: BTreeSet<ExtentId>,
     /// The wounds for which the last plan found too few homes.
-    pub stranded: BTreeSet<ExtentId>,
+    pub unplaceable: BTreeSet<ExtentId>,
     pub(super) unplanned: BTreeSet<ExtentId>,
     /// For each target, most endangered first. Entries may be out of date, and are checked when they come up.
     pub(super) ready: BTreeMap<NodeId, BTreeSet<(Rank, ExtentId)>>,
     pub(super) backing_off: BTreeSet<(Instant, ExtentId)>,
     /// Until when only extents with no redundancy left are repaired.
-    pub damped_until: Option<Instant>,
+    pub held_off_until: Option<Instant>,
     pub(super) next_review: Instant,
     pub(super) next_reminder: Instant,
     /// How many the clients had made at the last look, and until when they are taken to be active.
@@ -79,7 +79,7 @@ pub struct Repairs {
     /// When the next paced job is due, in the whole cell.
     pub(super) next_paced_start: Instant,
     pub(super) next_plan: Instant,
-    pub(super) is_relieving: bool,
+    pub(super) is_rebalancing_in_emergency: bool,
 }
 
 impl Cell {
@@ -118,38 +118,38 @@ impl Cell {
 
     /// The extent must be sealed and sound. The move is a repair like any other, of a piece that is still good.
     pub(super) fn move_good_piece(&mut self, id: ExtentId, planned: Move) {
-        self.repairs.wounds.entry(id).or_default().is_relief = true;
+        self.repairs.pending.entry(id).or_default().is_optional = true;
         self.set_moves(id, Moves::from_slice(&[planned]));
-        self.assess(id);
+        self.update_health(id);
     }
 
     /// After a change among their nodes, earlier failures say nothing about the next attempt.
-    pub fn assess_afresh(&mut self, extents: Vec<ExtentId>) {
+    pub fn update_health_and_retry(&mut self, extents: Vec<ExtentId>) {
         for id in extents {
-            if let Some(wound) = self.repairs.wounds.get_mut(&id) {
-                (wound.failures, wound.not_before) = (0, self.now);
+            if let Some(repair) = self.repairs.pending.get_mut(&id) {
+                (repair.failures, repair.not_before) = (0, self.now);
             }
-            self.assess(id);
+            self.update_health(id);
         }
     }
 
     /// Brings an extent's wound, or its lack of one, up to date with its pieces.
-    pub fn assess(&mut self, id: ExtentId) {
+    pub fn update_health(&mut self, id: ExtentId) {
         let extent = &self.extents.all[&id];
         let (scheme, pieces) = (extent.layout.scheme(), extent.layout.pieces());
         let good = self.good_pieces(extent);
         let moving = pieces.iter().filter(|&&piece| self.must_move(extent, piece)).count();
         let is_sound = good == pieces.len() && moving == 0;
-        if let Some(wound) = self.repairs.wounds.get_mut(&id).filter(|wound| wound.is_relief) {
+        if let Some(repair) = self.repairs.pending.get_mut(&id).filter(|repair| repair.is_optional) {
             let can_take = |planned: &Move| self.nodes[planned.to].takes_pieces();
-            wound.is_relief = is_sound && wound.moves.first().is_some_and(can_take);
-            if wound.is_relief {
-                wound.spare = (good - scheme.data_pieces()) as i8;
+            repair.is_optional = is_sound && repair.moves.first().is_some_and(can_take);
+            if repair.is_optional {
+                repair.redundancy = (good - scheme.data_pieces()) as i8;
                 return self.queue_repair(id);
             }
         }
         if is_sound {
-            if self.close_wound(id) {
+            if self.remove_pending_repair(id) {
                 self.resume_encoding(id);
             }
             return;
@@ -163,23 +163,23 @@ impl Cell {
             !self.must_move(extent, planned.piece) || target.is_leaving() || is_excused
         };
         let plan_is_outdated =
-            self.repairs.wounds.get(&id).is_some_and(|wound| wound.moves.iter().any(is_outdated));
+            self.repairs.pending.get(&id).is_some_and(|repair| repair.moves.iter().any(is_outdated));
         let has_become_repair = self.jobs.is_moving(id)
-            && self.repairs.wounds[&id].moves.iter().any(|planned| !self.is_good(planned.piece));
+            && self.repairs.pending[&id].moves.iter().any(|planned| !self.is_good(planned.piece));
 
         let repairs = &mut self.repairs;
         let degraded_bytes = if good < pieces.len() { slot::bytes_of(slots(extent)) } else { 0 };
-        if repairs.wounds.is_empty() {
+        if repairs.pending.is_empty() {
             repairs.repaired_bytes = 0;
         }
-        let wound = repairs.wounds.entry(id).or_default();
-        repairs.degraded_bytes = repairs.degraded_bytes - wound.degraded_bytes + degraded_bytes;
-        if wound.degraded_bytes == 0 && degraded_bytes > 0 {
-            (wound.failures, wound.not_before) = (0, self.now);
+        let repair = repairs.pending.entry(id).or_default();
+        repairs.degraded_bytes = repairs.degraded_bytes - repair.degraded_bytes + degraded_bytes;
+        if repair.degraded_bytes == 0 && degraded_bytes > 0 {
+            (repair.failures, repair.not_before) = (0, self.now);
         }
-        wound.degraded_bytes = degraded_bytes;
-        wound.spare = good as i8 - scheme.data_pieces() as i8;
-        if wound.spare < 0 && !is_open(extent) {
+        repair.degraded_bytes = degraded_bytes;
+        repair.redundancy = good as i8 - scheme.data_pieces() as i8;
+        if repair.redundancy < 0 && !is_open(extent) {
             repairs.critical.insert(id);
         } else {
             repairs.critical.remove(&id);
@@ -194,23 +194,25 @@ impl Cell {
         } else if has_become_repair {
             self.abandon_job_on(id);
         }
-        if self.repairs.wounds[&id].moves.len() < moving {
+        if self.repairs.pending[&id].moves.len() < moving {
             self.repairs.unplanned.insert(id);
         } else {
-            self.repairs.stranded.remove(&id);
+            self.repairs.unplaceable.remove(&id);
         }
         self.queue_repair(id);
     }
 
     /// Returns whether there was one.
-    pub fn close_wound(&mut self, id: ExtentId) -> bool {
-        if !self.repairs.wounds.contains_key(&id) {
+    pub fn remove_pending_repair(&mut self, id: ExtentId) -> bool {
+        if !self.repairs.pending.contains_key(&id) {
             return false;
         }
         self.set_moves(id, Moves::new());
         let repairs = &mut self.repairs;
-        repairs.degraded_bytes -= repairs.wounds.remove(&id).map_or(0, |wound| wound.degraded_bytes);
-        for set in [&mut repairs.open, &mut repairs.critical, &mut repairs.stranded, &mut repairs.unplanned] {
+        repairs.degraded_bytes -= repairs.pending.remove(&id).map_or(0, |repair| repair.degraded_bytes);
+        for set in
+            [&mut repairs.open, &mut repairs.critical, &mut repairs.unplaceable, &mut repairs.unplanned]
+        {
             set.remove(&id);
         }
         true
@@ -219,11 +221,11 @@ impl Cell {
     /// Moves the extent in the ledger. A job on it is abandoned: it was for another plan, or an encoding, and
     /// repair comes first.
     pub(super) fn set_moves(&mut self, id: ExtentId, moves: Moves) {
-        let wound = self.repairs.wounds.get_mut(&id).expect("only a wound has moves");
-        if wound.moves == moves {
+        let repair = self.repairs.pending.get_mut(&id).expect("only a wound has moves");
+        if repair.moves == moves {
             return;
         }
-        let old = std::mem::replace(&mut wound.moves, moves.clone());
+        let old = std::mem::replace(&mut repair.moves, moves.clone());
         let extent = &self.extents.all[&id];
         let bytes = piece_bytes(extent);
         self.ledger.remove(homes(extent, &old), bytes);

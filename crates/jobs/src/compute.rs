@@ -18,7 +18,7 @@ const REST: Duration = Duration::from_micros(20);
 /// The slots gone through between two looks at the clock: some tens of microseconds.
 const SLICE_SLOTS: usize = 32;
 
-pub struct Pace {
+pub struct Compute {
     host: Host,
     phase: Cell<Phase>,
 }
@@ -29,7 +29,7 @@ enum Phase {
     Resting { until: Instant },
 }
 
-impl Pace {
+impl Compute {
     pub fn new(host: &Host) -> Self {
         Self { host: host.clone(), phase: Cell::new(Phase::Resting { until: host.now() }) }
     }

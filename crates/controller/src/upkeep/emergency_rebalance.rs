@@ -10,7 +10,7 @@ use std::cmp::Reverse;
 use weir_core::{ExtentId, NodeId, Piece, Scheme};
 use weir_placement::{Ledger, Nodes};
 
-use super::wounds::Move;
+use super::pending::Move;
 use crate::cell::Cell;
 use crate::extents::{is_open, piece_bytes};
 
@@ -22,14 +22,14 @@ const MAX_PIECES_PER_NODE: usize = 32;
 
 impl Cell {
     /// Starts once the cell is stuck, and goes on while room is tight and moves are to be had.
-    pub fn watch_for_stranded_room(&mut self) {
-        if !self.repairs.wounds.is_empty() || !self.may_change_disks() {
+    pub fn rebalance_if_stuck(&mut self) {
+        if !self.repairs.pending.is_empty() || !self.may_change_disks() {
             return;
         }
-        let is_due = self.is_stuck() || (self.repairs.is_relieving && self.room.is_tight());
+        let is_due = self.is_stuck() || (self.repairs.is_rebalancing_in_emergency && self.room.is_tight());
         let trials = if is_due { self.moves_to_try() } else { Vec::new() };
         let found = trials.into_iter().find(|&(id, planned)| self.does_no_harm(id, planned));
-        self.repairs.is_relieving = found.is_some();
+        self.repairs.is_rebalancing_in_emergency = found.is_some();
         if let Some((id, planned)) = found {
             tracing::debug!(extent = %id, ?planned, "moving a piece to where there is room");
             self.move_good_piece(id, planned);
@@ -69,18 +69,18 @@ impl Cell {
         let (before, bytes): (Nodes, _) = (extent.layout.nodes().collect(), piece_bytes(extent));
         let after = before.iter().map(|&node| if node == planned.piece.node { planned.to } else { node });
         let widest = Scheme::Copies(self.volumes.copies_in_use().max().unwrap_or_default());
-        let comfort = |ledger: &Ledger| (Reverse(ledger.deficit_bytes()), ledger.free_bytes(widest));
+        let space = |ledger: &Ledger| (Reverse(ledger.deficit_bytes()), ledger.free_bytes(widest));
 
-        let comfort_before = comfort(&self.ledger);
+        let space_before = space(&self.ledger);
         self.ledger.remove(before.iter().copied(), bytes);
         self.ledger.add(after.clone(), bytes);
-        let comfort_after = comfort(&self.ledger);
+        let space_after = space(&self.ledger);
         // Until the old piece is deleted, it takes room twice.
         self.ledger.add_loose(planned.piece.node, bytes);
         let keeps_headroom = self.ledger.deficit_bytes() == 0;
         self.ledger.remove_loose(planned.piece.node, bytes);
         self.ledger.remove(after, bytes);
         self.ledger.add(before.iter().copied(), bytes);
-        comfort_after >= comfort_before && (keeps_headroom || self.may_enter_headroom())
+        space_after >= space_before && (keeps_headroom || self.may_enter_headroom())
     }
 }
