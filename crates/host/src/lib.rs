@@ -1,7 +1,7 @@
 //! Everything that a role needs from its machine: clock, randomness, tasks, network and disk.
 //!
-//! `weir-linux` provides the real thing and `weir-world` a simulated one. A role runs on one thread and
-//! reaches the outside only through here, which is what lets a seed replay a whole cluster.
+//! `weir-linux` provides the real thing and `weir-world` a simulated one. A role reaches the outside, and
+//! its own other threads, only through here. That is what lets a seed replay a whole cluster.
 
 mod alarms;
 mod backoff;
@@ -13,9 +13,11 @@ pub mod net;
 mod outbox;
 mod seats;
 mod signal;
+mod thread;
 mod time;
 pub mod tls;
 
+use std::io;
 use std::ops::Deref;
 use std::rc::Rc;
 use std::task::Waker;
@@ -31,7 +33,8 @@ pub use outbox::Outbox;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 pub use seats::{NoSeat, Seat, Seats};
-pub use signal::Signal;
+pub use signal::{SharedSignal, Signal};
+pub use thread::{Remote, ThreadEnded, ThreadMain};
 pub use time::{Instant, Sleep, TimedOut};
 
 /// A pass over more than this holds up the other tasks for longer than handing it to another thread takes.
@@ -43,6 +46,15 @@ pub trait Platform: net::Network {
     fn cancel_alarm(&self, alarm: AlarmId);
     fn random(&self) -> u64;
     fn spawn_boxed(&self, task: LocalBoxFuture<'static, ()>);
+
+    /// Starts another event loop, with a host of its own on the same clock. See [`Host::start_thread`].
+    fn spawn_thread(&self, name: &str, main: ThreadMain) -> io::Result<()>;
+
+    /// How many threads of this process can run at once.
+    fn cores(&self) -> usize;
+
+    /// The processor time that this thread has used.
+    fn busy_time(&self) -> Duration;
 
     /// Says how many independent streams of requests the role has been serving. For a crowd, the platform may
     /// add a fraction of a millisecond to each request to spend less processor time on all.

@@ -20,6 +20,25 @@ pub trait Listener {
     fn accept(&self) -> LocalBoxFuture<'_, io::Result<Rc<dyn Stream>>>;
 }
 
+/// A stream on its way from one thread to another. Dropping it closes it.
+pub struct Detached(Box<dyn FnOnce() -> io::Result<Rc<dyn Stream>> + Send>);
+
+impl Detached {
+    pub fn new(attach: impl FnOnce() -> io::Result<Rc<dyn Stream>> + Send + 'static) -> Self {
+        Self(Box::new(attach))
+    }
+
+    /// Makes it a stream of the thread that calls this. Nothing that was sent or received meanwhile is lost.
+    pub fn attach(self) -> io::Result<Rc<dyn Stream>> {
+        (self.0)()
+    }
+}
+
+/// Takes a stream out of its only handle, for [`Stream::detach`].
+pub fn sole_owner<S>(stream: Rc<S>) -> io::Result<S> {
+    Rc::into_inner(stream).ok_or_else(|| io::Error::other("the stream is still in use on its thread"))
+}
+
 /// A connection, for one reading task and one writing task. Dropping it closes it.
 pub trait Stream {
     /// Appends what has arrived and returns how much: zero at the end of the stream. Room for at least
@@ -65,6 +84,9 @@ pub trait Stream {
 
     /// Ends both directions, and wakes the reader and the writer. What was written is still delivered.
     fn close(&self);
+
+    /// Takes the stream off this thread, so that another can attach it. Fails if there is another handle to it.
+    fn detach(self: Rc<Self>) -> io::Result<Detached>;
 
     /// The machine at the other end, if it is reached over IP.
     fn origin(&self) -> Option<IpAddr> {

@@ -1,7 +1,9 @@
-//! Waiting for a condition on state that tasks of one thread share.
+//! Waiting for a condition on state that tasks share.
 
 use std::cell::RefCell;
 use std::future::poll_fn;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::task::{Context, Poll, Waker};
 
 use smallvec::SmallVec;
@@ -39,5 +41,43 @@ impl Signal {
 
     pub async fn until(&self, mut holds: impl FnMut() -> bool) {
         self.until_some(|| holds().then_some(())).await;
+    }
+}
+
+/// A [`Signal`] for state that several threads share. Raising it takes no lock while nobody waits.
+///
+/// The state must be behind a mutex, or in atomics that are written and read with `SeqCst`.
+#[derive(Default)]
+pub struct SharedSignal {
+    has_waiters: AtomicBool,
+    waiters: Mutex<Signal>,
+}
+
+const UNPOISONED: &str = "nothing that holds the lock panics";
+
+impl SharedSignal {
+    pub fn raise(&self) {
+        if self.has_waiters.load(SeqCst) {
+            let mut waiters = self.waiters.lock().expect(UNPOISONED);
+            self.has_waiters.store(false, SeqCst);
+            let woken = std::mem::take(&mut *waiters);
+            drop(waiters);
+            woken.raise();
+        }
+    }
+
+    pub async fn until(&self, mut holds: impl FnMut() -> bool) {
+        poll_fn(|cx| {
+            if holds() {
+                return Poll::Ready(());
+            }
+            let waiters = self.waiters.lock().expect(UNPOISONED);
+            waiters.register(cx);
+            self.has_waiters.store(true, SeqCst);
+            drop(waiters);
+            // Another thread may have changed the state, and raised the signal, just before we registered.
+            if holds() { Poll::Ready(()) } else { Poll::Pending }
+        })
+        .await
     }
 }

@@ -20,6 +20,12 @@ pub fn now() -> Instant {
     Instant(time.tv_sec as u64 * NANOS_PER_SECOND + time.tv_nsec as u64)
 }
 
+/// The processor time of the calling thread.
+pub fn thread_time() -> Duration {
+    let time = rustix::time::clock_gettime(ClockId::ThreadCPUTime);
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+}
+
 /// A signal may end it early. It does without the C library, whose pages a thread that has just woken would have to find.
 pub fn sleep(time: Duration) {
     let _ = rustix::thread::nanosleep(&Timespec {

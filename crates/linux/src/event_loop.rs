@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::io;
 use std::num::NonZero;
 use std::pin::pin;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -25,6 +25,8 @@ const POLLS_PER_CLOCK_READING: u32 = 16;
 /// By default Linux lets a sleep run 50 µs over, which is much of a nap.
 const TIMER_SLACK_NANOS: u64 = 1000;
 
+thread_local!(static CURRENT: RefCell<Weak<EventLoop>> = const { RefCell::new(Weak::new()) });
+
 pub struct EventLoop {
     tasks: Tasks,
     mailbox: Mailbox,
@@ -36,13 +38,20 @@ pub struct EventLoop {
 }
 
 impl EventLoop {
-    pub fn new() -> io::Result<Self> {
+    /// Makes it the loop of the calling thread.
+    pub fn new() -> io::Result<Rc<Self>> {
         let (mailbox, clock) = (Mailbox::new()?, Clock::new()?);
         let poller = Rc::new(Poller::new([mailbox.bell(), clock.bell()])?);
         let (tasks, napper, awake_until) = Default::default();
         rustix::thread::set_current_timer_slack(NonZero::new(TIMER_SLACK_NANOS))?;
         wake::adopt(mailbox.owner);
-        Ok(Self { tasks, mailbox, poller, clock, napper, awake_until })
+        let events = Rc::new(Self { tasks, mailbox, poller, clock, napper, awake_until });
+        CURRENT.set(Rc::downgrade(&events));
+        Ok(events)
+    }
+
+    pub fn current() -> io::Result<Rc<Self>> {
+        CURRENT.with_borrow(Weak::upgrade).ok_or_else(|| io::Error::other("this thread has no event loop"))
     }
 
     pub fn spawn(&self, task: LocalBoxFuture<'static, ()>) {

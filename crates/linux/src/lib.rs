@@ -1,4 +1,4 @@
-//! The real host: an event loop on one thread, with timers as fine as flash needs.
+//! The real host: an event loop on each thread, with timers as fine as flash needs.
 
 mod clock;
 mod courier;
@@ -15,26 +15,32 @@ mod shortcut;
 mod sidecar;
 mod socket;
 mod tasks;
+mod thread;
 mod wake;
 
 use std::cell::RefCell;
 use std::io;
 use std::rc::Rc;
 use std::task::Waker;
+use std::time::Duration;
 
 use futures::future::LocalBoxFuture;
 use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
-use weir_host::{AlarmId, Host, Instant, Platform};
+use weir_host::{AlarmId, Host, Instant, Platform, ThreadMain};
 
 pub use crate::disk::directory;
 use crate::event_loop::EventLoop;
 
 /// Runs `main` and the tasks that it spawns on this thread, until `main` returns.
 pub fn run<T>(main: impl AsyncFnOnce(Host) -> T) -> io::Result<T> {
-    let events = Rc::new(EventLoop::new()?);
+    let events = EventLoop::new()?;
+    sidecar::alongside(|| run_on(events, main))
+}
+
+fn run_on<T>(events: Rc<EventLoop>, main: impl AsyncFnOnce(Host) -> T) -> T {
     let host = Host::new(Rc::new(Linux { events: events.clone(), rng: SmallRng::from_os_rng().into() }));
-    sidecar::alongside(|| events.run(async { main(host).await }))
+    events.run(async { main(host).await })
 }
 
 struct Linux {
@@ -77,5 +83,17 @@ impl Platform for Linux {
 
     fn spawn_boxed(&self, task: LocalBoxFuture<'static, ()>) {
         self.events.spawn(task);
+    }
+
+    fn spawn_thread(&self, name: &str, main: ThreadMain) -> io::Result<()> {
+        thread::spawn(name, main)
+    }
+
+    fn cores(&self) -> usize {
+        std::thread::available_parallelism().map_or(1, usize::from)
+    }
+
+    fn busy_time(&self) -> Duration {
+        clock::thread_time()
     }
 }

@@ -47,9 +47,9 @@ impl Poller {
         Ok(Self { epoll, events: Vec::with_capacity(MAX_EVENTS).into(), sockets, yielded })
     }
 
-    pub fn watch(self: &Rc<Self>, fd: OwnedFd) -> io::Result<Watched> {
+    pub fn watch(self: &Rc<Self>, fd: Arc<OwnedFd>) -> io::Result<Watched> {
         let key = self.sockets.borrow_mut().insert(Readiness::default());
-        let watched = Watched { poller: self.clone(), fd: Arc::new(fd), key, wants_room: Cell::new(false) };
+        let watched = Watched { poller: self.clone(), fd, key, wants_room: Cell::new(false) };
         epoll::add(&self.epoll, &watched.fd, EventData::new_u64(key as u64), INPUT)?;
         Ok(watched)
     }

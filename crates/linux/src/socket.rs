@@ -21,7 +21,7 @@ use rustix::net::{AddressFamily, RecvFlags, SendAncillaryBuffer, SendFlags, Shut
 use tokio::net::{TcpListener, TcpStream, UnixListener, UnixStream};
 use tokio::sync::oneshot;
 use weir_host::MAX_INLINE_BYTES;
-use weir_host::net::{Listener, Network, Stream, slices_of};
+use weir_host::net::{Detached, Listener, Network, Stream, slices_of, sole_owner};
 
 use crate::event_loop::EventLoop;
 use crate::loan::Loan;
@@ -137,7 +137,7 @@ impl Socket {
         Ok(Rc::new(Self {
             events: events.clone(),
             is_tcp: sockopt::socket_domain(&fd)? != AddressFamily::UNIX,
-            watched: events.poller.watch(fd)?,
+            watched: events.poller.watch(fd.into())?,
             with_courier,
             porter,
             loan,
@@ -307,6 +307,17 @@ impl Stream for Socket {
         let _ = rustix::net::shutdown(&self.watched.fd, Shutdown::Both);
     }
 
+    fn detach(self: Rc<Self>) -> io::Result<Detached> {
+        // A send or receive that another thread has under way goes along, and its result is taken afterwards.
+        let Self { watched, with_courier, porter, is_tcp, loan, reads, .. } = sole_owner(self)?;
+        let fd = watched.fd.clone();
+        Ok(Detached::new(move || {
+            let events = EventLoop::current()?;
+            let watched = events.poller.watch(fd)?;
+            Ok(Rc::new(Self { events, watched, with_courier, porter, is_tcp, loan, reads }))
+        }))
+    }
+
     fn origin(&self) -> Option<IpAddr> {
         Some(SocketAddr::try_from(rustix::net::getpeername(&self.watched.fd).ok()??).ok()?.ip())
     }
@@ -327,6 +338,29 @@ mod tests {
 
     async fn say(stream: &dyn Stream, words: &[u8]) {
         std::future::poll_fn(|cx| stream.poll_write(cx, &[IoSlice::new(words)])).await.unwrap();
+    }
+
+    #[test]
+    fn a_stream_that_moves_between_threads_loses_nothing() {
+        let story = async |host: Host| {
+            let (near, mut far) = pair(&host).await;
+            let thread = host.start_thread("other", |_| Rc::new(())).unwrap();
+            for round in 0..200u8 {
+                say(&*near, &[round]).await;
+                let there = far.detach().unwrap();
+                let echoed = thread.call(async |_| {
+                    let far = there.attach().unwrap();
+                    let heard = Inbox::new(far.clone()).take(1).await.unwrap();
+                    say(&*far, &heard).await;
+                    far.detach().unwrap()
+                });
+                far = echoed.await.unwrap().attach().unwrap();
+                assert_eq!(Inbox::new(near.clone()).take(1).await.unwrap(), [round][..]);
+            }
+            drop(far.detach());
+            assert!(Inbox::new(near).take(1).await.is_err());
+        };
+        crate::run(story).unwrap();
     }
 
     #[test]

@@ -1,9 +1,9 @@
 //! One process's credentials, made ready for handshakes in both directions.
 
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
 use std::io;
-use std::rc::{Rc, Weak};
-use std::sync::Arc;
+use std::rc::Rc;
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::Duration;
 
 use futures::future::LocalBoxFuture;
@@ -14,15 +14,14 @@ use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::{NoServerSessionStorage, VerifierBuilderError, WebPkiClientVerifier};
 use rustls::{ClientConfig, ClientConnection, RootCertStore, ServerConfig, ServerConnection};
-use tokio::sync::Mutex;
 use weir_core::{Identity, Role};
 use weir_host::Host;
 use weir_host::net::Stream;
 use weir_host::tls::{Credentials, Tls, host_name};
 
 use crate::certificate;
-use crate::revocation::Revocations;
-use crate::stream::{self, TlsStream};
+use crate::revocation::{Peer, Revocations};
+use crate::stream::{self, Handshake};
 
 /// Anybody can make a server sign, on the thread that serves everybody else. This caps the share of its time.
 const BETWEEN_HANDSHAKES: Duration = Duration::from_micros(500);
@@ -43,15 +42,25 @@ pub enum CredentialsError {
     Invalid(#[from] rustls::Error),
 }
 
+/// Of one thread.
 pub struct Endpoint {
     host: Host,
+    shared: Arc<Shared>,
+    turn: tokio::sync::Mutex<()>,
+    refusals: Cell<u64>,
+}
+
+/// What the threads of a process have in common.
+pub struct Shared {
     credentials: Credentials,
     own: Parsed,
-    terms: RefCell<Terms>,
-    /// Every stream whose handshake is over, so that those of a revoked peer can be closed.
-    streams: RefCell<Vec<Weak<TlsStream>>>,
-    turn: Mutex<()>,
-    refusals: Cell<u64>,
+    trust: Mutex<Trust>,
+}
+
+struct Trust {
+    terms: Terms,
+    /// Of every stream whose handshake is over, so that those of a revoked peer can be closed.
+    peers: Vec<Weak<Peer>>,
 }
 
 /// Credentials that are valid now, by their own authority.
@@ -135,25 +144,37 @@ impl Endpoint {
         if terms.revocations.include(&own.certificate) {
             return Err(CredentialsError::Revoked);
         }
-        let (streams, turn, refusals) = Default::default();
-        Ok(Self { host: host.clone(), credentials, own, terms: terms.into(), streams, turn, refusals })
+        let trust = Mutex::new(Trust { terms, peers: Vec::new() });
+        Ok(Self::sharing(host, Arc::new(Shared { credentials, own, trust })))
     }
 
-    async fn shake_hands(&self, stream: TlsStream) -> io::Result<Rc<dyn Stream>> {
-        let stream = Rc::new(stream.shake_hands().await?);
+    /// For another thread of the same process.
+    pub fn sharing(host: &Host, shared: Arc<Shared>) -> Self {
+        Self { host: host.clone(), shared, turn: Default::default(), refusals: Cell::new(0) }
+    }
+
+    pub fn shared(&self) -> Arc<Shared> {
+        self.shared.clone()
+    }
+
+    fn trust(&self) -> MutexGuard<'_, Trust> {
+        self.shared.trust.lock().expect("nothing that holds the lock panics")
+    }
+
+    async fn shake_hands(&self, handshake: Handshake) -> io::Result<Rc<dyn Stream>> {
+        let stream = handshake.finish().await?;
+        let Trust { terms, peers } = &mut *self.trust();
         // A handshake goes by the list that there was when it began.
-        if stream.peer_is_among(&self.terms.borrow().revocations) {
+        if terms.revocations.include(&stream.peer.certificate) {
             return Err(stream::denied(stream::PEER_IS_REVOKED));
         }
-        let mut streams = self.streams.borrow_mut();
-        if streams.len() == streams.capacity() {
-            streams.retain(|stream| stream.strong_count() > 0);
-            let open = streams.len();
+        if peers.len() == peers.capacity() {
+            peers.retain(|peer| peer.strong_count() > 0);
             // So that the next sweep is as many handshakes away as it has work.
-            streams.reserve(open);
+            peers.reserve(peers.len());
         }
-        streams.push(Rc::downgrade(&stream));
-        Ok(stream)
+        peers.push(Arc::downgrade(&stream.peer));
+        Ok(Rc::new(stream))
     }
 
     /// Ever more rarely, so that a stranger cannot fill the log.
@@ -171,17 +192,17 @@ impl Tls for Endpoint {
     fn call(&self, stream: Rc<dyn Stream>, server: Role) -> LocalBoxFuture<'_, io::Result<Rc<dyn Stream>>> {
         Box::pin(async move {
             let name = ServerName::try_from(host_name(server)).map_err(io::Error::other)?;
-            let config = self.terms.borrow().client.clone();
+            let config = self.trust().terms.client.clone();
             let session = ClientConnection::new(config, name).map_err(io::Error::other)?;
-            self.shake_hands(TlsStream::new(stream, session.into())).await
+            self.shake_hands(Handshake::new(stream, session.into())).await
         })
     }
 
     fn answer(&self, stream: Rc<dyn Stream>) -> LocalBoxFuture<'_, io::Result<Rc<dyn Stream>>> {
         Box::pin(async move {
-            let config = self.terms.borrow().server.clone();
+            let config = self.trust().terms.server.clone();
             let session = ServerConnection::new(config).map_err(io::Error::other)?;
-            let secured = TlsStream::new(stream.clone(), session.into());
+            let secured = Handshake::new(stream.clone(), session.into());
             // Connections that say nothing take no turn.
             secured.until_spoken_to().await?;
             let turn = self.turn.lock().await;
@@ -196,21 +217,18 @@ impl Tls for Endpoint {
     }
 
     fn revoke(&self, list: &str) -> io::Result<usize> {
-        let terms = Revocations::parse(list).and_then(|parsed| self.own.terms(parsed));
-        let terms = terms.map_err(io::Error::other)?;
-        let is_revoked = |stream: &Rc<TlsStream>| stream.peer_is_among(&terms.revocations);
-        let revoked: Vec<_> =
-            self.streams.borrow().iter().filter_map(Weak::upgrade).filter(is_revoked).collect();
-        self.terms.replace(terms);
-        revoked.iter().for_each(|stream| stream.close());
-        Ok(revoked.len())
+        let terms = Revocations::parse(list).and_then(|parsed| self.shared.own.terms(parsed));
+        let Trust { terms: current, peers } = &mut *self.trust();
+        *current = terms.map_err(io::Error::other)?;
+        let is_revoked = |peer: &Arc<Peer>| current.revocations.include(&peer.certificate);
+        Ok(peers.iter().filter_map(Weak::upgrade).filter(is_revoked).inspect(|peer| peer.revoke()).count())
     }
 
     fn identity(&self) -> &Identity {
-        &self.own.identity
+        &self.shared.own.identity
     }
 
     fn credentials(&self) -> &Credentials {
-        &self.credentials
+        &self.shared.credentials
     }
 }

@@ -1,8 +1,12 @@
 //! An authority's list of the certificates that it has taken back.
 
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+use futures::task::AtomicWaker;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, CertificateRevocationListDer};
 use webpki::{CertRevocationList, EndEntityCert, OwnedCertRevocationList};
+use weir_core::Identity;
 
 use crate::endpoint::CredentialsError;
 
@@ -30,5 +34,31 @@ impl Revocations {
     pub fn include(&self, certificate: &CertificateDer<'_>) -> bool {
         let Ok(parsed) = EndEntityCert::try_from(certificate) else { return false };
         self.lists.iter().any(|list| matches!(list.find_serial(parsed.serial()), Ok(Some(_))))
+    }
+}
+
+/// The other end of one stream. Any thread can revoke it, and the stream then closes on whichever thread it is.
+pub struct Peer {
+    pub identity: Identity,
+    pub certificate: CertificateDer<'static>,
+    is_revoked: AtomicBool,
+    pub reader: AtomicWaker,
+    pub writer: AtomicWaker,
+}
+
+impl Peer {
+    pub fn new(identity: Identity, certificate: CertificateDer<'static>) -> Self {
+        let (reader, writer) = (AtomicWaker::new(), AtomicWaker::new());
+        Self { identity, certificate, is_revoked: AtomicBool::new(false), reader, writer }
+    }
+
+    pub fn revoke(&self) {
+        self.is_revoked.store(true, SeqCst);
+        self.reader.wake();
+        self.writer.wake();
+    }
+
+    pub fn is_revoked(&self) -> bool {
+        self.is_revoked.load(SeqCst)
     }
 }

@@ -3,11 +3,12 @@
 use std::io;
 use std::rc::Rc;
 use std::task::Waker;
+use std::time::Duration;
 
 use futures::future::LocalBoxFuture;
 use weir_host::net::{Listener, Network, Stream};
 use weir_host::tls::{Credentials, Tls};
-use weir_host::{AlarmId, Host, Instant, Platform};
+use weir_host::{AlarmId, Host, Instant, Platform, ThreadMain};
 
 use crate::endpoint::{CredentialsError, Endpoint};
 
@@ -52,6 +53,23 @@ impl Platform for Secured {
 
     fn spawn_boxed(&self, task: LocalBoxFuture<'static, ()>) {
         self.plain.spawn_boxed(task);
+    }
+
+    fn spawn_thread(&self, name: &str, main: ThreadMain) -> io::Result<()> {
+        let shared = self.endpoint.shared();
+        let secured_main = move |plain: Host| {
+            let endpoint = Endpoint::sharing(&plain, shared);
+            main(Host::new(Rc::new(Secured { plain, endpoint })))
+        };
+        self.plain.spawn_thread(name, Box::new(secured_main))
+    }
+
+    fn cores(&self) -> usize {
+        self.plain.cores()
+    }
+
+    fn busy_time(&self) -> Duration {
+        self.plain.busy_time()
     }
 
     fn note_streams(&self, streams: usize) {

@@ -3,20 +3,22 @@
 //! Streams have no flush. So bytes count as written only once their records have all gone to the stream below,
 //! and a writer that is told to wait is, in effect, the task that flushes.
 
-use std::cell::{Cell, OnceCell, RefCell};
+use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
 use std::io::{self, BufRead, IoSlice, Write};
 use std::net::IpAddr;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::task::{Context, Poll, Waker, ready};
 
 use bytes::{Buf, BytesMut};
+use futures::task::AtomicWaker;
 use rustls::{AlertDescription, CertificateError, Connection, Error};
 use weir_core::Identity;
-use weir_host::net::Stream;
+use weir_host::net::{Detached, Stream, sole_owner};
 
 use crate::certificate;
-use crate::revocation::Revocations;
+use crate::revocation::Peer;
 
 /// Taken from the stream below at a time, and encrypted ahead of it.
 const BATCH_BYTES: usize = 128 << 10;
@@ -25,21 +27,29 @@ const MAX_HANDSHAKE_BYTES: usize = 16 << 10;
 
 pub const PEER_IS_REVOKED: &str = "the peer's certificate has been revoked";
 
-pub struct TlsStream {
+/// `P` is the peer, once the handshake has shown who that is.
+pub struct TlsStream<P = Arc<Peer>> {
     below: Rc<dyn Stream>,
     session: RefCell<Connection>,
     /// Arrived, and not yet given to the session.
     records: RefCell<BytesMut>,
     /// How much of what the writer is offering has been encrypted already.
     encrypted_bytes: Cell<usize>,
-    peer: OnceCell<Identity>,
+    pub peer: P,
 }
 
-impl TlsStream {
+pub type Handshake = TlsStream<()>;
+
+impl Handshake {
     pub fn new(below: Rc<dyn Stream>, mut session: Connection) -> Self {
         session.set_buffer_limit(Some(BATCH_BYTES));
-        let (records, encrypted_bytes, peer) = Default::default();
-        Self { below, session: session.into(), records, encrypted_bytes, peer }
+        Self {
+            below,
+            session: session.into(),
+            records: RefCell::default(),
+            encrypted_bytes: 0.into(),
+            peer: (),
+        }
     }
 
     /// Waits for more of the handshake, and returns how much has come.
@@ -50,7 +60,7 @@ impl TlsStream {
         }
     }
 
-    pub async fn shake_hands(self) -> io::Result<Self> {
+    pub async fn finish(self) -> io::Result<TlsStream> {
         let mut received_bytes = 0;
         loop {
             poll_fn(|cx| self.poll_send(cx)).await?;
@@ -65,17 +75,27 @@ impl TlsStream {
             }
             received_bytes += self.decrypt_some()?;
         }
-        let peer =
-            self.session.borrow().peer_certificates().and_then(<[_]>::first).and_then(certificate::identity);
-        let peer = peer.ok_or_else(|| denied("the peer's certificate names no role"))?;
-        Ok(Self { peer: peer.into(), ..self })
+        let Self { below, session, records, encrypted_bytes, .. } = self;
+        let shown = session.borrow().peer_certificates().and_then(<[_]>::first).cloned();
+        let peer = shown.and_then(|shown| Some(Peer::new(certificate::identity(&shown)?, shown)));
+        let peer = peer.ok_or_else(|| denied("the peer's certificate names no role"))?.into();
+        Ok(TlsStream { below, session, records, encrypted_bytes, peer })
     }
+}
 
-    pub fn peer_is_among(&self, revocations: &Revocations) -> bool {
-        let session = self.session.borrow();
-        session.peer_certificates().and_then(<[_]>::first).is_some_and(|peer| revocations.include(peer))
+impl TlsStream {
+    /// Closes the stream if its peer has been revoked. Otherwise `waiter` is told if that happens.
+    fn check_peer(&self, waiter: &AtomicWaker, cx: &Context<'_>) -> io::Result<()> {
+        waiter.register(cx.waker());
+        if self.peer.is_revoked() {
+            self.close();
+            return Err(denied(PEER_IS_REVOKED));
+        }
+        Ok(())
     }
+}
 
+impl<P> TlsStream<P> {
     fn poll_receive(&self, cx: &mut Context<'_>, wanted_bytes: usize) -> Poll<io::Result<usize>> {
         let mut records = self.records.borrow_mut();
         let received = self.below.poll_read(cx, &mut records, wanted_bytes);
@@ -127,6 +147,7 @@ impl Stream for TlsStream {
         into: &mut BytesMut,
         wanted_bytes: usize,
     ) -> Poll<io::Result<usize>> {
+        self.check_peer(&self.peer.reader, cx)?;
         let mut read = 0;
         loop {
             let mut session = self.session.borrow_mut();
@@ -165,6 +186,7 @@ impl Stream for TlsStream {
     }
 
     fn poll_write(&self, cx: &mut Context<'_>, parts: &[IoSlice<'_>]) -> Poll<io::Result<usize>> {
+        self.check_peer(&self.peer.writer, cx)?;
         if self.encrypted_bytes.get() == 0 {
             self.encrypted_bytes.set(self.session.borrow_mut().writer().write_vectored(parts)?);
         }
@@ -177,7 +199,7 @@ impl Stream for TlsStream {
     }
 
     fn peer_has_closed(&self) -> bool {
-        self.below.peer_has_closed()
+        self.peer.is_revoked() || self.below.peer_has_closed()
     }
 
     fn unacknowledged_bytes(&self) -> u64 {
@@ -190,12 +212,20 @@ impl Stream for TlsStream {
         self.below.close();
     }
 
+    fn detach(self: Rc<Self>) -> io::Result<Detached> {
+        let Self { below, session, records, encrypted_bytes, peer } = sole_owner(self)?;
+        let below = below.detach()?;
+        Ok(Detached::new(move || {
+            Ok(Rc::new(Self { below: below.attach()?, session, records, encrypted_bytes, peer }))
+        }))
+    }
+
     fn origin(&self) -> Option<IpAddr> {
         self.below.origin()
     }
 
     fn peer(&self) -> Option<&Identity> {
-        self.peer.get()
+        Some(&self.peer.identity)
     }
 }
 

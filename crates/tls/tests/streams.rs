@@ -10,7 +10,7 @@ use weir_core::{Identity, Role};
 use weir_host::net::Stream;
 use weir_host::tls::Credentials;
 use weir_host::{Inbox, Outbox};
-use weir_tls::{Authority, AuthorityError, secure};
+use weir_tls::{Authority, AuthorityError, Issued, secure};
 use weir_world::World;
 
 const DAY: Duration = Duration::from_secs(24 * 3600);
@@ -96,4 +96,31 @@ fn an_authority_with_anothers_key_issues_nothing() {
     let mixed = Authority { certificate: ours.certificate, key: theirs.key };
     let issued = mixed.issue(&Identity::new(Role::Node, "n0").unwrap(), &[], DAY);
     assert!(matches!(issued, Err(AuthorityError::Unusable(_))));
+}
+
+#[test]
+fn a_stream_that_has_moved_to_another_thread_goes_on_until_its_peer_is_revoked() {
+    let (world, authority) = (World::new(1), Authority::create(DAY).unwrap());
+    let gateway = issue(&authority, Role::Gateway, "g0");
+    let list = authority.revocation_list(&[Issued::parse(&gateway.certificate).unwrap()]).unwrap();
+    let [caller, server] = [gateway, issue(&authority, Role::Node, "n0")]
+        .map(|credentials| secure(&world.host(), credentials).unwrap());
+    let listener = server.listen("test:1").unwrap();
+    let (near, far) = world.block_on(join(
+        async { caller.tls().unwrap().call(caller.connect("test:1").await?, Role::Node).await },
+        async { server.tls().unwrap().answer(listener.accept().await?).await },
+    ));
+    let (near, outbox) = (near.unwrap(), Outbox::default());
+    outbox.push("moved".into());
+    caller.spawn(async move { drop(outbox.pump(&*near).await) });
+
+    let (thread, far) =
+        (server.start_thread("other", |_| Rc::new(())).unwrap(), far.unwrap().detach().unwrap());
+    let heard = thread.call(async |_| {
+        let mut inbox = Inbox::new(far.attach().unwrap());
+        (inbox.take(5).await.unwrap(), inbox.fill(1).await.unwrap_err().kind())
+    });
+    world.run_for(Duration::from_secs(1));
+    assert_eq!(server.tls().unwrap().revoke(&list).unwrap(), 1);
+    assert_eq!(world.block_on(heard).unwrap(), ("moved".into(), io::ErrorKind::PermissionDenied));
 }

@@ -22,6 +22,10 @@ pub struct Conditions {
     pub overtake_rate: f64,
     /// How often [`weir_host::Platform::nudge`] says yes.
     pub nudge_rate: f64,
+    /// How many cores each machine says that it has.
+    pub cores: usize,
+    /// The processor time that a thread is told each of its polls has taken. No time passes for it.
+    pub poll_cost: Duration,
     /// Bounds the drift of the clocks of processes that start from now on.
     pub max_drift_ppm: i32,
 }
@@ -37,6 +41,8 @@ impl Default for Conditions {
             large_read_time: Duration::ZERO,
             overtake_rate: 0.0,
             nudge_rate: 0.0,
+            cores: 8,
+            poll_cost: Duration::ZERO,
             max_drift_ppm: 200,
         }
     }

@@ -1,6 +1,6 @@
 //! The executor, true time and chance.
 //!
-//! Tasks of one process run in the order in which they became ready, as they do on a real host. Which process
+//! Tasks of one thread run in the order in which they became ready, as they do on a real host. Which thread
 //! runs next is random. Time moves only when no task is ready, straight to the next alarm or event.
 
 use std::cell::{Cell, RefCell};
@@ -54,12 +54,15 @@ pub enum Life {
     LostPower,
 }
 
-/// The tasks of one process.
+/// The tasks of one thread. That of a process's first thread also stands for the process.
 pub struct Group {
     pub name: Rc<str>,
     pub life: Cell<Life>,
+    pub busy_time: Cell<Duration>,
     ready: RefCell<VecDeque<TaskId>>,
     is_listed: Cell<bool>,
+    /// How many stalls it is in.
+    stalls: Cell<u32>,
 }
 
 impl Group {
@@ -67,8 +70,10 @@ impl Group {
         Self {
             name: name.into(),
             life: Cell::new(Life::Running),
+            busy_time: Cell::default(),
             ready: RefCell::default(),
             is_listed: Cell::new(false),
+            stalls: Cell::new(0),
         }
     }
 
@@ -179,6 +184,17 @@ impl Kernel {
         }
     }
 
+    /// Runs none of the group's tasks for a while.
+    pub fn stall(self: &Rc<Self>, group: &Rc<Group>, time: Duration) {
+        group.stalls.update(|stalls| stalls + 1);
+        self.set_life(group, group.life.get());
+        let (kernel, group) = (self.clone(), group.clone());
+        self.schedule(self.now() + time, move || {
+            group.stalls.update(|stalls| stalls - 1);
+            kernel.list_if_runnable(&group);
+        });
+    }
+
     /// Drops every task and event, which between them hold the world together.
     pub fn shut_down(&self) {
         self.ended.set(true);
@@ -248,6 +264,7 @@ impl Kernel {
         });
         let Some((mut future, waker)) = taken else { return true };
         self.record((self.now(), id));
+        group.busy_time.update(|time| time + self.conditions.borrow().poll_cost);
         self.polling.replace(Some(group));
         let is_done = future.as_mut().poll(&mut Context::from_waker(&waker)).is_ready();
         self.polling.take();
@@ -282,6 +299,7 @@ impl Kernel {
 
     fn list_if_runnable(&self, group: &Rc<Group>) {
         if group.life.get() == Life::Running
+            && group.stalls.get() == 0
             && !group.ready.borrow().is_empty()
             && !group.is_listed.replace(true)
         {

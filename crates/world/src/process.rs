@@ -10,7 +10,7 @@ use futures::future::LocalBoxFuture;
 use weir_host::device::Devices;
 use weir_host::disk::Directory;
 use weir_host::net::{Listener, Network, Stream};
-use weir_host::{AlarmId, Host, Instant, Platform};
+use weir_host::{AlarmId, Host, Instant, Platform, ThreadMain};
 
 use crate::kernel::{Group, Kernel, Life};
 use crate::net::Net;
@@ -27,6 +27,14 @@ struct Simulated {
     clock: Clock,
     disks: RefCell<Vec<Disk>>,
     drives: RefCell<Vec<Drives>>,
+    /// Those besides the first.
+    threads: RefCell<Vec<Rc<Group>>>,
+}
+
+/// The host of one of a process's threads.
+struct Thread {
+    process: Rc<Simulated>,
+    group: Rc<Group>,
 }
 
 impl Process {
@@ -40,6 +48,7 @@ impl Process {
             clock,
             disks: RefCell::default(),
             drives: RefCell::default(),
+            threads: RefCell::default(),
         }))
     }
 
@@ -48,11 +57,11 @@ impl Process {
     }
 
     pub fn host(&self) -> Host {
-        Host::new(self.0.clone())
+        Host::new(Rc::new(Thread { process: self.0.clone(), group: self.0.group.clone() }))
     }
 
     pub fn spawn(&self, task: impl Future<Output = ()> + 'static) {
-        self.0.spawn_boxed(Box::pin(task));
+        self.0.kernel.spawn(&self.0.group, Box::pin(task));
     }
 
     pub fn mount(&self, disk: &Disk) -> Rc<dyn Directory> {
@@ -79,6 +88,19 @@ impl Process {
         self.become_if_alive(Life::Running);
     }
 
+    /// How many threads it has, the first included.
+    pub fn threads(&self) -> usize {
+        1 + self.0.threads.borrow().len()
+    }
+
+    /// Keeps one of its threads, chosen at random, off the processor for a while. The others run on.
+    pub fn stall_a_thread(&self, time: Duration) {
+        let (process, kernel) = (self.0.clone(), &self.0.kernel);
+        let chosen = kernel.pick(0..self.threads());
+        let thread = process.threads.borrow().get(chosen).unwrap_or(&process.group).clone();
+        kernel.stall(&thread, time);
+    }
+
     /// As `SIGKILL`: peers hear of it, and unsynced writes stay in the page cache.
     pub fn crash(&self) {
         self.become_if_alive(Life::Crashed);
@@ -97,50 +119,77 @@ impl Process {
         if self.is_alive() {
             tracing::info!("{} is now {life:?}", self.name());
             self.0.kernel.set_life(&self.0.group, life);
+            let threads = self.0.threads.borrow().clone();
+            threads.iter().for_each(|thread| self.0.kernel.set_life(thread, life));
             if !self.is_alive() {
+                self.0.threads.take();
                 self.0.net.close_all_of(&self.0.group);
             }
         }
     }
 }
 
-impl Platform for Simulated {
+impl Platform for Thread {
     fn now(&self) -> Instant {
-        self.clock.reading_at(self.kernel.now())
+        self.process.clock.reading_at(self.process.kernel.now())
     }
 
     fn set_alarm(&self, at: Instant, waker: Waker) -> AlarmId {
-        self.kernel.alarms.borrow_mut().set(self.clock.true_time_of(at), waker)
+        self.process.kernel.alarms.borrow_mut().set(self.process.clock.true_time_of(at), waker)
     }
 
     fn cancel_alarm(&self, alarm: AlarmId) {
-        self.kernel.alarms.borrow_mut().cancel(alarm);
+        self.process.kernel.alarms.borrow_mut().cancel(alarm);
     }
 
     fn random(&self) -> u64 {
-        self.kernel.pick(0..=u64::MAX)
+        self.process.kernel.pick(0..=u64::MAX)
     }
 
     fn spawn_boxed(&self, task: LocalBoxFuture<'static, ()>) {
-        self.kernel.spawn(&self.group, task);
+        self.process.kernel.spawn(&self.group, task);
+    }
+
+    fn spawn_thread(&self, _name: &str, main: ThreadMain) -> io::Result<()> {
+        let (process, group) = (self.process.clone(), Rc::new(Group::new(&self.group.name)));
+        group.life.set(process.group.life.get());
+        process.threads.borrow_mut().push(group.clone());
+        let host = Host::new(Rc::new(Thread { process: process.clone(), group: group.clone() }));
+        host.clone().spawn(async move {
+            main(host).await;
+            process.threads.borrow_mut().retain(|thread| !Rc::ptr_eq(thread, &group));
+            process.kernel.set_life(&group, Life::Crashed);
+        });
+        Ok(())
+    }
+
+    fn cores(&self) -> usize {
+        self.process.kernel.conditions.borrow().cores
+    }
+
+    fn busy_time(&self) -> Duration {
+        self.group.busy_time.get()
     }
 
     /// It takes a while, so that other tasks can overtake the one that waits for it.
     fn offload(&self, work: Box<dyn FnOnce() + Send>) {
-        self.kernel.schedule(self.kernel.now() + Duration::from_micros(self.kernel.pick(0..=2000)), work);
+        self.process.kernel.schedule(
+            self.process.kernel.now() + Duration::from_micros(self.process.kernel.pick(0..=2000)),
+            work,
+        );
     }
 
     fn nudge(&self) -> bool {
-        self.kernel.chance(self.kernel.conditions.borrow().nudge_rate)
+        self.process.kernel.chance(self.process.kernel.conditions.borrow().nudge_rate)
     }
 }
 
-impl Network for Simulated {
+impl Network for Thread {
     fn connect(&self, address: &str) -> LocalBoxFuture<'static, io::Result<Rc<dyn Stream>>> {
-        Box::pin(self.net.clone().connect(self.group.clone(), address.into()))
+        Box::pin(self.process.net.clone().connect(self.process.group.clone(), address.into()))
     }
 
     fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {
-        self.net.listen(&self.group, address)
+        self.process.net.listen(&self.process.group, address)
     }
 }

@@ -155,3 +155,24 @@ fn a_full_disk_takes_writes_again_after_a_discard_and_an_image_brings_back_the_p
     disk.restore(&image);
     assert_eq!(disk.find(b"more"), []);
 }
+
+#[test]
+fn a_thread_pauses_with_its_process_and_ends_with_its_last_handle() {
+    let world = World::new(1);
+    let (client, server) = (world.start("client"), world.start("server"));
+    let (near, far) = connect(&world, &client, &server);
+    let thread = server.host().start_thread("other", |_| Rc::new(())).unwrap();
+    let far = far.detach().unwrap();
+    let mut heard = Box::pin(thread.call(async |_| Inbox::new(far.attach().unwrap()).take(2).await.unwrap()));
+    send(&client, &near, "up");
+    server.pause();
+    assert!(world.try_block_on(SECOND, &mut heard).is_none());
+    server.resume();
+    assert_eq!(world.block_on(heard).unwrap(), "up");
+
+    let endless = thread.call(|_| std::future::pending::<()>());
+    assert_eq!(server.threads(), 2);
+    drop(thread);
+    assert!(world.block_on(endless).is_err());
+    assert_eq!(server.threads(), 1);
+}

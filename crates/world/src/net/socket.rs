@@ -8,8 +8,9 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
+use send_wrapper::SendWrapper;
 use weir_host::Instant;
-use weir_host::net::Stream;
+use weir_host::net::{Detached, Stream, sole_owner};
 
 use super::{DATA_TIMEOUTS, Net, RETRANSMISSION};
 use crate::kernel::{Group, Life};
@@ -309,6 +310,12 @@ impl Stream for Socket {
 
     fn close(&self) {
         self.connection.close(self.side);
+    }
+
+    fn detach(self: Rc<Self>) -> io::Result<Detached> {
+        // All simulated threads are one real thread, which the wrapper checks.
+        let socket = SendWrapper::new(sole_owner(self)?);
+        Ok(Detached::new(move || Ok(Rc::new(socket.take()))))
     }
 }
 

@@ -1,0 +1,81 @@
+//! Further threads of a process, each with an event loop and state of its own.
+//!
+//! Threads do not share their state. One thread sends another a closure, which runs there with that thread's state.
+
+use std::io;
+use std::rc::Rc;
+
+use futures::StreamExt;
+use futures::channel::{mpsc, oneshot};
+use futures::future::LocalBoxFuture;
+
+use crate::Host;
+
+/// The first task of a new thread. When it ends, so do the thread and all its other tasks.
+pub type ThreadMain = Box<dyn FnOnce(Host) -> LocalBoxFuture<'static, ()> + Send>;
+
+type Job<T> = Box<dyn FnOnce(&Host, &Rc<T>) + Send>;
+
+/// A handle to a `T` that lives on another thread. Jobs start there in the order in which they were sent.
+///
+/// The queue of jobs has no bound of its own: each sender bounds what it has outstanding.
+pub struct Remote<T>(mpsc::UnboundedSender<Job<T>>);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the thread has ended")]
+pub struct ThreadEnded;
+
+impl Host {
+    /// Starts a thread that holds what `make` returns. The thread ends when every handle to it has been dropped, or
+    /// one has been told to [stop](Remote::stop) it.
+    pub fn start_thread<T: 'static>(
+        &self,
+        name: &str,
+        make: impl FnOnce(&Host) -> Rc<T> + Send + 'static,
+    ) -> io::Result<Remote<T>> {
+        let (jobs, mut queue) = mpsc::unbounded::<Job<T>>();
+        let main = move |host: Host| -> LocalBoxFuture<'static, ()> {
+            Box::pin(async move {
+                let state = make(&host);
+                while let Some(job) = queue.next().await {
+                    job(&host, &state);
+                }
+            })
+        };
+        self.spawn_thread(name, Box::new(main))?;
+        Ok(Remote(jobs))
+    }
+}
+
+impl<T: 'static> Remote<T> {
+    /// Has `job` run on the thread, unless that has ended. It must not block.
+    pub fn send(&self, job: impl FnOnce(&Rc<T>) + Send + 'static) {
+        let _ = self.0.unbounded_send(Box::new(move |_, state| job(state)));
+    }
+
+    /// Has `job` called on the thread, and the future that it returns run there as a task. The job is sent at once, and
+    /// runs to its end whether or not the result is awaited.
+    pub fn call<J, F>(&self, job: J) -> impl Future<Output = Result<F::Output, ThreadEnded>> + use<T, J, F>
+    where
+        J: FnOnce(Rc<T>) -> F + Send + 'static,
+        F: Future<Output: Send> + 'static,
+    {
+        let (done, result) = oneshot::channel();
+        let _ = self.0.unbounded_send(Box::new(move |host, state| {
+            let work = job(state.clone());
+            host.spawn(async move { drop(done.send(work.await)) });
+        }));
+        async move { result.await.map_err(|_| ThreadEnded) }
+    }
+
+    /// Ends the thread and its tasks, once it has started the jobs that were sent before.
+    pub fn stop(&self) {
+        self.0.close_channel();
+    }
+}
+
+impl<T> Clone for Remote<T> {
+    fn clone(&self) -> Self {
+        Self(self.0.clone())
+    }
+}
