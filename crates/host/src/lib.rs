@@ -79,6 +79,12 @@ pub trait Platform: net::Network {
         false
     }
 
+    /// Says that an invariant was found broken, and that the damage has been contained without a panic. The
+    /// simulator panics all the same, so that no bug passes unseen there.
+    fn report_bug(&self, what: &str) {
+        tracing::error!("a bug or faulty memory: {what}");
+    }
+
     /// Present if this process has credentials. It then talks to nobody who has none.
     fn tls(&self) -> Option<&dyn tls::Tls> {
         None

@@ -92,6 +92,10 @@ impl Platform for Secured {
         self.plain.nudge()
     }
 
+    fn report_bug(&self, what: &str) {
+        self.plain.report_bug(what);
+    }
+
     fn tls(&self) -> Option<&dyn Tls> {
         Some(&self.endpoint)
     }

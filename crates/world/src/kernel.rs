@@ -33,6 +33,8 @@ type Event = Box<dyn FnOnce()>;
 pub struct Kernel {
     pub conditions: RefCell<Conditions>,
     pub alarms: RefCell<Alarms>,
+    /// The bugs that have been reported, if a test has said that it expects some.
+    pub expected_bugs: RefCell<Option<Vec<String>>>,
     now: Cell<Instant>,
     rng: RefCell<SmallRng>,
     digest: RefCell<FxHasher>,
@@ -112,6 +114,7 @@ impl Kernel {
         Self {
             conditions: RefCell::default(),
             alarms: RefCell::default(),
+            expected_bugs: RefCell::default(),
             now: Cell::default(),
             rng: RefCell::new(SmallRng::seed_from_u64(seed)),
             digest: RefCell::default(),

@@ -92,6 +92,15 @@ impl World {
         change(&mut self.kernel.conditions.borrow_mut());
     }
 
+    /// From now on, a [bug that a role reports](weir_host::Platform::report_bug) is recorded, and is no panic.
+    pub fn expect_bugs(&self) {
+        self.kernel.expected_bugs.borrow_mut().get_or_insert_default();
+    }
+
+    pub fn reported_bugs(&self) -> Vec<String> {
+        self.kernel.expected_bugs.borrow().clone().unwrap_or_default()
+    }
+
     /// Runs the world until `work` is done. Panics if it never will be.
     #[track_caller]
     pub fn block_on<T>(&self, work: impl Future<Output = T>) -> T {

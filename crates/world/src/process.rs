@@ -182,6 +182,11 @@ impl Platform for Thread {
     fn nudge(&self) -> bool {
         self.process.kernel.chance(self.process.kernel.conditions.borrow().nudge_rate)
     }
+
+    fn report_bug(&self, what: &str) {
+        let mut expected = self.process.kernel.expected_bugs.borrow_mut();
+        expected.as_mut().unwrap_or_else(|| panic!("a broken invariant: {what}")).push(what.into());
+    }
 }
 
 impl Network for Thread {

@@ -165,6 +165,7 @@ impl Queue {
 
     /// Fails the writes that the controller's answer rules out. It says nothing of those that came after the question.
     pub fn refuse(&mut self, intake: Intake) {
+        // Newcomers may have been sent or dropped since they were counted.
         let asked = self.writes.len().saturating_sub(self.newcomers);
         let refused = self.writes.range_mut(..asked).filter(|write| write.need.is_ruled_out_by(intake));
         refused.for_each(|write| write.settle(Err(IoError::NoSpace)));

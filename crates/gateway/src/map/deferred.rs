@@ -5,8 +5,6 @@
 
 use std::ops::Range;
 
-use weir_core::slot::BLOCK_BYTES;
-
 use super::page::FANOUT;
 use super::{BlockMap, Location};
 
@@ -17,10 +15,8 @@ impl BlockMap {
             self.set(block, Some(location));
             return;
         }
-        self.summary.usage.gain(location, BLOCK_BYTES as u32);
-        if let Some(superseded) = self.summary.deferred.insert(block, location) {
-            self.summary.usage.lose(superseded, BLOCK_BYTES as u32);
-        }
+        let superseded = self.summary.deferred.insert(block, location);
+        self.count_move(superseded, Some(location));
     }
 
     pub fn deferred_blocks(&self) -> usize {
@@ -38,7 +34,7 @@ impl BlockMap {
         let ready = self.summary.deferred.range(blocks).filter(|(block, _)| self.locate(**block).is_ok());
         for (block, location) in ready.map(|(&block, &location)| (block, location)).collect::<Vec<_>>() {
             self.summary.deferred.remove(&block);
-            self.summary.usage.lose(location, BLOCK_BYTES as u32);
+            self.count_move(Some(location), None);
             self.set(block, Some(location));
         }
     }

@@ -6,11 +6,24 @@ use std::num::NonZeroU64;
 use serde::{Deserialize, Serialize};
 use weir_core::ExtentNumber;
 
+use super::Malformed;
+
 const SLOT_BITS: u32 = 20;
+/// The highest number that fits is left unused, so that counting on from a location cannot overflow.
+const MAX_EXTENTS: u64 = (1 << (64 - SLOT_BITS)) - 1;
 
 /// Ordered as the log is. Extent numbers start at 1, so an `Option` of this is still eight bytes.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(try_from = "u64")]
 pub struct Location(NonZeroU64);
+
+impl TryFrom<u64> for Location {
+    type Error = Malformed;
+
+    fn try_from(bits: u64) -> Result<Self, Malformed> {
+        Self::from_bits(bits).ok_or(Malformed)
+    }
+}
 
 impl Location {
     /// Before all that a log can hold.
@@ -21,13 +34,13 @@ impl Location {
     }
 
     pub fn checked(extent: ExtentNumber, slot: u32) -> Option<Self> {
-        let fits = (1..1 << (64 - SLOT_BITS)).contains(&extent.0) && slot < 1 << SLOT_BITS;
+        let fits = (1..MAX_EXTENTS).contains(&extent.0) && slot < 1 << SLOT_BITS;
         NonZeroU64::new(extent.0 << SLOT_BITS | u64::from(slot)).filter(|_| fits).map(Self)
     }
 
-    /// None for zero.
+    /// Returns none for zero, and for any other bits that are not a location.
     pub(super) fn from_bits(bits: u64) -> Option<Self> {
-        NonZeroU64::new(bits).map(Self)
+        Self::checked(ExtentNumber(bits >> SLOT_BITS), bits as u32 % (1 << SLOT_BITS))
     }
 
     pub(super) fn to_bits(self) -> u64 {
@@ -43,7 +56,7 @@ impl Location {
     }
 
     pub fn plus(self, slots: u32) -> Self {
-        Self(self.0.saturating_add(slots.into()))
+        Self(self.0.checked_add(slots.into()).expect("no extent has the highest number"))
     }
 }
 

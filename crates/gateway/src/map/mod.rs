@@ -7,9 +7,11 @@
 //! - A leaf in memory has its index page in memory.
 //! - The leaf of a [deferred] block is missing.
 //! - Usage counts exactly what the tree and the deferred blocks refer to, so an extent with none is not needed by it.
+//!   That is [checked](invariants) at every change, and again before every deletion.
 
 mod deferred;
 mod holds;
+mod invariants;
 mod location;
 pub mod page;
 mod summary;
@@ -22,12 +24,12 @@ use std::ops::Range;
 
 pub use holds::Hold;
 use holds::Holds;
+pub use invariants::BrokenInvariant;
 pub use location::Location;
 use page::{Entries, FANOUT, StoredPage};
 pub use page::{Malformed, PageKey};
 use rustc_hash::{FxHashMap, FxHashSet};
-pub use summary::{Root, Summary, Usage};
-use weir_core::slot::BLOCK_BYTES;
+pub use summary::{Root, Summary};
 
 /// What a page in memory costs.
 pub const PAGE_MEMORY_BYTES: u64 = size_of::<Entries>() as u64 + 64;
@@ -38,6 +40,7 @@ pub struct BlockMap {
     pages: FxHashMap<PageKey, Page>,
     changed: BTreeSet<PageKey>,
     holds: Holds,
+    broken: Option<BrokenInvariant>,
 }
 
 struct Page {
@@ -87,6 +90,7 @@ pub fn leaves_of(blocks: &Range<u64>) -> Range<u64> {
 impl BlockMap {
     pub fn new(summary: Summary) -> Self {
         let mut map = Self { summary, ..Self::default() };
+        map.record(map.summary.check_totals());
         map.merge_deferred(0..u64::MAX);
         map
     }
@@ -152,13 +156,11 @@ impl BlockMap {
         if old != location {
             self.change(PageKey::Leaf(block / FANOUT)).entries[within(block)] = location;
         }
-        if let Some(old) = old {
-            self.summary.usage.lose(old, BLOCK_BYTES as u32);
-            self.summary.stored_blocks = self.summary.stored_blocks.saturating_sub(1);
-        }
-        if let Some(new) = location {
-            self.summary.usage.gain(new, BLOCK_BYTES as u32);
-            self.summary.stored_blocks = self.summary.stored_blocks.saturating_add(1);
+        self.count_move(old, location);
+        let change = i64::from(location.is_some()) - i64::from(old.is_some());
+        match self.summary.stored_blocks.checked_add_signed(change) {
+            Some(blocks) => self.summary.stored_blocks = blocks,
+            None => self.record(Err(BrokenInvariant::BlocksUndercounted)),
         }
         old
     }
@@ -227,13 +229,13 @@ impl BlockMap {
         let old = self.stored_at(key).expect("the snapshot holds the page, and so its parent");
         let page = self.pages.get_mut(&key).expect("the snapshot holds the page");
         let old_bytes = std::mem::replace(&mut page.stored_bytes, new_bytes);
-        for summary in [&mut self.summary, &mut snapshot.summary] {
-            old.inspect(|&old| summary.usage.lose(old, old_bytes));
-            location.inspect(|&new| summary.usage.gain(new, new_bytes));
+        let outcomes = [&mut self.summary, &mut snapshot.summary].map(|summary| {
             if let PageKey::Index(index) = key {
                 summary.directory.set(index, location);
             }
-        }
+            summary.usage.transfer(old, location, [old_bytes, new_bytes])
+        });
+        outcomes.into_iter().for_each(|outcome| self.record(outcome));
         if let PageKey::Leaf(leaf) = key {
             self.change(PageKey::Index(leaf / FANOUT)).entries[within(leaf)] = location;
         }

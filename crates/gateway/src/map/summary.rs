@@ -5,8 +5,9 @@ use std::collections::BTreeMap;
 use serde::ser::SerializeSeq;
 use serde::{Deserialize, Serialize, Serializer};
 use weir_core::ExtentNumber;
+use weir_core::slot::BLOCK_BYTES;
 
-use super::{Location, Malformed};
+use super::{BrokenInvariant, Location, Malformed};
 use crate::packed::{Row, Table};
 
 /// A number for each key, and zero for those that are not listed. It is stored as a list of pairs, in order.
@@ -60,12 +61,22 @@ impl Usage {
         }
     }
 
-    pub(super) fn gain(&mut self, location: Location, bytes: u32) {
-        self.0.set(location.extent().0, self.live_bytes(location.extent()).saturating_add(bytes.into()));
-    }
-
-    pub(super) fn lose(&mut self, location: Location, bytes: u32) {
-        self.0.set(location.extent().0, self.live_bytes(location.extent()).saturating_sub(bytes.into()));
+    /// Counts a block or a page as having left one place for another, where its size may differ.
+    pub(super) fn transfer(
+        &mut self,
+        from: Option<Location>,
+        to: Option<Location>,
+        [old_bytes, new_bytes]: [u32; 2],
+    ) -> Result<(), BrokenInvariant> {
+        if let Some(extent) = from.map(Location::extent) {
+            let left = self.live_bytes(extent).checked_sub(old_bytes.into());
+            self.0.set(extent.0, left.ok_or(BrokenInvariant::ExtentUndercounted(extent))?);
+        }
+        if let Some(extent) = to.map(Location::extent) {
+            let sum = self.live_bytes(extent).checked_add(new_bytes.into());
+            self.0.set(extent.0, sum.ok_or(BrokenInvariant::Overflow)?);
+        }
+        Ok(())
     }
 }
 
@@ -102,11 +113,28 @@ impl Summary {
     pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
         let ((directory, usage, stored_blocks), rest) =
             postcard::take_from_bytes(bytes).map_err(|_| Malformed)?;
+        // An entry that is no location would otherwise read as 256 MiB of zeros.
+        let Directory(Numbers(indexes)) = &directory;
+        if indexes.rows().any(|row| Location::from_bits(row.get(1)).is_none()) {
+            return Err(Malformed);
+        }
         // The first version ends here, but for the zeros that fill its slot.
         let deferred: Vec<_> =
             if rest.is_empty() { Vec::new() } else { postcard::from_bytes(rest).map_err(|_| Malformed)? };
         // A tree that is built in one go takes half the memory of one that grows in order.
         Ok(Self { directory, usage, stored_blocks, deferred: BTreeMap::from_iter(deferred) })
+    }
+
+    /// The extents must have at least as many live bytes between them as there are in the blocks.
+    pub(super) fn check_totals(&self) -> Result<(), BrokenInvariant> {
+        let Usage(Numbers(usage)) = &self.usage;
+        let live_bytes: u128 = usage.rows().map(|row| u128::from(row.get(1))).sum();
+        let blocks = u128::from(self.stored_blocks) + self.deferred.len() as u128;
+        match live_bytes {
+            _ if live_bytes > u64::MAX.into() => Err(BrokenInvariant::Overflow),
+            _ if live_bytes < blocks * BLOCK_BYTES as u128 => Err(BrokenInvariant::BlocksUndercounted),
+            _ => Ok(()),
+        }
     }
 
     /// Of what grows with the volume.

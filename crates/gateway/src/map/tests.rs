@@ -2,6 +2,7 @@ use std::collections::BTreeMap;
 
 use proptest::prelude::*;
 use weir_core::ExtentNumber;
+use weir_core::slot::BLOCK_BYTES;
 
 use super::*;
 
@@ -139,6 +140,35 @@ fn a_root_and_a_summary_of_the_first_format_are_still_read() {
     }
 }
 
+/// Returns a map that has blocks 0 and 1 in extent 1, but counts one of them in extent 9.
+fn undercounting() -> Backed {
+    let mut backed = Backed::default();
+    let counted = [0, 1].map(|block| backed.set(block, true))[1];
+    let elsewhere = Some(Location::new(ExtentNumber(9), 0));
+    backed.map.count_move(counted, elsewhere);
+    backed
+}
+
+#[test]
+fn an_extent_whose_count_reaches_zero_too_early_is_not_named_as_unused() {
+    let mut backed = undercounting();
+    backed.set(0, false);
+    assert_eq!(backed.map.check(), Ok(()));
+    let (snapshot, _) = backed.map.snapshot();
+    let unused = backed.map.unused_extents(&snapshot, vec![ExtentNumber(1)]);
+    assert_eq!(unused, Err(BrokenInvariant::ExtentUndercounted(ExtentNumber(1))));
+}
+
+#[test]
+fn after_a_count_has_gone_below_zero_no_extent_is_named_as_unused() {
+    let mut backed = undercounting();
+    backed.set(0, false);
+    backed.set(1, false);
+    let (snapshot, _) = backed.map.snapshot();
+    assert!(backed.map.check().is_err());
+    assert!(backed.map.unused_extents(&snapshot, vec![ExtentNumber(2)]).is_err());
+}
+
 #[test]
 fn a_moved_block_is_not_adopted_after_a_rewrite() {
     let mut backed = Backed::default();
@@ -152,7 +182,7 @@ fn a_moved_block_is_not_adopted_after_a_rewrite() {
 #[test]
 fn the_worst_page_fits_in_a_slot() {
     let far = |index: usize| {
-        Location::new(ExtentNumber(if index.is_multiple_of(2) { 1 } else { (1 << 44) - 1 }), 1 << 18)
+        Location::new(ExtentNumber(if index.is_multiple_of(2) { 1 } else { (1 << 44) - 2 }), 1 << 18)
     };
     let entries: Entries = std::array::from_fn(|index| Some(far(index)));
     let encoded = page::encode(PageKey::Leaf(u64::MAX), &entries).unwrap();

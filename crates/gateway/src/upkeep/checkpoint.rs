@@ -8,7 +8,7 @@ use weir_core::{ExtentNumber, Heat};
 use weir_wire::control::{Commit, Origin};
 
 use crate::log::{Need, Record};
-use crate::map::{Change, Location, Root, Snapshot, Usage, page};
+use crate::map::{Change, Location, Root, Snapshot, page};
 use crate::volume::{IoError, Stage, Volume};
 
 impl Volume {
@@ -29,11 +29,13 @@ impl Volume {
         let indexes = self.map.borrow_mut().changed_indexes(&mut snapshot);
         self.store(&mut snapshot, indexes).await?;
         let slots = self.slots_of(Record::Summary, snapshot.summary.encode().chunks(BLOCK_BYTES));
-        let delete = unused(settled, &snapshot.summary.usage);
-        let stored_bytes = snapshot.summary.stored_blocks.saturating_mul(BLOCK_BYTES as u64);
+        let delete = self.map.borrow_mut().unused_extents(&snapshot, settled);
+        let delete = delete.map_err(|broken| self.close_as_broken(broken))?;
+        let stored_bytes = snapshot.summary.stored_blocks * BLOCK_BYTES as u64;
         drop(snapshot);
         let summary = self.append_own(slots, Heat::COLD).await?;
 
+        self.check_open()?;
         // A read that still wants one of these fails, and asks the map again.
         self.extents.remove(&delete);
         upkeep.summary_slots.set(summary.len() as u32);
@@ -87,10 +89,4 @@ impl Volume {
         let heat = if heat == Heat::COLD { Vec::new() } else { vec![heat; slots.len() / SLOT_BYTES] };
         self.log.append(slots, heat, Need::Upkeep, None).await
     }
-}
-
-fn unused(mut extents: Vec<ExtentNumber>, usage: &Usage) -> Vec<ExtentNumber> {
-    extents.retain(|&number| usage.live_bytes(number) == 0);
-    extents.shrink_to_fit();
-    extents
 }

@@ -166,6 +166,7 @@ impl Round<'_> {
             if self.batch.len() >= BATCH_SLOTS {
                 self.write_batch().await?;
             }
+            volume.check_open()?;
             volume.checkpoint_if_due().await?;
             if self.output.as_ref().is_some_and(|output| output.room() == 0) {
                 break;

@@ -58,6 +58,7 @@ pub struct Upkeep {
     wants_checkpoint: Cell<bool>,
     unsaved_records: Cell<u32>,
     summary_slots: Cell<u32>,
+    has_reported_short_extent: Cell<bool>,
 
     garbage: Cell<Garbage>,
     reported_garbage: Cell<Garbage>,
@@ -79,7 +80,7 @@ impl Upkeep {
     }
 
     pub fn note_record(&self) {
-        self.unsaved_records.set(self.unsaved_records.get().saturating_add(1));
+        self.unsaved_records.set(self.unsaved_records.get() + 1);
         if self.unsaved_records.get() == MAX_UNSAVED_RECORDS {
             self.stir();
         }
@@ -168,6 +169,7 @@ impl Volume {
     }
 
     async fn take_a_step(self: &Rc<Self>) -> Result<Step, IoError> {
+        self.check_open()?;
         let (upkeep, space, at_rest) = (&self.upkeep, self.cell.space(), self.is_at_rest());
         let (mut candidates, census) = self.take_census();
         upkeep.next_look_at.set(self.host().now() + BETWEEN_LOOKS_PER_EXTENT * candidates.len() as u32);
@@ -258,6 +260,18 @@ impl Volume {
             age: now - entry.written_at,
             awaits_encoding: self.info.policy.stripe().is_some() && matches!(entry.scheme, Scheme::Copies(_)),
         }));
+        // Such an extent has lost its end with more copies than the policy survives, or else the map is wrong about
+        // it. It is neither cleaned nor deleted.
+        candidates.retain(|extent| {
+            let is_too_short = extent.live_bytes > u64::from(extent.slots) * BLOCK_BYTES as u64;
+            if is_too_short && !upkeep.has_reported_short_extent.replace(true) {
+                self.host().report_bug(&format!(
+                    "the map of volume {} refers to more of extent {} than there is",
+                    self.info.name, extent.number
+                ));
+            }
+            !is_too_short
+        });
         let census = Census::of(&candidates, self.info.policy.copies(), upkeep.summary_slots.get());
         upkeep.garbage.set(Garbage(census.reclaimable()));
         let dying: BTreeSet<_> =

@@ -29,6 +29,7 @@ const LEAST_SHARE: f64 = 0.015;
 pub struct Candidate {
     pub number: ExtentNumber,
     pub slots: u32,
+    /// No more than its slots hold.
     pub live_bytes: u64,
     pub expansion: f64,
     pub age: Duration,
@@ -38,7 +39,7 @@ pub struct Candidate {
 
 impl Candidate {
     pub fn live_slots(&self) -> u32 {
-        (self.live_bytes.div_ceil(BLOCK_BYTES as u64)).min(self.slots.into()) as u32
+        self.live_bytes.div_ceil(BLOCK_BYTES as u64) as u32
     }
 
     fn dead_slots(&self) -> f64 {

@@ -54,6 +54,7 @@ async fn recover(volume: &Rc<Volume>, mut attachment: Grant) -> Result<(), IoErr
         volume.map.replace(BlockMap::new(summary));
     }
     let thin = replay(volume, replay_from, &ended).await?;
+    volume.check_open()?;
     let replay = lap();
 
     volume.log.skip_to(volume.extents.next_number());

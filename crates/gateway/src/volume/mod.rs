@@ -50,7 +50,7 @@ use weir_wire::control::{Activity, ExtentState, Grant, Intake, Renew, VolumeInfo
 use crate::Shared;
 use crate::cell::Cell;
 use crate::log::Log;
-use crate::map::BlockMap;
+use crate::map::{BlockMap, BrokenInvariant};
 use crate::read::ReadAhead;
 use crate::under_way::UnderWay;
 use crate::upkeep::Upkeep;
@@ -184,8 +184,23 @@ impl Volume {
         matches!(self.phase.get(), Phase::Attaching | Phase::Serving)
     }
 
+    /// Fails if the volume has closed, and closes it if its map has found a broken invariant.
     pub fn check_open(&self) -> Result<(), IoError> {
-        if self.is_closed() { Err(IoError::Closed) } else { Ok(()) }
+        if self.is_closed() {
+            return Err(IoError::Closed);
+        }
+        let soundness = self.map.borrow().check();
+        soundness.map_err(|broken| self.close_as_broken(broken))
+    }
+
+    /// Drops all that is in memory, so that nothing is answered, stored or deleted on the strength of it. The next
+    /// request attaches the volume afresh, from its last checkpoint and its log.
+    pub fn close_as_broken(&self, broken: BrokenInvariant) -> IoError {
+        if !self.is_closed() {
+            self.host().report_bug(&format!("closing volume {}: {broken}", self.info.name));
+            self.close();
+        }
+        IoError::Closed
     }
 
     pub async fn closed(&self) {

@@ -39,7 +39,7 @@ impl Machine {
         format!("{self}:7000")
     }
 
-    pub(crate) fn nbd_address(self) -> String {
+    pub fn nbd_address(self) -> String {
         format!("{self}:10809")
     }
 }

@@ -10,6 +10,7 @@ mod failover;
 mod hand_over;
 mod idleness;
 mod impatience;
+mod invariants;
 mod large_requests;
 mod late_claims;
 mod overload;

@@ -1,0 +1,69 @@
+//! Checking the counts that decide which extents are deleted.
+//!
+//! An extent is deleted when the map counts no live bytes in it, so a wrong count destroys data. A map that finds
+//! a count to be wrong remembers that, and from then on names no extent as unused. Its volume must then close.
+
+use weir_core::ExtentNumber;
+use weir_core::slot::BLOCK_BYTES;
+
+use super::{BlockMap, Location, PageKey, Snapshot};
+
+/// Before a deletion, up to this many pages in memory are searched for a reference to what is being deleted.
+const PAGES_SEARCHED: usize = 512;
+
+/// Only a bug or faulty memory can cause one of these.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BrokenInvariant {
+    #[error("the block map refers to more of extent {0} than it counts")]
+    ExtentUndercounted(ExtentNumber),
+    #[error("the block map holds more blocks than it counts")]
+    BlocksUndercounted,
+    #[error("the block map counts more live bytes than any extent or volume can have")]
+    Overflow,
+}
+
+impl BlockMap {
+    /// Fails for good once any change has found the counts to be wrong.
+    pub fn check(&self) -> Result<(), BrokenInvariant> {
+        self.broken.map_or(Ok(()), Err)
+    }
+
+    /// Remembers the first failure.
+    pub(super) fn record(&mut self, outcome: Result<(), BrokenInvariant>) {
+        self.broken = self.broken.or(outcome.err());
+    }
+
+    /// Returns those of the `sealed` extents that a stored snapshot does not need. The numbers are in order.
+    pub fn unused_extents(
+        &mut self,
+        snapshot: &Snapshot,
+        mut sealed: Vec<ExtentNumber>,
+    ) -> Result<Vec<ExtentNumber>, BrokenInvariant> {
+        sealed.retain(|&number| snapshot.summary.usage.live_bytes(number) == 0);
+        sealed.shrink_to_fit();
+        self.record(snapshot.summary.check_totals());
+        if !sealed.is_empty() {
+            self.record(self.check_unreferenced(&sealed));
+        }
+        self.check().map(|()| sealed)
+    }
+
+    /// A count that is too low reaches zero early without ever going below it, so only the entries can show it.
+    /// The held leaves include all that the snapshot has just stored, which are the likeliest to.
+    fn check_unreferenced(&self, extents: &[ExtentNumber]) -> Result<(), BrokenInvariant> {
+        let held = self.holds.leaves().into_iter().filter_map(|leaf| self.pages.get(&PageKey::Leaf(leaf)));
+        let pages = held.chain(self.pages.values()).take(PAGES_SEARCHED);
+        let entries = pages.flat_map(|page| page.entries.iter().flatten());
+        let mut referenced = entries.chain(self.summary.deferred.values()).map(|at| at.extent());
+        match referenced.find(|extent| extents.binary_search(extent).is_ok()) {
+            Some(extent) => Err(BrokenInvariant::ExtentUndercounted(extent)),
+            None => Ok(()),
+        }
+    }
+
+    /// Counts a block as having moved. Either place may be none.
+    pub(super) fn count_move(&mut self, from: Option<Location>, to: Option<Location>) {
+        let outcome = self.summary.usage.transfer(from, to, [BLOCK_BYTES as u32; 2]);
+        self.record(outcome);
+    }
+}
