@@ -19,10 +19,10 @@ pub async fn keep_house(gateway: Rc<Gateway>) {
     for tick in 1.. {
         shared.host.sleep(TICK).await;
         if tick % TICKS_PER_SWEEP == 0 {
-            gateway.atlas.close_idle_links();
+            gateway.locator.close_idle_links();
             gateway.routes.close_idle_links();
         }
-        let cells = gateway.atlas.cells();
+        let cells = gateway.locator.cells();
         let half_life = cells.iter().map(|cell| cell.settings().heat_half_life).min();
         shared.heat.borrow_mut().age(TICK.div_duration_f64(half_life.unwrap_or(Duration::MAX)));
         cells.iter().for_each(|cell| cell.nodes.send_cooled());

@@ -8,20 +8,22 @@
 //! | `log` | Records, and getting them onto every copy |
 //! | `map` | Where each block lives |
 //! | `read` | Reading from the nearest piece, or around it; heat; read-ahead |
-//! | `upkeep` | Checkpoints and cleaning |
-//! | `cell` | Finding cells; in each, the lease, and what is known of the nodes and their space |
+//! | `gc` | Checkpoints and cleaning |
+//! | `discovery` | Finding cells, and keeping a session in each |
+//! | `cell` | The client of one cell: the lease, and what is known of the nodes and their space |
 
 mod blocks;
 mod cell;
+mod discovery;
 mod front;
+mod gc;
 mod housekeeping;
 mod log;
 mod map;
 mod packed;
 mod read;
 mod route;
-mod under_way;
-mod upkeep;
+mod single_flight;
 mod volume;
 
 use std::cell::RefCell;
@@ -40,11 +42,11 @@ use weir_wire::latency::Latencies;
 use weir_wire::status::Counters;
 use weir_wire::vitals::{Figures, Monitor, Vitals};
 
-use crate::cell::Atlas;
+use crate::discovery::CellLocator;
 use crate::front::{Accounts, Budget, LoneClient};
+use crate::gc::{Brake, Joining, MapPressure};
 use crate::read::{MAX_BLOCKS_AHEAD, Sketch};
 use crate::route::Routes;
-use crate::upkeep::{Brake, Joining, MapPressure};
 use crate::volume::RightOfWay;
 
 /// How long a gateway that is told to stop spends on handing its volumes back.
@@ -103,7 +105,7 @@ struct Shared {
 
 struct Gateway {
     shared: Rc<Shared>,
-    atlas: Atlas,
+    locator: CellLocator,
     routes: Routes,
     budget: Budget,
     lone_client: LoneClient,
@@ -114,10 +116,10 @@ struct Gateway {
 impl Gateway {
     /// One cell that is down must not take a gateway away from the volumes of all the others.
     fn vitals(&self) -> Vitals {
-        let cells = self.atlas.cells();
+        let cells = self.locator.cells();
         let has_lease = cells.iter().any(|cell| cell.leased_session().is_some());
         let counted = cells.iter().fold(Counters::default(), |sum, cell| sum.plus(*cell.counters.borrow()));
-        let timed = cells.iter().fold(Latencies::default(), |sum, cell| sum.plus(&cell.meter.latencies()));
+        let timed = cells.iter().fold(Latencies::default(), |sum, cell| sum.plus(&cell.latency.latencies()));
         let hindrance = (!has_lease).then(|| "it has no lease from a controller".into());
         Vitals { hindrance, figures: Figures::Gateway(counted, Box::new(timed)) }
     }
@@ -156,15 +158,15 @@ pub async fn run_monitored(
         blocks_ahead: Arc::new(Semaphore::new(MAX_BLOCKS_AHEAD)),
         config,
     });
-    let atlas = Atlas::new(&host, &shared.config.cluster);
+    let locator = CellLocator::new(&host, &shared.config.cluster);
     let (routes, budget, accounts, lobby, lone_client) = Default::default();
-    let gateway = Rc::new(Gateway { shared, atlas, routes, budget, accounts, lobby, lone_client });
+    let gateway = Rc::new(Gateway { shared, locator, routes, budget, accounts, lobby, lone_client });
 
     let monitored = gateway.clone();
     monitor.attach(move || monitored.vitals());
 
-    let roamer = gateway.clone();
-    let _roaming = host.spawn_scoped(async move { roamer.atlas.roam(&roamer).await });
+    let discoverer = gateway.clone();
+    let _discovery = host.spawn_scoped(async move { discoverer.locator.discover(&discoverer).await });
     let _housekeeping = host.spawn_scoped(housekeeping::keep_house(gateway.clone()));
     let _peers = host.spawn_scoped(route::serve_peers(gateway.clone(), peers));
     let accepting: Vec<_> = clients
@@ -175,6 +177,6 @@ pub async fn run_monitored(
 
     drop(accepting);
     let _ = host.timeout(FAREWELL, join_all(gateway.routes.all().iter().map(|route| route.leave()))).await;
-    gateway.atlas.leave();
+    gateway.locator.leave();
     Ok(())
 }

@@ -1,50 +1,49 @@
 //! This gateway's standing in a cell: its lease, and what it has heard of the nodes and their space.
 
-mod allowance;
-mod atlas;
 mod gangway;
-mod membership;
-mod meter;
+mod hedge_budget;
+mod latency;
 mod node;
 mod nodes;
-mod renewal;
-mod timing;
-mod witnesses;
+mod reference_probe;
+mod rtt;
 
-use std::cell::{self, RefCell};
-use std::rc::Rc;
+use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
-pub use atlas::{Atlas, Found};
 use gangway::Gangway;
-use membership::Membership;
-pub use membership::Stay;
-pub use meter::Meter;
+pub use latency::LatencyRecorder;
 pub use node::{Appending, Node};
 pub use nodes::Nodes;
-use renewal::keep_lease;
 use weir_core::{Labels, Policy, SessionId, Stamp};
-use weir_host::{Host, Instant, Signal};
+use weir_host::{Host, Instant, Signal, Task};
 use weir_wire::Controllers;
 use weir_wire::control::{Intake, LeaseTerms, Settings, Space};
 use weir_wire::status::Counters;
 
-use crate::Gateway;
-
-pub struct Cell {
-    pub meter: Meter,
+pub struct CellClient {
+    pub latency: LatencyRecorder,
     pub controllers: Controllers,
     pub nodes: Nodes,
     pub gangway: Gangway,
     /// For the volumes of this cell.
     pub counters: RefCell<Counters>,
-    membership: Membership,
-    lease: cell::Cell<Option<Lease>>,
+    pub membership: Membership,
+    lease: Cell<Option<Lease>>,
     /// Raised when the lease is renewed, and when a volume that depends on it closes.
     pub lease_changed: Signal,
-    seen: cell::Cell<Option<Stamp>>,
-    settings: cell::Cell<Settings>,
-    space: cell::Cell<Space>,
+    seen: Cell<Option<Stamp>>,
+    settings: Cell<Settings>,
+    space: Cell<Space>,
+}
+
+/// Whether this gateway keeps a session in the cell, and who needs it to.
+#[derive(Default)]
+pub struct Membership {
+    pub is_joined: Cell<bool>,
+    pub duties: RefCell<Option<Task>>,
+    pub guards: Cell<usize>,
+    pub last_guard_dropped: Cell<Instant>,
 }
 
 #[derive(Clone, Copy)]
@@ -54,7 +53,7 @@ struct Lease {
     until: [Instant; 2],
 }
 
-impl Cell {
+impl CellClient {
     pub fn new(host: &Host, controllers: &[String], here: Labels) -> Self {
         // No volume is claimed before the first renewal replaces these.
         let settings =
@@ -66,15 +65,15 @@ impl Cell {
             pressed: false,
         };
         Self {
-            meter: Meter::new(host),
+            latency: LatencyRecorder::new(host),
             controllers: Controllers::new(host, controllers),
             nodes: Nodes::new(host, here),
             gangway: Gangway::new(host),
             counters: RefCell::default(),
             membership: Membership::default(),
-            lease: cell::Cell::new(None),
+            lease: Cell::new(None),
             lease_changed: Signal::default(),
-            seen: cell::Cell::new(None),
+            seen: Cell::new(None),
             settings: settings.into(),
             space: space.into(),
         }
@@ -82,7 +81,7 @@ impl Cell {
 
     /// The session whose lease holds at this instant, at least for some volumes.
     pub fn leased_session(&self) -> Option<SessionId> {
-        let now = self.meter.read_clock();
+        let now = self.latency.read_clock();
         self.lease
             .get()
             .filter(|lease| lease.until.iter().any(|&until| now < until))
@@ -90,7 +89,7 @@ impl Cell {
     }
 
     pub fn may_serve(&self, session: SessionId, policy: Policy) -> bool {
-        let holds = |lease: Lease| self.meter.read_clock() < lease.until[policy.rank()];
+        let holds = |lease: Lease| self.latency.read_clock() < lease.until[policy.rank()];
         self.lease.get().is_some_and(|lease| lease.session == session && holds(lease))
     }
 
@@ -100,9 +99,9 @@ impl Cell {
     }
 
     /// Takes the answer to a renewal that was `sent_at` that time.
-    fn extend_lease(&self, session: SessionId, sent_at: Instant, terms: LeaseTerms) {
+    pub fn extend_lease(&self, session: SessionId, sent_at: Instant, terms: LeaseTerms) {
         let held = self.lease.get().filter(|held| held.session == session);
-        let (now, mut until) = (self.meter.read_clock(), held.map_or([sent_at; 2], |held| held.until));
+        let (now, mut until) = (self.latency.read_clock(), held.map_or([sent_at; 2], |held| held.until));
         for (until, revives) in until.iter_mut().zip(terms.revives) {
             if revives || now < *until {
                 *until = (sent_at + terms.lasts).max(*until);
@@ -112,9 +111,17 @@ impl Cell {
         self.lease_changed.raise();
     }
 
-    fn note_session_ended(self: &Rc<Self>, gateway: &Gateway) {
+    pub fn end_lease(&self) {
         self.lease.set(None);
-        gateway.routes.within(self).iter().for_each(|route| route.depose());
+    }
+
+    pub fn is_joined(&self) -> bool {
+        self.membership.is_joined.get()
+    }
+
+    /// Stops renewing the lease, because the gateway is stopping.
+    pub fn stop_duties(&self) {
+        self.membership.duties.take();
     }
 
     pub fn seen(&self) -> Option<Stamp> {
@@ -133,6 +140,10 @@ impl Cell {
 
     pub fn settings(&self) -> Settings {
         self.settings.get()
+    }
+
+    pub fn set_settings(&self, settings: Settings) {
+        self.settings.set(settings);
     }
 
     pub fn space(&self) -> Space {

@@ -10,9 +10,9 @@ use weir_host::{Host, Signal};
 use weir_wire::control::NodeView;
 
 use super::Node;
-use super::allowance::Allowance;
-use super::timing::Timing;
-use super::witnesses::Witnesses;
+use super::hedge_budget::HedgeBudget;
+use super::reference_probe::ReferenceProbe;
+use super::rtt::RttEstimator;
 
 /// Reads that are merely slow may add this share to the load, as requests to other pieces.
 const HEDGE_SHARE: f32 = 0.002;
@@ -25,18 +25,18 @@ pub struct Nodes {
     host: Host,
     here: Labels,
     known: RefCell<FxHashMap<NodeId, Rc<Node>>>,
-    timing: Rc<Timing>,
-    witnesses: Rc<Witnesses>,
+    timing: Rc<RttEstimator>,
+    witnesses: Rc<ReferenceProbe>,
     /// Raised when a node may have gone out.
     fell: Rc<Signal>,
-    pub hedges: Allowance,
-    pub races: Allowance,
+    pub hedges: HedgeBudget,
+    pub races: HedgeBudget,
 }
 
 impl Nodes {
     pub fn new(host: &Host, here: Labels) -> Self {
         let (known, timing, witnesses, fell) = Default::default();
-        let (hedges, races) = (Allowance::new(HEDGE_SHARE), Allowance::new(RACE_SHARE));
+        let (hedges, races) = (HedgeBudget::new(HEDGE_SHARE), HedgeBudget::new(RACE_SHARE));
         Self { host: host.clone(), here, known, timing, witnesses, fell, hedges, races }
     }
 
@@ -51,7 +51,7 @@ impl Nodes {
         self.known.borrow_mut().entry(id).or_insert_with(unknown).clone()
     }
 
-    pub(super) fn update(&self, views: Vec<NodeView>) {
+    pub fn update(&self, views: Vec<NodeView>) {
         views.into_iter().for_each(|view| self.get(view.id).update(view, &self.here));
         self.fell.raise();
     }
@@ -72,14 +72,14 @@ impl Nodes {
     pub fn to_avoid(&self) -> Vec<NodeId> {
         let (now, most_keep_up) = (self.host.now(), self.most_keep_up());
         let is_unwanted =
-            |node: &&Rc<Node>| node.is_known_stuck(self) || (most_keep_up && node.is_behind(now));
+            |node: &&Rc<Node>| node.is_known_stalled(self) || (most_keep_up && node.is_lagging(now));
         self.known.borrow().values().filter(is_unwanted).map(|node| node.id).collect()
     }
 
     /// If not, the cell is overloaded, and there is nowhere better to go.
     pub fn most_keep_up(&self) -> bool {
         let (known, now) = (self.known.borrow(), self.host.now());
-        3 * known.values().filter(|node| node.is_up() && node.is_behind(now)).count() <= known.len()
+        3 * known.values().filter(|node| node.is_up() && node.is_lagging(now)).count() <= known.len()
     }
 
     /// Whether networks or processors are so full that many nodes are late even with probes of their reads.
@@ -101,12 +101,12 @@ impl Nodes {
         self.races.note_read();
     }
 
-    pub(super) fn close_idle_links(&self) {
+    pub fn close_idle_links(&self) {
         self.known.borrow().values().for_each(|node| node.close_idle_links());
     }
 
     /// We have left the cell. If we come back, we get to know them afresh.
-    pub(super) fn dismiss(&self) {
+    pub fn dismiss(&self) {
         self.known.take().values().for_each(|node| node.dismiss());
         self.witnesses.dismiss();
     }

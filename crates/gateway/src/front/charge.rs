@@ -24,7 +24,8 @@ pub struct Charge {
 impl Charge {
     pub async fn wait_for(gateway: &Rc<Gateway>, route: &Route, client: &Rc<Client>, bytes: u64) -> Self {
         let (own, party) = (&client.budget, &client.account.budget);
-        let has_own_room = || own.admits(bytes, route.terms.is_capped()) || client.replies.outbox.is_closed();
+        let has_own_room =
+            || own.admits(bytes, route.limits.is_capped()) || client.replies.outbox.is_closed();
         let gateway_has_room =
             || gateway.budget.admits_from(party, own, bytes) || client.replies.outbox.is_closed();
         if !(has_own_room() && gateway_has_room()) {

@@ -18,7 +18,7 @@ use super::client::Client;
 use super::doubt::Doubt;
 use super::exports::Exports;
 use crate::Gateway;
-use crate::cell::Found;
+use crate::discovery::Found;
 use crate::route::Route;
 use crate::volume::{IoError, Reply, Request};
 
@@ -54,8 +54,8 @@ async fn serve_client(gateway: Rc<Gateway>, stream: Rc<dyn Stream>) {
             Some(Ok(Err(error))) => return tracing::debug!(%error, "a handshake ended without an export"),
             Some(Err(_)) | None => return tracing::debug!("a client did not finish its handshake"),
         };
-    let (Found { stay, info, ticket }, account) = export;
-    let route = gateway.routes.to(&gateway, &stay.cell, info);
+    let (Found { guard, info, ticket }, account) = export;
+    let route = gateway.routes.to(&gateway, &guard.cell, info);
     let doubt = Doubt::new(host.now(), route.mark());
     let client = Rc::new(Client::new(stream, dialect, ticket, account, doubt));
     let writer = client.clone();
@@ -169,7 +169,7 @@ async fn answer(gateway: &Gateway, route: &Route, client: &Rc<Client>, request: 
         Command::Zero { keep_allocated: true } => (Operation::Zero, Bytes::new()),
         Command::Status { .. } => (Operation::Survey, Bytes::new()),
     };
-    let (meter, host) = (&route.cell.meter, &gateway.shared.host);
+    let (meter, host) = (&route.cell.latency, &gateway.shared.host);
     let started = meter.read_clock();
     gateway.lone_client.note_request(host, started);
     let outcome = route.execute(client, &Request { operation, offset, bytes, data }, started).await;

@@ -9,7 +9,7 @@ use weir_nbd::{Catalog, Unavailable};
 
 use super::Budget;
 use crate::Gateway;
-use crate::cell::Found;
+use crate::discovery::Found;
 
 const MAX_CONNECTIONS: usize = 16_384;
 const MAX_CONNECTIONS_PER_PARTY: usize = 1024;
@@ -57,23 +57,23 @@ impl Catalog for Exports<'_> {
     type Export = (Found, Seat<Party, Account>);
 
     async fn names(&self, client: Option<&Identity>) -> Result<Vec<String>, Unavailable> {
-        let Some(tenant) = tenant(client)? else { return Ok(self.0.atlas.names().await) };
+        let Some(tenant) = tenant(client)? else { return Ok(self.0.locator.names().await) };
         let seat = self.seat(Party::Tenant(tenant.into()))?;
         let _turn = seat.questions.acquire().await;
-        Ok(self.0.atlas.names_of(tenant).await)
+        Ok(self.0.locator.names_of(tenant).await)
     }
 
     async fn find(&self, client: Option<&Identity>, name: &str) -> Result<(Self::Export, u64), Unavailable> {
         let (found, seat) = if let Some(tenant) = tenant(client)? {
             let seat = self.seat(Party::Tenant(tenant.into()))?;
             let turn = seat.questions.acquire().await;
-            let found = self.0.atlas.find(self.0, name).await;
+            let found = self.0.locator.find(self.0, name).await;
             drop(turn);
             // Another's volume looks like none at all, so that names cannot be probed.
             let own = found.filter(|found| found.info.tenant.as_deref() == Some(tenant));
             (own.ok_or(Unavailable::Unknown)?, seat)
         } else {
-            let found = self.0.atlas.find(self.0, name).await.ok_or(Unavailable::Unknown)?;
+            let found = self.0.locator.find(self.0, name).await.ok_or(Unavailable::Unknown)?;
             let seat = self.seat(Party::Volume(found.info.id))?;
             (found, seat)
         };

@@ -5,11 +5,11 @@
 
 mod copy;
 pub mod end;
+mod open_extent;
 mod pace;
 mod queue;
 mod record;
 mod sealer;
-mod tail;
 mod writer;
 
 use std::cell::{Cell, RefCell};

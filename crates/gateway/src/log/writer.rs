@@ -16,8 +16,8 @@ use weir_host::{Backoff, Instant, Sleep};
 use weir_wire::control::{Grade, Intake, Purpose};
 
 use super::WINDOW_SLOTS;
+use super::open_extent::{InFlightAppend, OpenExtent, take_spoilt_spares};
 use super::queue::{Queue, Room};
-use super::tail::{Flight, Tail, take_spoilt_spares};
 use crate::cell::Node;
 use crate::volume::{IoError, NoRoom, Placed, Volume};
 
@@ -54,8 +54,8 @@ type Opening = LocalBoxFuture<'static, Result<Result<Placed, NoRoom>, IoError>>;
 struct Writer {
     volume: Rc<Volume>,
     /// In log order: those that wait for acknowledgements, the one being filled, and a spare.
-    tails: VecDeque<Tail>,
-    flights: VecDeque<Flight>,
+    tails: VecDeque<OpenExtent>,
+    flights: VecDeque<InFlightAppend>,
     opening: Option<Opening>,
     progressed_at: Instant,
     /// Failures since the last acknowledgement.
@@ -102,8 +102,8 @@ impl Writer {
             Err(NoRoom::Full(intake)) => return Ok(Some(intake)),
         };
         // An extent that takes only upkeep must not keep writes from one that takes them too.
-        self.tails.iter_mut().filter(|tail| tail.grade < Grade::Overwrites).for_each(Tail::close);
-        self.tails.push_back(Tail::new(&placed, &self.volume.cell.nodes, now));
+        self.tails.iter_mut().filter(|tail| tail.grade < Grade::Overwrites).for_each(OpenExtent::close);
+        self.tails.push_back(OpenExtent::new(&placed, &self.volume.cell.nodes, now));
         Ok(None)
     }
 
@@ -112,7 +112,7 @@ impl Writer {
             if let Err(node) = answer {
                 return self.abandon_flights(queue, &[node]);
             }
-            let Flight { mut entry, at, sent_at, .. } =
+            let InFlightAppend { mut entry, at, sent_at, .. } =
                 self.flights.pop_front().expect("it has just answered");
             let tail = self.tails.iter_mut().find(|tail| tail.number == at.extent());
             tail.expect("an extent stays open while it has flights").acknowledged += entry.count();
@@ -153,16 +153,16 @@ impl Writer {
         self.tails
             .iter_mut()
             .filter(|tail| tail.is_ailing(&self.volume.cell.nodes, now) || unwanted.contains(&tail.number))
-            .for_each(Tail::close);
+            .for_each(OpenExtent::close);
         if intake == Intake::Overwrites || volume.cell.space().pressed {
             // The room in these may be all that keeps others waiting.
-            self.tails.iter_mut().filter(|tail| tail.is_hoarding(now)).for_each(Tail::close);
+            self.tails.iter_mut().filter(|tail| tail.is_hoarding(now)).for_each(OpenExtent::close);
         }
         let before = self.flights.len();
         loop {
             let tail = self.tails.iter_mut().find(|tail| tail.room() > 0);
             let unacknowledged = log.unacknowledged_slots.get();
-            let most = match tail.as_ref().is_some_and(|tail| tail.is_swamped(now)) {
+            let most = match tail.as_ref().is_some_and(|tail| tail.is_window_full(now)) {
                 true => TRICKLE_SLOTS.saturating_sub(unacknowledged),
                 false if unacknowledged + MAX_APPEND_SLOTS <= WINDOW_SLOTS => MAX_APPEND_SLOTS,
                 false => 0,
@@ -192,13 +192,13 @@ impl Writer {
         }
         let has_grant = self.tails.iter().any(|tail| tail.grade == Grade::NewBlocks && tail.room() > 0);
         let current = self.tails.iter_mut().find(|tail| tail.room() > 0);
-        current.filter(|_| has_grant || self.refusals > 0).map(Tail::close).is_some()
+        current.filter(|_| has_grant || self.refusals > 0).map(OpenExtent::close).is_some()
     }
 
     fn retire_finished(&mut self, queue: &Queue) {
         let log = &self.volume.log;
         if log.wants_rest.get() && queue.is_empty() && self.flights.is_empty() {
-            self.tails.iter_mut().for_each(Tail::close);
+            self.tails.iter_mut().for_each(OpenExtent::close);
             log.pace.take();
             log.wants_rest.set(self.opening.is_some());
         }
@@ -220,7 +220,8 @@ impl Writer {
             return false;
         }
         let volume = self.volume.clone();
-        let room = |least| self.tails.iter().filter(|tail| tail.grade >= least).map(Tail::room).sum::<u32>();
+        let room =
+            |least| self.tails.iter().filter(|tail| tail.grade >= least).map(OpenExtent::room).sum::<u32>();
         let (most, intake) = (volume.max_extent_slots(), volume.intake());
         let takes_writes = matches!(intake, Intake::Everything | Intake::Overwrites);
         let is_held_up = queue.is_held_up(self.current_grade(), intake);
@@ -274,7 +275,7 @@ impl Writer {
         if rang_for - since < LONGEST_WAIT * doubled {
             let tail = self.tails.iter().find(|tail| tail.number == oldest.at.extent());
             culprits.retain(|node| {
-                node.is_stuck(since, &self.volume.cell.nodes)
+                node.is_stalled(since, &self.volume.cell.nodes)
                     && tail.is_some_and(|tail| tail.could_avoid(node.id))
             });
         }

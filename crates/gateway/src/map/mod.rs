@@ -10,10 +10,10 @@
 //!   That is [checked](invariants) at every change, and again before every deletion.
 
 mod deferred;
-mod holds;
 mod invariants;
 mod location;
 pub mod page;
+mod pins;
 mod summary;
 #[cfg(test)]
 mod tests;
@@ -22,12 +22,12 @@ use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-pub use holds::Hold;
-use holds::Holds;
 pub use invariants::BrokenInvariant;
 pub use location::Location;
 use page::{Entries, FANOUT, StoredPage};
 pub use page::{Malformed, PageKey};
+pub use pins::LeafPin;
+use pins::LeafPins;
 use rustc_hash::{FxHashMap, FxHashSet};
 pub use summary::{Root, Summary};
 
@@ -39,7 +39,7 @@ pub struct BlockMap {
     summary: Summary,
     pages: FxHashMap<PageKey, Page>,
     changed: BTreeSet<PageKey>,
-    holds: Holds,
+    holds: LeafPins,
     broken: Option<BrokenInvariant>,
 }
 
@@ -68,7 +68,7 @@ pub struct Move {
 /// A checkpoint under way. The map goes on changing, and this stays as it was when the checkpoint began.
 pub struct Snapshot {
     pub summary: Summary,
-    holds: Vec<Hold>,
+    holds: Vec<LeafPin>,
 }
 
 /// A page to store. One that has become empty has no bytes.
@@ -107,7 +107,7 @@ impl BlockMap {
         self.changed.len()
     }
 
-    pub fn hold(&self, leaves: Range<u64>) -> Hold {
+    pub fn hold(&self, leaves: Range<u64>) -> LeafPin {
         self.holds.hold(leaves)
     }
 

@@ -41,7 +41,7 @@ impl Volume {
     pub(super) fn follow_sweeps(self: &Rc<Self>, blocks: &Range<u64>) -> Option<Claim<Rc<Window>>> {
         let open =
             |ahead: Range<u64>, stride| self.open_window(ahead.start..ahead.end.min(self.blocks()), stride);
-        self.read_ahead.borrow_mut().follow(blocks, self.cell.meter.last_reading(), open)
+        self.read_ahead.borrow_mut().follow(blocks, self.cell.latency.last_reading(), open)
     }
 
     fn open_window(self: &Rc<Self>, blocks: Range<u64>, stride: Stride) -> Option<Rc<Window>> {

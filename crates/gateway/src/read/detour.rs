@@ -10,7 +10,7 @@ use futures::future::{Either, select};
 use weir_core::{Heat, Layout, Scheme};
 use weir_wire::node::Class;
 
-use super::fetch::{Errand, Failure};
+use super::fetch::{Failure, PieceRead};
 use crate::map::Location;
 use crate::volume::Volume;
 
@@ -24,27 +24,27 @@ impl Volume {
     pub(super) async fn read_late(
         &self,
         first: Location,
-        errand: &Errand,
+        piece_read: &PieceRead,
         direct: Pin<&mut impl Future<Output = Result<Bytes, Failure>>>,
     ) -> Result<Bytes, Failure> {
-        let cost = self.layout_for(first, errand)?.scheme().data_pieces();
+        let cost = self.layout_for(first, piece_read)?.scheme().data_pieces();
         let is_time = async {
-            if errand.read.class == Class::Client && self.cell.nodes.hedges.spend(cost) {
-                errand.node.doubt();
+            if piece_read.read.class == Class::Client && self.cell.nodes.hedges.spend(cost) {
+                piece_read.node.doubt();
             } else {
-                errand.node.found_unresponsive().await;
+                piece_read.node.found_unresponsive().await;
             }
         };
-        self.read_both_ways(first, errand, direct, is_time).await
+        self.read_both_ways(first, piece_read, direct, is_time).await
     }
 
     /// Whether to ask a second copy at once. A granule that is hardly ever read is probably not on flash, and the
     /// quicker of two spindles is slow far less often than either.
-    pub(super) fn is_worth_a_race(&self, first: Location, errand: &Errand) -> bool {
+    pub(super) fn is_worth_a_race(&self, first: Location, piece_read: &PieceRead) -> bool {
         let has_copies =
-            || self.layout_for(first, errand).is_ok_and(|layout| layout.scheme().data_pieces() == 1);
-        errand.read.granule.is_some_and(|granule| granule.heat <= HARDLY_READ)
-            && errand.read.class == Class::Client
+            || self.layout_for(first, piece_read).is_ok_and(|layout| layout.scheme().data_pieces() == 1);
+        piece_read.read.granule.is_some_and(|granule| granule.heat <= HARDLY_READ)
+            && piece_read.read.class == Class::Client
             && has_copies()
             && self.cell.nodes.races.spend(1)
     }
@@ -53,83 +53,94 @@ impl Volume {
     pub(super) async fn read_both_ways(
         &self,
         first: Location,
-        errand: &Errand,
+        piece_read: &PieceRead,
         mut direct: Pin<&mut impl Future<Output = Result<Bytes, Failure>>>,
         is_time: impl Future<Output = ()>,
     ) -> Result<Bytes, Failure> {
         let instead = Box::pin(async {
             is_time.await;
-            self.read_instead(first, errand).await
+            self.read_instead(first, piece_read).await
         });
         match select(&mut direct, instead).await {
             Either::Left((Ok(slots), _)) | Either::Right((Ok(slots), _)) => Ok(slots),
             Either::Left((Err(failure), instead)) => {
                 // It may have the turn to decode, for which the next attempt would wait for ever.
                 drop(instead);
-                self.read_instead(first, errand).await.map_err(|other| other.max(failure))
+                self.read_instead(first, piece_read).await.map_err(|other| other.max(failure))
             }
             Either::Right((Err(other), _)) => {
-                self.last_hope(errand, direct).await.map_err(|failure| other.max(failure))
+                self.last_hope(piece_read, direct).await.map_err(|failure| other.max(failure))
             }
         }
     }
 
     /// The piece's node is out, so it is asked last.
-    pub(super) async fn read_around(&self, first: Location, errand: &Errand) -> Result<Bytes, Failure> {
-        match self.read_instead(first, errand).await {
+    pub(super) async fn read_around(
+        &self,
+        first: Location,
+        piece_read: &PieceRead,
+    ) -> Result<Bytes, Failure> {
+        match self.read_instead(first, piece_read).await {
             Ok(slots) => Ok(slots),
-            Err(other) => self.last_hope(errand, errand.run()).await.map_err(|failure| other.max(failure)),
+            Err(other) => {
+                self.last_hope(piece_read, piece_read.run()).await.map_err(|failure| other.max(failure))
+            }
         }
     }
 
     /// Waits for the `answer` for as long as its node may yet give one.
     pub(super) async fn last_hope(
         &self,
-        errand: &Errand,
+        piece_read: &PieceRead,
         answer: impl Future<Output = Result<Bytes, Failure>>,
     ) -> Result<Bytes, Failure> {
         let out_for_long = async {
             self.host().sleep(GIVE_UP_AFTER).await;
-            errand.node.found_unresponsive().await;
+            piece_read.node.found_unresponsive().await;
         };
         match select(pin!(answer), pin!(out_for_long)).await {
             Either::Left((answer, _)) => answer,
-            Either::Right(_) if errand.node.is_forgotten() => Err(Failure::Gone),
+            Either::Right(_) if piece_read.node.is_forgotten() => Err(Failure::Gone),
             Either::Right(_) => Err(Failure::OutOfReach),
         }
     }
 
     /// Fails if the layout has changed since the errand was made, so that the read starts again.
-    fn layout_for(&self, first: Location, errand: &Errand) -> Result<Layout, Failure> {
+    fn layout_for(&self, first: Location, piece_read: &PieceRead) -> Result<Layout, Failure> {
         let layout = self.extents.get(first.extent()).ok_or(Failure::Gone)?.layout;
-        let is_current = layout.pieces().get(errand.index).is_some_and(|piece| piece.id == errand.read.piece);
+        let is_current =
+            layout.pieces().get(piece_read.index).is_some_and(|piece| piece.id == piece_read.read.piece);
         if is_current { Ok(layout) } else { Err(Failure::Gone) }
     }
 
     /// Gets the errand's slots without its piece.
-    pub(super) async fn read_instead(&self, first: Location, errand: &Errand) -> Result<Bytes, Failure> {
-        let layout = self.layout_for(first, errand)?;
-        let mut siblings = self.siblings_of(&layout, errand);
+    pub(super) async fn read_instead(
+        &self,
+        first: Location,
+        piece_read: &PieceRead,
+    ) -> Result<Bytes, Failure> {
+        let layout = self.layout_for(first, piece_read)?;
+        let mut siblings = self.siblings_of(&layout, piece_read);
         match layout.scheme() {
             Scheme::Copies(_) => {
                 // A hedge must not leave a second copy on flash.
-                let granule = errand.read.granule.filter(|_| errand.node.is_out());
+                let granule = piece_read.read.granule.filter(|_| piece_read.node.is_ejected());
                 siblings.iter_mut().for_each(|copy| copy.read.granule = granule);
                 Ok(self.run_until_enough(siblings, 1).await?.remove(0).1)
             }
             // A stand-in is filled with far more than was asked for.
             Scheme::Stripe(stripe)
-                if errand.read.granule.is_some()
-                    && errand.node.is_out()
+                if piece_read.read.granule.is_some()
+                    && piece_read.node.is_ejected()
                     && !self.cell.nodes.are_overloaded() =>
             {
-                self.read_from_stand_in(stripe, errand, siblings).await
+                self.read_from_stand_in(stripe, piece_read, siblings).await
             }
-            Scheme::Stripe(stripe) if errand.only_tags => {
+            Scheme::Stripe(stripe) if piece_read.only_tags => {
                 let have = self.run_until_enough(siblings, stripe.data()).await?;
-                weir_erasure::rebuild_tags(stripe, &have, errand.index).map_err(|_| Failure::Damaged)
+                weir_erasure::rebuild_tags(stripe, &have, piece_read.index).map_err(|_| Failure::Damaged)
             }
-            Scheme::Stripe(stripe) => self.decode(stripe, errand.index, siblings).await,
+            Scheme::Stripe(stripe) => self.decode(stripe, piece_read.index, siblings).await,
         }
     }
 }

@@ -37,7 +37,7 @@ pub enum Failure {
 }
 
 #[derive(Clone, Copy)]
-pub struct Want {
+pub struct ReadOptions {
     pub class: Class,
     /// A cold read promotes nothing.
     pub heat: Heat,
@@ -50,7 +50,7 @@ pub struct Want {
     only_tags: bool,
 }
 
-impl Want {
+impl ReadOptions {
     pub fn plain(class: Class) -> Self {
         Self { class, heat: Heat::COLD, block: 0, neighbours: 0, turn: 0, only_tags: false }
     }
@@ -80,17 +80,17 @@ impl Want {
 
 /// A read of one piece.
 #[derive(Clone)]
-pub(super) struct Errand {
+pub(super) struct PieceRead {
     /// The piece's place in the layout.
     pub index: usize,
     pub node: Rc<Node>,
     pub read: Read,
-    /// As in its [`Want`].
+    /// As in its [`ReadOptions`].
     pub block: u64,
     pub only_tags: bool,
 }
 
-impl Errand {
+impl PieceRead {
     /// It is sent at once.
     pub fn run(&self) -> impl Future<Output = Result<Bytes, Failure>> + use<> {
         let (node, read) = (self.node.clone(), self.read);
@@ -135,24 +135,24 @@ pub fn slices_of(extent: ExtentNumber, slots: Range<u32>) -> impl Iterator<Item 
 
 impl Volume {
     /// One attempt, by every way that there is. The slots have been checked.
-    pub async fn fetch(&self, first: Location, count: u32, want: Want) -> Result<Bytes, Failure> {
-        let errand = self.errand(first, count, want)?;
-        if errand.read.count < count {
-            return Box::pin(self.fetch_in_two(first, errand.read.count, count, want)).await;
+    pub async fn fetch(&self, first: Location, count: u32, want: ReadOptions) -> Result<Bytes, Failure> {
+        let piece_read = self.piece_read(first, count, want)?;
+        if piece_read.read.count < count {
+            return Box::pin(self.fetch_in_two(first, piece_read.read.count, count, want)).await;
         }
         self.cell.nodes.note_read();
-        let outcome = if errand.node.is_out() {
-            Box::pin(self.read_around(first, &errand)).await
-        } else if self.is_worth_a_race(first, &errand) {
-            Box::pin(self.read_both_ways(first, &errand, pin!(errand.run()), ready(()))).await
+        let outcome = if piece_read.node.is_ejected() {
+            Box::pin(self.read_around(first, &piece_read)).await
+        } else if self.is_worth_a_race(first, &piece_read) {
+            Box::pin(self.read_both_ways(first, &piece_read, pin!(piece_read.run()), ready(()))).await
         } else {
-            let mut direct = pin!(errand.run());
+            let mut direct = pin!(piece_read.run());
             match self.host().timeout(LATE_AFTER, &mut direct).await {
                 Ok(Ok(slots)) => return Ok(slots),
                 Ok(Err(failure)) => {
-                    Box::pin(self.read_instead(first, &errand)).await.map_err(|other| other.max(failure))
+                    Box::pin(self.read_instead(first, &piece_read)).await.map_err(|other| other.max(failure))
                 }
-                Err(_) => Box::pin(self.read_late(first, &errand, direct)).await,
+                Err(_) => Box::pin(self.read_late(first, &piece_read, direct)).await,
             }
         };
         match outcome {
@@ -169,15 +169,20 @@ impl Volume {
         first: Location,
         cut: u32,
         count: u32,
-        want: Want,
+        want: ReadOptions,
     ) -> Result<Bytes, Failure> {
-        let rest = Want { neighbours: want.neighbours.checked_shr(cut).unwrap_or(0), ..want };
+        let rest = ReadOptions { neighbours: want.neighbours.checked_shr(cut).unwrap_or(0), ..want };
         let halves = [self.fetch(first, cut, want), self.fetch(first.plus(cut), count - cut, rest)];
         Ok(try_join_all(halves).await?.concat().into())
     }
 
     /// It may be for fewer slots than were wanted, where they go on in another piece.
-    pub(super) fn errand(&self, first: Location, count: u32, want: Want) -> Result<Errand, Failure> {
+    pub(super) fn piece_read(
+        &self,
+        first: Location,
+        count: u32,
+        want: ReadOptions,
+    ) -> Result<PieceRead, Failure> {
         let known = self.extents.get(first.extent()).ok_or(Failure::Gone)?;
         let Home { index, piece, node, at, in_order } =
             home_of(&known, first.slot(), want.turn, &self.cell.nodes).ok_or(Failure::Gone)?;
@@ -188,7 +193,7 @@ impl Volume {
             Granule { heat: want.heat, first: at - before, members }
         });
         let count = count.min(in_order.end - first.slot());
-        Ok(Errand {
+        Ok(PieceRead {
             index,
             node,
             read: Read { piece, at, count, class: want.class, granule },

@@ -14,8 +14,8 @@ use weir_core::slot::{self, BLOCK_BYTES, SLOT_BYTES};
 use weir_core::{Geometry, VolumeId};
 use weir_wire::node::Gather;
 
-use super::fetch::{Errand, Failure, LATE_AFTER};
-use super::{Run, Want};
+use super::fetch::{Failure, LATE_AFTER, PieceRead};
+use super::{ReadOptions, Run};
 use crate::cell::Node;
 use crate::log::Record;
 use crate::map::Location;
@@ -31,8 +31,8 @@ struct Share {
     nth: usize,
     run: Run,
     first: Location,
-    want: Want,
-    errand: Errand,
+    want: ReadOptions,
+    piece_read: PieceRead,
 }
 
 struct Batch {
@@ -72,7 +72,7 @@ impl Volume {
                 loners.push((nth, run));
                 continue;
             };
-            let (node, slots) = (&share.errand.node, share.run.count);
+            let (node, slots) = (&share.piece_read.node, share.run.count);
             rest = run.after(slots);
             match batches.iter_mut().rfind(|batch| batch.node.id == node.id) {
                 Some(batch) if batch.slots + slots <= MAX_BATCH_SLOTS => {
@@ -88,9 +88,12 @@ impl Volume {
     /// As much of the start of a run as is in one piece.
     fn share_of(&self, nth: usize, run: Run, may_promote: bool) -> Option<Share> {
         let first = run.location?;
-        let want = self.want_for(run.block, first, may_promote);
-        let errand = self.errand(first, run.count, want).ok().filter(|errand| !errand.node.is_out())?;
-        Some(Share { nth, run: Run { count: errand.read.count, ..run }, first, want, errand })
+        let want = self.options_for(run.block, first, may_promote);
+        let piece_read = self
+            .piece_read(first, run.count, want)
+            .ok()
+            .filter(|piece_read| !piece_read.node.is_ejected())?;
+        Some(Share { nth, run: Run { count: piece_read.read.count, ..run }, first, want, piece_read })
     }
 
     async fn read_batch(
@@ -98,7 +101,7 @@ impl Volume {
         Batch { node, slots, shares }: Batch,
     ) -> Result<Numbered, (Location, Failure)> {
         shares.iter().for_each(|_| self.cell.nodes.note_read());
-        let call = Gather { reads: shares.iter().map(|share| share.errand.read).collect() };
+        let call = Gather { reads: shares.iter().map(|share| share.piece_read.read).collect() };
         let (reply, host) = (node.call(&call, Bytes::new()), self.host().clone());
         let wanted: Vec<_> = shares.iter().map(|share| share.run.blocks()).collect();
         let volume = self.info.id;
@@ -126,7 +129,7 @@ impl Volume {
         if answer.peek().is_none() {
             let direct =
                 pin!(answer.clone().map(|all| Ok(share.cut_from(&all.ok_or(Failure::OutOfReach)?, start))));
-            if let Ok(slots) = self.read_late(share.first, &share.errand, direct).await {
+            if let Ok(slots) = self.read_late(share.first, &share.piece_read, direct).await {
                 return Ok(slots);
             }
         }

@@ -7,7 +7,7 @@ use weir_core::{Geometry, NodeId, PieceId, Scheme};
 
 use crate::cell::{Node, Nodes};
 use crate::map::Location;
-use crate::volume::{Known, Volume};
+use crate::volume::{ExtentLayout, Volume};
 
 /// The piece that this gateway reads a slot from, where the slot is in it, and the slots of the extent that
 /// lie in order around it there.
@@ -19,7 +19,7 @@ pub(super) struct Home {
     pub in_order: Range<u32>,
 }
 
-pub(super) fn home_of(known: &Known, slot: u32, turn: u32, nodes: &Nodes) -> Option<Home> {
+pub(super) fn home_of(known: &ExtentLayout, slot: u32, turn: u32, nodes: &Nodes) -> Option<Home> {
     let (layout, scheme) = (&known.layout, known.layout.scheme());
     let (index, at, in_order) = match scheme {
         _ if slot >= known.slots => return None,

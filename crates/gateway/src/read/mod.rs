@@ -22,7 +22,7 @@ use std::rc::Rc;
 pub use ahead::{MAX_BLOCKS_AHEAD, ReadAhead};
 use bytes::Bytes;
 use fetch::Failure;
-pub use fetch::{Want, slices_of};
+pub use fetch::{ReadOptions, slices_of};
 use heat::GRANULE_BLOCKS;
 pub use heat::Sketch;
 pub use retry::Retry;
@@ -142,7 +142,7 @@ impl Volume {
         let Some(first) = run.location else {
             return Ok(Parts::from_iter([Bytes::from_static(&ZEROS[..run.count as usize * BLOCK_BYTES])]));
         };
-        let want = self.want_for(run.block, first, may_promote);
+        let want = self.options_for(run.block, first, may_promote);
         let fetched = self.fetch(first, run.count, want).await;
         fetched.and_then(|slots| self.blocks_in(&slots, run)).map_err(|failure| (first, failure))
     }
@@ -160,8 +160,8 @@ impl Volume {
     }
 
     /// Names the block's neighbours that one seek would also bring in.
-    fn want_for(&self, block: u64, at: Location, may_promote: bool) -> Want {
-        let mut want = Want::plain(Class::Client);
+    fn options_for(&self, block: u64, at: Location, may_promote: bool) -> ReadOptions {
+        let mut want = ReadOptions::plain(Class::Client);
         if !may_promote {
             return want;
         }

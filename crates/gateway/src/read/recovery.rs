@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::{Either, select};
 
-use super::{Failure, Retry, Want};
+use super::{Failure, ReadOptions, Retry};
 use crate::map::Location;
 use crate::volume::{IoError, Volume};
 
@@ -18,7 +18,12 @@ impl Volume {
     ///
     /// After an outage, the volumes that are back first fill the disks' queues as they catch up, and each step of
     /// a recovery would wait seconds behind them. So it asks again as a repair, which has a share of its own.
-    pub async fn fetch_needed(&self, first: Location, count: u32, want: Want) -> Result<Bytes, Failure> {
+    pub async fn fetch_needed(
+        &self,
+        first: Location,
+        count: u32,
+        want: ReadOptions,
+    ) -> Result<Bytes, Failure> {
         let mut in_turn = pin!(self.fetch(first, count, want));
         if self.is_starting() {
             let as_repair = Box::pin(async {
@@ -36,7 +41,12 @@ impl Volume {
     }
 
     /// For slots that stay where they are, such as those being replayed.
-    pub async fn fetch_surely(&self, first: Location, count: u32, want: Want) -> Result<Bytes, IoError> {
+    pub async fn fetch_surely(
+        &self,
+        first: Location,
+        count: u32,
+        want: ReadOptions,
+    ) -> Result<Bytes, IoError> {
         let mut retry = Retry::default();
         loop {
             match self.fetch_needed(first, count, want).await {

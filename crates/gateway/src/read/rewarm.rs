@@ -11,7 +11,7 @@ use weir_wire::node::Class;
 use super::heat::GRANULE_BLOCKS;
 use super::stand_in::WORTH_A_READ;
 use crate::Gateway;
-use crate::cell::Cell;
+use crate::cell::CellClient;
 use crate::map::{Location, PageKey, page};
 use crate::volume::Volume;
 
@@ -22,7 +22,7 @@ const READS_AT_ONCE: usize = 24;
 const LEAVES_BETWEEN_PAUSES: usize = 64;
 const PAUSE: Duration = Duration::from_micros(200);
 
-pub async fn keep_warm(gateway: Rc<Gateway>, cell: Rc<Cell>) {
+pub async fn keep_warm(gateway: Rc<Gateway>, cell: Rc<CellClient>) {
     loop {
         let fallen = cell.nodes.next_fallen().await;
         if !fallen.is_empty() {
@@ -56,7 +56,7 @@ async fn rewarm(volumes: Vec<Rc<Volume>>, fallen: Vec<NodeId>) {
         }
         let found = volume.map.borrow().locate(block);
         if let (Ok(Some(at)), false) = (found, volume.is_closed()) {
-            let mut want = volume.want_for(block, at, true);
+            let mut want = volume.options_for(block, at, true);
             want.class = Class::Warming;
             let _ = volume.fetch(at, 1, want).await;
         }

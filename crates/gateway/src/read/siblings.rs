@@ -16,7 +16,7 @@ use weir_core::slot::are_intact;
 use weir_core::{Layout, Scheme, Stripe};
 use weir_wire::node::{Gather, Read};
 
-use super::fetch::{Errand, Failure};
+use super::fetch::{Failure, PieceRead};
 use crate::volume::Volume;
 
 /// A lost piece's hot slots are spread over its siblings in stretches of this many.
@@ -26,21 +26,21 @@ const SPARE_AFTER: Duration = Duration::from_millis(80);
 
 impl Volume {
     /// The same errand to each of the other pieces, in the order in which to try them.
-    pub(super) fn siblings_of(&self, layout: &Layout, errand: &Errand) -> Vec<Errand> {
-        let mut siblings: Vec<Errand> = (layout.pieces().iter().enumerate())
-            .filter(|(index, _)| *index != errand.index)
-            .map(|(index, piece)| Errand {
+    pub(super) fn siblings_of(&self, layout: &Layout, piece_read: &PieceRead) -> Vec<PieceRead> {
+        let mut siblings: Vec<PieceRead> = (layout.pieces().iter().enumerate())
+            .filter(|(index, _)| *index != piece_read.index)
+            .map(|(index, piece)| PieceRead {
                 index,
                 node: self.cell.nodes.get(piece.node),
-                read: Read { piece: piece.id, ..errand.read },
-                ..*errand
+                read: Read { piece: piece.id, ..piece_read.read },
+                ..*piece_read
             })
             .collect();
         if let Scheme::Stripe(_) = layout.scheme() {
-            let turn =
-                (errand.read.piece.0 + u64::from(errand.read.at / STRETCH_SLOTS)) % siblings.len() as u64;
+            let turn = (piece_read.read.piece.0 + u64::from(piece_read.read.at / STRETCH_SLOTS))
+                % siblings.len() as u64;
             siblings.rotate_left(turn as usize);
-            siblings.sort_by_key(|sibling| sibling.node.is_out());
+            siblings.sort_by_key(|sibling| sibling.node.is_ejected());
         } else {
             siblings.sort_by_key(|copy| copy.node.rank());
         }
@@ -51,7 +51,7 @@ impl Volume {
         &self,
         stripe: Stripe,
         lost: usize,
-        mut siblings: Vec<Errand>,
+        mut siblings: Vec<PieceRead>,
     ) -> Result<Bytes, Failure> {
         siblings.iter_mut().for_each(|sibling| sibling.read.granule = None);
         self.decode_from(stripe, &self.run_until_enough(siblings, stripe.data()).await?, lost)
@@ -62,11 +62,11 @@ impl Volume {
         &self,
         stripe: Stripe,
         lost: usize,
-        siblings: &[Errand],
+        siblings: &[PieceRead],
         spans: &[Range<u32>],
     ) -> Option<Bytes> {
         let slots = spans.iter().map(|span| span.len() as u32).sum();
-        let gather = async |Errand { index, node, read, .. }: &Errand| {
+        let gather = async |PieceRead { index, node, read, .. }: &PieceRead| {
             let read_of =
                 |span: &Range<u32>| Read { at: span.start, count: span.len() as u32, granule: None, ..*read };
             let call = Gather { reads: spans.iter().map(read_of).collect() };
@@ -76,7 +76,7 @@ impl Volume {
             }
         };
         // Where so many decodes are asked for at once, some spindle's queue grows far longer than the others'.
-        let after_a_while = async |(nth, sibling): (usize, &Errand)| {
+        let after_a_while = async |(nth, sibling): (usize, &PieceRead)| {
             if nth >= stripe.data() {
                 self.host().sleep(SPARE_AFTER).await;
             }
@@ -85,7 +85,7 @@ impl Volume {
         let asked = siblings
             .iter()
             .enumerate()
-            .filter(|(nth, sibling)| *nth < stripe.data() || !sibling.node.is_out());
+            .filter(|(nth, sibling)| *nth < stripe.data() || !sibling.node.is_ejected());
         let answers: FuturesUnordered<_> = asked.map(after_a_while).collect();
         let have: Vec<_> = answers.take(stripe.data()).try_collect().await.ok()?;
         self.decode_from(stripe, &have, lost).ok()
@@ -101,7 +101,7 @@ impl Volume {
     /// stops responding.
     pub(super) async fn run_until_enough(
         &self,
-        errands: Vec<Errand>,
+        piece_reads: Vec<PieceRead>,
         needed: usize,
     ) -> Result<Vec<(usize, Bytes)>, Failure> {
         enum Event {
@@ -109,27 +109,27 @@ impl Volume {
             Stalled(usize),
         }
         let mut events: FuturesUnordered<LocalBoxFuture<'_, Event>> = FuturesUnordered::new();
-        let (mut unstarted, mut unanswered) = (errands.iter(), Vec::new());
+        let (mut unstarted, mut unanswered) = (piece_reads.iter(), Vec::new());
         let (mut have, mut worst, mut to_start) = (Vec::new(), Failure::Gone, needed);
         while have.len() < needed {
-            for errand in unstarted.by_ref().take(std::mem::take(&mut to_start)) {
-                unanswered.push(errand.index);
-                let answer = errand.run();
+            for piece_read in unstarted.by_ref().take(std::mem::take(&mut to_start)) {
+                unanswered.push(piece_read.index);
+                let answer = piece_read.run();
                 events.push(Box::pin(async move {
-                    Event::Answered(errand.index, self.last_hope(errand, answer).await)
+                    Event::Answered(piece_read.index, self.last_hope(piece_read, answer).await)
                 }));
                 events.push(
-                    errand
+                    piece_read
                         .node
                         .while_responsive(pending::<()>())
-                        .map(|_| Event::Stalled(errand.index))
+                        .map(|_| Event::Stalled(piece_read.index))
                         .boxed_local(),
                 );
             }
             if unanswered.is_empty() {
                 return Err(worst);
             }
-            match events.next().await.expect("an errand is unanswered") {
+            match events.next().await.expect("an piece_read is unanswered") {
                 Event::Stalled(index) => to_start = unanswered.contains(&index).into(),
                 Event::Answered(index, answer) => {
                     unanswered.retain(|&other| other != index);

@@ -10,7 +10,7 @@ use weir_core::slot::{self, SLOT_BYTES};
 use weir_core::{Heat, Stripe};
 use weir_wire::node::{Class, Read, Warm};
 
-use super::fetch::{Errand, Failure};
+use super::fetch::{Failure, PieceRead};
 use super::siblings::STRETCH_SLOTS;
 use crate::map::page;
 use crate::volume::Volume;
@@ -27,11 +27,11 @@ impl Volume {
     pub(super) async fn read_from_stand_in(
         &self,
         stripe: Stripe,
-        errand: &Errand,
-        siblings: Vec<Errand>,
+        piece_read: &PieceRead,
+        siblings: Vec<PieceRead>,
     ) -> Result<Bytes, Failure> {
-        let Read { piece, at, count, class, .. } = errand.read;
-        let ask = Errand { node: siblings[0].node.clone(), ..errand.clone() };
+        let Read { piece, at, count, class, .. } = piece_read.read;
+        let ask = PieceRead { node: siblings[0].node.clone(), ..piece_read.clone() };
         let from_flash = async || ask.node.while_responsive(ask.run()).await?.ok();
         if let Some(slots) = from_flash().await {
             return Ok(slots);
@@ -44,11 +44,11 @@ impl Volume {
         {
             return Ok(slots);
         }
-        let mut spans = vec![span_of(errand)];
-        spans.extend(turn.iter().flat_map(|_| self.hot_neighbours(errand)));
+        let mut spans = vec![span_of(piece_read)];
+        spans.extend(turn.iter().flat_map(|_| self.hot_neighbours(piece_read)));
         let ranges: Vec<_> = spans.iter().map(|(span, _)| span.clone()).collect();
-        let Some(mut decoded) = self.decode_spans(stripe, errand.index, &siblings, &ranges).await else {
-            return self.decode(stripe, errand.index, siblings).await;
+        let Some(mut decoded) = self.decode_spans(stripe, piece_read.index, &siblings, &ranges).await else {
+            return self.decode(stripe, piece_read.index, siblings).await;
         };
         let wanted = slot::slice(&decoded, at - spans[0].0.start, count);
         for (span, heat) in spans {
@@ -59,15 +59,16 @@ impl Volume {
     }
 
     /// None for a granule that is not hot itself: the others may well have been decoded already.
-    fn hot_neighbours(&self, errand: &Errand) -> Vec<Span> {
-        let (own, heat) = span_of(errand);
+    fn hot_neighbours(&self, piece_read: &PieceRead) -> Vec<Span> {
+        let (own, heat) = span_of(piece_read);
         if heat < WORTH_A_READ {
             return Vec::new();
         }
-        let stretch_of = |errand: &Errand| (errand.read.piece, errand.read.at / STRETCH_SLOTS);
-        let near = self.hot_blocks_on(&[errand.node.id], errand.block / page::FANOUT).into_iter();
-        let near = near.filter_map(|(_, block, at)| self.errand(at, 1, self.want_for(block, at, true)).ok());
-        near.filter(|other| stretch_of(other) == stretch_of(errand) && !own.contains(&other.read.at))
+        let stretch_of = |piece_read: &PieceRead| (piece_read.read.piece, piece_read.read.at / STRETCH_SLOTS);
+        let near = self.hot_blocks_on(&[piece_read.node.id], piece_read.block / page::FANOUT).into_iter();
+        let near =
+            near.filter_map(|(_, block, at)| self.piece_read(at, 1, self.options_for(block, at, true)).ok());
+        near.filter(|other| stretch_of(other) == stretch_of(piece_read) && !own.contains(&other.read.at))
             .map(|other| span_of(&other))
             .take(MAX_NEIGHBOURS)
             .collect()
@@ -75,8 +76,8 @@ impl Volume {
 }
 
 /// From the first to the last slot that it reads, or would have promoted with them.
-fn span_of(errand: &Errand) -> Span {
-    let Read { at, count, granule, .. } = errand.read;
+fn span_of(piece_read: &PieceRead) -> Span {
+    let Read { at, count, granule, .. } = piece_read.read;
     let mut span = at..at + count;
     if let Some(granule) = granule.filter(|granule| granule.members != 0) {
         span.start = span.start.min(granule.first + granule.members.trailing_zeros());

@@ -126,10 +126,10 @@ async fn answer(
         gateway.shared.host.spawn(hand_over);
     }
     let is_within =
-        bytes > 0 && offset.checked_add(bytes.into()).is_some_and(|end| end <= volume.terms.size_bytes());
+        bytes > 0 && offset.checked_add(bytes.into()).is_some_and(|end| end <= volume.limits.size_bytes());
     if !is_within {
         // It may have grown without our hearing. A report has the controller say so, and the caller tries again.
-        volume.tally.touch();
+        volume.stats.touch();
     }
     let is_allowed = match operation {
         Operation::Read => bytes <= weir_nbd::MAX_PAYLOAD_BYTES,

@@ -22,10 +22,10 @@ use weir_wire::forward::{Mark, Rival, Writer};
 use weir_wire::rpc::Link;
 
 use crate::Gateway;
-use crate::cell::Cell;
+use crate::cell::CellClient;
 use crate::front::client::Client;
 use crate::front::doubt;
-use crate::volume::{Arrivals, Caller, IoError, Reply, Request, Terms, Volume};
+use crate::volume::{Arrivals, Caller, IoError, Reply, Request, Volume, VolumeLimits};
 
 /// After being told to wait, however many requests are waiting.
 const BETWEEN_CLAIMS: Duration = Duration::from_millis(20);
@@ -44,9 +44,9 @@ enum Owner {
 
 pub struct Route {
     gateway: Weak<Gateway>,
-    pub cell: Rc<Cell>,
+    pub cell: Rc<CellClient>,
     info: VolumeInfo,
-    pub terms: Rc<Terms>,
+    pub limits: Rc<VolumeLimits>,
     owner: RefCell<Owner>,
     /// Held for each claim and release, so that we never give up an epoch that we are about to hear of.
     turn: tokio::sync::Mutex<()>,
@@ -63,14 +63,14 @@ pub struct Route {
 }
 
 impl Route {
-    pub fn new(gateway: &Rc<Gateway>, cell: Rc<Cell>, info: VolumeInfo) -> Self {
-        let (terms, turn, ask_again_at, owner_trusted_until, mark, arrivals, clients, is_shut) =
+    pub fn new(gateway: &Rc<Gateway>, cell: Rc<CellClient>, info: VolumeInfo) -> Self {
+        let (limits, turn, ask_again_at, owner_trusted_until, mark, arrivals, clients, is_shut) =
             Default::default();
         Self {
             gateway: Rc::downgrade(gateway),
             cell,
             info,
-            terms,
+            limits,
             owner: RefCell::new(Owner::Unknown),
             turn,
             released: None.into(),
@@ -186,7 +186,7 @@ impl Route {
                     match answer.unwrap_or(Err(Undelivered::Perhaps)) {
                         Ok(outcome) => {
                             // The lease was checked elsewhere, so nothing here has noted the time.
-                            self.cell.meter.read_clock();
+                            self.cell.latency.read_clock();
                             self.trust_owner()?;
                             let (reply, mark) = outcome?;
                             self.mark.update(|heard| heard.max(mark));
@@ -329,7 +329,7 @@ impl Route {
             Ok(Claimed::Granted(attachment)) => Owner::Here(Volume::attach(
                 gateway.shared.clone(),
                 cell.clone(),
-                self.terms.clone(),
+                self.limits.clone(),
                 session,
                 attachment,
             )),
@@ -355,8 +355,8 @@ impl Route {
     pub async fn catch_up_with(&self, epoch: Epoch) {
         let has_closed = matches!(&*self.owner.borrow(), Owner::Here(volume) if volume.is_closed());
         let known = self.owners_epoch();
-        let is_behind = known < Some(epoch) || (known == Some(epoch) && has_closed);
-        if is_behind
+        let is_lagging = known < Some(epoch) || (known == Some(epoch) && has_closed);
+        if is_lagging
             && self.released.get() < Some(epoch)
             && let Ok(_turn) = self.turn.try_lock()
         {

@@ -10,7 +10,7 @@ use weir_wire::rpc::Link;
 
 use super::Route;
 use crate::Gateway;
-use crate::cell::Cell;
+use crate::cell::CellClient;
 use crate::volume::Volume;
 
 #[derive(Default)]
@@ -22,11 +22,11 @@ pub struct Routes {
 
 impl Routes {
     /// The route also learns from `info`, if that is newer than what it knows.
-    pub fn to(&self, gateway: &Rc<Gateway>, cell: &Rc<Cell>, info: VolumeInfo) -> Rc<Route> {
+    pub fn to(&self, gateway: &Rc<Gateway>, cell: &Rc<CellClient>, info: VolumeInfo) -> Rc<Route> {
         let mut routes = self.routes.borrow_mut();
         let route =
             routes.entry(info.id).or_insert_with(|| Rc::new(Route::new(gateway, cell.clone(), info.clone())));
-        route.terms.learn(&info);
+        route.limits.learn(&info);
         route.clone()
     }
 
@@ -42,11 +42,11 @@ impl Routes {
         self.routes.borrow().values().filter_map(|route| route.owned()).collect()
     }
 
-    pub fn within(&self, cell: &Rc<Cell>) -> Vec<Rc<Route>> {
+    pub fn within(&self, cell: &Rc<CellClient>) -> Vec<Rc<Route>> {
         self.routes.borrow().values().filter(|route| Rc::ptr_eq(&route.cell, cell)).cloned().collect()
     }
 
-    pub fn owned_within(&self, cell: &Rc<Cell>) -> Vec<Rc<Volume>> {
+    pub fn owned_within(&self, cell: &Rc<CellClient>) -> Vec<Rc<Volume>> {
         self.within(cell).iter().filter_map(|route| route.owned()).collect()
     }
 
@@ -72,7 +72,7 @@ impl Routes {
     }
 }
 
-pub async fn hand_over(gateway: Rc<Gateway>, cell: Rc<Cell>, volume: VolumeId, epoch: Epoch) {
+pub async fn hand_over(gateway: Rc<Gateway>, cell: Rc<CellClient>, volume: VolumeId, epoch: Epoch) {
     match gateway.routes.get(volume) {
         Some(route) => route.hand_over(epoch).await,
         None => cell.controllers.call(&Release { volume, epoch }).await,

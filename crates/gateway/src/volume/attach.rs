@@ -11,10 +11,10 @@ use weir_wire::control::{ExtentState, Grant};
 use super::replay::{Thin, merge_deferred, read_summary, replay};
 use super::takeover::{Ended, end_extent};
 use super::{IoError, Phase, Volume};
+use crate::gc;
 use crate::log::end::checkpointed_slots;
 use crate::log::{self, Need, Record};
 use crate::map::{BlockMap, Root};
-use crate::upkeep;
 
 const SAY_EVERY: Duration = Duration::from_secs(1);
 /// Before the volume closes, and the next request attaches it afresh.
@@ -30,7 +30,7 @@ pub async fn attach(volume: Rc<Volume>, attachment: Grant) -> Result<(), IoError
         }
     }
     recovered?;
-    volume.start(upkeep::keep_up(volume.clone()));
+    volume.start(gc::keep_up(volume.clone()));
     volume.start(merge_deferred(volume.clone()));
     volume.enter(Phase::Serving);
     Ok(())

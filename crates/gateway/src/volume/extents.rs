@@ -6,11 +6,11 @@ use weir_core::{ExtentNumber, Layout};
 use weir_host::Instant;
 use weir_wire::control::{Extent, ExtentState, Grant};
 
-use super::catalogue::{Catalogue, Entry, Known, Stage};
+use super::table::{Entry, ExtentLayout, ExtentTable, Stage};
 use crate::map::Location;
 
 pub struct Extents {
-    catalogue: RefCell<Catalogue>,
+    table: RefCell<ExtentTable>,
     /// Held for the whole of an opening, so that numbers reach the controller in order.
     pub(super) opening: tokio::sync::Mutex<()>,
     /// Whether the last opening found no room.
@@ -33,9 +33,9 @@ impl Extents {
         let mut extents: Vec<&Extent> = attachment.extents.iter().filter(is_addressable).collect();
         extents.sort_unstable_by_key(|extent| extent.number);
         extents.dedup_by_key(|extent| extent.number);
-        let catalogue = Catalogue::of(extents.iter().map(|extent| (entry_of(extent, now), &extent.layout)));
+        let table = ExtentTable::of(extents.iter().map(|extent| (entry_of(extent, now), &extent.layout)));
         Self {
-            catalogue: catalogue.expect("the numbers rise").into(),
+            table: table.expect("the numbers rise").into(),
             opening: Default::default(),
             was_refused: Cell::new(false),
             next: Cell::new(attachment.next_extent.max(ExtentNumber(1))),
@@ -51,7 +51,7 @@ impl Extents {
     }
 
     pub(super) fn insert(&self, extent: &Extent, written_at: Instant) {
-        self.catalogue.borrow_mut().put(entry_of(extent, written_at), &extent.layout);
+        self.table.borrow_mut().put(entry_of(extent, written_at), &extent.layout);
     }
 
     /// Takes in a newer layout. The length comes with it, since a stripe cannot be read without.
@@ -77,22 +77,22 @@ impl Extents {
 
     /// The numbers are in order.
     pub fn remove(&self, numbers: &[ExtentNumber]) {
-        self.catalogue.borrow_mut().remove(numbers);
+        self.table.borrow_mut().remove(numbers);
     }
 
-    pub fn get(&self, number: ExtentNumber) -> Option<Known> {
+    pub fn get(&self, number: ExtentNumber) -> Option<ExtentLayout> {
         self.all().get(number)
     }
 
-    pub fn all(&self) -> Ref<'_, Catalogue> {
-        self.catalogue.borrow()
+    pub fn all(&self) -> Ref<'_, ExtentTable> {
+        self.table.borrow()
     }
 
     fn change(&self, number: ExtentNumber, change: impl FnOnce(&mut Entry, &mut Layout)) {
-        let mut catalogue = self.catalogue.borrow_mut();
-        if let Some((mut entry, mut known)) = catalogue.entry(number).zip(catalogue.get(number)) {
+        let mut table = self.table.borrow_mut();
+        if let Some((mut entry, mut known)) = table.entry(number).zip(table.get(number)) {
             change(&mut entry, &mut known.layout);
-            catalogue.put(entry, &known.layout);
+            table.put(entry, &known.layout);
         }
     }
 }

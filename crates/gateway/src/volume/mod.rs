@@ -5,24 +5,24 @@
 
 mod arrivals;
 mod attach;
+mod block_status;
 mod bucket;
 mod caller;
-mod catalogue;
 mod control;
 mod extents;
 mod leave;
-mod line;
+mod limits;
 mod pages;
 mod progress;
 mod range_locks;
 mod replay;
 mod request;
 mod right_of_way;
-mod survey;
+mod stats;
+mod table;
 mod takeover;
-mod tally;
-mod terms;
 mod turns;
+mod wait_queue;
 mod write;
 
 use std::cell::{self, RefCell};
@@ -32,15 +32,15 @@ use std::time::Duration;
 
 pub use arrivals::Arrivals;
 pub use caller::Caller;
-pub use catalogue::{Known, Stage};
 pub use control::{NoRoom, Placed};
 pub use extents::Extents;
+pub use limits::VolumeLimits;
 use range_locks::RangeLocks;
 pub use request::{IoError, Parts, Reply, Request};
 pub use right_of_way::RightOfWay;
 use right_of_way::Yielding;
-use tally::Tally;
-pub use terms::Terms;
+use stats::IoStats;
+pub use table::{ExtentLayout, Stage};
 use turns::Turns;
 use weir_core::slot::{BLOCK_BYTES, MAX_EXTENT_SLOTS};
 use weir_core::{Epoch, PieceId, SessionId};
@@ -48,12 +48,12 @@ use weir_host::{Host, Instant, Signal, Task};
 use weir_wire::control::{Activity, ExtentState, Grant, Intake, Renew, VolumeInfo};
 
 use crate::Shared;
-use crate::cell::Cell;
+use crate::cell::CellClient;
+use crate::gc::Upkeep;
 use crate::log::Log;
 use crate::map::{BlockMap, BrokenInvariant};
 use crate::read::ReadAhead;
-use crate::under_way::UnderWay;
-use crate::upkeep::Upkeep;
+use crate::single_flight::SingleFlight;
 
 /// A volume that nobody has used for this long gives back the memory of its map.
 const DORMANT_AFTER: Duration = Duration::from_secs(60);
@@ -72,11 +72,11 @@ enum Phase {
 
 pub struct Volume {
     pub shared: Rc<Shared>,
-    pub cell: Rc<Cell>,
+    pub cell: Rc<CellClient>,
     /// As when it was attached. `terms` has its size and caps as they are now.
     pub info: VolumeInfo,
-    pub terms: Rc<Terms>,
-    pub tally: Tally,
+    pub limits: Rc<VolumeLimits>,
+    pub stats: IoStats,
     pub epoch: Epoch,
     session: SessionId,
     phase: cell::Cell<Phase>,
@@ -95,7 +95,7 @@ pub struct Volume {
     pub read_ahead: ReadAhead,
     pub turns: Turns,
     /// The stretches of pieces out of reach that are being decoded, and whether for a client.
-    pub decoding: UnderWay<(PieceId, u32, bool)>,
+    pub decoding: SingleFlight<(PieceId, u32, bool)>,
     loading: pages::Loading,
     locks: Rc<RangeLocks>,
 
@@ -109,16 +109,16 @@ impl Volume {
     /// Returns at once. Requests wait until the log has been recovered.
     pub fn attach(
         shared: Rc<Shared>,
-        cell: Rc<Cell>,
-        terms: Rc<Terms>,
+        cell: Rc<CellClient>,
+        limits: Rc<VolumeLimits>,
         session: SessionId,
         mut attachment: Grant,
     ) -> Rc<Self> {
         let now = shared.host.now();
-        terms.learn(&attachment.info);
+        limits.learn(&attachment.info);
         let volume = Rc::new(Self {
             info: attachment.info.clone(),
-            tally: Tally::default(),
+            stats: IoStats::default(),
             extents: Extents::new(&attachment, now),
             epoch: attachment.epoch,
             phase: Phase::Attaching.into(),
@@ -132,7 +132,7 @@ impl Volume {
             upkeep: Upkeep::default(),
             read_ahead: ReadAhead::default(),
             turns: Turns::new(attachment.epoch),
-            decoding: UnderWay::default(),
+            decoding: SingleFlight::default(),
             loading: pages::Loading::default(),
             locks: Rc::default(),
             used_at: now.into(),
@@ -140,7 +140,7 @@ impl Volume {
             waits: RefCell::default(),
             shared,
             cell,
-            terms,
+            limits,
             session,
         });
         // The sealed ones may be a hundred thousand, and recovery may take long.
@@ -218,12 +218,12 @@ impl Volume {
 
     /// What it has answered in the `elapsed` time since it was last asked. None if it has been idle.
     pub fn activity(&self, elapsed: Duration) -> Option<Activity> {
-        let usage = self.tally.take(elapsed)?;
-        Some(Activity { volume: self.info.id, revision: self.terms.revision(), usage })
+        let usage = self.stats.take(elapsed)?;
+        Some(Activity { volume: self.info.id, revision: self.limits.revision(), usage })
     }
 
     pub fn blocks(&self) -> u64 {
-        self.terms.size_bytes() / BLOCK_BYTES as u64
+        self.limits.size_bytes() / BLOCK_BYTES as u64
     }
 
     pub fn intake(&self) -> Intake {

@@ -10,15 +10,15 @@ use weir_core::slot::BLOCK_BYTES;
 use weir_wire::node::Class;
 
 use super::{IoError, Phase, Volume};
-use crate::map::{Hold, Location, Missing, PageKey, leaves_of, page};
-use crate::read::{Retry, Want};
-use crate::under_way::UnderWay;
+use crate::map::{LeafPin, Location, Missing, PageKey, leaves_of, page};
+use crate::read::{ReadOptions, Retry};
+use crate::single_flight::SingleFlight;
 
 const MAX_LOADS_AT_ONCE: usize = 32;
 
 #[derive(Default)]
 pub struct Loading {
-    pages: UnderWay<PageKey>,
+    pages: SingleFlight<PageKey>,
     /// Whether pages have been evicted to make room, and so are likely to be read back.
     under_pressure: Cell<bool>,
     /// Those read while attaching or leaving. To read one back after its eviction is no progress.
@@ -42,7 +42,7 @@ impl Volume {
     }
 
     /// Loads the leaves of these blocks. While the hold lasts, the map can be changed there without waiting.
-    pub async fn hold(&self, blocks: &Range<u64>) -> Result<Hold, IoError> {
+    pub async fn hold(&self, blocks: &Range<u64>) -> Result<LeafPin, IoError> {
         let leaves = leaves_of(blocks);
         let hold = self.map.borrow().hold(leaves.clone());
         if leaves.clone().any(|leaf| self.map.borrow().page(PageKey::Leaf(leaf)).is_err()) {
@@ -52,7 +52,7 @@ impl Volume {
         Ok(hold)
     }
 
-    pub async fn hold_each(&self, ranges: impl Iterator<Item = Range<u64>>) -> Result<Vec<Hold>, IoError> {
+    pub async fn hold_each(&self, ranges: impl Iterator<Item = Range<u64>>) -> Result<Vec<LeafPin>, IoError> {
         let holds = stream::iter(ranges).map(async |blocks| self.hold(&blocks).await);
         holds.buffer_unordered(MAX_LOADS_AT_ONCE).try_collect().await
     }
@@ -63,7 +63,7 @@ impl Volume {
         let mut retry = Retry::default();
         while self.map.borrow().page(missing.key).err() == Some(missing) {
             match self
-                .fetch_needed(missing.location, 1, Want::map_page(self.page_heat(), Class::Client))
+                .fetch_needed(missing.location, 1, ReadOptions::map_page(self.page_heat(), Class::Client))
                 .await
             {
                 Ok(slot) => {

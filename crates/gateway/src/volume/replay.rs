@@ -19,8 +19,8 @@ use weir_wire::control::Origin;
 use super::takeover::Ended;
 use super::{IoError, Volume};
 use crate::log::Record;
-use crate::map::{Hold, Location, Summary};
-use crate::read::Want;
+use crate::map::{LeafPin, Location, Summary};
+use crate::read::ReadOptions;
 
 /// A tail lies on one spindle of each copy, so the copies take turns, with a read that is not so long as to look late.
 const READ_SLOTS: u32 = 512;
@@ -40,7 +40,7 @@ struct Slice {
     first: Location,
     records: Vec<Record>,
     thin: Thin,
-    _holds: Vec<Hold>,
+    _holds: Vec<LeafPin>,
 }
 
 pub async fn read_summary(volume: &Volume, slots: &[Location]) -> Result<Summary, IoError> {
@@ -80,8 +80,8 @@ pub async fn replay(volume: &Volume, from: Location, ended: &[Ended]) -> Result<
     Ok(thin)
 }
 
-fn in_turn(first: Location) -> Want {
-    Want::in_turn(first.slot() / READ_SLOTS)
+fn in_turn(first: Location) -> ReadOptions {
+    ReadOptions::in_turn(first.slot() / READ_SLOTS)
 }
 
 async fn read(
@@ -89,7 +89,7 @@ async fn read(
     window: &Semaphore,
     first: Location,
     count: u32,
-    want: Want,
+    want: ReadOptions,
 ) -> Result<Bytes, IoError> {
     let _room = window.acquire_many(count).await;
     volume.fetch_surely(first, count, want).await

@@ -93,7 +93,7 @@ impl Volume {
             Operation::Trim => Some(0),
             Operation::Survey => None,
         };
-        let was_capped = match moved_bytes.filter(|_| self.terms.is_capped()) {
+        let was_capped = match moved_bytes.filter(|_| self.limits.is_capped()) {
             Some(bytes) => Box::pin(self.wait_for_caps(bytes, &*caller)).await?,
             None => false,
         };
@@ -116,8 +116,8 @@ impl Volume {
         self.cell.lease_changed.until(is_settled).await;
         self.check_open()?;
         if let Some(bytes) = moved_bytes.filter(|_| outcome.is_ok()) {
-            let took = self.cell.meter.last_reading() - arrived;
-            self.tally.count(request.operation == Operation::Read, bytes, took, was_capped);
+            let took = self.cell.latency.last_reading() - arrived;
+            self.stats.count(request.operation == Operation::Read, bytes, took, was_capped);
         }
         outcome
     }
@@ -125,7 +125,7 @@ impl Volume {
     /// Returns whether it had to wait.
     async fn wait_for_caps(&self, bytes: u64, caller: &dyn Caller) -> Result<bool, IoError> {
         let is_wanted = || self.takes_requests() && !caller.has_hung_up();
-        let has_waited = self.terms.take_turn(self.host(), bytes, is_wanted).await;
+        let has_waited = self.limits.take_turn(self.host(), bytes, is_wanted).await;
         is_wanted().then_some(has_waited).ok_or(IoError::Closed)
     }
 }

@@ -13,7 +13,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use weir_host::{Host, Signal};
 
 use super::Volume;
-use super::line::Line;
+use super::wait_queue::WaitQueue;
 
 /// A recovery that takes longer is waiting for something else.
 const HELD_AT_MOST: Duration = Duration::from_secs(3);
@@ -67,13 +67,13 @@ impl Drop for Held<'_> {
 
 /// Of a volume.
 pub(super) struct Yielding {
-    line: Line,
+    line: WaitQueue,
     lanes: Semaphore,
 }
 
 impl Default for Yielding {
     fn default() -> Self {
-        Self { line: Line::default(), lanes: Semaphore::new(REQUESTS_AT_ONCE) }
+        Self { line: WaitQueue::default(), lanes: Semaphore::new(REQUESTS_AT_ONCE) }
     }
 }
 

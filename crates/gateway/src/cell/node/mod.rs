@@ -17,8 +17,8 @@ use weir_wire::rpc::{Call, Link, Pending};
 use weir_wire::status::NodeState;
 
 use super::Nodes;
-use super::timing::Timing;
-use super::witnesses::Witnesses;
+use super::reference_probe::ReferenceProbe;
+use super::rtt::RttEstimator;
 
 /// Unless a later append says otherwise.
 const CROWDED_FOR: Duration = Duration::from_millis(200);
@@ -62,8 +62,8 @@ pub struct Node {
     unanswered_slots: Cell<u32>,
     /// Shared by the cell's nodes.
     fell: Rc<Signal>,
-    timing: Rc<Timing>,
-    witnesses: Rc<Witnesses>,
+    timing: Rc<RttEstimator>,
+    witnesses: Rc<ReferenceProbe>,
     cooled: RefCell<Vec<(PieceId, u32)>>,
 }
 
@@ -90,8 +90,8 @@ impl Node {
     pub(super) fn new(
         host: &Host,
         id: NodeId,
-        timing: Rc<Timing>,
-        witnesses: Rc<Witnesses>,
+        timing: Rc<RttEstimator>,
+        witnesses: Rc<ReferenceProbe>,
         fell: Rc<Signal>,
     ) -> Self {
         Self {
@@ -184,24 +184,24 @@ impl Node {
     }
 
     /// Whether its appends are late, or soon will be.
-    pub fn is_behind(&self, now: Instant) -> bool {
+    pub fn is_lagging(&self, now: Instant) -> bool {
         self.is_shunned() || now < self.crowded_until.get()
     }
 
     /// More appends would only lengthen its queue, until it refused some and they were all sent again.
-    pub fn is_swamped(&self, now: Instant) -> bool {
-        self.unanswered_slots.get() >= SWAMPED_SLOTS && self.is_behind(now)
+    pub fn is_window_full(&self, now: Instant) -> bool {
+        self.unanswered_slots.get() >= SWAMPED_SLOTS && self.is_lagging(now)
     }
 
     /// Whether an append that has been waiting `since` then would do better elsewhere. If most nodes are behind,
     /// that takes more than a stalled disk.
-    pub fn is_stuck(&self, since: Instant, nodes: &Nodes) -> bool {
+    pub fn is_stalled(&self, since: Instant, nodes: &Nodes) -> bool {
         let has_stalled = || self.host.now() - since.max(self.appended_at.get()) > self.timing.stuck_after();
         self.is_unresponsive() || (has_stalled() && nodes.most_keep_up())
     }
 
-    pub fn is_known_stuck(&self, nodes: &Nodes) -> bool {
-        matches!(self.opinion.get(), Opinion::Shunned { since } if self.is_stuck(since, nodes))
+    pub fn is_known_stalled(&self, nodes: &Nodes) -> bool {
+        matches!(self.opinion.get(), Opinion::Shunned { since } if self.is_stalled(since, nodes))
     }
 
     pub fn append(self: &Rc<Self>, call: &Append, slots: Bytes) -> Appending {
@@ -211,7 +211,7 @@ impl Node {
     }
 
     /// Whether reads should start elsewhere.
-    pub fn is_out(&self) -> bool {
+    pub fn is_ejected(&self) -> bool {
         self.is_unresponsive() || !(self.is_up() || self.is_excused())
     }
 
@@ -237,8 +237,8 @@ impl Node {
     }
 
     pub(super) fn is_newly_out(&self) -> bool {
-        self.is_fall_told.update(|is_told| is_told && self.is_out());
-        self.is_out() && !self.is_fall_told.get()
+        self.is_fall_told.update(|is_told| is_told && self.is_ejected());
+        self.is_ejected() && !self.is_fall_told.get()
     }
 
     pub(super) fn take_fall(&self) -> bool {
@@ -251,7 +251,7 @@ impl Node {
 
     /// Readers prefer the least.
     pub fn rank(&self) -> (bool, Distance) {
-        (self.is_out(), self.distance())
+        (self.is_ejected(), self.distance())
     }
 
     pub fn call<C: Call>(&self, call: &C, payload: Bytes) -> Pending<C> {
@@ -272,7 +272,7 @@ impl Node {
 
     pub(super) fn send_cooled(&self) {
         let slots = self.cooled.take();
-        if !slots.is_empty() && !self.is_out() {
+        if !slots.is_empty() && !self.is_ejected() {
             drop(self.call(&Cool { slots }, Bytes::new()));
         }
     }

@@ -3,7 +3,7 @@
 //! The controller takes a second or more to suspect a node, so each gateway has its own opinion too. A node
 //! that is late is doubted and probed. If it fails the probe it is shunned until it has passed a few. A node that
 //! is only behind with its journal is shunned for writes alone: reading around it would add to everyone's load.
-//! For the same reason, a node fails no probe of its reads while the [witnesses](crate::cell::witnesses) are as late.
+//! For the same reason, a node fails no probe of its reads while the [witnesses](crate::cell::reference_probe) are as late.
 
 use std::pin::pin;
 use std::rc::Rc;

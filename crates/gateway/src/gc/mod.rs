@@ -16,7 +16,7 @@ use std::time::Duration;
 pub use brake::Brake;
 pub use joining::Joining;
 pub use pressure::MapPressure;
-use victims::{Candidate, Census, Terms};
+use victims::{Candidate, GcParams, GcStats};
 use weir_core::slot::BLOCK_BYTES;
 use weir_core::{ExtentId, ExtentNumber, Scheme, VolumeId};
 use weir_host::{Instant, Signal};
@@ -182,7 +182,7 @@ impl Volume {
 
         candidates.retain(|extent| !upkeep.troublesome.borrow().contains(&extent.number));
         let (cold_after, most_slots) = (self.rest_after(), self.cell.settings().max_extent_slots);
-        let terms = Terms { allowance, at_rest, cold_after, most_slots };
+        let terms = GcParams { allowance, at_rest, cold_after, most_slots };
         let mut victims = victims::choose(&candidates, census, terms);
         drop(candidates);
         if victims.is_empty() {
@@ -247,7 +247,7 @@ impl Volume {
     }
 
     /// Also brings up to date what the controller is told.
-    fn take_census(&self) -> (Vec<Candidate>, Census) {
+    fn take_census(&self) -> (Vec<Candidate>, GcStats) {
         let (now, map, upkeep) = (self.host().now(), self.map.borrow(), &self.upkeep);
         let (extents, mut live_bytes) = (self.extents.all(), map.summary().usage.in_order());
         let mut candidates = Vec::with_capacity(extents.len());
@@ -272,7 +272,7 @@ impl Volume {
             }
             !is_too_short
         });
-        let census = Census::of(&candidates, self.info.policy.copies(), upkeep.summary_slots.get());
+        let census = GcStats::of(&candidates, self.info.policy.copies(), upkeep.summary_slots.get());
         upkeep.garbage.set(Garbage(census.reclaimable()));
         let dying: BTreeSet<_> =
             candidates.iter().filter(|extent| extent.is_dying()).map(|extent| extent.number).collect();

@@ -1,19 +1,19 @@
 //! Being in a cell for as long as there is a reason to.
 //!
-//! To leave is to give back every volume and let the session run out, so it ends as any session may. The [`Cell`]
-//! stays, with the newest stamp that we have seen: a store that is rolled back in our absence is still refused.
+//! To leave is to give back every volume and let the session run out, so it ends as any session may. The [`CellClient`]
+//! guards, with the newest stamp that we have seen: a store that is rolled back in our absence is still refused.
 
-use std::cell::{self, RefCell};
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::{join, join_all, select};
-use weir_host::{Instant, Task};
 use weir_wire::control::WantsGateway;
 
-use super::{Cell, keep_lease};
+use super::keep_lease;
+use super::renewal::end_session;
 use crate::Gateway;
+use crate::cell::CellClient;
 use crate::read::keep_warm;
 
 /// Longer than a guest takes to restart.
@@ -21,60 +21,41 @@ const LINGER: Duration = Duration::from_secs(120);
 const LOOK_EVERY: Duration = Duration::from_secs(10);
 const ANSWER_WITHIN: Duration = Duration::from_secs(1);
 
-#[derive(Default)]
-pub(super) struct Membership {
-    is_joined: cell::Cell<bool>,
-    duties: RefCell<Option<Task>>,
-    stays: cell::Cell<usize>,
-    last_stay_ended: cell::Cell<Instant>,
-}
-
 /// The gateway is in the cell for as long as this is held, and for a while after.
-pub struct Stay {
-    pub cell: Rc<Cell>,
+pub struct SessionGuard {
+    pub cell: Rc<CellClient>,
 }
 
-impl Stay {
-    pub(super) fn begin(gateway: &Rc<Gateway>, cell: Rc<Cell>) -> Self {
+impl SessionGuard {
+    pub(super) fn begin(gateway: &Rc<Gateway>, cell: Rc<CellClient>) -> Self {
         let membership = &cell.membership;
-        membership.stays.update(|stays| stays + 1);
+        membership.guards.update(|guards| guards + 1);
         if !membership.is_joined.replace(true) {
-            let duties = gateway.shared.host.spawn_scoped(attend(gateway.clone(), cell.clone()));
+            let duties = gateway.shared.host.spawn_scoped(run_session(gateway.clone(), cell.clone()));
             membership.duties.replace(Some(duties));
         }
         Self { cell }
     }
 }
 
-impl Drop for Stay {
+impl Drop for SessionGuard {
     fn drop(&mut self) {
-        self.cell.membership.stays.update(|stays| stays - 1);
-        self.cell.membership.last_stay_ended.set(self.cell.meter.read_clock());
+        self.cell.membership.guards.update(|guards| guards - 1);
+        self.cell.membership.last_guard_dropped.set(self.cell.latency.read_clock());
     }
 }
 
-impl Cell {
-    pub fn is_joined(&self) -> bool {
-        self.membership.is_joined.get()
-    }
-
-    /// The gateway is stopping.
-    pub(super) fn stop_duties(&self) {
-        self.membership.duties.take();
-    }
-}
-
-async fn attend(gateway: Rc<Gateway>, cell: Rc<Cell>) {
+async fn run_session(gateway: Rc<Gateway>, cell: Rc<CellClient>) {
     let duties = join(keep_lease(gateway.clone(), cell.clone()), keep_warm(gateway.clone(), cell.clone()));
-    select(pin!(duties), pin!(wind_up(&gateway, &cell))).await;
+    select(pin!(duties), pin!(close_when_idle(&gateway, &cell))).await;
     tracing::info!("leaving a cell in which this gateway has nothing to do");
-    cell.note_session_ended(&gateway);
+    end_session(&gateway, &cell);
     cell.nodes.dismiss();
     cell.membership.is_joined.set(false);
 }
 
 /// Returns at an instant when we own nothing in the cell, and nobody here wants anything of it.
-async fn wind_up(gateway: &Gateway, cell: &Rc<Cell>) {
+async fn close_when_idle(gateway: &Gateway, cell: &Rc<CellClient>) {
     let host = &gateway.shared.host;
     loop {
         host.sleep(LOOK_EVERY).await;
@@ -95,10 +76,11 @@ async fn wind_up(gateway: &Gateway, cell: &Rc<Cell>) {
 }
 
 /// A gateway that is in no cell would be missing from status, and count as unhealthy.
-fn is_needless(gateway: &Gateway, cell: &Rc<Cell>, linger: Duration) -> bool {
-    let is_alternative = |other: &Rc<Cell>| !Rc::ptr_eq(other, cell) && other.leased_session().is_some();
-    cell.membership.stays.get() == 0
-        && gateway.shared.host.now() - cell.membership.last_stay_ended.get() >= linger
-        && gateway.atlas.cells().iter().any(is_alternative)
+fn is_needless(gateway: &Gateway, cell: &Rc<CellClient>, linger: Duration) -> bool {
+    let is_alternative =
+        |other: &Rc<CellClient>| !Rc::ptr_eq(other, cell) && other.leased_session().is_some();
+    cell.membership.guards.get() == 0
+        && gateway.shared.host.now() - cell.membership.last_guard_dropped.get() >= linger
+        && gateway.locator.cells().iter().any(is_alternative)
         && gateway.routes.owned_within(cell).iter().all(|volume| volume.has_been_idle_for(linger))
 }

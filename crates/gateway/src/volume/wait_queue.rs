@@ -6,12 +6,12 @@ use tokio::sync::Mutex;
 
 /// While it is not empty every request must go through it, even if the reason for it has passed.
 #[derive(Default)]
-pub struct Line {
+pub struct WaitQueue {
     front: Mutex<()>,
     length: Cell<usize>,
 }
 
-impl Line {
+impl WaitQueue {
     pub fn is_empty(&self) -> bool {
         self.length.get() == 0
     }

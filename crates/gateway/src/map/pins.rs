@@ -8,20 +8,20 @@ use std::rc::Rc;
 use rustc_hash::FxHashMap;
 
 #[derive(Clone, Default)]
-pub(super) struct Holds(Rc<RefCell<FxHashMap<u64, u32>>>);
+pub(super) struct LeafPins(Rc<RefCell<FxHashMap<u64, u32>>>);
 
 /// While it lasts, these leaves are not evicted. They need not be loaded yet, or exist.
 #[must_use]
-pub struct Hold {
-    holds: Holds,
+pub struct LeafPin {
+    holds: LeafPins,
     leaves: Range<u64>,
 }
 
-impl Holds {
-    pub fn hold(&self, leaves: Range<u64>) -> Hold {
+impl LeafPins {
+    pub fn hold(&self, leaves: Range<u64>) -> LeafPin {
         let mut counts = self.0.borrow_mut();
         leaves.clone().for_each(|leaf| *counts.entry(leaf).or_default() += 1);
-        Hold { holds: self.clone(), leaves }
+        LeafPin { holds: self.clone(), leaves }
     }
 
     pub fn leaves(&self) -> Vec<u64> {
@@ -29,7 +29,7 @@ impl Holds {
     }
 }
 
-impl Drop for Hold {
+impl Drop for LeafPin {
     fn drop(&mut self) {
         let mut counts = self.holds.0.borrow_mut();
         for leaf in self.leaves.clone() {

@@ -9,9 +9,9 @@ const MOST_PATIENCE: Duration = Duration::from_millis(400);
 
 /// The mean and the deviation of the time that appends take, in seconds.
 #[derive(Default)]
-pub(super) struct Timing(Cell<(f32, f32)>);
+pub(super) struct RttEstimator(Cell<(f32, f32)>);
 
-impl Timing {
+impl RttEstimator {
     /// Once in a few hundred appends, so that one hiccup does not make us slow to notice a failure.
     const GAIN: f32 = 1.0 / 256.0;
 

@@ -5,22 +5,22 @@ use std::collections::BTreeSet;
 
 use weir_host::Signal;
 
-pub struct UnderWay<K> {
+pub struct SingleFlight<K> {
     keys: RefCell<BTreeSet<K>>,
     ended: Signal,
 }
 
 /// Lets the others go on when it is dropped, however the work ended.
 #[must_use]
-pub struct Turn<'a, K: Ord>(&'a UnderWay<K>, K);
+pub struct Turn<'a, K: Ord>(&'a SingleFlight<K>, K);
 
-impl<K> Default for UnderWay<K> {
+impl<K> Default for SingleFlight<K> {
     fn default() -> Self {
         Self { keys: RefCell::default(), ended: Signal::default() }
     }
 }
 
-impl<K: Ord + Copy> UnderWay<K> {
+impl<K: Ord + Copy> SingleFlight<K> {
     /// None if another task had the turn, once that has ended.
     pub async fn begin_or_await(&self, key: K) -> Option<Turn<'_, K>> {
         if self.keys.borrow_mut().insert(key) {

@@ -22,13 +22,13 @@ const MOST_ASKED: usize = 8;
 const LONGEST_HEARING: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
-pub(super) struct Witnesses {
+pub(super) struct ReferenceProbe {
     nodes: RefCell<Vec<Weak<Node>>>,
     /// There is one at a time, however many nodes are late. With when it began.
     hearing: RefCell<Option<(Instant, WeakShared<LocalBoxFuture<'static, ()>>)>>,
 }
 
-impl Witnesses {
+impl ReferenceProbe {
     pub fn add(&self, node: &Rc<Node>) {
         self.nodes.borrow_mut().push(Rc::downgrade(node));
     }
@@ -41,10 +41,10 @@ impl Witnesses {
     pub async fn hear(&self, host: &Host) {
         let from = host.now();
         loop {
-            let under_way =
+            let single_flight =
                 self.hearing.borrow().as_ref().and_then(|(at, weak)| Some((*at, weak.upgrade()?)));
             let (began, hearing) =
-                under_way.filter(|(_, hearing)| hearing.peek().is_none()).unwrap_or_else(|| {
+                single_flight.filter(|(_, hearing)| hearing.peek().is_none()).unwrap_or_else(|| {
                     let hearing = first_answer(host.clone(), self.likeliest()).boxed_local().shared();
                     self.hearing.replace(hearing.downgrade().map(|weak| (host.now(), weak)));
                     (host.now(), hearing)
@@ -66,7 +66,7 @@ impl Witnesses {
     fn likeliest(&self) -> Vec<Rc<Node>> {
         let mut nodes: Vec<_> = self.nodes.borrow().iter().filter_map(Weak::upgrade).collect();
         nodes.retain(|node| node.is_up());
-        nodes.sort_by_key(|node| (node.is_out(), !node.is_trusted()));
+        nodes.sort_by_key(|node| (node.is_ejected(), !node.is_trusted()));
         nodes.truncate(MOST_ASKED);
         nodes
     }

@@ -8,8 +8,8 @@ use weir_host::{Host, Instant};
 use weir_wire::control::{Cursor, Join, LEASE, News, PULSE, Refusal, Renew, Renewal};
 use weir_wire::rpc::Pending;
 
-use super::Cell;
 use crate::Gateway;
+use crate::cell::CellClient;
 
 /// Beyond the time for which a controller may hold a renewal.
 const ANSWER_WITHIN: Duration = Duration::from_millis(700);
@@ -18,7 +18,7 @@ const RETRY_WHEN_REFUSED: Duration = Duration::from_secs(1);
 const MAX_WAITS_REPORTED: usize = 8;
 const REPORT_ACTIVITY_AFTER: Duration = Duration::from_secs(1);
 
-pub async fn keep_lease(gateway: Rc<Gateway>, cell: Rc<Cell>) {
+pub async fn keep_lease(gateway: Rc<Gateway>, cell: Rc<CellClient>) {
     let config = &gateway.shared.config;
     loop {
         let join = Join { name: config.name.clone(), address: config.advertise.clone(), seen: cell.seen() };
@@ -26,22 +26,28 @@ pub async fn keep_lease(gateway: Rc<Gateway>, cell: Rc<Cell>) {
             Ok(session) => {
                 renew_until_ended(&gateway, &cell, session).await;
                 tracing::warn!(%session, "the session has ended, and with it the ownership of the cell's volumes");
-                cell.note_session_ended(&gateway);
+                end_session(&gateway, &cell);
             }
             Err(refusal) => wait_after(&gateway, refusal).await,
         }
     }
 }
 
-async fn renew_until_ended(gateway: &Rc<Gateway>, cell: &Rc<Cell>, session: SessionId) {
+/// Closes every volume that this gateway owns in the cell.
+pub(super) fn end_session(gateway: &Gateway, cell: &Rc<CellClient>) {
+    cell.end_lease();
+    gateway.routes.within(cell).iter().for_each(|route| route.depose());
+}
+
+async fn renew_until_ended(gateway: &Rc<Gateway>, cell: &Rc<CellClient>, session: SessionId) {
     let host = &gateway.shared.host;
     let counted_before = *cell.counters.borrow();
-    let timed_before = cell.meter.latencies();
+    let timed_before = cell.latency.latencies();
     let (mut cursor, mut report_all) = (None::<Cursor>, true);
     let mut metered_since = host.now();
     loop {
         let counters = cell.counters.borrow().since(counted_before);
-        let latencies = Box::new(cell.meter.latencies().since(&timed_before));
+        let latencies = Box::new(cell.latency.latencies().since(&timed_before));
         let (garbage, dying, waits, activity) = Default::default();
         let mut renew = Renew {
             session,
@@ -87,7 +93,7 @@ async fn renew_until_ended(gateway: &Rc<Gateway>, cell: &Rc<Cell>, session: Sess
 /// A starved controller may answer every renewal late. The news is sent again, but the lease would be missed.
 async fn take_late_lease(
     host: Host,
-    cell: Rc<Cell>,
+    cell: Rc<CellClient>,
     session: SessionId,
     sent_at: Instant,
     pending: Pending<Renew>,
@@ -104,9 +110,9 @@ async fn wait_after(gateway: &Gateway, refusal: Refusal) {
     gateway.shared.host.sleep(RETRY_WHEN_REFUSED).await;
 }
 
-fn take_in(gateway: &Rc<Gateway>, cell: &Rc<Cell>, renewal: Renewal) {
+fn take_in(gateway: &Rc<Gateway>, cell: &Rc<CellClient>, renewal: Renewal) {
     let (routes, host) = (&gateway.routes, &gateway.shared.host);
-    cell.settings.set(renewal.settings);
+    cell.set_settings(renewal.settings);
     cell.hear_of(renewal.space);
     if let Some(views) = renewal.nodes {
         cell.nodes.update(views);

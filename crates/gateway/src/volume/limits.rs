@@ -10,23 +10,23 @@ use weir_wire::control::VolumeInfo;
 use weir_wire::usage::Caps;
 
 use super::bucket::Bucket;
-use super::line::Line;
+use super::wait_queue::WaitQueue;
 
 /// A request that waits for a cap looks this often whether it is still wanted.
 const LOOK_AGAIN: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
-pub struct Terms {
+pub struct VolumeLimits {
     revision: Cell<u64>,
     size_bytes: Cell<u64>,
     caps: Cell<Caps>,
     changed: Signal,
     /// For requests, and for bytes.
     buckets: Cell<[Bucket; 2]>,
-    line: Line,
+    line: WaitQueue,
 }
 
-impl Terms {
+impl VolumeLimits {
     pub fn learn(&self, info: &VolumeInfo) {
         if info.revision >= self.revision.get() {
             self.revision.set(info.revision);

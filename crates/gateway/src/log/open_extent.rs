@@ -27,7 +27,7 @@ const WORTH_SEALING_SLOTS: u32 = 64;
 /// Longer than a checkpoint takes.
 const HOARDING_AFTER: Duration = Duration::from_millis(300);
 
-pub struct Tail {
+pub struct OpenExtent {
     pub number: ExtentNumber,
     pub grade: Grade,
     pub acknowledged: u32,
@@ -43,7 +43,7 @@ pub struct Tail {
     avoided: Vec<NodeId>,
 }
 
-impl Tail {
+impl OpenExtent {
     pub fn new(placed: &Placed, nodes: &Nodes, now: Instant) -> Self {
         let capacity = match placed.extent.state {
             ExtentState::Open { capacity_slots, .. } => capacity_slots,
@@ -86,8 +86,8 @@ impl Tail {
         self.copies.iter().any(|copy| copy.node.id == node)
     }
 
-    pub fn is_swamped(&self, now: Instant) -> bool {
-        self.copies.iter().any(|copy| copy.node.is_swamped(now))
+    pub fn is_window_full(&self, now: Instant) -> bool {
+        self.copies.iter().any(|copy| copy.node.is_window_full(now))
     }
 
     pub fn could_avoid(&self, node: NodeId) -> bool {
@@ -103,14 +103,14 @@ impl Tail {
     pub fn is_ailing(&self, nodes: &Nodes, now: Instant) -> bool {
         let view_is_newer = now - self.opened_at > VIEW_LAG;
         self.copies.iter().any(|copy| {
-            let is_behind =
-                || self.sent >= WORTH_SEALING_SLOTS && copy.node.is_behind(now) && nodes.most_keep_up();
-            (!self.avoided.contains(&copy.node.id) && (copy.node.is_known_stuck(nodes) || is_behind()))
+            let is_lagging =
+                || self.sent >= WORTH_SEALING_SLOTS && copy.node.is_lagging(now) && nodes.most_keep_up();
+            (!self.avoided.contains(&copy.node.id) && (copy.node.is_known_stalled(nodes) || is_lagging()))
                 || (view_is_newer && !copy.node.takes_appends_as(copy.incarnation))
         })
     }
 
-    pub fn send(&mut self, entry: Entry, now: Instant) -> Flight {
+    pub fn send(&mut self, entry: Entry, now: Instant) -> InFlightAppend {
         // Only the copy that this gateway will read from is told what is hot.
         let reader =
             self.copies.iter().enumerate().min_by_key(|(_, copy)| copy.node.rank()).map(|(at, _)| at);
@@ -131,13 +131,13 @@ impl Tail {
         let at = Location::new(self.number, self.sent);
         self.sent += entry.count();
         self.has_taken_writes |= matches!(entry.need, Need::Overwrite | Need::NewBlocks);
-        Flight { entry, at, sent_at: now, unanswered }
+        InFlightAppend { entry, at, sent_at: now, unanswered }
     }
 }
 
 /// Removes the extents that were closed before they took anything, wherever they are. Until it is sealed such an
 /// extent cannot be repaired, and the ones before it may take minutes to fill.
-pub fn take_spoilt_spares(tails: &mut VecDeque<Tail>) -> Vec<Tail> {
+pub fn take_spoilt_spares(tails: &mut VecDeque<OpenExtent>) -> Vec<OpenExtent> {
     let mut spoilt = Vec::new();
     while let Some(at) = tails.iter().position(|tail| tail.is_finished() && tail.acknowledged == 0) {
         spoilt.extend(tails.remove(at));
@@ -146,14 +146,14 @@ pub fn take_spoilt_spares(tails: &mut VecDeque<Tail>) -> Vec<Tail> {
 }
 
 /// One append to every copy.
-pub struct Flight {
+pub struct InFlightAppend {
     pub entry: Entry,
     pub at: Location,
     pub sent_at: Instant,
     unanswered: SmallVec<[Appending; 3]>,
 }
 
-impl Flight {
+impl InFlightAppend {
     /// Ready when every copy has it, or one has refused.
     pub fn poll(&mut self, cx: &mut Context<'_>, now: Instant) -> Poll<Result<(), Rc<Node>>> {
         let mut refused = None;
@@ -190,7 +190,7 @@ mod tests {
 
     #[test]
     fn a_spoilt_spare_is_given_up_even_between_two_good_extents() {
-        let tail = |(number, sent, closed)| Tail {
+        let tail = |(number, sent, closed)| OpenExtent {
             number: ExtentNumber(number),
             grade: Grade::NewBlocks,
             acknowledged: sent,

@@ -7,7 +7,7 @@ use weir_wire::latency::Histogram;
 use weir_wire::usage::{Traffic, Usage};
 
 #[derive(Default)]
-pub struct Tally(RefCell<Option<Box<Window>>>);
+pub struct IoStats(RefCell<Option<Box<Window>>>);
 
 #[derive(Default)]
 struct Window {
@@ -22,7 +22,7 @@ struct Direction {
     latencies: Histogram,
 }
 
-impl Tally {
+impl IoStats {
     pub fn count(&self, is_read: bool, bytes: u64, took: Duration, was_capped: bool) {
         let mut window = self.0.borrow_mut();
         let window = window.get_or_insert_default();
@@ -67,12 +67,12 @@ mod tests {
 
     #[test]
     fn a_report_has_rates_and_percentiles_and_an_idle_volume_has_none() {
-        let tally = Tally::default();
-        (1..=200).for_each(|ms| tally.count(true, 4096, Duration::from_millis(ms), ms > 150));
-        let Usage { reads, writes, capped_share } = tally.take(Duration::from_secs(2)).unwrap();
+        let stats = IoStats::default();
+        (1..=200).for_each(|ms| stats.count(true, 4096, Duration::from_millis(ms), ms > 150));
+        let Usage { reads, writes, capped_share } = stats.take(Duration::from_secs(2)).unwrap();
         assert_eq!((reads.ops_per_second, reads.bytes_per_second), (100.0, 409_600.0));
         assert!((95.0..105.0).contains(&reads.p50_ms) && (190.0..230.0).contains(&reads.p99_ms), "{reads:?}");
         assert_eq!((writes, capped_share), (Traffic::default(), 0.25));
-        assert_eq!(tally.take(Duration::from_secs(1)), None);
+        assert_eq!(stats.take(Duration::from_secs(1)), None);
     }
 }

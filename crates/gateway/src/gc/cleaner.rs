@@ -21,7 +21,7 @@ use super::output::Output;
 use super::victims::{Candidate, by_output};
 use crate::log::Record;
 use crate::map::{Location, Move, page};
-use crate::read::{Want, slices_of};
+use crate::read::{ReadOptions, slices_of};
 use crate::volume::{IoError, Volume};
 
 const READS_AT_ONCE: usize = 4;
@@ -153,7 +153,7 @@ impl Round<'_> {
             .filter(holds_anything);
         let read = async |(first, count)| {
             make_way_for_clients(volume, count).await;
-            (first, volume.fetch(first, count, Want::plain(Class::Upkeep)).await)
+            (first, volume.fetch(first, count, ReadOptions::plain(Class::Upkeep)).await)
         };
         let mut slices = stream::iter(slices).map(read).buffered(READS_AT_ONCE);
         while let Some((first, fetched)) = slices.next().await {

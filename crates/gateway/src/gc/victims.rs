@@ -66,7 +66,7 @@ impl Candidate {
 
 /// Raw bytes.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Census {
+pub struct GcStats {
     pub live: f64,
     /// In extents that have nothing live. A checkpoint is all that it takes to get it back.
     pub dead: f64,
@@ -75,11 +75,11 @@ pub struct Census {
     pub floor: f64,
 }
 
-impl Census {
+impl GcStats {
     /// The slots of the last checkpoint's summary look dead, and another checkpoint would only replace them.
     pub fn of(candidates: &[Candidate], copies: u8, summary_slots: u32) -> Self {
         let floor = (FLOOR_SLOTS + f64::from(summary_slots)) * BLOCK * f64::from(copies);
-        let mut census = Census { floor, ..Census::default() };
+        let mut census = GcStats { floor, ..GcStats::default() };
         for extent in candidates {
             census.live += f64::from(extent.live_slots()) * BLOCK * extent.expansion;
             *if extent.live_bytes == 0 { &mut census.dead } else { &mut census.scattered } +=
@@ -99,7 +99,7 @@ impl Census {
 }
 
 #[derive(Clone, Copy, Debug)]
-pub struct Terms {
+pub struct GcParams {
     /// Garbage for each live byte.
     pub allowance: f64,
     /// Nothing is being written, so nothing more will die by waiting.
@@ -109,7 +109,7 @@ pub struct Terms {
 }
 
 /// The victims of one round, best first. Empty if no cleaning is due.
-pub fn choose(candidates: &[Candidate], census: Census, terms: Terms) -> Vec<Candidate> {
+pub fn choose(candidates: &[Candidate], census: GcStats, terms: GcParams) -> Vec<Candidate> {
     let holding = || candidates.iter().copied().filter(|extent| extent.live_bytes > 0);
     let excess = census.excess(terms.allowance);
     if excess > 0.0 {
@@ -127,13 +127,13 @@ pub fn choose(candidates: &[Candidate], census: Census, terms: Terms) -> Vec<Can
 }
 
 /// Whether the `chosen` are only a few slivers of a volume that is in use.
-pub fn can_wait(chosen: &[Candidate], census: Census, terms: Terms) -> bool {
+pub fn can_wait(chosen: &[Candidate], census: GcStats, terms: GcParams) -> bool {
     !terms.at_rest && census.excess(terms.allowance) <= 0.0 && (1..MANY_SLIVERS).contains(&chosen.len())
 }
 
 /// Small extents that are worth joining. None is over half of the result, so a block is moved again only each
 /// time that its extent could double.
-fn slivers(extents: impl Iterator<Item = Candidate>, terms: Terms) -> Vec<Candidate> {
+fn slivers(extents: impl Iterator<Item = Candidate>, terms: GcParams) -> Vec<Candidate> {
     let is_sliver = |extent: &Candidate| extent.slots <= terms.most_slots / SLIVERS_PER_EXTENT;
     let mut slivers: Vec<Candidate> =
         extents.filter(|extent| is_sliver(extent) && extent.age >= terms.cold_after).collect();
@@ -150,7 +150,7 @@ fn slivers(extents: impl Iterator<Item = Candidate>, terms: Terms) -> Vec<Candid
     slivers
 }
 
-fn best_first(eligible: impl Iterator<Item = Candidate>, mut excess: f64, terms: Terms) -> Vec<Candidate> {
+fn best_first(eligible: impl Iterator<Item = Candidate>, mut excess: f64, terms: GcParams) -> Vec<Candidate> {
     let mut ranked: Vec<Candidate> = eligible.collect();
     ranked.sort_by(|a, b| b.merit().total_cmp(&a.merit()));
     let (mut victims, mut slots) = (Vec::new(), 0);
@@ -205,8 +205,8 @@ mod tests {
             awaits_encoding: false,
         };
         let candidates: Vec<_> = (0..).zip(extents).map(extent).collect();
-        let terms = Terms { allowance, at_rest: false, cold_after: Duration::ZERO, most_slots: 256 };
-        choose(&candidates, Census::of(&candidates, 3, 0), terms)
+        let terms = GcParams { allowance, at_rest: false, cold_after: Duration::ZERO, most_slots: 256 };
+        choose(&candidates, GcStats::of(&candidates, 3, 0), terms)
             .iter()
             .map(|victim| victim.number.0)
             .collect()
@@ -227,7 +227,7 @@ mod tests {
             age: Duration::ZERO,
             awaits_encoding: false,
         };
-        let terms = Terms { allowance: 1.0, at_rest: true, cold_after: Duration::ZERO, most_slots: 1024 };
+        let terms = GcParams { allowance: 1.0, at_rest: true, cold_after: Duration::ZERO, most_slots: 1024 };
         let joined = |sizes: &[u32]| slivers((0..).zip(sizes.iter().copied()).map(sliver), terms).len();
         assert_eq!([joined(&[3, 3, 200, 4]), joined(&[3, 3, 200, 4, 5]), joined(&[300; 8])], [0, 4, 0]);
     }

@@ -4,12 +4,12 @@ use std::cell::Cell;
 
 const MOST_SAVED: f32 = 100.0;
 
-pub struct Allowance {
+pub struct HedgeBudget {
     per_read: f32,
     saved: Cell<f32>,
 }
 
-impl Allowance {
+impl HedgeBudget {
     pub fn new(per_read: f32) -> Self {
         Self { per_read, saved: Cell::new(MOST_SAVED) }
     }

@@ -22,7 +22,8 @@ use weir_wire::admin::ListCells;
 use weir_wire::control::{ListNames, ListNamesOf, Lookup, VolumeInfo, WantsGateway};
 use weir_wire::directory::FindCell;
 
-use super::{Cell, Stay};
+use super::SessionGuard;
+use crate::cell::CellClient;
 use crate::{Cluster, Gateway};
 
 /// A directory that has not answered by then may be down, and the cells are asked as well.
@@ -30,23 +31,23 @@ const DIRECTORY_WITHIN: Duration = Duration::from_millis(500);
 const VISIT_EVERY: Duration = Duration::from_secs(1);
 const MAX_REMEMBERED: usize = 65_536;
 
-pub struct Atlas {
+pub struct CellLocator {
     host: Host,
     directory: Option<Controllers>,
     /// Each cell's controllers. Empty until the directory has told us.
     addresses: RefCell<Vec<Vec<String>>>,
-    cells: RefCell<BTreeMap<CellId, Rc<Cell>>>,
+    cells: RefCell<BTreeMap<CellId, Rc<CellClient>>>,
     /// Where each name was last found.
     remembered: RefCell<BTreeMap<String, CellId>>,
 }
 
 pub struct Found {
-    pub stay: Stay,
+    pub guard: SessionGuard,
     pub info: VolumeInfo,
     pub ticket: Ticket,
 }
 
-impl Atlas {
+impl CellLocator {
     pub fn new(host: &Host, cluster: &Cluster) -> Self {
         let (directory, addresses) = match cluster {
             Cluster::Controllers(controllers) => (None, vec![controllers.clone()]),
@@ -57,7 +58,7 @@ impl Atlas {
     }
 
     /// Those that we are in, or have been.
-    pub fn cells(&self) -> Vec<Rc<Cell>> {
+    pub fn cells(&self) -> Vec<Rc<CellClient>> {
         self.cells.borrow().values().cloned().collect()
     }
 
@@ -75,16 +76,16 @@ impl Atlas {
         }
     }
 
-    fn join(&self, gateway: &Rc<Gateway>, id: CellId) -> Option<Stay> {
+    fn join(&self, gateway: &Rc<Gateway>, id: CellId) -> Option<SessionGuard> {
         let addresses = self.addresses.borrow();
         let controllers = addresses.get(usize::from(id.0))?;
-        let new = || Rc::new(Cell::new(&self.host, controllers, gateway.shared.config.labels.clone()));
+        let new = || Rc::new(CellClient::new(&self.host, controllers, gateway.shared.config.labels.clone()));
         let cell = self.cells.borrow_mut().entry(id).or_insert_with(new).clone();
-        Some(Stay::begin(gateway, cell))
+        Some(SessionGuard::begin(gateway, cell))
     }
 
     /// Connections that last only as long as they are held.
-    fn approach(&self) -> Vec<(CellId, Controllers)> {
+    fn connect_to_all(&self) -> Vec<(CellId, Controllers)> {
         let each =
             |(addresses, id): (&Vec<String>, u16)| (CellId(id), Controllers::new(&self.host, addresses));
         self.addresses.borrow().iter().zip(0..=u16::MAX).map(each).collect()
@@ -108,13 +109,13 @@ impl Atlas {
     }
 
     /// Joins the cells that no client has led us to, as far as they need us.
-    pub async fn roam(&self, gateway: &Rc<Gateway>) {
+    pub async fn discover(&self, gateway: &Rc<Gateway>) {
         self.learn_of(1).await;
         let home = checksum(gateway.shared.config.name.as_bytes()) as usize % self.addresses.borrow().len();
         self.join(gateway, CellId(home as u16));
         while self.directory.is_some() {
             // Each gateway starts elsewhere, so that between them they come by every cell often.
-            let mut round = self.approach();
+            let mut round = self.connect_to_all();
             round.rotate_left(home);
             let question = WantsGateway { besides: None };
             for (id, controllers) in round {
@@ -130,7 +131,9 @@ impl Atlas {
     pub async fn names(&self) -> Vec<String> {
         match &self.directory {
             Some(directory) => directory.call(&ListNames).await,
-            None => join_all(self.approach().iter().map(|(_, cell)| cell.call(&ListNames))).await.concat(),
+            None => {
+                join_all(self.connect_to_all().iter().map(|(_, cell)| cell.call(&ListNames))).await.concat()
+            }
         }
     }
 
@@ -138,15 +141,15 @@ impl Atlas {
     pub async fn names_of(&self, tenant: &str) -> Vec<String> {
         self.learn_of(1).await;
         let list = ListNamesOf { tenant: tenant.into() };
-        join_all(self.approach().iter().map(|(_, cell)| cell.call(&list))).await.concat()
+        join_all(self.connect_to_all().iter().map(|(_, cell)| cell.call(&list))).await.concat()
     }
 
     /// Waits for as long as the volume's cell is down, or while nobody can say that there is no such volume.
     pub async fn find(&self, gateway: &Rc<Gateway>, name: &str) -> Option<Found> {
         let look_in = async |id| {
-            let stay = self.join(gateway, id)?;
-            let (info, ticket) = stay.cell.controllers.call(&Lookup { name: name.into() }).await?;
-            Some(Found { stay, info, ticket })
+            let guard = self.join(gateway, id)?;
+            let (info, ticket) = guard.cell.controllers.call(&Lookup { name: name.into() }).await?;
+            Some(Found { guard, info, ticket })
         };
         let Some(directory) = &self.directory else { return look_in(CellId(0)).await };
         let remembered = self.remembered.borrow().get(name).copied();
@@ -177,7 +180,7 @@ impl Atlas {
         };
         loop {
             self.host.sleep(DIRECTORY_WITHIN).await;
-            let mut answers: FuturesUnordered<_> = self.approach().into_iter().map(&ask).collect();
+            let mut answers: FuturesUnordered<_> = self.connect_to_all().into_iter().map(&ask).collect();
             while let Some(answer) = answers.next().await {
                 if let Some(id) = answer {
                     return id;

@@ -6,13 +6,13 @@ use weir_host::{Host, Instant};
 use weir_wire::forward::Operation;
 use weir_wire::latency::Latencies;
 
-pub struct Meter {
+pub struct LatencyRecorder {
     host: Host,
     last_reading: Cell<Instant>,
     latencies: RefCell<Latencies>,
 }
 
-impl Meter {
+impl LatencyRecorder {
     pub fn new(host: &Host) -> Self {
         Self { host: host.clone(), last_reading: Cell::default(), latencies: RefCell::default() }
     }

@@ -47,19 +47,19 @@ pub struct Entry {
 
 /// What it takes to read an extent.
 #[derive(Debug, PartialEq, Eq)]
-pub struct Known {
+pub struct ExtentLayout {
     /// As in its [`Entry`].
     pub slots: u32,
     pub layout: Layout,
 }
 
-pub struct Catalogue {
+pub struct ExtentTable {
     extents: Table<COLUMNS>,
     /// A piece's identifier, by [`stray_key`].
     strays: Table<2>,
 }
 
-impl Catalogue {
+impl ExtentTable {
     /// None unless the numbers rise.
     pub fn of<'a>(extents: impl Iterator<Item = (Entry, &'a Layout)>) -> Option<Self> {
         let mut strays = Vec::new();
@@ -84,7 +84,7 @@ impl Catalogue {
         self.extents.rows().map(Entry::unpack)
     }
 
-    pub fn get(&self, number: ExtentNumber) -> Option<Known> {
+    pub fn get(&self, number: ExtentNumber) -> Option<ExtentLayout> {
         let row = self.extents.get(number.0)?;
         let (Entry { slots, scheme, .. }, first, strays) =
             (Entry::unpack(row), row.get(FIRST_PIECE), row.get(STRAYS));
@@ -96,7 +96,7 @@ impl Catalogue {
             Piece { id: PieceId(id), node: NodeId(row.get(NODES + index) as u32) }
         };
         let layout = Layout::new(scheme, (0..scheme.width()).map(piece));
-        Some(Known { slots, layout: layout.expect("it was a layout when it was packed") })
+        Some(ExtentLayout { slots, layout: layout.expect("it was a layout when it was packed") })
     }
 
     /// Replaces any extent of the same number.
@@ -205,32 +205,32 @@ mod tests {
         let stripes = [(2, 1), (4, 2), (16, 4)].map(|(k, m)| Scheme::Stripe(Stripe::new(k, m).unwrap()));
         let schemes = [&stripes[..], &[Scheme::Copies(2), Scheme::Copies(3)]].concat();
         let (rng, mut model) = (&mut SmallRng::seed_from_u64(1), BTreeMap::new());
-        let mut catalogue = Catalogue::of(std::iter::empty()).unwrap();
+        let mut table = ExtentTable::of(std::iter::empty()).unwrap();
         for &scheme in schemes.iter().cycle().take(3000) {
             let number = rng.random_range(1..1000);
             let (entry, layout) = old_extent(rng, number, scheme, 0.3);
-            catalogue.put(entry, &layout);
+            table.put(entry, &layout);
             model.insert(entry.number, (entry, layout));
         }
-        assert!(catalogue.entries().eq(model.values().map(|(entry, _)| *entry)));
+        assert!(table.entries().eq(model.values().map(|(entry, _)| *entry)));
         let numbers: Vec<_> = model.keys().copied().collect();
         for (number, (entry, layout)) in model {
-            assert_eq!(catalogue.get(number), Some(Known { slots: entry.slots, layout }));
+            assert_eq!(table.get(number), Some(ExtentLayout { slots: entry.slots, layout }));
         }
-        catalogue.remove(&numbers);
-        assert_eq!(catalogue.memory_bytes(), 0);
+        table.remove(&numbers);
+        assert_eq!(table.memory_bytes(), 0);
     }
 
     #[test]
     fn a_layout_comes_back_as_it_was_however_far_apart_its_pieces_are() {
         let (entry, _) = old_extent(&mut SmallRng::seed_from_u64(1), 1, Scheme::Copies(3), 0.0);
-        let mut catalogue = Catalogue::of(std::iter::empty()).unwrap();
+        let mut table = ExtentTable::of(std::iter::empty()).unwrap();
         for last in [(5, 0), (1 << 33, 0), (u64::MAX, 9), (8, 1 << 16), (0, u32::MAX)] {
             let pieces =
                 [(7, 1), (6, 2), last].map(|(id, node)| Piece { id: PieceId(id), node: NodeId(node) });
             let layout = Layout::new(entry.scheme, pieces).unwrap();
-            catalogue.put(entry, &layout);
-            assert_eq!(catalogue.get(entry.number), Some(Known { slots: entry.slots, layout }));
+            table.put(entry, &layout);
+            assert_eq!(table.get(entry.number), Some(ExtentLayout { slots: entry.slots, layout }));
         }
     }
 
@@ -240,8 +240,8 @@ mod tests {
         for (rebuilt_pieces, most_bytes) in [(0.0, 25), (1.0, 34)] {
             let extents: Vec<_> =
                 (0..4096).map(|nth| old_extent(rng, 3 * nth, scheme, rebuilt_pieces / 6.0)).collect();
-            let catalogue = Catalogue::of(extents.iter().map(|(entry, layout)| (*entry, layout))).unwrap();
-            let bytes = catalogue.memory_bytes().div_ceil(extents.len());
+            let table = ExtentTable::of(extents.iter().map(|(entry, layout)| (*entry, layout))).unwrap();
+            let bytes = table.memory_bytes().div_ceil(extents.len());
             assert!(bytes <= most_bytes, "{bytes} bytes with {rebuilt_pieces} pieces rebuilt");
         }
     }
