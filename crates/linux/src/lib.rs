@@ -2,6 +2,7 @@
 
 mod clock;
 mod courier;
+mod device;
 mod disk;
 mod event_loop;
 mod loan;
@@ -29,6 +30,7 @@ use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
 use weir_host::{AlarmId, Host, Instant, Platform, ThreadMain};
 
+pub use crate::device::{IoEngine, devices};
 pub use crate::disk::directory;
 use crate::event_loop::EventLoop;
 

@@ -1,0 +1,128 @@
+//! Real block devices, and files that serve as such.
+//!
+//! Requests bypass the page cache. They go through the loop's io_uring if the kernel allows that, and to a pool of
+//! threads if it does not, so the loop never waits for a disk. A file in memory (tmpfs) has no disk to wait for, and
+//! its small requests are done on the spot.
+
+mod open;
+mod request;
+mod ring;
+#[cfg(test)]
+mod tests;
+
+use std::cell::OnceCell;
+use std::io;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use bytes::{Bytes, BytesMut};
+use futures::TryFutureExt;
+use weir_host::MAX_INLINE_BYTES;
+use weir_host::device::{BlockDevice, Completion, Devices, Durability, aligned_buffer, is_aligned};
+
+use self::open::{Backing, OpenDevice};
+use self::request::Request;
+use self::ring::Ring;
+
+/// How requests reach the kernel.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum IoEngine {
+    /// io_uring if the kernel allows it, and otherwise the pool.
+    #[default]
+    Auto,
+    ThreadPool,
+}
+
+/// This machine's devices, for the loop of the calling thread.
+pub fn devices(engine: IoEngine) -> Rc<dyn Devices> {
+    Rc::new(RealDevices { engine, ring: OnceCell::new() })
+}
+
+struct RealDevices {
+    engine: IoEngine,
+    ring: OnceCell<Option<Rc<Ring>>>,
+}
+
+impl RealDevices {
+    fn ring(&self) -> Option<Rc<Ring>> {
+        let start = || {
+            let ring = (self.engine == IoEngine::Auto).then(Ring::start)?;
+            ring.inspect_err(|error| tracing::warn!(%error, "cannot use io_uring; using a thread pool")).ok()
+        };
+        self.ring.get_or_init(start).clone()
+    }
+}
+
+impl Devices for RealDevices {
+    fn open(&self, path: &str, file_bytes: Option<u64>) -> Completion<Rc<dyn BlockDevice>> {
+        let (path, ring) = (path.to_owned(), self.ring());
+        let opening = in_pool(move || open::open(path.as_ref(), file_bytes));
+        Box::pin(opening.map_ok(|device| Rc::new(RealDevice { device: Arc::new(device), ring }) as _))
+    }
+}
+
+struct RealDevice {
+    device: Arc<OpenDevice>,
+    ring: Option<Rc<Ring>>,
+}
+
+impl RealDevice {
+    /// Starts the request, whether or not the future is ever polled.
+    fn start<T: 'static>(&self, request: Request, outcome: fn(Request) -> T) -> Completion<T> {
+        let device = &self.device;
+        match (&self.ring, device.backing) {
+            (_, Backing::Memory) if request.remaining_bytes() <= MAX_INLINE_BYTES => {
+                Box::pin(std::future::ready(request.perform(&device.file).map(outcome)))
+            }
+            (Some(ring), Backing::Block | Backing::File) => {
+                Box::pin(ring.push(device.clone(), request).map_ok(outcome))
+            }
+            _ => {
+                let device = device.clone();
+                Box::pin(in_pool(move || request.perform(&device.file)).map_ok(outcome))
+            }
+        }
+    }
+}
+
+impl BlockDevice for RealDevice {
+    fn size_bytes(&self) -> u64 {
+        self.device.size_bytes
+    }
+
+    fn sector_bytes(&self) -> usize {
+        self.device.sector_bytes
+    }
+
+    fn read(&self, offset: u64, bytes: usize, into: BytesMut) -> Completion<BytesMut> {
+        assert!(into.is_empty() && into.capacity() >= bytes, "the buffer has no room for the read");
+        self.start(Request::Read { offset, bytes, into }, Request::into_buffer)
+    }
+
+    fn write(&self, offset: u64, mut parts: Vec<Bytes>, durability: Durability) -> Completion<()> {
+        parts.retain(|part| !part.is_empty());
+        if self.device.backing != Backing::Memory && !parts.iter().all(|part| is_aligned(part)) {
+            let mut copy = aligned_buffer(parts.iter().map(Bytes::len).sum());
+            parts.drain(..).for_each(|part| copy.extend_from_slice(&part));
+            parts.push(copy.freeze());
+        }
+        self.start(Request::Write { offset, parts: parts.into(), durability }, drop)
+    }
+
+    fn sync(&self) -> Completion<()> {
+        self.start(Request::Sync, drop)
+    }
+
+    fn discard(&self, offset: u64, bytes: u64) -> Completion<()> {
+        let device = self.device.clone();
+        Box::pin(in_pool(move || device.discard(offset, bytes)))
+    }
+}
+
+/// The pool's threads start on demand, and end when they are idle.
+fn in_pool<T: Send + 'static>(
+    work: impl FnOnce() -> io::Result<T> + Send + 'static,
+) -> impl Future<Output = io::Result<T>> {
+    let running = tokio::task::spawn_blocking(work);
+    async { running.await? }
+}

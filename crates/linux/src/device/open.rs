@@ -1,0 +1,155 @@
+//! Opening a path as a device: creating, locking and sizing it. Everything here blocks.
+
+use std::fs::{self, File, OpenOptions, TryLockError};
+use std::io::{self, Seek, SeekFrom};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{FileTypeExt, OpenOptionsExt};
+use std::path::Path;
+use std::time::Duration;
+
+use rustix::fs::{AtFlags, FallocateFlags, OFlags, StatxFlags};
+use rustix::io::Errno;
+use weir_host::device::PAGE_BYTES;
+
+/// The file that is made in a directory that is given as a device.
+const FILE_IN_DIRECTORY: &str = "weir-device";
+/// That file leaves one part in this many of the free space to the file system's own records.
+const FILE_SYSTEM_RESERVE: u64 = 100;
+/// A process that was killed holds its devices until its last requests have completed. Waiting for that also keeps
+/// its writes from landing on top of ours.
+const LOCK_ATTEMPTS: u32 = 250;
+const LOCK_PAUSE: Duration = Duration::from_millis(20);
+const MEMORY_SECTOR_BYTES: usize = 512;
+/// `_IO(0x12, 119)` in `linux/fs.h`.
+const BLKDISCARD: libc::Ioctl = 0x1277;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Backing {
+    Block,
+    File,
+    Memory,
+}
+
+pub struct OpenDevice {
+    pub file: File,
+    pub backing: Backing,
+    pub size_bytes: u64,
+    pub sector_bytes: usize,
+}
+
+pub fn open(path: &Path, file_bytes: Option<u64>) -> io::Result<OpenDevice> {
+    let kind = fs::metadata(path).map(|metadata| metadata.file_type());
+    let (file, backing, size_bytes) = match (kind, file_bytes) {
+        (Ok(kind), _) if kind.is_block_device() => open_block_device(path, file_bytes)?,
+        (Ok(kind), _) if kind.is_dir() => open_in_directory(path, file_bytes)?,
+        (Ok(kind), _) if !kind.is_file() => {
+            return Err(io::Error::other("it is not a block device, a file or a directory"));
+        }
+        (Err(error), None) => return Err(error),
+        _ => open_file(path, file_bytes)?,
+    };
+    let sector_bytes = match backing {
+        Backing::Memory => MEMORY_SECTOR_BYTES,
+        Backing::Block | Backing::File => bypass_page_cache(&file, backing)?,
+    };
+    if !sector_bytes.is_power_of_two() || sector_bytes > PAGE_BYTES {
+        return Err(io::Error::other(format!("its sectors of {sector_bytes} bytes are not supported")));
+    }
+    Ok(OpenDevice { file, backing, size_bytes: size_bytes - size_bytes % PAGE_BYTES as u64, sector_bytes })
+}
+
+/// `O_EXCL` refuses a device that is mounted, or that another node, LVM or RAID has claimed.
+fn open_block_device(path: &Path, most_bytes: Option<u64>) -> io::Result<(File, Backing, u64)> {
+    let claim = || OpenOptions::new().read(true).write(true).custom_flags(libc::O_EXCL).open(path);
+    let mut file = when_not_busy(claim)?;
+    let size_bytes = file.seek(SeekFrom::End(0))?;
+    match most_bytes {
+        Some(wanted) if wanted > size_bytes => {
+            Err(io::Error::other(format!("it has only {size_bytes} bytes, not {wanted}")))
+        }
+        _ => Ok((file, Backing::Block, most_bytes.unwrap_or(size_bytes))),
+    }
+}
+
+/// Without a size, a new file takes its whole file system, and reserves it so that no write finds it full.
+fn open_in_directory(directory: &Path, file_bytes: Option<u64>) -> io::Result<(File, Backing, u64)> {
+    let path = directory.join(FILE_IN_DIRECTORY);
+    if file_bytes.is_some() || fs::metadata(&path).is_ok_and(|metadata| metadata.len() > 0) {
+        return open_file(&path, file_bytes);
+    }
+    let space = rustix::fs::statvfs(directory)?;
+    let free_bytes = space.f_bavail * space.f_frsize;
+    let (file, backing, size_bytes) = open_file(&path, Some(free_bytes - free_bytes / FILE_SYSTEM_RESERVE))?;
+    match rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, size_bytes) {
+        Ok(()) | Err(Errno::OPNOTSUPP) => Ok((file, backing, size_bytes)),
+        Err(error) => Err(error.into()),
+    }
+}
+
+/// A new file is sparse. One that holds anything is not changed, because it may belong to someone else.
+fn open_file(path: &Path, file_bytes: Option<u64>) -> io::Result<(File, Backing, u64)> {
+    let path = std::path::absolute(path)?;
+    let missing = path.ancestors().take_while(|step| !step.exists()).count();
+    if missing > 0 && path.starts_with("/dev") && !path.starts_with("/dev/shm") {
+        // A disk that is missing must not be replaced by a file in memory.
+        return Err(Errno::NOENT.into());
+    }
+    path.parent().map_or(Ok(()), fs::create_dir_all)?;
+    let file = OpenOptions::new().read(true).write(true).create(true).truncate(false).open(&path)?;
+    when_not_busy(|| {
+        file.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => io::ErrorKind::ResourceBusy.into(),
+            TryLockError::Error(error) => error,
+        })
+    })?;
+    let found_bytes = file.metadata()?.len();
+    if let (0, Some(bytes)) = (found_bytes, file_bytes) {
+        file.set_len(bytes)?;
+        file.sync_all()?;
+        for parent in path.ancestors().skip(1).take(missing.max(1)) {
+            File::open(parent)?.sync_all()?;
+        }
+    }
+    let in_memory = rustix::fs::fstatfs(&file)?.f_type == libc::TMPFS_MAGIC;
+    Ok((file, if in_memory { Backing::Memory } else { Backing::File }, file_bytes.unwrap_or(found_bytes)))
+}
+
+fn when_not_busy<T>(mut attempt: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+    for _ in 0..LOCK_ATTEMPTS {
+        match attempt() {
+            Err(error) if error.kind() == io::ErrorKind::ResourceBusy => std::thread::sleep(LOCK_PAUSE),
+            outcome => return outcome,
+        }
+    }
+    Err(io::Error::new(io::ErrorKind::ResourceBusy, "it is mounted, or another process is using it"))
+}
+
+/// Returns the unit of direct reads.
+fn bypass_page_cache(file: &File, backing: Backing) -> io::Result<usize> {
+    rustix::fs::fcntl_setfl(file, OFlags::DIRECT)
+        .map_err(|error| io::Error::other(format!("it does not support direct I/O: {error}")))?;
+    if backing == Backing::Block {
+        return Ok(rustix::fs::ioctl_blksszget(file)? as usize);
+    }
+    // Only some file systems say, and only since Linux 6.1. A page suits all the others.
+    let found = rustix::fs::statx(file, "", AtFlags::EMPTY_PATH, StatxFlags::DIOALIGN);
+    Ok(match found.map(|found| found.stx_dio_offset_align) {
+        Ok(bytes @ 1..) => bytes as usize,
+        _ => PAGE_BYTES,
+    })
+}
+
+impl OpenDevice {
+    pub fn discard(&self, offset: u64, bytes: u64) -> io::Result<()> {
+        let outcome = if self.backing == Backing::Block {
+            let range = [offset, bytes];
+            // SAFETY: the call only reads two 64-bit numbers through the pointer.
+            let status = unsafe { libc::ioctl(self.file.as_raw_fd(), BLKDISCARD, range.as_ptr()) };
+            if status == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+        } else {
+            let punch = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+            rustix::fs::fallocate(&self.file, punch, offset, bytes).map_err(io::Error::from)
+        };
+        outcome.or_else(|error| if error.kind() == io::ErrorKind::Unsupported { Ok(()) } else { Err(error) })
+    }
+}

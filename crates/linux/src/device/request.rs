@@ -1,0 +1,128 @@
+//! One request to a device, which may take several system calls because each may do only a part.
+
+use std::collections::VecDeque;
+use std::fs::File;
+use std::io;
+use std::os::fd::AsRawFd;
+
+use bytes::{Buf, Bytes, BytesMut};
+use smallvec::SmallVec;
+use weir_host::device::Durability;
+
+/// Linux takes no more in one call.
+const MAX_PARTS: usize = 1024;
+
+pub enum Request {
+    /// `into` holds what has been read so far.
+    Read {
+        offset: u64,
+        bytes: usize,
+        into: BytesMut,
+    },
+    /// `offset` and `parts` describe what is left. No part is empty.
+    Write {
+        offset: u64,
+        parts: VecDeque<Bytes>,
+        durability: Durability,
+    },
+    Sync,
+}
+
+/// The system call that continues a request. It points into the request's buffers, which do not move when the
+/// request does.
+pub enum Call {
+    Read { offset: u64, room: libc::iovec },
+    Write { offset: u64, parts: SmallVec<[libc::iovec; 1]>, flags: libc::c_int },
+    Sync,
+}
+
+impl Request {
+    pub fn remaining_bytes(&self) -> usize {
+        match self {
+            Self::Read { bytes, into, .. } => bytes - into.len(),
+            Self::Write { parts, .. } => parts.iter().map(Bytes::len).sum(),
+            Self::Sync => 0,
+        }
+    }
+
+    pub fn into_buffer(self) -> BytesMut {
+        let Self::Read { into, .. } = self else { unreachable!("only a read has a buffer to return") };
+        into
+    }
+
+    pub fn next_call(&mut self) -> Call {
+        match self {
+            Self::Read { offset, bytes, into } => {
+                let filled = into.len();
+                let room = &mut into.spare_capacity_mut()[..*bytes - filled];
+                let room = libc::iovec { iov_base: room.as_mut_ptr().cast(), iov_len: room.len() };
+                Call::Read { offset: *offset + filled as u64, room }
+            }
+            Self::Write { offset, parts, durability } => {
+                let vector = |part: &Bytes| libc::iovec {
+                    iov_base: part.as_ptr().cast_mut().cast(),
+                    iov_len: part.len(),
+                };
+                let flags = if *durability == Durability::OnCompletion { libc::RWF_DSYNC } else { 0 };
+                Call::Write {
+                    offset: *offset,
+                    parts: parts.iter().take(MAX_PARTS).map(vector).collect(),
+                    flags,
+                }
+            }
+            Self::Sync => Call::Sync,
+        }
+    }
+
+    /// Takes the result of the call that [`Request::next_call`] described, and says whether the request is done.
+    ///
+    /// # Safety
+    ///
+    /// For a read, the kernel must have filled as many bytes as `result` says.
+    pub unsafe fn advance(&mut self, result: io::Result<usize>) -> io::Result<bool> {
+        let mut done_bytes = match result {
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => return Ok(false),
+            result => result?,
+        };
+        match self {
+            // A file that has been cut short reads as zeros beyond its end.
+            Self::Read { bytes, into, .. } if done_bytes == 0 => into.resize(*bytes, 0),
+            // SAFETY: the caller promises that these bytes, at the start of the spare capacity, are initialised.
+            Self::Read { into, .. } => unsafe { into.set_len(into.len() + done_bytes) },
+            Self::Write { parts, .. } if done_bytes == 0 && !parts.is_empty() => {
+                return Err(io::ErrorKind::WriteZero.into());
+            }
+            Self::Write { offset, parts, .. } => {
+                *offset += done_bytes as u64;
+                while let Some(part) = parts.pop_front_if(|part| part.len() <= done_bytes) {
+                    done_bytes -= part.len();
+                }
+                parts.iter_mut().take(1).for_each(|part| part.advance(done_bytes));
+            }
+            Self::Sync => {}
+        }
+        Ok(self.remaining_bytes() == 0)
+    }
+
+    /// Does the whole request on this thread.
+    pub fn perform(mut self, file: &File) -> io::Result<Self> {
+        let fd = file.as_raw_fd();
+        loop {
+            // SAFETY: the call points into buffers that `self` owns, and that nothing else uses meanwhile.
+            let status = unsafe {
+                match self.next_call() {
+                    Call::Read { offset, room } => libc::pread(fd, room.iov_base, room.iov_len, offset as _),
+                    Call::Write { offset, parts, flags } => {
+                        libc::pwritev2(fd, parts.as_ptr(), parts.len() as _, offset as _, flags)
+                    }
+                    Call::Sync => libc::fdatasync(fd) as _,
+                }
+            };
+            let result = usize::try_from(status).map_err(|_| io::Error::last_os_error());
+            // SAFETY: that is the kernel's own result for the call.
+            if unsafe { self.advance(result) }? {
+                return Ok(self);
+            }
+        }
+    }
+}

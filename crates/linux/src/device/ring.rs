@@ -1,0 +1,175 @@
+//! The io_uring of one loop.
+//!
+//! A task drives it. That task runs after the others that were ready, so one system call submits all that they
+//! pushed and collects all that has completed. An eventfd wakes it when there are completions.
+
+use std::cell::{Cell, RefCell};
+use std::future::poll_fn;
+use std::io;
+use std::os::fd::AsRawFd;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::task::{Poll, Waker};
+
+use futures::channel::oneshot;
+use io_uring::types::{Fd, FsyncFlags};
+use io_uring::{EnterFlags, IoUring, Probe, opcode};
+use rustix::event::{EventfdFlags, eventfd};
+use slab::Slab;
+
+use super::open::OpenDevice;
+use super::request::{Call, Request};
+use crate::event_loop::EventLoop;
+
+/// Requests beyond this many wait in `unsubmitted` for the next system call.
+const SUBMISSION_ENTRIES: u32 = 128;
+/// The kernel keeps any completions beyond this many until there is room.
+const COMPLETION_ENTRIES: u32 = 512;
+
+pub struct Ring {
+    uring: RefCell<IoUring>,
+    operations: RefCell<Slab<Operation>>,
+    /// The keys of the operations whose next call is not in the ring yet.
+    unsubmitted: RefCell<Vec<usize>>,
+    driver: Cell<Option<Waker>>,
+}
+
+/// Owns all that the kernel may touch, until the kernel says that it has finished.
+struct Operation {
+    device: Arc<OpenDevice>,
+    request: Request,
+    call: Option<Call>,
+    done: oneshot::Sender<io::Result<Request>>,
+}
+
+impl Ring {
+    pub fn start() -> io::Result<Rc<Self>> {
+        let uring = new_uring()?;
+        let completed = eventfd(0, EventfdFlags::NONBLOCK | EventfdFlags::CLOEXEC)?;
+        uring.submitter().register_eventfd(completed.as_raw_fd())?;
+        let (uring, operations) = (RefCell::new(uring), RefCell::default());
+        let ring =
+            Rc::new(Self { uring, operations, unsubmitted: RefCell::default(), driver: Cell::new(None) });
+
+        let events = EventLoop::current()?;
+        let (completed, driven) = (events.poller.watch(completed.into())?, ring.clone());
+        events.spawn(Box::pin(poll_fn(move |cx| {
+            driven.driver.set(Some(cx.waker().clone()));
+            // Each signal of the eventfd is an edge for the poller, so its count is never read.
+            completed.note_empty();
+            let _ = completed.poll_input(cx);
+            if driven.drive() {
+                completed.yield_to_others(cx);
+            }
+            Poll::Pending
+        })));
+        Ok(ring)
+    }
+
+    pub fn push(
+        &self,
+        device: Arc<OpenDevice>,
+        request: Request,
+    ) -> impl Future<Output = io::Result<Request>> + use<> {
+        let (done, outcome) = oneshot::channel();
+        let key = self.operations.borrow_mut().insert(Operation { device, request, call: None, done });
+        self.unsubmitted.borrow_mut().push(key);
+        self.driver.take().into_iter().for_each(Waker::wake);
+        async { outcome.await.unwrap_or_else(|_| Err(io::Error::other("the loop has ended"))) }
+    }
+
+    /// Submits and collects once, and says whether there is more to do.
+    fn drive(&self) -> bool {
+        let (mut uring, mut operations) = (self.uring.borrow_mut(), self.operations.borrow_mut());
+        let mut unsubmitted = self.unsubmitted.borrow_mut();
+        let (submitter, mut submissions, mut completions) = uring.split();
+
+        let count = unsubmitted.len().min(submissions.capacity() - submissions.len());
+        for key in unsubmitted.drain(..count) {
+            let entry = operations[key].prepare().user_data(key as u64);
+            // SAFETY: the operation owns the file and the buffers, and stays in the slab until it has completed.
+            unsafe { submissions.push(&entry) }.expect("there is room for this many");
+        }
+        submissions.sync();
+        if !submissions.is_empty() || submissions.taskrun() || submissions.cq_overflow() {
+            // SAFETY: the call passes no memory. If it fails, as for lack of memory, the entries stay for the next.
+            let _ = unsafe {
+                submitter.enter::<libc::sigset_t>(
+                    submissions.len() as u32,
+                    0,
+                    EnterFlags::GETEVENTS.bits(),
+                    None,
+                )
+            };
+            submissions.sync();
+        }
+
+        completions.sync();
+        for completion in &mut completions {
+            let (key, status) = (completion.user_data() as usize, completion.result());
+            let result = usize::try_from(status).map_err(|_| io::Error::from_raw_os_error(-status));
+            // SAFETY: that is the kernel's own result for the operation's call.
+            match unsafe { operations[key].request.advance(result) } {
+                Ok(false) => unsubmitted.push(key),
+                outcome => {
+                    let Operation { request, done, .. } = operations.remove(key);
+                    let _ = done.send(outcome.map(|_| request));
+                }
+            }
+        }
+        !unsubmitted.is_empty()
+            || !submissions.is_empty()
+            || submissions.taskrun()
+            || submissions.cq_overflow()
+    }
+}
+
+impl Drop for Ring {
+    fn drop(&mut self) {
+        // The kernel may still be using the buffers of these operations.
+        self.operations
+            .take()
+            .into_iter()
+            .for_each(|(_, operation)| std::mem::forget((operation.request, operation.call)));
+    }
+}
+
+impl Operation {
+    fn prepare(&mut self) -> io_uring::squeue::Entry {
+        let fd = Fd(self.device.file.as_raw_fd());
+        match self.call.insert(self.request.next_call()) {
+            Call::Read { offset, room } => {
+                opcode::Read::new(fd, room.iov_base.cast(), room.iov_len as u32).offset(*offset).build()
+            }
+            // A single part is stored inline, and would move if the slab grew, so the entry must not point at it.
+            Call::Write { offset, parts, flags } if !parts.spilled() => {
+                let (start, bytes) =
+                    parts.first().map_or((std::ptr::null_mut(), 0), |part| (part.iov_base, part.iov_len));
+                opcode::Write::new(fd, start.cast(), bytes as u32).offset(*offset).rw_flags(*flags).build()
+            }
+            Call::Write { offset, parts, flags } => {
+                opcode::Writev::new(fd, parts.as_ptr(), parts.len() as u32)
+                    .offset(*offset)
+                    .rw_flags(*flags)
+                    .build()
+            }
+            Call::Sync => opcode::Fsync::new(fd).flags(FsyncFlags::DATASYNC).build(),
+        }
+    }
+}
+
+fn new_uring() -> io::Result<IoUring> {
+    let mut plain = IoUring::builder();
+    plain.setup_cqsize(COMPLETION_ENTRIES);
+    // Since Linux 6.1, completions can wait until the loop asks for them, so that they do not interrupt it.
+    let mut deferring = plain.clone();
+    deferring.setup_single_issuer().setup_defer_taskrun().setup_taskrun_flag();
+    let uring = deferring.build(SUBMISSION_ENTRIES).or_else(|_| plain.build(SUBMISSION_ENTRIES))?;
+
+    let mut probe = Probe::new();
+    uring.submitter().register_probe(&mut probe)?;
+    if !probe.is_supported(opcode::Read::CODE) || !uring.params().is_feature_nodrop() {
+        return Err(io::Error::other("this kernel's io_uring is too old"));
+    }
+    Ok(uring)
+}

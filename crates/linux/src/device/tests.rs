@@ -1,0 +1,92 @@
+//! The same promises through each engine, on a disk and in memory.
+
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+use futures::future::try_join_all;
+use weir_host::device::PAGE_BYTES;
+
+use super::*;
+
+const SIZE: u64 = 64 << 20;
+
+fn with_each_engine(test: impl AsyncFn(Rc<dyn Devices>, &Path)) {
+    for root in [std::env::temp_dir(), "/dev/shm".into()] {
+        for engine in [IoEngine::Auto, IoEngine::ThreadPool] {
+            let scratch = tempfile::tempdir_in(&root).unwrap();
+            crate::run(async |_| test(devices(engine), scratch.path()).await).unwrap();
+        }
+    }
+}
+
+async fn create(devices: &dyn Devices, scratch: &Path) -> io::Result<Rc<dyn BlockDevice>> {
+    devices.open(scratch.join("made/on/demand").to_str().unwrap(), Some(SIZE)).await
+}
+
+fn page(byte: u8) -> Bytes {
+    let mut page = aligned_buffer(PAGE_BYTES);
+    page.resize(PAGE_BYTES, byte);
+    page.freeze()
+}
+
+async fn read(device: &dyn BlockDevice, offset: u64, bytes: usize) -> io::Result<BytesMut> {
+    device.read(offset, bytes, aligned_buffer(bytes)).await
+}
+
+#[test]
+fn parts_land_in_order_whatever_their_number_and_alignment() {
+    with_each_engine(async |devices, scratch| {
+        let device = create(&*devices, scratch).await.unwrap();
+        let aligned: Vec<_> = (0..3000).map(|part| page(part as u8)).collect();
+        let ragged: Vec<_> = (0..PAGE_BYTES).map(|part| Bytes::from(vec![part as u8; 3])).collect();
+        for (parts, durability) in [(aligned, Durability::AtNextSync), (ragged, Durability::OnCompletion)] {
+            let whole = parts.concat();
+            device.write(8192, parts, durability).await.unwrap();
+            device.sync().await.unwrap();
+            assert_eq!(read(&*device, 8192, whole.len()).await.unwrap(), whole);
+        }
+    });
+}
+
+#[test]
+fn more_requests_than_the_ring_holds_all_complete_even_if_their_futures_are_dropped() {
+    with_each_engine(async |devices, scratch| {
+        let device = create(&*devices, scratch).await.unwrap();
+        let offsets = || (0..2000).map(|number| (number as u8, number * PAGE_BYTES as u64));
+        let writes =
+            offsets().map(|(byte, offset)| device.write(offset, vec![page(byte)], Durability::AtNextSync));
+        try_join_all(writes).await.unwrap();
+        offsets().for_each(|(_, offset)| drop(device.read(offset, PAGE_BYTES, aligned_buffer(PAGE_BYTES))));
+        let pages =
+            try_join_all(offsets().map(|(_, offset)| read(&*device, offset, PAGE_BYTES))).await.unwrap();
+        assert!(offsets().zip(pages).all(|((byte, _), found)| found == page(byte)));
+    });
+}
+
+#[test]
+fn a_file_takes_space_only_as_it_is_written_and_is_sized_by_its_length() {
+    with_each_engine(async |devices, scratch| {
+        let device = create(&*devices, scratch).await.unwrap();
+        let path = scratch.join("made/on/demand");
+        let used_bytes = || std::fs::metadata(&path).unwrap().blocks() * 512;
+        device.write(1 << 20, vec![page(1); 256], Durability::OnCompletion).await.unwrap();
+        assert!((1 << 20..2 << 20).contains(&used_bytes()));
+        device.discard(1 << 20, 1 << 20).await.unwrap();
+        assert!(used_bytes() < 1 << 20);
+        drop(device);
+        assert_eq!(devices.open(path.to_str().unwrap(), None).await.unwrap().size_bytes(), SIZE);
+    });
+}
+
+#[test]
+fn a_device_that_is_in_use_or_missing_is_refused() {
+    let scratch = tempfile::tempdir().unwrap();
+    let test = async |_| {
+        let devices = devices(IoEngine::Auto);
+        let _first = create(&*devices, scratch.path()).await.unwrap();
+        let kind = |outcome: io::Result<_>| outcome.err().map(|error| error.kind());
+        assert_eq!(kind(create(&*devices, scratch.path()).await), Some(io::ErrorKind::ResourceBusy));
+        assert_eq!(kind(devices.open("/dev/no-such-disk", Some(SIZE)).await), Some(io::ErrorKind::NotFound));
+    };
+    crate::run(test).unwrap();
+}
