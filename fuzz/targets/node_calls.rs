@@ -19,6 +19,7 @@ fuzz_target!(|steps: Vec<Step>| {
         scheme,
         slots: 2,
         pieces: vec![(piece, Some(ADDRESS.into())); scheme.width()],
+        relays: vec![ADDRESS.into()],
     };
     let targets =
         (0..3).map(|index| Target { index, piece: PieceId(10 + u64::from(index)), address: ADDRESS.into() });

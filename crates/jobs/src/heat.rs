@@ -23,9 +23,11 @@ pub struct Warmth {
 impl Warmth {
     pub async fn take(shared: &Shared, build: &Build, reader: &Reader<'_>) -> Self {
         let ask = async |(node, piece): (usize, usize)| {
-            let link = shared.links.to(reader.prompt_address(node)?);
+            let address = reader.prompt_address(node)?;
+            let link = shared.peers.link_to(address);
             let call = link.call(&TakeHeat { piece: build.source.pieces[piece].0 });
-            Some((piece, shared.host.timeout(LIMIT, call).await.ok()?.ok()?))
+            let answer = shared.host.timeout(LIMIT, call).await;
+            Some((piece, answer.inspect_err(|_| shared.peers.suspect(address)).ok()?.ok()?))
         };
         let mut warmth = Self { scheme: build.scheme, pieces: vec![Vec::new(); build.scheme.data_pieces()] };
         for (piece, warm) in join_all(questions(build).into_iter().map(ask)).await.into_iter().flatten() {

@@ -45,6 +45,10 @@ impl Node {
                 responder.reply(());
             }
             NodeCall::TakeHeat(take, responder) => responder.reply(store.take_heat(take.piece)),
+            NodeCall::Ping(_, responder) => responder.reply(()),
+            NodeCall::Relay(relay, responder) => {
+                self.host.spawn(async move { node.jobs.relay(relay, payload, responder).await });
+            }
             NodeCall::Witness(witness, responder) => responder.reply(store.witness(witness.stamp)),
             NodeCall::Inventory(inventory, responder) => responder.reply(store.inventory(inventory)),
             NodeCall::Settle(settle, responder) => self.answer_later(responder, store.settle(settle)),

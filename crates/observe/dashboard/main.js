@@ -7,7 +7,6 @@ const REFRESH_MS = 2000;
 const PATIENCE_MS = 8000;
 const TREND = { points: 60, width: 120, height: 26 };
 // What the controller reports for a repair that cannot start.
-const NO_BOUND_SECONDS = 2 ** 32 - 1;
 
 const trends = { load: [], read: [], write: [], hits: [] };
 let latest = null;
@@ -48,7 +47,7 @@ function showSummary(status) {
   byId("warnings").replaceChildren(...(items.length ? items : [html("li", {}, "None.")]));
 }
 
-function showRepair({ degraded_bytes: left, repaired_bytes: done, redundancy_bound_seconds: bound, scrub, rebalance }) {
+function showRepair({ degraded_bytes: left, repaired_bytes: done, redundancy_bound_seconds: bound, no_bound_reason: reason, scrub, rebalance }) {
   const progress = byId("repair-progress");
   progress.hidden = left === 0;
   if (left === 0) {
@@ -65,7 +64,7 @@ function showRepair({ degraded_bytes: left, repaired_bytes: done, redundancy_bou
   progress.value = done / (done + left);
   say("repair-figure", percent(progress.value));
   say("repair-words", `rebuilt; ${size(left)} is degraded`);
-  say("repair-bound", bound < NO_BOUND_SECONDS ? `Whole within ${within(bound)}, if nothing else fails.` : "The rebuild cannot start. See the warnings.");
+  say("repair-bound", reason ? `No time can be promised: ${reason}.` : `Whole within ${within(bound)}, if nothing else fails.`);
 }
 
 function showTrend(id, value, text) {

@@ -7,6 +7,7 @@ impl Status {
     pub fn of_cells<'a>(cells: impl IntoIterator<Item = (usize, &'a Status)>) -> Status {
         let labelled = cells.into_iter().map(|(cell, status)| Status {
             warnings: status.warnings.iter().map(|warning| format!("cell {cell}: {warning}")).collect(),
+            no_bound_reason: status.no_bound_reason.as_ref().map(|why| format!("in cell {cell}, {why}")),
             ..status.clone()
         });
         labelled.reduce(Status::plus).unwrap_or_default()
@@ -33,6 +34,7 @@ impl Status {
             space: self.space,
             degraded_bytes: self.degraded_bytes + other.degraded_bytes,
             redundancy_bound_seconds: self.redundancy_bound_seconds.max(other.redundancy_bound_seconds),
+            no_bound_reason: self.no_bound_reason.or(other.no_bound_reason),
             repaired_bytes: self.repaired_bytes + other.repaired_bytes,
             rebalance: RebalanceReport {
                 moved_bytes: self.rebalance.moved_bytes + other.rebalance.moved_bytes,

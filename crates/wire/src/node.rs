@@ -21,6 +21,8 @@ crate::service! {
         110: Warm by Gateway => (),
         111: Cool by Gateway => (),
         112: TakeHeat by Node => Vec<(u32, Heat)>,
+        115: Ping by Node => (),
+        116: Relay by Node => Option<Result<(), NodeError>>,
         120: Inventory by Controller => Result<Holdings, NodeError>,
         121: Settle by Controller => Result<Vec<PieceId>, NodeError>,
         122: Build by Controller => Result<(), JobError>,
@@ -205,6 +207,26 @@ pub struct TakeHeat {
     pub piece: PieceId,
 }
 
+/// Answered at once. A job sends it to find out whether a link works.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Ping;
+
+/// Has the node make a call, with this one's payload, to a third node that the caller cannot reach. The reply is
+/// that node's reply and payload, or nothing if it did not answer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Relay {
+    pub to: String,
+    pub call: PeerCall,
+}
+
+/// The calls of a job that can be relayed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum PeerCall {
+    Ping,
+    Read(Read),
+    Put(Put),
+}
+
 /// Asks the node to expose any store that has not come this far.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Witness {
@@ -249,6 +271,8 @@ pub struct Source {
     pub slots: u32,
     /// In layout order. No address means that the node is not worth asking.
     pub pieces: Vec<(PieceId, Option<String>)>,
+    /// The addresses of nodes through which the job may reach sources and targets, if a direct link is dead.
+    pub relays: Vec<String>,
 }
 
 /// Makes pieces of `scheme` from an extent: a repair if the scheme is the same, and otherwise an encoding.
@@ -273,6 +297,8 @@ pub struct Target {
 pub enum JobError {
     #[error("too few pieces could supply slot {at}")]
     Unreadable { at: u32 },
+    #[error("the node of piece {piece} cannot be reached, directly or through another node")]
+    Unreachable { piece: PieceId },
     #[error("piece {piece} could not be written: {why}")]
     Unwritable { piece: PieceId, why: String },
     #[error("the pieces do not agree with each other")]

@@ -8,6 +8,9 @@ use weir_core::{Incarnation, Term};
 
 use crate::latency::Latencies;
 
+/// Stands for no bound at all. It is a number, so that whoever compares it with a deadline gets the right answer.
+pub const NO_BOUND_SECONDS: u64 = u32::MAX as u64;
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Status {
     pub active_controller: String,
@@ -18,8 +21,10 @@ pub struct Status {
     pub space: BTreeMap<String, SpaceReport>,
     /// Data in extents that lack their full count of good pieces on nodes that are up.
     pub degraded_bytes: u64,
-    /// If nothing else fails, nothing is degraded by then.
+    /// If nothing else fails, nothing is degraded by then. [`NO_BOUND_SECONDS`] while the bound is withdrawn.
     pub redundancy_bound_seconds: u64,
+    /// Why the bound is withdrawn, if it is.
+    pub no_bound_reason: Option<String>,
     /// Since `degraded_bytes` was last zero.
     pub repaired_bytes: u64,
     pub rebalance: RebalanceReport,

@@ -266,7 +266,7 @@ impl Cell {
             if flaw != Flaw::Missing {
                 tracing::warn!(node = node.name(), %extent, %piece, ?flaw, "a piece is bad");
             }
-            self.update_health(extent);
+            self.update_health_and_retry(vec![extent]);
         }
     }
 }

@@ -8,26 +8,24 @@ use std::collections::{BTreeMap, BTreeSet};
 
 pub use traffic::Traffic;
 use weir_core::{NodeId, Policy, Scheme};
-use weir_wire::status::{ClientLoad, NodeLoad, NodeReport, NodeSpace, NodeState, SpaceReport, Status};
+use weir_wire::status::{
+    ClientLoad, NO_BOUND_SECONDS, NodeLoad, NodeReport, NodeSpace, NodeState, SpaceReport, Status,
+};
 
 use crate::cell::Cell;
 use crate::extents::share_of;
 use crate::membership::Node;
 
-/// Stands for a repair that cannot even start, and keeps the figure exact in JSON.
-const LONGEST_BOUND_SECONDS: u64 = u32::MAX as u64;
-
 impl Cell {
     pub fn status(&mut self) -> Status {
         self.read_levels();
         self.judge_room();
+        let forecast = self.repair_forecast();
         let live = self.sessions.values().filter(|session| session.steady_for(self.now).is_some());
         let load = live.clone().fold(ClientLoad::default(), |sum, session| sum.plus(&session.traffic.load));
         let gateways: BTreeSet<&String> = live.map(|session| &session.record.name).collect();
         let listed = self.nodes.iter().filter(|(_, node)| !node.record.forgotten || !node.pieces.is_empty());
         let free = |copies: u8| (copies.to_string(), self.writable_bytes(copies));
-        let forecast = self.repair_forecast();
-        let bound_seconds = forecast.bound.as_secs_f64().ceil() as u64;
         let space = Policy::COPIES.map(|copies| (copies, self.space_report(copies)));
         let node_spaces = space.map(|(copies, whole)| (copies, self.node_spaces(copies, &whole)));
         let space_of = |id| node_spaces.iter().map(|(copies, all)| (copies.to_string(), all[&id])).collect();
@@ -37,7 +35,11 @@ impl Cell {
             free_bytes: Policy::COPIES.map(free).into(),
             space: space.map(|(copies, whole)| (copies.to_string(), whole)).into(),
             degraded_bytes: forecast.degraded_bytes,
-            redundancy_bound_seconds: bound_seconds.min(LONGEST_BOUND_SECONDS),
+            redundancy_bound_seconds: forecast
+                .bound
+                .as_ref()
+                .map_or(NO_BOUND_SECONDS, |bound| bound.as_secs_f64().ceil() as u64),
+            no_bound_reason: forecast.bound.err(),
             repaired_bytes: if self.repairs.pending.is_empty() { 0 } else { self.repairs.repaired_bytes },
             rebalance: self.rebalancing.report,
             scrub: self.scrubbing.report,

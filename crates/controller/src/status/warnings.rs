@@ -122,7 +122,7 @@ impl Cell {
         if !self.repairs.open.is_empty() && live().next().is_none() {
             warnings.push(format!(
                 "Open extents of {} cannot be repaired until a gateway seals them. Start a gateway.",
-                self.volumes_of(&self.repairs.open)
+                self.volumes_of(self.repairs.open.keys())
             ));
         }
     }
@@ -194,8 +194,13 @@ impl Cell {
         }
     }
 
-    fn volumes_of(&self, extents: &BTreeSet<ExtentId>) -> String {
-        list(extents.iter().take(MAX_EXAMPLES).map(|id| self.volumes[id.volume].record.info.name.as_str()))
+    fn volumes_of<'a>(&self, extents: impl IntoIterator<Item = &'a ExtentId>) -> String {
+        list(
+            extents
+                .into_iter()
+                .take(MAX_EXAMPLES)
+                .map(|id| self.volumes[id.volume].record.info.name.as_str()),
+        )
     }
 }
 

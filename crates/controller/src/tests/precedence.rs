@@ -150,11 +150,11 @@ fn a_large_drain_is_planned_after_a_repair_and_does_not_hide_it_from_the_bound()
     rig.hold_builds = true;
 
     let piece = damage(&mut rig, apart_from_the_drain(&extents), 0);
-    let promised = rig.cell.repair_forecast().bound;
+    let promised = rig.cell.repair_forecast().bound.unwrap();
     rig.cell.drain_node("n0").unwrap();
     rig.flush();
     assert!(rig.cell.repairs.pending.len() > 32_768);
     assert_eq!(repairs_of(&rig, piece), 1);
-    let now_promised = rig.cell.repair_forecast().bound;
+    let now_promised = rig.cell.repair_forecast().bound.unwrap();
     assert!(now_promised >= promised, "{promised:?}, and now {now_promised:?}");
 }

@@ -6,9 +6,10 @@ use std::time::Duration;
 use weir_core::{ExtentId, NodeId, Scheme, slot};
 use weir_placement::{Lost, RepairModel, Survivor};
 use weir_wire::control::Extent;
-use weir_wire::status::NodeState;
+use weir_wire::status::{NO_BOUND_SECONDS, NodeState};
 
 use super::Repairs;
+use super::obstacle::Deadline;
 use super::repair::LEAST_PACED_JOB;
 use crate::cell::Cell;
 use crate::extents::{is_open, piece_bytes, slots};
@@ -17,8 +18,10 @@ use crate::ownership::LONGEST_LEASE;
 
 /// A heartbeat's delay in showing a second failure of the same moment, planning, and one round of retries.
 const SLACK: Duration = Duration::from_secs(5);
-/// After a dead owner's lease: offering its volumes, fencing and sealing.
-const TAKEOVER: Duration = Duration::from_secs(5);
+/// What an open extent waits for if its owner has died: the lease, and then offering the volume, fencing and sealing.
+pub(super) const SEALING: Duration = LONGEST_LEASE.saturating_add(Duration::from_secs(5));
+/// A longer bound stands for work that nobody is left to do.
+const LONGEST_BOUND: Duration = Duration::from_secs(NO_BOUND_SECONDS - 1);
 /// More wounds than this are sampled.
 const MAX_SAMPLED_EXTENTS: usize = 8192;
 
@@ -32,11 +35,11 @@ impl Work {
     }
 }
 
-#[derive(Default)]
 pub struct Forecast {
     /// In the extents that are not known to have their full redundancy.
     pub degraded_bytes: u64,
-    pub bound: Duration,
+    /// When they will have it at the latest, or why that cannot be said.
+    pub bound: Result<Duration, String>,
 }
 
 /// The extents in doubt, of which one in `step` is weighed.
@@ -49,7 +52,7 @@ struct SuspectExtents<'a> {
 }
 
 impl Cell {
-    pub fn repair_forecast(&self) -> Forecast {
+    pub fn repair_forecast(&mut self) -> Forecast {
         let is_unchecked = |(_, node): (_, &Node)| node.is_unchecked() && !node.pieces.is_empty();
         let extents = if self.nodes.iter().any(is_unchecked) {
             self.suspects_of_a_new_term()
@@ -57,10 +60,22 @@ impl Cell {
             self.degraded_extents()
         };
         if extents.degraded_bytes == 0 {
-            return Forecast::default();
+            self.repairs.deadline = Deadline::NoneStated;
+            return Forecast { degraded_bytes: 0, bound: Ok(Duration::ZERO) };
         }
         let bound = self.wait_before_repair(&extents).saturating_add(self.time_to_repair(&extents));
-        Forecast { degraded_bytes: extents.degraded_bytes, bound: bound.saturating_add(SLACK) }
+        let (degraded_bytes, bound) = (extents.degraded_bytes, bound.saturating_add(SLACK));
+        let bound = if let Some(obstacle) = self.obstacle_to_repair() {
+            self.repairs.deadline = Deadline::NoneStated;
+            Err(obstacle)
+        } else if bound > LONGEST_BOUND {
+            Err("no node is up to do the work".into())
+        } else if self.repairs.deadline.state(self.now, bound) {
+            Ok(bound)
+        } else {
+            Err("repair has fallen behind its guaranteed pace: a disk, the network or the metadata store is slow".into())
+        };
+        Forecast { degraded_bytes, bound }
     }
 
     fn degraded_extents(&self) -> SuspectExtents<'_> {
@@ -99,7 +114,7 @@ impl Cell {
         };
         let detection = suspects.map(|(_, node)| wait_for(node)).max();
         let hold_off = self.repairs.held_off_until.map(|until| until - self.now);
-        let sealing = extents.has_open.then_some(LONGEST_LEASE + TAKEOVER);
+        let sealing = extents.has_open.then_some(SEALING);
         detection.max(hold_off).max(sealing).unwrap_or_default()
     }
 

@@ -22,6 +22,7 @@ use crate::membership::Flaw;
 /// Replaced pieces stay for reads under way, and for the owner to take their heat. The longer time applies if
 /// the owner has not confirmed the news.
 const LINGER: (Duration, Duration) = (Duration::from_millis(200), Duration::from_secs(1));
+const MAX_RELAYS: usize = 12;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct JobId(u64);
@@ -44,6 +45,31 @@ struct Job {
     layout: Layout,
     new_pieces: Vec<Piece>,
     piece_bytes: u64,
+}
+
+/// Whose fault the failure of a job is taken to be.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Blame {
+    Sources,
+    /// It may do better next time.
+    Target(NodeId),
+    /// It has tried every route to a source, so only another node could do better.
+    IsolatedWorker(NodeId),
+}
+
+impl Job {
+    /// `error` is the worker's answer, if there was one.
+    fn blame_for(&self, error: Option<&JobError>) -> Blame {
+        match error {
+            Some(JobError::Unreadable { .. } | JobError::Inconsistent) => Blame::Sources,
+            Some(JobError::Unreachable { .. }) => Blame::IsolatedWorker(self.worker),
+            Some(JobError::Unwritable { piece, .. }) => {
+                let target = self.new_pieces.iter().find(|new| new.id == *piece);
+                Blame::Target(target.map_or(self.worker, |new| new.node))
+            }
+            Some(JobError::Node(_)) | None => Blame::Target(self.worker),
+        }
+    }
 }
 
 struct Replaced {
@@ -96,7 +122,16 @@ impl Cell {
             scheme: layout.scheme(),
             slots: slots(extent),
             pieces: layout.pieces().iter().map(offer).collect(),
+            relays: self.relays(),
         }
+    }
+
+    /// The addresses of a few nodes from all over the cell. Each job gets others, so a retry has new routes to try.
+    fn relays(&self) -> Vec<String> {
+        let up = || self.nodes.iter().filter(|(_, node)| node.is_up());
+        let step = up().count().div_ceil(MAX_RELAYS).max(1);
+        let chosen = up().skip(self.jobs.serial as usize % step).step_by(step);
+        chosen.map(|(_, node)| node.record.profile.address.clone()).collect()
     }
 
     pub(super) fn may_be_readable(&self, piece: Piece) -> bool {
@@ -166,19 +201,29 @@ impl Cell {
         if is_wanted {
             let error = outcome.and_then(Result::err);
             tracing::debug!(extent = %job.extent, kind = ?job.kind, ?error, "a job has failed");
-            let culprit = match error {
-                Some(JobError::Unreadable { .. } | JobError::Inconsistent) => None,
-                Some(JobError::Unwritable { piece, .. }) => {
-                    job.new_pieces.iter().find(|new| new.id == piece).map(|new| new.node)
-                }
-                Some(JobError::Node(_)) | None => Some(job.worker),
-            };
+            let blame = job.blame_for(error.as_ref());
             match job.kind {
-                Kind::Repair | Kind::Move => self.repair_failed(job.extent, culprit),
-                Kind::Encode => self.encoding_failed(job.extent, culprit.is_some()),
+                Kind::Repair | Kind::Move => {
+                    let description = self.describe_failure(&job, error);
+                    self.repair_failed(job.extent, blame, description);
+                }
+                Kind::Encode => self.encoding_failed(job.extent, blame != Blame::Sources),
             }
         }
         self.dispatch();
+    }
+
+    /// Completes the sentence "The repair keeps failing".
+    fn describe_failure(&self, job: &Job, error: Option<JobError>) -> String {
+        let worker = self.nodes[job.worker].name();
+        let holder_of = |piece| self.nodes.iter().find(|(_, node)| node.pieces.contains_key(&piece));
+        match error {
+            Some(JobError::Unreachable { piece }) if let Some((_, source)) = holder_of(piece) => {
+                format!("because {worker} cannot reach {}, directly or through another node", source.name())
+            }
+            Some(error) => format!("on {worker}: {error}"),
+            None => format!("because {worker} does not answer the controller"),
+        }
     }
 
     fn switch(&mut self, job: Job) {

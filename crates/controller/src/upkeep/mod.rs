@@ -7,6 +7,7 @@ mod bound;
 mod emergency_rebalance;
 mod encoding;
 mod jobs;
+mod obstacle;
 mod pending;
 mod planning;
 mod rebalance;

@@ -13,6 +13,7 @@ use weir_host::Instant;
 use weir_placement::Nodes;
 use weir_wire::control::{Extent, ExtentState};
 
+use super::obstacle::Deadline;
 use crate::cell::Cell;
 use crate::extents::{is_open, piece_bytes, slots};
 
@@ -34,10 +35,18 @@ pub struct PendingRepair {
     pub moves: Moves,
     pub failures: u32,
     pub not_before: Instant,
-    /// A target on which it has failed too often, for the next plan to avoid.
-    pub shunned: Option<NodeId>,
+    /// The targets on which it has failed too often. A plan uses them only if there are no others.
+    pub avoided: Nodes,
     /// Its one move is only to relieve a full node, and is given up at the first trouble.
     pub(super) is_optional: bool,
+}
+
+/// The failures of one extent's repair.
+pub(super) struct Failure {
+    /// When the first of them was.
+    pub since: Instant,
+    /// Of the latest one. It completes the sentence "The repair keeps failing".
+    pub description: String,
 }
 
 /// The least goes first. A whole extent of two copies has no more to spare than a degraded one of three, but only
@@ -59,8 +68,10 @@ pub struct Repairs {
     pub pending: FxHashMap<ExtentId, PendingRepair>,
     pub degraded_bytes: u64,
     pub repaired_bytes: u64,
-    /// The wounds that must wait for their owner's seal.
-    pub open: BTreeSet<ExtentId>,
+    /// The wounds that must wait for their owner's seal, and since when.
+    pub open: BTreeMap<ExtentId, Instant>,
+    pub(super) failing: BTreeMap<ExtentId, Failure>,
+    pub(super) deadline: Deadline,
     /// The wounds with fewer good pieces than it takes to read them.
     pub critical: BTreeSet<ExtentId>,
     /// The wounds for which the last plan found too few homes.
@@ -125,11 +136,20 @@ impl Cell {
 
     /// After a change among their nodes, earlier failures say nothing about the next attempt.
     pub fn update_health_and_retry(&mut self, extents: Vec<ExtentId>) {
+        let rank_of = |cell: &Self, id| cell.repairs.pending.get(&id).map(PendingRepair::rank);
         for id in extents {
+            let before = rank_of(self, id);
             if let Some(repair) = self.repairs.pending.get_mut(&id) {
                 (repair.failures, repair.not_before) = (0, self.now);
+                repair.avoided.clear();
+                self.repairs.failing.remove(&id);
             }
             self.update_health(id);
+            // A bound holds only if nothing else fails.
+            if rank_of(self, id).is_some_and(|now| !now.is_whole && before.is_none_or(|before| now < before))
+            {
+                self.repairs.deadline = Deadline::NoneStated;
+            }
         }
     }
 
@@ -174,8 +194,10 @@ impl Cell {
         }
         let repair = repairs.pending.entry(id).or_default();
         repairs.degraded_bytes = repairs.degraded_bytes - repair.degraded_bytes + degraded_bytes;
-        if repair.degraded_bytes == 0 && degraded_bytes > 0 {
+        let was_whole = repair.degraded_bytes == 0;
+        if was_whole && degraded_bytes > 0 {
             (repair.failures, repair.not_before) = (0, self.now);
+            repairs.failing.remove(&id);
         }
         repair.degraded_bytes = degraded_bytes;
         repair.redundancy = good as i8 - scheme.data_pieces() as i8;
@@ -185,7 +207,11 @@ impl Cell {
             repairs.critical.remove(&id);
         }
         if is_open(extent) {
-            repairs.open.insert(id);
+            // The wait counts from when the extent became degraded, which a drain does not make it.
+            let since = repairs.open.entry(id).or_insert(self.now);
+            if was_whole {
+                *since = self.now;
+            }
             return;
         }
         // All of it goes, since another move may be into the domain of a piece that now stays.
@@ -210,11 +236,11 @@ impl Cell {
         self.set_moves(id, Moves::new());
         let repairs = &mut self.repairs;
         repairs.degraded_bytes -= repairs.pending.remove(&id).map_or(0, |repair| repair.degraded_bytes);
-        for set in
-            [&mut repairs.open, &mut repairs.critical, &mut repairs.unplaceable, &mut repairs.unplanned]
-        {
+        for set in [&mut repairs.critical, &mut repairs.unplaceable, &mut repairs.unplanned] {
             set.remove(&id);
         }
+        repairs.open.remove(&id);
+        repairs.failing.remove(&id);
         true
     }
 

@@ -26,12 +26,22 @@ impl Cell {
             self.repairs.unplanned.extend(ids.drain(MAX_PLANNED_AT_ONCE..));
             self.repairs.next_plan = self.now + BETWEEN_PLANS;
         }
+        let without_other_targets = self.plan(ids);
+        self.plan(without_other_targets);
+    }
+
+    /// Returns the extents that found too few targets while they avoided some, and that avoid none now.
+    fn plan(&mut self, ids: Vec<ExtentId>) -> Vec<ExtentId> {
+        let mut without_other_targets = Vec::new();
+        if ids.is_empty() {
+            return ids;
+        }
         let needs: Vec<(Moves, Vec<Piece>)> = ids.iter().map(|&id| self.plan_in_place(id)).collect();
         let damage = ids.iter().zip(&needs).map(|(id, (moves, unplaced))| {
             let extent = &self.extents.all[id];
             let staying = extent.layout.pieces().iter().filter(|piece| !unplaced.contains(piece));
             let mut siblings: Nodes = staying.map(|&piece| home(piece, moves)).collect();
-            siblings.extend(self.repairs.pending[id].shunned);
+            siblings.extend(self.repairs.pending[id].avoided.iter().copied());
             Damage { piece_bytes: piece_bytes(extent), siblings, missing: unplaced.len() }
         });
         let plan = self.ledger.plan_repair(&damage.collect::<Vec<_>>());
@@ -47,15 +57,19 @@ impl Cell {
                 moves.push(Move { piece: unplaced.remove(local_to(&unplaced, to).unwrap_or(0)), to });
             }
             self.give_homes_to_lost_pieces(&mut moves, &mut unplaced);
+            let repair = self.repairs.pending.get_mut(&id).expect("only a pending repair is planned");
             if unplaced.is_empty() {
                 self.repairs.unplaceable.remove(&id);
-            } else {
+            } else if take(&mut repair.avoided).is_empty() {
                 self.repairs.unplaceable.insert(id);
+            } else {
+                without_other_targets.push(id);
+                continue;
             }
-            self.repairs.pending.entry(id).and_modify(|repair| repair.shunned = None);
             self.set_moves(id, moves);
             self.queue_repair(id);
         }
+        without_other_targets
     }
 
     /// Where homes are too few, a good piece stays where it is, though it had found one first.
@@ -79,7 +93,7 @@ impl Cell {
             if !self.must_move(extent, piece) || moves.iter().any(|planned| planned.piece == piece) {
                 continue;
             }
-            if self.must_leave_its_node(extent, piece) || repair.shunned == Some(piece.node) {
+            if self.must_leave_its_node(extent, piece) || repair.avoided.contains(&piece.node) {
                 unplaced.push(piece);
             } else {
                 moves.push(Move { piece, to: piece.node });

@@ -14,8 +14,8 @@ use weir_host::Backoff;
 use weir_wire::control::News;
 use weir_wire::status::NodeState;
 
-use super::jobs::Kind;
-use super::pending::{Moves, Rank};
+use super::jobs::{Blame, Kind};
+use super::pending::{Failure, Moves, Rank};
 use crate::cell::{Cell, TICK};
 use crate::membership::Node;
 
@@ -70,7 +70,7 @@ impl Cell {
         }
         if self.now >= self.repairs.next_reminder {
             self.repairs.next_reminder = self.now + REVIEW_EVERY;
-            for id in self.repairs.open.clone() {
+            for id in self.repairs.open.keys().copied().collect::<Vec<_>>() {
                 self.tell_owner(id.volume, News::Close(id));
             }
         }
@@ -164,7 +164,7 @@ impl Cell {
         let readable = layout.pieces().iter().filter(|&&piece| self.may_be_readable(piece)).count();
         let has_sources = readable >= layout.scheme().data_pieces();
         if !has_sources {
-            self.repair_failed(id, None);
+            self.repair_failed(id, Blame::Sources, "because too few of its pieces are in reach".into());
         }
         has_sources
     }
@@ -183,16 +183,23 @@ impl Cell {
         Layout::new(layout.scheme(), pieces).expect("a plan keeps pieces apart")
     }
 
-    /// `culprit` is the target to blame, unless it was the sources that failed.
-    pub(super) fn repair_failed(&mut self, id: ExtentId, culprit: Option<NodeId>) {
-        let Some(repair) = self.repairs.pending.get_mut(&id) else { return };
+    pub(super) fn repair_failed(&mut self, id: ExtentId, blame: Blame, description: String) {
+        let repairs = &mut self.repairs;
+        let Some(repair) = repairs.pending.get_mut(&id) else { return };
         repair.not_before = self.now + BACKOFF.after(repair.failures);
         repair.failures = repair.failures.saturating_add(1);
-        self.repairs.backing_off.insert((repair.not_before, id));
-        if culprit.is_some() && repair.failures.is_multiple_of(FAILURES_PER_TARGET) {
-            repair.shunned = culprit;
-            self.set_moves(id, Moves::new());
-            self.update_health(id);
+        repairs.backing_off.insert((repair.not_before, id));
+        let since = repairs.failing.get(&id).map_or(self.now, |earlier| earlier.since);
+        repairs.failing.insert(id, Failure { since, description });
+        let culprit = match blame {
+            Blame::IsolatedWorker(node) => node,
+            Blame::Target(node) if repair.failures.is_multiple_of(FAILURES_PER_TARGET) => node,
+            Blame::Target(_) | Blame::Sources => return,
+        };
+        if !repair.avoided.contains(&culprit) {
+            repair.avoided.push(culprit);
         }
+        self.set_moves(id, Moves::new());
+        self.update_health(id);
     }
 }

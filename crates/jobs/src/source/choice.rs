@@ -20,6 +20,8 @@ pub enum ReadError {
     },
     /// Busy or late: worth asking again, but only if no other will do.
     Slow,
+    /// There is no route to its node, though a job on another node may have one.
+    Unreachable,
     Gone,
 }
 
@@ -29,15 +31,22 @@ pub struct PieceState {
     end: u32,
     damaged: BTreeSet<u32>,
     pub failures: u32,
+    pub is_unreachable: bool,
 }
 
 impl PieceState {
     pub fn new(is_worth_asking: bool) -> Self {
-        Self { end: if is_worth_asking { u32::MAX } else { 0 }, damaged: BTreeSet::new(), failures: 0 }
+        Self {
+            end: if is_worth_asking { u32::MAX } else { 0 },
+            damaged: BTreeSet::new(),
+            failures: 0,
+            is_unreachable: false,
+        }
     }
 
     /// Every error rules something out, even one that makes no sense, and that is what ends a job's retries.
     pub fn learn(&mut self, asked: &Range<u32>, error: ReadError) {
+        self.is_unreachable = error == ReadError::Unreachable;
         match error {
             ReadError::Damaged { at } if asked.contains(&at) => drop(self.damaged.insert(at)),
             ReadError::Short { slots } if slots < asked.end => self.end = self.end.min(slots),

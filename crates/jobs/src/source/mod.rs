@@ -14,10 +14,11 @@ use futures::future::join_all;
 use weir_core::slot;
 use weir_core::{Geometry, Scheme};
 use weir_host::Backoff;
-use weir_wire::node::{Class, JobError, MAX_CALL_SLOTS, NodeError, Read, Source};
+use weir_wire::node::{Class, JobError, MAX_CALL_SLOTS, NodeError, PeerCall, Read, Source};
 
 use self::choice::{Candidate, PieceState, ReadError};
 use crate::Shared;
+use crate::peers::PeerError;
 
 /// After this, another piece is tried.
 const FIRST_LIMIT: Duration = Duration::from_secs(3);
@@ -56,7 +57,7 @@ impl<'a> Reader<'a> {
     pub fn new(shared: &'a Shared, source: &'a Source, class: Class) -> Self {
         let state = |(_, address): &(_, Option<String>)| {
             let mut state = PieceState::new(address.is_some());
-            state.failures = address.as_ref().is_some_and(|address| shared.links.is_shunned(address)).into();
+            state.failures = address.as_ref().is_some_and(|address| shared.peers.is_avoided(address)).into();
             state
         };
         let states = source.pieces.iter().map(state).collect();
@@ -93,9 +94,9 @@ impl<'a> Reader<'a> {
         self.assemble(wanted, range, |candidates| choice::as_stored(wanted, &candidates)).await
     }
 
-    /// Where a piece is, unless its node has been slow to answer.
+    /// Where a piece is, unless its node has been slow to answer or cannot be called directly.
     pub fn prompt_address(&self, piece: usize) -> Option<&'a str> {
-        self.source.pieces[piece].1.as_deref().filter(|_| self.states.borrow()[piece].failures == 0)
+        self.source.pieces[piece].1.as_deref().filter(|address| !self.shared.peers.is_avoided(address))
     }
 
     async fn assemble(
@@ -108,7 +109,7 @@ impl<'a> Reader<'a> {
         let mut parts = vec![Vec::new(); wanted.len()];
         while !range.is_empty() {
             let at = range.start;
-            let chosen = choose(self.candidates(&buffered, &range)).ok_or(JobError::Unreadable { at })?;
+            let chosen = choose(self.candidates(&buffered, &range)).ok_or_else(|| self.why_unreadable(at))?;
             let unread: Vec<&Candidate> = chosen.iter().filter(|candidate| !candidate.buffered).collect();
             if !unread.is_empty() {
                 let runs = join_all(unread.iter().map(|candidate| self.read(candidate, at))).await;
@@ -126,6 +127,13 @@ impl<'a> Reader<'a> {
             range.start = end;
         }
         Ok(join_all(parts.into_iter().map(|parts| self.shared.compute.concat(parts))).await)
+    }
+
+    fn why_unreadable(&self, at: u32) -> JobError {
+        match self.states.borrow().iter().position(|state| state.is_unreachable) {
+            Some(piece) => JobError::Unreachable { piece: self.source.pieces[piece].0 },
+            None => JobError::Unreadable { at },
+        }
     }
 
     fn candidates(&self, buffered: &[Option<Run>], range: &Range<u32>) -> Vec<Candidate> {
@@ -168,7 +176,7 @@ impl<'a> Reader<'a> {
     }
 
     async fn ask(&self, candidate: &Candidate, range: &Range<u32>) -> Result<Bytes, ReadError> {
-        let Shared { host, links, compute, .. } = self.shared;
+        let Shared { host, peers, compute, .. } = self.shared;
         let &(piece, Some(ref address)) = &self.source.pieces[candidate.piece] else {
             return Err(ReadError::Gone);
         };
@@ -180,10 +188,7 @@ impl<'a> Reader<'a> {
         };
         let count = range.end - range.start;
         let read = Read { piece, at: range.start, count, class: self.class, granule: None };
-        let link = links.to(address);
-        let answer = host.timeout(limit, link.call_with(&read, Bytes::new())).await;
-        links.note_outcome(address, matches!(answer, Ok(Ok(_))));
-        match answer.map_err(|_| if_late)? {
+        match peers.call(address, &self.source.relays, &PeerCall::Read(read), Bytes::new(), limit).await {
             Ok((Ok(()), slots)) if slots.len() as u64 == slot::bytes_of(count) => {
                 match compute.first_damaged(&slots).await {
                     Some(within) => Err(ReadError::Damaged { at: range.start + within }),
@@ -193,7 +198,9 @@ impl<'a> Reader<'a> {
             Ok((Err(NodeError::Damaged { at }), _)) => Err(ReadError::Damaged { at }),
             Ok((Err(NodeError::Short { slots }), _)) => Err(ReadError::Short { slots }),
             Ok((Err(NodeError::Busy), _)) => Err(ReadError::Slow),
-            _ => Err(ReadError::Gone),
+            Err(PeerError::Late) => Err(if_late),
+            Err(PeerError::NoRoute) => Err(ReadError::Unreachable),
+            Err(PeerError::Broken) | Ok(_) => Err(ReadError::Gone),
         }
     }
 }

@@ -52,7 +52,7 @@ impl Cluster {
         }
         let pieces = (0..scheme.width()).map(|index| (id(index), Some(address(index)))).collect();
         let cluster = Self {
-            source: Source { scheme, slots, pieces },
+            source: Source { scheme, slots, pieces, relays: Vec::new() },
             jobs: Jobs::new(&world.host()),
             extent: extent.freeze(),
             nodes: (0..2 * NEW).map(start).collect(),

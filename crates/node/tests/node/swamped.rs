@@ -22,7 +22,12 @@ fn assert_repairs_at_once(rig: &Rig) {
     let address = rig.config.advertise.clone();
     let (scheme, pieces) = (Scheme::Copies(2), vec![(PieceId(1), Some(address.clone())), (PieceId(2), None)]);
     let targets = vec![Target { index: 1, piece: PieceId(3), address }];
-    let build = Build { source: Source { scheme, slots: 64, pieces }, scheme, targets, class: Class::Repair };
+    let build = Build {
+        source: Source { scheme, slots: 64, pieces, relays: Vec::new() },
+        scheme,
+        targets,
+        class: Class::Repair,
+    };
     assert_eq!(rig.world.try_block_on(SECOND, rig.link.call(&build)), Some(Ok(Ok(()))));
 }
 

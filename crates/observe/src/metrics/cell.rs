@@ -12,7 +12,7 @@ pub fn report(sheet: &mut Sheet, status: &Status) {
         ("degraded_bytes", "Data that lacks its full redundancy.", status.degraded_bytes),
         (
             "redundancy_bound_seconds",
-            "If nothing else fails, nothing is degraded by then.",
+            "If nothing else fails, nothing is degraded by then. 4294967295 while no time can be promised.",
             status.redundancy_bound_seconds,
         ),
         ("repaired_bytes", "Data repaired since nothing was last degraded.", status.repaired_bytes),

@@ -7,6 +7,8 @@ use crate::{Cluster, Machine};
 
 /// Long enough for a connection that broke during the faults to be found out, and a restarted node to be heard.
 const AFTERMATH: Duration = Duration::from_secs(7);
+/// The shortest bound that status ever states.
+const LONGEST_WITHDRAWAL: Duration = Duration::from_secs(6);
 
 impl Cluster {
     /// Waits until nothing is degraded, and holds status to every bound that it states on the way. Nodes that
@@ -31,10 +33,19 @@ impl Cluster {
     #[track_caller]
     fn await_redundancy(&self) {
         let mut earliest_promise: Option<(Duration, Duration)> = None;
+        let mut withdrawn_at: Option<Duration> = None;
         self.wait_until("redundancy", || {
             let asked = self.world.elapsed();
             let status = self.status();
             let now = self.world.elapsed();
+            // With every fault over, a withdrawal cancels no earlier promise, and must itself end soon.
+            withdrawn_at = status.no_bound_reason.as_ref().and(withdrawn_at.or(Some(now)));
+            assert!(
+                withdrawn_at.is_none_or(|at| asked <= at + LONGEST_WITHDRAWAL),
+                "no bound has been stated since {withdrawn_at:?}: {:?}\n{}",
+                status.no_bound_reason,
+                self.describe()
+            );
             let promise = (now + Duration::from_secs(status.redundancy_bound_seconds), now);
             let (due, made) =
                 *earliest_promise.insert(earliest_promise.map_or(promise, |earlier| earlier.min(promise)));

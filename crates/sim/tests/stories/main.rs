@@ -15,6 +15,7 @@ mod large_requests;
 mod late_claims;
 mod overload;
 mod ownership;
+mod repair;
 mod rollbacks;
 mod sharing;
 mod slowness;

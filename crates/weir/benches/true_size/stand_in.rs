@@ -227,6 +227,8 @@ impl StandIn {
             NodeCall::Warm(_, to) => to.reply(()),
             NodeCall::Cool(_, to) => to.reply(()),
             NodeCall::Limp(_, to) => to.reply(()),
+            NodeCall::Ping(_, to) => to.reply(()),
+            NodeCall::Relay(_, to) => to.reply(None),
         }
     }
 

@@ -98,15 +98,20 @@ fn summary(status: &Status, cells: usize) -> String {
     ];
     let mut text = format!("{verdict}  {}\n", facts.join(&paint(DIM, " · ")));
     if status.degraded_bytes > 0 {
+        let outlook = match &status.no_bound_reason {
+            Some(reason) => format!("No time can be promised: {reason}."),
+            None => format!(
+                "If nothing else fails, all is whole within {}.",
+                within(status.redundancy_bound_seconds)
+            ),
+        };
         let whole = status.repaired_bytes.saturating_add(status.degraded_bytes);
         text += &format!(
-            "\n{}  {} lacks its full redundancy; {} ({}) has been repaired.\n        \
-             If nothing else fails, all is whole within {}.\n",
+            "\n{}  {} lacks its full redundancy; {} ({}) has been repaired.\n        {outlook}\n",
             paint(BOLD, "Repair"),
             Size(status.degraded_bytes),
             Size(status.repaired_bytes),
             percent(share(status.repaired_bytes, whole)),
-            within(status.redundancy_bound_seconds),
         );
     }
     if status.rebalance.gain_bytes > 0 {
@@ -177,6 +182,15 @@ mod tests {
         let text = plain(&cluster(8));
         assert!(text.starts_with("Degraded  7 of 8 nodes up"), "{text}");
         assert!(text.contains("1.0 TiB (25%) has been repaired") && text.contains("within 49m."), "{text}");
+    }
+
+    #[test]
+    fn a_withdrawn_bound_is_shown_as_its_reason() {
+        let text = plain(&Status { no_bound_reason: Some("there is no room".into()), ..cluster(8) });
+        assert!(
+            text.contains("No time can be promised: there is no room.") && !text.contains("within"),
+            "{text}"
+        );
     }
 
     #[test]

@@ -1,0 +1,75 @@
+//! Why no time can be promised for the return of full redundancy.
+//!
+//! A bound that status has stated is either kept or withdrawn. Most reasons to withdraw it are known as soon as they
+//! arise. For all others, such as a disk that is slower than the bound assumes, the earliest deadline that has been
+//! stated is remembered, and the bound is withdrawn when that passes.
+
+use std::time::Duration;
+
+use weir_core::ExtentId;
+use weir_host::Instant;
+
+use super::bound::SEALING;
+use crate::cell::{Cell, TICK};
+
+/// A repair that has been failing for this long is not just waiting for a failure to be noticed.
+const FAILING_FOR: Duration = Duration::from_secs(5);
+/// After a missed deadline, repair must keep to its floor for this long before a bound is stated again.
+const CATCH_UP_WINDOW: Duration = Duration::from_secs(3);
+
+/// What has become of the bounds that were stated since the last failure.
+#[derive(Clone, Copy, Default)]
+pub enum Deadline {
+    #[default]
+    NoneStated,
+    Earliest(Instant),
+    /// It has passed. At the time `checked`, the bound would have ended at `due`.
+    Missed {
+        checked: Instant,
+        due: Instant,
+    },
+}
+
+impl Deadline {
+    /// Returns whether `bound` may be stated now, and if so remembers it.
+    pub(super) fn state(&mut self, now: Instant, bound: Duration) -> bool {
+        let due = now + bound;
+        *self = match *self {
+            Deadline::NoneStated => Deadline::Earliest(due),
+            Deadline::Earliest(earliest) if now < earliest => Deadline::Earliest(earliest.min(due)),
+            Deadline::Missed { checked, .. } if now - checked < CATCH_UP_WINDOW => *self,
+            Deadline::Missed { due: earlier, .. } if due <= earlier + 2 * TICK => Deadline::Earliest(due),
+            Deadline::Earliest(_) | Deadline::Missed { .. } => Deadline::Missed { checked: now, due },
+        };
+        matches!(self, Deadline::Earliest(_))
+    }
+}
+
+impl Cell {
+    /// What keeps some degraded extent from being repaired, as a phrase. The warnings say what would help.
+    pub(super) fn obstacle_to_repair(&self) -> Option<String> {
+        let repairs = &self.repairs;
+        let is_degraded = |id: &&ExtentId| repairs.pending[id].degraded_bytes > 0;
+        if self.stale_store().is_some() {
+            return Some("the metadata store cannot be trusted, so nothing is repaired".into());
+        }
+        if !repairs.critical.is_empty() {
+            return Some("some extents have too few good pieces left to be rebuilt".into());
+        }
+        let mut failing = repairs.failing.iter().filter(|(id, _)| is_degraded(id));
+        if let Some((id, failure)) = failing.find(|(_, failure)| self.now - failure.since >= FAILING_FOR) {
+            let volume = &self.volumes[id.volume].record.info.name;
+            return Some(format!(
+                "the repair of an extent of {volume} keeps failing {}",
+                failure.description
+            ));
+        }
+        if repairs.unplaceable.iter().any(|id| is_degraded(&id)) {
+            return Some("some extents have no node with room to be rebuilt on".into());
+        }
+        let mut open = repairs.open.iter().filter(|(id, _)| is_degraded(id));
+        let (id, _) = open.find(|&(_, &since)| self.now - since > SEALING)?;
+        let volume = &self.volumes[id.volume].record.info.name;
+        Some(format!("an open extent of {volume} is waiting for a gateway to take it over and seal it"))
+    }
+}
