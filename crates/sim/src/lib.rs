@@ -17,11 +17,13 @@ mod cells;
 mod chance;
 mod check;
 mod cluster;
+mod dead_links;
 mod guest;
 mod run;
 mod storm;
 
 pub use cells::run_cells;
 pub use cluster::{Cluster, Machine, Shape};
+pub use dead_links::DeadLink;
 pub use guest::{Guest, Outcome, Roamer, Tally, Volume};
 pub use run::{Report, replay_command, run};

@@ -79,6 +79,9 @@ pub fn run(seed: u64) -> Report {
         cluster.check_headroom();
     }
     let mut storm = Storm::new(&cluster, &volumes, &workloads, faults);
+    for _ in 0..rng.one_of([0, 0, 1, 2]) {
+        storm.kill_a_link();
+    }
     match rng.random_range(0..10) {
         0 | 1 => storm.lose_a_node(),
         2 => storm.retire_a_node(),

@@ -19,7 +19,9 @@ use weir_world::{DiskFaults, DiskImage};
 use crate::chance::Chance;
 use crate::check::placement::Placement;
 use crate::guest::Workload;
-use crate::{Cluster, Machine, Volume};
+use crate::{Cluster, DeadLink, Machine, Volume};
+
+const MAX_DEAD_LINKS: usize = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
@@ -31,6 +33,8 @@ pub enum Fault {
     Isolation,
     Partition,
     OneWayPartition,
+    /// Between any two roles. It outlasts the storm, so the checks that follow must hold through it.
+    DeadLink,
     /// A gateway still reaches the nodes, but no controller until its lease is over, and its clients move.
     LeaseLapse,
     /// Between a gateway and the clients.
@@ -58,7 +62,7 @@ pub enum Fault {
 }
 
 impl Fault {
-    pub const ALL: [Fault; 24] = {
+    pub const ALL: [Fault; 25] = {
         use Fault::*;
         [
             Crash,
@@ -74,6 +78,7 @@ impl Fault {
             Isolation,
             Partition,
             OneWayPartition,
+            DeadLink,
             ClientPartition,
             ConnectionReset,
             StoreDown,
@@ -110,6 +115,7 @@ pub struct Storm<'a> {
     /// The order to limp got no answer, so it may still be on its way.
     may_limp_later: BTreeSet<usize>,
     old_images: BTreeMap<usize, [DiskImage; 2]>,
+    dead_links: Vec<DeadLink>,
     /// By when each is due.
     remedies: Vec<(Duration, Remedy)>,
 }
@@ -136,6 +142,7 @@ impl<'a> Storm<'a> {
             limping,
             may_limp_later,
             old_images,
+            dead_links: Vec::new(),
             remedies,
         }
     }
@@ -155,7 +162,7 @@ impl<'a> Storm<'a> {
         }
     }
 
-    /// Ends all faults, and waits until the cluster could survive as much again.
+    /// Ends all faults but dead links, and waits until the cluster could survive as much again.
     pub fn calm(&mut self) {
         tracing::info!("the storm is over");
         self.remedies.clear();
@@ -214,6 +221,20 @@ impl<'a> Storm<'a> {
         }
     }
 
+    /// Adds a dead link, and mends the others first if it would be one too many. Any two machines then still have
+    /// a third that both can reach, and a controller reaches the store.
+    pub fn kill_a_link(&mut self) {
+        let link = DeadLink::random(self.cluster, &mut self.rng);
+        let clashes =
+            |&other: &DeadLink| link.meets(other) || (link.is_of_controller() && other.is_of_controller());
+        if self.dead_links.len() == MAX_DEAD_LINKS || self.dead_links.iter().any(clashes) {
+            self.dead_links.clear();
+            self.cluster.mend_links();
+        }
+        self.dead_links.push(link);
+        self.cluster.kill_link(link);
+    }
+
     /// Gets requests under way.
     fn stir(&mut self) {
         self.workloads.iter().for_each(Workload::burst);
@@ -253,6 +274,7 @@ impl<'a> Storm<'a> {
                 world.partition_one_way(&name, &other);
                 Remedy::HealNetwork
             }
+            Fault::DeadLink => return self.kill_a_link(),
             Fault::LeaseLapse => {
                 let gateway = Machine::Gateway(self.rng.random_range(0..shape.gateways));
                 (0..shape.controllers)

@@ -2,6 +2,8 @@
 //!
 //! One that misses its time is dead or slow, and only what comes from it afterwards tells which. A dead one is passed
 //! over, so that its successor is found at once. A slow one gets more time, or no call to it would ever succeed.
+//!
+//! The controllers relay for one another, so one dead link to the active one does not cut a caller off.
 
 use std::cell::Cell;
 use std::time::Duration;
@@ -10,7 +12,7 @@ use bytes::Bytes;
 use weir_host::{Host, Instant, TimedOut};
 
 use crate::control::NotActive;
-use crate::rpc::{Call, Link, LinkError, Pending};
+use crate::rpc::{Call, Link, LinkError, Pending, Relays, Role};
 
 /// Longer than a controller holds any call of a gateway or node.
 const ATTEMPT: Duration = Duration::from_millis(1500);
@@ -81,8 +83,13 @@ impl Controller {
 impl Controllers {
     pub fn new(host: &Host, addresses: &[String]) -> Self {
         assert!(!addresses.is_empty(), "a cell has a controller");
-        let controller =
-            |address: &String| Controller { link: Link::new(host, address), last_miss: Cell::default() };
+        let all = addresses.to_vec();
+        let relays = Relays::new(Role::Controller, move || all.clone());
+        let controller = |address: &String| {
+            let link = Link::new(host, address);
+            let link = if addresses.len() > 1 { link.with_relays(relays.clone()) } else { link };
+            Controller { link, last_miss: Cell::default() }
+        };
         let controllers = addresses.iter().map(controller).collect();
         Self { host: host.clone(), controllers, favourite: Cell::new(0), quiet_until: Cell::default() }
     }
@@ -140,6 +147,7 @@ impl Controllers {
         let (link, mut pending) = (&controller.link, controller.link.call_with(call, Bytes::new()));
         let outcome = controller.wait_for(&self.host, &mut pending, limit).await;
         let is_mismatch = matches!(outcome, Ok(Err(LinkError::Incompatible(_))));
+        let is_rerouted = matches!(outcome, Ok(Err(LinkError::Rerouted)));
         let why = match outcome {
             Ok(Ok((Ok(reply), _))) => {
                 self.favourite.set(asked);
@@ -156,7 +164,7 @@ impl Controllers {
             self.quiet_until.set(self.host.now() + MISMATCH_LOGGED_EVERY);
             tracing::error!(controller = link.address(), why, "run the same release of Weir on both");
         }
-        if self.favourite.get() == asked {
+        if self.favourite.get() == asked && !is_rerouted {
             self.favourite.set((asked + 1) % self.controllers.len());
         }
         Err(Unreachable { address: link.address().into(), why, is_mismatch })

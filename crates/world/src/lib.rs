@@ -152,6 +152,16 @@ impl World {
         self.net.heal();
     }
 
+    /// As [`World::partition_one_way`], but it outlasts [`World::heal`].
+    pub fn sever(&self, from: &str, to: &str) {
+        self.net.sever(from, to);
+    }
+
+    /// Undoes every [`World::sever`].
+    pub fn mend(&self) {
+        self.net.mend();
+    }
+
     /// The machines to which this one has connections open that it made.
     pub fn callees_of(&self, name: &str) -> BTreeSet<String> {
         self.net.callees_of(name)

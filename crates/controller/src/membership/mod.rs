@@ -54,6 +54,8 @@ pub struct Node {
     /// It may have been given a new extent that the store has forgotten, and so has been waited for since then.
     awaited_since: Option<Instant>,
     last_heard: Instant,
+    /// Since when its heartbeats have come through a standby.
+    pub relayed_since: Option<Instant>,
     /// Grows while it is not up and shrinks slowly while it is, so that a node that flaps is lost in the end.
     pub downtime: Duration,
     pub absent_since: Instant,
@@ -204,6 +206,7 @@ impl Cell {
             testimony: jury::Testimony::default(),
             awaited_since: None,
             last_heard: self.now,
+            relayed_since: None,
             downtime: Duration::ZERO,
             absent_since: self.now,
             is_overdue: false,

@@ -31,6 +31,8 @@ pub struct Session {
     renewed: Instant,
     /// Since when its renewals have come without a break. None before the first of this term.
     steady_since: Option<Instant>,
+    /// Since when its renewals have come through a standby.
+    pub relayed_since: Option<Instant>,
     /// Whether its volumes have been put up for adoption since it last renewed.
     bereft: bool,
     pub volumes: BTreeSet<VolumeId>,
@@ -47,6 +49,7 @@ impl Session {
             lease,
             renewed: now,
             steady_since: None,
+            relayed_since: None,
             bereft: false,
             volumes: BTreeSet::new(),
             mailbox: Mailbox::default(),

@@ -56,7 +56,7 @@ pub async fn run(office: Rc<Office>, node: NodeId, chore: Chore) {
 }
 
 /// None if no answer came. The call may have taken effect all the same.
-async fn ask<C: Call>(office: &Office, node: NodeId, call: &C, slots: u32) -> Option<C::Reply> {
+async fn ask<C: Call>(office: &Rc<Office>, node: NodeId, call: &C, slots: u32) -> Option<C::Reply> {
     let pending = office.with_link(node, |link| link.call(call));
     office.host.timeout(LIMIT + LIMIT_PER_SLOT * slots, pending).await.ok()?.ok()
 }

@@ -28,14 +28,20 @@ pub fn serve(desk: &Desk, call: ControlCall) {
     let Some(call) = impostors::screen(desk, call) else { return };
     match call {
         ControlCall::Ping(_, to) => desk.answer(to, |_| ready(Ok(()))),
-        ControlCall::Heartbeat(call, to) => desk.answer(to, |office| heartbeat(office, call)),
+        ControlCall::Heartbeat(call, to) => {
+            let is_relayed = to.is_relayed();
+            desk.answer(to, |office| heartbeat(office, call, is_relayed));
+        }
         // After a pause of ours, these may be from a gateway that has long been dead. They would start its lease
         // again, and give it volumes.
         ControlCall::Join(_, to) if to.caller_has_hung_up() => {}
         ControlCall::Renew(_, to) if to.caller_has_hung_up() => {}
         ControlCall::Claim(_, to) if to.caller_has_hung_up() => {}
         ControlCall::Join(call, to) => desk.answer(to, |office| fallible(&office, |cell| cell.join(call))),
-        ControlCall::Renew(call, to) => desk.answer(to, |office| renew(office, call)),
+        ControlCall::Renew(call, to) => {
+            let is_relayed = to.is_relayed();
+            desk.answer(to, |office| renew(office, call, is_relayed));
+        }
         ControlCall::Lookup(call, to) => {
             desk.answer(to, |office| office.confirmed(office.decide(|cell| cell.lookup(&call.name))));
         }
@@ -83,9 +89,14 @@ where
     }
 }
 
-fn heartbeat(office: Rc<Office>, beat: Heartbeat) -> impl Future<Output = Answer<Result<Welcome, Refusal>>> {
+fn heartbeat(
+    office: Rc<Office>,
+    beat: Heartbeat,
+    is_relayed: bool,
+) -> impl Future<Output = Answer<Result<Welcome, Refusal>>> {
     let name = beat.profile.name.clone();
     let reply = fallible(&office, |cell| cell.heartbeat(beat));
+    office.decide(|cell| cell.note_path_of_node(&name, is_relayed));
     async move {
         let Ok(reply) = office.host.timeout(HOLD_HEARTBEAT, reply).await else {
             office.decide(|cell| cell.nodes.expect_detour(&name, cell.now));
@@ -96,10 +107,15 @@ fn heartbeat(office: Rc<Office>, beat: Heartbeat) -> impl Future<Output = Answer
     }
 }
 
-fn renew(office: Rc<Office>, renew: Renew) -> impl Future<Output = Answer<Result<Renewal, Refusal>>> {
+fn renew(
+    office: Rc<Office>,
+    renew: Renew,
+    is_relayed: bool,
+) -> impl Future<Output = Answer<Result<Renewal, Refusal>>> {
     let (session, cursor) = (renew.session, renew.cursor);
     // A successor counts a whole lease from no earlier than this confirmation.
     let arrival = office.confirmed(office.decide(|cell| cell.renew(renew)));
+    office.decide(|cell| cell.note_path_of_session(session, is_relayed));
     let arrived = office.look(|cell| cell.now);
     async move {
         let urgency = || office.look(|cell| cell.urgency(session, cursor));

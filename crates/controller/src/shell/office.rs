@@ -6,16 +6,19 @@ use std::mem::take;
 use std::rc::Rc;
 
 use futures::TryFutureExt;
+use rand::seq::IteratorRandom;
 use weir_core::NodeId;
 use weir_host::{Host, Signal};
 use weir_metastore::Leadership;
 use weir_wire::control::{Answer, NotActive};
-use weir_wire::rpc::Link;
+use weir_wire::rpc::{Link, Relays, Role};
 
 use super::chores;
 use crate::Config;
 use crate::cell::{Cell, Reign, TICK};
 use crate::estate::Estate;
+
+const RELAYS_TRIED: usize = 3;
 
 pub struct Office {
     pub host: Host,
@@ -108,14 +111,28 @@ impl Office {
         self.stirred.until(|| self.look(|cell| cell.is_witnessed(revision))).await;
     }
 
-    pub fn with_link<T>(&self, node: NodeId, call: impl FnOnce(&Link) -> T) -> T {
+    pub fn with_link<T>(self: &Rc<Self>, node: NodeId, call: impl FnOnce(&Link) -> T) -> T {
         let cell = self.cell.borrow();
         let address = &cell.nodes[node].record.profile.address;
         let mut links = self.links.borrow_mut();
-        let link = links.entry(node).or_insert_with(|| Link::new(&self.host, address));
+        let new_link = || Link::new(&self.host, address).with_relays(self.relays());
+        let link = links.entry(node).or_insert_with(new_link);
         if link.address() != address {
-            *link = Link::new(&self.host, address);
+            *link = new_link();
         }
         call(link)
+    }
+
+    /// A node whose link to this controller is dead is called through nodes whose links are not.
+    fn relays(self: &Rc<Self>) -> Relays {
+        let office = Rc::downgrade(self);
+        Relays::new(Role::Node, move || {
+            let Some(office) = office.upgrade() else { return Vec::new() };
+            let cell = office.cell.borrow();
+            let direct =
+                cell.nodes.iter().filter(|(_, node)| node.answers(cell.now) && node.relayed_since.is_none());
+            let addresses = direct.map(|(_, node)| node.record.profile.address.clone());
+            addresses.choose_multiple(&mut office.host.rng(), RELAYS_TRIED)
+        })
     }
 }

@@ -1,5 +1,6 @@
 //! The cell as an operator sees it.
 
+mod dead_links;
 mod node_space;
 mod traffic;
 mod warnings;

@@ -21,6 +21,7 @@ impl Cell {
         self.warn_of_gateways(&mut warnings);
         self.warn_of_room(&mut warnings);
         self.warn_of_nodes(&mut warnings);
+        warnings.extend(self.dead_link_warning());
         for (policy, why) in &self.encoding.pointless {
             if self.volumes.policies().any(|used| used == *policy) {
                 warnings
@@ -204,7 +205,7 @@ impl Cell {
     }
 }
 
-fn list<'a>(names: impl Iterator<Item = &'a str>) -> String {
+pub(super) fn list<'a>(names: impl Iterator<Item = &'a str>) -> String {
     let names: Vec<&str> = names.collect::<BTreeSet<_>>().into_iter().collect();
     let more = if names.len() > MAX_NAMES { " and more" } else { "" };
     names[..names.len().min(MAX_NAMES)].join(", ") + more

@@ -4,10 +4,13 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
+use rand::seq::IndexedRandom;
 use rustc_hash::FxHashMap;
 use weir_core::{Labels, NodeId};
 use weir_host::{Host, Signal};
 use weir_wire::control::NodeView;
+use weir_wire::rpc::{Relays, Role};
+use weir_wire::status::NodeState;
 
 use super::Node;
 use super::hedge_budget::HedgeBudget;
@@ -20,11 +23,14 @@ const HEDGE_SHARE: f32 = 0.002;
 const RACE_SHARE: f32 = 0.01;
 /// Longer than it takes a node that has failed one probe to pass enough more.
 const HICCUP: Duration = Duration::from_millis(400);
+const RELAYS_TRIED: usize = 3;
 
 pub struct Nodes {
     host: Host,
     here: Labels,
     known: RefCell<FxHashMap<NodeId, Rc<Node>>>,
+    /// The addresses of the nodes that are up.
+    possible_relays: Rc<RefCell<Vec<String>>>,
     timing: Rc<RttEstimator>,
     witnesses: Rc<ReferenceProbe>,
     /// Raised when a node may have gone out.
@@ -35,9 +41,9 @@ pub struct Nodes {
 
 impl Nodes {
     pub fn new(host: &Host, here: Labels) -> Self {
-        let (known, timing, witnesses, fell) = Default::default();
+        let (known, possible_relays, timing, witnesses, fell) = Default::default();
         let (hedges, races) = (HedgeBudget::new(HEDGE_SHARE), HedgeBudget::new(RACE_SHARE));
-        Self { host: host.clone(), here, known, timing, witnesses, fell, hedges, races }
+        Self { host: host.clone(), here, known, possible_relays, timing, witnesses, fell, hedges, races }
     }
 
     /// A node that the view does not have yet fails its calls until it does.
@@ -52,8 +58,29 @@ impl Nodes {
     }
 
     pub fn update(&self, views: Vec<NodeView>) {
-        views.into_iter().for_each(|view| self.get(view.id).update(view, &self.here));
+        let up = views.iter().filter(|view| view.state == NodeState::Up);
+        self.possible_relays.replace(up.map(|view| view.address.clone()).collect());
+        let relays = self.relays();
+        views.into_iter().for_each(|view| self.get(view.id).update(view, &self.here, &relays));
         self.fell.raise();
+    }
+
+    /// For going around a dead link to a node or to another gateway.
+    pub fn relays(&self) -> Relays {
+        let (host, possible) = (self.host.clone(), self.possible_relays.clone());
+        Relays::new(Role::Node, move || {
+            possible.borrow().choose_multiple(&mut host.rng(), RELAYS_TRIED).cloned().collect()
+        })
+    }
+
+    /// A warning for status, if some nodes can be reached only through others.
+    pub fn dead_link_warning(&self) -> Option<String> {
+        let known = self.known.borrow();
+        let mut names: Vec<String> =
+            known.values().filter(|node| node.is_relayed()).map(|node| node.name()).collect();
+        names.sort();
+        let names = (!names.is_empty()).then(|| names.join(", "))?;
+        Some(format!("reaches {names} only through other nodes. Mend the network between them."))
     }
 
     /// Waits until some nodes have gone out, and are more than a moment's hiccup. Each fall is told once.

@@ -61,6 +61,7 @@ async fn renew_until_ended(gateway: &Rc<Gateway>, cell: &Rc<CellClient>, session
             activity,
         };
         gateway.routes.owned_within(cell).iter().for_each(|volume| volume.report(&mut renew, report_all));
+        renew.waits.extend(cell.nodes.dead_link_warning());
         renew.waits.truncate(MAX_WAITS_REPORTED);
         let metered = host.now() - metered_since;
         if metered >= REPORT_ACTIVITY_AFTER {

@@ -324,7 +324,7 @@ impl Route {
                 return Err(IoError::Closed);
             }
             Ok(Claimed::Elsewhere { address, epoch }) => {
-                Owner::Elsewhere(gateway.routes.peer(&gateway, address), epoch)
+                Owner::Elsewhere(gateway.routes.peer(&gateway, cell, address), epoch)
             }
             Ok(Claimed::Granted(attachment)) => Owner::Here(Volume::attach(
                 gateway.shared.clone(),

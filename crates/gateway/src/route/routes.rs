@@ -66,8 +66,10 @@ impl Routes {
         peers.values().for_each(|link| link.close_if_idle());
     }
 
-    pub(super) fn peer(&self, gateway: &Gateway, address: String) -> Rc<Link> {
-        let connect = |address: &String| Rc::new(Link::new(&gateway.shared.host, address));
+    pub(super) fn peer(&self, gateway: &Gateway, cell: &CellClient, address: String) -> Rc<Link> {
+        let connect = |address: &String| {
+            Rc::new(Link::new(&gateway.shared.host, address).with_relays(cell.nodes.relays()))
+        };
         self.peers.borrow_mut().entry(address).or_insert_with_key(connect).clone()
     }
 }

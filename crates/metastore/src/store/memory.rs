@@ -46,6 +46,8 @@ pub struct MemoryStore(Rc<RefCell<State>>);
 struct State {
     entries: Image,
     faults: Faults,
+    /// The clients that are not answered, whatever the faults are set to.
+    severed: BTreeSet<String>,
     /// Transactions that their senders have given up on, and that are still on their way.
     stragglers: VecDeque<Transaction>,
 }
@@ -58,6 +60,15 @@ impl MemoryStore {
 
     pub fn set_faults(&self, change: impl FnOnce(&mut Faults)) {
         change(&mut self.0.borrow_mut().faults);
+    }
+
+    /// As [`Faults::cut_off`], but only [`Self::mend`] ends it.
+    pub fn sever(&self, client: &str) {
+        self.0.borrow_mut().severed.insert(client.into());
+    }
+
+    pub fn mend(&self) {
+        self.0.borrow_mut().severed.clear();
     }
 
     pub fn image(&self) -> Image {
@@ -117,7 +128,10 @@ impl Client {
 
     fn arrive<T>(&self, transaction: Option<&Transaction>, serve: impl FnOnce(&mut State) -> T) -> Option<T> {
         let state = &mut *self.store.0.borrow_mut();
-        if state.faults.down || state.faults.cut_off.contains(&self.name) {
+        if state.faults.down
+            || state.faults.cut_off.contains(&self.name)
+            || state.severed.contains(&self.name)
+        {
             return None;
         }
         if self.host.random().is_multiple_of(STRAGGLER_ODDS)

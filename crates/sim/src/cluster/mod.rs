@@ -109,7 +109,13 @@ impl Cluster {
         self.world.partition(&one.to_string(), &other.to_string());
     }
 
-    /// Ends every fault, and starts whatever is not running.
+    /// Partitions a gateway from a node, and that node from the other nodes, which would otherwise relay.
+    pub fn keep_from_node(&self, gateway: usize, node: usize) {
+        let others = (0..self.shape.nodes()).map(Machine::Node).chain([Machine::Gateway(gateway)]);
+        others.for_each(|other| self.partition(other, Machine::Node(node)));
+    }
+
+    /// Ends every fault but dead links, and starts whatever is not running.
     pub fn heal(&self) {
         self.world.heal();
         self.stores.iter().for_each(|store| store.set_faults(|faults| *faults = Default::default()));

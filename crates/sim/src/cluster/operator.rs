@@ -103,6 +103,11 @@ impl Cluster {
         Machine::Controller(Machine::number_in(&self.status().active_controller))
     }
 
+    pub(crate) fn active_controller_if_any(&self) -> Option<Machine> {
+        let status = self.try_ask(&GetStatus)?;
+        Some(Machine::Controller(Machine::number_in(&status.active_controller)))
+    }
+
     pub fn extents(&self) -> Vec<ExtentReport> {
         (0..self.shape.cells).flat_map(|cell| self.extents_of(cell)).collect()
     }

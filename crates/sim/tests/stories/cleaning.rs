@@ -1,5 +1,5 @@
 use weir_core::slot::BLOCK_BYTES;
-use weir_sim::Machine::{Gateway, Node};
+use weir_sim::Machine::Gateway;
 use weir_sim::{Cluster, Guest, Outcome, Shape};
 
 use crate::{MILLISECOND, SECOND, replicated};
@@ -66,7 +66,7 @@ fn a_slow_read_outlives_the_cleaning_of_its_extent() {
     let volume = replicated(&cluster, 2, BLOCKS);
     let guest = cluster.attach(&volume, 0);
     guest.write(0..BLOCKS);
-    cluster.first_homes().into_iter().for_each(|node| cluster.partition(Gateway(0), Node(node)));
+    cluster.first_homes().into_iter().for_each(|node| cluster.keep_from_node(0, node));
     let read = guest.begin_read(0..4);
     guest.trim(1..BLOCKS);
     cluster.world.run_for(20 * SECOND);

@@ -5,6 +5,7 @@
 mod capacity;
 mod cells;
 mod cleaning;
+mod dead_links;
 mod encoding;
 mod failover;
 mod hand_over;
@@ -22,15 +23,40 @@ mod slowness;
 mod takeover;
 mod tiering;
 
+use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::future::join_all;
+use rand::Rng;
 use weir_core::Policy;
-use weir_sim::{Cluster, Volume};
+use weir_sim::{Cluster, Guest, Outcome, Volume};
 
 const SECOND: Duration = Duration::from_secs(1);
 const MILLISECOND: Duration = Duration::from_millis(1);
 
 fn replicated(cluster: &Cluster, copies: u8, blocks: u32) -> Rc<Volume> {
     cluster.create_volume("disk", blocks, Policy::new(copies, None).unwrap(), false)
+}
+
+/// Reads and writes random blocks among `blocks` for `time`, 200 a second with up to 16 under way. Returns the longest
+/// that a request took.
+fn longest_wait(cluster: &Cluster, guest: &Guest<'_>, blocks: Range<u32>, time: Duration) -> Duration {
+    let host = cluster.world.host();
+    let end = host.now() + time;
+    let lane = async |_| {
+        let (mut rng, mut longest) = (host.rng(), Duration::ZERO);
+        while host.now() < end {
+            host.sleep(rng.random_range(0..160) * MILLISECOND).await;
+            let (block, began) = (rng.random_range(blocks.clone()), host.now());
+            let outcome = match rng.random() {
+                true => guest.begin_write(block..block + 1).await,
+                false => guest.begin_read(block..block + 1).await,
+            };
+            assert_eq!(outcome, Outcome::Done);
+            longest = longest.max(host.now() - began);
+        }
+        longest
+    };
+    cluster.world.block_on(join_all((0..16).map(lane))).into_iter().max().unwrap_or_default()
 }

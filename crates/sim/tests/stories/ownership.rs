@@ -367,8 +367,8 @@ fn a_takeover_that_interrupts_another_cuts_off_nothing_that_its_checkpoint_needs
         cluster.world.run_for(5 * MILLISECOND);
         cluster.process(Gateway(0)).lose_power();
 
-        cluster.partition(Gateway(1), Node(homes[1]));
-        cluster.partition(Gateway(2), Node(homes[0]));
+        cluster.keep_from_node(1, homes[1]);
+        cluster.keep_from_node(2, homes[0]);
         let reader = cluster.attach(&volume, 1);
         cluster.world.run_for(LEASE + LEASE_MARGIN + 200 * MILLISECOND);
         drop(reader.begin_read(0..1));

@@ -32,6 +32,10 @@ pub enum Kind {
     Pong = 4,
     /// The last frame on a connection. Its message is a string that says what was wrong.
     Rejection = 5,
+    /// Asks the server to relay this connection to another. After the `Pong`, it only copies bytes.
+    Relay = 6,
+    /// From a relay. After the `Pong`, a new connection begins inside this one.
+    Relayed = 7,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -56,6 +60,8 @@ pub enum FrameError {
     NoSeat(#[from] NoSeat),
     #[error("a frame of {0} bytes took too long to arrive")]
     Stalled(usize),
+    #[error("the relay cannot reach that server")]
+    CannotRelay,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -119,7 +125,8 @@ pub fn parse(buffer: &mut BytesMut) -> Result<Parsed, FrameError> {
     if version != VERSION {
         return Err(FrameError::Version(version));
     }
-    let kinds = [Kind::Call, Kind::Reply, Kind::Ping, Kind::Pong, Kind::Rejection];
+    let kinds =
+        [Kind::Call, Kind::Reply, Kind::Ping, Kind::Pong, Kind::Rejection, Kind::Relay, Kind::Relayed];
     let kind = kinds.into_iter().find(|&known| known as u8 == kind).ok_or(FrameError::UnknownKind(kind))?;
     let frame_bytes = HEADER_BYTES + message_bytes + payload_bytes;
     if message_bytes > MAX_MESSAGE_BYTES || payload_bytes > MAX_PAYLOAD_BYTES {

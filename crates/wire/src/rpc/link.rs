@@ -1,4 +1,7 @@
 //! The calling end. It connects when it is first used, and again after a break or a rest.
+//!
+//! A link with [`Relays`] also goes around a dead path. It takes a path for dead when the server is silent on it and
+//! answers on another, so a server that is merely slow or paused loses no call.
 
 use std::cell::{Cell, RefCell};
 use std::io;
@@ -9,20 +12,24 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::select;
+use futures::future::{Either, select};
 use rustc_hash::FxHashMap;
-use weir_host::net::Stream;
 use weir_host::{Host, Inbox, Outbox, Signal, Task};
 
+use super::connect::{Connector, Path, Relays};
 use super::frame::{self, Frame, FrameError, Head, Kind, Parsed};
 use super::{Call, Role};
 
 const PING_AFTER: Duration = Duration::from_secs(1);
 /// A peer that leaves this many pings unanswered is given up on.
 const MAX_PINGS: u32 = 4;
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
-/// A server that is flooded with handshakes takes them in turn.
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(4);
+/// A link with relays pings after this much silence, and looks for another path after as much again.
+const PROBE_AFTER: Duration = Duration::from_millis(150);
+/// A server that has just woken up answers on the old path about as soon as on the new one.
+const LAST_CHANCE: Duration = Duration::from_millis(50);
+const BETWEEN_SEARCHES: Duration = Duration::from_millis(500);
+/// How often a relayed link that is in use tries the direct path.
+const RETRY_DIRECT_AFTER: Duration = Duration::from_secs(1);
 /// How the record begins with which TLS answers what is not TLS.
 const TLS_ALERT: [u8; 2] = [0x15, 0x03];
 /// Calls to a peer that does not read fail, rather than pile up.
@@ -46,6 +53,15 @@ pub enum LinkError {
     Incompatible(u8),
     #[error("the peer is not reading what it is sent")]
     Congested,
+    /// The next call goes by that other path.
+    #[error("the peer is silent on this path, and answers on another")]
+    Rerouted,
+}
+
+impl LinkError {
+    pub(super) fn rejection(message: &[u8]) -> Self {
+        Self::Rejected(frame::decode::<String>(message).unwrap_or_default().into())
+    }
 }
 
 impl From<FrameError> for LinkError {
@@ -62,8 +78,7 @@ impl From<FrameError> for LinkError {
 
 /// Dropping the link fails its pending calls.
 pub struct Link {
-    host: Host,
-    address: Rc<str>,
+    connector: Connector,
     current: RefCell<Option<(Rc<Connection>, Task)>>,
 }
 
@@ -79,6 +94,9 @@ struct Connection {
     sent: Signal,
     times_heard: Cell<u64>,
     failure: RefCell<Option<LinkError>>,
+    is_relayed: Cell<bool>,
+    /// A better path than this connection's, for the next connection to use.
+    better_path: RefCell<Option<Path>>,
 }
 
 enum Progress {
@@ -88,11 +106,29 @@ enum Progress {
 
 impl Link {
     pub fn new(host: &Host, address: &str) -> Self {
-        Self { host: host.clone(), address: address.into(), current: RefCell::new(None) }
+        let connector = Connector {
+            host: host.clone(),
+            address: address.into(),
+            relays: None,
+            refusal_believed_until: Rc::default(),
+        };
+        Self { connector, current: RefCell::new(None) }
+    }
+
+    pub fn with_relays(mut self, relays: Relays) -> Self {
+        self.connector.relays = Some(relays);
+        self
+    }
+
+    pub fn is_relayed(&self) -> bool {
+        let current = self.current.borrow();
+        current
+            .as_ref()
+            .is_some_and(|(connection, _)| connection.is_relayed.get() && !connection.outbox.is_closed())
     }
 
     pub fn address(&self) -> &str {
-        &self.address
+        &self.connector.address
     }
 
     /// Changes whenever something arrives.
@@ -136,12 +172,13 @@ impl Link {
 
     fn connection(&self, server: Role) -> Rc<Connection> {
         let mut current = self.current.borrow_mut();
-        if let Some((connection, _)) = current.as_ref().filter(|(old, _)| !old.outbox.is_closed()) {
+        if let Some((connection, _)) = current.as_ref().filter(|(old, _)| !old.is_finished()) {
             return connection.clone();
         }
+        let path = current.as_ref().and_then(|(old, _)| old.better_path.take());
         let connection = Rc::new(Connection::default());
         let driver = Driver(connection.clone());
-        let task = self.host.spawn_scoped(driver.run(self.host.clone(), self.address.clone(), server));
+        let task = self.connector.host.spawn_scoped(driver.run(self.connector.clone(), server, path));
         *current = Some((connection.clone(), task));
         connection
     }
@@ -151,12 +188,31 @@ impl Link {
 struct Driver(Rc<Connection>);
 
 impl Driver {
-    async fn run(self, host: Host, address: Rc<str>, server: Role) {
-        let connection = &*self.0;
-        let stream = match connect(&host, &address, server).await {
-            Ok(stream) => stream,
-            Err(error) => return connection.fail(error),
+    async fn run(self, connector: Connector, server: Role, path: Option<Path>) {
+        let (connection, host) = (&*self.0, &connector.host);
+        let Path { stream, relay } = match path {
+            Some(path) => path,
+            None => match connector.connect(server).await {
+                Ok(path) => path,
+                Err(error) => return connection.fail(error),
+            },
         };
+        let _seeker = relay.as_ref().map(|relay| {
+            tracing::warn!(
+                server = &*connector.address,
+                relay,
+                "going through a relay: the direct path is dead"
+            );
+            connection.is_relayed.set(true);
+            let (shared, connector) = (self.0.clone(), connector.clone());
+            host.spawn_scoped(async move { shared.seek_direct_path(&connector, server).await })
+        });
+        let _watcher = connector.relays.is_some().then(|| {
+            let (shared, connector) = (self.0.clone(), connector.clone());
+            host.spawn_scoped(async move {
+                shared.fail(shared.watch_path(&connector, server, relay.as_deref()).await);
+            })
+        });
         // Tasks of their own, so that a reply does not poll the writer, nor a call the reader.
         let (shared, writing) = (self.0.clone(), stream.clone());
         let _writer = host.spawn_scoped(async move {
@@ -164,25 +220,8 @@ impl Driver {
             writing.close();
         });
         let (replies, silence) =
-            (pin!(connection.take_replies(Inbox::new(stream))), pin!(connection.watch(&host)));
+            (pin!(connection.take_replies(Inbox::new(stream))), pin!(connection.watch(host)));
         connection.fail(select(replies, silence).await.factor_first().0);
-    }
-}
-
-async fn connect(host: &Host, address: &str, server: Role) -> Result<Rc<dyn Stream>, LinkError> {
-    fn unreachable(error: impl ToString) -> LinkError {
-        LinkError::Unreachable(error.to_string().into())
-    }
-    let connected = host.timeout(CONNECT_TIMEOUT, host.connect(address)).await;
-    let stream = connected.map_err(unreachable)?.map_err(unreachable)?;
-    let Some(tls) = host.tls() else { return Ok(stream) };
-    match host
-        .timeout(HANDSHAKE_TIMEOUT, tls.call(stream, server))
-        .await
-        .map_err(|_| LinkError::NoHandshake)?
-    {
-        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Err(FrameError::Io(error).into()),
-        secured => secured.map_err(unreachable),
     }
 }
 
@@ -206,7 +245,7 @@ impl Connection {
             };
             self.awaiting.set(false);
             if head.kind == Kind::Rejection {
-                return LinkError::Rejected(frame::decode::<String>(&message).unwrap_or_default().into());
+                return LinkError::rejection(&message);
             }
             if head.kind == Kind::Reply
                 && let Some(progress) = self.calls.borrow_mut().get_mut(&head.call)
@@ -233,20 +272,73 @@ impl Connection {
         self.awaiting.get() || !self.calls.borrow().is_empty()
     }
 
+    /// A connection that works is left for a better one only between calls, so that calls stay in order.
+    fn is_finished(&self) -> bool {
+        self.outbox.is_closed() || (self.better_path.borrow().is_some() && !self.expects_more())
+    }
+
+    fn signs_of_life(&self) -> u64 {
+        self.times_heard.get() + self.outbox.times_unblocked()
+    }
+
+    fn ping(&self) {
+        frame::send(&self.outbox, Head::bare(Kind::Ping), &(), Bytes::new());
+    }
+
     /// Returns once the peer has been silent for too long. An idle link costs nothing.
     async fn watch(&self, host: &Host) -> LinkError {
-        let signs_of_life = || self.times_heard.get() + self.outbox.times_unblocked();
         let mut pings = 0;
         while pings <= MAX_PINGS {
             self.sent.until(|| self.expects_more()).await;
-            let before = signs_of_life();
+            let before = self.signs_of_life();
             host.sleep(PING_AFTER).await;
-            pings = if signs_of_life() == before { pings + 1 } else { 0 };
+            pings = if self.signs_of_life() == before { pings + 1 } else { 0 };
             if pings > 0 {
-                frame::send(&self.outbox, Head::bare(Kind::Ping), &(), Bytes::new());
+                self.ping();
             }
         }
         LinkError::Broken("the peer is silent".into())
+    }
+
+    /// Returns once the peer is silent on this path, which goes through `relay`, and has answered on another.
+    async fn watch_path(&self, connector: &Connector, server: Role, relay: Option<&str>) -> LinkError {
+        let host = &connector.host;
+        loop {
+            self.sent.until(|| self.expects_more()).await;
+            let before = self.signs_of_life();
+            let is_silent_after = async |time| {
+                host.sleep(time).await;
+                self.signs_of_life() == before
+            };
+            if !is_silent_after(PROBE_AFTER).await {
+                continue;
+            }
+            self.ping();
+            let mut pause = PROBE_AFTER;
+            while is_silent_after(pause).await {
+                let heard = async { while is_silent_after(PROBE_AFTER).await {} };
+                if let Either::Left((Some(path), _)) =
+                    select(pin!(connector.find_other_path(server, relay)), pin!(heard)).await
+                    && is_silent_after(LAST_CHANCE).await
+                {
+                    self.better_path.replace(Some(path));
+                    return LinkError::Rerouted;
+                }
+                pause = BETWEEN_SEARCHES;
+            }
+        }
+    }
+
+    async fn seek_direct_path(&self, connector: &Connector, server: Role) {
+        while self.better_path.borrow().is_none() {
+            let last_call = self.last_call.get();
+            connector.host.sleep(RETRY_DIRECT_AFTER).await;
+            self.sent.until(|| self.last_call.get() != last_call).await;
+            if let Some(path) = connector.find_direct_path(server).await {
+                tracing::info!(server = &*connector.address, "the direct path works again");
+                self.better_path.replace(Some(path));
+            }
+        }
     }
 
     fn fail(&self, error: LinkError) {

@@ -4,11 +4,14 @@
 //! arrive in the order in which they were made. Any call may be lost, and its effect is then unknown.
 
 mod access;
+mod connect;
 pub mod frame;
 mod link;
+mod relay;
 mod server;
 
 pub use access::{Forbidden, admit};
+pub use connect::Relays;
 pub use link::{Link, LinkError, Pending};
 use serde::Serialize;
 use serde::de::DeserializeOwned;

@@ -9,10 +9,10 @@ use futures::future::Either;
 use tokio::sync::Semaphore;
 use weir_core::{Identity, Role};
 use weir_host::net::{Listener, Stream};
-use weir_host::{Host, Inbox, Lobby, Outbox, Seats};
+use weir_host::{Host, Inbox, Lobby, Outbox, Seat, Seats};
 
 use super::frame::{self, Frame, FrameError, Head, Kind, Parsed};
-use super::{Call, Forbidden};
+use super::{Call, Forbidden, relay};
 
 /// No more calls are taken from a peer that has left this much of its replies unread.
 const MAX_UNREAD_BYTES: usize = 32 << 20;
@@ -61,6 +61,15 @@ struct Line {
     outbox: Outbox,
     caller: Option<Identity>,
     stream: Option<Weak<dyn Stream>>,
+    is_relayed: bool,
+}
+
+/// How a connection goes on once it carries no more calls.
+enum Tunnel {
+    /// This server is the relay. The caller keeps its seat meanwhile.
+    To(Rc<dyn Stream>, Seat<Option<Identity>, LargeFrames>),
+    /// The peer is a relay, and its caller's connection follows.
+    FromRelay,
 }
 
 impl Replier {
@@ -114,6 +123,11 @@ impl<C: Call> Responder<C> {
         self.0.caller()
     }
 
+    /// Whether the call came through a relay, because the caller cannot reach this server directly.
+    pub fn is_relayed(&self) -> bool {
+        self.0.line.is_relayed
+    }
+
     pub fn replier(&self) -> Replier {
         self.0.clone()
     }
@@ -158,23 +172,49 @@ impl<F> Server<F> {
         F: Fn(S, Bytes),
     {
         let Some(stream) = self.identify(stream).await else { return };
+        match self.serve_calls(&stream, false).await {
+            Some(Tunnel::To(onward, _seat)) => relay::splice(&*stream, &*onward).await,
+            Some(Tunnel::FromRelay) => {
+                let Some(stream) = self.identify(stream).await else { return };
+                Box::pin(self.serve_calls(&stream, true)).await;
+            }
+            None => {}
+        }
+    }
+
+    async fn serve_calls<S: Service>(&self, stream: &Rc<dyn Stream>, is_relayed: bool) -> Option<Tunnel>
+    where
+        F: Fn(S, Bytes),
+    {
         let line = Rc::new(Line {
             outbox: Outbox::default(),
             caller: stream.peer().cloned(),
-            stream: Some(Rc::downgrade(&stream)),
+            stream: Some(Rc::downgrade(stream)),
+            is_relayed,
         });
         let (pumped, writing) = (line.clone(), stream.clone());
         let _writer = self.host.spawn_scoped(async move {
             let _ = pumped.outbox.pump(&*writing).await;
             writing.close();
         });
-        let Err(error) = self.take_calls(Inbox::new(stream), &line).await;
+        let error = match self.take_calls(Inbox::new(stream.clone()), &line).await {
+            Ok(tunnel) => {
+                frame::send(&line.outbox, Head::bare(Kind::Pong), &(), Bytes::new());
+                line.outbox.drained_to(0).await;
+                return Some(tunnel);
+            }
+            Err(error) => error,
+        };
         if !matches!(error, FrameError::Io(_)) {
-            tracing::warn!(%error, "rejecting a peer");
+            // Every caller of a server that is down asks the relays for it.
+            if !matches!(error, FrameError::CannotRelay) {
+                tracing::warn!(%error, "rejecting a peer");
+            }
             frame::send(&line.outbox, Head::bare(Kind::Rejection), &error.to_string(), Bytes::new());
             let _ = self.host.timeout(REJECTION_LINGER, line.outbox.drained_to(0)).await;
         }
         line.outbox.close();
+        None
     }
 
     async fn identify(&self, stream: Rc<dyn Stream>) -> Option<Rc<dyn Stream>> {
@@ -183,25 +223,30 @@ impl<F> Server<F> {
         self.lobby.hold(origin, self.host.timeout(HANDSHAKE_WITHIN, tls.answer(stream))).await?.ok()?.ok()
     }
 
-    async fn take_calls<S: Service>(
-        &self,
-        mut inbox: Inbox,
-        line: &Rc<Line>,
-    ) -> Result<std::convert::Infallible, FrameError>
+    async fn take_calls<S: Service>(&self, mut inbox: Inbox, line: &Rc<Line>) -> Result<Tunnel, FrameError>
     where
         F: Fn(S, Bytes),
     {
         // Before a byte is read, so that a tenant's certificate cannot make a node hold anything.
-        if let Some(stranger) = line.caller.as_ref().filter(|caller| !S::serves(caller.role())) {
+        let is_relay = line.caller.as_ref().is_none_or(|caller| relay::may_relay(caller.role()));
+        if let Some(stranger) = line.caller.as_ref().filter(|caller| !S::serves(caller.role()) && !is_relay) {
             return Err(Forbidden::Stranger(stranger.clone()).into());
         }
         let most = if line.caller.is_some() { MAX_CONNECTIONS_PER_CALLER } else { MAX_CONNECTIONS };
         let seat = self.seats.take(line.caller.clone(), most)?;
+        let mut has_called = false;
         loop {
             line.outbox.drained_to(MAX_UNREAD_BYTES).await;
             let Frame { head, message, payload } = self.receive(&mut inbox, &seat).await?;
+            let may_be_tunnel = !has_called && !line.is_relayed && inbox.buffer.is_empty();
             match head.kind {
+                Kind::Relay if may_be_tunnel => {
+                    let onward = Box::pin(relay::connect_onward(&self.host, frame::decode(&message)?));
+                    return Ok(Tunnel::To(onward.await?, seat));
+                }
+                Kind::Relayed if may_be_tunnel && is_relay => return Ok(Tunnel::FromRelay),
                 Kind::Call => {
+                    has_called = true;
                     let replier = Replier { line: line.clone(), call: head.call };
                     (self.handle)(S::decode(head.method, &message, &replier)?, payload);
                 }

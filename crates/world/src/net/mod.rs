@@ -35,6 +35,8 @@ pub struct Net {
     kernel: Rc<Kernel>,
     ports: RefCell<BTreeMap<String, Port>>,
     cuts: RefCell<Vec<(Among, Among)>>,
+    /// Like cuts, but healing leaves them.
+    severed: RefCell<Vec<(Among, Among)>>,
     powered_off: RefCell<BTreeSet<String>>,
     bottlenecks: RefCell<BTreeMap<String, Bottleneck>>,
     /// Deliveries to try again when a partition heals or a machine starts.
@@ -80,6 +82,7 @@ impl Net {
             kernel,
             ports: RefCell::default(),
             cuts: RefCell::default(),
+            severed: RefCell::default(),
             powered_off: RefCell::default(),
             bottlenecks: RefCell::default(),
             held_up: RefCell::default(),
@@ -126,6 +129,17 @@ impl Net {
     pub fn heal(&self) {
         tracing::info!("healing the network");
         self.cuts.take();
+        self.retransmit();
+    }
+
+    pub fn sever(&self, from: &str, to: &str) {
+        tracing::info!("severing {from} -> {to}");
+        self.severed.borrow_mut().push((Some(from.into()), Some(to.into())));
+    }
+
+    pub fn mend(&self) {
+        tracing::info!("mending the severed links");
+        self.severed.take();
         self.retransmit();
     }
 
@@ -192,7 +206,8 @@ impl Net {
 
     fn is_blocked(&self, from: &str, to: &str) -> bool {
         let covers = |among: &Among, machine: &str| among.as_deref().is_none_or(|name| name == machine);
-        let is_cut = self.cuts.borrow().iter().any(|cut| covers(&cut.0, from) && covers(&cut.1, to));
+        let (cuts, severed) = (self.cuts.borrow(), self.severed.borrow());
+        let is_cut = cuts.iter().chain(&*severed).any(|cut| covers(&cut.0, from) && covers(&cut.1, to));
         (is_cut && from != to) || self.powered_off.borrow().contains(to)
     }
 

@@ -13,7 +13,7 @@ use weir_core::{Distance, Incarnation, Labels, NodeId, PieceId, slot};
 use weir_host::{Host, Instant, Signal};
 use weir_wire::control::NodeView;
 use weir_wire::node::{Append, Cool, JournalRoom};
-use weir_wire::rpc::{Call, Link, Pending};
+use weir_wire::rpc::{Call, Link, Pending, Relays};
 use weir_wire::status::NodeState;
 
 use super::Nodes;
@@ -81,8 +81,8 @@ impl Drop for Appending {
 }
 
 impl Links {
-    fn new(host: &Host, address: &str) -> Self {
-        Self { urgent: Link::new(host, address), bulk: Link::new(host, address) }
+    fn new(link: impl Fn() -> Link) -> Self {
+        Self { urgent: link(), bulk: link() }
     }
 }
 
@@ -99,7 +99,7 @@ impl Node {
             host: host.clone(),
             view: RefCell::new(None),
             distance: Cell::new(Distance::Far),
-            links: RefCell::new(Links::new(host, "")),
+            links: RefCell::new(Links::new(|| Link::new(host, ""))),
             opinion: Cell::new(Opinion::Trusted { since: Instant::default() }),
             fails_reads: Cell::new(false),
             is_slow: Cell::new(false),
@@ -118,9 +118,10 @@ impl Node {
         }
     }
 
-    pub(super) fn update(&self, view: NodeView, here: &Labels) {
+    pub(super) fn update(&self, view: NodeView, here: &Labels, relays: &Relays) {
         if self.links.borrow().urgent.address() != view.address {
-            self.links.replace(Links::new(&self.host, &view.address));
+            self.links
+                .replace(Links::new(|| Link::new(&self.host, &view.address).with_relays(relays.clone())));
         }
         self.distance.set(here.distance_to(&view.labels));
         self.view.replace(Some(view));
@@ -158,6 +159,10 @@ impl Node {
             ),
             false => String::new(),
         }
+    }
+
+    pub(super) fn is_relayed(&self) -> bool {
+        self.links.borrow().urgent.is_relayed()
     }
 
     pub fn is_forgotten(&self) -> bool {

@@ -1,0 +1,100 @@
+//! One link is dead for good, and everything else is in order.
+
+use std::rc::Rc;
+
+use weir_core::Policy;
+use weir_sim::Machine::{Controller, Gateway, Node};
+use weir_sim::{Cluster, DeadLink, Shape, Volume};
+use weir_wire::status::NodeState;
+
+use crate::{SECOND, longest_wait, replicated};
+
+fn with_standbys(seed: u64) -> (Cluster, Rc<Volume>) {
+    let cluster = Cluster::new(seed, Shape { controllers: 3, ..Shape::roomy(6) });
+    let volume = replicated(&cluster, 3, 256);
+    cluster.attach(&volume, 0).write(0..256);
+    (cluster, volume)
+}
+
+fn is_warned_of(cluster: &Cluster, text: &str) -> bool {
+    cluster.status().warnings.iter().any(|warning| warning.contains(text))
+}
+
+#[test]
+fn a_gateway_that_cannot_reach_the_leader_goes_through_a_standby_within_a_second() {
+    for seed in 0..12 {
+        let (cluster, volume) = with_standbys(seed);
+        let (guest, before) = (cluster.attach(&volume, 0), cluster.status());
+        longest_wait(&cluster, &guest, 0..256, SECOND + SECOND / 30 * seed as u32);
+        let (gateway, leader) = (Gateway(0), cluster.active_controller());
+        let links = [
+            DeadLink::BothWays(gateway, leader),
+            DeadLink::OneWay(gateway, leader),
+            DeadLink::OneWay(leader, gateway),
+        ];
+        cluster.kill_link(links[seed as usize % 3]);
+        let waited = longest_wait(&cluster, &guest, 0..256, 15 * SECOND);
+        assert!(waited < SECOND, "seed {seed}: {waited:?}");
+        assert!(is_warned_of(&cluster, "g0 cannot reach the active controller"));
+        assert_eq!(cluster.status().term, before.term);
+
+        cluster.mend_links();
+        let waited = longest_wait(&cluster, &guest, 0..256, 6 * SECOND);
+        assert!(waited < SECOND, "seed {seed}: {waited:?}");
+        assert!(!is_warned_of(&cluster, "cannot reach"));
+    }
+}
+
+#[test]
+fn a_gateway_that_starts_behind_a_dead_link_serves_and_survives_the_loss_of_either_standby() {
+    for nth in 1..=2 {
+        let (cluster, volume) = with_standbys(1);
+        let Controller(leader) = cluster.active_controller() else { unreachable!() };
+        cluster.kill_link(DeadLink::BothWays(Gateway(1), Controller(leader)));
+        cluster.restart(Gateway(1));
+        cluster.world.run_for(SECOND);
+        let guest = cluster.attach(&volume, 1);
+        assert!(longest_wait(&cluster, &guest, 0..256, 2 * SECOND) < SECOND);
+        cluster.process(Controller((leader + nth) % 3)).lose_power();
+        let waited = longest_wait(&cluster, &guest, 0..256, 10 * SECOND);
+        assert!(waited < SECOND, "{waited:?}");
+    }
+}
+
+#[test]
+fn a_node_that_cannot_reach_the_leader_stays_up_and_is_still_scrubbed() {
+    let (cluster, _) = with_standbys(1);
+    let node = cluster.first_homes()[0];
+    cluster.kill_link(DeadLink::BothWays(Node(node), cluster.active_controller()));
+    for _ in 0..100 {
+        cluster.world.run_for(SECOND / 10);
+        assert!(cluster.status().nodes.iter().all(|node| node.state == NodeState::Up));
+    }
+    assert!(is_warned_of(&cluster, &format!("n{node} cannot reach the active controller")));
+    cluster.restart(Node(node));
+    cluster.settle_and_scrub();
+}
+
+#[test]
+fn a_shared_volume_is_served_through_two_gateways_that_cannot_reach_each_other() {
+    let cluster = Cluster::new(1, Shape::roomy(5));
+    let volume = cluster.create_volume("disk", 64, Policy::new(2, None).unwrap(), true);
+    let (owner, other) = (cluster.attach(&volume, 0), cluster.attach(&volume, 1));
+    owner.write(0..64);
+    cluster.kill_link(DeadLink::BothWays(Gateway(0), Gateway(1)));
+    assert!(longest_wait(&cluster, &other, 0..64, 5 * SECOND) < SECOND);
+    owner.verify(0..64);
+}
+
+#[test]
+fn the_last_copy_is_read_although_its_link_to_the_gateway_is_dead() {
+    let cluster = Cluster::new(1, Shape { rebuild_after: 600 * SECOND, ..Shape::roomy(5) });
+    let guest = cluster.attach(&replicated(&cluster, 2, 16), 0);
+    guest.write(0..16);
+    let homes = cluster.first_homes();
+    cluster.kill_link(DeadLink::BothWays(Gateway(0), Node(homes[0])));
+    cluster.process(Node(homes[1])).lose_power();
+    guest.verify(0..16);
+    cluster.world.run_for(SECOND);
+    assert!(is_warned_of(&cluster, &format!("g0: reaches n{} only through other nodes", homes[0])));
+}

@@ -1,0 +1,150 @@
+//! Making a connection to a server: directly if possible, and otherwise through a [relay](super::relay).
+
+use std::cell::Cell;
+use std::io;
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::future::{Either, select};
+use futures::stream::FuturesUnordered;
+use weir_host::net::Stream;
+use weir_host::{Host, Instant};
+
+use super::frame::{FrameError, Kind};
+use super::relay::{self, Destination};
+use super::{LinkError, Role};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// A server that is flooded with handshakes takes them in turn.
+pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(4);
+/// A direct connection has this long to itself. After it has failed, the relays have as long.
+const HEAD_START: Duration = Duration::from_millis(200);
+/// Callers try a server that is down again and again, and each attempt through a relay costs it a handshake.
+const REFUSAL_BELIEVED_FOR: Duration = Duration::from_secs(2);
+
+/// The servers that a link may go through when its own path is dead.
+#[derive(Clone)]
+pub struct Relays {
+    role: Role,
+    addresses: Rc<dyn Fn() -> Vec<String>>,
+}
+
+impl Relays {
+    /// `addresses` is asked each time that a way around is needed. All that it names are tried at once, so it should
+    /// name only a few.
+    pub fn new(role: Role, addresses: impl Fn() -> Vec<String> + 'static) -> Self {
+        assert!(relay::may_relay(role), "no server takes a connection that a {role} has relayed");
+        Self { role, addresses: Rc::new(addresses) }
+    }
+}
+
+/// A connection that is ready for calls.
+pub(super) struct Path {
+    pub stream: Rc<dyn Stream>,
+    /// The address of the relay that it goes through, if any.
+    pub relay: Option<String>,
+}
+
+/// The server that a link calls, and the ways to it.
+#[derive(Clone)]
+pub(super) struct Connector {
+    pub host: Host,
+    pub address: Rc<str>,
+    pub relays: Option<Relays>,
+    /// The relays could not reach the server either, so a refusal is believed until then.
+    pub refusal_believed_until: Rc<Cell<Instant>>,
+}
+
+impl Connector {
+    /// An error is that of the direct attempt.
+    pub async fn connect(&self, server: Role) -> Result<Path, LinkError> {
+        let direct =
+            async { Ok(Path { stream: directly(&self.host, &self.address, server).await?, relay: None }) };
+        if self.relays.is_none() {
+            return direct.await;
+        }
+        let (mut direct, mut relayed) = (pin!(direct), pin!(self.through_any_relay(server, None)));
+        let outcome = match self.host.timeout(HEAD_START, &mut direct).await {
+            Ok(outcome) => outcome,
+            Err(_) => match select(&mut direct, &mut relayed).await {
+                Either::Left((outcome, _)) => outcome,
+                Either::Right((Some(path), _)) => return Ok(path),
+                Either::Right((None, direct)) => return direct.await,
+            },
+        };
+        match outcome {
+            // A firewall or a missing route refuses at once, just as a server that is not running does.
+            Err(error @ LinkError::Unreachable(_))
+                if self.host.now() >= self.refusal_believed_until.get() =>
+            {
+                let path = self.host.timeout(HEAD_START, relayed).await.ok().flatten();
+                if path.is_none() {
+                    self.refusal_believed_until.set(self.host.now() + REFUSAL_BELIEVED_FOR);
+                }
+                path.ok_or(error)
+            }
+            outcome => outcome,
+        }
+    }
+
+    /// A path other than the one through `silent_relay`, on which the server has just answered.
+    pub async fn find_other_path(&self, server: Role, silent_relay: Option<&str>) -> Option<Path> {
+        let relayed = pin!(self.through_any_relay(server, silent_relay));
+        if silent_relay.is_none() {
+            return relayed.await;
+        }
+        match select(pin!(self.find_direct_path(server)), relayed).await {
+            Either::Left((Some(path), _)) | Either::Right((Some(path), _)) => Some(path),
+            Either::Left((None, relayed)) => relayed.await,
+            Either::Right((None, direct)) => direct.await,
+        }
+    }
+
+    /// A direct path on which the server has just answered.
+    pub async fn find_direct_path(&self, server: Role) -> Option<Path> {
+        let stream = directly(&self.host, &self.address, server).await.ok()?;
+        self.host.timeout(CONNECT_TIMEOUT, relay::ask(&stream, Kind::Ping, &())).await.ok()?.ok()?;
+        Some(Path { stream, relay: None })
+    }
+
+    async fn through_any_relay(&self, server: Role, except: Option<&str>) -> Option<Path> {
+        let relays = self.relays.as_ref()?;
+        let is_usable = |relay: &String| **relay != *self.address && Some(relay.as_str()) != except;
+        let usable = (relays.addresses)().into_iter().filter(is_usable);
+        let mut attempts: FuturesUnordered<_> =
+            usable.map(|relay| self.through(relay, relays.role, server)).collect();
+        loop {
+            if let Ok(path) = attempts.next().await? {
+                return Some(path);
+            }
+        }
+    }
+
+    async fn through(&self, relay: String, relay_role: Role, server: Role) -> Result<Path, LinkError> {
+        let stream = directly(&self.host, &relay, relay_role).await?;
+        let destination = Destination { address: self.address.to_string(), role: server.to_string() };
+        let asked = self.host.timeout(CONNECT_TIMEOUT, relay::ask(&stream, Kind::Relay, &destination));
+        asked.await.map_err(unreachable)??;
+        Ok(Path { stream: shake_hands(&self.host, stream, server).await?, relay: Some(relay) })
+    }
+}
+
+pub(super) async fn directly(host: &Host, address: &str, server: Role) -> Result<Rc<dyn Stream>, LinkError> {
+    let connected = host.timeout(CONNECT_TIMEOUT, host.connect(address)).await;
+    shake_hands(host, connected.map_err(unreachable)?.map_err(unreachable)?, server).await
+}
+
+async fn shake_hands(host: &Host, stream: Rc<dyn Stream>, server: Role) -> Result<Rc<dyn Stream>, LinkError> {
+    let Some(tls) = host.tls() else { return Ok(stream) };
+    let secured = host.timeout(HANDSHAKE_TIMEOUT, tls.call(stream, server)).await;
+    match secured.map_err(|_| LinkError::NoHandshake)? {
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Err(FrameError::Io(error).into()),
+        secured => secured.map_err(unreachable),
+    }
+}
+
+fn unreachable(error: impl ToString) -> LinkError {
+    LinkError::Unreachable(error.to_string().into())
+}
