@@ -1,62 +1,56 @@
-//! One device behind its scheduler.
+//! One device behind its scheduler: the calls that the store makes.
 
-use std::cell::Cell;
 use std::io;
+use std::ops::Range;
 use std::rc::Rc;
-use std::time::Duration;
 
-use bytes::{Buf, Bytes, BytesMut};
-use weir_host::Host;
-use weir_host::device::{BlockDevice, Devices, Durability, aligned_buffer};
-use weir_wire::node::Class;
+use bytes::{Bytes, BytesMut};
+use weir_host::device::{Devices, PAGE_BYTES};
+use weir_host::{Host, Task};
 
-use crate::health::Health;
-use crate::{DeviceConfig, ErrorCounts};
-
-/// On whose behalf a request is made. A [`Class`] converts into one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Priority {
-    pub class: Class,
-    /// The flows of one class, such as volumes, take turns.
-    pub flow: u64,
-}
-
-impl From<Class> for Priority {
-    fn from(class: Class) -> Self {
-        Self { class, flow: 0 }
-    }
-}
-
-/// Totals since the device was opened.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct DeviceStats {
-    pub read_bytes: u64,
-    pub written_bytes: u64,
-    /// How long at least one request has been at the device.
-    pub busy: Duration,
-}
+use crate::dispatch::Dispatcher;
+use crate::job::Outcome;
+use crate::scheduler::{Op, SLICE_BYTES};
+use crate::stand_in::StandIn;
+use crate::{DeviceConfig, DeviceStats, ErrorCounts, InjectedFaults, Priority, watchdog};
 
 /// A cheap handle to a device.
 ///
 /// Requests that are in flight together complete in any order, and one that has been polled goes ahead even if its
 /// future is dropped. The scheduler merges neighbouring requests and cuts long ones into slices.
 ///
-/// The device fails when a write or a sync fails, or when it no longer answers reads. From then on every request
-/// fails at once, and no write or sync that was in flight reports success, until [`Device::retry`].
+/// The device fails when a write or a sync fails, when it hangs, or when it answers no read. From then on every
+/// request fails at once, including those that were in flight, until [`Device::retry`].
 #[derive(Clone)]
 pub struct Device(Rc<Shared>);
 
 struct Shared {
     config: DeviceConfig,
-    raw: Rc<dyn BlockDevice>,
-    health: Health,
-    stats: Cell<DeviceStats>,
+    dispatcher: Rc<Dispatcher>,
+    faults: Rc<InjectedFaults>,
+    _tasks: [Task; 2],
+}
+
+impl Drop for Shared {
+    fn drop(&mut self) {
+        self.dispatcher.close();
+    }
 }
 
 impl Device {
-    pub async fn open(_host: &Host, devices: &dyn Devices, config: DeviceConfig) -> io::Result<Self> {
-        let raw = devices.open(&config.path, config.file_bytes).await?;
-        Ok(Self(Rc::new(Shared { config, raw, health: Health::default(), stats: Cell::default() })))
+    pub async fn open(host: &Host, devices: &dyn Devices, config: DeviceConfig) -> io::Result<Self> {
+        let real = devices.open(&config.path, config.file_bytes).await?;
+        if real.size_bytes() == 0 {
+            return Err(io::Error::other("it has no size"));
+        }
+        let faults = Rc::new(InjectedFaults::default());
+        let stand_in = StandIn::new(host, real, config.stand_in, faults.clone());
+        let dispatcher = Rc::new(Dispatcher::new(host, config.tier, Rc::new(stand_in)));
+        let tasks = [
+            host.spawn_scoped(dispatcher.clone().run()),
+            host.spawn_scoped(watchdog::watch(dispatcher.clone())),
+        ];
+        Ok(Self(Rc::new(Shared { config, dispatcher, faults, _tasks: tasks })))
     }
 
     pub fn config(&self) -> &DeviceConfig {
@@ -65,89 +59,147 @@ impl Device {
 
     /// A multiple of the page size.
     pub fn size_bytes(&self) -> u64 {
-        self.0.raw.size_bytes()
+        self.0.dispatcher.size_bytes
     }
 
     /// Reads any range. The device is asked for the sectors that cover it.
-    pub async fn read(&self, _who: impl Into<Priority>, offset: u64, bytes: usize) -> io::Result<BytesMut> {
-        self.0.health.check()?;
-        let sector = self.0.raw.sector_bytes();
-        let skipped = offset as usize % sector;
-        let whole = (skipped + bytes).next_multiple_of(sector);
-        let mut buffer = self.0.raw.read(offset - skipped as u64, whole, aligned_buffer(whole)).await?;
-        buffer.advance(skipped);
-        buffer.truncate(bytes);
-        Ok(buffer)
+    pub async fn read(&self, who: impl Into<Priority>, offset: u64, bytes: usize) -> io::Result<BytesMut> {
+        let (dispatcher, who) = (&self.0.dispatcher, who.into());
+        let (wanted, sector) = (self.range(offset, bytes as u64)?, dispatcher.sector_bytes as u64);
+        if wanted.is_empty() {
+            return Ok(BytesMut::new());
+        }
+        let sectors = offset - offset % sector..wanted.end.next_multiple_of(sector);
+        let mut op = Op::Read;
+        loop {
+            match dispatcher.request(op, who, sectors.clone(), wanted.clone(), Vec::new()).await {
+                Outcome::Done(bytes) => return Ok(bytes),
+                Outcome::Failed(error) => return Err(error),
+                Outcome::FailedInCompany => op = Op::LoneRead,
+            }
+        }
     }
 
     /// Writes whole pages, which are durable after the next [`Device::sync`]. The parts may have any lengths, but
-    /// they are copied unless each is whole pages of an [`aligned_buffer`].
-    pub async fn write(&self, _who: impl Into<Priority>, offset: u64, parts: Vec<Bytes>) -> io::Result<()> {
-        self.guard(|raw| raw.write(offset, parts, Durability::AtNextSync)).await
+    /// they are copied unless each is whole pages of an [`aligned_buffer`](crate::aligned_buffer).
+    pub async fn write(&self, who: impl Into<Priority>, offset: u64, parts: Vec<Bytes>) -> io::Result<()> {
+        self.change_pages(Op::Write, who.into(), offset, bytes_in(&parts), parts).await
     }
 
     /// Like [`Device::write`], but these pages are durable on return. It is cheaper than a write and a sync.
     pub async fn write_durably(
         &self,
-        _who: impl Into<Priority>,
+        who: impl Into<Priority>,
         offset: u64,
         parts: Vec<Bytes>,
     ) -> io::Result<()> {
-        self.guard(|raw| raw.write(offset, parts, Durability::OnCompletion)).await
+        let (who, bytes) = (who.into(), bytes_in(&parts));
+        if bytes <= SLICE_BYTES {
+            return self.change_pages(Op::DurableWrite, who, offset, bytes, parts).await;
+        }
+        self.write(who, offset, parts).await?;
+        self.sync(who).await
     }
 
     /// Makes durable every write that has returned. Callers that wait together share one sync.
-    pub async fn sync(&self, _who: impl Into<Priority>) -> io::Result<()> {
-        self.guard(|raw| raw.sync()).await
+    pub async fn sync(&self, who: impl Into<Priority>) -> io::Result<()> {
+        self.change(Op::Sync, who.into(), 0..0, Vec::new()).await
     }
 
     /// Gives whole pages back. Wait for it before writing to them again. It is only advice, so it cannot fail.
-    pub async fn discard(&self, _who: impl Into<Priority>, offset: u64, bytes: u64) {
-        let _ = self.0.raw.discard(offset, bytes).await;
+    pub async fn discard(&self, who: impl Into<Priority>, offset: u64, bytes: u64) {
+        let _ = self.change_pages(Op::Discard, who.into(), offset, bytes, Vec::new()).await;
     }
 
     /// Says how full the journal is, from 0 to 1. The share of the class that empties it rises with that.
-    pub fn set_journal_fill(&self, _fill: f32) {}
+    pub fn set_journal_fill(&self, fill: f32) {
+        self.0.dispatcher.set_journal_fill(fill);
+    }
+
+    pub fn injected_faults(&self) -> &InjectedFaults {
+        &self.0.faults
+    }
 
     pub fn stats(&self) -> DeviceStats {
-        self.0.stats.get()
+        self.0.dispatcher.stats.get()
     }
 
     pub fn errors(&self) -> ErrorCounts {
-        self.0.health.errors.get()
+        self.0.dispatcher.health.errors.get()
     }
 
     pub fn count_checksum_error(&self) {
-        self.0.health.errors.update(|errors| ErrorCounts { checksum: errors.checksum + 1, ..errors });
+        self.0
+            .dispatcher
+            .health
+            .errors
+            .update(|errors| ErrorCounts { checksum: errors.checksum + 1, ..errors });
     }
 
     /// Why the device has failed, if it has.
     pub fn failure(&self) -> Option<String> {
-        self.0.health.failure()
+        self.0.dispatcher.health.failure()
     }
 
     /// Returns the reason once the device has failed.
     pub async fn failed(&self) -> String {
-        self.0.health.changed.until_some(|| self.failure()).await
+        self.0.dispatcher.health.changed.until_some(|| self.failure()).await
     }
 
     /// Takes the device out of service.
     pub fn fail(&self, reason: &str) {
-        self.0.health.fail(reason);
+        self.0.dispatcher.fail(reason);
     }
 
     /// Waits until nothing is in flight, and then lets requests through again. Nothing that was not durable before
     /// the failure may be trusted.
     pub async fn retry(&self) {
-        self.0.health.clear_failure();
+        self.0.dispatcher.retry().await;
     }
 
-    async fn guard<F: Future<Output = io::Result<()>>>(
-        &self,
-        write: impl FnOnce(&dyn BlockDevice) -> F,
-    ) -> io::Result<()> {
-        self.0.health.check()?;
-        write(&*self.0.raw).await.inspect_err(|error| self.fail(&error.to_string()))?;
-        self.0.health.check()
+    /// Fails the device for good, and releases its path even though handles to it remain.
+    pub fn close(&self) {
+        self.0.dispatcher.close();
     }
+
+    /// An offset may have been read from a damaged disk, so one that is out of bounds is an error and not a bug.
+    fn range(&self, offset: u64, bytes: u64) -> io::Result<Range<u64>> {
+        match offset.checked_add(bytes) {
+            Some(end) if end <= self.size_bytes() => Ok(offset..end),
+            _ => Err(io::Error::other(format!("{bytes} bytes at {offset} go past the end of the device"))),
+        }
+    }
+
+    async fn change_pages(
+        &self,
+        op: Op,
+        who: Priority,
+        offset: u64,
+        bytes: u64,
+        parts: Vec<Bytes>,
+    ) -> io::Result<()> {
+        let page = PAGE_BYTES as u64;
+        assert!(
+            offset.is_multiple_of(page) && bytes.is_multiple_of(page),
+            "{bytes} bytes at {offset} are not whole pages"
+        );
+        if bytes == 0 {
+            return self.0.dispatcher.health.check();
+        }
+        self.change(op, who, self.range(offset, bytes)?, parts).await
+    }
+
+    async fn change(&self, op: Op, who: Priority, range: Range<u64>, parts: Vec<Bytes>) -> io::Result<()> {
+        match self.0.dispatcher.request(op, who, range, 0..0, parts).await {
+            Outcome::Done(_) => Ok(()),
+            Outcome::Failed(error) => Err(error),
+            Outcome::FailedInCompany => {
+                unreachable!("a failed write fails the device, and discards are not merged")
+            }
+        }
+    }
+}
+
+fn bytes_in(parts: &[Bytes]) -> u64 {
+    parts.iter().map(|part| part.len() as u64).sum()
 }

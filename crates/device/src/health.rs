@@ -18,6 +18,7 @@ pub struct ErrorCounts {
 pub struct Health {
     pub errors: Cell<ErrorCounts>,
     failure: RefCell<Option<String>>,
+    /// Raised when the device fails or is tried again, and when a read fails.
     pub changed: Signal,
 }
 
@@ -27,7 +28,12 @@ impl Health {
     }
 
     pub fn check(&self) -> io::Result<()> {
-        self.failure().map_or(Ok(()), |reason| Err(io::Error::other(reason)))
+        if self.failure.borrow().is_some() { Err(self.error()) } else { Ok(()) }
+    }
+
+    /// What a request gets that the failure has cut off.
+    pub fn error(&self) -> io::Error {
+        io::Error::other(self.failure().unwrap_or_else(|| "the device has failed".into()))
     }
 
     /// The first reason is the one that is kept.

@@ -1,10 +1,30 @@
 //! A node's devices, as its store sees them.
+//!
+//! ```text
+//! store --> Device --> scheduler --> stand-in --> the host's block device
+//! ```
+//!
+//! | Module | Holds |
+//! |---|---|
+//! | `device` | The calls that the store makes |
+//! | `scheduler` | Which request goes to the device next. Pure |
+//! | `dispatch` | The I/O around the scheduler |
+//! | `health`, `watchdog` | Whether the device has failed, and how that is noticed |
+//! | `stand_in` | A device that makes the one below it as slow as a data sheet says, or faulty on order |
 
 mod config;
 mod device;
+mod dispatch;
 mod health;
+mod job;
+mod scheduler;
+mod stand_in;
+mod watchdog;
 
 pub use config::{DeviceConfig, StandInModel, Tier};
-pub use device::{Device, DeviceStats, Priority};
+pub use device::Device;
+pub use dispatch::DeviceStats;
 pub use health::ErrorCounts;
+pub use scheduler::Priority;
+pub use stand_in::InjectedFaults;
 pub use weir_host::device::{PAGE_BYTES, aligned_buffer};

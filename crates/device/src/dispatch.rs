@@ -1,0 +1,212 @@
+//! Issues what the schedulers choose, and tells them of completions.
+//!
+//! A spindle does one thing at a time, so it has one scheduler. Flash works in parallel, so it has three, each with
+//! its own window: clients' reads then never wait here for a slow sync, and background work holds only a small part
+//! of the device's own queue.
+
+use std::cell::{Cell, RefCell};
+use std::future::poll_fn;
+use std::io;
+use std::ops::Range;
+use std::rc::Rc;
+use std::task::Poll;
+use std::time::Duration;
+
+use bytes::{Bytes, BytesMut};
+use futures::future::Either;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt, TryFutureExt};
+use weir_host::device::{BlockDevice, Durability};
+use weir_host::{Host, Instant, Signal};
+use weir_wire::node::Class;
+
+use crate::health::Health;
+use crate::job::{Job, Outcome};
+use crate::scheduler::{Limits, Op, Priority, Scheduler, Slice};
+use crate::{ErrorCounts, Tier};
+
+const CLIENT_READS: usize = 0;
+const CLIENT_WRITES: usize = 1;
+const BACKGROUND: usize = 2;
+
+/// Totals since the device was opened.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct DeviceStats {
+    /// The requests that the device has completed, after merging and slicing.
+    pub requests: u64,
+    pub read_bytes: u64,
+    pub written_bytes: u64,
+    /// How long at least one request has been at the device.
+    pub busy: Duration,
+}
+
+pub struct Dispatcher {
+    pub host: Host,
+    pub size_bytes: u64,
+    pub sector_bytes: usize,
+    pub health: Health,
+    pub stats: Cell<DeviceStats>,
+    pub in_flight: Cell<usize>,
+    tier: Tier,
+    /// Absent once the device has been closed.
+    target: RefCell<Option<Rc<dyn BlockDevice>>>,
+    /// Empty while the device has failed.
+    schedulers: RefCell<Vec<Scheduler<Job>>>,
+    pushed: Signal,
+}
+
+impl Dispatcher {
+    pub fn new(host: &Host, tier: Tier, target: Rc<dyn BlockDevice>) -> Self {
+        Self {
+            host: host.clone(),
+            size_bytes: target.size_bytes(),
+            sector_bytes: target.sector_bytes(),
+            health: Health::default(),
+            stats: Cell::default(),
+            in_flight: Cell::new(0),
+            tier,
+            target: RefCell::new(Some(target)),
+            schedulers: RefCell::new(schedulers_for(tier)),
+            pushed: Signal::default(),
+        }
+    }
+
+    /// Queues a request for `range`, and returns the bytes of `wanted`.
+    pub async fn request(
+        &self,
+        op: Op,
+        priority: Priority,
+        range: Range<u64>,
+        wanted: Range<u64>,
+        data: Vec<Bytes>,
+    ) -> Outcome {
+        if let Err(error) = self.health.check() {
+            return Outcome::Failed(error);
+        }
+        let lane = match (self.tier, op, priority.class) {
+            (Tier::Slow, ..) => 0,
+            (_, Op::Read | Op::LoneRead, Class::Client) => CLIENT_READS,
+            // All syncs go to one scheduler, which lets them share.
+            (_, Op::Sync, _) | (.., Class::Client) => CLIENT_WRITES,
+            _ => BACKGROUND,
+        };
+        let (job, outcome) = Job::new(wanted, data);
+        self.schedulers.borrow_mut()[lane].push(op, priority, range, job, self.host.now());
+        self.pushed.raise();
+        outcome.await.unwrap_or_else(|_| Outcome::Failed(self.health.error()))
+    }
+
+    pub fn set_journal_fill(&self, fill: f32) {
+        self.schedulers.borrow_mut().iter_mut().for_each(|scheduler| scheduler.set_journal_fill(fill));
+    }
+
+    /// Fails every request at once, including those that a hung device will never complete.
+    pub fn fail(&self, reason: &str) {
+        self.health.fail(reason);
+        self.schedulers.take();
+    }
+
+    pub fn close(&self) {
+        self.fail("the device has been closed");
+        self.target.take();
+    }
+
+    /// No write from before the failure can land after this has returned.
+    pub async fn retry(&self) {
+        self.health.changed.until(|| self.in_flight.get() == 0 || self.health.failure().is_none()).await;
+        if self.health.failure().is_some() && self.target.borrow().is_some() {
+            self.schedulers.replace(schedulers_for(self.tier));
+            self.health.clear_failure();
+        }
+    }
+
+    /// It is woken by a new request, but runs after the tasks that were ready, so requests that are made together
+    /// are all in the queue before the first is issued.
+    pub async fn run(self: Rc<Self>) {
+        let (mut in_flight, mut last_turn) = (FuturesUnordered::new(), self.host.now());
+        poll_fn(|cx| {
+            self.pushed.register(cx);
+            let now = self.host.now();
+            if !in_flight.is_empty() {
+                self.stats.update(|stats| DeviceStats { busy: stats.busy + (now - last_turn), ..stats });
+            }
+            last_turn = now;
+            loop {
+                while let Poll::Ready(Some((lane, slice, result))) = in_flight.poll_next_unpin(cx) {
+                    self.complete(lane, &slice, result, now);
+                }
+                let before = in_flight.len();
+                in_flight.extend(std::iter::from_fn(|| self.issue(now)));
+                if in_flight.len() == before {
+                    return Poll::Pending;
+                }
+            }
+        })
+        .await
+    }
+
+    fn issue(
+        &self,
+        now: Instant,
+    ) -> Option<impl Future<Output = (usize, Slice, io::Result<BytesMut>)> + use<>> {
+        let (target, mut schedulers) = (self.target.borrow(), self.schedulers.borrow_mut());
+        let target = target.as_ref()?;
+        let (lane, (slice, job)) = schedulers
+            .iter_mut()
+            .enumerate()
+            .find_map(|(lane, scheduler)| Some((lane, scheduler.next(now)?)))?;
+        let (offset, bytes) = (slice.range.start, slice.range.end - slice.range.start);
+        let no_data = |completion| Either::Right(TryFutureExt::map_ok(completion, |()| BytesMut::new()));
+        let completion = match slice.op {
+            Op::Read | Op::LoneRead => {
+                Either::Left(target.read(offset, bytes as usize, job.room_for(&slice)))
+            }
+            Op::Write => no_data(target.write(offset, job.data_for(&slice), Durability::AtNextSync)),
+            Op::DurableWrite => no_data(target.write(offset, job.data_for(&slice), Durability::OnCompletion)),
+            Op::Sync => no_data(target.sync()),
+            Op::Discard => no_data(target.discard(offset, bytes)),
+        };
+        self.in_flight.update(|count| count + 1);
+        Some(completion.map(move |result| (lane, slice, result)))
+    }
+
+    fn complete(&self, lane: usize, slice: &Slice, result: io::Result<BytesMut>, now: Instant) {
+        self.in_flight.update(|count| count - 1);
+        self.count(slice, &result);
+        if let (Err(error), Op::Write | Op::DurableWrite | Op::Sync) = (&result, slice.op) {
+            self.fail(&format!("a write failed: {error}"));
+        }
+        match self.schedulers.borrow_mut().get_mut(lane) {
+            Some(scheduler) => {
+                scheduler.job_of(slice).record(slice, result);
+                scheduler.complete(slice, now).into_iter().for_each(|job| job.finish(slice.whole.start));
+            }
+            // The device has failed, and a retry may be waiting for this.
+            None => self.health.changed.raise(),
+        }
+    }
+
+    fn count(&self, slice: &Slice, result: &io::Result<BytesMut>) {
+        let (mut stats, errors) = (self.stats.get(), &self.health.errors);
+        stats.requests += 1;
+        match (slice.op, result) {
+            (Op::Discard, _) => {}
+            (Op::Read | Op::LoneRead, Ok(_)) => stats.read_bytes += slice.transferred_bytes(),
+            (_, Ok(_)) => stats.written_bytes += slice.transferred_bytes(),
+            (Op::Read | Op::LoneRead, Err(_)) => {
+                errors.update(|errors| ErrorCounts { read: errors.read + 1, ..errors });
+                self.health.changed.raise();
+            }
+            (_, Err(_)) => errors.update(|errors| ErrorCounts { write: errors.write + 1, ..errors }),
+        }
+        self.stats.set(stats);
+    }
+}
+
+fn schedulers_for(tier: Tier) -> Vec<Scheduler<Job>> {
+    let limits: &[Limits] = match tier {
+        Tier::Slow => &[Limits::SLOW],
+        Tier::Flash => &[Limits::FLASH_CLIENTS, Limits::FLASH_CLIENTS, Limits::FLASH_BACKGROUND],
+    };
+    limits.iter().copied().map(Scheduler::new).collect()
+}

@@ -1,0 +1,110 @@
+//! The data of a transfer, and those who wait for it.
+
+use std::collections::VecDeque;
+use std::io;
+use std::ops::Range;
+
+use bytes::{Buf, Bytes, BytesMut};
+use futures::channel::oneshot;
+use smallvec::{SmallVec, smallvec};
+use weir_host::device::aligned_buffer;
+
+use crate::scheduler::{Merge, Slice};
+
+pub enum Outcome {
+    /// The bytes of a read, and nothing for other requests.
+    Done(BytesMut),
+    Failed(io::Error),
+    /// A read was merged with others and failed. The fault may lie outside its own range.
+    FailedInCompany,
+}
+
+/// Dropping a job tells its waiters that the device has failed.
+pub struct Job {
+    waiters: SmallVec<[(Range<u64>, oneshot::Sender<Outcome>); 1]>,
+    /// The part of a write that has not been issued.
+    unwritten: VecDeque<Bytes>,
+    /// The part of a read's buffer that has not been issued.
+    room: BytesMut,
+    /// The parts that have come back, by offset.
+    filled: SmallVec<[(u64, BytesMut); 1]>,
+    error: Option<io::Error>,
+}
+
+impl Merge for Job {
+    fn merge(&mut self, other: Self) {
+        self.waiters.extend(other.waiters);
+        self.unwritten.extend(other.unwritten);
+    }
+}
+
+impl Job {
+    /// `wanted` is the range whose bytes the waiter gets, which is empty unless it reads.
+    pub fn new(wanted: Range<u64>, data: Vec<Bytes>) -> (Self, oneshot::Receiver<Outcome>) {
+        let (done, outcome) = oneshot::channel();
+        let waiters = smallvec![(wanted, done)];
+        let job = Self {
+            waiters,
+            unwritten: data.into(),
+            room: BytesMut::new(),
+            filled: SmallVec::new(),
+            error: None,
+        };
+        (job, outcome)
+    }
+
+    /// The slices of a read fill parts of one buffer, so that they can be joined without a copy.
+    pub fn room_for(&mut self, slice: &Slice) -> BytesMut {
+        if slice.range.start == slice.whole.start {
+            self.room = aligned_buffer((slice.whole.end - slice.whole.start) as usize);
+        }
+        if slice.range.end == slice.whole.end {
+            return std::mem::take(&mut self.room);
+        }
+        let rest = self.room.split_off(slice.transferred_bytes() as usize);
+        std::mem::replace(&mut self.room, rest)
+    }
+
+    pub fn data_for(&mut self, slice: &Slice) -> Vec<Bytes> {
+        if slice.range.end == slice.whole.end {
+            return std::mem::take(&mut self.unwritten).into();
+        }
+        let (mut parts, mut wanted) = (Vec::new(), slice.transferred_bytes() as usize);
+        while let Some(part) = self.unwritten.pop_front_if(|part| part.len() <= wanted) {
+            wanted -= part.len();
+            parts.push(part);
+        }
+        parts.extend(self.unwritten.front_mut().filter(|_| wanted > 0).map(|part| part.split_to(wanted)));
+        parts
+    }
+
+    pub fn record(&mut self, slice: &Slice, result: io::Result<BytesMut>) {
+        match result {
+            Ok(bytes) if bytes.is_empty() => {}
+            Ok(bytes) => self.filled.push((slice.range.start, bytes)),
+            Err(error) => self.error = Some(error),
+        }
+    }
+
+    /// Answers the waiters once every slice of the transfer that starts at `offset` has been recorded.
+    pub fn finish(mut self, offset: u64) {
+        self.filled.sort_unstable_by_key(|(offset, _)| *offset);
+        let mut all = BytesMut::new();
+        self.filled.into_iter().for_each(|(_, part)| all.unsplit(part));
+        let is_alone = self.waiters.len() == 1;
+        for (wanted, done) in self.waiters {
+            let within = || (wanted.start - offset) as usize..(wanted.end - offset) as usize;
+            let _ = done.send(match self.error.take_if(|_| is_alone) {
+                Some(error) => Outcome::Failed(error),
+                None if self.error.is_some() => Outcome::FailedInCompany,
+                None if wanted.is_empty() => Outcome::Done(BytesMut::new()),
+                None if is_alone => {
+                    all.truncate(within().end);
+                    all.advance(within().start);
+                    Outcome::Done(std::mem::take(&mut all))
+                }
+                None => Outcome::Done(all[within()].into()),
+            });
+        }
+    }
+}

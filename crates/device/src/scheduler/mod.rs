@@ -1,0 +1,269 @@
+//! Decides which request goes to a device next. It does no I/O, and knows the device only by its completions.
+//!
+//! Requests wait here and not at the device, so that a client's request can overtake background work. When its turn
+//! comes, a request is merged with its waiting neighbours into a transfer, which is issued one slice at a time.
+//!
+//! | Module | Decides |
+//! |---|---|
+//! | `window` | How much may be at the device at once |
+//! | `shares` | Which class is next |
+//! | `queue` | Which request of that class is next |
+
+mod queue;
+mod shares;
+#[cfg(test)]
+mod tests;
+mod window;
+
+use std::ops::Range;
+
+use slab::Slab;
+use weir_host::Instant;
+use weir_wire::node::Class;
+
+use self::queue::{Position, Queue};
+use self::shares::{CLASSES, Shares, Turn};
+pub use self::window::Limits;
+use self::window::Window;
+
+/// A spindle transfers this much in 1.5 ms. A client finds at most two slices ahead of it.
+pub const SLICE_BYTES: u64 = 256 << 10;
+/// A spindle passes over this much in half the time of a seek, so reading it is cheaper than seeking past it.
+const MAX_GAP_BYTES: u64 = 720 << 10;
+const MAX_MERGED_BYTES: u64 = 2 << 20;
+
+/// On whose behalf a request is made. A [`Class`] converts into one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Priority {
+    pub class: Class,
+    /// The clients' flows, such as volumes, get equal shares of the device while they wait for it.
+    pub flow: u64,
+}
+
+impl From<Class> for Priority {
+    fn from(class: Class) -> Self {
+        Self { class, flow: 0 }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Op {
+    Read,
+    /// A read that is merged with no other, so that an error is known to lie in its own range.
+    LoneRead,
+    Write,
+    DurableWrite,
+    Sync,
+    Discard,
+}
+
+/// What the caller keeps with a request, such as its data and who waits for it.
+pub trait Merge {
+    /// Takes over a request that is now part of this one. Writes are merged in order of offset.
+    fn merge(&mut self, other: Self);
+}
+
+/// One request to the device.
+#[derive(Debug)]
+pub struct Slice {
+    pub op: Op,
+    pub range: Range<u64>,
+    /// The range of the whole transfer.
+    pub whole: Range<u64>,
+    transfer: usize,
+    turn: Turn,
+    issued_at: Instant,
+}
+
+struct Transfer<J> {
+    op: Op,
+    class: Class,
+    /// What has not been issued yet starts here.
+    position: Position,
+    range: Range<u64>,
+    slices_in_flight: u32,
+    job: J,
+}
+
+pub struct Scheduler<J> {
+    /// Bounded by the calls that the node admits.
+    transfers: Slab<Transfer<J>>,
+    queues: [Queue; CLASSES.len()],
+    shares: Shares,
+    window: Window,
+    /// Where the last slice ended.
+    head: Option<u64>,
+    /// The transfer of the last slice, if more of it is left.
+    unfinished: Option<usize>,
+    /// All who wait for a sync share this one. It is in no queue while another is in flight.
+    next_sync: Option<usize>,
+    is_syncing: bool,
+}
+
+impl<J: Merge> Scheduler<J> {
+    pub fn new(limits: Limits) -> Self {
+        Self {
+            transfers: Slab::new(),
+            queues: CLASSES.map(Queue::new),
+            shares: Shares::new(limits.grace),
+            window: Window::new(limits),
+            head: None,
+            unfinished: None,
+            next_sync: None,
+            is_syncing: false,
+        }
+    }
+
+    pub fn set_journal_fill(&mut self, fill: f32) {
+        self.shares.journal_fill = fill;
+    }
+
+    /// A sync has an empty range.
+    pub fn push(&mut self, op: Op, priority: Priority, range: Range<u64>, job: J, now: Instant) {
+        if let (Op::Sync, Some(shared)) = (op, self.next_sync) {
+            return self.join_sync(shared, priority, job, now);
+        }
+        let position = self.queues[priority.class as usize].position_for(priority.flow, op, &range, now);
+        let id = self.transfers.insert(Transfer {
+            op,
+            class: priority.class,
+            position,
+            range,
+            slices_in_flight: 0,
+            job,
+        });
+        if op == Op::Sync {
+            self.next_sync = Some(id);
+        }
+        if op != Op::Sync || !self.is_syncing {
+            self.enqueue(id);
+        }
+    }
+
+    /// The slice to issue now, if any waits and the device has room for it.
+    pub fn next(&mut self, now: Instant) -> Option<(Slice, &mut J)> {
+        let holder = self.unfinished.map(|id| self.transfers[id].class);
+        let mut turn = self.shares.choose(|class| !self.queues[class as usize].is_empty(), holder)?;
+        let is_seek_bound = self.window.is_seek_bound();
+        let id = match self.unfinished {
+            Some(id) if holder == Some(turn.class) && is_seek_bound => id,
+            _ => self.queues[turn.class as usize].first(now),
+        };
+        let Transfer { position, ref range, .. } = self.transfers[id];
+        let is_sequential = self.head.is_some() && self.head == position.offset;
+        if !self.window.admits(is_sequential) {
+            return None;
+        }
+        let is_started = position.offset.is_some_and(|offset| offset > range.start);
+        turn.is_resumed = is_started && !is_sequential && is_seek_bound;
+        self.shares.begin(turn);
+        self.queues[turn.class as usize].remove(position);
+        if !is_started {
+            self.merge_neighbours(id, is_seek_bound, is_sequential);
+        }
+        let slice = self.cut_slice(id, turn, now);
+        Some((slice, &mut self.transfers[id].job))
+    }
+
+    pub fn job_of(&mut self, slice: &Slice) -> &mut J {
+        &mut self.transfers[slice.transfer].job
+    }
+
+    /// Returns the job if this was the last of its slices to complete.
+    pub fn complete(&mut self, slice: &Slice, now: Instant) -> Option<J> {
+        let service = self.window.complete(slice.transferred_bytes(), slice.issued_at, now);
+        self.shares.charge(slice.turn, service, |class| !self.queues[class as usize].is_empty());
+        if slice.op == Op::Sync {
+            self.is_syncing = false;
+            self.next_sync.into_iter().for_each(|id| self.enqueue(id));
+        }
+        let transfer = &mut self.transfers[slice.transfer];
+        transfer.slices_in_flight -= 1;
+        let is_issued = transfer.position.offset.is_none_or(|offset| offset == transfer.range.end);
+        (is_issued && transfer.slices_in_flight == 0).then(|| self.transfers.remove(slice.transfer).job)
+    }
+
+    fn enqueue(&mut self, id: usize) {
+        let Transfer { class, position, .. } = self.transfers[id];
+        self.queues[class as usize].insert(position, id);
+    }
+
+    /// The shared sync waits in the most urgent class that wants it.
+    fn join_sync(&mut self, id: usize, priority: Priority, job: J, now: Instant) {
+        let sync = &mut self.transfers[id];
+        sync.job.merge(job);
+        if priority.class < sync.class {
+            let position =
+                self.queues[priority.class as usize].position_for(priority.flow, Op::Sync, &(0..0), now);
+            let (old_class, old_position) = (sync.class, sync.position);
+            (sync.class, sync.position) = (priority.class, position);
+            if !self.is_syncing {
+                self.queues[old_class as usize].remove(old_position);
+                self.enqueue(id);
+            }
+        }
+    }
+
+    /// Writes are merged only with those that continue them. Reads may overlap, and may have gaps between them on a
+    /// device that seeks.
+    fn merge_neighbours(&mut self, id: usize, is_seek_bound: bool, is_sequential: bool) {
+        let Transfer { op, class, .. } = self.transfers[id];
+        if !matches!(op, Op::Read | Op::Write | Op::DurableWrite) {
+            return;
+        }
+        let gap = if op == Op::Read && is_seek_bound { MAX_GAP_BYTES } else { 0 };
+        // A durable write of several slices would pay for durability in each.
+        let most_bytes = if is_seek_bound && op != Op::DurableWrite { MAX_MERGED_BYTES } else { SLICE_BYTES };
+        loop {
+            let range = self.transfers[id].range.clone();
+            let starts = match op {
+                Op::Read if is_seek_bound && !is_sequential => {
+                    range.start.saturating_sub(gap)..=range.end + gap
+                }
+                Op::Read => range.start..=range.end + gap,
+                _ => range.end..=range.end,
+            };
+            let covering =
+                |other: &Transfer<J>| range.start.min(other.range.start)..range.end.max(other.range.end);
+            let Some(neighbour) = self.queues[class as usize].starting_in(starts).find(|&other| {
+                let (other, both) = (&self.transfers[other], covering(&self.transfers[other]));
+                other.op == op
+                    && other.position.offset == Some(other.range.start)
+                    && both.end - both.start <= most_bytes
+            }) else {
+                return;
+            };
+            let other = self.transfers.remove(neighbour);
+            self.queues[class as usize].remove(other.position);
+            let transfer = &mut self.transfers[id];
+            transfer.range = covering(&other);
+            transfer.position.offset = Some(transfer.range.start);
+            transfer.job.merge(other.job);
+        }
+    }
+
+    /// Takes the next slice of a transfer that is in no queue, and queues the rest.
+    fn cut_slice(&mut self, id: usize, turn: Turn, now: Instant) -> Slice {
+        let transfer = &mut self.transfers[id];
+        let (op, whole) = (transfer.op, transfer.range.clone());
+        let start = transfer.position.offset.unwrap_or(whole.start);
+        let end = if op == Op::Discard { whole.end } else { whole.end.min(start + SLICE_BYTES) };
+        transfer.slices_in_flight += 1;
+        transfer.position = self.queues[turn.class as usize].advance(transfer.position, end - start);
+        self.head = transfer.position.offset;
+        self.unfinished = (end < whole.end).then_some(id);
+        self.unfinished.into_iter().for_each(|id| self.enqueue(id));
+        if op == Op::Sync {
+            (self.next_sync, self.is_syncing) = (None, true);
+        }
+        let slice = Slice { op, range: start..end, whole, transfer: id, turn, issued_at: now };
+        self.window.issue(slice.transferred_bytes());
+        slice
+    }
+}
+
+impl Slice {
+    pub fn transferred_bytes(&self) -> u64 {
+        if self.op == Op::Discard { 0 } else { self.range.end - self.range.start }
+    }
+}

@@ -1,0 +1,117 @@
+//! The waiting requests of one class, and their order.
+//!
+//! Clients are served by start-time fair queueing: in order of arrival within a flow, and in equal shares among flows.
+//! Background work is served in ascending order of offset, which saves seeks, unless the oldest has waited long.
+
+use std::collections::BTreeMap;
+use std::ops::{Range, RangeInclusive};
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use weir_host::Instant;
+use weir_wire::node::Class;
+
+use super::Op;
+
+/// Background work that has waited this long is served in order of arrival.
+const DEADLINE: Duration = Duration::from_millis(100);
+/// What a request costs its flow besides its bytes.
+const REQUEST_COST_BYTES: u64 = 16 << 10;
+/// The table of flows is pruned when it has this many more entries than there are requests.
+const SPARE_FLOWS: usize = 256;
+
+/// Where a request stands in its queue.
+#[derive(Clone, Copy, Debug)]
+pub struct Position {
+    /// The virtual time at which its flow may go on.
+    start_tag: u64,
+    serial: u64,
+    arrived: Instant,
+    /// Absent for a request that moves no data.
+    pub offset: Option<u64>,
+}
+
+pub struct Queue {
+    is_fair: bool,
+    in_order: BTreeMap<(u64, u64), (usize, Position)>,
+    by_offset: BTreeMap<(u64, u64), usize>,
+    /// The start tag of each flow's next request, where that is still ahead of the virtual time.
+    next_tags: FxHashMap<u64, u64>,
+    virtual_time: u64,
+    next_serial: u64,
+    /// Where this class's last slice ended.
+    last_end: u64,
+}
+
+impl Queue {
+    pub fn new(class: Class) -> Self {
+        Self {
+            is_fair: class == Class::Client,
+            in_order: BTreeMap::new(),
+            by_offset: BTreeMap::new(),
+            next_tags: FxHashMap::default(),
+            virtual_time: 0,
+            next_serial: 0,
+            last_end: 0,
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.in_order.is_empty()
+    }
+
+    pub fn position_for(&mut self, flow: u64, op: Op, range: &Range<u64>, now: Instant) -> Position {
+        let offset = (!matches!(op, Op::Sync | Op::Discard)).then_some(range.start);
+        let bytes = offset.map_or(0, |start| range.end - start);
+        let start_tag = if self.is_fair { self.take_tag(flow, REQUEST_COST_BYTES + bytes) } else { 0 };
+        self.next_serial += 1;
+        Position { start_tag, serial: self.next_serial, arrived: now, offset }
+    }
+
+    pub fn insert(&mut self, position: Position, id: usize) {
+        self.in_order.insert((position.start_tag, position.serial), (id, position));
+        self.by_offset.extend(position.offset.map(|offset| ((offset, position.serial), id)));
+    }
+
+    pub fn remove(&mut self, position: Position) {
+        self.in_order.remove(&(position.start_tag, position.serial)).expect("the request is in this queue");
+        if let Some(offset) = position.offset {
+            self.by_offset.remove(&(offset, position.serial));
+        }
+    }
+
+    /// The request to serve next. The queue must not be empty.
+    pub fn first(&self, now: Instant) -> usize {
+        let (_, &(oldest, position)) = self.in_order.first_key_value().expect("a class that is chosen waits");
+        if self.is_fair || position.offset.is_none() || now - position.arrived > DEADLINE {
+            return oldest;
+        }
+        let mut ascending = self.by_offset.range((self.last_end, 0)..).chain(&self.by_offset);
+        *ascending.next().expect("the oldest request has an offset").1
+    }
+
+    pub fn starting_in(&self, offsets: RangeInclusive<u64>) -> impl Iterator<Item = usize> {
+        self.by_offset.range((*offsets.start(), 0)..=(*offsets.end(), u64::MAX)).map(|(_, &id)| id)
+    }
+
+    /// Notes that `bytes` of a request are being served, and returns the position of its rest.
+    pub fn advance(&mut self, position: Position, bytes: u64) -> Position {
+        let offset = position.offset.map(|offset| offset + bytes);
+        self.last_end = offset.unwrap_or(self.last_end);
+        self.virtual_time = self.virtual_time.max(position.start_tag);
+        Position { start_tag: position.start_tag + if self.is_fair { bytes } else { 0 }, offset, ..position }
+    }
+
+    fn take_tag(&mut self, flow: u64, cost: u64) -> u64 {
+        if self.is_empty() {
+            // Nobody is waiting, so no flow has anything to make up for.
+            self.next_tags.clear();
+        } else if self.next_tags.len() > 2 * self.in_order.len() + SPARE_FLOWS {
+            self.next_tags.retain(|_, tag| *tag > self.virtual_time);
+        }
+        let next = self.next_tags.entry(flow).or_default();
+        let tag = self.virtual_time.max(*next);
+        *next = tag + cost;
+        tag
+    }
+}

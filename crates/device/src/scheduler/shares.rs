@@ -1,0 +1,116 @@
+//! Which class gets the device next.
+//!
+//! Clients go first, and time that they leave over goes to the most urgent class. But each background class is owed a
+//! share of the time for which it waits. A class that is owed more than the grace goes ahead of the other background
+//! classes. Only when clients have held up background work as a whole by that much does it go ahead of them too, so a
+//! lightly loaded device never makes a client wait for more than the slices in flight.
+
+use std::time::Duration;
+
+use weir_wire::node::Class;
+
+pub const CLASSES: [Class; 7] = [
+    Class::Client,
+    Class::Drain,
+    Class::UrgentRepair,
+    Class::Repair,
+    Class::Upkeep,
+    Class::Warming,
+    Class::Scrub,
+];
+
+/// Whatever else waits, clients keep the rest.
+const MAX_BACKGROUND_SHARE: f32 = 0.85;
+
+/// Whose slice it is, and why.
+#[derive(Clone, Copy, Debug)]
+pub struct Turn {
+    pub class: Class,
+    /// Background work goes ahead of clients that wait.
+    is_guaranteed: bool,
+    /// The slice must seek back to a transfer that clients have interrupted.
+    pub is_resumed: bool,
+}
+
+/// Debts are in seconds of the device's time.
+pub struct Shares {
+    /// From 0 to 1. The share for emptying the journal rises with it.
+    pub journal_fill: f32,
+    grace: f32,
+    owed: [f32; CLASSES.len()],
+    /// Negative if background work has had more than its due at the clients' expense.
+    owed_by_clients: f32,
+    last_was_guaranteed: bool,
+}
+
+impl Shares {
+    pub fn new(grace: Duration) -> Self {
+        Self {
+            journal_fill: 0.0,
+            grace: grace.as_secs_f32(),
+            owed: [0.0; CLASSES.len()],
+            owed_by_clients: 0.0,
+            last_was_guaranteed: false,
+        }
+    }
+
+    /// `holder` is the class whose transfer the device is in the middle of.
+    pub fn choose(&self, waits: impl Fn(Class) -> bool, holder: Option<Class>) -> Option<Turn> {
+        let turn = |class, is_guaranteed| Some(Turn { class, is_guaranteed, is_resumed: false });
+        let clients_wait = waits(Class::Client);
+        let background = || CLASSES[1..].iter().copied().filter(|&class| waits(class));
+        let holder = holder.filter(|&class| class != Class::Client);
+        let owed = |class: Class| self.owed[class as usize];
+        let most_owed = || background().rev().max_by(|&one, &other| owed(one).total_cmp(&owed(other)));
+        if !clients_wait {
+            let overdue = || most_owed().filter(|&class| owed(class) >= self.grace);
+            return turn(holder.or_else(overdue).or_else(|| background().next())?, false);
+        }
+        // A seek is paid for once for each transfer, so a turn that is guaranteed may overdraw a little to finish one.
+        let may_finish = self.last_was_guaranteed && self.owed_by_clients > -self.grace / 2.0;
+        let is_overdue = self.owed_by_clients >= self.grace;
+        match holder.filter(|_| may_finish || is_overdue).or_else(|| is_overdue.then(most_owed)?) {
+            Some(class) => turn(class, true),
+            None => turn(Class::Client, false),
+        }
+    }
+
+    pub fn begin(&mut self, turn: Turn) {
+        self.last_was_guaranteed = turn.is_guaranteed;
+    }
+
+    /// Accounts for the time that the device spent on a slice.
+    pub fn charge(&mut self, turn: Turn, service: Duration, waits: impl Fn(Class) -> bool) {
+        let service = service.as_secs_f32();
+        let shares = self.shares(|class| class == turn.class || waits(class));
+        self.owed.iter_mut().zip(shares).for_each(|(owed, share)| *owed += share * service);
+        self.owed_by_clients += shares.iter().sum::<f32>() * service;
+        // The clients caused the seek of a resumed slice. Were it charged to the background work, frequent
+        // interruptions would use up its share while it transferred next to nothing.
+        if turn.class == Class::Client || turn.is_resumed && !turn.is_guaranteed {
+            return;
+        }
+        // Time that nobody else wanted is free: it pays off debts, but creates none.
+        let owed = &mut self.owed[turn.class as usize];
+        *owed = (*owed - service).max(0.0);
+        self.owed_by_clients -=
+            if turn.is_guaranteed { service } else { service.min(self.owed_by_clients.max(0.0)) };
+    }
+
+    /// What each class is guaranteed, given which of them are active.
+    pub fn shares(&self, is_active: impl Fn(Class) -> bool) -> [f32; CLASSES.len()] {
+        let wanted = |class| match class {
+            Class::Client => 0.0,
+            Class::Drain => 0.1 + 0.25 * ((self.journal_fill - 0.5) / 0.4).clamp(0.0, 1.0),
+            Class::UrgentRepair => 0.45,
+            Class::Repair if is_active(Class::UrgentRepair) => 0.0,
+            Class::Repair => 0.3,
+            Class::Upkeep => 0.15,
+            Class::Warming | Class::Scrub => 0.02,
+        };
+        let mut shares = CLASSES.map(|class| if is_active(class) { wanted(class) } else { 0.0 });
+        // Urgent repair beside a full journal would leave clients too little. Cleaning and encoding give way.
+        shares[Class::Upkeep as usize] -= (shares.iter().sum::<f32>() - MAX_BACKGROUND_SHARE).max(0.0);
+        shares
+    }
+}

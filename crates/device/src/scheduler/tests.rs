@@ -1,0 +1,203 @@
+//! The scheduler against a device of a few lines, which serves slices in order.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use super::*;
+
+const SEEK: Duration = Duration::from_millis(8);
+const MIB: u64 = 1 << 20;
+
+/// The names of the requests that a transfer serves.
+impl Merge for Vec<u64> {
+    fn merge(&mut self, other: Self) {
+        self.extend(other);
+    }
+}
+
+struct Bench {
+    scheduler: Scheduler<Vec<u64>>,
+    seek: Duration,
+    bytes_per_second: f64,
+    at_device: VecDeque<Slice>,
+    head: u64,
+    now: Instant,
+    time: [Duration; CLASSES.len()],
+    bytes: [u64; CLASSES.len()],
+    last_offset: u64,
+}
+
+impl Bench {
+    fn spindle() -> Self {
+        Self {
+            scheduler: Scheduler::new(Limits::SLOW),
+            seek: SEEK,
+            bytes_per_second: 180e6,
+            at_device: VecDeque::new(),
+            head: u64::MAX,
+            now: Instant(0),
+            time: Default::default(),
+            bytes: Default::default(),
+            last_offset: 0,
+        }
+    }
+
+    fn push(&mut self, op: Op, who: impl Into<Priority>, offset: u64, bytes: u64, name: u64) {
+        self.scheduler.push(op, who.into(), offset..offset + bytes, vec![name], self.now);
+    }
+
+    /// Far from all earlier requests.
+    fn read_somewhere(&mut self, who: impl Into<Priority>, bytes: u64, name: u64) {
+        self.last_offset += 100 * MIB;
+        self.push(Op::Read, who, self.last_offset, bytes, name);
+    }
+
+    fn issue(&mut self) {
+        while let Some((slice, _)) = self.scheduler.next(self.now) {
+            self.at_device.push_back(slice);
+        }
+    }
+
+    /// Completes one slice, and returns the requests that it finishes.
+    fn step(&mut self) -> Vec<u64> {
+        self.issue();
+        let slice = self.at_device.pop_front().expect("there is work");
+        let seek = if slice.range.start == self.head { Duration::ZERO } else { self.seek };
+        let service =
+            seek + Duration::from_secs_f64(slice.transferred_bytes() as f64 / self.bytes_per_second);
+        (self.head, self.now) = (slice.range.end, self.now + service);
+        self.time[slice.turn.class as usize] += service;
+        self.bytes[slice.turn.class as usize] += slice.transferred_bytes();
+        self.scheduler.complete(&slice, self.now).unwrap_or_default()
+    }
+
+    fn finish(&mut self) -> Vec<Vec<u64>> {
+        let steps = std::iter::from_fn(|| (!self.scheduler.transfers.is_empty()).then(|| self.step()));
+        steps.filter(|done| !done.is_empty()).collect()
+    }
+
+    /// Keeps two requests of each class outstanding for a minute, and returns the shares of the time.
+    fn saturate(&mut self, classes: &[Class]) -> [f32; CLASSES.len()] {
+        let mut done: Vec<u64> = classes.iter().flat_map(|&class| [class as u64; 2]).collect();
+        while self.now < Instant(0) + Duration::from_secs(60) {
+            for name in done {
+                self.read_somewhere(CLASSES[name as usize], if name == 0 { 4096 } else { 4 * MIB }, name);
+            }
+            done = self.step();
+        }
+        self.time.map(|time| time.div_duration_f32(self.now - Instant(0)))
+    }
+}
+
+#[test]
+fn every_class_gets_its_share_of_a_saturated_spindle_and_clients_keep_theirs() {
+    let without_urgent: Vec<_> = CLASSES.into_iter().filter(|&class| class != Class::UrgentRepair).collect();
+    for (classes, journal_fill) in
+        [(&CLASSES[..], 0.0), (&CLASSES, 1.0), (&without_urgent, 0.0), (&without_urgent, 1.0)]
+    {
+        let mut bench = Bench::spindle();
+        bench.scheduler.set_journal_fill(journal_fill);
+        let promised = bench.scheduler.shares.shares(|class| classes.contains(&class));
+        let got = bench.saturate(classes);
+        for class in CLASSES {
+            assert!(got[class as usize] >= 0.95 * promised[class as usize], "{class:?} in {got:?}");
+        }
+        assert!(got[Class::Client as usize] > 0.145, "{got:?}");
+    }
+}
+
+#[test]
+fn repair_takes_its_share_from_clients_and_no_more_and_seeks_once_for_each_request() {
+    for (class, share) in [(Class::Repair, 0.3), (Class::UrgentRepair, 0.45)] {
+        let mut bench = Bench::spindle();
+        let got = bench.saturate(&[Class::Client, class]);
+        assert!((got[class as usize] - share).abs() < 0.01, "{got:?}");
+        let promised_bytes = 60.0 * share / (0.008 + 4.0 * MIB as f32 / 180e6) * 4.0 * MIB as f32;
+        assert!(bench.bytes[class as usize] as f32 > 0.98 * promised_bytes);
+    }
+}
+
+#[test]
+fn repair_keeps_its_rate_when_clients_interrupt_it_often_without_filling_the_spindle() {
+    let (mut bench, mut next_client) = (Bench::spindle(), Instant(0));
+    (0..2).for_each(|_| bench.read_somewhere(Class::Repair, 4 * MIB, 1));
+    while bench.now < Instant(0) + Duration::from_secs(60) {
+        while next_client <= bench.now {
+            bench.read_somewhere(Class::Client, 4096, 0);
+            next_client += 2 * SEEK;
+        }
+        if bench.step() == [1] {
+            bench.read_somewhere(Class::Repair, 4 * MIB, 1);
+        }
+    }
+    let rate = bench.bytes[Class::Repair as usize] / 60;
+    assert!(rate > 40_000_000, "{rate}");
+    assert!(bench.scheduler.transfers.len() < 20, "the clients have fallen behind");
+}
+
+#[test]
+fn without_clients_repair_gets_the_whole_spindle() {
+    let mut bench = Bench::spindle();
+    bench.saturate(&[Class::Repair]);
+    assert!(bench.bytes[Class::Repair as usize] / 60 > 130_000_000);
+}
+
+#[test]
+fn a_client_waits_for_two_slices_at_most_however_much_background_work_there_is() {
+    let mut bench = Bench::spindle();
+    for round in 0..500 {
+        CLASSES[1..].iter().for_each(|&class| bench.read_somewhere(class, 4 * MIB, 1));
+        (0..40 + round % 17).for_each(|_| drop(bench.step()));
+        bench.issue();
+        bench.read_somewhere(Class::Client, 4096, 0);
+        assert!((0..3).any(|_| bench.step() == [0]), "in round {round}");
+    }
+}
+
+#[test]
+fn a_spindle_is_given_one_seek_at_a_time_and_a_fast_device_many() {
+    for (seek, depths) in [(SEEK, 1..=1), (Duration::from_micros(20), 64..=256)] {
+        let mut bench = Bench { seek, bytes_per_second: 2e9, ..Bench::spindle() };
+        (0..5000).for_each(|name| bench.read_somewhere(Class::Client, 4096, name));
+        (0..4000).for_each(|_| drop(bench.step()));
+        bench.issue();
+        assert!(depths.contains(&bench.at_device.len()), "{}", bench.at_device.len());
+    }
+}
+
+#[test]
+fn nearby_reads_share_a_seek_but_writes_only_if_they_are_adjacent() {
+    let mut bench = Bench::spindle();
+    for (name, offset) in [(1, 10 * MIB), (2, 50 * MIB), (3, 10 * MIB + 500_000), (4, 10 * MIB - 8192)] {
+        bench.push(Op::Read, Class::Client, offset, 4096, name);
+    }
+    bench.push(Op::LoneRead, Class::Client, 10 * MIB, 4096, 5);
+    assert_eq!(bench.finish(), [vec![1, 4, 3], vec![2], vec![5]]);
+
+    for (name, offset) in [(1, 0), (2, 3 * 4096), (3, 4096)] {
+        bench.push(Op::Write, Class::Drain, offset, 4096, name);
+    }
+    assert_eq!(bench.finish(), [vec![1, 3], vec![2]]);
+}
+
+#[test]
+fn a_flow_with_a_long_queue_does_not_hold_up_another() {
+    let mut bench = Bench::spindle();
+    (0..100).for_each(|_| bench.read_somewhere(Priority { class: Class::Client, flow: 1 }, 4096, 1));
+    (0..10).for_each(|_| drop(bench.step()));
+    bench.read_somewhere(Priority { class: Class::Client, flow: 2 }, 4096, 2);
+    assert!((0..2).any(|_| bench.step() == [2]));
+}
+
+#[test]
+fn a_sync_serves_all_who_asked_before_it_began_and_nobody_else() {
+    let mut bench = Bench { scheduler: Scheduler::new(Limits::FLASH_CLIENTS), ..Bench::spindle() };
+    bench.push(Op::Sync, Class::Scrub, 0, 0, 1);
+    bench.push(Op::Sync, Class::Client, 0, 0, 2);
+    bench.issue();
+    bench.push(Op::Sync, Class::Drain, 0, 0, 3);
+    bench.push(Op::Sync, Class::Client, 0, 0, 4);
+    bench.issue();
+    assert_eq!(bench.at_device.len(), 1);
+    assert_eq!(bench.finish(), [[1, 2], [3, 4]]);
+}

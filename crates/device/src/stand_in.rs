@@ -1,0 +1,176 @@
+//! A device that makes the one below it stand in for a slower one, or for a faulty one.
+//!
+//! It lies below the scheduler, and tells it nothing but completions. Like a disk, it serves requests in the order in
+//! which they come. Each is really done by the device below, and completes when that has finished and the modelled
+//! disk would have too. The figures are from data sheets, and every claim about latency rests on them.
+
+use std::cell::{Cell, RefCell};
+use std::io;
+use std::ops::RangeInclusive;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::{Bytes, BytesMut};
+use rand::Rng;
+use rand::rngs::SmallRng;
+use weir_host::device::{BlockDevice, Completion, Durability};
+use weir_host::{Host, Instant};
+
+use crate::StandInModel;
+
+const POSITIONING_NANOS: RangeInclusive<u64> = 2_000_000..=14_000_000;
+const SPINDLE_BYTES_PER_SECOND: u64 = 180_000_000;
+const FLASH_LATENCY: Duration = Duration::from_micros(100);
+const EIO: i32 = 5;
+
+/// Faults that an operator orders, to see how the cluster copes. They apply with or without a model.
+#[derive(Default)]
+pub struct InjectedFaults {
+    pub added_latency: Cell<Duration>,
+    pub fails_every_request: Cell<bool>,
+}
+
+pub struct StandIn {
+    host: Host,
+    below: Rc<dyn BlockDevice>,
+    timeline: Option<RefCell<Timeline>>,
+    faults: Rc<InjectedFaults>,
+}
+
+/// What a request asks of the modelled disk.
+#[derive(Clone, Copy)]
+struct Access {
+    /// Absent for a sync or a discard, which leave the head somewhere else.
+    offset: Option<u64>,
+    bytes: u64,
+    /// The data must be made durable after it has been transferred.
+    flushes: bool,
+}
+
+/// When the modelled disk will have done all that it has been asked.
+struct Timeline {
+    model: StandInModel,
+    rng: SmallRng,
+    free_at: Instant,
+    head: Option<u64>,
+}
+
+impl Timeline {
+    /// Returns when the access completes.
+    fn book(&mut self, access: Access, now: Instant) -> Instant {
+        let time_for =
+            |amount: u64, per_second| Duration::from_nanos((amount * 1_000_000_000).div_ceil(per_second));
+        let (occupied, latency) = match self.model {
+            StandInModel::Spindle => {
+                let seeks = access.offset.is_none() || access.offset != self.head;
+                let positionings = u8::from(seeks) + u8::from(access.flushes);
+                let nanos = (0..positionings).map(|_| self.rng.random_range(POSITIONING_NANOS)).sum();
+                self.head = access.offset.filter(|_| !access.flushes).map(|offset| offset + access.bytes);
+                (
+                    Duration::from_nanos(nanos) + time_for(access.bytes, SPINDLE_BYTES_PER_SECOND),
+                    Duration::ZERO,
+                )
+            }
+            StandInModel::Flash { iops, bytes_per_second } => {
+                (time_for(access.bytes, bytes_per_second).max(time_for(1, iops)), FLASH_LATENCY)
+            }
+        };
+        self.free_at = self.free_at.max(now) + occupied;
+        self.free_at + latency
+    }
+}
+
+impl StandIn {
+    pub fn new(
+        host: &Host,
+        below: Rc<dyn BlockDevice>,
+        model: Option<StandInModel>,
+        faults: Rc<InjectedFaults>,
+    ) -> Self {
+        let timeline =
+            model.map(|model| Timeline { model, rng: host.rng(), free_at: Instant(0), head: None });
+        Self { host: host.clone(), below, timeline: timeline.map(RefCell::new), faults }
+    }
+
+    fn serve<T: 'static>(&self, access: Access, start: impl FnOnce() -> Completion<T>) -> Completion<T> {
+        if self.faults.fails_every_request.get() {
+            return Box::pin(std::future::ready(Err(io::Error::from_raw_os_error(EIO))));
+        }
+        let added_latency = self.faults.added_latency.get();
+        if self.timeline.is_none() && added_latency.is_zero() {
+            return start();
+        }
+        let now = self.host.now();
+        let end = self.timeline.as_ref().map_or(now, |timeline| timeline.borrow_mut().book(access, now));
+        let (real, modelled) = (start(), self.host.sleep_until(end + added_latency));
+        Box::pin(async move {
+            // Waiting in this order wakes the loop's task once if the device below is the faster.
+            modelled.await;
+            real.await
+        })
+    }
+}
+
+impl BlockDevice for StandIn {
+    fn size_bytes(&self) -> u64 {
+        self.below.size_bytes()
+    }
+
+    fn sector_bytes(&self) -> usize {
+        self.below.sector_bytes()
+    }
+
+    fn read(&self, offset: u64, bytes: usize, into: BytesMut) -> Completion<BytesMut> {
+        let access = Access { offset: Some(offset), bytes: bytes as u64, flushes: false };
+        self.serve(access, || self.below.read(offset, bytes, into))
+    }
+
+    fn write(&self, offset: u64, parts: Vec<Bytes>, durability: Durability) -> Completion<()> {
+        let bytes = parts.iter().map(|part| part.len() as u64).sum();
+        let access = Access { offset: Some(offset), bytes, flushes: durability == Durability::OnCompletion };
+        self.serve(access, || self.below.write(offset, parts, durability))
+    }
+
+    fn sync(&self) -> Completion<()> {
+        self.serve(Access { offset: None, bytes: 0, flushes: false }, || self.below.sync())
+    }
+
+    fn discard(&self, offset: u64, bytes: u64) -> Completion<()> {
+        self.serve(Access { offset: None, bytes: 0, flushes: false }, || self.below.discard(offset, bytes))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+
+    use super::*;
+
+    fn timeline(model: StandInModel) -> Timeline {
+        Timeline { model, rng: SmallRng::seed_from_u64(1), free_at: Instant(0), head: None }
+    }
+
+    #[test]
+    fn a_spindle_positions_for_all_but_a_sequential_access_and_again_for_durability() {
+        let mut spindle = timeline(StandInModel::Spindle);
+        let mut micros = |offset, bytes, flushes| {
+            let before = spindle.free_at;
+            (spindle.book(Access { offset, bytes, flushes }, before) - before).as_micros()
+        };
+        assert!((12_000..=24_000).contains(&micros(Some(0), 1_800_000, false)));
+        assert_eq!(micros(Some(1_800_000), 1_800_000, false), 10_000);
+        assert!((12_000..=24_000).contains(&micros(Some(3_600_000), 1_800_000, true)));
+        assert!((2_100..=14_100).contains(&micros(Some(5_400_000), 18_000, false)));
+        assert!((2_000..=14_000).contains(&micros(None, 0, false)));
+    }
+
+    #[test]
+    fn flash_is_bound_by_requests_and_by_bytes() {
+        for (requests, bytes) in [(80_000, 4096), (1_000, 500_000)] {
+            let mut flash = timeline(StandInModel::Flash { iops: 80_000, bytes_per_second: 500_000_000 });
+            let access = Access { offset: Some(0), bytes, flushes: false };
+            let end = (0..requests).map(|_| flash.book(access, Instant(0))).max();
+            assert_eq!(end, Some(Instant(1_000_100_000)));
+        }
+    }
+}
