@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use crate::Gateway;
 use crate::map::PAGE_MEMORY_BYTES;
+use crate::scheduler::Class;
 use crate::volume::Volume;
 
 const TICK: Duration = Duration::from_millis(250);
@@ -24,14 +25,16 @@ pub async fn keep_house(gateway: Rc<Gateway>) {
         }
         let cells = gateway.locator.cells();
         let half_life = cells.iter().map(|cell| cell.settings().heat_half_life).min();
-        shared.heat.borrow_mut().age(TICK.div_duration_f64(half_life.unwrap_or(Duration::MAX)));
+        shared.resources.heat.borrow_mut().age(TICK.div_duration_f64(half_life.unwrap_or(Duration::MAX)));
         cells.iter().for_each(|cell| cell.nodes.send_cooled());
         let volumes = gateway.routes.owned();
         volumes.iter().for_each(|volume| volume.tick());
         shared.host.note_streams(volumes.iter().filter(|volume| volume.unused_for() < TICK).count());
         let most_pages = room_for_pages(&volumes, shared.config.map_cache_bytes) / PAGE_MEMORY_BYTES;
         shrink_maps(&volumes, most_pages, &mut hand);
-        shared.map_pressure.note_pages(pages_of(&volumes) as u64, most_pages);
+        // What is left over is changed pages, which only checkpoints can make evictable.
+        let is_backlogged = pages_of(&volumes) as u64 > most_pages + most_pages / 2;
+        shared.resources.scheduler.set_backlogged(Class::Metadata, is_backlogged);
     }
 }
 
@@ -54,7 +57,7 @@ fn shrink_maps(volumes: &[Rc<Volume>], most_pages: u64, hand: &mut usize) {
             return;
         }
         *hand = (*hand + 1) % volumes.len();
-        pages -= volumes[*hand].evict_unused_pages();
+        pages -= volumes[*hand].map.evict_for_room();
     }
     // What is left has changed, and can go only once it is stored.
     let changed = |volume: &Volume| volume.map.borrow().changed_pages();
@@ -66,7 +69,7 @@ fn shrink_maps(volumes: &[Rc<Volume>], most_pages: u64, hand: &mut usize) {
         if wanted == 0 {
             return;
         }
-        volume.upkeep.ask_for_checkpoint();
+        volume.checkpointer.request();
         wanted = wanted.saturating_sub(changed(volume));
     }
 }

@@ -2,40 +2,52 @@
 //!
 //! | Folder | Holds |
 //! |---|---|
-//! | `front` | Client connections |
-//! | `route` | Finding or becoming each volume's owner |
-//! | `volume` | One owned volume: attaching, writing, its extents |
-//! | `log` | Records, and getting them onto every copy |
-//! | `map` | Where each block lives |
-//! | `read` | Reading from the nearest piece, or around it; heat; read-ahead |
-//! | `gc` | Checkpoints and cleaning |
+//! | `front` | Client connections, and their protocol |
 //! | `discovery` | Finding cells, and keeping a session in each |
-//! | `cell` | The client of one cell: the lease, and what is known of the nodes and their space |
+//! | `route` | Finding or becoming each volume's owner |
+//! | `volume` | One owned volume, which puts the parts below together: recovery, requests and writes |
+//! | `gc` | Cleaning and checkpoints |
+//! | `read` | Reading blocks, and reading ahead |
+//! | `map` | Where each block lives |
+//! | `log` | Records, getting them onto every copy, and ending a log that was left open |
+//! | `fetch` | Reading slots from the nearest piece, or around it |
+//! | `extents` | A volume's extents, and opening and sealing them |
+//! | `ownership` | One volume's epoch, phase and limits |
+//! | `scheduler` | When background work may run |
+//! | `cell` | The client of one cell: the lease, and each node's health |
+//!
+//! Each imports only those below it, and a test keeps it so.
 
 mod blocks;
+mod caller;
 mod cell;
 mod discovery;
+mod error;
+mod extents;
+mod fetch;
 mod front;
 mod gc;
 mod housekeeping;
 mod log;
 mod map;
+mod ownership;
 mod packed;
 mod read;
 mod route;
+mod scheduler;
 mod single_flight;
 mod volume;
+mod wait_queue;
+mod wakeup;
 
-use std::cell::RefCell;
 use std::io;
 use std::rc::Rc;
-use std::sync::Arc;
 use std::time::Duration;
 
+pub use extents::Location;
 use futures::future::join_all;
 pub use log::{Record, end as log_end};
-pub use map::{BlockMap, Location, Root, Summary, page as map_page};
-use tokio::sync::Semaphore;
+pub use map::{BlockMap, Root, Summary, page as map_page};
 use weir_core::Labels;
 use weir_host::{Host, Lobby};
 use weir_wire::latency::Latencies;
@@ -44,19 +56,11 @@ use weir_wire::vitals::{Figures, Monitor, Vitals};
 
 use crate::discovery::CellLocator;
 use crate::front::{Accounts, Budget, LoneClient};
-use crate::gc::{Brake, Joining, MapPressure};
-use crate::read::{MAX_BLOCKS_AHEAD, Sketch};
 use crate::route::Routes;
-use crate::volume::RightOfWay;
+use crate::volume::Resources;
 
 /// How long a gateway that is told to stop spends on handing its volumes back.
 const FAREWELL: Duration = Duration::from_millis(1800);
-/// Volumes cleaned at once. Each holds a few rows in memory.
-const MAX_CLEANERS: usize = 16;
-/// Leaves that are read at once for replayed blocks. After a takeover of many volumes, clients need the disks too.
-const MAX_MERGES: usize = 64;
-/// The heat sketch is sized like the map cache, since both grow with the working set.
-const MAP_BYTES_PER_SKETCH_BYTE: u64 = 16;
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -93,14 +97,7 @@ pub enum StartError {
 struct Shared {
     host: Host,
     config: Config,
-    heat: RefCell<Sketch>,
-    cleaners: Semaphore,
-    cleaning_brake: Brake,
-    joining: Joining,
-    map_pressure: MapPressure,
-    merges: Semaphore,
-    right_of_way: RightOfWay,
-    blocks_ahead: Arc<Semaphore>,
+    resources: Resources,
 }
 
 struct Gateway {
@@ -148,14 +145,7 @@ pub async fn run_monitored(
 
     let shared = Rc::new(Shared {
         host: host.clone(),
-        heat: RefCell::new(Sketch::new(config.map_cache_bytes / MAP_BYTES_PER_SKETCH_BYTE)),
-        cleaners: Semaphore::new(MAX_CLEANERS),
-        cleaning_brake: Brake::default(),
-        joining: Joining::default(),
-        map_pressure: MapPressure::default(),
-        merges: Semaphore::new(MAX_MERGES),
-        right_of_way: RightOfWay::default(),
-        blocks_ahead: Arc::new(Semaphore::new(MAX_BLOCKS_AHEAD)),
+        resources: Resources::new(&host, config.map_cache_bytes),
         config,
     });
     let locator = CellLocator::new(&host, &shared.config.cluster);

@@ -12,7 +12,7 @@ pub struct SingleFlight<K> {
 
 /// Lets the others go on when it is dropped, however the work ended.
 #[must_use]
-pub struct Turn<'a, K: Ord>(&'a SingleFlight<K>, K);
+pub struct Leader<'a, K: Ord>(&'a SingleFlight<K>, K);
 
 impl<K> Default for SingleFlight<K> {
     fn default() -> Self {
@@ -21,17 +21,17 @@ impl<K> Default for SingleFlight<K> {
 }
 
 impl<K: Ord + Copy> SingleFlight<K> {
-    /// None if another task had the turn, once that has ended.
-    pub async fn begin_or_await(&self, key: K) -> Option<Turn<'_, K>> {
+    /// Returns the right to do the work. If another task is doing it, waits for that to end and returns none.
+    pub async fn begin_or_await(&self, key: K) -> Option<Leader<'_, K>> {
         if self.keys.borrow_mut().insert(key) {
-            return Some(Turn(self, key));
+            return Some(Leader(self, key));
         }
         self.ended.until(|| !self.keys.borrow().contains(&key)).await;
         None
     }
 }
 
-impl<K: Ord> Drop for Turn<'_, K> {
+impl<K: Ord> Drop for Leader<'_, K> {
     fn drop(&mut self) {
         self.0.keys.borrow_mut().remove(&self.1);
         self.0.ended.raise();

@@ -1,6 +1,7 @@
-//! This gateway's standing in a cell: its lease, and what it has heard of the nodes and their space.
+//! The client of one cell: this gateway's lease, each node's health, and what it has heard of the cell's space.
+//!
+//! It is at the bottom of the gateway, and knows nothing of volumes.
 
-mod gangway;
 mod hedge_budget;
 mod latency;
 mod node;
@@ -11,7 +12,6 @@ mod rtt;
 use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
-use gangway::Gangway;
 pub use latency::LatencyRecorder;
 pub use node::{Appending, Node};
 pub use nodes::Nodes;
@@ -25,8 +25,7 @@ pub struct CellClient {
     pub latency: LatencyRecorder,
     pub controllers: Controllers,
     pub nodes: Nodes,
-    pub gangway: Gangway,
-    /// For the volumes of this cell.
+    /// These count the requests to the volumes of this cell.
     pub counters: RefCell<Counters>,
     pub membership: Membership,
     lease: Cell<Option<Lease>>,
@@ -49,7 +48,7 @@ pub struct Membership {
 #[derive(Clone, Copy)]
 struct Lease {
     session: SessionId,
-    /// For volumes with 2 and with 3 copies.
+    /// The first is for volumes with 2 copies, and the second for those with 3.
     until: [Instant; 2],
 }
 
@@ -68,7 +67,6 @@ impl CellClient {
             latency: LatencyRecorder::new(host),
             controllers: Controllers::new(host, controllers),
             nodes: Nodes::new(host, here),
-            gangway: Gangway::new(host),
             counters: RefCell::default(),
             membership: Membership::default(),
             lease: Cell::new(None),
@@ -79,7 +77,7 @@ impl CellClient {
         }
     }
 
-    /// The session whose lease holds at this instant, at least for some volumes.
+    /// Returns the session whose lease holds at this instant, at least for some volumes.
     pub fn leased_session(&self) -> Option<SessionId> {
         let now = self.latency.read_clock();
         self.lease
@@ -93,7 +91,7 @@ impl CellClient {
         self.lease.get().is_some_and(|lease| lease.session == session && holds(lease))
     }
 
-    /// The session that has not ended as far as we know, though its lease may have run out.
+    /// Returns the session that has not ended as far as we know, though its lease may have run out.
     pub fn session(&self) -> Option<SessionId> {
         self.lease.get().map(|lease| lease.session)
     }

@@ -1,4 +1,4 @@
-//! A cell's nodes together: which have fallen, which to avoid, and whether all are overloaded.
+//! A cell's nodes together: which are down, which to avoid, and whether all are overloaded.
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -19,10 +19,11 @@ use super::rtt::RttEstimator;
 
 /// Reads that are merely slow may add this share to the load, as requests to other pieces.
 const HEDGE_SHARE: f32 = 0.002;
-/// And reads that will probably miss flash this share. Where many more miss, a race could not save the p99.
-const RACE_SHARE: f32 = 0.01;
-/// Longer than it takes a node that has failed one probe to pass enough more.
-const HICCUP: Duration = Duration::from_millis(400);
+/// Reads that will probably miss flash may add this share, by asking two copies at once. Where many more miss,
+/// that could not save the p99.
+const IMMEDIATE_HEDGE_SHARE: f32 = 0.01;
+/// This is longer than it takes a node that has failed one probe to pass enough more.
+const BRIEF_EJECTION: Duration = Duration::from_millis(400);
 const RELAYS_TRIED: usize = 3;
 
 pub struct Nodes {
@@ -31,27 +32,35 @@ pub struct Nodes {
     known: RefCell<FxHashMap<NodeId, Rc<Node>>>,
     /// The addresses of the nodes that are up.
     possible_relays: Rc<RefCell<Vec<String>>>,
-    timing: Rc<RttEstimator>,
-    witnesses: Rc<ReferenceProbe>,
-    /// Raised when a node may have gone out.
-    fell: Rc<Signal>,
+    rtt: Rc<RttEstimator>,
+    reference: Rc<ReferenceProbe>,
+    /// Raised when a node may have been ejected.
+    ejections: Rc<Signal>,
     pub hedges: HedgeBudget,
-    pub races: HedgeBudget,
+    pub immediate_hedges: HedgeBudget,
 }
 
 impl Nodes {
     pub fn new(host: &Host, here: Labels) -> Self {
-        let (known, possible_relays, timing, witnesses, fell) = Default::default();
-        let (hedges, races) = (HedgeBudget::new(HEDGE_SHARE), HedgeBudget::new(RACE_SHARE));
-        Self { host: host.clone(), here, known, possible_relays, timing, witnesses, fell, hedges, races }
+        Self {
+            host: host.clone(),
+            here,
+            known: RefCell::default(),
+            possible_relays: Rc::default(),
+            rtt: Rc::default(),
+            reference: Rc::default(),
+            ejections: Rc::default(),
+            hedges: HedgeBudget::new(HEDGE_SHARE),
+            immediate_hedges: HedgeBudget::new(IMMEDIATE_HEDGE_SHARE),
+        }
     }
 
     /// A node that the view does not have yet fails its calls until it does.
     pub fn get(&self, id: NodeId) -> Rc<Node> {
         let unknown = || {
-            let (timing, witnesses) = (self.timing.clone(), self.witnesses.clone());
-            let node = Rc::new(Node::new(&self.host, id, timing, witnesses, self.fell.clone()));
-            self.witnesses.add(&node);
+            let (rtt, reference) = (self.rtt.clone(), self.reference.clone());
+            let node = Rc::new(Node::new(&self.host, id, rtt, reference, self.ejections.clone()));
+            self.reference.add(&node);
             node
         };
         self.known.borrow_mut().entry(id).or_insert_with(unknown).clone()
@@ -62,7 +71,7 @@ impl Nodes {
         self.possible_relays.replace(up.map(|view| view.address.clone()).collect());
         let relays = self.relays();
         views.into_iter().for_each(|view| self.get(view.id).update(view, &self.here, &relays));
-        self.fell.raise();
+        self.ejections.raise();
     }
 
     /// For going around a dead link to a node or to another gateway.
@@ -83,19 +92,20 @@ impl Nodes {
         Some(format!("reaches {names} only through other nodes. Mend the network between them."))
     }
 
-    /// Waits until some nodes have gone out, and are more than a moment's hiccup. Each fall is told once.
-    pub async fn next_fallen(&self) -> Vec<NodeId> {
-        let newly_out =
-            || self.known.borrow().values().filter(|node| node.is_newly_out()).cloned().collect::<Vec<_>>();
-        let is_gone = |node: &Rc<Node>| node.has_lost_contact() || !node.is_up();
-        let suspects = self.fell.until_some(|| Some(newly_out()).filter(|nodes| !nodes.is_empty())).await;
+    /// Waits until some nodes have been ejected for more than a moment. Each ejection is announced once.
+    pub async fn next_newly_down(&self) -> Vec<NodeId> {
+        let newly_down =
+            || self.known.borrow().values().filter(|node| node.is_newly_down()).cloned().collect::<Vec<_>>();
+        let is_gone = |node: &Rc<Node>| node.health().is_disconnected() || !node.is_up();
+        let suspects =
+            self.ejections.until_some(|| Some(newly_down()).filter(|nodes| !nodes.is_empty())).await;
         if !suspects.iter().all(is_gone) {
-            self.host.sleep(HICCUP).await;
+            self.host.sleep(BRIEF_EJECTION).await;
         }
-        suspects.iter().filter(|node| node.take_fall()).map(|node| node.id).collect()
+        suspects.iter().filter(|node| node.announce_down()).map(|node| node.id).collect()
     }
 
-    /// The nodes that new extents should not be on.
+    /// Returns the nodes that new extents should not be on.
     pub fn to_avoid(&self) -> Vec<NodeId> {
         let (now, most_keep_up) = (self.host.now(), self.most_keep_up());
         let is_unwanted =
@@ -103,7 +113,7 @@ impl Nodes {
         self.known.borrow().values().filter(is_unwanted).map(|node| node.id).collect()
     }
 
-    /// If not, the cell is overloaded, and there is nowhere better to go.
+    /// Whether most nodes keep up with their appends. If not, the cell is overloaded, and there is nowhere better to go.
     pub fn most_keep_up(&self) -> bool {
         let (known, now) = (self.known.borrow(), self.host.now());
         3 * known.values().filter(|node| node.is_up() && node.is_lagging(now)).count() <= known.len()
@@ -111,21 +121,21 @@ impl Nodes {
 
     /// Whether networks or processors are so full that many nodes are late even with probes of their reads.
     pub fn are_overloaded(&self) -> bool {
-        self.witnesses.many_are_slow()
+        self.reference.is_panic_mode()
     }
 
-    /// How long a copy may take before it is late.
-    pub fn patience(&self) -> Duration {
-        self.timing.patience()
+    /// Returns how long a copy may take before it is late.
+    pub fn append_timeout(&self) -> Duration {
+        self.rtt.timeout()
     }
 
     pub fn note_append(&self, took: Duration) {
-        self.timing.note_append(took);
+        self.rtt.note_append(took);
     }
 
     pub fn note_read(&self) {
         self.hedges.note_read();
-        self.races.note_read();
+        self.immediate_hedges.note_read();
     }
 
     pub fn close_idle_links(&self) {
@@ -135,7 +145,7 @@ impl Nodes {
     /// We have left the cell. If we come back, we get to know them afresh.
     pub fn dismiss(&self) {
         self.known.take().values().for_each(|node| node.dismiss());
-        self.witnesses.dismiss();
+        self.reference.dismiss();
     }
 
     pub fn send_cooled(&self) {

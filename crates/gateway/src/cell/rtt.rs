@@ -4,8 +4,8 @@ use std::cell::Cell;
 use std::time::Duration;
 
 /// A hypervisor may take a core away for nearly this long.
-const LEAST_PATIENCE: Duration = Duration::from_millis(50);
-const MOST_PATIENCE: Duration = Duration::from_millis(400);
+const SHORTEST_TIMEOUT: Duration = Duration::from_millis(50);
+const LONGEST_TIMEOUT: Duration = Duration::from_millis(400);
 
 /// The mean and the deviation of the time that appends take, in seconds.
 #[derive(Default)]
@@ -22,13 +22,13 @@ impl RttEstimator {
     }
 
     /// It stretches when everything is slow, so that an overload is not taken for a failure.
-    pub fn patience(&self) -> Duration {
+    pub fn timeout(&self) -> Duration {
         let (mean, deviation) = self.0.get();
-        Duration::from_secs_f32(2.0 * mean + 8.0 * deviation).clamp(LEAST_PATIENCE, MOST_PATIENCE)
+        Duration::from_secs_f32(2.0 * mean + 8.0 * deviation).clamp(SHORTEST_TIMEOUT, LONGEST_TIMEOUT)
     }
 
     /// A node with a backlog answers some append at least this often.
-    pub fn stuck_after(&self) -> Duration {
-        self.patience() * 3
+    pub fn stalled_after(&self) -> Duration {
+        self.timeout() * 3
     }
 }

@@ -14,7 +14,7 @@ use super::keep_lease;
 use super::renewal::end_session;
 use crate::Gateway;
 use crate::cell::CellClient;
-use crate::read::keep_warm;
+use crate::read::rewarm;
 
 /// Longer than a guest takes to restart.
 const LINGER: Duration = Duration::from_secs(120);
@@ -52,6 +52,17 @@ async fn run_session(gateway: Rc<Gateway>, cell: Rc<CellClient>) {
     end_session(&gateway, &cell);
     cell.nodes.dismiss();
     cell.membership.is_joined.set(false);
+}
+
+/// Brings the hot blocks of each node that goes down back to flash elsewhere.
+async fn keep_warm(gateway: Rc<Gateway>, cell: Rc<CellClient>) {
+    loop {
+        let down = cell.nodes.next_newly_down().await;
+        if !down.is_empty() {
+            let readers = gateway.routes.owned_within(&cell).into_iter().map(|volume| volume.reader.clone());
+            gateway.shared.host.spawn(rewarm(readers.collect(), down));
+        }
+    }
 }
 
 /// Returns at an instant when we own nothing in the cell, and nobody here wants anything of it.

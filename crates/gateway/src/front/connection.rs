@@ -186,6 +186,6 @@ async fn answer(gateway: &Gateway, route: &Route, client: &Rc<Client>, request: 
         Err(error @ IoError::NoSpace) => replies.error(cookie, Errno::NoSpace, &error.to_string()),
         Err(error @ IoError::Unreadable) => replies.error(cookie, Errno::Io, &error.to_string()),
         // An error would reach the guest. A broken connection makes the client connect and send it again.
-        Err(IoError::Closed) => client.close(),
+        Err(IoError::Closed | IoError::Cancelled) => client.close(),
     }
 }

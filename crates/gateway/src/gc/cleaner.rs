@@ -3,6 +3,8 @@
 //! The moves are in no log. Until a checkpoint commits them, a crash leaves the victims as they were, and the
 //! new extent as garbage.
 
+use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
@@ -10,24 +12,41 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::{Either, select};
 use futures::{StreamExt, stream};
-use tokio::sync::SemaphorePermit;
-use weir_core::Heat;
 use weir_core::slot::{BLOCK_BYTES, SLOT_BYTES};
+use weir_core::{ExtentNumber, Heat};
 use weir_host::Instant;
 use weir_wire::control::Purpose;
 use weir_wire::node::Class;
 
+use super::Checkpointer;
 use super::output::Output;
 use super::victims::{Candidate, by_output};
+use crate::error::IoError;
+use crate::extents::{Extents, Location, OpenError};
+use crate::fetch::{ExtentReader, ReadOptions, slices_of};
 use crate::log::Record;
-use crate::map::{Location, Move, page};
-use crate::read::{ReadOptions, slices_of};
-use crate::volume::{IoError, Volume};
+use crate::map::{Move, PagedMap, page};
+use crate::ownership::Ownership;
+use crate::read::Reader;
+use crate::scheduler::{self, Permit, Scheduler, Urgency};
 
 const READS_AT_ONCE: usize = 4;
 /// Survivors are gathered to about this many, and sorted by address, before they are written.
 const BATCH_SLOTS: usize = 1024;
 const ADOPTIONS_AT_ONCE: usize = 512;
+
+pub struct Cleaner {
+    pub(super) ownership: Rc<Ownership>,
+    pub(super) extents: Rc<Extents>,
+    extent_reader: Rc<ExtentReader>,
+    pub(super) map: Rc<PagedMap>,
+    reader: Rc<Reader>,
+    /// A round may take minutes, and the log's tail and the changed pages must stay bounded meanwhile.
+    pub(super) checkpointer: Rc<Checkpointer>,
+    pub(super) scheduler: Rc<Scheduler>,
+    /// These extents could not be read, so the others are cleaned first.
+    failed_reads: RefCell<BTreeSet<ExtentNumber>>,
+}
 
 struct Survivor {
     block: u64,
@@ -38,23 +57,29 @@ struct Survivor {
 /// Why a round ended early.
 enum Stop {
     /// No room, or a node did not do its part. It is worth trying again later.
-    Setback,
+    Failed,
     Closed,
 }
 
 impl From<IoError> for Stop {
     fn from(error: IoError) -> Self {
-        if error == IoError::Closed { Stop::Closed } else { Stop::Setback }
+        if error == IoError::Closed { Stop::Closed } else { Stop::Failed }
+    }
+}
+
+impl From<OpenError> for Stop {
+    fn from(error: OpenError) -> Self {
+        if let OpenError::Closed = error { Stop::Closed } else { Stop::Failed }
     }
 }
 
 struct Round<'a> {
-    volume: &'a Rc<Volume>,
+    cleaner: &'a Cleaner,
     /// An upper bound on the survivors that have not been written.
     slots_to_come: u32,
     /// What the output was asked to hold.
     wished_slots: u32,
-    /// The mean of the survivors'.
+    /// The mean age of the survivors.
     age: Duration,
     batch: Vec<Survivor>,
     output: Option<Output>,
@@ -68,106 +93,129 @@ enum Filled {
     Nothing,
 }
 
-/// Returns whether a checkpoint should follow. It should even after a setback, if anything was done before it: the
-/// room that the rest lacks may be what the checkpoint gives back.
-pub async fn clean(volume: &Rc<Volume>, victims: &[Candidate], most_slots: u32) -> Result<bool, IoError> {
-    let (mut runs, mut has_begun) = (by_output(victims, most_slots).into_iter().peekable(), false);
-    while let Some(run) = runs.peek() {
-        match fill_extent(volume, run, most_slots).await? {
-            Filled::AsWished => drop(runs.next()),
-            Filled::Partly => {}
-            Filled::Nothing => break,
-        }
-        has_begun = true;
+impl Cleaner {
+    pub fn new(
+        ownership: Rc<Ownership>,
+        extents: Rc<Extents>,
+        extent_reader: Rc<ExtentReader>,
+        map: Rc<PagedMap>,
+        reader: Rc<Reader>,
+        checkpointer: Rc<Checkpointer>,
+        scheduler: Rc<Scheduler>,
+    ) -> Self {
+        let failed_reads = RefCell::default();
+        Self { ownership, extents, extent_reader, map, reader, checkpointer, scheduler, failed_reads }
     }
-    Ok(has_begun)
-}
 
-async fn fill_extent(volume: &Rc<Volume>, victims: &[Candidate], most_slots: u32) -> Result<Filled, IoError> {
-    let _turn = wait_for_turn(volume).await?;
-    let slots_to_come: u32 = victims.iter().map(Candidate::live_slots).sum();
-    let age = victims
-        .iter()
-        .map(|victim| victim.age.mul_f64(f64::from(victim.live_slots()) / f64::from(slots_to_come)))
-        .sum();
-    let mut round = Round {
-        volume,
-        slots_to_come,
-        wished_slots: 0,
-        age,
-        batch: Vec::new(),
-        output: None,
-        moves: Vec::new(),
-    };
-    let copied = round.copy(victims).await;
-    if let Some(output) = &round.output {
-        let slots = if copied.is_ok() { output.slots() } else { 0 };
-        volume.seal(&[(output.number, slots)]).await?;
-        if slots > 0 {
-            let adopted = round.adopt().await;
-            let written_at = Instant(volume.host().now().0.saturating_sub(age.as_nanos() as u64));
-            volume.extents.set_written_at(output.number, written_at);
-            // Only now may a checkpoint take its lack of usage to mean that it is dead.
-            volume.extents.settle(output.number);
-            if adopted == Err(IoError::Closed) {
-                return Err(IoError::Closed);
+    pub(super) fn failed_to_read(&self, extent: ExtentNumber) -> bool {
+        self.failed_reads.borrow().contains(&extent)
+    }
+
+    pub(super) fn forget_failed_reads(&self) {
+        self.failed_reads.take();
+    }
+
+    /// Returns whether a checkpoint should follow. It should even after a failure, if anything was done before it: the
+    /// room that the rest lacks may be what the checkpoint gives back.
+    pub(super) async fn clean(&self, victims: &[Candidate], most_slots: u32) -> Result<bool, IoError> {
+        let (mut runs, mut has_begun) = (by_output(victims, most_slots).into_iter().peekable(), false);
+        while let Some(run) = runs.peek() {
+            match self.fill_extent(run, most_slots).await? {
+                Filled::AsWished => drop(runs.next()),
+                Filled::Partly => {}
+                Filled::Nothing => break,
+            }
+            has_begun = true;
+        }
+        Ok(has_begun)
+    }
+
+    async fn fill_extent(&self, victims: &[Candidate], most_slots: u32) -> Result<Filled, IoError> {
+        let _permit = self.wait_for_permit().await?;
+        let slots_to_come: u32 = victims.iter().map(Candidate::live_slots).sum();
+        let age = victims
+            .iter()
+            .map(|victim| victim.age.mul_f64(f64::from(victim.live_slots()) / f64::from(slots_to_come)))
+            .sum();
+        let mut round = Round {
+            cleaner: self,
+            slots_to_come,
+            wished_slots: 0,
+            age,
+            batch: Vec::new(),
+            output: None,
+            moves: Vec::new(),
+        };
+        let copied = round.copy(victims).await;
+        if let Some(output) = &round.output {
+            let slots = if copied.is_ok() { output.slots() } else { 0 };
+            self.extents.seal(&[(output.number, slots)]).await?;
+            if slots > 0 {
+                let adopted = round.adopt().await;
+                let written_at = Instant(self.ownership.host.now().0.saturating_sub(age.as_nanos() as u64));
+                self.extents.set_written_at(output.number, written_at);
+                // Only now may a checkpoint take its lack of usage to mean that it is dead.
+                self.extents.mark_sealed(output.number);
+                if adopted == Err(IoError::Closed) {
+                    return Err(IoError::Closed);
+                }
+            }
+        }
+        let is_too_small =
+            |output: Output| output.room() == 0 && output.slots() < round.wished_slots.min(most_slots);
+        match copied {
+            Ok(()) if round.output.is_some_and(is_too_small) => Ok(Filled::Partly),
+            Ok(()) => Ok(Filled::AsWished),
+            Err(Stop::Failed) => Ok(Filled::Nothing),
+            Err(Stop::Closed) => Err(IoError::Closed),
+        }
+    }
+
+    async fn wait_for_permit(&self) -> Result<Permit<'_>, IoError> {
+        let checkpointer = &self.checkpointer;
+        let mut permit = pin!(self.scheduler.admit(scheduler::Class::Cleaning, 1, self.urgency()));
+        loop {
+            match select(&mut permit, pin!(checkpointer.wakeup.until(|| checkpointer.is_due()))).await {
+                Either::Left((permit, _)) => return Ok(permit),
+                Either::Right(_) => checkpointer.checkpoint_if_due().await?,
             }
         }
     }
-    let is_too_small =
-        |output: Output| output.room() == 0 && output.slots() < round.wished_slots.min(most_slots);
-    match copied {
-        Ok(()) if round.output.is_some_and(is_too_small) => Ok(Filled::Partly),
-        Ok(()) => Ok(Filled::AsWished),
-        Err(Stop::Setback) => Ok(Filled::Nothing),
-        Err(Stop::Closed) => Err(IoError::Closed),
-    }
-}
 
-async fn wait_for_turn(volume: &Volume) -> Result<SemaphorePermit<'_>, IoError> {
-    let mut turn = pin!(volume.shared.cleaners.acquire());
-    loop {
-        match select(&mut turn, pin!(volume.upkeep.signal.until(|| volume.checkpoint_is_due()))).await {
-            Either::Left((turn, _)) => return turn.map_err(|_| IoError::Closed),
-            Either::Right(_) => volume.checkpoint_if_due().await?,
-        }
-    }
-}
-
-/// Unless room is short: then it is the cleaners that clients are waiting for.
-async fn make_way_for_clients(volume: &Volume, slots: u32) {
-    let host = volume.host();
-    if host.is_stretched() && !volume.cell.space().pressed {
-        host.sleep_until(volume.shared.cleaning_brake.book(host.now(), slots)).await;
+    /// When room is short, it is the cleaners that clients are waiting for.
+    fn urgency(&self) -> Urgency {
+        if self.ownership.cell.space().pressed { Urgency::ClientsAreWaiting } else { Urgency::CanWait }
     }
 }
 
 impl Round<'_> {
     async fn copy(&mut self, victims: &[Candidate]) -> Result<(), Stop> {
-        let volume = self.volume;
-        let holds_anything =
-            |(first, _): &(Location, u32)| volume.map.borrow().summary().usage.live_bytes(first.extent()) > 0;
+        let cleaner = self.cleaner;
+        let holds_anything = |(first, _): &(Location, u32)| {
+            cleaner.map.borrow().summary().usage.live_bytes(first.extent()) > 0
+        };
         let slices = victims
             .iter()
             .flat_map(|victim| slices_of(victim.number, 0..victim.slots))
             .filter(holds_anything);
         let read = async |(first, count)| {
-            make_way_for_clients(volume, count).await;
-            (first, volume.fetch(first, count, ReadOptions::plain(Class::Upkeep)).await)
+            let _permit =
+                cleaner.scheduler.admit(scheduler::Class::CleaningRead, count, cleaner.urgency()).await;
+            (first, cleaner.extent_reader.fetch(first, count, ReadOptions::plain(Class::Upkeep)).await)
         };
         let mut slices = stream::iter(slices).map(read).buffered(READS_AT_ONCE);
         while let Some((first, fetched)) = slices.next().await {
             let Ok(slots) = fetched else {
-                volume.upkeep.troublesome.borrow_mut().insert(first.extent());
-                volume.refresh(first.extent()).await?;
-                return Err(Stop::Setback);
+                cleaner.failed_reads.borrow_mut().insert(first.extent());
+                cleaner.extents.refresh(first.extent()).await?;
+                return Err(Stop::Failed);
             };
-            self.sift(first, slots).await?;
+            self.find_survivors(first, slots).await?;
             if self.batch.len() >= BATCH_SLOTS {
                 self.write_batch().await?;
             }
-            volume.check_open()?;
-            volume.checkpoint_if_due().await?;
+            cleaner.map.check_sound()?;
+            cleaner.checkpointer.checkpoint_if_due().await?;
             if self.output.as_ref().is_some_and(|output| output.room() == 0) {
                 break;
             }
@@ -175,22 +223,24 @@ impl Round<'_> {
         self.slots_to_come = self.batch.len() as u32;
         self.write_batch().await?;
         match &mut self.output {
-            Some(output) => output.finish().await.map_err(|_| Stop::Setback),
+            Some(output) => output.finish().await.map_err(|_| Stop::Failed),
             None => Ok(()),
         }
     }
 
-    async fn sift(&mut self, first: Location, slots: Bytes) -> Result<(), IoError> {
-        let volume = self.volume;
-        let records: Vec<_> =
-            slots.chunks(SLOT_BYTES).map(|slot| (Record::of(slot, volume.info.id), slot)).collect();
+    async fn find_survivors(&mut self, first: Location, slots: Bytes) -> Result<(), IoError> {
+        let cleaner = self.cleaner;
+        let records: Vec<_> = slots
+            .chunks(SLOT_BYTES)
+            .map(|slot| (Record::of(slot, cleaner.ownership.info.id), slot))
+            .collect();
         let blocks = records
             .iter()
             .filter_map(|(record, _)| record.as_ref().filter(|r| matches!(r, Record::Block(_))));
-        let _holds = volume.hold_each(blocks.map(Record::blocks)).await?;
+        let _pins = cleaner.map.pin_each(blocks.map(Record::blocks)).await?;
         for (from, (record, slot)) in (0..).map(|index| first.plus(index)).zip(records) {
             match record {
-                Some(Record::Block(block)) if volume.map.borrow().locate(block) == Ok(Some(from)) => {
+                Some(Record::Block(block)) if cleaner.map.borrow().locate(block) == Ok(Some(from)) => {
                     // Copied, so that a few survivors do not keep whole slices in memory.
                     self.batch.push(Survivor { block, from, slot: Bytes::copy_from_slice(slot) });
                 }
@@ -205,11 +255,11 @@ impl Round<'_> {
     async fn evacuate_pages(&self, at: Location, block: &[u8]) -> Result<(), IoError> {
         for page in page::unpack(block).map_err(|_| IoError::Unreadable)? {
             loop {
-                let Err(missing) = self.volume.map.borrow_mut().evacuate(page.key, at) else { break };
+                let Err(missing) = self.cleaner.map.borrow_mut().evacuate(page.key, at) else { break };
                 if missing.key == page.key {
-                    self.volume.map.borrow_mut().install(&page, at).map_err(|_| IoError::Unreadable)?;
+                    self.cleaner.map.borrow_mut().install(&page, at).map_err(|_| IoError::Unreadable)?;
                 } else {
-                    self.volume.load(missing).await?;
+                    self.cleaner.map.load(missing).await?;
                 }
             }
         }
@@ -217,47 +267,49 @@ impl Round<'_> {
     }
 
     async fn write_batch(&mut self) -> Result<(), Stop> {
-        let (volume, mut batch) = (self.volume, std::mem::take(&mut self.batch));
+        let (cleaner, mut batch) = (self.cleaner, std::mem::take(&mut self.batch));
         if batch.is_empty() {
             return Ok(());
         }
         let output = match &mut self.output {
             Some(output) => output,
             none => {
-                let cold = self.age >= volume.cell.settings().encode_after || volume.cell.space().pressed;
+                let cold = self.age >= cleaner.ownership.cell.settings().encode_after
+                    || cleaner.ownership.cell.space().pressed;
                 self.wished_slots = self.slots_to_come;
                 let placed =
-                    volume.open(Purpose::Cleaning { cold }, self.slots_to_come, 0, Vec::new()).await?.ok();
-                none.insert(Output::new(&placed.ok_or(Stop::Setback)?.extent, &volume.cell.nodes))
+                    cleaner.extents.open(Purpose::Cleaning { cold }, self.slots_to_come, 0, Vec::new());
+                none.insert(Output::new(&placed.await?.extent, &cleaner.ownership.cell.nodes))
             }
         };
         // If the extent is smaller than we wished, it is the last victims that are left unfinished.
         batch.truncate(output.room() as usize);
         batch.sort_unstable_by_key(|survivor| survivor.block);
         for Survivor { block, from, slot } in batch {
-            let heat = volume.shared.heat.borrow().of(volume.info.id, block);
-            let to = output.push(&slot, heat).await.map_err(|_| Stop::Setback)?;
+            let heat = cleaner.reader.heat_of(block);
+            let to = output.push(&slot, heat).await.map_err(|_| Stop::Failed)?;
             self.moves.push(Move { block, from, to });
         }
         Ok(())
     }
 
     async fn adopt(&self) -> Result<(), IoError> {
-        let volume = self.volume;
-        let at_once = if volume.host().nudge() { self.moves.len() / 2 + 1 } else { ADOPTIONS_AT_ONCE };
+        let cleaner = self.cleaner;
+        let at_once =
+            if cleaner.ownership.host.nudge() { self.moves.len() / 2 + 1 } else { ADOPTIONS_AT_ONCE };
         for (nth, moves) in self.moves.chunks(at_once).enumerate() {
             if nth > 0 {
-                volume.checkpoint_if_due().await?;
+                cleaner.checkpointer.checkpoint_if_due().await?;
             }
-            let _holds = volume.hold_each(moves.iter().map(|moved| moved.block..moved.block + 1)).await?;
+            let _pins = cleaner.map.pin_each(moves.iter().map(|moved| moved.block..moved.block + 1)).await?;
             for &moved in moves {
-                let adopted = volume.map.borrow_mut().adopt(moved);
-                if volume.shared.heat.borrow().of(volume.info.id, moved.block) > Heat::COLD {
-                    volume.cool(if adopted { moved.from } else { moved.to });
+                let adopted = cleaner.map.borrow_mut().adopt(moved);
+                if cleaner.reader.heat_of(moved.block) > Heat::COLD {
+                    cleaner.extent_reader.cool(if adopted { moved.from } else { moved.to });
                 }
             }
         }
-        volume.cell.counters.borrow_mut().cleaned_bytes += (self.moves.len() * BLOCK_BYTES) as u64;
+        cleaner.ownership.cell.counters.borrow_mut().cleaned_bytes += (self.moves.len() * BLOCK_BYTES) as u64;
         Ok(())
     }
 }

@@ -9,7 +9,7 @@ use weir_wire::control::{Extent, ExtentState};
 use weir_wire::node::{Class, Put};
 
 use crate::cell::{Node, Nodes};
-use crate::map::Location;
+use crate::extents::Location;
 
 /// A node refused its piece, or stopped answering.
 pub struct Unwritten;

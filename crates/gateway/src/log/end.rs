@@ -8,7 +8,7 @@ use std::cmp::Ordering;
 use weir_core::ExtentNumber;
 use weir_wire::node::Fenced;
 
-use crate::map::Location;
+use crate::extents::Location;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Answer {

@@ -1,15 +1,16 @@
 //! A volume's log: what its records are, how they get onto nodes, and where it ends after a crash.
 //!
-//! A record is acknowledged once it, and all before it, is durable on every copy. It enters the map at that
-//! moment, so the map always equals a replay of a prefix of the log.
+//! A record is acknowledged once it, and all before it, is durable on every copy. Whoever drives the [`Writer`]
+//! enters it in the map at that moment, so the map always equals a replay of a prefix of the log.
 
 mod copy;
 pub mod end;
 mod open_extent;
-mod pace;
 mod queue;
+mod rate;
 mod record;
 mod sealer;
+mod takeover;
 mod writer;
 
 use std::cell::{Cell, RefCell};
@@ -17,34 +18,38 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-pub use copy::OpenCopy;
-use pace::Pace;
+use copy::OpenCopy;
 pub use queue::Need;
 use queue::{Entry, Queue, Submission};
+use rate::WriteRate;
 pub use record::{MAX_TRIM_BLOCKS, Record};
-pub use sealer::keep_sealing;
+pub use takeover::{Ended, end_extent};
 use weir_core::{ExtentNumber, Heat, slot};
-use weir_host::{Instant, Signal};
-pub use writer::keep_writing;
+use weir_host::{Host, Instant, Signal};
+pub use writer::{Event, Writer};
 
-use crate::map::Location;
-use crate::volume::{Caller, IoError};
+use crate::caller::Caller;
+use crate::error::IoError;
+use crate::extents::Location;
 
 /// No more is sent and unacknowledged at once.
 pub const WINDOW_SLOTS: u32 = 4096;
 
-/// The log as the rest of a volume sees it. The writer's task has the open extents.
+/// The log as the rest of a volume sees it. The [`Writer`] has the open extents.
 pub struct Log {
-    /// None once the volume has closed.
+    host: Host,
+    /// When a client last submitted a record.
+    written_at: Cell<Instant>,
+    /// This is none once the volume has closed.
     queue: RefCell<Option<Queue>>,
     /// Every record before this is in the map, and none after it.
     applied: Cell<Location>,
     unacknowledged_slots: Cell<u32>,
-    pace: RefCell<Pace>,
+    rate: RefCell<WriteRate>,
     open_extents: Cell<usize>,
     /// The open extents should be sealed as soon as nothing is in flight.
-    wants_rest: Cell<bool>,
-    /// Open extents that should take no more, busy or not.
+    wants_to_quiesce: Cell<bool>,
+    /// These open extents should take no more, busy or not.
     to_close: RefCell<Vec<ExtentNumber>>,
     to_seal: RefCell<Vec<(ExtentNumber, u32)>>,
     for_writer: Signal,
@@ -53,14 +58,16 @@ pub struct Log {
 }
 
 impl Log {
-    pub fn new() -> Self {
+    pub fn new(host: &Host) -> Self {
         Self {
+            host: host.clone(),
+            written_at: host.now().into(),
             queue: RefCell::new(Some(Queue::default())),
             applied: Cell::new(Location::ORIGIN),
             unacknowledged_slots: Cell::new(0),
-            pace: RefCell::default(),
+            rate: RefCell::default(),
             open_extents: Cell::new(0),
-            wants_rest: Cell::new(false),
+            wants_to_quiesce: Cell::new(false),
             to_close: RefCell::default(),
             to_seal: RefCell::default(),
             for_writer: Signal::default(),
@@ -69,7 +76,7 @@ impl Log {
         }
     }
 
-    /// Returns once the records are durable and in the map, whose leaves the caller holds until then. Without
+    /// Returns once the records are durable and in the map, whose leaves the caller pins until then. Without
     /// a `caller` the records are the gateway's own, and their locations are returned.
     pub async fn append(
         &self,
@@ -78,6 +85,9 @@ impl Log {
         need: Need,
         caller: Option<Rc<dyn Caller>>,
     ) -> Result<Vec<Location>, IoError> {
+        if caller.is_some() {
+            self.written_at.set(self.host.now());
+        }
         let submission = Submission::new(caller, slot::count(&slots));
         if !slots.is_empty() {
             let entry = Entry { slots, heat, need, submission: submission.clone(), was_sent: false };
@@ -101,9 +111,14 @@ impl Log {
         self.unacknowledged_slots.get() == 0 && self.queue.borrow().as_ref().is_none_or(Queue::is_empty)
     }
 
-    /// What it would take in `period`, at its recent pace.
-    pub fn slots_in(&self, now: Instant, period: Duration) -> u32 {
-        self.pace.borrow().slots_in(now, period)
+    /// Returns how many slots it would take in `period`, at its recent rate.
+    pub fn slots_in(&self, period: Duration) -> u32 {
+        self.rate.borrow().slots_in(self.host.now(), period)
+    }
+
+    /// Returns how long it is since a client last submitted a record.
+    pub fn unwritten_for(&self) -> Duration {
+        self.host.now() - self.written_at.get()
     }
 
     pub fn has_open_extents(&self) -> bool {
@@ -111,7 +126,7 @@ impl Log {
     }
 
     /// Has the writer look again at the cell's space and nodes.
-    pub fn stir(&self) {
+    pub fn wake_writer(&self) {
         self.for_writer.raise();
     }
 
@@ -123,14 +138,15 @@ impl Log {
     }
 
     /// Has the open extents sealed. None is opened until the next record.
-    pub fn rest(&self) {
-        self.wants_rest.set(true);
-        self.stir();
+    pub fn quiesce(&self) {
+        self.wants_to_quiesce.set(true);
+        self.wake_writer();
     }
 
+    /// Has an open extent sealed, even though it has room.
     pub fn move_on_from(&self, extent: ExtentNumber) {
         self.to_close.borrow_mut().push(extent);
-        self.stir();
+        self.wake_writer();
     }
 
     pub async fn all_sealed(&self) {

@@ -15,8 +15,8 @@ use weir_wire::node::Append;
 use super::OpenCopy;
 use super::queue::{Entry, Need};
 use crate::cell::{Appending, Node, Nodes};
-use crate::map::Location;
-use crate::volume::Placed;
+use crate::extents::Location;
+use crate::extents::Placed;
 
 /// The controller may have placed an extent by newer knowledge than our view of the nodes has.
 const VIEW_LAG: Duration = Duration::from_secs(1);
@@ -24,8 +24,8 @@ const VIEW_LAG: Duration = Duration::from_secs(1);
 /// An extent is not left for a mere backlog until it holds this much.
 const WORTH_SEALING_SLOTS: u32 = 64;
 
-/// Longer than a checkpoint takes.
-const HOARDING_AFTER: Duration = Duration::from_millis(300);
+/// This is longer than a checkpoint takes.
+const IDLE_RESERVATION_AFTER: Duration = Duration::from_millis(300);
 
 pub struct OpenExtent {
     pub number: ExtentNumber,
@@ -36,7 +36,7 @@ pub struct OpenExtent {
     closed: bool,
     has_taken_writes: bool,
     opened_at: Instant,
-    /// Goes with the first append, so that no store from before the extent can pass for the current one.
+    /// This goes with the first append, so that no store from before the extent can pass for the current one.
     stamp: Option<Stamp>,
     copies: SmallVec<[OpenCopy; 3]>,
     /// The nodes that we asked not to have. It has a copy on one only if there was no other.
@@ -77,7 +77,7 @@ impl OpenExtent {
     }
 
     /// Gives up on what is in flight, and on the extent if there was any.
-    pub fn abandon_flights(&mut self) {
+    pub fn abandon_appends(&mut self) {
         self.closed |= self.sent > self.acknowledged;
         self.sent = self.acknowledged;
     }
@@ -95,12 +95,14 @@ impl OpenExtent {
     }
 
     /// Whether it keeps room that new blocks may not use, and that no overwrite has wanted.
-    pub fn is_hoarding(&self, now: Instant) -> bool {
-        self.grade < Grade::NewBlocks && !self.has_taken_writes && now - self.opened_at > HOARDING_AFTER
+    pub fn is_idle_reservation(&self, now: Instant) -> bool {
+        self.grade < Grade::NewBlocks
+            && !self.has_taken_writes
+            && now - self.opened_at > IDLE_RESERVATION_AFTER
     }
 
     /// Whether the log would do better in another extent.
-    pub fn is_ailing(&self, nodes: &Nodes, now: Instant) -> bool {
+    pub fn is_unhealthy(&self, nodes: &Nodes, now: Instant) -> bool {
         let view_is_newer = now - self.opened_at > VIEW_LAG;
         self.copies.iter().any(|copy| {
             let is_lagging =
@@ -137,12 +139,14 @@ impl OpenExtent {
 
 /// Removes the extents that were closed before they took anything, wherever they are. Until it is sealed such an
 /// extent cannot be repaired, and the ones before it may take minutes to fill.
-pub fn take_spoilt_spares(tails: &mut VecDeque<OpenExtent>) -> Vec<OpenExtent> {
-    let mut spoilt = Vec::new();
-    while let Some(at) = tails.iter().position(|tail| tail.is_finished() && tail.acknowledged == 0) {
-        spoilt.extend(tails.remove(at));
+pub fn take_unused_preallocations(open_extents: &mut VecDeque<OpenExtent>) -> Vec<OpenExtent> {
+    let mut unused = Vec::new();
+    while let Some(at) =
+        open_extents.iter().position(|extent| extent.is_finished() && extent.acknowledged == 0)
+    {
+        unused.extend(open_extents.remove(at));
     }
-    spoilt
+    unused
 }
 
 /// One append to every copy.
@@ -154,7 +158,7 @@ pub struct InFlightAppend {
 }
 
 impl InFlightAppend {
-    /// Ready when every copy has it, or one has refused.
+    /// It is ready when every copy has it, or one has refused.
     pub fn poll(&mut self, cx: &mut Context<'_>, now: Instant) -> Poll<Result<(), Rc<Node>>> {
         let mut refused = None;
         self.unanswered.retain(|Appending { node, answer, .. }| {
@@ -179,7 +183,7 @@ impl InFlightAppend {
         }
     }
 
-    pub fn laggards(&self) -> Vec<Rc<Node>> {
+    pub fn stragglers(&self) -> Vec<Rc<Node>> {
         self.unanswered.iter().map(|append| append.node.clone()).collect()
     }
 }
@@ -189,8 +193,8 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_spoilt_spare_is_given_up_even_between_two_good_extents() {
-        let tail = |(number, sent, closed)| OpenExtent {
+    fn an_unused_preallocation_is_given_up_even_between_two_good_extents() {
+        let extent = |(number, sent, closed)| OpenExtent {
             number: ExtentNumber(number),
             grade: Grade::NewBlocks,
             acknowledged: sent,
@@ -203,8 +207,9 @@ mod tests {
             copies: SmallVec::new(),
             avoided: Vec::new(),
         };
-        let mut tails = VecDeque::from([(1, 5, false), (2, 0, true), (3, 0, false)].map(tail));
-        let spoilt: Vec<u64> = take_spoilt_spares(&mut tails).iter().map(|tail| tail.number.0).collect();
-        assert_eq!((spoilt, tails.len()), (vec![2], 2));
+        let mut open_extents = VecDeque::from([(1, 5, false), (2, 0, true), (3, 0, false)].map(extent));
+        let unused: Vec<u64> =
+            take_unused_preallocations(&mut open_extents).iter().map(|extent| extent.number.0).collect();
+        assert_eq!((unused, open_extents.len()), (vec![2], 2));
     }
 }

@@ -10,15 +10,16 @@ use weir_core::slot::{self, SLOT_BYTES};
 use weir_host::Signal;
 use weir_wire::control::{Grade, Intake};
 
-use crate::map::Location;
-use crate::volume::{Caller, IoError};
+use crate::caller::Caller;
+use crate::error::IoError;
+use crate::extents::Location;
 
 /// What a run of records asks of the cell's space.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Need {
-    /// Checkpoints, and whatever has been in the log once. Never refused, and behind nothing else.
+    /// This is for checkpoints, and whatever has been in the log once. It is never refused, and waits behind nothing.
     Upkeep,
-    /// Never refused, and never behind a write.
+    /// A trim is never refused, and never waits behind a write.
     Trim,
     Overwrite,
     NewBlocks,
@@ -37,30 +38,30 @@ impl Need {
 pub struct Submission {
     /// Its records are dropped if it hangs up before they are sent.
     pub caller: Option<Rc<dyn Caller>>,
-    unsettled_slots: Cell<u32>,
+    incomplete_slots: Cell<u32>,
     failure: Cell<Option<IoError>>,
-    /// Where the slots went. Kept only for the gateway's own records.
+    /// Where the slots went. It is kept only for the gateway's own records.
     locations: RefCell<Vec<Location>>,
-    settled: Signal,
+    completed: Signal,
 }
 
 impl Submission {
     pub fn new(caller: Option<Rc<dyn Caller>>, slots: u32) -> Rc<Self> {
-        let (failure, locations, settled) = Default::default();
-        Rc::new(Self { caller, unsettled_slots: Cell::new(slots), failure, locations, settled })
+        let (failure, locations, completed) = Default::default();
+        Rc::new(Self { caller, incomplete_slots: Cell::new(slots), failure, locations, completed })
     }
 
     /// Waits until none of its slots is in the log's hands, even if some have failed.
     pub async fn outcome(&self) -> Result<Vec<Location>, IoError> {
-        self.settled.until(|| self.unsettled_slots.get() == 0).await;
+        self.completed.until(|| self.incomplete_slots.get() == 0).await;
         self.failure.get().map_or_else(|| Ok(self.locations.take()), Err)
     }
 }
 
-/// Consecutive slots of a submission. Dropping it unsettled fails the submission.
+/// Consecutive slots of a submission. Dropping it incomplete fails the submission.
 pub struct Entry {
     pub slots: Bytes,
-    /// One for each slot, or empty.
+    /// It has one for each slot, or is empty.
     pub heat: Vec<Heat>,
     pub need: Need,
     pub submission: Rc<Submission>,
@@ -79,7 +80,7 @@ impl Entry {
         Entry { slots, heat, submission: self.submission.clone(), ..*self }
     }
 
-    pub fn settle(&mut self, outcome: Result<Location, IoError>) {
+    pub fn complete(&mut self, outcome: Result<Location, IoError>) {
         let (submission, count) = (&self.submission, self.count());
         match outcome {
             Ok(_) if submission.caller.is_some() => {}
@@ -87,8 +88,8 @@ impl Entry {
             Err(error) => submission.failure.set(submission.failure.get().or(Some(error))),
         }
         self.slots.clear();
-        submission.unsettled_slots.set(submission.unsettled_slots.get() - count);
-        submission.settled.raise();
+        submission.incomplete_slots.set(submission.incomplete_slots.get() - count);
+        submission.completed.raise();
     }
 
     fn is_abandoned(&self) -> bool {
@@ -99,7 +100,7 @@ impl Entry {
 impl Drop for Entry {
     fn drop(&mut self) {
         if !self.slots.is_empty() {
-            self.settle(Err(IoError::Closed));
+            self.complete(Err(if self.is_abandoned() { IoError::Cancelled } else { IoError::Closed }));
         }
     }
 }
@@ -110,12 +111,12 @@ pub struct Queue {
     trims: VecDeque<Entry>,
     writes: VecDeque<Entry>,
     /// How many of the writes have come since the controller was last asked for room.
-    newcomers: usize,
+    unasked_writes: usize,
 }
 
 /// The extent that the next slots would go to.
 #[derive(Clone, Copy)]
-pub struct Room {
+pub struct Destination {
     pub grade: Grade,
     pub slots: u32,
 }
@@ -127,7 +128,7 @@ impl Queue {
             Need::Trim => self.trims.push_back(entry),
             Need::Overwrite | Need::NewBlocks => {
                 self.writes.push_back(entry);
-                self.newcomers = self.writes.len().min(self.newcomers + 1);
+                self.unasked_writes = self.writes.len().min(self.unasked_writes + 1);
             }
         }
     }
@@ -160,15 +161,15 @@ impl Queue {
     }
 
     pub fn note_asking(&mut self) {
-        self.newcomers = 0;
+        self.unasked_writes = 0;
     }
 
     /// Fails the writes that the controller's answer rules out. It says nothing of those that came after the question.
     pub fn refuse(&mut self, intake: Intake) {
-        // Newcomers may have been sent or dropped since they were counted.
-        let asked = self.writes.len().saturating_sub(self.newcomers);
+        // Some of the unasked writes may have been sent or dropped since they were counted.
+        let asked = self.writes.len().saturating_sub(self.unasked_writes);
         let refused = self.writes.range_mut(..asked).filter(|write| write.need.is_ruled_out_by(intake));
-        refused.for_each(|write| write.settle(Err(IoError::NoSpace)));
+        refused.for_each(|write| write.complete(Err(IoError::NoSpace)));
         self.writes.retain(|write| write.count() > 0);
     }
 
@@ -177,8 +178,8 @@ impl Queue {
         self.writes.retain(|entry| !entry.is_abandoned());
     }
 
-    /// The next slots that may go into `room`.
-    pub fn next(&mut self, room: Option<Room>, intake: Intake) -> Option<Entry> {
+    /// Takes the next slots that may go into `room`.
+    pub fn next(&mut self, room: Option<Destination>, intake: Intake) -> Option<Entry> {
         for lane in [&mut self.upkeep, &mut self.trims, &mut self.writes] {
             while lane.pop_front_if(|entry| entry.is_abandoned()).is_some() {}
         }

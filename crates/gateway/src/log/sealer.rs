@@ -3,19 +3,19 @@
 //! The log does not wait for this. Whatever an unsealed extent holds beyond its acknowledged length is also
 //! the first thing in the next one, so a replay of both gives the same map.
 
-use std::rc::Rc;
+use super::Log;
+use crate::error::IoError;
+use crate::extents::Extents;
 
-use crate::volume::{IoError, Volume};
-
-pub async fn keep_sealing(volume: Rc<Volume>) -> Result<(), IoError> {
-    let log = &volume.log;
-    loop {
-        log.for_sealer.until(|| !log.to_seal.borrow().is_empty()).await;
-        let lengths = log.to_seal.borrow().clone();
-        volume.seal(&lengths).await?;
-        lengths.iter().for_each(|&(number, _)| volume.extents.settle(number));
-        log.to_seal.borrow_mut().drain(..lengths.len());
-        log.sealed.raise();
-        volume.upkeep.stir();
+impl Log {
+    /// Waits until the writer has finished some extents, and seals them.
+    pub async fn seal_next(&self, extents: &Extents) -> Result<(), IoError> {
+        self.for_sealer.until(|| !self.to_seal.borrow().is_empty()).await;
+        let lengths = self.to_seal.borrow().clone();
+        extents.seal(&lengths).await?;
+        lengths.iter().for_each(|&(number, _)| extents.mark_sealed(number));
+        self.to_seal.borrow_mut().drain(..lengths.len());
+        self.sealed.raise();
+        Ok(())
     }
 }

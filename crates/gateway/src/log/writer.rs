@@ -1,80 +1,113 @@
-//! The task that turns queued records into acknowledged ones.
+//! The state machine that turns queued records into acknowledged ones.
 //!
-//! It never waits for a node to recover. When a copy is stuck or refuses, every extent with unacknowledged
+//! It never waits for a node to recover. When a copy is stalled or refuses, every extent with unacknowledged
 //! records is ended at its acknowledged length, and those records go first into the next.
 
 use std::collections::VecDeque;
-use std::future::poll_fn;
 use std::rc::Rc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
-use weir_core::{ExtentNumber, NodeId};
+use weir_core::{ExtentNumber, Heat, NodeId};
 use weir_host::{Backoff, Instant, Sleep};
 use weir_wire::control::{Grade, Intake, Purpose};
 
-use super::WINDOW_SLOTS;
-use super::open_extent::{InFlightAppend, OpenExtent, take_spoilt_spares};
-use super::queue::{Queue, Room};
+use super::open_extent::{InFlightAppend, OpenExtent, take_unused_preallocations};
+use super::queue::{Destination, Entry, Queue};
+use super::{Log, WINDOW_SLOTS};
 use crate::cell::Node;
-use crate::volume::{IoError, NoRoom, Placed, Volume};
+use crate::error::IoError;
+use crate::extents::{Extents, Location, OpenError, Placed};
+use crate::ownership::Ownership;
 
 const MAX_APPEND_SLOTS: u32 = 256;
-/// What a volume may have in flight to a node that is swamped. Quiet volumes need no more, so they do not queue
-/// behind the busy ones.
-const TRICKLE_SLOTS: u32 = 8;
-/// Between openings that were refused, or whose extents took nothing.
+/// A volume may have this much in flight to a node whose window is full. Quiet volumes need no more, so they do not
+/// queue behind the busy ones.
+const MIN_WINDOW_SLOTS: u32 = 8;
+/// This is the pause after an opening that was refused, or whose extent took nothing.
 const BACKOFF: Backoff = Backoff { first: Duration::from_millis(5), longest: Duration::from_millis(80) };
-/// Patience doubles with each extent in a row that takes nothing, up to this many times.
+/// The timeout doubles with each extent in a row that takes nothing, up to this many times.
 const MAX_DOUBLINGS: u32 = 5;
 /// A node that is working through a backlog is waited for this long. Leaving sooner would only send the same
-/// records to another busy node, and leave a sliver of an extent behind.
+/// records to another busy node, and leave a small extent behind.
 const LONGEST_WAIT: Duration = Duration::from_millis(700);
 const LOOK_AGAIN: Duration = Duration::from_millis(10);
 
-pub async fn keep_writing(volume: Rc<Volume>) -> Result<(), IoError> {
-    let mut writer = Writer {
-        tails: VecDeque::new(),
-        flights: VecDeque::new(),
-        opening: None,
-        progressed_at: Instant::default(),
-        setbacks: 0,
-        refusals: 0,
-        blamed: Vec::new(),
-        alarm: None,
-        volume,
-    };
-    poll_fn(|cx| writer.poll(cx)).await
+pub enum Event {
+    Acknowledged(Acknowledgement),
+    /// The controller has no room for another extent until some garbage is given back.
+    WaitingForRoom,
 }
 
-type Opening = LocalBoxFuture<'static, Result<Result<Placed, NoRoom>, IoError>>;
+/// Consecutive records that are durable on every copy, as are all before them.
+pub struct Acknowledgement {
+    pub first: Location,
+    entry: Entry,
+}
 
-struct Writer {
-    volume: Rc<Volume>,
-    /// In log order: those that wait for acknowledgements, the one being filled, and a spare.
-    tails: VecDeque<OpenExtent>,
-    flights: VecDeque<InFlightAppend>,
-    opening: Option<Opening>,
+impl Acknowledgement {
+    pub fn slots(&self) -> &[u8] {
+        &self.entry.slots
+    }
+
+    pub fn heat(&self) -> &[Heat] {
+        &self.entry.heat
+    }
+
+    /// Tells whoever submitted the records, which must be in the map by now.
+    pub fn complete(mut self) {
+        self.entry.complete(Ok(self.first));
+    }
+}
+
+pub struct Writer {
+    ownership: Rc<Ownership>,
+    extents: Rc<Extents>,
+    log: Rc<Log>,
+    /// These are in log order: those that wait for acknowledgements, the one being filled, and one opened in advance.
+    open_extents: VecDeque<OpenExtent>,
+    in_flight: VecDeque<InFlightAppend>,
+    opening: Option<LocalBoxFuture<'static, Result<Placed, OpenError>>>,
     progressed_at: Instant,
-    /// Failures since the last acknowledgement.
-    setbacks: u32,
-    /// Openings in a row for which there was no room.
+    /// How many times appends have been abandoned since the last acknowledgement.
+    failures: u32,
+    /// How many openings in a row have found no room.
     refusals: u32,
     /// The nodes behind the last failure.
     blamed: Vec<NodeId>,
-    alarm: Option<(Instant, Sleep)>,
+    timer: Option<(Instant, Sleep)>,
+    events: Vec<Event>,
 }
 
 impl Writer {
-    fn poll(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), IoError>> {
-        let volume = self.volume.clone();
-        volume.log.for_writer.register(cx);
+    pub fn new(ownership: Rc<Ownership>, extents: Rc<Extents>, log: Rc<Log>) -> Self {
+        Self {
+            ownership,
+            extents,
+            log,
+            open_extents: VecDeque::new(),
+            in_flight: VecDeque::new(),
+            opening: None,
+            progressed_at: Instant::default(),
+            failures: 0,
+            refusals: 0,
+            blamed: Vec::new(),
+            timer: None,
+            events: Vec::new(),
+        }
+    }
+
+    /// Does all that can be done now, and has the task woken when there is more. The log already counts the records
+    /// that are acknowledged here as applied, so the caller must apply them before any other task runs.
+    pub fn advance(&mut self, cx: &mut Context<'_>) -> Result<impl Iterator<Item = Event>, IoError> {
+        let log = self.log.clone();
+        log.for_writer.register(cx);
         loop {
-            let now = volume.host().now();
+            let now = self.ownership.host.now();
             let refusal = self.take_opened(cx, now)?;
-            let mut queue = volume.log.queue.borrow_mut();
+            let mut queue = log.queue.borrow_mut();
             let queue = queue.as_mut().ok_or(IoError::Closed)?;
             if let Some(intake) = refusal {
                 queue.refuse(intake);
@@ -83,7 +116,7 @@ impl Writer {
             let sent = self.send(queue, now);
             self.retire_finished(queue);
             if !(self.open_if_needed(queue, now) || sent || self.is_overdue(cx, queue)) {
-                return Poll::Pending;
+                return Ok(self.events.drain(..));
             }
         }
     }
@@ -94,94 +127,106 @@ impl Writer {
             return Ok(None);
         };
         self.opening = None;
-        let opened = opened?;
-        self.refusals = if let Err(NoRoom::JustNow) = opened { self.refusals + 1 } else { 0 };
+        self.refusals = if let Err(OpenError::NoRoomYet) = opened { self.refusals + 1 } else { 0 };
         let placed = match opened {
             Ok(placed) => placed,
-            Err(NoRoom::JustNow) => return Ok(None),
-            Err(NoRoom::Full(intake)) => return Ok(Some(intake)),
+            Err(OpenError::NoRoomYet) => {
+                self.events.push(Event::WaitingForRoom);
+                return Ok(None);
+            }
+            Err(OpenError::Full(intake)) => return Ok(Some(intake)),
+            Err(OpenError::Closed) => return Err(IoError::Closed),
         };
         // An extent that takes only upkeep must not keep writes from one that takes them too.
-        self.tails.iter_mut().filter(|tail| tail.grade < Grade::Overwrites).for_each(OpenExtent::close);
-        self.tails.push_back(OpenExtent::new(&placed, &self.volume.cell.nodes, now));
+        self.open_extents
+            .iter_mut()
+            .filter(|extent| extent.grade < Grade::Overwrites)
+            .for_each(OpenExtent::close);
+        self.open_extents.push_back(OpenExtent::new(&placed, &self.ownership.cell.nodes, now));
         Ok(None)
     }
 
     fn take_answers(&mut self, cx: &mut Context<'_>, queue: &mut Queue, now: Instant) {
-        while let Some(Poll::Ready(answer)) = self.flights.front_mut().map(|flight| flight.poll(cx, now)) {
+        while let Some(Poll::Ready(answer)) = self.in_flight.front_mut().map(|append| append.poll(cx, now)) {
             if let Err(node) = answer {
-                return self.abandon_flights(queue, &[node]);
+                return self.abandon_appends(queue, &[node]);
             }
-            let InFlightAppend { mut entry, at, sent_at, .. } =
-                self.flights.pop_front().expect("it has just answered");
-            let tail = self.tails.iter_mut().find(|tail| tail.number == at.extent());
-            tail.expect("an extent stays open while it has flights").acknowledged += entry.count();
+            let InFlightAppend { entry, at, sent_at, .. } =
+                self.in_flight.pop_front().expect("it has just answered");
+            let extent = self.open_extents.iter_mut().find(|extent| extent.number == at.extent());
+            extent.expect("an extent stays open while it has appends in flight").acknowledged +=
+                entry.count();
 
-            let (volume, log) = (&self.volume, &self.volume.log);
-            volume.apply(&entry.slots, at, &entry.heat);
-            volume.note_progress();
+            let log = &self.log;
+            self.ownership.note_progress();
             log.applied.set(at.plus(entry.count()));
             log.unacknowledged_slots.set(log.unacknowledged_slots.get() - entry.count());
-            volume.cell.nodes.note_append(now - sent_at.max(self.progressed_at));
-            if std::mem::take(&mut self.setbacks) > 0 {
-                self.alarm = None;
+            self.ownership.cell.nodes.note_append(now - sent_at.max(self.progressed_at));
+            if std::mem::take(&mut self.failures) > 0 {
+                self.timer = None;
             }
             self.progressed_at = now;
             self.blamed.clear();
-            entry.settle(Ok(at));
+            self.events.push(Event::Acknowledged(Acknowledgement { first: at, entry }));
         }
     }
 
-    fn abandon_flights(&mut self, queue: &mut Queue, culprits: &[Rc<Node>]) {
-        self.setbacks += 1;
+    fn abandon_appends(&mut self, queue: &mut Queue, culprits: &[Rc<Node>]) {
+        self.failures += 1;
         self.blamed = culprits.iter().map(|node| node.id).collect();
-        tracing::debug!(volume = %self.volume.info.id, blamed = ?self.blamed, "moving the log to another extent");
-        for tail in &mut self.tails {
-            tail.abandon_flights();
-            if self.blamed.iter().any(|&node| tail.uses(node)) {
-                tail.close();
+        tracing::debug!(volume = %self.ownership.info.id, blamed = ?self.blamed, "moving the log to another extent");
+        for extent in &mut self.open_extents {
+            extent.abandon_appends();
+            if self.blamed.iter().any(|&node| extent.uses(node)) {
+                extent.close();
             }
         }
-        queue.put_back(self.flights.drain(..).map(|flight| flight.entry));
-        self.volume.log.unacknowledged_slots.set(0);
+        queue.put_back(self.in_flight.drain(..).map(|append| append.entry));
+        self.log.unacknowledged_slots.set(0);
     }
 
     fn send(&mut self, queue: &mut Queue, now: Instant) -> bool {
-        let volume = self.volume.clone();
-        let (log, intake) = (&volume.log, volume.intake());
+        let (log, intake) = (self.log.clone(), self.ownership.intake());
         let unwanted = log.to_close.take();
-        self.tails
+        self.open_extents
             .iter_mut()
-            .filter(|tail| tail.is_ailing(&self.volume.cell.nodes, now) || unwanted.contains(&tail.number))
+            .filter(|extent| {
+                extent.is_unhealthy(&self.ownership.cell.nodes, now) || unwanted.contains(&extent.number)
+            })
             .for_each(OpenExtent::close);
-        if intake == Intake::Overwrites || volume.cell.space().pressed {
+        if intake == Intake::Overwrites || self.ownership.cell.space().pressed {
             // The room in these may be all that keeps others waiting.
-            self.tails.iter_mut().filter(|tail| tail.is_hoarding(now)).for_each(OpenExtent::close);
+            self.open_extents
+                .iter_mut()
+                .filter(|extent| extent.is_idle_reservation(now))
+                .for_each(OpenExtent::close);
         }
-        let before = self.flights.len();
+        let before = self.in_flight.len();
         loop {
-            let tail = self.tails.iter_mut().find(|tail| tail.room() > 0);
+            let extent = self.open_extents.iter_mut().find(|extent| extent.room() > 0);
             let unacknowledged = log.unacknowledged_slots.get();
-            let most = match tail.as_ref().is_some_and(|tail| tail.is_window_full(now)) {
-                true => TRICKLE_SLOTS.saturating_sub(unacknowledged),
+            let most = match extent.as_ref().is_some_and(|extent| extent.is_window_full(now)) {
+                true => MIN_WINDOW_SLOTS.saturating_sub(unacknowledged),
                 false if unacknowledged + MAX_APPEND_SLOTS <= WINDOW_SLOTS => MAX_APPEND_SLOTS,
                 false => 0,
             };
-            let room = tail.as_ref().map(|tail| Room { grade: tail.grade, slots: tail.room().min(most) });
-            let (Some(entry), Some(tail)) = (queue.next(room, intake), tail) else {
+            let room = extent
+                .as_ref()
+                .map(|extent| Destination { grade: extent.grade, slots: extent.room().min(most) });
+            let (Some(entry), Some(extent)) = (queue.next(room, intake), extent) else {
                 if self.make_way(queue, intake) {
                     continue;
                 }
-                return self.flights.len() > before;
+                return self.in_flight.len() > before;
             };
-            log.pace.borrow_mut().note(now, entry.count());
+            log.rate.borrow_mut().note(now, entry.count());
             log.unacknowledged_slots.set(log.unacknowledged_slots.get() + entry.count());
-            self.flights.push_back(tail.send(entry, now));
+            self.in_flight.push_back(extent.send(entry, now));
         }
     }
 
     fn current_grade(&self) -> Option<Grade> {
-        self.tails.iter().find(|tail| tail.room() > 0).map(|tail| tail.grade)
+        self.open_extents.iter().find(|extent| extent.room() > 0).map(|extent| extent.grade)
     }
 
     /// Leaves an extent that new blocks may not use, if the next will take them, or if its room may be what they
@@ -190,28 +235,29 @@ impl Writer {
         if intake != Intake::Overwrites || !queue.is_held_up(self.current_grade(), intake) {
             return false;
         }
-        let has_grant = self.tails.iter().any(|tail| tail.grade == Grade::NewBlocks && tail.room() > 0);
-        let current = self.tails.iter_mut().find(|tail| tail.room() > 0);
+        let has_grant =
+            self.open_extents.iter().any(|extent| extent.grade == Grade::NewBlocks && extent.room() > 0);
+        let current = self.open_extents.iter_mut().find(|extent| extent.room() > 0);
         current.filter(|_| has_grant || self.refusals > 0).map(OpenExtent::close).is_some()
     }
 
     fn retire_finished(&mut self, queue: &Queue) {
-        let log = &self.volume.log;
-        if log.wants_rest.get() && queue.is_empty() && self.flights.is_empty() {
-            self.tails.iter_mut().for_each(OpenExtent::close);
-            log.pace.take();
-            log.wants_rest.set(self.opening.is_some());
+        let log = &self.log;
+        if log.wants_to_quiesce.get() && queue.is_empty() && self.in_flight.is_empty() {
+            self.open_extents.iter_mut().for_each(OpenExtent::close);
+            log.rate.take();
+            log.wants_to_quiesce.set(self.opening.is_some());
         }
-        while let Some(tail) = self.tails.pop_front_if(|tail| tail.is_finished()) {
-            log.skip_to(ExtentNumber(tail.number.0 + 1));
-            log.to_seal.borrow_mut().push((tail.number, tail.acknowledged));
+        while let Some(extent) = self.open_extents.pop_front_if(|extent| extent.is_finished()) {
+            log.skip_to(ExtentNumber(extent.number.0 + 1));
+            log.to_seal.borrow_mut().push((extent.number, extent.acknowledged));
             log.for_sealer.raise();
         }
-        for spare in take_spoilt_spares(&mut self.tails) {
-            log.to_seal.borrow_mut().push((spare.number, 0));
+        for unused in take_unused_preallocations(&mut self.open_extents) {
+            log.to_seal.borrow_mut().push((unused.number, 0));
             log.for_sealer.raise();
         }
-        log.open_extents.set(self.tails.len() + usize::from(self.opening.is_some()));
+        log.open_extents.set(self.open_extents.len() + usize::from(self.opening.is_some()));
         log.sealed.raise();
     }
 
@@ -219,18 +265,18 @@ impl Writer {
         if self.opening.is_some() {
             return false;
         }
-        let volume = self.volume.clone();
-        let room =
-            |least| self.tails.iter().filter(|tail| tail.grade >= least).map(OpenExtent::room).sum::<u32>();
-        let (most, intake) = (volume.max_extent_slots(), volume.intake());
+        let room = |least| {
+            self.open_extents.iter().filter(|extent| extent.grade >= least).map(OpenExtent::room).sum::<u32>()
+        };
+        let (most, intake) = (self.ownership.max_extent_slots(), self.ownership.intake());
         let takes_writes = matches!(intake, Intake::Everything | Intake::Overwrites);
         let is_held_up = queue.is_held_up(self.current_grade(), intake);
         let (upkeep, trims) = (queue.upkeep_slots(), queue.trim_slots());
         let writes = if takes_writes { queue.write_slots() } else { 0 };
         let ahead_of_need = takes_writes
-            && !self.flights.is_empty()
-            && !volume.cell.space().pressed
-            && volume.log.pace.borrow().wants_more_than(now, room(Grade::Overwrites), most);
+            && !self.in_flight.is_empty()
+            && !self.ownership.cell.space().pressed
+            && self.log.rate.borrow().wants_more_than(now, room(Grade::Overwrites), most);
         let purpose = match () {
             // Upkeep may be put off for ever, and the writes behind it are owed an answer.
             _ if is_held_up && self.refusals % 2 == 1 => Purpose::Growth,
@@ -241,49 +287,50 @@ impl Writer {
             _ => return false,
         };
         let waiting = upkeep + trims + writes;
-        let slots = volume.log.pace.borrow().extent_slots(now, most).max(waiting.min(most));
-        let failures = self.refusals.max(self.setbacks.saturating_sub(1));
+        let slots = self.log.rate.borrow().extent_slots(now, most).max(waiting.min(most));
+        let failures = self.refusals.max(self.failures.saturating_sub(1));
         let delay = failures.checked_sub(1).map_or(Duration::ZERO, |earlier| BACKOFF.after(earlier));
         let blamed = self.blamed.clone();
         queue.note_asking();
+        let (host, extents) = (self.ownership.host.clone(), self.extents.clone());
         self.opening = Some(Box::pin(async move {
-            volume.host().sleep(delay).await;
-            volume.open(purpose, slots, waiting, blamed).await
+            host.sleep(delay).await;
+            extents.open(purpose, slots, waiting, blamed).await
         }));
         true
     }
 
-    /// Gives up on the oldest flight if it is stuck, and otherwise sees to it that we are woken to look again.
+    /// Gives up on the oldest append if it is stalled, and otherwise sees to it that we are woken to look again.
     fn is_overdue(&mut self, cx: &mut Context<'_>, queue: &mut Queue) -> bool {
-        let Some(oldest) = self.flights.front() else {
-            self.alarm = None;
+        let Some(oldest) = self.in_flight.front() else {
+            self.timer = None;
             return false;
         };
-        let (host, doubled) = (self.volume.host(), 1 << self.setbacks.min(MAX_DOUBLINGS));
+        let (host, doubled) = (&self.ownership.host, 1 << self.failures.min(MAX_DOUBLINGS));
         let since = oldest.sent_at.max(self.progressed_at);
-        let late_at = since + self.volume.cell.nodes.patience() * doubled;
-        // An alarm that was set for an earlier flight is left alone: looking again costs less than moving it.
-        self.alarm.get_or_insert_with(|| (late_at, host.sleep_until(late_at)));
-        let Some((rang_for, _)) = self.alarm.take_if(|(_, alarm)| alarm.poll_unpin(cx).is_ready()) else {
+        let late_at = since + self.ownership.cell.nodes.append_timeout() * doubled;
+        // A timer that was set for an earlier append is left alone: looking again costs less than moving it.
+        self.timer.get_or_insert_with(|| (late_at, host.sleep_until(late_at)));
+        let Some((rang_for, _)) = self.timer.take_if(|(_, timer)| timer.poll_unpin(cx).is_ready()) else {
             return false;
         };
         if rang_for < late_at {
             return true;
         }
-        let mut culprits = oldest.laggards();
-        culprits.iter().for_each(Node::doubt);
+        let mut culprits = oldest.stragglers();
+        culprits.iter().for_each(Node::suspect);
         if rang_for - since < LONGEST_WAIT * doubled {
-            let tail = self.tails.iter().find(|tail| tail.number == oldest.at.extent());
+            let extent = self.open_extents.iter().find(|extent| extent.number == oldest.at.extent());
             culprits.retain(|node| {
-                node.is_stalled(since, &self.volume.cell.nodes)
-                    && tail.is_some_and(|tail| tail.could_avoid(node.id))
+                node.is_stalled(since, &self.ownership.cell.nodes)
+                    && extent.is_some_and(|extent| extent.could_avoid(node.id))
             });
         }
         match host.grace_after(rang_for) {
-            None if !culprits.is_empty() => self.abandon_flights(queue, &culprits),
+            None if !culprits.is_empty() => self.abandon_appends(queue, &culprits),
             grace => {
                 let again = grace.unwrap_or(host.now() + LOOK_AGAIN);
-                self.alarm = Some((again, host.sleep_until(again)));
+                self.timer = Some((again, host.sleep_until(again)));
             }
         }
         true

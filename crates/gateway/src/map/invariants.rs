@@ -49,10 +49,10 @@ impl BlockMap {
     }
 
     /// A count that is too low reaches zero early without ever going below it, so only the entries can show it.
-    /// The held leaves include all that the snapshot has just stored, which are the likeliest to.
+    /// The pinned leaves include all that the snapshot has just stored, which are the likeliest to.
     fn check_unreferenced(&self, extents: &[ExtentNumber]) -> Result<(), BrokenInvariant> {
-        let held = self.holds.leaves().into_iter().filter_map(|leaf| self.pages.get(&PageKey::Leaf(leaf)));
-        let pages = held.chain(self.pages.values()).take(PAGES_SEARCHED);
+        let pinned = self.pins.leaves().into_iter().filter_map(|leaf| self.pages.get(&PageKey::Leaf(leaf)));
+        let pages = pinned.chain(self.pages.values()).take(PAGES_SEARCHED);
         let entries = pages.flat_map(|page| page.entries.iter().flatten());
         let mut referenced = entries.chain(self.summary.deferred.values()).map(|at| at.extent());
         match referenced.find(|extent| extents.binary_search(extent).is_ok()) {

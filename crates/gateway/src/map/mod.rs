@@ -1,4 +1,5 @@
-//! The block map: where each block of a volume lives. It does no I/O, and says which page it is missing.
+//! The block map: where each block of a volume lives. [`BlockMap`] does no I/O, and says which page it is
+//! missing. [`PagedMap`] reads that page.
 //!
 //! It is a copy-on-write tree of fixed shape: a [`Summary`] that is always in memory, index pages, and leaves.
 //!
@@ -11,8 +12,8 @@
 
 mod deferred;
 mod invariants;
-mod location;
 pub mod page;
+mod paged;
 mod pins;
 mod summary;
 #[cfg(test)]
@@ -23,13 +24,15 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 pub use invariants::BrokenInvariant;
-pub use location::Location;
 use page::{Entries, FANOUT, StoredPage};
 pub use page::{Malformed, PageKey};
+pub use paged::PagedMap;
 pub use pins::LeafPin;
 use pins::LeafPins;
 use rustc_hash::{FxHashMap, FxHashSet};
 pub use summary::{Root, Summary};
+
+use crate::extents::Location;
 
 /// What a page in memory costs.
 pub const PAGE_MEMORY_BYTES: u64 = size_of::<Entries>() as u64 + 64;
@@ -39,7 +42,7 @@ pub struct BlockMap {
     summary: Summary,
     pages: FxHashMap<PageKey, Page>,
     changed: BTreeSet<PageKey>,
-    holds: LeafPins,
+    pins: LeafPins,
     broken: Option<BrokenInvariant>,
 }
 
@@ -68,7 +71,7 @@ pub struct Move {
 /// A checkpoint under way. The map goes on changing, and this stays as it was when the checkpoint began.
 pub struct Snapshot {
     pub summary: Summary,
-    holds: Vec<LeafPin>,
+    pins: Vec<LeafPin>,
 }
 
 /// A page to store. One that has become empty has no bytes.
@@ -107,11 +110,11 @@ impl BlockMap {
         self.changed.len()
     }
 
-    pub fn hold(&self, leaves: Range<u64>) -> LeafPin {
-        self.holds.hold(leaves)
+    pub fn pin(&self, leaves: Range<u64>) -> LeafPin {
+        self.pins.pin(leaves)
     }
 
-    /// None if there is nothing under the page.
+    /// Returns none if there is nothing under the page.
     pub fn page(&self, key: PageKey) -> Result<Option<&Entries>, Missing> {
         if let Some(page) = self.pages.get(&key) {
             page.recently_used.set(true);
@@ -133,6 +136,13 @@ impl BlockMap {
         Ok(self.page(PageKey::Leaf(block / FANOUT))?.and_then(|leaf| leaf[within(block)]))
     }
 
+    /// Returns those of the blocks that are not holes. Their leaves must be pinned and loaded.
+    pub fn mapped_among(&self, blocks: &Range<u64>) -> Vec<u64> {
+        let leaves = leaves_of(blocks).filter(|&leaf| self.page(PageKey::Leaf(leaf)) != Ok(None));
+        let candidates = leaves.flat_map(|leaf| leaf * FANOUT..(leaf + 1) * FANOUT);
+        candidates.filter(|block| blocks.contains(block) && self.locate(*block) != Ok(None)).collect()
+    }
+
     pub fn leaves_in_memory(&self) -> Vec<u64> {
         self.pages
             .keys()
@@ -150,9 +160,9 @@ impl BlockMap {
         Ok(())
     }
 
-    /// Returns where the block was. Its leaf must be held and loaded.
+    /// Returns where the block was. Its leaf must be pinned and loaded.
     pub fn set(&mut self, block: u64, location: Option<Location>) -> Option<Location> {
-        let old = self.locate(block).expect("a leaf is held and loaded before it is changed");
+        let old = self.locate(block).expect("a leaf is pinned and loaded before it is changed");
         if old != location {
             self.change(PageKey::Leaf(block / FANOUT)).entries[within(block)] = location;
         }
@@ -201,7 +211,7 @@ impl BlockMap {
         let leaves =
             changes.iter().map(|Change { key: PageKey::Leaf(n) | PageKey::Index(n), .. }| *n..*n + 1);
         (
-            Snapshot { summary: self.summary.clone(), holds: leaves.map(|leaf| self.hold(leaf)).collect() },
+            Snapshot { summary: self.summary.clone(), pins: leaves.map(|leaf| self.pin(leaf)).collect() },
             changes,
         )
     }
@@ -209,7 +219,7 @@ impl BlockMap {
     pub fn changed_indexes(&mut self, snapshot: &mut Snapshot) -> Vec<Change> {
         let changes = self.take_changes(|key| matches!(key, PageKey::Index(_)));
         for Change { key: PageKey::Leaf(n) | PageKey::Index(n), .. } in &changes {
-            snapshot.holds.push(self.hold(n * FANOUT..n * FANOUT + 1));
+            snapshot.pins.push(self.pin(n * FANOUT..n * FANOUT + 1));
         }
         changes
     }
@@ -226,8 +236,8 @@ impl BlockMap {
         new_bytes: u32,
         location: Option<Location>,
     ) {
-        let old = self.stored_at(key).expect("the snapshot holds the page, and so its parent");
-        let page = self.pages.get_mut(&key).expect("the snapshot holds the page");
+        let old = self.stored_at(key).expect("the snapshot pins the page, and so its parent");
+        let page = self.pages.get_mut(&key).expect("the snapshot pins the page");
         let old_bytes = std::mem::replace(&mut page.stored_bytes, new_bytes);
         let outcomes = [&mut self.summary, &mut snapshot.summary].map(|summary| {
             if let PageKey::Index(index) = key {
@@ -244,7 +254,7 @@ impl BlockMap {
     /// Drops the pages that can be read again and were not used since the last call. Returns how many.
     pub fn evict_unused(&mut self) -> usize {
         let before = self.pages.len();
-        let mut needed: FxHashSet<PageKey> = self.holds.leaves().into_iter().map(PageKey::Leaf).collect();
+        let mut needed: FxHashSet<PageKey> = self.pins.leaves().into_iter().map(PageKey::Leaf).collect();
         needed.extend(&self.changed);
         needed.extend(self.pages.iter().filter(|(_, page)| page.recently_used.take()).map(|(key, _)| *key));
         let parent = |key: &PageKey| {

@@ -13,15 +13,15 @@ pub(super) struct LeafPins(Rc<RefCell<FxHashMap<u64, u32>>>);
 /// While it lasts, these leaves are not evicted. They need not be loaded yet, or exist.
 #[must_use]
 pub struct LeafPin {
-    holds: LeafPins,
+    pins: LeafPins,
     leaves: Range<u64>,
 }
 
 impl LeafPins {
-    pub fn hold(&self, leaves: Range<u64>) -> LeafPin {
+    pub fn pin(&self, leaves: Range<u64>) -> LeafPin {
         let mut counts = self.0.borrow_mut();
         leaves.clone().for_each(|leaf| *counts.entry(leaf).or_default() += 1);
-        LeafPin { holds: self.clone(), leaves }
+        LeafPin { pins: self.clone(), leaves }
     }
 
     pub fn leaves(&self) -> Vec<u64> {
@@ -31,7 +31,7 @@ impl LeafPins {
 
 impl Drop for LeafPin {
     fn drop(&mut self) {
-        let mut counts = self.holds.0.borrow_mut();
+        let mut counts = self.pins.0.borrow_mut();
         for leaf in self.leaves.clone() {
             if let Entry::Occupied(mut count) = counts.entry(leaf) {
                 *count.get_mut() -= 1;

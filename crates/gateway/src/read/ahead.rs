@@ -12,11 +12,10 @@ use tokio::sync::OwnedSemaphorePermit;
 use weir_core::slot::BLOCK_BYTES;
 use weir_host::Signal;
 
-use super::Run;
 use super::sweeps::{Claim, Stride, Sweeps};
-use crate::blocks::ZEROS;
-use crate::map::Location;
-use crate::volume::{Parts, Volume};
+use super::{Reader, Run};
+use crate::blocks::{Parts, ZEROS};
+use crate::extents::Location;
 
 /// For all of a gateway's volumes together: 256 MiB.
 pub const MAX_BLOCKS_AHEAD: usize = 1 << 16;
@@ -36,26 +35,27 @@ struct Early {
     data: Bytes,
 }
 
-impl Volume {
+impl Reader {
     /// None unless the read is part of a sweep.
     pub(super) fn follow_sweeps(self: &Rc<Self>, blocks: &Range<u64>) -> Option<Claim<Rc<Window>>> {
-        let open =
-            |ahead: Range<u64>, stride| self.open_window(ahead.start..ahead.end.min(self.blocks()), stride);
-        self.read_ahead.borrow_mut().follow(blocks, self.cell.latency.last_reading(), open)
+        let open = |ahead: Range<u64>, stride| {
+            self.open_window(ahead.start..ahead.end.min(self.ownership.blocks()), stride)
+        };
+        self.read_ahead.borrow_mut().follow(blocks, self.ownership.cell.latency.last_reading(), open)
     }
 
     fn open_window(self: &Rc<Self>, blocks: Range<u64>, stride: Stride) -> Option<Rc<Window>> {
         let count = blocks.end.checked_sub(blocks.start).filter(|&count| count > 0)?;
-        let _room = self.shared.blocks_ahead.clone().try_acquire_many_owned(count as u32).ok()?;
+        let _room = self.blocks_ahead.clone().try_acquire_many_owned(count as u32).ok()?;
         let window = Rc::new(Window {
             first_block: blocks.start,
             blocks: RefCell::new(None),
             ended: Signal::default(),
             _room,
         });
-        let (volume, filled) = (self.clone(), window.clone());
-        self.host().spawn(async move {
-            let read = volume.read_early(blocks, stride).await;
+        let (reader, filled) = (self.clone(), window.clone());
+        self.ownership.host.spawn(async move {
+            let read = reader.read_early(blocks, stride).await;
             filled.blocks.replace(Some(read.unwrap_or_default()));
             filled.ended.raise();
         });

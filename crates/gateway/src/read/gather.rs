@@ -14,12 +14,12 @@ use weir_core::slot::{self, BLOCK_BYTES, SLOT_BYTES};
 use weir_core::{Geometry, VolumeId};
 use weir_wire::node::Gather;
 
-use super::fetch::{Failure, LATE_AFTER, PieceRead};
-use super::{ReadOptions, Run};
+use super::{Reader, Run};
+use crate::blocks::Parts;
 use crate::cell::Node;
+use crate::extents::Location;
+use crate::fetch::{Failure, LATE_AFTER, PieceRead, ReadOptions};
 use crate::log::Record;
-use crate::map::Location;
-use crate::volume::{Parts, Volume};
 
 /// A node answers a call only when it has read and checked all of it.
 const MAX_BATCH_SLOTS: u32 = Geometry::UNIT_SLOTS;
@@ -45,7 +45,7 @@ type Answer = Shared<LocalBoxFuture<'static, Option<Bytes>>>;
 /// Blocks that have been read, each run with its place in the reply to the client.
 type Numbered = Vec<(usize, Parts)>;
 
-impl Volume {
+impl Reader {
     pub(super) async fn read_together(
         &self,
         runs: &[Run],
@@ -90,6 +90,7 @@ impl Volume {
         let first = run.location?;
         let want = self.options_for(run.block, first, may_promote);
         let piece_read = self
+            .extent_reader
             .piece_read(first, run.count, want)
             .ok()
             .filter(|piece_read| !piece_read.node.is_ejected())?;
@@ -100,17 +101,17 @@ impl Volume {
         &self,
         Batch { node, slots, shares }: Batch,
     ) -> Result<Numbered, (Location, Failure)> {
-        shares.iter().for_each(|_| self.cell.nodes.note_read());
+        shares.iter().for_each(|_| self.ownership.cell.nodes.note_read());
         let call = Gather { reads: shares.iter().map(|share| share.piece_read.read).collect() };
-        let (reply, host) = (node.call(&call, Bytes::new()), self.host().clone());
+        let (reply, host) = (node.call(&call, Bytes::new()), self.ownership.host.clone());
         let wanted: Vec<_> = shares.iter().map(|share| share.run.blocks()).collect();
-        let volume = self.info.id;
+        let volume = self.ownership.info.id;
         let checked = async move {
             let Ok((Ok(()), all)) = reply.await else { return None };
             host.pass_over(all.len(), move || are_blocks(&all, slots, volume, wanted).then_some(all)).await
         };
         let answer: Answer = checked.boxed_local().shared();
-        if let Ok(Some(all)) = self.host().timeout(LATE_AFTER, answer.clone()).await {
+        if let Ok(Some(all)) = self.ownership.host.timeout(LATE_AFTER, answer.clone()).await {
             let mut blocks = (0..all.len()).step_by(SLOT_BYTES).map(|at| all.slice(at..at + BLOCK_BYTES));
             let place = |share: &Share| (share.nth, blocks.by_ref().take(share.run.count as usize).collect());
             return Ok(shares.iter().map(place).collect());
@@ -129,13 +130,13 @@ impl Volume {
         if answer.peek().is_none() {
             let direct =
                 pin!(answer.clone().map(|all| Ok(share.cut_from(&all.ok_or(Failure::OutOfReach)?, start))));
-            if let Ok(slots) = self.read_late(share.first, &share.piece_read, direct).await {
+            if let Ok(slots) = self.extent_reader.read_late(share.first, &share.piece_read, direct).await {
                 return Ok(slots);
             }
         }
         match answer.peek() {
             Some(Some(all)) => Ok(share.cut_from(all, start)),
-            _ => self.fetch(share.first, share.run.count, share.want).await,
+            _ => self.extent_reader.fetch(share.first, share.run.count, share.want).await,
         }
     }
 }

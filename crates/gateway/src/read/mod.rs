@@ -1,42 +1,41 @@
-//! Reading: from blocks to runs of slots, from runs to pieces, and around pieces that fail.
+//! Reading blocks: from a range of bytes to runs of slots, which are [fetched](crate::fetch) and checked.
 //!
-//! A healthy read goes to its slots' `home` by `fetch`, or by `gather` if it has many runs. At any trouble, `detour`
-//! decides when to turn to the piece's `siblings` or its `stand_in`. If they fail too, `retry` starts it again.
+//! A read of many runs is [gathered](gather) into one call for each node. A sequential reader is [noticed](sweeps) and
+//! [read ahead of](ahead).
 
 mod ahead;
-mod detour;
-mod fetch;
 mod gather;
 mod heat;
-mod home;
-mod recovery;
-mod retry;
 mod rewarm;
-mod siblings;
-mod stand_in;
 mod sweeps;
 
+use std::cell::RefCell;
 use std::ops::Range;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
+use std::sync::Arc;
 
-pub use ahead::{MAX_BLOCKS_AHEAD, ReadAhead};
+pub use ahead::MAX_BLOCKS_AHEAD;
+use ahead::ReadAhead;
 use bytes::Bytes;
-use fetch::Failure;
-pub use fetch::{ReadOptions, slices_of};
 use heat::GRANULE_BLOCKS;
 pub use heat::Sketch;
-pub use retry::Retry;
-pub use rewarm::keep_warm;
+pub use rewarm::rewarm;
 use smallvec::SmallVec;
+use tokio::sync::Semaphore;
+use weir_core::Heat;
 use weir_core::slot::{BLOCK_BYTES, SLOT_BYTES};
 use weir_wire::node::Class;
 
-use crate::blocks::{BLOCK, ZEROS, blocks_of};
+use crate::blocks::{BLOCK, Parts, ZEROS, blocks_of};
+use crate::caller::Caller;
+use crate::error::IoError;
+use crate::extents::Location;
+use crate::fetch::{ExtentReader, Failure, ReadOptions, Retry};
 use crate::log::Record;
-use crate::map::{Location, PageKey, page};
-use crate::volume::{Caller, IoError, Parts, Volume};
+use crate::map::{PageKey, PagedMap, page};
+use crate::ownership::Ownership;
 
-/// So that a run of holes is one slice of [`ZEROS`].
+/// Runs are no longer than this, so that a run of holes is one slice of [`ZEROS`].
 const MAX_RUN_BLOCKS: u32 = (ZEROS.len() / BLOCK_BYTES) as u32;
 
 /// Consecutive blocks that are in consecutive slots, or are all holes.
@@ -52,7 +51,7 @@ impl Run {
         self.block..self.block + u64::from(self.count)
     }
 
-    /// What is left without its first `count` blocks, if anything.
+    /// Returns what is left without its first `count` blocks, if anything.
     fn after(&self, count: u32) -> Option<Run> {
         (count < self.count).then(|| Run {
             block: self.block + u64::from(count),
@@ -62,7 +61,7 @@ impl Run {
     }
 }
 
-/// From the whole blocks that `range` touches, to just its bytes.
+/// Cuts the whole blocks that `range` touches down to just its bytes.
 fn cut_to(range: &Range<u64>, mut parts: Parts) -> Parts {
     let last = parts.last_mut().expect("at least one block");
     last.truncate(last.len() - (range.end.next_multiple_of(BLOCK) - range.end) as usize);
@@ -70,14 +69,55 @@ fn cut_to(range: &Range<u64>, mut parts: Parts) -> Parts {
     parts
 }
 
-impl Volume {
+pub struct Reader {
+    ownership: Rc<Ownership>,
+    map: Rc<PagedMap>,
+    extent_reader: Rc<ExtentReader>,
+    read_ahead: ReadAhead,
+    heat: Rc<RefCell<Sketch>>,
+    /// This bounds what is read ahead, for all volumes together.
+    blocks_ahead: Arc<Semaphore>,
+}
+
+impl Reader {
+    pub fn new(
+        ownership: Rc<Ownership>,
+        map: Rc<PagedMap>,
+        extent_reader: Rc<ExtentReader>,
+        heat: Rc<RefCell<Sketch>>,
+        blocks_ahead: Arc<Semaphore>,
+    ) -> Rc<Self> {
+        Rc::new_cyclic(|reader: &Weak<Self>| {
+            extent_reader.take_hints_from(reader.clone());
+            Self { ownership, map, extent_reader, read_ahead: ReadAhead::default(), heat, blocks_ahead }
+        })
+    }
+
+    pub fn heat_of(&self, block: u64) -> Heat {
+        self.heat.borrow().of(self.ownership.info.id, block)
+    }
+
+    /// Returns one heat for each block, or nothing if all are cold.
+    pub fn heat_of_each(&self, blocks: Range<u64>) -> Vec<Heat> {
+        self.heat.borrow().of_each(self.ownership.info.id, blocks)
+    }
+
+    /// Drops what was read ahead for readers that have stopped.
+    pub fn expire_read_ahead(&self) {
+        self.read_ahead.borrow_mut().expire(self.ownership.host.now());
+    }
+
+    pub fn drop_read_ahead(&self) {
+        self.read_ahead.take();
+    }
+
     pub async fn read(self: &Rc<Self>, range: Range<u64>, caller: &dyn Caller) -> Result<Parts, IoError> {
         let blocks = blocks_of(&range);
         // A sweep says nothing about what will be read again, so it must not push other data off flash.
         let sweep = self.follow_sweeps(&blocks);
         let is_sweep = sweep.is_some();
         if !is_sweep {
-            self.shared.heat.borrow_mut().count_read(self.info.id, &blocks);
+            self.heat.borrow_mut().count_read(self.ownership.info.id, &blocks);
         }
         let early = match sweep.filter(|claim| !claim.is_empty()) {
             Some(claim) => Box::pin(self.take_early(claim)).await,
@@ -87,7 +127,7 @@ impl Volume {
             Some(blocks) => cut_to(&range, blocks),
             None => self.read_range(range.clone(), !is_sweep, caller).await?,
         };
-        let mut counters = self.cell.counters.borrow_mut();
+        let mut counters = self.ownership.cell.counters.borrow_mut();
         counters.client_reads += 1;
         counters.client_read_bytes += range.end - range.start;
         Ok(parts)
@@ -108,7 +148,7 @@ impl Volume {
             let runs = self.runs_of(blocks.clone()).await?;
             match self.read_runs(&runs, may_promote).await {
                 Ok(parts) => return Ok(cut_to(&range, parts)),
-                Err((at, failure)) => Box::pin(retry.after(self, at, failure)).await?,
+                Err((at, failure)) => Box::pin(retry.after(&self.extent_reader, at, failure)).await?,
             }
             caller.check_waiting()?;
         }
@@ -124,7 +164,7 @@ impl Volume {
     async fn runs_of(&self, blocks: Range<u64>) -> Result<SmallVec<[Run; 2]>, IoError> {
         let mut runs: SmallVec<[Run; 2]> = SmallVec::new();
         for block in blocks {
-            let location = self.locate(block).await?;
+            let location = self.map.locate(block).await?;
             match runs.last_mut() {
                 Some(run)
                     if run.count < MAX_RUN_BLOCKS
@@ -143,15 +183,15 @@ impl Volume {
             return Ok(Parts::from_iter([Bytes::from_static(&ZEROS[..run.count as usize * BLOCK_BYTES])]));
         };
         let want = self.options_for(run.block, first, may_promote);
-        let fetched = self.fetch(first, run.count, want).await;
+        let fetched = self.extent_reader.fetch(first, run.count, want).await;
         fetched.and_then(|slots| self.blocks_in(&slots, run)).map_err(|failure| (first, failure))
     }
 
-    /// The last line of defence: each slot must say that it is the block that was wanted.
+    /// Makes the last check: each slot must say that it is the block that was wanted.
     fn blocks_in(&self, slots: &Bytes, run: Run) -> Result<Parts, Failure> {
         let block_in = |(block, slot): (u64, &[u8])| {
-            if Record::of(slot, self.info.id) != Some(Record::Block(block)) {
-                tracing::error!(volume = self.info.name, block, at = ?run.location, "a slot holds another block");
+            if Record::of(slot, self.ownership.info.id) != Some(Record::Block(block)) {
+                tracing::error!(volume = self.ownership.info.name, block, at = ?run.location, "a slot holds another block");
                 return Err(Failure::Damaged);
             }
             Ok(slots.slice_ref(&slot[..BLOCK_BYTES]))
@@ -166,7 +206,7 @@ impl Volume {
             return want;
         }
         want.block = block;
-        want.heat = self.shared.heat.borrow().of(self.info.id, block);
+        want.heat = self.heat.borrow().of(self.ownership.info.id, block);
         if let Ok(Some(leaf)) = self.map.borrow().page(PageKey::Leaf(block / page::FANOUT)) {
             let first = (block % page::FANOUT / GRANULE_BLOCKS * GRANULE_BLOCKS) as usize;
             let granule = leaf[first..first + GRANULE_BLOCKS as usize].iter().flatten();

@@ -8,12 +8,11 @@ use futures::{StreamExt, stream};
 use weir_core::{Heat, NodeId};
 use weir_wire::node::Class;
 
+use super::Reader;
 use super::heat::GRANULE_BLOCKS;
-use super::stand_in::WORTH_A_READ;
-use crate::Gateway;
-use crate::cell::CellClient;
-use crate::map::{Location, PageKey, page};
-use crate::volume::Volume;
+use crate::extents::Location;
+use crate::fetch::{HotBlocks, ReadOptions, WORTH_A_READ};
+use crate::map::{PageKey, page};
 
 /// For this long the readers of the hottest blocks keep the spindles busy by themselves.
 const READERS_FIRST: Duration = Duration::from_millis(100);
@@ -22,49 +21,47 @@ const READS_AT_ONCE: usize = 24;
 const LEAVES_BETWEEN_PAUSES: usize = 64;
 const PAUSE: Duration = Duration::from_micros(200);
 
-pub async fn keep_warm(gateway: Rc<Gateway>, cell: Rc<CellClient>) {
-    loop {
-        let fallen = cell.nodes.next_fallen().await;
-        if !fallen.is_empty() {
-            gateway.shared.host.spawn(rewarm(gateway.routes.owned_within(&cell), fallen));
-        }
-    }
-}
-
 /// Reads the hottest first, behind all other work. The read itself promotes, on whichever node now serves the block.
-async fn rewarm(volumes: Vec<Rc<Volume>>, fallen: Vec<NodeId>) {
-    let Some(any) = volumes.first() else { return };
-    any.host().sleep(READERS_FIRST).await;
+pub async fn rewarm(readers: Vec<Rc<Reader>>, fallen: Vec<NodeId>) {
+    let Some(any) = readers.first() else { return };
+    any.ownership.host.sleep(READERS_FIRST).await;
     let mut hot = Vec::new();
-    let leaves = volumes.iter().flat_map(|volume| {
-        volume.map.borrow().leaves_in_memory().into_iter().map(move |leaf| (volume, leaf))
+    let leaves = readers.iter().flat_map(|reader| {
+        reader.map.borrow().leaves_in_memory().into_iter().map(move |leaf| (reader, leaf))
     });
-    for (seen, (volume, leaf)) in leaves.enumerate() {
+    for (seen, (reader, leaf)) in leaves.enumerate() {
         if hot.len() < MAX_READS {
             hot.extend(
-                volume.hot_blocks_on(&fallen, leaf).into_iter().map(|(heat, block, _)| (heat, volume, block)),
+                reader.hot_blocks_on(&fallen, leaf).into_iter().map(|(heat, block, _)| (heat, reader, block)),
             );
         }
         if seen.is_multiple_of(LEAVES_BETWEEN_PAUSES) {
-            volume.host().sleep(PAUSE).await;
+            reader.ownership.host.sleep(PAUSE).await;
         }
     }
     hot.sort_by_key(|&(heat, ..)| Reverse(heat));
-    let read = async |(_, volume, block): (Heat, &Rc<Volume>, u64)| {
-        if volume.cell.nodes.are_overloaded() {
+    let read = async |(_, reader, block): (Heat, &Rc<Reader>, u64)| {
+        if reader.ownership.cell.nodes.are_overloaded() {
             return;
         }
-        let found = volume.map.borrow().locate(block);
-        if let (Ok(Some(at)), false) = (found, volume.is_closed()) {
-            let mut want = volume.options_for(block, at, true);
+        let found = reader.map.borrow().locate(block);
+        if let (Ok(Some(at)), false) = (found, reader.ownership.is_closed()) {
+            let mut want = reader.options_for(block, at, true);
             want.class = Class::Warming;
-            let _ = volume.fetch(at, 1, want).await;
+            let _ = reader.extent_reader.fetch(at, 1, want).await;
         }
     };
     stream::iter(hot).for_each_concurrent(READS_AT_ONCE, read).await;
 }
 
-impl Volume {
+impl HotBlocks for Reader {
+    fn near(&self, block: u64, node: NodeId) -> Vec<(Location, ReadOptions)> {
+        let hot = self.hot_blocks_on(&[node], block / page::FANOUT).into_iter();
+        hot.map(|(_, block, at)| (at, self.options_for(block, at, true))).collect()
+    }
+}
+
+impl Reader {
     /// One block for each stretch of a hot granule that was being read from one of `nodes`.
     pub(super) fn hot_blocks_on(&self, nodes: &[NodeId], leaf: u64) -> Vec<(Heat, u64, Location)> {
         let (map, mut hot) = (self.map.borrow(), Vec::new());
@@ -73,14 +70,14 @@ impl Volume {
             .step_by(GRANULE_BLOCKS as usize)
             .zip(entries.chunks(GRANULE_BLOCKS as usize))
         {
-            let heat = self.shared.heat.borrow().of(self.info.id, first);
+            let heat = self.heat.borrow().of(self.ownership.info.id, first);
             let mut last_extent = None;
             for (block, at) in (first..)
                 .zip(granule)
                 .filter(|_| heat >= WORTH_A_READ)
                 .filter_map(|(block, at)| Some((block, (*at)?)))
             {
-                if self.usual_node(at).is_some_and(|node| nodes.contains(&node))
+                if self.extent_reader.usual_node(at).is_some_and(|node| nodes.contains(&node))
                     && last_extent.replace(at.extent()) != Some(at.extent())
                 {
                     hot.push((heat, block, at));

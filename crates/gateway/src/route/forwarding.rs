@@ -144,7 +144,7 @@ async fn answer(
         Ok(Reply::Done) => Default::default(),
         Ok(Reply::Data(parts)) => (Vec::new(), with_checksum(&parts)),
         Ok(Reply::Spans(spans)) => (spans, Bytes::new()),
-        Err(IoError::Closed) => return Err(ForwardError::Interrupted),
+        Err(IoError::Closed | IoError::Cancelled) => return Err(ForwardError::Interrupted),
         Err(IoError::NoSpace) => return Err(ForwardError::NoSpace),
         Err(IoError::Unreadable) => return Err(ForwardError::Unreadable),
     };

@@ -305,7 +305,12 @@ impl Route {
         let gateway = self.gateway()?;
         let cell = &self.cell;
         // The answer lists the volume's extents, unless we have them already.
-        let _turn = cell.gangway.board(if self.owned().is_some() { 0 } else { self.info.size_bytes }).await;
+        let _permit = gateway
+            .shared
+            .resources
+            .scheduler
+            .admit_metadata(if self.owned().is_some() { 0 } else { self.info.size_bytes })
+            .await;
         let session = cell.lease_changed.until_some(|| cell.leased_session()).await;
         let held = self.owned().map(|volume| volume.epoch);
         let claim = Claim { session, volume: self.info.id, held, writer, seen: cell.seen() };
@@ -326,8 +331,8 @@ impl Route {
             Ok(Claimed::Elsewhere { address, epoch }) => {
                 Owner::Elsewhere(gateway.routes.peer(&gateway, cell, address), epoch)
             }
-            Ok(Claimed::Granted(attachment)) => Owner::Here(Volume::attach(
-                gateway.shared.clone(),
+            Ok(Claimed::Granted(attachment)) => Owner::Here(Volume::open(
+                &gateway.shared.resources,
                 cell.clone(),
                 self.limits.clone(),
                 session,

@@ -4,19 +4,20 @@ use std::ops::Range;
 
 use weir_wire::forward::Span;
 
-use super::{IoError, Volume};
+use super::Volume;
 use crate::blocks::BLOCK;
+use crate::error::IoError;
 use crate::map::{PageKey, page};
 
 const MAX_SPANS: usize = 4096;
 
 impl Volume {
-    /// Which parts of a range are holes. It may stop short.
-    pub(super) async fn survey(&self, range: Range<u64>) -> Result<Vec<Span>, IoError> {
+    /// Returns which parts of a range are holes. It may stop short.
+    pub(super) async fn block_status(&self, range: Range<u64>) -> Result<Vec<Span>, IoError> {
         let (mut spans, mut at) = (Vec::<Span>::new(), range.start);
         while at < range.end && spans.len() < MAX_SPANS {
             let block = at / BLOCK;
-            let allocated = self.locate(block).await?.is_some();
+            let allocated = self.map.locate(block).await?.is_some();
             let is_empty_leaf = self.map.borrow().page(PageKey::Leaf(block / page::FANOUT)) == Ok(None);
             let end = (block + 1).next_multiple_of(if is_empty_leaf { page::FANOUT } else { 1 }) * BLOCK;
             let bytes = (end.min(range.end) - at) as u32;

@@ -7,48 +7,46 @@
 
 use std::time::Duration;
 
-use super::{IoError, Phase, Volume};
+use super::Volume;
+use crate::error::IoError;
+use crate::ownership::Phase;
 
-/// Longer than it takes to give up on a node and go around it.
+/// This is longer than it takes to give up on a node and go around it.
 const RECOVERY_STUCK_AFTER: Duration = Duration::from_secs(3);
-/// For whatever the next owner can do without.
-const TIDY_WITHIN: Duration = Duration::from_secs(1);
+/// This much is spent on work that the next owner can do without.
+const SAVE_WITHIN: Duration = Duration::from_secs(1);
 
 impl Volume {
-    pub fn is_recovering(&self) -> bool {
-        self.phase.get() == Phase::Attaching
-    }
-
     /// Closes, after leaving as little as it can for the next owner to recover.
     pub async fn leave(&self) {
-        let recovered = self.phase_changed.until(|| !self.is_recovering());
-        self.while_progressing(RECOVERY_STUCK_AFTER, recovered).await;
-        // So that readers are served even if every owner is asked to leave before it is ready.
-        if self.phase.get() == Phase::Serving {
-            self.while_progressing(TIDY_WITHIN, self.early_requests.write()).await;
+        let recovered = self.ownership.recovery_ended();
+        self.ownership.while_progressing(RECOVERY_STUCK_AFTER, recovered).await;
+        // The early requests go first, so that readers are served even if every owner is asked to leave before it is ready.
+        if self.ownership.phase() == Phase::Serving {
+            self.ownership.while_progressing(SAVE_WITHIN, self.ownership.early_requests.write()).await;
         }
-        if self.phase.get() == Phase::Serving {
-            self.enter(Phase::Leaving);
-            self.while_progressing(TIDY_WITHIN, self.tidy()).await;
+        if self.ownership.phase() == Phase::Serving {
+            self.ownership.enter(Phase::Leaving);
+            self.ownership.while_progressing(SAVE_WITHIN, self.save()).await;
         }
-        self.close();
+        self.ownership.close();
     }
 
-    /// As `leave`, for a gateway that is stopping.
+    /// Leaves within a fixed time, because the gateway is stopping.
     pub async fn leave_in_haste(&self) {
-        if !self.is_recovering() {
-            let _ = self.host().timeout(TIDY_WITHIN, self.leave()).await;
+        if !self.ownership.is_recovering() {
+            let _ = self.ownership.host.timeout(SAVE_WITHIN, self.leave()).await;
         }
-        self.close();
+        self.ownership.close();
     }
 
-    async fn tidy(&self) -> Result<(), IoError> {
-        if self.upkeep.has_unsaved_records() {
-            self.checkpoint().await?;
+    async fn save(&self) -> Result<(), IoError> {
+        if self.checkpointer.has_unsaved_records() {
+            self.checkpointer.checkpoint().await?;
         }
-        self.log.rest();
+        self.log.quiesce();
         // The cleaner may keep the log busy, and that is no progress.
-        let _ = self.host().timeout(TIDY_WITHIN, self.log.all_sealed()).await;
+        let _ = self.ownership.host.timeout(SAVE_WITHIN, self.log.all_sealed()).await;
         Ok(())
     }
 }

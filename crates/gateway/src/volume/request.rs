@@ -1,4 +1,4 @@
-//! A request's way through a volume: the wait for attachment and caps, the operation, and then the lease.
+//! A request's way through a volume: the wait for recovery and caps, the operation, and then the lease.
 //!
 //! Nothing is answered without a look at the lease: sealed extents answer anyone, so only that stops a deposed
 //! owner.
@@ -8,30 +8,21 @@ use std::pin::pin;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use smallvec::SmallVec;
 use weir_wire::forward::{Operation, Rival, Span, Writer};
 
+use super::Volume;
 use super::range_locks::Place;
-use super::{Caller, Volume};
+use crate::blocks::Parts;
+use crate::caller::Caller;
+use crate::error::IoError;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum IoError {
-    /// A write may or may not have happened.
-    #[error("this gateway no longer owns the volume")]
-    Closed,
-    #[error("the cluster is out of space; see `weir status`")]
-    NoSpace,
-    #[error("the data has been lost with more pieces than its policy survives")]
-    Unreadable,
-}
-
-/// Within the volume, and not empty.
+/// It lies within the volume, and is not empty.
 #[derive(Clone)]
 pub struct Request {
     pub operation: Operation,
     pub offset: u64,
     pub bytes: u32,
-    /// Of a write.
+    /// This is empty unless the request is a write.
     pub data: Bytes,
 }
 
@@ -40,8 +31,6 @@ impl Request {
         self.offset..self.offset + u64::from(self.bytes)
     }
 }
-
-pub type Parts = SmallVec<[Bytes; 2]>;
 
 pub enum Reply {
     Done,
@@ -57,9 +46,11 @@ impl Volume {
         writer: Writer,
         caller: Rc<dyn Caller>,
     ) -> Result<Result<Reply, IoError>, Rival> {
-        let _turn = match self.info.shared && request.operation.writes() {
+        let _turn = match self.ownership.info.shared && request.operation.writes() {
             true => {
-                match self.wait_for(self.turns.line_up(self.host(), request.range(), writer)?, &*caller).await
+                match self
+                    .wait_for(self.turns.line_up(&self.ownership.host, request.range(), writer)?, &*caller)
+                    .await
                 {
                     Ok(turn) => Some(turn),
                     Err(error) => return Ok(Err(error)),
@@ -71,52 +62,55 @@ impl Volume {
     }
 
     pub(super) async fn wait_for(&self, place: Place, caller: &dyn Caller) -> Result<Place, IoError> {
-        caller.while_waiting(self.host(), pin!(place.granted())).await
+        caller.while_waiting(&self.ownership.host, pin!(place.granted())).await
     }
 
     async fn carry_out(self: &Rc<Self>, request: &Request, caller: Rc<dyn Caller>) -> Result<Reply, IoError> {
-        let arrived = self.host().now();
-        let early = self.is_recovering().then(|| self.early_requests.try_read());
+        let arrived = self.ownership.host.now();
+        let early = self.ownership.is_recovering().then(|| self.ownership.early_requests.try_read());
         if early.is_some() {
-            caller
-                .while_waiting(self.host(), pin!(self.phase_changed.until(|| !self.is_recovering())))
-                .await?;
+            caller.while_waiting(&self.ownership.host, pin!(self.ownership.recovery_ended())).await?;
             caller.check_waiting()?;
         }
-        let _lane = match self.is_yielding() {
-            true => caller.while_waiting(self.host(), Box::pin(self.yield_to_recoveries()).as_mut()).await?,
+        let _permit = match self.is_yielding() {
+            true => {
+                caller
+                    .while_waiting(&self.ownership.host, Box::pin(self.yield_to_recoveries()).as_mut())
+                    .await?
+            }
             false => None,
         };
-        // A survey is not a guest's I/O, and is neither capped nor counted.
+        // Block status is not a guest's I/O, and is neither capped nor counted.
         let moved_bytes = match request.operation {
             Operation::Read | Operation::Write | Operation::Zero => Some(u64::from(request.bytes)),
             Operation::Trim => Some(0),
             Operation::Survey => None,
         };
-        let was_capped = match moved_bytes.filter(|_| self.limits.is_capped()) {
+        let was_capped = match moved_bytes.filter(|_| self.ownership.limits.is_capped()) {
             Some(bytes) => Box::pin(self.wait_for_caps(bytes, &*caller)).await?,
             None => false,
         };
         if request.operation.writes() && self.holds_writes_back() {
-            caller.while_waiting(self.host(), Box::pin(self.let_checkpoints_catch_up()).as_mut()).await?;
+            caller
+                .while_waiting(&self.ownership.host, Box::pin(self.let_checkpoints_catch_up()).as_mut())
+                .await?;
         }
-        if !self.takes_requests() {
+        if !self.ownership.takes_requests() {
             return Err(IoError::Closed);
         }
         self.used_at.set(arrived);
         let range = request.range();
         let outcome = match request.operation {
-            Operation::Read => self.read(range, &*caller).await.map(Reply::Data),
+            Operation::Read => self.reader.read(range, &*caller).await.map(Reply::Data),
             Operation::Write => self.write(range, &request.data, &caller).await.map(|()| Reply::Done),
-            Operation::Survey => Box::pin(self.survey(range)).await.map(Reply::Spans),
+            Operation::Survey => Box::pin(self.block_status(range)).await.map(Reply::Spans),
             Operation::Zero => Box::pin(self.write_zeros(range, &caller)).await.map(|()| Reply::Done),
             Operation::Trim => Box::pin(self.trim(range, &caller)).await.map(|()| Reply::Done),
         };
-        let is_settled = || self.is_closed() || self.cell.may_serve(self.session, self.info.policy);
-        self.cell.lease_changed.until(is_settled).await;
-        self.check_open()?;
+        self.ownership.leased_or_closed().await;
+        self.map.check_sound()?;
         if let Some(bytes) = moved_bytes.filter(|_| outcome.is_ok()) {
-            let took = self.cell.latency.last_reading() - arrived;
+            let took = self.ownership.cell.latency.last_reading() - arrived;
             self.stats.count(request.operation == Operation::Read, bytes, took, was_capped);
         }
         outcome
@@ -124,8 +118,9 @@ impl Volume {
 
     /// Returns whether it had to wait.
     async fn wait_for_caps(&self, bytes: u64, caller: &dyn Caller) -> Result<bool, IoError> {
-        let is_wanted = || self.takes_requests() && !caller.has_hung_up();
-        let has_waited = self.limits.take_turn(self.host(), bytes, is_wanted).await;
-        is_wanted().then_some(has_waited).ok_or(IoError::Closed)
+        let is_wanted = || self.ownership.takes_requests() && !caller.has_hung_up();
+        let has_waited = self.ownership.limits.admit(&self.ownership.host, bytes, is_wanted).await;
+        caller.check_waiting()?;
+        self.ownership.takes_requests().then_some(has_waited).ok_or(IoError::Closed)
     }
 }

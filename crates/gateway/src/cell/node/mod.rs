@@ -1,6 +1,7 @@
 //! One node as this gateway sees it: what the controller says of it, the links to it, and whether to read from it
-//! or append to it. The gateway's own opinion comes from [`probing`].
+//! or append to it. The gateway's own judgement is its [`health`].
 
+pub(super) mod health;
 mod probing;
 mod silence;
 
@@ -9,6 +10,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use health::Health;
 use weir_core::{Distance, Incarnation, Labels, NodeId, PieceId, slot};
 use weir_host::{Host, Instant, Signal};
 use weir_wire::control::NodeView;
@@ -20,22 +22,15 @@ use super::Nodes;
 use super::reference_probe::ReferenceProbe;
 use super::rtt::RttEstimator;
 
-/// Unless a later append says otherwise.
-const CROWDED_FOR: Duration = Duration::from_millis(200);
-/// A node that is behind is sent no more than a trickle while it owes this gateway answers for this many slots.
-const SWAMPED_SLOTS: u32 = 256;
+/// A journal that was above its high watermark is taken to stay so for this long, unless a later append says otherwise.
+const ABOVE_WATERMARK_FOR: Duration = Duration::from_millis(200);
+/// A lagging node's window is full while it owes this gateway answers for this many slots.
+const LAGGING_WINDOW_SLOTS: u32 = 256;
 const MAX_COOLED_SLOTS: usize = 64;
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Opinion {
-    Trusted { since: Instant },
-    Doubted,
-    Shunned { since: Instant },
-}
 
 struct Links {
     urgent: Link,
-    /// For cleaning, so that a client's request never queues behind its megabytes.
+    /// This is for cleaning, so that a client's request never queues behind its megabytes.
     bulk: Link,
 }
 
@@ -45,29 +40,23 @@ pub struct Node {
     view: RefCell<Option<NodeView>>,
     distance: Cell<Distance>,
     links: RefCell<Links>,
-    opinion: Cell<Opinion>,
-    fails_reads: Cell<bool>,
-    /// It was late with the last probe of its reads, and yet was heard from.
-    is_slow: Cell<bool>,
-    /// Somebody has found it late since this was last cleared.
-    is_awaited: Cell<bool>,
-    /// It was slow, and has fallen [silent](silence).
-    is_mute: Cell<bool>,
-    /// Since it last passed its probes.
-    has_lost_contact: Cell<bool>,
-    is_fall_told: Cell<bool>,
+    health: Cell<Health>,
+    /// How many times somebody has found it late.
+    times_late: Cell<u64>,
+    /// Whether [`Nodes::next_newly_down`] has named it since it was ejected.
+    is_announced_down: Cell<bool>,
     is_dismissed: Cell<bool>,
     appended_at: Cell<Instant>,
-    crowded_until: Cell<Instant>,
+    above_watermark_until: Cell<Instant>,
     unanswered_slots: Cell<u32>,
-    /// Shared by the cell's nodes.
-    fell: Rc<Signal>,
-    timing: Rc<RttEstimator>,
-    witnesses: Rc<ReferenceProbe>,
+    /// This and the next two are shared by the cell's nodes.
+    ejections: Rc<Signal>,
+    rtt: Rc<RttEstimator>,
+    reference: Rc<ReferenceProbe>,
     cooled: RefCell<Vec<(PieceId, u32)>>,
 }
 
-/// Counts against its node until it is dropped.
+/// An append, which counts against its node's window until it is dropped.
 pub struct Appending {
     pub node: Rc<Node>,
     pub answer: Pending<Append>,
@@ -90,9 +79,9 @@ impl Node {
     pub(super) fn new(
         host: &Host,
         id: NodeId,
-        timing: Rc<RttEstimator>,
-        witnesses: Rc<ReferenceProbe>,
-        fell: Rc<Signal>,
+        rtt: Rc<RttEstimator>,
+        reference: Rc<ReferenceProbe>,
+        ejections: Rc<Signal>,
     ) -> Self {
         Self {
             id,
@@ -100,20 +89,16 @@ impl Node {
             view: RefCell::new(None),
             distance: Cell::new(Distance::Far),
             links: RefCell::new(Links::new(|| Link::new(host, ""))),
-            opinion: Cell::new(Opinion::Trusted { since: Instant::default() }),
-            fails_reads: Cell::new(false),
-            is_slow: Cell::new(false),
-            is_awaited: Cell::new(false),
-            is_mute: Cell::new(false),
+            health: Cell::default(),
+            times_late: Cell::new(0),
             appended_at: Cell::default(),
-            crowded_until: Cell::default(),
+            above_watermark_until: Cell::default(),
             unanswered_slots: Cell::new(0),
-            has_lost_contact: Cell::new(false),
-            is_fall_told: Cell::new(false),
+            is_announced_down: Cell::new(false),
             is_dismissed: Cell::new(false),
-            fell,
-            timing,
-            witnesses,
+            ejections,
+            rtt,
+            reference,
             cooled: RefCell::default(),
         }
     }
@@ -150,7 +135,7 @@ impl Node {
         self.viewed(|view| view.state == NodeState::Up)
     }
 
-    /// What to add to a complaint about its absence. Nothing, until it has been waited for in vain.
+    /// Returns what to add to a complaint about its absence. That is nothing until it has been waited for in vain.
     pub fn last_resort(&self) -> String {
         match self.viewed(|view| view.state == NodeState::Lost) {
             true => format!(
@@ -175,38 +160,38 @@ impl Node {
         })
     }
 
-    pub(super) fn is_trusted(&self) -> bool {
-        matches!(self.opinion.get(), Opinion::Trusted { .. })
-    }
-
-    fn is_shunned(&self) -> bool {
-        matches!(self.opinion.get(), Opinion::Shunned { .. })
+    pub(super) fn health(&self) -> Health {
+        self.health.get()
     }
 
     pub fn note_appended(&self, room: JournalRoom, now: Instant) {
         self.appended_at.set(now);
-        self.crowded_until.set(if room == JournalRoom::Crowded { now + CROWDED_FOR } else { now });
+        self.above_watermark_until.set(if room == JournalRoom::Crowded {
+            now + ABOVE_WATERMARK_FOR
+        } else {
+            now
+        });
     }
 
     /// Whether its appends are late, or soon will be.
     pub fn is_lagging(&self, now: Instant) -> bool {
-        self.is_shunned() || now < self.crowded_until.get()
+        self.health().avoided_since().is_some() || now < self.above_watermark_until.get()
     }
 
     /// More appends would only lengthen its queue, until it refused some and they were all sent again.
     pub fn is_window_full(&self, now: Instant) -> bool {
-        self.unanswered_slots.get() >= SWAMPED_SLOTS && self.is_lagging(now)
+        self.unanswered_slots.get() >= LAGGING_WINDOW_SLOTS && self.is_lagging(now)
     }
 
     /// Whether an append that has been waiting `since` then would do better elsewhere. If most nodes are behind,
     /// that takes more than a stalled disk.
     pub fn is_stalled(&self, since: Instant, nodes: &Nodes) -> bool {
-        let has_stalled = || self.host.now() - since.max(self.appended_at.get()) > self.timing.stuck_after();
-        self.is_unresponsive() || (has_stalled() && nodes.most_keep_up())
+        let has_stalled = || self.host.now() - since.max(self.appended_at.get()) > self.rtt.stalled_after();
+        self.health().is_unresponsive() || (has_stalled() && nodes.most_keep_up())
     }
 
     pub fn is_known_stalled(&self, nodes: &Nodes) -> bool {
-        matches!(self.opinion.get(), Opinion::Shunned { since } if self.is_stalled(since, nodes))
+        self.health().avoided_since().is_some_and(|since| self.is_stalled(since, nodes))
     }
 
     pub fn append(self: &Rc<Self>, call: &Append, slots: Bytes) -> Appending {
@@ -217,44 +202,33 @@ impl Node {
 
     /// Whether reads should start elsewhere.
     pub fn is_ejected(&self) -> bool {
-        self.is_unresponsive() || !(self.is_up() || self.is_excused())
-    }
-
-    fn is_unresponsive(&self) -> bool {
-        self.fails_reads.get() || self.is_mute.get()
+        self.health().is_unresponsive() || !(self.is_up() || self.is_spared_by_panic_mode())
     }
 
     fn times_heard(&self) -> u64 {
         self.links.borrow().urgent.times_heard()
     }
 
-    pub(super) fn is_slow(&self) -> bool {
-        self.is_slow.get()
+    /// The heartbeats of a slow node may well be late too, so in panic mode the controller is not believed about it.
+    fn is_spared_by_panic_mode(&self) -> bool {
+        self.health().is_slow() && self.reference.is_panic_mode()
     }
 
-    /// Its heartbeats may well be late too.
-    fn is_excused(&self) -> bool {
-        self.is_slow() && self.witnesses.many_are_slow()
+    pub(super) fn is_newly_down(&self) -> bool {
+        self.is_announced_down.update(|is_announced| is_announced && self.is_ejected());
+        self.is_ejected() && !self.is_announced_down.get()
     }
 
-    pub(super) fn has_lost_contact(&self) -> bool {
-        self.has_lost_contact.get()
-    }
-
-    pub(super) fn is_newly_out(&self) -> bool {
-        self.is_fall_told.update(|is_told| is_told && self.is_ejected());
-        self.is_ejected() && !self.is_fall_told.get()
-    }
-
-    pub(super) fn take_fall(&self) -> bool {
-        self.is_newly_out() && !self.is_fall_told.replace(true)
+    /// Returns whether it is newly down, and has it be so no longer.
+    pub(super) fn announce_down(&self) -> bool {
+        self.is_newly_down() && !self.is_announced_down.replace(true)
     }
 
     pub fn distance(&self) -> Distance {
         self.distance.get()
     }
 
-    /// Readers prefer the least.
+    /// Readers prefer the node with the lowest rank.
     pub fn rank(&self) -> (bool, Distance) {
         (self.is_ejected(), self.distance())
     }

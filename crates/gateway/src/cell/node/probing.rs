@@ -1,9 +1,4 @@
-//! Forming an opinion of a node.
-//!
-//! The controller takes a second or more to suspect a node, so each gateway has its own opinion too. A node
-//! that is late is doubted and probed. If it fails the probe it is shunned until it has passed a few. A node that
-//! is only behind with its journal is shunned for writes alone: reading around it would add to everyone's load.
-//! For the same reason, a node fails no probe of its reads while the [witnesses](crate::cell::reference_probe) are as late.
+//! Probing a suspect node, and telling its [`Health`](super::health::Health) what comes of that.
 
 use std::pin::pin;
 use std::rc::Rc;
@@ -11,34 +6,21 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{Either, join, select};
-use weir_host::Backoff;
 use weir_wire::node::Probe;
 use weir_wire::rpc::Pending;
 
-use super::{Node, Opinion};
+use super::Node;
+use super::health::{Event, PROBE_INTERVAL, ReadProbe, WHILE_SLOW};
 
-const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 const LONGEST_PROBE: Duration = Duration::from_millis(100);
-/// Between probes that are answered, but late. In an overload, every gateway is probing every node that it uses.
-const WHILE_SLOW: Backoff = Backoff { first: PROBE_INTERVAL, longest: Duration::from_secs(2) };
-const PROBES_TO_RETURN: u32 = 3;
-/// A node that has just passed a probe is not probed again for this long.
-const TRUSTED_FOR: Duration = Duration::from_millis(20);
-
-/// What came of a probe of reads.
-enum Reading {
-    Prompt,
-    NoSlowerThanOthers,
-    /// By a witness. It is still unanswered.
-    Overtaken(Pending<Probe>),
-    Refused,
-}
+/// A node that the controller does not list as up is probed no more often than this.
+const PROBE_INTERVAL_WHILE_DOWN: Duration = Duration::from_millis(500);
 
 impl Node {
     /// Waits for `answer` as long as the node passes its probes. A busy disk is no reason to give up.
     pub async fn while_responsive<T>(self: &Rc<Self>, answer: impl Future<Output = T>) -> Option<T> {
         let watch = async {
-            self.host.sleep(self.timing.patience()).await;
+            self.host.sleep(self.rtt.timeout()).await;
             self.found_unresponsive().await;
         };
         match select(pin!(answer), pin!(watch)).await {
@@ -47,109 +29,94 @@ impl Node {
         }
     }
 
-    /// Resolves once the node has failed a probe of its reads, or is mute. Call it when an answer is late already.
+    /// Returns once the node has failed a probe of its reads, or is silent. Call it when an answer is late already.
     pub async fn found_unresponsive(self: &Rc<Self>) {
         loop {
-            self.doubt();
-            if self.host.timeout(PROBE_INTERVAL, self.fell.until(|| self.is_unresponsive())).await.is_ok() {
+            self.suspect();
+            let found = self.ejections.until(|| self.health().is_unresponsive());
+            if self.host.timeout(PROBE_INTERVAL, found).await.is_ok() {
                 return;
             }
         }
     }
 
-    pub fn doubt(self: &Rc<Self>) {
-        self.is_awaited.set(true);
-        if matches!(self.opinion.get(), Opinion::Trusted { since } if self.host.now() - since > TRUSTED_FOR) {
-            self.opinion.set(Opinion::Doubted);
-            self.host.spawn(self.clone().examine());
-        }
+    /// Says that an answer from the node is late.
+    pub fn suspect(self: &Rc<Self>) {
+        self.times_late.update(|times| times + 1);
+        self.observe_trouble(Event::Late);
     }
 
     pub fn lost_contact(self: &Rc<Self>) {
-        if self.is_trusted() {
-            self.host.spawn(self.clone().examine());
+        self.observe_trouble(Event::Disconnected);
+    }
+
+    fn observe_trouble(self: &Rc<Self>, event: Event) {
+        let was_healthy = self.health().is_healthy();
+        self.observe(event);
+        if was_healthy && !self.health().is_healthy() {
+            let node = self.clone();
+            self.host.spawn(async move {
+                select(pin!(node.probe_until_healthy()), pin!(node.watch_for_silence())).await;
+            });
         }
-        self.has_lost_contact.set(true);
-        self.shun();
-        self.stop_reading();
     }
 
-    fn stop_reading(&self) {
-        if !self.fails_reads.replace(true) {
-            tracing::info!(node = self.name(), "going around a node that does not answer in time");
-            self.fell.raise();
-        }
-    }
-
-    fn resume_reading(&self) {
-        self.fails_reads.set(false);
-        self.has_lost_contact.set(false);
-        self.is_fall_told.set(false);
-    }
-
-    fn shun(&self) {
-        if !self.is_shunned() {
-            self.opinion.set(Opinion::Shunned { since: self.host.now() });
+    /// This is the only place where the node's health changes.
+    pub(super) fn observe(&self, event: Event) {
+        let (before, after) = (self.health(), self.health().after(event, self.host.now()));
+        self.health.set(after);
+        if before.avoided_since().is_none() && after.avoided_since().is_some() {
             tracing::debug!(node = self.name(), "opening no extents on a node that is late with appends");
         }
+        if !before.is_unresponsive() && after.is_unresponsive() {
+            tracing::info!(node = self.name(), ?event, "going around a node that does not answer in time");
+            self.ejections.raise();
+        } else if before.is_unresponsive() && !after.is_unresponsive() {
+            self.is_announced_down.set(false);
+        }
     }
 
-    async fn examine(self: Rc<Self>) {
-        select(pin!(self.probe_until_trusted()), pin!(self.watch_for_silence())).await;
-        self.is_mute.set(false);
-    }
-
-    async fn probe_until_trusted(&self) {
-        let (mut reads_passed, mut both_passed, mut times_slow) = (0, 0, 0);
+    async fn probe_until_healthy(&self) {
         while !self.is_dismissed.get() {
-            let (limit, heard_before) = (self.timing.patience().min(LONGEST_PROBE), self.times_heard());
-            let (reads, appends) = join(self.probe_reads(limit), self.probe_appends(limit)).await;
-            let (passed, is_late) = match reads {
-                Reading::Prompt => (true, false),
-                Reading::NoSlowerThanOthers => (true, true),
-                Reading::Overtaken(_) => (self.is_excused(), true),
-                Reading::Refused => (false, false),
-            };
-            reads_passed = if passed { reads_passed + 1 } else { 0 };
-            both_passed = if passed && appends { both_passed + 1 } else { 0 };
-            match reads_passed {
-                0 => self.stop_reading(),
-                PROBES_TO_RETURN.. => self.resume_reading(),
-                _ => {}
+            let (limit, heard_before) = (self.rtt.timeout().min(LONGEST_PROBE), self.times_heard());
+            let ((reads, unanswered), appends_passed) =
+                join(self.probe_reads(limit), self.probe_appends(limit)).await;
+            self.observe(Event::Probed {
+                reads,
+                appends_passed,
+                in_panic_mode: self.reference.is_panic_mode(),
+            });
+            if self.health().is_healthy() {
+                return;
             }
-            if both_passed == 0 {
-                self.shun();
-            } else if !self.is_shunned() || both_passed >= PROBES_TO_RETURN {
-                self.is_slow.set(false);
-                return self.opinion.set(Opinion::Trusted { since: self.host.now() });
-            }
-            if let Reading::Overtaken(answer) = reads {
+            if let Some(answer) = unanswered {
                 // Another probe would only queue behind this one.
                 let _ = self.host.timeout(WHILE_SLOW.longest, answer).await;
             }
-            self.is_slow.set(is_late && self.times_heard() > heard_before);
-            if self.is_excused() {
-                self.resume_reading();
+            let was_late = matches!(reads, ReadProbe::AsLateAsOthers | ReadProbe::LaterThanOthers);
+            self.observe(Event::Timed { is_slow: was_late && self.times_heard() > heard_before });
+            if self.reference.is_panic_mode() {
+                self.observe(Event::PanicMode);
             }
-            times_slow = if self.is_slow() { times_slow + 1 } else { 0 };
-            let pause = WHILE_SLOW.after(times_slow);
-            self.host.sleep(if self.is_up() { pause } else { pause.max(5 * PROBE_INTERVAL) }).await;
+            let pause = self.health().pause_before_next_probe();
+            self.host.sleep(if self.is_up() { pause } else { pause.max(PROBE_INTERVAL_WHILE_DOWN) }).await;
         }
     }
 
-    async fn probe_reads(&self, limit: Duration) -> Reading {
+    /// Also returns the call, if it is still unanswered.
+    async fn probe_reads(&self, limit: Duration) -> (ReadProbe, Option<Pending<Probe>>) {
         let mut answer = self.call(&Probe::Read, Bytes::new());
         let (answer, if_sound) = match self.host.timeout(limit, &mut answer).await {
-            Ok(answer) => (answer, Reading::Prompt),
-            Err(_) => match select(answer, pin!(self.witnesses.hear(&self.host))).await {
-                Either::Left((answer, _)) => (answer, Reading::NoSlowerThanOthers),
-                Either::Right(((), answer)) => return Reading::Overtaken(answer),
+            Ok(answer) => (answer, ReadProbe::Prompt),
+            Err(_) => match select(answer, pin!(self.reference.answered(&self.host))).await {
+                Either::Left((answer, _)) => (answer, ReadProbe::AsLateAsOthers),
+                Either::Right(((), answer)) => return (ReadProbe::LaterThanOthers, Some(answer)),
             },
         };
-        if matches!(answer, Ok((Ok(()), _))) { if_sound } else { Reading::Refused }
+        (if matches!(answer, Ok((Ok(()), _))) { if_sound } else { ReadProbe::Refused }, None)
     }
 
-    /// It needs no witness: when most nodes are late with appends, [none is left](crate::cell::Nodes::most_keep_up) for that.
+    /// This needs no reference probe, because no node is left for lagging unless [most keep up](crate::cell::Nodes::most_keep_up).
     async fn probe_appends(&self, limit: Duration) -> bool {
         let answer = self.host.timeout(limit, self.call(&Probe::Append, Bytes::new())).await;
         let passed = matches!(answer, Ok(Ok((Ok(()), _))));

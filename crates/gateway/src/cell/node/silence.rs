@@ -1,7 +1,7 @@
 //! Noticing that a slow node has stopped altogether.
 //!
-//! A slow node is probed seldom, and excused while many are slow. But however long its queue, something keeps coming
-//! out of it. One from which nothing comes, while witnesses answer, is read around until it is heard from again.
+//! A slow node is probed seldom, and is not ejected in panic mode. But however long its queue, something keeps coming
+//! out of it. One from which nothing comes, while others answer, is read around until it is heard from again.
 
 use std::pin::pin;
 use std::time::Duration;
@@ -11,20 +11,20 @@ use futures::future::{join, pending, select};
 use weir_wire::node::Probe;
 
 use super::Node;
+use super::health::Event;
 
 const ASKED_AFTER: Duration = Duration::from_millis(200);
-const MUTE_AFTER: Duration = Duration::from_millis(400);
+const SILENT_AFTER: Duration = Duration::from_millis(400);
 const LISTEN_EVERY: Duration = Duration::from_millis(25);
 
 impl Node {
-    /// Never returns.
+    /// This never returns.
     pub(super) async fn watch_for_silence(&self) {
         loop {
-            let heard_before = self.times_heard();
+            let (heard_before, late_before) = (self.times_heard(), self.times_late.get());
             let is_silent = || self.times_heard() == heard_before;
-            self.is_awaited.set(false);
             self.host.sleep(ASKED_AFTER).await;
-            if !(is_silent() && self.is_slow() && self.is_awaited.get()) {
+            if !(is_silent() && self.health().is_slow() && self.times_late.get() > late_before) {
                 continue;
             }
             // What is awaited may be in a disk's queue.
@@ -35,16 +35,14 @@ impl Node {
                 }
             };
             let verdict = async {
-                join(self.host.sleep(MUTE_AFTER), self.witnesses.hear(&self.host)).await;
-                self.is_mute.set(is_silent());
-                if self.is_mute.get() && !self.fails_reads.get() {
-                    tracing::info!(node = self.name(), "going around a node that has fallen silent");
+                join(self.host.sleep(SILENT_AFTER), self.reference.answered(&self.host)).await;
+                if is_silent() {
+                    self.observe(Event::FellSilent);
                 }
-                self.fell.raise();
                 pending::<()>().await;
             };
             select(pin!(heard_again), pin!(verdict)).await;
-            self.is_mute.set(false);
+            self.observe(Event::HeardAgain);
         }
     }
 }

@@ -1,32 +1,48 @@
-//! Getting slots from the one piece that a healthy read touches.
+//! Reading slots from a volume's extents. It knows nothing of blocks or of the map.
+//!
+//! A healthy read touches only its [`preferred`] piece. At any trouble, [`degraded`] decides when to turn to that
+//! piece's [`peers`], or to the [`reconstruction_cache`] that one of them keeps. If those fail too, the caller
+//! [retries](retry).
 
+mod degraded;
+mod peers;
+mod preferred;
+mod reconstruction_cache;
+mod recovery;
+mod retry;
+
+use std::cell::OnceCell;
 use std::future::ready;
 use std::ops::Range;
 use std::pin::pin;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{Either, try_join_all};
+use preferred::{PreferredPiece, preferred_piece};
+pub use reconstruction_cache::{HotBlocks, WORTH_A_READ};
+pub use retry::Retry;
 use weir_core::slot::are_intact;
-use weir_core::{ExtentNumber, Geometry, Heat};
+use weir_core::{ExtentNumber, Geometry, Heat, PieceId};
+use weir_host::Host;
 use weir_wire::node::{Class, Granule, NodeError, Read, ReadTags};
 use weir_wire::rpc::{Call, LinkError, Pending};
 
-use super::home::{Home, home_of};
-use crate::cell::Node;
-use crate::map::Location;
-use crate::volume::Volume;
+use crate::cell::{Node, Nodes};
+use crate::extents::{Extents, Location};
+use crate::ownership::Ownership;
+use crate::single_flight::SingleFlight;
 
-/// Two seeks of the slowest kind.
-pub(super) const LATE_AFTER: Duration = Duration::from_millis(30);
+/// A read is late after the time of two of the slowest seeks.
+pub const LATE_AFTER: Duration = Duration::from_millis(30);
 /// Long reads are cut up at multiples of this, which a full row of a stripe is too.
 const SLICE_SLOTS: u32 = Geometry::UNIT_SLOTS;
 /// How far a granule's members may lie to either side of the slot that is read.
 const REACH: u32 = u32::BITS / 2;
 
-/// Ordered by how much hope there is.
+/// The later a failure is in this order, the more hope there is for another attempt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Failure {
     /// Every piece that was asked said that it does not have the slots.
@@ -45,18 +61,18 @@ pub struct ReadOptions {
     pub block: u64,
     /// Bit [`REACH`] is the first slot that is read.
     neighbours: u32,
-    /// Counts on from the nearest copy, for a long read that is spread over them all.
-    turn: u32,
+    /// Which copy to read, counting on from the nearest. It spreads a long read over them all.
+    rotation: u32,
     only_tags: bool,
 }
 
 impl ReadOptions {
     pub fn plain(class: Class) -> Self {
-        Self { class, heat: Heat::COLD, block: 0, neighbours: 0, turn: 0, only_tags: false }
+        Self { class, heat: Heat::COLD, block: 0, neighbours: 0, rotation: 0, only_tags: false }
     }
 
-    pub fn in_turn(turn: u32) -> Self {
-        Self { turn, ..Self::plain(Class::Client) }
+    pub fn rotated(rotation: u32) -> Self {
+        Self { rotation, ..Self::plain(Class::Client) }
     }
 
     /// What is fetched is then the slots' tags, one after another.
@@ -64,7 +80,7 @@ impl ReadOptions {
         Self { only_tags: true, ..self }
     }
 
-    pub(super) fn as_repair(self) -> Self {
+    fn as_repair(self) -> Self {
         Self { only_tags: self.only_tags, ..Self::plain(Class::Repair) }
     }
 
@@ -72,7 +88,7 @@ impl ReadOptions {
         Self { heat, ..Self::plain(class) }
     }
 
-    pub(super) fn add_neighbour(&mut self, first: Location, other: Location) {
+    pub fn add_neighbour(&mut self, first: Location, other: Location) {
         let bit = (other.slot() + REACH).checked_sub(first.slot());
         self.neighbours |= bit.and_then(|bit| 1u32.checked_shl(bit)).unwrap_or(0);
     }
@@ -80,18 +96,18 @@ impl ReadOptions {
 
 /// A read of one piece.
 #[derive(Clone)]
-pub(super) struct PieceRead {
+pub struct PieceRead {
     /// The piece's place in the layout.
     pub index: usize,
     pub node: Rc<Node>,
     pub read: Read,
-    /// As in its [`ReadOptions`].
+    /// This is copied from its [`ReadOptions`].
     pub block: u64,
     pub only_tags: bool,
 }
 
 impl PieceRead {
-    /// It is sent at once.
+    /// Sends the read at once, and returns its answer.
     pub fn run(&self) -> impl Future<Output = Result<Bytes, Failure>> + use<> {
         let (node, read) = (self.node.clone(), self.read);
         if self.only_tags {
@@ -133,32 +149,52 @@ pub fn slices_of(extent: ExtentNumber, slots: Range<u32>) -> impl Iterator<Item 
         .map(move |at| (Location::new(extent, at), SLICE_SLOTS.min(slots.end - at)))
 }
 
-impl Volume {
-    /// One attempt, by every way that there is. The slots have been checked.
-    pub async fn fetch(&self, first: Location, count: u32, want: ReadOptions) -> Result<Bytes, Failure> {
-        let piece_read = self.piece_read(first, count, want)?;
+pub struct ExtentReader {
+    ownership: Rc<Ownership>,
+    extents: Rc<Extents>,
+    /// The stretches of unreachable pieces that are being decoded, and whether for a client.
+    decoding: SingleFlight<(PieceId, u32, bool)>,
+    hot_blocks: OnceCell<Weak<dyn HotBlocks>>,
+}
+
+impl ExtentReader {
+    pub fn new(ownership: Rc<Ownership>, extents: Rc<Extents>) -> Self {
+        Self { ownership, extents, decoding: SingleFlight::default(), hot_blocks: OnceCell::new() }
+    }
+
+    fn host(&self) -> &Host {
+        &self.ownership.host
+    }
+
+    fn nodes(&self) -> &Nodes {
+        &self.ownership.cell.nodes
+    }
+
+    /// Makes one attempt, by every way that there is. The checksums of the slots that it returns are right.
+    pub async fn fetch(&self, first: Location, count: u32, options: ReadOptions) -> Result<Bytes, Failure> {
+        let piece_read = self.piece_read(first, count, options)?;
         if piece_read.read.count < count {
-            return Box::pin(self.fetch_in_two(first, piece_read.read.count, count, want)).await;
+            return Box::pin(self.fetch_in_two(first, piece_read.read.count, count, options)).await;
         }
-        self.cell.nodes.note_read();
+        self.nodes().note_read();
         let outcome = if piece_read.node.is_ejected() {
             Box::pin(self.read_around(first, &piece_read)).await
-        } else if self.is_worth_a_race(first, &piece_read) {
-            Box::pin(self.read_both_ways(first, &piece_read, pin!(piece_read.run()), ready(()))).await
+        } else if self.is_worth_an_immediate_hedge(first, &piece_read) {
+            Box::pin(self.read_hedged(first, &piece_read, pin!(piece_read.run()), ready(()))).await
         } else {
             let mut direct = pin!(piece_read.run());
             match self.host().timeout(LATE_AFTER, &mut direct).await {
                 Ok(Ok(slots)) => return Ok(slots),
-                Ok(Err(failure)) => {
-                    Box::pin(self.read_instead(first, &piece_read)).await.map_err(|other| other.max(failure))
-                }
+                Ok(Err(failure)) => Box::pin(self.read_from_peers(first, &piece_read))
+                    .await
+                    .map_err(|other| other.max(failure)),
                 Err(_) => Box::pin(self.read_late(first, &piece_read, direct)).await,
             }
         };
         match outcome {
             // Each piece may be damaged or short in a different place.
             Err(Failure::Damaged) if count > 1 => {
-                Box::pin(self.fetch_in_two(first, count / 2, count, want)).await
+                Box::pin(self.fetch_in_two(first, count / 2, count, options)).await
             }
             outcome => outcome,
         }
@@ -169,36 +205,37 @@ impl Volume {
         first: Location,
         cut: u32,
         count: u32,
-        want: ReadOptions,
+        options: ReadOptions,
     ) -> Result<Bytes, Failure> {
-        let rest = ReadOptions { neighbours: want.neighbours.checked_shr(cut).unwrap_or(0), ..want };
-        let halves = [self.fetch(first, cut, want), self.fetch(first.plus(cut), count - cut, rest)];
+        let rest = ReadOptions { neighbours: options.neighbours.checked_shr(cut).unwrap_or(0), ..options };
+        let halves = [self.fetch(first, cut, options), self.fetch(first.plus(cut), count - cut, rest)];
         Ok(try_join_all(halves).await?.concat().into())
     }
 
-    /// It may be for fewer slots than were wanted, where they go on in another piece.
-    pub(super) fn piece_read(
+    /// Plans a read of the preferred piece. It is for fewer slots than `count` if they go on in another piece.
+    pub fn piece_read(
         &self,
         first: Location,
         count: u32,
-        want: ReadOptions,
+        options: ReadOptions,
     ) -> Result<PieceRead, Failure> {
-        let known = self.extents.get(first.extent()).ok_or(Failure::Gone)?;
-        let Home { index, piece, node, at, in_order } =
-            home_of(&known, first.slot(), want.turn, &self.cell.nodes).ok_or(Failure::Gone)?;
-        let granule = (want.heat > Heat::COLD).then(|| {
+        let extent = self.extents.get(first.extent()).ok_or(Failure::Gone)?;
+        let PreferredPiece { index, piece, node, at, in_order } =
+            preferred_piece(&extent, first.slot(), options.rotation, self.nodes()).ok_or(Failure::Gone)?;
+        let granule = (options.heat > Heat::COLD).then(|| {
             let (before, after) =
                 ((first.slot() - in_order.start).min(REACH), (in_order.end - first.slot()).min(REACH));
-            let members = (want.neighbours >> (REACH - before)) & (u32::MAX >> (u32::BITS - before - after));
-            Granule { heat: want.heat, first: at - before, members }
+            let members =
+                (options.neighbours >> (REACH - before)) & (u32::MAX >> (u32::BITS - before - after));
+            Granule { heat: options.heat, first: at - before, members }
         });
         let count = count.min(in_order.end - first.slot());
         Ok(PieceRead {
             index,
             node,
-            read: Read { piece, at, count, class: want.class, granule },
-            block: want.block,
-            only_tags: want.only_tags,
+            read: Read { piece, at, count, class: options.class, granule },
+            block: options.block,
+            only_tags: options.only_tags,
         })
     }
 }

@@ -1,56 +1,81 @@
-//! What an owner knows of its volume's extents.
+//! What an owner knows of its volume's extents, and how it has the controller open and seal them.
+
+mod control;
+mod location;
+mod table;
 
 use std::cell::{Cell, Ref, RefCell};
+use std::rc::Rc;
 
+pub use control::{OpenError, Placed};
+pub use location::Location;
+use table::{Entry, ExtentTable};
+pub use table::{ExtentLayout, Stage};
 use weir_core::{ExtentNumber, Layout};
 use weir_host::Instant;
-use weir_wire::control::{Extent, ExtentState, Grant};
+use weir_wire::control::{Extent, ExtentState, Garbage, Grant};
 
-use super::table::{Entry, ExtentLayout, ExtentTable, Stage};
-use crate::map::Location;
+use crate::ownership::Ownership;
 
 pub struct Extents {
+    ownership: Rc<Ownership>,
     table: RefCell<ExtentTable>,
-    /// Held for the whole of an opening, so that numbers reach the controller in order.
-    pub(super) opening: tokio::sync::Mutex<()>,
-    /// Whether the last opening found no room.
-    pub(super) was_refused: Cell<bool>,
+    /// This is held for the whole of an opening, so that numbers reach the controller in order.
+    opening: tokio::sync::Mutex<()>,
+    last_opening_was_refused: Cell<bool>,
     next: Cell<ExtentNumber>,
+    /// How much cleaning could give back. The controller is told with every change.
+    garbage: Cell<Garbage>,
 }
 
 fn entry_of(extent: &Extent, written_at: Instant) -> Entry {
     let (stage, slots) = match extent.state {
         ExtentState::Open { capacity_slots, .. } => (Stage::Filling, capacity_slots),
-        ExtentState::Sealed { slots } => (Stage::Settled, slots),
+        ExtentState::Sealed { slots } => (Stage::Sealed, slots),
     };
     let Extent { number, origin, version, .. } = *extent;
     Entry { number, origin, stage, slots, version, scheme: extent.layout.scheme(), written_at }
 }
 
 impl Extents {
-    pub fn new(attachment: &Grant, now: Instant) -> Self {
+    pub fn new(ownership: Rc<Ownership>, grant: &Grant) -> Self {
+        let now = ownership.host.now();
         let is_addressable = |extent: &&Extent| Location::checked(extent.number, 0).is_some();
-        let mut extents: Vec<&Extent> = attachment.extents.iter().filter(is_addressable).collect();
+        let mut extents: Vec<&Extent> = grant.extents.iter().filter(is_addressable).collect();
         extents.sort_unstable_by_key(|extent| extent.number);
         extents.dedup_by_key(|extent| extent.number);
         let table = ExtentTable::of(extents.iter().map(|extent| (entry_of(extent, now), &extent.layout)));
         Self {
             table: table.expect("the numbers rise").into(),
             opening: Default::default(),
-            was_refused: Cell::new(false),
-            next: Cell::new(attachment.next_extent.max(ExtentNumber(1))),
+            last_opening_was_refused: Cell::new(false),
+            garbage: Cell::default(),
+            ownership,
+            next: Cell::new(grant.next_extent.max(ExtentNumber(1))),
         }
+    }
+
+    pub fn garbage(&self) -> Garbage {
+        self.garbage.get()
+    }
+
+    pub fn set_garbage(&self, garbage: Garbage) {
+        self.garbage.set(garbage);
+    }
+
+    pub fn last_opening_was_refused(&self) -> bool {
+        self.last_opening_was_refused.get()
     }
 
     pub fn next_number(&self) -> ExtentNumber {
         self.next.get()
     }
 
-    pub(super) fn take_number(&self) -> ExtentNumber {
+    fn take_number(&self) -> ExtentNumber {
         self.next.replace(ExtentNumber(self.next.get().0 + 1))
     }
 
-    pub(super) fn insert(&self, extent: &Extent, written_at: Instant) {
+    fn insert(&self, extent: &Extent, written_at: Instant) {
         self.table.borrow_mut().put(entry_of(extent, written_at), &extent.layout);
     }
 
@@ -63,19 +88,20 @@ impl Extents {
         });
     }
 
-    pub(super) fn set_length(&self, number: ExtentNumber, slots: u32) {
+    pub fn set_length(&self, number: ExtentNumber, slots: u32) {
         if slots == 0 { self.remove(&[number]) } else { self.change(number, |entry, _| entry.slots = slots) }
     }
 
-    pub fn settle(&self, number: ExtentNumber) {
-        self.change(number, |entry, _| entry.stage = Stage::Settled);
+    /// Says that the map refers to all of the extent that it ever will. It may be cleaned or deleted from now on.
+    pub fn mark_sealed(&self, number: ExtentNumber) {
+        self.change(number, |entry, _| entry.stage = Stage::Sealed);
     }
 
     pub fn set_written_at(&self, number: ExtentNumber, at: Instant) {
         self.change(number, |entry, _| entry.written_at = at);
     }
 
-    /// The numbers are in order.
+    /// The numbers must be in order.
     pub fn remove(&self, numbers: &[ExtentNumber]) {
         self.table.borrow_mut().remove(numbers);
     }

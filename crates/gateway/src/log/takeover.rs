@@ -1,4 +1,4 @@
-//! Ending an extent that the last owner left open: fence its copies, find its end, and even them out.
+//! Ending an extent that the last owner left open: fence its copies, find its end, and bring the short ones up to it.
 
 use std::pin::pin;
 use std::rc::Rc;
@@ -10,32 +10,32 @@ use weir_core::ExtentNumber;
 use weir_wire::control::Extent;
 use weir_wire::node::{Class, Fence, Mend, NodeError, Read};
 
-use super::Volume;
+use super::end::{Answer, find_end};
+use super::{OpenCopy, WINDOW_SLOTS};
 use crate::cell::Node;
-use crate::log::end::{Answer, find_end};
-use crate::log::{OpenCopy, WINDOW_SLOTS};
+use crate::ownership::Ownership;
 
 const RETRY: Duration = Duration::from_millis(100);
 /// A copy that may not be needed is given this long, and then for as long as its node passes probes.
 const FIRST_WAIT: Duration = Duration::from_millis(300);
-const MEND_SLOTS: u32 = 256;
+const CATCH_UP_SLOTS: u32 = 256;
 
 pub struct Ended {
     pub number: ExtentNumber,
     pub slots: u32,
     /// Records from here on may be on fewer than all copies, and yet may never have been acknowledged.
-    pub thin_from: u32,
+    pub under_replicated_from: u32,
     /// The nodes whose copies do not reach the end.
     pub lacking: Vec<Rc<Node>>,
 }
 
-pub async fn end_extent(volume: &Volume, extent: &Extent) -> Ended {
-    let copies: Vec<OpenCopy> = OpenCopy::all_of(extent, &volume.cell.nodes).collect();
+pub async fn end_extent(ownership: &Ownership, extent: &Extent) -> Ended {
+    let copies: Vec<OpenCopy> = OpenCopy::all_of(extent, &ownership.cell.nodes).collect();
     let mut answers = vec![Answer::Silent; copies.len()];
     let mut is_needed = false;
     let end = loop {
         let asked = copies.iter().zip(&answers).map(async |(copy, &answer)| match answer {
-            Answer::Silent => fence(volume, copy, is_needed).await,
+            Answer::Silent => fence(ownership, copy, is_needed).await,
             known => known,
         });
         answers = join_all(asked).await;
@@ -46,12 +46,12 @@ pub async fn end_extent(volume: &Volume, extent: &Extent) -> Ended {
             continue;
         }
         let silent = copies.iter().zip(&answers).filter(|(_, answer)| **answer == Answer::Silent);
-        volume.say_waiting(format!(
+        ownership.report_wait(format!(
             "cannot tell where its log ends without {}: start the node{}",
             silent.clone().map(|(copy, _)| copy.node.name()).collect::<Vec<_>>().join(" and "),
             silent.map(|(copy, _)| copy.node.last_resort()).collect::<String>(),
         ));
-        volume.host().sleep(RETRY).await;
+        ownership.host.sleep(RETRY).await;
     };
 
     // A copy that is written off lacks the tail no more than it lacks the rest, which is repair's business.
@@ -61,10 +61,10 @@ pub async fn end_extent(volume: &Volume, extent: &Extent) -> Ended {
     let fenced = answers.iter().filter_map(Answer::fenced);
     let acknowledged = fenced.map(|copy| copy.acknowledged_slots).max().unwrap_or(0);
     let found = end;
-    let end = even_out(volume, &copies, &mut lengths, acknowledged, found).await;
+    let end = catch_up_copies(ownership, &copies, &mut lengths, acknowledged, found).await;
     if end < found {
         tracing::warn!(
-            volume = volume.info.name,
+            volume = ownership.info.name,
             extent = %extent.number,
             dropped_slots = found - end,
             "the log is cut at a slot that no copy has intact, and that is not known to have been acknowledged"
@@ -72,22 +72,23 @@ pub async fn end_extent(volume: &Volume, extent: &Extent) -> Ended {
     }
     let lacking = copies.into_iter().zip(lengths).filter(|&(_, length)| length < Some(end));
     let lacking: Vec<Rc<Node>> = lacking.map(|(copy, _)| copy.node).collect();
-    let thin_from = if lacking.is_empty() { end } else { acknowledged.max(end.saturating_sub(WINDOW_SLOTS)) };
-    Ended { number: extent.number, slots: end, thin_from, lacking }
+    let under_replicated_from =
+        if lacking.is_empty() { end } else { acknowledged.max(end.saturating_sub(WINDOW_SLOTS)) };
+    Ended { number: extent.number, slots: end, under_replicated_from, lacking }
 }
 
-async fn fence(volume: &Volume, copy: &OpenCopy, is_needed: bool) -> Answer {
+async fn fence(ownership: &Ownership, copy: &OpenCopy, is_needed: bool) -> Answer {
     if copy.node.is_forgotten() {
         return Answer::WrittenOff;
     }
     let fence = copy.node.call(&Fence { piece: copy.piece, incarnation: copy.incarnation }, Bytes::new());
-    // A node that limps fails its probes, and its answer may still be the one that we cannot do without.
+    // A node that is slow fails its probes, and its answer may still be the one that we cannot do without.
     let limit = if copy.node.is_up() { Duration::from_secs(1) } else { RETRY };
     let given_up = async {
-        volume.host().sleep(if is_needed { limit } else { FIRST_WAIT }).await;
+        ownership.host.sleep(if is_needed { limit } else { FIRST_WAIT }).await;
         copy.node.found_unresponsive().await;
     };
-    match volume.host().timeout(limit, select(fence, pin!(given_up))).await {
+    match ownership.host.timeout(limit, select(fence, pin!(given_up))).await {
         Ok(Either::Left((Ok((Ok(fenced), _)), _))) if fenced.slots <= weir_core::slot::MAX_EXTENT_SLOTS => {
             Answer::Fenced(fenced)
         }
@@ -97,15 +98,15 @@ async fn fence(volume: &Volume, copy: &OpenCopy, is_needed: bool) -> Answer {
 
 /// Brings short copies up to `end`. Returns the end of the valid log, which is not before `acknowledged`.
 /// A copy that is further behind than an unacknowledged tail can be is left to repair.
-async fn even_out(
-    volume: &Volume,
+async fn catch_up_copies(
+    ownership: &Ownership,
     copies: &[OpenCopy],
     lengths: &mut [Option<u32>],
     acknowledged: u32,
     end: u32,
 ) -> u32 {
     let within_reach = |length: &u32| (end.saturating_sub(WINDOW_SLOTS)..end).contains(length);
-    let mut step = MEND_SLOTS;
+    let mut step = CATCH_UP_SLOTS;
     while let Some(at) = lengths.iter().flatten().copied().filter(within_reach).min() {
         let next_length =
             lengths.iter().flatten().copied().filter(|&length| length > at).min().unwrap_or(end);
@@ -114,39 +115,39 @@ async fn even_out(
             copies.iter().zip(&*lengths).filter(|(_, length)| length.is_some_and(|length| length > at));
         let slots = match read_any(holders.map(|(copy, _)| copy), at, count).await {
             Ok(slots) => slots,
-            Err(Unread::Damaged) if count > 1 => {
+            Err(ReadError::Damaged) if count > 1 => {
                 step = count / 2;
                 continue;
             }
             // Every copy has answered, and each either lacks the slot or has it damaged: the longest valid log
             // ends here. Had it been acknowledged, that would be as many faults as there are copies. Where that
             // is known to be so, the replay fails instead, and status says why.
-            Err(Unread::Damaged) if at >= acknowledged && !lengths.contains(&None) => return at,
+            Err(ReadError::Damaged) if at >= acknowledged && !lengths.contains(&None) => return at,
             Err(_) => break,
         };
         for (copy, length) in copies.iter().zip(&mut *lengths).filter(|(_, length)| **length == Some(at)) {
             let mend = copy.node.call(&Mend { piece: copy.piece, capacity_slots: end, at }, slots.clone());
             *length =
                 matches!(copy.node.while_responsive(mend).await, Some(Ok((Ok(()), _)))).then_some(at + count);
-            length.inspect(|_| volume.note_progress());
+            length.inspect(|_| ownership.note_progress());
         }
     }
     end
 }
 
-enum Unread {
+enum ReadError {
     Damaged,
     OutOfReach,
 }
 
-async fn read_any(copies: impl Iterator<Item = &OpenCopy>, at: u32, count: u32) -> Result<Bytes, Unread> {
-    let mut why = Unread::Damaged;
+async fn read_any(copies: impl Iterator<Item = &OpenCopy>, at: u32, count: u32) -> Result<Bytes, ReadError> {
+    let mut why = ReadError::Damaged;
     for copy in copies {
         let read = Read { piece: copy.piece, at, count, class: Class::Client, granule: None };
         match copy.node.while_responsive(copy.node.call(&read, Bytes::new())).await {
             Some(Ok((Ok(()), slots))) if weir_core::slot::are_intact(&slots, count) => return Ok(slots),
             Some(Ok((Err(NodeError::Damaged { .. }), _))) => {}
-            _ => why = Unread::OutOfReach,
+            _ => why = ReadError::OutOfReach,
         }
     }
     Err(why)

@@ -1,4 +1,4 @@
-//! First come, first served: a write left by an abandoned connection must not fall behind a newer one.
+//! A queue of requests that wait for something, and leave in the order in which they came.
 
 use std::cell::Cell;
 
@@ -18,23 +18,23 @@ impl WaitQueue {
 
     /// Runs `wait` once all who came earlier are through.
     pub async fn go_through<T>(&self, wait: impl Future<Output = T>) -> T {
-        let _place = Place::new(&self.length);
+        let _waiter = Waiter::new(&self.length);
         let _front = self.front.lock().await;
         wait.await
     }
 }
 
-/// Counts a request as being in line, however its wait ends.
-struct Place<'a>(&'a Cell<usize>);
+/// Counts a request as being in the queue, however its wait ends.
+struct Waiter<'a>(&'a Cell<usize>);
 
-impl<'a> Place<'a> {
+impl<'a> Waiter<'a> {
     fn new(length: &'a Cell<usize>) -> Self {
         length.update(|length| length + 1);
         Self(length)
     }
 }
 
-impl Drop for Place<'_> {
+impl Drop for Waiter<'_> {
     fn drop(&mut self) {
         self.0.update(|length| length - 1);
     }

@@ -6,27 +6,25 @@ use std::num::NonZeroU64;
 use serde::{Deserialize, Serialize};
 use weir_core::ExtentNumber;
 
-use super::Malformed;
-
 const SLOT_BITS: u32 = 20;
 /// The highest number that fits is left unused, so that counting on from a location cannot overflow.
 const MAX_EXTENTS: u64 = (1 << (64 - SLOT_BITS)) - 1;
 
-/// Ordered as the log is. Extent numbers start at 1, so an `Option` of this is still eight bytes.
+/// Locations are ordered as the log is. Extent numbers start at 1, so an `Option` of this is still eight bytes.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(try_from = "u64")]
 pub struct Location(NonZeroU64);
 
 impl TryFrom<u64> for Location {
-    type Error = Malformed;
+    type Error = &'static str;
 
-    fn try_from(bits: u64) -> Result<Self, Malformed> {
-        Self::from_bits(bits).ok_or(Malformed)
+    fn try_from(bits: u64) -> Result<Self, Self::Error> {
+        Self::from_bits(bits).ok_or("not a location")
     }
 }
 
 impl Location {
-    /// Before all that a log can hold.
+    /// Nothing in a log lies before this.
     pub const ORIGIN: Location = Location(NonZeroU64::new(1 << SLOT_BITS).unwrap());
 
     pub fn new(extent: ExtentNumber, slot: u32) -> Self {
@@ -39,11 +37,11 @@ impl Location {
     }
 
     /// Returns none for zero, and for any other bits that are not a location.
-    pub(super) fn from_bits(bits: u64) -> Option<Self> {
+    pub fn from_bits(bits: u64) -> Option<Self> {
         Self::checked(ExtentNumber(bits >> SLOT_BITS), bits as u32 % (1 << SLOT_BITS))
     }
 
-    pub(super) fn to_bits(self) -> u64 {
+    pub fn to_bits(self) -> u64 {
         self.0.get()
     }
 

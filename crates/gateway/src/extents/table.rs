@@ -1,7 +1,7 @@
 //! Every extent of a volume, with its layout, in about twenty bytes each.
 //!
 //! All are kept, since a read must not wait for the controller. An extent's pieces are numbered in a row when it is
-//! placed, so one identifier stands for them all. A piece that has been rebuilt since is a stray, and is listed apart.
+//! placed, so one identifier stands for them all. A piece that has been rebuilt since is an exception, and is listed apart.
 
 use std::time::Duration;
 
@@ -15,19 +15,19 @@ const MAX_PIECES: usize = Stripe::MAX_WIDTH;
 /// Times are rounded down to this.
 const TIME_UNIT: u64 = Duration::from_millis(1).as_nanos() as u64;
 
-// The columns. Those of an entry come first.
+// These are the columns. Those of an entry come first.
 const FIRST_PIECE: usize = 8;
-/// A bit for each piece.
-const STRAYS: usize = FIRST_PIECE + 1;
-const NODES: usize = STRAYS + 1;
+/// This has a bit for each piece that is an exception.
+const EXCEPTIONS: usize = FIRST_PIECE + 1;
+const NODES: usize = EXCEPTIONS + 1;
 const COLUMNS: usize = NODES + MAX_PIECES;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stage {
     /// The log or the cleaner is not done with it. The map may yet come to refer to more of it.
     Filling,
-    /// Sealed, and its usage can only fall.
-    Settled,
+    /// It is sealed and the map has all of it, so its usage can only fall.
+    Sealed,
 }
 
 /// All that is known of an extent, but for where its pieces are.
@@ -38,7 +38,7 @@ pub struct Entry {
     pub stage: Stage,
     /// Its length, or its capacity until it is sealed.
     pub slots: u32,
-    /// Of its layout.
+    /// The version of its layout.
     pub version: u32,
     pub scheme: Scheme,
     /// About when its blocks were written by the guest, or else when we learned of it.
@@ -48,23 +48,24 @@ pub struct Entry {
 /// What it takes to read an extent.
 #[derive(Debug, PartialEq, Eq)]
 pub struct ExtentLayout {
-    /// As in its [`Entry`].
+    /// Its length, or its capacity until it is sealed.
     pub slots: u32,
     pub layout: Layout,
 }
 
 pub struct ExtentTable {
     extents: Table<COLUMNS>,
-    /// A piece's identifier, by [`stray_key`].
-    strays: Table<2>,
+    /// This holds the identifier of each piece that is an exception, by [`exception_key`].
+    exceptions: Table<2>,
 }
 
 impl ExtentTable {
-    /// None unless the numbers rise.
+    /// Returns none unless the numbers rise.
     pub fn of<'a>(extents: impl Iterator<Item = (Entry, &'a Layout)>) -> Option<Self> {
-        let mut strays = Vec::new();
-        let extents = Table::of(extents.map(|(entry, layout)| pack(entry, layout, |row| strays.push(row))))?;
-        Some(Self { extents, strays: Table::of(strays)? })
+        let mut exceptions = Vec::new();
+        let extents =
+            Table::of(extents.map(|(entry, layout)| pack(entry, layout, |row| exceptions.push(row))))?;
+        Some(Self { extents, exceptions: Table::of(exceptions)? })
     }
 
     pub fn len(&self) -> usize {
@@ -72,26 +73,26 @@ impl ExtentTable {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.extents.memory_bytes() + self.strays.memory_bytes()
+        self.extents.memory_bytes() + self.exceptions.memory_bytes()
     }
 
     pub fn entry(&self, number: ExtentNumber) -> Option<Entry> {
         self.extents.get(number.0).map(Entry::unpack)
     }
 
-    /// In order of number.
+    /// Returns the entries in order of number.
     pub fn entries(&self) -> impl Iterator<Item = Entry> {
         self.extents.rows().map(Entry::unpack)
     }
 
     pub fn get(&self, number: ExtentNumber) -> Option<ExtentLayout> {
         let row = self.extents.get(number.0)?;
-        let (Entry { slots, scheme, .. }, first, strays) =
-            (Entry::unpack(row), row.get(FIRST_PIECE), row.get(STRAYS));
+        let (Entry { slots, scheme, .. }, first, exceptions) =
+            (Entry::unpack(row), row.get(FIRST_PIECE), row.get(EXCEPTIONS));
         let piece = |index: usize| {
-            let id = match strays >> index & 1 {
+            let id = match exceptions >> index & 1 {
                 0 => first.wrapping_add(index as u64),
-                _ => self.strays.get(stray_key(number, index)).expect("strays are listed").get(1),
+                _ => self.exceptions.get(exception_key(number, index)).expect("exceptions are listed").get(1),
             };
             Piece { id: PieceId(id), node: NodeId(row.get(NODES + index) as u32) }
         };
@@ -101,31 +102,31 @@ impl ExtentTable {
 
     /// Replaces any extent of the same number.
     pub fn put(&mut self, entry: Entry, layout: &Layout) {
-        self.remove_strays(&[entry.number]);
-        self.extents.put(pack(entry, layout, |row| self.strays.put(row)));
+        self.remove_exceptions(&[entry.number]);
+        self.extents.put(pack(entry, layout, |row| self.exceptions.put(row)));
     }
 
-    /// The numbers are in order.
+    /// The numbers must be in order.
     pub fn remove(&mut self, numbers: &[ExtentNumber]) {
-        self.remove_strays(numbers);
+        self.remove_exceptions(numbers);
         self.extents.remove(&numbers.iter().map(|number| number.0).collect::<Vec<_>>());
     }
 
-    fn remove_strays(&mut self, numbers: &[ExtentNumber]) {
+    fn remove_exceptions(&mut self, numbers: &[ExtentNumber]) {
         let keys_of = |&number: &ExtentNumber| {
-            let strays = self.extents.get(number.0).map_or(0, |row| row.get(STRAYS));
-            let indexes = (0..MAX_PIECES).filter(move |index| strays >> index & 1 == 1);
-            indexes.map(move |index| stray_key(number, index))
+            let exceptions = self.extents.get(number.0).map_or(0, |row| row.get(EXCEPTIONS));
+            let indexes = (0..MAX_PIECES).filter(move |index| exceptions >> index & 1 == 1);
+            indexes.map(move |index| exception_key(number, index))
         };
-        self.strays.remove(&numbers.iter().flat_map(keys_of).collect::<Vec<_>>());
+        self.exceptions.remove(&numbers.iter().flat_map(keys_of).collect::<Vec<_>>());
     }
 }
 
-fn stray_key(number: ExtentNumber, index: usize) -> u64 {
+fn exception_key(number: ExtentNumber, index: usize) -> u64 {
     number.0 * MAX_PIECES as u64 + index as u64
 }
 
-fn pack(entry: Entry, layout: &Layout, mut list_stray: impl FnMut([u64; 2])) -> [u64; COLUMNS] {
+fn pack(entry: Entry, layout: &Layout, mut list_exception: impl FnMut([u64; 2])) -> [u64; COLUMNS] {
     let mut row = [0; COLUMNS];
     row[..FIRST_PIECE].copy_from_slice(&Entry { scheme: layout.scheme(), ..entry }.pack());
     let oldest = (0..).zip(layout.pieces()).min_by_key(|(_, piece)| piece.id);
@@ -133,8 +134,8 @@ fn pack(entry: Entry, layout: &Layout, mut list_stray: impl FnMut([u64; 2])) -> 
     for (index, piece) in layout.pieces().iter().enumerate() {
         row[NODES + index] = piece.node.0.into();
         if piece.id.0 != row[FIRST_PIECE].wrapping_add(index as u64) {
-            row[STRAYS] |= 1 << index;
-            list_stray([stray_key(entry.number, index), piece.id.0]);
+            row[EXCEPTIONS] |= 1 << index;
+            list_exception([exception_key(entry.number, index), piece.id.0]);
         }
     }
     row
@@ -145,7 +146,7 @@ impl Entry {
         [
             self.number.0,
             (self.origin == Origin::Cleaner).into(),
-            (self.stage == Stage::Settled).into(),
+            (self.stage == Stage::Sealed).into(),
             self.slots.into(),
             self.version.into(),
             self.scheme.data_pieces() as u64,
@@ -155,13 +156,13 @@ impl Entry {
     }
 
     fn unpack(row: Row<'_, COLUMNS>) -> Self {
-        let [number, by_cleaner, settled, slots, version, data, width, written_at] =
+        let [number, by_cleaner, sealed, slots, version, data, width, written_at] =
             std::array::from_fn(|column| row.get(column));
         let stripe = || Stripe::new(data as u8, (width - data) as u8).expect("it was a stripe");
         Self {
             number: ExtentNumber(number),
             origin: if by_cleaner == 1 { Origin::Cleaner } else { Origin::Log },
-            stage: if settled == 1 { Stage::Settled } else { Stage::Filling },
+            stage: if sealed == 1 { Stage::Sealed } else { Stage::Filling },
             slots: slots as u32,
             version: version as u32,
             scheme: if data == 1 { Scheme::Copies(width as u8) } else { Scheme::Stripe(stripe()) },
@@ -191,7 +192,7 @@ mod tests {
         let entry = Entry {
             number: ExtentNumber(number),
             origin: if rng.random() { Origin::Cleaner } else { Origin::Log },
-            stage: if rng.random() { Stage::Settled } else { Stage::Filling },
+            stage: if rng.random() { Stage::Sealed } else { Stage::Filling },
             slots: rng.random_range(1..1 << 18),
             version: rng.random_range(0..4),
             scheme,

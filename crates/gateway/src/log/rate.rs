@@ -8,17 +8,17 @@ use weir_host::Instant;
 const MEMORY: Duration = Duration::from_secs(2);
 /// An extent should last about this long.
 const LIFETIME: Duration = Duration::from_secs(10);
-/// Room for this long is opened ahead of need, which also rides out a controller's failover.
+/// Destination for this long is opened ahead of need, which also rides out a controller's failover.
 const LEAD: Duration = Duration::from_secs(3);
 const MIN_SLOTS: u32 = 64;
 
 #[derive(Default)]
-pub struct Pace {
+pub struct WriteRate {
     recent_slots: f32,
     as_of: Instant,
 }
 
-impl Pace {
+impl WriteRate {
     pub fn note(&mut self, now: Instant, slots: u32) {
         self.recent_slots = self.decayed(now) + slots as f32;
         self.as_of = now;

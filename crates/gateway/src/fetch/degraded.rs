@@ -10,18 +10,17 @@ use futures::future::{Either, select};
 use weir_core::{Heat, Layout, Scheme};
 use weir_wire::node::Class;
 
-use super::fetch::{Failure, PieceRead};
-use crate::map::Location;
-use crate::volume::Volume;
+use super::{ExtentReader, Failure, PieceRead};
+use crate::extents::Location;
 
 /// Of the reads that miss flash under a skewed load, five in six are no hotter.
 const HARDLY_READ: Heat = Heat(2);
-/// After this long, a node that is out is not waited for any more in this attempt.
+/// After this long, a node that is ejected is not waited for any more in this attempt.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(2);
 
-impl Volume {
-    /// The read is under way and late.
-    pub(super) async fn read_late(
+impl ExtentReader {
+    /// Goes on with a read that is under way and late. It is hedged if the budget allows, or once its node is unresponsive.
+    pub async fn read_late(
         &self,
         first: Location,
         piece_read: &PieceRead,
@@ -29,28 +28,28 @@ impl Volume {
     ) -> Result<Bytes, Failure> {
         let cost = self.layout_for(first, piece_read)?.scheme().data_pieces();
         let is_time = async {
-            if piece_read.read.class == Class::Client && self.cell.nodes.hedges.spend(cost) {
-                piece_read.node.doubt();
+            if piece_read.read.class == Class::Client && self.nodes().hedges.spend(cost) {
+                piece_read.node.suspect();
             } else {
                 piece_read.node.found_unresponsive().await;
             }
         };
-        self.read_both_ways(first, piece_read, direct, is_time).await
+        self.read_hedged(first, piece_read, direct, is_time).await
     }
 
     /// Whether to ask a second copy at once. A granule that is hardly ever read is probably not on flash, and the
     /// quicker of two spindles is slow far less often than either.
-    pub(super) fn is_worth_a_race(&self, first: Location, piece_read: &PieceRead) -> bool {
+    pub(super) fn is_worth_an_immediate_hedge(&self, first: Location, piece_read: &PieceRead) -> bool {
         let has_copies =
             || self.layout_for(first, piece_read).is_ok_and(|layout| layout.scheme().data_pieces() == 1);
         piece_read.read.granule.is_some_and(|granule| granule.heat <= HARDLY_READ)
             && piece_read.read.class == Class::Client
             && has_copies()
-            && self.cell.nodes.races.spend(1)
+            && self.nodes().immediate_hedges.spend(1)
     }
 
     /// Takes whichever comes first: the `direct` answer, or one that is sought elsewhere once it `is_time`.
-    pub(super) async fn read_both_ways(
+    pub(super) async fn read_hedged(
         &self,
         first: Location,
         piece_read: &PieceRead,
@@ -59,37 +58,37 @@ impl Volume {
     ) -> Result<Bytes, Failure> {
         let instead = Box::pin(async {
             is_time.await;
-            self.read_instead(first, piece_read).await
+            self.read_from_peers(first, piece_read).await
         });
         match select(&mut direct, instead).await {
             Either::Left((Ok(slots), _)) | Either::Right((Ok(slots), _)) => Ok(slots),
             Either::Left((Err(failure), instead)) => {
-                // It may have the turn to decode, for which the next attempt would wait for ever.
+                // It may have the right to decode, for which the next attempt would wait for ever.
                 drop(instead);
-                self.read_instead(first, piece_read).await.map_err(|other| other.max(failure))
+                self.read_from_peers(first, piece_read).await.map_err(|other| other.max(failure))
             }
             Either::Right((Err(other), _)) => {
-                self.last_hope(piece_read, direct).await.map_err(|failure| other.max(failure))
+                self.final_wait(piece_read, direct).await.map_err(|failure| other.max(failure))
             }
         }
     }
 
-    /// The piece's node is out, so it is asked last.
+    /// Reads a piece whose node is ejected, and so is asked last.
     pub(super) async fn read_around(
         &self,
         first: Location,
         piece_read: &PieceRead,
     ) -> Result<Bytes, Failure> {
-        match self.read_instead(first, piece_read).await {
+        match self.read_from_peers(first, piece_read).await {
             Ok(slots) => Ok(slots),
             Err(other) => {
-                self.last_hope(piece_read, piece_read.run()).await.map_err(|failure| other.max(failure))
+                self.final_wait(piece_read, piece_read.run()).await.map_err(|failure| other.max(failure))
             }
         }
     }
 
     /// Waits for the `answer` for as long as its node may yet give one.
-    pub(super) async fn last_hope(
+    pub(super) async fn final_wait(
         &self,
         piece_read: &PieceRead,
         answer: impl Future<Output = Result<Bytes, Failure>>,
@@ -105,7 +104,7 @@ impl Volume {
         }
     }
 
-    /// Fails if the layout has changed since the errand was made, so that the read starts again.
+    /// Fails if the layout has changed since the read was made, so that the read starts again.
     fn layout_for(&self, first: Location, piece_read: &PieceRead) -> Result<Layout, Failure> {
         let layout = self.extents.get(first.extent()).ok_or(Failure::Gone)?.layout;
         let is_current =
@@ -113,34 +112,34 @@ impl Volume {
         if is_current { Ok(layout) } else { Err(Failure::Gone) }
     }
 
-    /// Gets the errand's slots without its piece.
-    pub(super) async fn read_instead(
+    /// Gets the read's slots without its piece.
+    pub(super) async fn read_from_peers(
         &self,
         first: Location,
         piece_read: &PieceRead,
     ) -> Result<Bytes, Failure> {
         let layout = self.layout_for(first, piece_read)?;
-        let mut siblings = self.siblings_of(&layout, piece_read);
+        let mut peers = self.peers_of(&layout, piece_read);
         match layout.scheme() {
             Scheme::Copies(_) => {
                 // A hedge must not leave a second copy on flash.
                 let granule = piece_read.read.granule.filter(|_| piece_read.node.is_ejected());
-                siblings.iter_mut().for_each(|copy| copy.read.granule = granule);
-                Ok(self.run_until_enough(siblings, 1).await?.remove(0).1)
+                peers.iter_mut().for_each(|copy| copy.read.granule = granule);
+                Ok(self.run_until_enough(peers, 1).await?.remove(0).1)
             }
-            // A stand-in is filled with far more than was asked for.
+            // A reconstruction cache is filled with far more than was asked for.
             Scheme::Stripe(stripe)
                 if piece_read.read.granule.is_some()
                     && piece_read.node.is_ejected()
-                    && !self.cell.nodes.are_overloaded() =>
+                    && !self.nodes().are_overloaded() =>
             {
-                self.read_from_stand_in(stripe, piece_read, siblings).await
+                self.read_from_reconstruction_cache(stripe, piece_read, peers).await
             }
             Scheme::Stripe(stripe) if piece_read.only_tags => {
-                let have = self.run_until_enough(siblings, stripe.data()).await?;
+                let have = self.run_until_enough(peers, stripe.data()).await?;
                 weir_erasure::rebuild_tags(stripe, &have, piece_read.index).map_err(|_| Failure::Damaged)
             }
-            Scheme::Stripe(stripe) => self.decode(stripe, piece_read.index, siblings).await,
+            Scheme::Stripe(stripe) => self.decode(stripe, piece_read.index, peers).await,
         }
     }
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::future::{Either, select};
 use weir_host::Host;
 
-use super::IoError;
+use crate::error::IoError;
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 
@@ -20,10 +20,10 @@ pub trait Caller {
 
 impl dyn Caller + '_ {
     pub fn check_waiting(&self) -> Result<(), IoError> {
-        if self.has_hung_up() { Err(IoError::Closed) } else { Ok(()) }
+        if self.has_hung_up() { Err(IoError::Cancelled) } else { Ok(()) }
     }
 
-    /// Costs nothing if there is no need to wait.
+    /// Fails if the caller hangs up before `wait` is over. It costs nothing if there is no need to wait.
     pub async fn while_waiting<T>(
         &self,
         host: &Host,
@@ -31,7 +31,7 @@ impl dyn Caller + '_ {
     ) -> Result<T, IoError> {
         match select(wait, pin!(async { Box::pin(self.hang_up(host)).await })).await {
             Either::Left((over, _)) => Ok(over),
-            Either::Right(_) => Err(IoError::Closed),
+            Either::Right(_) => Err(IoError::Cancelled),
         }
     }
 

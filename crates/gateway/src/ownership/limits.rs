@@ -10,7 +10,7 @@ use weir_wire::control::VolumeInfo;
 use weir_wire::usage::Caps;
 
 use super::bucket::Bucket;
-use super::wait_queue::WaitQueue;
+use crate::wait_queue::WaitQueue;
 
 /// A request that waits for a cap looks this often whether it is still wanted.
 const LOOK_AGAIN: Duration = Duration::from_millis(100);
@@ -21,9 +21,9 @@ pub struct VolumeLimits {
     size_bytes: Cell<u64>,
     caps: Cell<Caps>,
     changed: Signal,
-    /// For requests, and for bytes.
+    /// The first is for requests, and the second for bytes.
     buckets: Cell<[Bucket; 2]>,
-    line: WaitQueue,
+    queue: WaitQueue,
 }
 
 impl VolumeLimits {
@@ -46,15 +46,15 @@ impl VolumeLimits {
         self.size_bytes.get()
     }
 
-    /// Whether requests must go through [`Self::take_turn`]. After a cap is lifted they do until the line is empty.
+    /// Whether requests must go through [`Self::admit`]. After a cap is lifted they do until the queue is empty.
     pub fn is_capped(&self) -> bool {
-        self.caps.get() != Caps::default() || !self.line.is_empty()
+        self.caps.get() != Caps::default() || !self.queue.is_empty()
     }
 
     /// Waits until the caps allow one request of `bytes`, or it is no longer wanted. Returns whether it waited.
-    pub async fn take_turn(&self, host: &Host, bytes: u64, is_wanted: impl Fn() -> bool) -> bool {
-        let is_behind_others = !self.line.is_empty();
-        self.line.go_through(self.wait_for_buckets(host, bytes, is_wanted)).await || is_behind_others
+    pub async fn admit(&self, host: &Host, bytes: u64, is_wanted: impl Fn() -> bool) -> bool {
+        let is_behind_others = !self.queue.is_empty();
+        self.queue.go_through(self.wait_for_buckets(host, bytes, is_wanted)).await || is_behind_others
     }
 
     async fn wait_for_buckets(&self, host: &Host, bytes: u64, is_wanted: impl Fn() -> bool) -> bool {

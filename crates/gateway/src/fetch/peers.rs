@@ -1,8 +1,8 @@
 //! Asking the other pieces of an extent until enough of them have answered: one copy, or k pieces of a stripe.
 //!
-//! There are two ways, for two situations. An ordinary detour must succeed if it can, and add little load, so
-//! `run_until_enough` asks another sibling only in place of one that fails. Filling a stand-in happens while a dead
-//! node's readers crowd the spindles, so `decode_spans` also asks around a sibling that is merely slow, and at any
+//! There are two ways, for two situations. An ordinary degraded read must succeed if it can, and add little load, so
+//! `run_until_enough` asks another peer only in place of one that fails. A reconstruction cache is filled while a dead
+//! node's readers crowd the spindles, so `decode_spans` also asks around a peer that is merely slow, and at any
 //! failure leaves the read to the first way.
 
 use std::ops::Range;
@@ -16,53 +16,52 @@ use weir_core::slot::are_intact;
 use weir_core::{Layout, Scheme, Stripe};
 use weir_wire::node::{Gather, Read};
 
-use super::fetch::{Failure, PieceRead};
-use crate::volume::Volume;
+use super::{ExtentReader, Failure, PieceRead};
 
-/// A lost piece's hot slots are spread over its siblings in stretches of this many.
+/// A lost piece's hot slots are spread over its peers in stretches of this many.
 pub const STRETCH_SLOTS: u32 = 256;
-/// A decode that has waited this long asks the siblings that it could do without, too.
-const SPARE_AFTER: Duration = Duration::from_millis(80);
+/// A decode that has waited this long asks the peers that it could do without, too.
+const HEDGE_AFTER: Duration = Duration::from_millis(80);
 
-impl Volume {
-    /// The same errand to each of the other pieces, in the order in which to try them.
-    pub(super) fn siblings_of(&self, layout: &Layout, piece_read: &PieceRead) -> Vec<PieceRead> {
-        let mut siblings: Vec<PieceRead> = (layout.pieces().iter().enumerate())
+impl ExtentReader {
+    /// Returns the same read for each of the other pieces, in the order in which to try them.
+    pub(super) fn peers_of(&self, layout: &Layout, piece_read: &PieceRead) -> Vec<PieceRead> {
+        let mut peers: Vec<PieceRead> = (layout.pieces().iter().enumerate())
             .filter(|(index, _)| *index != piece_read.index)
             .map(|(index, piece)| PieceRead {
                 index,
-                node: self.cell.nodes.get(piece.node),
+                node: self.nodes().get(piece.node),
                 read: Read { piece: piece.id, ..piece_read.read },
                 ..*piece_read
             })
             .collect();
         if let Scheme::Stripe(_) = layout.scheme() {
-            let turn = (piece_read.read.piece.0 + u64::from(piece_read.read.at / STRETCH_SLOTS))
-                % siblings.len() as u64;
-            siblings.rotate_left(turn as usize);
-            siblings.sort_by_key(|sibling| sibling.node.is_ejected());
+            let rotation = (piece_read.read.piece.0 + u64::from(piece_read.read.at / STRETCH_SLOTS))
+                % peers.len() as u64;
+            peers.rotate_left(rotation as usize);
+            peers.sort_by_key(|peer| peer.node.is_ejected());
         } else {
-            siblings.sort_by_key(|copy| copy.node.rank());
+            peers.sort_by_key(|copy| copy.node.rank());
         }
-        siblings
+        peers
     }
 
     pub(super) async fn decode(
         &self,
         stripe: Stripe,
         lost: usize,
-        mut siblings: Vec<PieceRead>,
+        mut peers: Vec<PieceRead>,
     ) -> Result<Bytes, Failure> {
-        siblings.iter_mut().for_each(|sibling| sibling.read.granule = None);
-        self.decode_from(stripe, &self.run_until_enough(siblings, stripe.data()).await?, lost)
+        peers.iter_mut().for_each(|peer| peer.read.granule = None);
+        self.decode_from(stripe, &self.run_until_enough(peers, stripe.data()).await?, lost)
     }
 
-    /// One try, with one call to each sibling. Gives up at any trouble.
+    /// Makes one call to each peer, and gives up at any trouble.
     pub(super) async fn decode_spans(
         &self,
         stripe: Stripe,
         lost: usize,
-        siblings: &[PieceRead],
+        peers: &[PieceRead],
         spans: &[Range<u32>],
     ) -> Option<Bytes> {
         let slots = spans.iter().map(|span| span.len() as u32).sum();
@@ -76,16 +75,14 @@ impl Volume {
             }
         };
         // Where so many decodes are asked for at once, some spindle's queue grows far longer than the others'.
-        let after_a_while = async |(nth, sibling): (usize, &PieceRead)| {
+        let after_a_while = async |(nth, peer): (usize, &PieceRead)| {
             if nth >= stripe.data() {
-                self.host().sleep(SPARE_AFTER).await;
+                self.host().sleep(HEDGE_AFTER).await;
             }
-            gather(sibling).await
+            gather(peer).await
         };
-        let asked = siblings
-            .iter()
-            .enumerate()
-            .filter(|(nth, sibling)| *nth < stripe.data() || !sibling.node.is_ejected());
+        let asked =
+            peers.iter().enumerate().filter(|(nth, peer)| *nth < stripe.data() || !peer.node.is_ejected());
         let answers: FuturesUnordered<_> = asked.map(after_a_while).collect();
         let have: Vec<_> = answers.take(stripe.data()).try_collect().await.ok()?;
         self.decode_from(stripe, &have, lost).ok()
@@ -93,11 +90,11 @@ impl Volume {
 
     fn decode_from(&self, stripe: Stripe, have: &[(usize, Bytes)], lost: usize) -> Result<Bytes, Failure> {
         let decoded = weir_erasure::rebuild(stripe, have, lost).map_err(|_| Failure::Damaged)?;
-        self.cell.counters.borrow_mut().decoded_reads += 1;
+        self.ownership.cell.counters.borrow_mut().decoded_reads += 1;
         Ok(decoded)
     }
 
-    /// Runs errands in order until `needed` have succeeded. One more starts for each that fails or whose node
+    /// Runs reads in order until `needed` have succeeded. One more starts for each that fails or whose node
     /// stops responding.
     pub(super) async fn run_until_enough(
         &self,
@@ -116,7 +113,7 @@ impl Volume {
                 unanswered.push(piece_read.index);
                 let answer = piece_read.run();
                 events.push(Box::pin(async move {
-                    Event::Answered(piece_read.index, self.last_hope(piece_read, answer).await)
+                    Event::Answered(piece_read.index, self.final_wait(piece_read, answer).await)
                 }));
                 events.push(
                     piece_read

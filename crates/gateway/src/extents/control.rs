@@ -1,0 +1,94 @@
+//! What an owner asks of the controller about its extents.
+
+use weir_core::slot::MAX_EXTENT_SLOTS;
+use weir_core::{ExtentId, ExtentNumber, NodeId, Stamp};
+use weir_wire::control::{Describe, Extent, ExtentState, Grade, Intake, Open, Opened, Origin, Purpose, Seal};
+
+use super::Extents;
+use crate::error::IoError;
+
+/// A new extent.
+pub struct Placed {
+    pub extent: Extent,
+    pub grade: Grade,
+    pub stamp: Stamp,
+    /// The nodes that we asked not to have.
+    pub avoided: Vec<NodeId>,
+}
+
+pub enum OpenError {
+    /// Ask again soon. There is no room just now, and cleaning may make some.
+    NoRoomYet,
+    /// Refuse the writes that this intake rules out.
+    Full(Intake),
+    /// Stop, because the volume has closed.
+    Closed,
+}
+
+impl Extents {
+    /// Asks for an extent of `slots` slots, of which `waiting_slots` are needed at once.
+    pub async fn open(
+        &self,
+        purpose: Purpose,
+        slots: u32,
+        waiting_slots: u32,
+        mut avoid: Vec<NodeId>,
+    ) -> Result<Placed, OpenError> {
+        let _in_order = self.opening.lock().await;
+        let (ownership, cell) = (&self.ownership, &self.ownership.cell);
+        avoid.extend(cell.nodes.to_avoid());
+        let (volume, epoch, number) = (ownership.info.id, ownership.epoch, self.take_number());
+        let open =
+            Open { volume, epoch, number, purpose, slots, waiting_slots, avoid, garbage: self.garbage() };
+        let opened = ownership.change(&open).await.map_err(|_| OpenError::Closed)?;
+        self.last_opening_was_refused.set(!matches!(opened, Opened::Extent { .. }));
+        match opened {
+            Opened::Extent { extent, grade, space, stamp } => {
+                cell.hear_of(space);
+                let is_sound = matches!(&extent.state, ExtentState::Open { capacity_slots, incarnations }
+                    if *capacity_slots <= MAX_EXTENT_SLOTS && incarnations.len() == extent.layout.pieces().len());
+                if !is_sound || extent.number != number {
+                    return Err(OpenError::NoRoomYet);
+                }
+                self.insert(&extent, ownership.host.now());
+                Ok(Placed { extent, grade, stamp, avoided: open.avoid })
+            }
+            Opened::Wait { space } => {
+                cell.hear_of(space);
+                Err(OpenError::NoRoomYet)
+            }
+            Opened::Full { space } => {
+                cell.hear_of(space);
+                Err(OpenError::Full(ownership.intake()))
+            }
+        }
+    }
+
+    /// Records the final length of each extent. One whose length is zero is deleted.
+    pub async fn seal(&self, lengths: &[(ExtentNumber, u32)]) -> Result<(), IoError> {
+        let (volume, epoch, garbage) = (self.ownership.info.id, self.ownership.epoch, self.garbage());
+        self.ownership.change(&Seal { volume, epoch, lengths: lengths.to_vec(), garbage }).await?;
+        lengths.iter().for_each(|&(number, slots)| self.set_length(number, slots));
+        Ok(())
+    }
+
+    /// Deals with the controller's wish to have an open extent sealed. Returns who is writing it, if anyone is.
+    pub async fn seal_unless_in_use(&self, number: ExtentNumber) -> Option<Origin> {
+        let _no_opening_under_way = self.opening.lock().await;
+        let origin = self.all().entry(number).map(|entry| entry.origin);
+        if origin.is_none() && number < self.next_number() {
+            // It comes from a late repeat of an opening that we had given up on.
+            let _ = self.seal(&[(number, 0)]).await;
+        }
+        origin
+    }
+
+    /// Catches up with a repair or an encoding that we have had no news of.
+    pub async fn refresh(&self, number: ExtentNumber) -> Result<(), IoError> {
+        let describe = Describe { extent: ExtentId { volume: self.ownership.info.id, number } };
+        if let Some(extent) = self.ownership.ask(&describe).await? {
+            self.update(&extent);
+        }
+        Ok(())
+    }
+}

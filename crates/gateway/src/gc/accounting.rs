@@ -1,0 +1,97 @@
+//! Measuring a volume's garbage, and keeping the controller told of it.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use weir_core::slot::BLOCK_BYTES;
+use weir_core::{ExtentId, ExtentNumber, Scheme};
+use weir_wire::control::{Garbage, Renew};
+
+use super::victims::{Candidate, GcStats};
+use crate::extents::{Extents, Stage};
+use crate::map::PagedMap;
+use crate::ownership::Ownership;
+
+pub struct Accounting {
+    ownership: Rc<Ownership>,
+    extents: Rc<Extents>,
+    map: Rc<PagedMap>,
+    /// The size of the last checkpoint's summary, which looks like garbage and is not.
+    summary_slots: Cell<u32>,
+    reported_garbage: Cell<Garbage>,
+    /// These extents have lost so much that the controller should not encode them.
+    dying: RefCell<BTreeSet<ExtentNumber>>,
+    unreported_dying: RefCell<Vec<ExtentNumber>>,
+    has_reported_short_extent: Cell<bool>,
+}
+
+impl Accounting {
+    pub fn new(ownership: Rc<Ownership>, extents: Rc<Extents>, map: Rc<PagedMap>) -> Self {
+        Self {
+            ownership,
+            extents,
+            map,
+            summary_slots: Cell::new(0),
+            reported_garbage: Cell::default(),
+            dying: RefCell::default(),
+            unreported_dying: RefCell::default(),
+            has_reported_short_extent: Cell::new(false),
+        }
+    }
+
+    pub fn note_summary(&self, slots: u32) {
+        self.summary_slots.set(slots);
+    }
+
+    /// Returns the sealed extents and their totals. It also brings up to date what the controller is told.
+    pub fn measure(&self) -> (Vec<Candidate>, GcStats) {
+        let (now, policy, map) = (self.ownership.host.now(), self.ownership.info.policy, self.map.borrow());
+        let (extents, mut live_bytes) = (self.extents.all(), map.summary().usage.in_order());
+        let mut candidates = Vec::with_capacity(extents.len());
+        let sealed = extents.entries().filter(|entry| entry.stage == Stage::Sealed);
+        candidates.extend(sealed.map(|entry| Candidate {
+            number: entry.number,
+            slots: entry.slots,
+            live_bytes: live_bytes(entry.number),
+            expansion: entry.scheme.expansion(),
+            age: now - entry.written_at,
+            awaits_encoding: policy.stripe().is_some() && matches!(entry.scheme, Scheme::Copies(_)),
+        }));
+        candidates.retain(|extent| self.holds_what_it_should(extent));
+        let stats = GcStats::of(&candidates, policy.copies(), self.summary_slots.get());
+        self.extents.set_garbage(Garbage(stats.reclaimable()));
+        let dying: BTreeSet<_> =
+            candidates.iter().filter(|extent| extent.is_dying()).map(|extent| extent.number).collect();
+        self.unreported_dying.borrow_mut().extend(dying.difference(&self.dying.borrow()));
+        self.dying.replace(dying);
+        (candidates, stats)
+    }
+
+    /// An extent that is shorter than its live bytes has lost its end with more copies than the policy survives, or
+    /// else the map is wrong about it. It is neither cleaned nor deleted.
+    fn holds_what_it_should(&self, extent: &Candidate) -> bool {
+        let is_long_enough = extent.live_bytes <= u64::from(extent.slots) * BLOCK_BYTES as u64;
+        if !is_long_enough && !self.has_reported_short_extent.replace(true) {
+            let Ownership { host, info, .. } = &*self.ownership;
+            let (volume, extent) = (&info.name, extent.number);
+            host.report_bug(&format!(
+                "the map of volume {volume} refers to more of extent {extent} than there is"
+            ));
+        }
+        is_long_enough
+    }
+
+    /// Adds what has changed to a renewal, or `everything` if the last one may not have been heard.
+    pub fn report(&self, renew: &mut Renew, everything: bool) {
+        let (volume, garbage) = (self.ownership.info.id, self.extents.garbage());
+        if self.reported_garbage.replace(garbage) != garbage || everything {
+            renew.garbage.push((volume, garbage));
+        }
+        let mut dying = self.unreported_dying.take();
+        if everything {
+            dying = self.dying.borrow().iter().copied().collect();
+        }
+        renew.dying.extend(dying.into_iter().map(|number| ExtentId { volume, number }));
+    }
+}

@@ -1,0 +1,157 @@
+//! The block map with its pages read on demand.
+
+use std::cell::{Cell, Ref, RefCell, RefMut};
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use weir_core::Heat;
+use weir_core::slot::BLOCK_BYTES;
+use weir_wire::node::Class;
+
+use super::{BlockMap, LeafPin, Malformed, Missing, PageKey, leaves_of, page};
+use crate::error::IoError;
+use crate::extents::Location;
+use crate::fetch::{ExtentReader, ReadOptions, Retry};
+use crate::ownership::{Ownership, Phase};
+use crate::scheduler::{self, Scheduler, Urgency};
+use crate::single_flight::SingleFlight;
+
+const MAX_LOADS_AT_ONCE: usize = 32;
+const MERGES_AT_ONCE: usize = 16;
+const RETRY_UNREADABLE_AFTER: Duration = Duration::from_secs(10);
+
+pub struct PagedMap {
+    ownership: Rc<Ownership>,
+    extent_reader: Rc<ExtentReader>,
+    map: RefCell<BlockMap>,
+    loading: SingleFlight<PageKey>,
+    /// Whether pages have been evicted to make room, and so are likely to be read back.
+    is_under_pressure: Cell<bool>,
+    /// The pages that were read while recovering or leaving. To read one again after its eviction is no progress.
+    counted_as_progress: RefCell<BTreeSet<PageKey>>,
+}
+
+impl PagedMap {
+    pub fn new(ownership: Rc<Ownership>, extent_reader: Rc<ExtentReader>) -> Self {
+        Self {
+            ownership,
+            extent_reader,
+            map: RefCell::default(),
+            loading: SingleFlight::default(),
+            is_under_pressure: Cell::new(false),
+            counted_as_progress: RefCell::default(),
+        }
+    }
+
+    /// Gives access to what is in memory. The result must not be kept across an `await`.
+    pub fn borrow(&self) -> Ref<'_, BlockMap> {
+        self.map.borrow()
+    }
+
+    pub fn borrow_mut(&self) -> RefMut<'_, BlockMap> {
+        self.map.borrow_mut()
+    }
+
+    /// Fails if the volume has closed, and closes it if the map has found a broken invariant.
+    pub fn check_sound(&self) -> Result<(), IoError> {
+        self.ownership.check_open()?;
+        let soundness = self.borrow().check();
+        soundness.map_err(|broken| self.ownership.close_as_broken(broken))
+    }
+
+    pub async fn locate(&self, block: u64) -> Result<Option<Location>, IoError> {
+        // Without a pin, the index page may be evicted each time that the leaf is read, and the leaf never installed.
+        let mut pin = None;
+        loop {
+            let found = self.borrow().locate(block);
+            match found {
+                Ok(location) => return Ok(location),
+                Err(missing) => {
+                    pin.get_or_insert_with(|| self.borrow().pin(leaves_of(&(block..block + 1))));
+                    Box::pin(self.load(missing)).await?;
+                }
+            }
+        }
+    }
+
+    /// Loads the leaves of these blocks. While the pin lasts, the map can be changed there without waiting.
+    pub async fn pin(&self, blocks: &Range<u64>) -> Result<LeafPin, IoError> {
+        let leaves = leaves_of(blocks);
+        let pin = self.borrow().pin(leaves.clone());
+        if leaves.clone().any(|leaf| self.borrow().page(PageKey::Leaf(leaf)).is_err()) {
+            let loads = stream::iter(leaves).map(|leaf| self.locate(leaf * page::FANOUT));
+            Box::pin(loads.buffer_unordered(MAX_LOADS_AT_ONCE).try_for_each(async |_| Ok(()))).await?;
+        }
+        Ok(pin)
+    }
+
+    pub async fn pin_each(&self, ranges: impl Iterator<Item = Range<u64>>) -> Result<Vec<LeafPin>, IoError> {
+        let pins = stream::iter(ranges).map(async |blocks| self.pin(&blocks).await);
+        pins.buffer_unordered(MAX_LOADS_AT_ONCE).try_collect().await
+    }
+
+    /// Returns when it is worth looking at the map again.
+    pub async fn load(&self, missing: Missing) -> Result<(), IoError> {
+        let Some(_leader) = self.loading.begin_or_await(missing.key).await else { return Ok(()) };
+        let mut retry = Retry::default();
+        while self.borrow().page(missing.key).err() == Some(missing) {
+            let options = ReadOptions::map_page(self.page_heat(), Class::Client);
+            match self.extent_reader.fetch_metadata(missing.location, 1, options).await {
+                Ok(slot) => {
+                    let is_serving = self.ownership.phase() == Phase::Serving;
+                    if !is_serving && self.counted_as_progress.borrow_mut().insert(missing.key) {
+                        self.ownership.note_progress();
+                    }
+                    return self.install(missing, &slot[..BLOCK_BYTES]).map_err(|error| {
+                        tracing::error!(volume = self.ownership.info.name, ?missing, "{error}");
+                        IoError::Unreadable
+                    });
+                }
+                Err(failure) => retry.after(&self.extent_reader, missing.location, failure).await?,
+            }
+        }
+        Ok(())
+    }
+
+    fn install(&self, missing: Missing, block: &[u8]) -> Result<(), Malformed> {
+        let pages = page::unpack(block)?;
+        let page = pages.iter().find(|page| page.key == missing.key).ok_or(Malformed)?;
+        self.borrow_mut().install(page, missing.location)
+    }
+
+    /// Reads the leaves that deferred blocks are waiting for, and calls `merged` after each round. Until then, the
+    /// blocks that they replaced do not count as garbage.
+    pub async fn merge_deferred(&self, scheduler: &Scheduler, merged: impl Fn()) {
+        let merge = async |block| {
+            let _permit = scheduler.admit(scheduler::Class::MapMerge, 1, Urgency::CanWait).await;
+            // A leaf that is lost fails the requests that need it, and no others.
+            if self.ownership.takes_requests() {
+                let _ = self.locate(block).await;
+            }
+        };
+        loop {
+            let waiting = self.borrow().one_deferred_block_per_leaf();
+            stream::iter(waiting).for_each_concurrent(MERGES_AT_ONCE, &merge).await;
+            merged();
+            if self.borrow().deferred_blocks() == 0 {
+                return;
+            }
+            self.ownership.host.sleep(RETRY_UNREADABLE_AFTER).await;
+        }
+    }
+
+    /// A map that does not fit in memory belongs on flash, where it takes a few thousandths of the data's size.
+    pub fn page_heat(&self) -> Heat {
+        if self.is_under_pressure.get() { Heat::HOTTEST } else { Heat::COLD }
+    }
+
+    /// Drops unused pages because the cache is full, and returns how many.
+    pub fn evict_for_room(&self) -> usize {
+        let evicted = self.borrow_mut().evict_unused();
+        self.is_under_pressure.update(|pressure| pressure || evicted > 0);
+        evicted
+    }
+}

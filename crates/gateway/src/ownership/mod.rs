@@ -1,0 +1,207 @@
+//! This gateway's ownership of one volume under one epoch: its phase, its tasks, and its calls to the controller.
+//!
+//! Every part of a volume holds this, and any of them may close it. Once closed it stays closed, and to own the volume
+//! again the gateway must claim and recover it afresh.
+
+mod bucket;
+mod limits;
+mod progress;
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::fmt::Display;
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::{Either, select};
+pub use limits::VolumeLimits;
+use weir_core::slot::{BLOCK_BYTES, MAX_EXTENT_SLOTS};
+use weir_core::{Epoch, SessionId};
+use weir_host::{Host, Instant, Signal, Task};
+use weir_wire::control::{Answer, Intake, Refusal, VolumeInfo};
+use weir_wire::rpc::Call;
+
+use crate::cell::CellClient;
+use crate::error::IoError;
+
+/// Extents are no larger than this share of their volume, or one rewrite of it would all be in one.
+const EXTENTS_PER_VOLUME: u64 = 4;
+const SMALLEST_EXTENT_LIMIT: u64 = 64;
+/// Status shows a wait for this long after it was last reported.
+const WAIT_SHOWN_FOR: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Phase {
+    /// Requests wait until the log has been replayed.
+    Recovering,
+    Serving,
+    /// The volume takes no new requests, and is saving its state for the next owner.
+    Leaving,
+    Closed,
+}
+
+pub struct Ownership {
+    pub host: Host,
+    pub cell: Rc<CellClient>,
+    /// This is as it was when the volume was granted. The size and the caps in `limits` are current.
+    pub info: VolumeInfo,
+    pub limits: Rc<VolumeLimits>,
+    pub epoch: Epoch,
+    /// The requests that arrived during the recovery share this lock until they are answered.
+    pub early_requests: tokio::sync::RwLock<()>,
+    session: SessionId,
+    phase: Cell<Phase>,
+    phase_changed: Signal,
+    progressed_at: Cell<Instant>,
+    tasks: RefCell<Vec<Task>>,
+    /// What the volume is waiting for rather than risk a wrong answer, and when that was last reported.
+    waits: RefCell<BTreeMap<String, Instant>>,
+}
+
+impl Ownership {
+    pub fn new(
+        host: &Host,
+        cell: Rc<CellClient>,
+        info: VolumeInfo,
+        limits: Rc<VolumeLimits>,
+        epoch: Epoch,
+        session: SessionId,
+    ) -> Self {
+        Self {
+            host: host.clone(),
+            cell,
+            info,
+            limits,
+            epoch,
+            early_requests: Default::default(),
+            session,
+            phase: Phase::Recovering.into(),
+            phase_changed: Signal::default(),
+            progressed_at: host.now().into(),
+            tasks: RefCell::default(),
+            waits: RefCell::default(),
+        }
+    }
+
+    /// Runs `task` until the volume closes. If the task fails, that closes the volume.
+    pub fn spawn<E: Display>(self: &Rc<Self>, task: impl Future<Output = Result<(), E>> + 'static) {
+        let ownership = self.clone();
+        let task = self.host.spawn_scoped(async move {
+            if let Err(error) = task.await {
+                tracing::warn!(volume = ownership.info.name, %error, "closing");
+                ownership.close();
+            }
+        });
+        if !self.is_closed() {
+            self.tasks.borrow_mut().push(task);
+        }
+    }
+
+    pub fn phase(&self) -> Phase {
+        self.phase.get()
+    }
+
+    pub fn enter(&self, phase: Phase) {
+        if !self.is_closed() {
+            self.phase.set(phase);
+            self.progressed_at.set(self.host.now());
+            self.phase_changed.raise();
+        }
+    }
+
+    pub fn is_recovering(&self) -> bool {
+        self.phase() == Phase::Recovering
+    }
+
+    pub fn takes_requests(&self) -> bool {
+        matches!(self.phase(), Phase::Recovering | Phase::Serving)
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.phase() == Phase::Closed
+    }
+
+    pub fn check_open(&self) -> Result<(), IoError> {
+        if self.is_closed() { Err(IoError::Closed) } else { Ok(()) }
+    }
+
+    /// Returns once the recovery is over, whether or not it has succeeded.
+    pub async fn recovery_ended(&self) {
+        self.phase_changed.until(|| !self.is_recovering()).await;
+    }
+
+    pub async fn closed(&self) {
+        self.phase_changed.until(|| self.is_closed()).await;
+    }
+
+    /// Stops the volume's tasks, and has every request fail.
+    pub fn close(&self) {
+        self.enter(Phase::Closed);
+        self.tasks.take();
+        self.cell.lease_changed.raise();
+    }
+
+    /// Closes the volume because an invariant is broken, so that nothing is answered, stored or deleted on the
+    /// strength of what is in memory. The next request recovers it from its last checkpoint and its log.
+    pub fn close_as_broken(&self, what: impl Display) -> IoError {
+        if !self.is_closed() {
+            self.host.report_bug(&format!("closing volume {}: {what}", self.info.name));
+            self.close();
+        }
+        IoError::Closed
+    }
+
+    /// Returns at an instant at which the lease holds, or else the volume has closed.
+    pub async fn leased_or_closed(&self) {
+        let is_decided = || self.is_closed() || self.cell.may_serve(self.session, self.info.policy);
+        self.cell.lease_changed.until(is_decided).await;
+    }
+
+    /// Waits as long as it takes for a controller to answer, unless the volume closes.
+    pub async fn ask<C: Call<Reply = Answer<T>>, T>(&self, call: &C) -> Result<T, IoError> {
+        match select(pin!(self.closed()), pin!(self.cell.controllers.call(call))).await {
+            Either::Left(_) => Err(IoError::Closed),
+            Either::Right((reply, _)) => Ok(reply),
+        }
+    }
+
+    /// Asks for a change that is conditional on the epoch. A refusal closes the volume.
+    pub async fn change<C: Call<Reply = Answer<Result<T, Refusal>>>, T>(
+        &self,
+        call: &C,
+    ) -> Result<T, IoError> {
+        self.ask(call).await?.map_err(|refusal| {
+            tracing::warn!(volume = self.info.name, %refusal, "this gateway is no longer the owner");
+            self.close();
+            IoError::Closed
+        })
+    }
+
+    pub fn blocks(&self) -> u64 {
+        self.limits.size_bytes() / BLOCK_BYTES as u64
+    }
+
+    /// Returns which writes the cell has room for under this volume's policy.
+    pub fn intake(&self) -> Intake {
+        self.cell.space().intake[self.info.policy.rank()]
+    }
+
+    pub fn max_extent_slots(&self) -> u32 {
+        let own = (self.blocks() / EXTENTS_PER_VOLUME).clamp(SMALLEST_EXTENT_LIMIT, MAX_EXTENT_SLOTS.into());
+        self.cell.settings().max_extent_slots.min(own as u32)
+    }
+
+    /// Has status show `what`, for as long as it keeps being reported.
+    pub fn report_wait(&self, what: String) {
+        self.waits.borrow_mut().insert(what, self.host.now());
+    }
+
+    /// Appends a sentence for each wait that status should show.
+    pub fn list_waits(&self, sentences: &mut Vec<String>) {
+        self.waits.borrow_mut().retain(|what, reported_at| {
+            sentences.push(format!("volume {} {what}", self.info.name));
+            self.host.now() - *reported_at < WAIT_SHOWN_FOR
+        });
+    }
+}

@@ -1,0 +1,88 @@
+//! The classes of background work, and the rule for each. This table is all of the scheduler's policy.
+
+use std::time::Duration;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Class {
+    /// Recovering a volume that has just been granted.
+    ///
+    /// When a gateway dies, its volumes arrive together, each with seconds of requests to catch up on. The first to
+    /// be recovered would fill the network, and every round trip of the other recoveries would wait in that queue.
+    Recovery,
+    /// Claiming a volume, reading its summary or storing a checkpoint. The cost is the volume's size in tebibytes.
+    ///
+    /// For 64 TiB each takes megabytes of memory and tens of milliseconds of the controller's time.
+    Metadata,
+    /// Reading a leaf of a map, to enter the blocks that have been deferred for it.
+    MapMerge,
+    /// Filling one extent with the live blocks of others. It holds a few rows of a stripe in memory.
+    Cleaning,
+    /// Reading from an extent that is being cleaned. The cost is the number of slots.
+    ///
+    /// Volumes that are written alike need cleaning at the same moment, and would double a busy thread's work.
+    CleaningRead,
+    /// Merging the small extents of a volume that is in use.
+    ///
+    /// Many at once would fill the network, and make appends so late that logs moved, which leaves more small extents.
+    Compaction,
+}
+
+pub(super) struct Rule {
+    /// The total cost of the work that may run at once.
+    pub capacity: u32,
+    /// Work starts after this long even without capacity, because what runs may be stuck, or may be waiting for it.
+    pub longest_wait: Option<Duration>,
+    pub pacing: Pacing,
+    /// Clients yield to a piece of this work for its first so long. One that takes longer is waiting for something else.
+    pub preempts_for: Duration,
+}
+
+/// How the starts of a class's work are spaced. Work that clients are waiting for is never paced.
+#[derive(Clone, Copy)]
+pub(super) enum Pacing {
+    Unpaced,
+    /// While the thread is busy with clients, each unit of cost delays the next start by this much.
+    WhenBusy {
+        per_unit: Duration,
+    },
+    /// The class pauses for `times` as long as its last work took, so the pause grows with whatever is scarce. Work
+    /// that takes more than `longest`, or never ends, counts as having taken that long.
+    DutyCycle {
+        times: u32,
+        longest: Duration,
+    },
+}
+
+impl Class {
+    pub(super) const ALL: [Class; 6] = [
+        Class::Recovery,
+        Class::Metadata,
+        Class::MapMerge,
+        Class::Cleaning,
+        Class::CleaningRead,
+        Class::Compaction,
+    ];
+
+    pub(super) const fn rule(self) -> Rule {
+        let free = Rule {
+            capacity: 1 << 28,
+            longest_wait: None,
+            pacing: Pacing::Unpaced,
+            preempts_for: Duration::ZERO,
+        };
+        match self {
+            Class::Recovery => Rule { preempts_for: Duration::from_secs(3), ..free },
+            // This admits one of the largest volumes, with room for others to pass it.
+            Class::Metadata => Rule { capacity: 120, longest_wait: Some(Duration::from_secs(10)), ..free },
+            Class::MapMerge => Rule { capacity: 64, ..free },
+            Class::Cleaning => Rule { capacity: 16, ..free },
+            // This is 40 MB/s.
+            Class::CleaningRead => {
+                Rule { pacing: Pacing::WhenBusy { per_unit: Duration::from_micros(100) }, ..free }
+            }
+            Class::Compaction => {
+                Rule { pacing: Pacing::DutyCycle { times: 4, longest: Duration::from_secs(2) }, ..free }
+            }
+        }
+    }
+}

@@ -1,0 +1,135 @@
+//! The one scheduler of background work, which all the volumes of a thread share.
+//!
+//! Each piece of work belongs to a [class](Class), whose rule says how much of it may run at once and how it is paced.
+//! Priority is inherited in both directions. Work that clients are waiting for is not paced, and clients are slowed
+//! for a class that [outranks](Scheduler::outranks_clients) them.
+
+mod classes;
+mod pacer;
+
+use std::cell::{Cell, RefCell};
+use std::pin::pin;
+
+pub use classes::Class;
+use pacer::Pacer;
+use tokio::sync::{Semaphore, SemaphorePermit};
+use weir_host::{Host, Instant, Signal};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Urgency {
+    CanWait,
+    ClientsAreWaiting,
+}
+
+pub struct Scheduler {
+    host: Host,
+    queues: [Queue; Class::ALL.len()],
+    /// Raised when clients that are held back may be able to go on.
+    pub eased: Signal,
+}
+
+struct Queue {
+    capacity: Semaphore,
+    pacer: RefCell<Pacer>,
+    /// How many pieces of work are preempting clients.
+    preempting: Cell<usize>,
+    is_backlogged: Cell<bool>,
+}
+
+/// The work counts as running until this is dropped.
+#[must_use]
+pub struct Permit<'a> {
+    host: &'a Host,
+    queue: &'a Queue,
+    started_at: Instant,
+    _capacity: Option<SemaphorePermit<'a>>,
+}
+
+impl Drop for Permit<'_> {
+    fn drop(&mut self) {
+        let now = self.host.now();
+        self.queue.pacer.borrow_mut().finish(now, now - self.started_at);
+    }
+}
+
+/// Counts a piece of work as preempting clients, however it ends.
+struct Preemption<'a>(&'a Queue, &'a Signal);
+
+impl Drop for Preemption<'_> {
+    fn drop(&mut self) {
+        self.0.preempting.update(|count| count - 1);
+        if self.0.preempting.get() == 0 {
+            self.1.raise();
+        }
+    }
+}
+
+impl Scheduler {
+    pub fn new(host: &Host) -> Self {
+        let queue = |class: Class| Queue {
+            capacity: Semaphore::new(class.rule().capacity as usize),
+            pacer: Pacer::new(class.rule().pacing).into(),
+            preempting: Cell::new(0),
+            is_backlogged: Cell::new(false),
+        };
+        Self { host: host.clone(), queues: Class::ALL.map(queue), eased: Signal::default() }
+    }
+
+    fn queue(&self, class: Class) -> &Queue {
+        &self.queues[class as usize]
+    }
+
+    /// Waits until work of this cost may start. Work that costs nothing needs no capacity.
+    pub async fn admit(&self, class: Class, cost: u32, urgency: Urgency) -> Permit<'_> {
+        let (host, queue, rule) = (&self.host, self.queue(class), class.rule());
+        if urgency == Urgency::CanWait {
+            let now = host.now();
+            let start = queue.pacer.borrow_mut().book(now, cost, host.is_stretched());
+            if start > now {
+                host.sleep_until(start).await;
+            }
+        }
+        let acquire = queue.capacity.acquire_many(cost.min(rule.capacity));
+        let _capacity = match rule.longest_wait {
+            _ if cost == 0 => None,
+            Some(limit) => host.timeout(limit, acquire).await.ok().and_then(Result::ok),
+            None => acquire.await.ok(),
+        };
+        Permit { host, queue, started_at: host.now(), _capacity }
+    }
+
+    /// Admits work whose cost grows with the size of its volume.
+    pub async fn admit_metadata(&self, volume_bytes: u64) -> Permit<'_> {
+        self.admit(Class::Metadata, (volume_bytes >> 40) as u32, Urgency::CanWait).await
+    }
+
+    /// Whether the class's pacing would let work start now.
+    pub fn is_ready(&self, class: Class) -> bool {
+        self.queue(class).pacer.borrow().is_ready(self.host.now())
+    }
+
+    /// Runs `work`, and has its class outrank clients meanwhile for as long as its rule allows.
+    pub async fn run_first<T>(&self, class: Class, work: impl Future<Output = T>) -> T {
+        let (queue, mut work) = (self.queue(class), pin!(work));
+        queue.preempting.update(|count| count + 1);
+        let preemption = Preemption(queue, &self.eased);
+        let in_time = self.host.timeout(class.rule().preempts_for, &mut work).await;
+        drop(preemption);
+        match in_time {
+            Ok(outcome) => outcome,
+            Err(_) => work.await,
+        }
+    }
+
+    /// Says whether clients are making work for a class faster than it gets done, so that it must outrank them.
+    pub fn set_backlogged(&self, class: Class, is_backlogged: bool) {
+        self.queue(class).is_backlogged.set(is_backlogged);
+        self.eased.raise();
+    }
+
+    /// Whether the requests that compete with this class should be slowed.
+    pub fn outranks_clients(&self, class: Class) -> bool {
+        let queue = self.queue(class);
+        queue.preempting.get() > 0 || queue.is_backlogged.get()
+    }
+}

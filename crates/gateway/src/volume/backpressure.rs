@@ -1,0 +1,90 @@
+//! Slowing a volume's requests for background work that [outranks](crate::scheduler::Scheduler::outranks_clients) them.
+//!
+//! While other volumes are being recovered, one that has only just been recovered runs a few requests at a time.
+//! Among many volumes that still keeps the network busy.
+//!
+//! While the maps' pages change faster than checkpoints store them, writes wait. A changed page cannot be evicted, so
+//! nothing else would bound their memory. A volume waits only for its own checkpoint to begin, so one that is stuck
+//! stops no other.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use futures::future::{Either, select};
+use tokio::sync::{Semaphore, SemaphorePermit};
+
+use super::Volume;
+use crate::scheduler::Class;
+use crate::wait_queue::WaitQueue;
+
+/// A volume yields to recoveries for this long after it has begun to serve.
+const CATCHING_UP_FOR: Duration = Duration::from_secs(5);
+const REQUESTS_AT_ONCE: usize = 8;
+/// The requests ahead may be stuck, and the wait for recoveries must not make a client give up.
+const LONGEST_WAIT: Duration = Duration::from_secs(2);
+/// A volume may always have this many changed pages, or a checkpoint would be for a handful of writes.
+const FREE_CHANGED_PAGES: usize = 128;
+
+pub(super) struct Backpressure {
+    behind_recoveries: WaitQueue,
+    running_beside_recoveries: Semaphore,
+    behind_checkpoint: WaitQueue,
+}
+
+impl Default for Backpressure {
+    fn default() -> Self {
+        Self {
+            behind_recoveries: WaitQueue::default(),
+            running_beside_recoveries: Semaphore::new(REQUESTS_AT_ONCE),
+            behind_checkpoint: WaitQueue::default(),
+        }
+    }
+}
+
+impl Volume {
+    /// Whether a request must [wait](Self::yield_to_recoveries), if only not to overtake those that do.
+    pub(super) fn is_yielding(&self) -> bool {
+        self.competes_with_recoveries() || !self.backpressure.behind_recoveries.is_empty()
+    }
+
+    fn competes_with_recoveries(&self) -> bool {
+        self.scheduler.outranks_clients(Class::Recovery)
+            && self.ownership.host.now() < self.ownership.progressed_at() + CATCHING_UP_FOR
+    }
+
+    /// The request keeps the result until it has been carried out.
+    pub(super) async fn yield_to_recoveries(&self) -> Option<SemaphorePermit<'_>> {
+        let (host, backpressure) = (&self.ownership.host, &self.backpressure);
+        let deadline = host.now() + LONGEST_WAIT;
+        let wait = async {
+            let permit = pin!(backpressure.running_beside_recoveries.acquire());
+            let is_clear = pin!(self.scheduler.eased.until(|| !self.competes_with_recoveries()));
+            match host.timeout(deadline - host.now(), select(permit, is_clear)).await {
+                Ok(Either::Left((permit, _))) => permit.ok(),
+                Ok(Either::Right(_)) | Err(_) => None,
+            }
+        };
+        backpressure.behind_recoveries.go_through(wait).await
+    }
+
+    /// Whether a write must [wait](Self::let_checkpoints_catch_up), if only not to overtake those that do.
+    pub(super) fn holds_writes_back(&self) -> bool {
+        self.is_ahead_of_checkpoints() || !self.backpressure.behind_checkpoint.is_empty()
+    }
+
+    fn is_ahead_of_checkpoints(&self) -> bool {
+        self.scheduler.outranks_clients(Class::Metadata)
+            && self.map.borrow().changed_pages() >= FREE_CHANGED_PAGES
+    }
+
+    pub(super) async fn let_checkpoints_catch_up(&self) {
+        let may_go_on = || {
+            let must_wait = self.ownership.takes_requests() && self.is_ahead_of_checkpoints();
+            if must_wait {
+                self.checkpointer.request();
+            }
+            !must_wait
+        };
+        self.backpressure.behind_checkpoint.go_through(self.scheduler.eased.until(may_go_on)).await;
+    }
+}

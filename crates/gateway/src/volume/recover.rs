@@ -1,0 +1,150 @@
+//! Becoming able to serve a volume: end its open extents, read its checkpoint, and replay the log after it.
+
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::BytesMut;
+use futures::future::{join_all, select};
+use weir_wire::control::{ExtentState, Grant};
+
+use super::replay::{UnderReplicated, read_summary, replay};
+use super::{Volume, tasks};
+use crate::error::IoError;
+use crate::log::end::checkpointed_slots;
+use crate::log::{Ended, Need, Record, end_extent};
+use crate::map::{BlockMap, Malformed, Root};
+use crate::ownership::{Ownership, Phase};
+use crate::scheduler::Class;
+
+const REPORT_EVERY: Duration = Duration::from_secs(1);
+/// A failure is reported this many times before the volume closes, and the next request recovers it afresh.
+const TIMES_REPORTED: u32 = 10;
+
+#[derive(Debug, thiserror::Error)]
+pub enum RecoveryError {
+    /// The operator must bring a node back.
+    #[error("part of its log or checkpoint is on no node")]
+    Lost,
+    /// The operator must run the version of Weir that wrote it.
+    #[error("its log or checkpoint is intact, but not in a format that this version reads")]
+    Malformed,
+    /// Nobody need do anything. The next request starts another recovery.
+    #[error("its recovery was broken off")]
+    Interrupted,
+}
+
+impl From<IoError> for RecoveryError {
+    fn from(error: IoError) -> Self {
+        if error == IoError::Unreadable { Self::Lost } else { Self::Interrupted }
+    }
+}
+
+impl From<Malformed> for RecoveryError {
+    fn from(_: Malformed) -> Self {
+        Self::Malformed
+    }
+}
+
+pub async fn recover_and_serve(volume: Rc<Volume>, grant: Grant) -> Result<(), RecoveryError> {
+    let ownership = volume.ownership.clone();
+    let recovered = volume.scheduler.run_first(Class::Recovery, recover(&volume, grant)).await;
+    if let Err(error @ (RecoveryError::Lost | RecoveryError::Malformed)) = &recovered {
+        // Another recovery would find the same, so it is right to wait.
+        for _ in 0..TIMES_REPORTED {
+            ownership.report_wait(format!("cannot be attached: {error}"));
+            ownership.host.sleep(REPORT_EVERY).await;
+        }
+    }
+    recovered?;
+    ownership.spawn(tasks::collect_garbage(volume.clone()));
+    ownership.spawn(tasks::merge_deferred(volume));
+    ownership.enter(Phase::Serving);
+    Ok(())
+}
+
+async fn recover(volume: &Rc<Volume>, mut grant: Grant) -> Result<(), RecoveryError> {
+    let Volume { ownership, extents, .. } = &**volume;
+    let Root { replay_from, summary } = Root::decode(&grant.checkpoint)?;
+    let mut lap_began = ownership.host.now();
+    let mut lap = || ownership.host.now() - std::mem::replace(&mut lap_began, ownership.host.now());
+    let mut ended = end_open_extents(ownership, &grant).await;
+    let fencing = lap();
+    ownership.note_progress();
+    for end in &mut ended {
+        extents.set_length(end.number, end.slots);
+        let checkpointed = checkpointed_slots(end.number, &summary);
+        end.under_replicated_from = end.under_replicated_from.max(checkpointed).min(end.slots);
+    }
+
+    if !summary.is_empty() {
+        let summary = read_summary(volume, &summary).await?;
+        *volume.map.borrow_mut() = BlockMap::new(summary);
+    }
+    let under_replicated = replay(volume, replay_from, &ended).await?;
+    volume.map.check_sound()?;
+    let replay = lap();
+
+    volume.log.skip_to(extents.next_number());
+    ownership.spawn(tasks::write_log(volume.clone()));
+    ownership.spawn(tasks::seal_extents(volume.clone()));
+    if !under_replicated.is_empty() {
+        // The empty ones may be sealed and deleted meanwhile, and then no copy could confirm their ends again.
+        grant.extents.retain(|extent| extents.get(extent.number).is_some());
+        let rewriting = pin!(re_replicate(volume, under_replicated));
+        select(rewriting, pin!(watch_lacking(volume, &grant))).await.factor_first().0?;
+    }
+    // They are sealed only now, so that a successor who interrupts us knows that their ends may still lack copies.
+    if !ended.is_empty() {
+        extents
+            .seal(&ended.iter().map(|end| (end.number, end.under_replicated_from)).collect::<Vec<_>>())
+            .await?;
+        ended.iter().for_each(|end| extents.mark_sealed(end.number));
+        tracing::info!(volume = ownership.info.name, ?fencing, ?replay, ending = ?lap(), "took over an open log");
+    }
+    Ok(())
+}
+
+async fn end_open_extents(ownership: &Ownership, grant: &Grant) -> Vec<Ended> {
+    let open = grant.extents.iter().filter(|extent| matches!(extent.state, ExtentState::Open { .. }));
+    join_all(open.map(|extent| end_extent(ownership, extent))).await
+}
+
+/// Gives the log's tail its full count of copies before any of it is served, by writing again what of it is live. The
+/// checkpoint then leaves nothing that needs the old tail, which is cut off.
+async fn re_replicate(volume: &Volume, tail: UnderReplicated) -> Result<(), IoError> {
+    let (mut slots, mut pins) = (BytesMut::new(), Vec::new());
+    for (at, slot) in tail {
+        if let Some(Record::Block(block)) = Record::of(&slot, volume.ownership.info.id) {
+            pins.push(volume.map.pin(&(block..block + 1)).await?);
+            if volume.map.borrow().locate(block) == Ok(Some(at)) {
+                slots.extend_from_slice(&slot);
+            }
+        }
+    }
+    volume.log.append(slots.freeze(), Vec::new(), Need::Upkeep, None).await?;
+    volume.checkpointer.checkpoint().await
+}
+
+/// With too few nodes or too little room, the tail cannot be written again. This reports that, and keeps trying to
+/// complete the short copies. It has the volume recovered afresh once each node that lacked the tail has it, or has
+/// been given up.
+async fn watch_lacking(volume: &Volume, grant: &Grant) -> Result<(), IoError> {
+    let ownership = &volume.ownership;
+    loop {
+        ownership.host.sleep(REPORT_EVERY).await;
+        let ended = end_open_extents(ownership, grant).await;
+        if ended.iter().all(|end| end.lacking.is_empty()) {
+            return Err(IoError::Closed);
+        }
+        // If there is room, the writing is only slow, and there is nothing for an operator to do.
+        let has_no_room = volume.extents.last_opening_was_refused();
+        for node in ended.iter().flat_map(|end| &end.lacking).filter(|_| has_no_room) {
+            ownership.report_wait(format!(
+                "has nowhere to put a copy of its last writes, which {} lacks: start the node, or add one{}",
+                node.name(),
+                node.last_resort()
+            ));
+        }
+    }
+}

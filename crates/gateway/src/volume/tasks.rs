@@ -1,0 +1,42 @@
+//! A volume's long-lived tasks. Each drives one of its parts, and passes on what that has to say to the others.
+
+use std::future::poll_fn;
+use std::rc::Rc;
+use std::task::Poll;
+
+use super::Volume;
+use crate::error::IoError;
+use crate::log::{Event, Writer};
+
+pub async fn write_log(volume: Rc<Volume>) -> Result<(), IoError> {
+    let mut writer = Writer::new(volume.ownership.clone(), volume.extents.clone(), volume.log.clone());
+    poll_fn(|cx| {
+        for event in writer.advance(cx)? {
+            match event {
+                Event::Acknowledged(records) => {
+                    volume.apply(records.slots(), records.first, records.heat());
+                    records.complete();
+                }
+                Event::WaitingForRoom => volume.collector.wake(),
+            }
+        }
+        Poll::Pending
+    })
+    .await
+}
+
+pub async fn seal_extents(volume: Rc<Volume>) -> Result<(), IoError> {
+    loop {
+        volume.log.seal_next(&volume.extents).await?;
+        volume.collector.wake();
+    }
+}
+
+pub async fn collect_garbage(volume: Rc<Volume>) -> Result<(), IoError> {
+    volume.collector.run().await
+}
+
+pub async fn merge_deferred(volume: Rc<Volume>) -> Result<(), IoError> {
+    volume.map.merge_deferred(&volume.scheduler, || volume.collector.wake()).await;
+    Ok(())
+}
