@@ -7,15 +7,15 @@ use bytes::Bytes;
 use futures::future::{try_join, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use weir_core::{Geometry, Row, Scheme, Stripe};
-use weir_wire::node::{Build, JobError, Put};
+use weir_wire::node::{Build, JobError, MAX_CALL_SLOTS, Put};
 
 use crate::compute::Compute;
 use crate::heat::Warmth;
 use crate::source::Reader;
 use crate::{Shared, target};
 
-/// With a second read waiting, a source's disk goes from one to the next without a seek.
-const ROWS_AHEAD: usize = 2;
+/// With a second read waiting, the disk of the copy goes from one row to the next without a seek.
+const ENCODED_ROWS_AHEAD: usize = 2;
 
 /// One row of the new pieces: a unit for each target.
 struct Units {
@@ -26,7 +26,7 @@ struct Units {
 pub async fn run(shared: &Shared, build: &Build) -> Result<(), JobError> {
     let reader = Reader::new(shared, &build.source, build.class);
     let made = stream::iter(rows(build)).map(|row| make(&shared.compute, build, &reader, row));
-    let mut made = pin!(made.buffered(ROWS_AHEAD));
+    let mut made = pin!(made.buffered(if is_encoding(build) { ENCODED_ROWS_AHEAD } else { 1 }));
     let mut next = made.try_next().await?;
     // Not sooner: a job that cannot read should leave the old pieces' flash alone.
     let warmth = Warmth::take(shared, build, &reader).await;
@@ -36,15 +36,23 @@ pub async fn run(shared: &Shared, build: &Build) -> Result<(), JobError> {
     Ok(())
 }
 
+fn is_encoding(build: &Build) -> bool {
+    matches!(build.scheme, Scheme::Stripe(_)) && build.scheme != build.source.scheme
+}
+
+/// An encoding follows the rows of the new stripe. Any other job takes as much of a piece as one call can carry,
+/// since each call may cost a seek. The bound on the time of a repair counts on that.
 fn rows(build: &Build) -> Vec<Row> {
-    let (slots, unit) = (build.source.slots, Geometry::UNIT_SLOTS);
     match build.scheme {
-        Scheme::Stripe(stripe) => Geometry::new(stripe, slots).rows().collect(),
-        Scheme::Copies(_) => (0..slots)
-            .step_by(unit as usize)
-            .map(|at| at..slots.min(at + unit))
-            .map(|range| Row { extent_slots: range.clone(), piece_slots: range })
-            .collect(),
+        Scheme::Stripe(stripe) if is_encoding(build) => {
+            Geometry::new(stripe, build.source.slots).rows().collect()
+        }
+        _ => {
+            let slots = build.scheme.piece_slots(build.source.slots);
+            let runs =
+                (0..slots).step_by(MAX_CALL_SLOTS as usize).map(|at| at..slots.min(at + MAX_CALL_SLOTS));
+            runs.map(|run| Row { extent_slots: run.clone(), piece_slots: run }).collect()
+        }
     }
 }
 

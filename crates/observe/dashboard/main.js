@@ -47,7 +47,7 @@ function showSummary(status) {
   byId("warnings").replaceChildren(...(items.length ? items : [html("li", {}, "None.")]));
 }
 
-function showRepair({ degraded_bytes: left, repaired_bytes: done, redundancy_bound_seconds: bound, no_bound_reason: reason, scrub, rebalance }) {
+function showRepair({ degraded_bytes: left, repaired_bytes: done, redundancy_bound_seconds: bound, redundancy_estimate_seconds: estimate, no_bound_reason: reason, scrub, rebalance }) {
   const progress = byId("repair-progress");
   progress.hidden = left === 0;
   if (left === 0) {
@@ -64,7 +64,7 @@ function showRepair({ degraded_bytes: left, repaired_bytes: done, redundancy_bou
   progress.value = done / (done + left);
   say("repair-figure", percent(progress.value));
   say("repair-words", `rebuilt; ${size(left)} is degraded`);
-  say("repair-bound", reason ? `No time can be promised: ${reason}.` : `Whole within ${within(bound)}, if nothing else fails.`);
+  say("repair-bound", reason ? `No time can be promised: ${reason}.` : `Whole in about ${within(estimate ?? bound)}, and certainly within ${within(bound)}, if nothing else fails.`);
 }
 
 function showTrend(id, value, text) {

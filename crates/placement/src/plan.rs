@@ -7,7 +7,9 @@ use weir_core::size::{Size, usable_bytes, usual_spindles};
 use weir_core::{NodeId, Policy, Scheme};
 
 use crate::bound::water_level;
-use crate::{Breakdown, Ledger, Lost, NodeSpec, RepairModel, Standing, Survivor, bound_bytes};
+use crate::{
+    Breakdown, Ledger, LostPiece, NodeSpec, Rebuild, RepairModel, Standing, Survivor, Urgency, bound_bytes,
+};
 
 /// The maps are keyed by scheme: `2`, `3`, `4+1` and `4+2`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -119,19 +121,18 @@ fn worst_rebuild_seconds(ledger: &Ledger, scheme: Scheme, model: &RepairModel) -
     let Some(largest) = (0..capacities.len()).max_by_key(|&domain| capacities[domain]) else { return 0 };
     let level = water_level(&ledger.domain_capacities(), 1, scheme.width());
     let bytes = capacities[largest].unwrap_or(0).min(level);
-    let pieces = bytes.div_ceil(ledger.held_back_bytes() / scheme.data_pieces() as u64);
+    let piece_bytes = ledger.held_back_bytes() / scheme.data_pieces() as u64;
 
     // On a full cluster the lost bytes must go where the room is: under the water level.
-    let others = || ledger.members().map(|(_, account)| account).filter(|account| account.domain != largest);
-    let under_water: f64 = others().map(|account| account.capacity_bytes.min(level) as f64).sum();
-    let survivors: Vec<_> = others()
-        .map(|account| {
-            let part = account.capacity_bytes.min(level) as f64 / under_water.max(1.0);
-            let (forced_bytes, forced_pieces) = ((bytes as f64 * part) as u64, (pieces as f64 * part) as u64);
-            Survivor { spindles: account.spindles, forced_bytes, forced_pieces }
-        })
-        .collect();
-    model.promise(&[Lost { scheme, bytes, pieces }], &survivors).as_secs()
+    let others = ledger.members().filter(|(_, account)| account.domain != largest);
+    let survivors = others.map(|(node, account)| {
+        (node, Survivor { spindles: account.spindles, free_bytes: account.capacity_bytes.min(level) })
+    });
+    let urgency = Urgency::of((scheme.width() - scheme.data_pieces()) as isize - 1);
+    let mut rebuild = Rebuild::new(*model, survivors);
+    let piece = LostPiece { scheme, bytes: piece_bytes, urgency, sources: &[], target: None };
+    rebuild.add(piece, bytes.div_ceil(piece_bytes) as f64);
+    if bytes == 0 { 0 } else { rebuild.promise().as_secs() }
 }
 
 #[cfg(test)]

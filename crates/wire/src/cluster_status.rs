@@ -34,6 +34,9 @@ impl Status {
             space: self.space,
             degraded_bytes: self.degraded_bytes + other.degraded_bytes,
             redundancy_bound_seconds: self.redundancy_bound_seconds.max(other.redundancy_bound_seconds),
+            redundancy_estimate_seconds: (self.redundancy_estimate_seconds)
+                .zip(other.redundancy_estimate_seconds)
+                .map(|(one, other)| one.max(other)),
             no_bound_reason: self.no_bound_reason.or(other.no_bound_reason),
             repaired_bytes: self.repaired_bytes + other.repaired_bytes,
             rebalance: RebalanceReport {

@@ -23,6 +23,8 @@ pub struct Status {
     pub degraded_bytes: u64,
     /// If nothing else fails, nothing is degraded by then. [`NO_BOUND_SECONDS`] while the bound is withdrawn.
     pub redundancy_bound_seconds: u64,
+    /// When nothing will be degraded if repair goes on at its present pace. There is none without a bound.
+    pub redundancy_estimate_seconds: Option<u64>,
     /// Why the bound is withdrawn, if it is.
     pub no_bound_reason: Option<String>,
     /// Since `degraded_bytes` was last zero.

@@ -40,6 +40,7 @@ impl Cell {
                 .bound
                 .as_ref()
                 .map_or(NO_BOUND_SECONDS, |bound| bound.as_secs_f64().ceil() as u64),
+            redundancy_estimate_seconds: forecast.estimate.map(|time| time.as_secs_f64().ceil() as u64),
             no_bound_reason: forecast.bound.err(),
             repaired_bytes: if self.repairs.pending.is_empty() { 0 } else { self.repairs.repaired_bytes },
             rebalance: self.rebalancing.report,

@@ -4,7 +4,7 @@ use std::mem::take;
 
 use weir_core::{NodeId, PieceId};
 use weir_wire::control::Extent;
-use weir_wire::node::{Build, Class, JobError};
+use weir_wire::node::{Build, JobError};
 
 use super::rig::*;
 
@@ -64,7 +64,7 @@ fn replaces(build: &Build, piece: PieceId) -> bool {
 }
 
 fn repairs_of(rig: &Rig, piece: PieceId) -> usize {
-    rig.builds.iter().filter(|(.., build)| build.class == Class::Repair && replaces(build, piece)).count()
+    rig.builds.iter().filter(|(.., build)| build.class.is_repair() && replaces(build, piece)).count()
 }
 
 /// `n0` is being drained, and no job ever ends.
@@ -81,7 +81,7 @@ fn draining(nodes: &[u64], count: u8, extents: usize) -> (Rig, Vec<Extent>) {
 #[test]
 fn a_drain_takes_neither_the_lanes_of_a_repair_nor_its_share_of_the_disks() {
     let (mut rig, extents) = draining(&[512; 6], 3, 400);
-    assert!(rig.builds.len() >= 20 && rig.builds.iter().all(|(.., build)| build.class != Class::Repair));
+    assert!(rig.builds.len() >= 20 && rig.builds.iter().all(|(.., build)| !build.class.is_repair()));
     let piece = damage(&mut rig, apart_from_the_drain(&extents), 0);
     rig.run(0.1);
     assert_eq!(repairs_of(&rig, piece), 1);

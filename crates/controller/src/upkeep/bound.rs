@@ -1,16 +1,14 @@
 //! The promise of when redundancy will be whole. `docs/repair.md` explains each term.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
-use weir_core::{ExtentId, NodeId, Scheme, slot};
-use weir_placement::{Lost, RepairModel, Survivor};
+use weir_core::{ExtentId, NodeId, Piece, slot};
+use weir_placement::{LostPiece, Nodes, Rebuild, RepairModel, Survivor, Urgency};
 use weir_wire::control::Extent;
 use weir_wire::status::{NO_BOUND_SECONDS, NodeState};
 
 use super::Repairs;
 use super::obstacle::Deadline;
-use super::repair::LEAST_PACED_JOB;
 use crate::cell::Cell;
 use crate::extents::{is_open, piece_bytes, slots};
 use crate::membership::Node;
@@ -25,21 +23,13 @@ const LONGEST_BOUND: Duration = Duration::from_secs(NO_BOUND_SECONDS - 1);
 /// More wounds than this are sampled.
 const MAX_SAMPLED_EXTENTS: usize = 8192;
 
-/// Bytes and pieces, in fractions where work is shared.
-#[derive(Clone, Copy, Default)]
-struct Work(f64, f64);
-
-impl Work {
-    fn add(&mut self, piece_bytes: u64, pieces: f64) {
-        *self = Work(self.0 + piece_bytes as f64 * pieces, self.1 + pieces);
-    }
-}
-
 pub struct Forecast {
     /// In the extents that are not known to have their full redundancy.
     pub degraded_bytes: u64,
     /// When they will have it at the latest, or why that cannot be said.
     pub bound: Result<Duration, String>,
+    /// When they will probably have it, if there is a bound.
+    pub estimate: Option<Duration>,
 }
 
 /// The extents in doubt, of which one in `step` is weighed.
@@ -61,10 +51,14 @@ impl Cell {
         };
         if extents.degraded_bytes == 0 {
             self.repairs.deadline = Deadline::NoneStated;
-            return Forecast { degraded_bytes: 0, bound: Ok(Duration::ZERO) };
+            return Forecast { degraded_bytes: 0, bound: Ok(Duration::ZERO), estimate: Some(Duration::ZERO) };
         }
-        let bound = self.wait_before_repair(&extents).saturating_add(self.time_to_repair(&extents));
-        let (degraded_bytes, bound) = (extents.degraded_bytes, bound.saturating_add(SLACK));
+        let (wait, rebuild) = (self.wait_before_repair(), self.rebuild_of(&extents));
+        let sealing = if extents.has_open { SEALING } else { Duration::ZERO };
+        let bound = wait.max(sealing).saturating_add(rebuild.promise()).saturating_add(SLACK);
+        let pace = self.repairs.progress.part_of_spindles(self.repairs.pace.has_clients(self.now));
+        let estimate = wait.saturating_add(rebuild.estimate(pace)).min(bound);
+        let degraded_bytes = extents.degraded_bytes;
         let bound = if let Some(obstacle) = self.obstacle_to_repair() {
             self.repairs.deadline = Deadline::NoneStated;
             Err(obstacle)
@@ -75,7 +69,7 @@ impl Cell {
         } else {
             Err("repair has fallen behind its guaranteed pace: a disk, the network or the metadata store is slow".into())
         };
-        Forecast { degraded_bytes, bound }
+        Forecast { degraded_bytes, estimate: bound.is_ok().then_some(estimate), bound }
     }
 
     fn degraded_extents(&self) -> SuspectExtents<'_> {
@@ -104,7 +98,7 @@ impl Cell {
         extents
     }
 
-    fn wait_before_repair(&self, extents: &SuspectExtents) -> Duration {
+    fn wait_before_repair(&self) -> Duration {
         let suspects =
             self.nodes.iter().filter(|(_, node)| node.state == NodeState::Suspect || node.is_unchecked());
         let wait_for = |node: &Node| {
@@ -114,57 +108,33 @@ impl Cell {
         };
         let detection = suspects.map(|(_, node)| wait_for(node)).max();
         let hold_off = self.repairs.held_off_until.map(|until| until - self.now);
-        let sealing = extents.has_open.then_some(SEALING);
-        detection.max(hold_off).max(sealing).unwrap_or_default()
+        detection.max(hold_off).unwrap_or_default()
     }
 
     /// Assumes that no absent node returns.
-    fn time_to_repair(&self, extents: &SuspectExtents) -> Duration {
-        let weight = extents.step as f64;
-        let mut lost: BTreeMap<Scheme, Work> = BTreeMap::new();
-        let mut traffic: BTreeMap<NodeId, Work> = BTreeMap::new();
-        let mut unplanned = Work::default();
+    fn rebuild_of(&self, extents: &SuspectExtents) -> Rebuild {
+        let survivor = |(id, node): (NodeId, &Node)| {
+            // A node whose disk has failed may be counted for more than it can hold.
+            let free_bytes = node.record.profile.usable_bytes.saturating_sub(self.ledger.used_bytes(id));
+            (id, Survivor { spindles: node.spindles() as u32, free_bytes })
+        };
+        let mut rebuild = Rebuild::new(RepairModel::default(), self.survivors().map(survivor));
         for (id, extent) in &extents.sample {
             let moves = self.repairs.pending.get(id).map_or(&[][..], |repair| &repair.moves);
             let (scheme, bytes) = (extent.layout.scheme(), piece_bytes(extent));
-            let good = extent
-                .layout
-                .pieces()
-                .iter()
-                .filter(|&&piece| self.is_good(piece) && !self.nodes[piece.node].is_unchecked());
-            let good_count = good.clone().count();
-            let missing = scheme.width() - good_count;
-            lost.entry(scheme).or_default().add(bytes, weight * missing as f64);
-            let read_share = (scheme.data_pieces() as f64 / good_count.max(1) as f64).min(1.0);
-            good.for_each(|piece| traffic.entry(piece.node).or_default().add(bytes, weight * read_share));
-            moves.iter().for_each(|planned| traffic.entry(planned.to).or_default().add(bytes, weight));
-            unplanned.add(bytes, weight * missing.saturating_sub(moves.len()) as f64);
-        }
-
-        let up = || self.nodes.iter().filter(|(_, node)| node.is_up() || node.answers(self.now));
-        let free =
-            |id| self.nodes[id].record.profile.usable_bytes.saturating_sub(self.ledger.used_bytes(id)) as f64;
-        let all_free = up().map(|(id, _)| free(id)).sum::<f64>().max(1.0);
-        let survivor = |id: NodeId| {
-            // Pieces that have no home yet will go where the room is.
-            let (Work(bytes, pieces), share) =
-                (traffic.get(&id).copied().unwrap_or_default(), free(id) / all_free);
-            Survivor {
-                spindles: self.nodes[id].spindles() as u32,
-                forced_bytes: (bytes + unplanned.0 * share) as u64,
-                forced_pieces: (pieces + unplanned.1 * share) as u64,
+            let is_good = |piece: Piece| self.is_good(piece) && !self.nodes[piece.node].is_unchecked();
+            let pieces = || extent.layout.pieces().iter().copied();
+            let sources: Nodes = pieces().filter(|&piece| is_good(piece)).map(|piece| piece.node).collect();
+            // Each piece is counted as a job of its own, since their nodes may be given up at different times.
+            for (rebuilt, lost) in pieces().filter(|&piece| !is_good(piece)).enumerate() {
+                let urgency = Urgency::of((sources.len() + rebuilt) as isize - scheme.data_pieces() as isize);
+                let target = moves.iter().find(|planned| planned.piece == lost).map(|planned| planned.to);
+                rebuild.add(
+                    LostPiece { scheme, bytes, urgency, sources: &sources, target },
+                    extents.step as f64,
+                );
             }
-        };
-        let survivors: Vec<Survivor> = up().map(|(id, _)| survivor(id)).collect();
-        let jobs: f64 = lost.values().map(|work| work.1).sum();
-        let lost = lost.into_iter().map(|(scheme, work)| Lost {
-            scheme,
-            bytes: work.0 as u64,
-            pieces: work.1 as u64,
-        });
-        // Clients may come at any moment, so the promise is for a paced repair. This also covers what a job costs
-        // besides its data: two commits, its calls, and the sync of its piece.
-        let overhead = LEAST_PACED_JOB.mul_f64(jobs / self.paced_lanes() as f64);
-        RepairModel::default().promise(&lost.collect::<Vec<_>>(), &survivors).saturating_add(overhead)
+        }
+        rebuild
     }
 }

@@ -12,9 +12,11 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use weir_core::{ExtentId, Layout, NodeId, Piece, SessionId, slot};
 use weir_host::Instant;
+use weir_placement::Urgency;
 use weir_wire::control::{Extent, News};
 use weir_wire::node::{Build, Class, JobError, Source, Target};
 
+use super::repair::Charge;
 use crate::cell::{Cell, Chore};
 use crate::extents::{piece_bytes, slots};
 use crate::membership::Flaw;
@@ -45,6 +47,8 @@ struct Job {
     layout: Layout,
     new_pieces: Vec<Piece>,
     piece_bytes: u64,
+    /// Only a repair has one.
+    charge: Option<Charge>,
 }
 
 /// Whose fault the failure of a job is taken to be.
@@ -151,10 +155,25 @@ impl Cell {
                 new_pieces.push(piece);
             }
         }
-        let class = if kind == Kind::Repair { Class::Repair } else { Class::Upkeep };
+        let charge = (kind == Kind::Repair).then(|| self.charge_repair(id, new_pieces.len()));
+        let class = match charge.map(|charge| charge.urgency) {
+            Some(Urgency::Urgent) => Class::UrgentRepair,
+            Some(Urgency::Normal) => Class::Repair,
+            None => Class::Upkeep,
+        };
+        let extent = &self.extents.all[&id];
         let build = Build { source: self.source(extent), scheme: layout.scheme(), targets, class };
         let piece_bytes = slot::bytes_of(layout.scheme().piece_slots(slots(extent)));
-        let job = Job { kind, extent: id, version: extent.version, worker, layout, new_pieces, piece_bytes };
+        let job = Job {
+            kind,
+            extent: id,
+            version: extent.version,
+            worker,
+            layout,
+            new_pieces,
+            piece_bytes,
+            charge,
+        };
         // A repair's homes are in the ledger since they were planned.
         if kind == Kind::Encode {
             self.reserve_stripe(&job.layout, piece_bytes);
@@ -176,6 +195,11 @@ impl Cell {
         let job = self.jobs.all.remove(&job_id).expect("a job ends once");
         self.jobs.by_kind.entry(job.kind).and_modify(|count| *count -= 1);
         self.jobs.by_worker.entry((job.worker, job.kind)).and_modify(|count| *count -= 1);
+        match job.charge {
+            Some(charge) if outcome == Some(Ok(())) => self.repairs.progress.note_done(charge.cell_seconds),
+            Some(charge) => self.repairs.pace.refund(charge.gap),
+            None => {}
+        }
         let is_wanted = self.jobs.by_extent.get(&job.extent) == Some(&job_id);
         if is_wanted {
             self.jobs.by_extent.remove(&job.extent);

@@ -14,6 +14,8 @@ use weir_placement::Nodes;
 use weir_wire::control::{Extent, ExtentState};
 
 use super::obstacle::Deadline;
+use super::pace::Pace;
+use super::progress::Progress;
 use crate::cell::Cell;
 use crate::extents::{is_open, piece_bytes, slots};
 
@@ -84,11 +86,8 @@ pub struct Repairs {
     pub held_off_until: Option<Instant>,
     pub(super) next_review: Instant,
     pub(super) next_reminder: Instant,
-    /// How many the clients had made at the last look, and until when they are taken to be active.
-    pub(super) client_requests: u64,
-    pub(super) paced_until: Instant,
-    /// When the next paced job is due, in the whole cell.
-    pub(super) next_paced_start: Instant,
+    pub(super) pace: Pace,
+    pub(super) progress: Progress,
     pub(super) next_plan: Instant,
     pub(super) is_rebalancing_in_emergency: bool,
 }

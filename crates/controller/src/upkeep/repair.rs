@@ -2,34 +2,31 @@
 //!
 //! A repair runs on the node that receives the piece, so its data crosses the network once. Every node works
 //! through its own queue, most endangered first, with enough jobs at once to keep its spindles busy. The nodes'
-//! schedulers keep that work behind client reads.
+//! schedulers keep that work behind client reads, and [`super::pace`] limits it over the whole cell.
 //!
 //! The bound counts only degraded extents. So whatever a repair can wait for, a move of a whole extent either has
-//! its own or gives way: the plan, the queue, lanes, starts, homes and the share of the disks.
+//! its own or gives way: the plan, the queue, the jobs at a node, the pace, targets and the share of the disks.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use weir_core::{ExtentId, Layout, NodeId, Piece, Scheme};
 use weir_host::Backoff;
+use weir_placement::{RepairModel, Urgency};
 use weir_wire::control::News;
 use weir_wire::status::NodeState;
 
 use super::jobs::{Blame, Kind};
 use super::pending::{Failure, Moves, Rank};
+use super::progress::Progress;
 use crate::cell::{Cell, TICK};
+use crate::extents::piece_bytes;
 use crate::membership::Node;
 
 const JOBS_PER_SPINDLE: usize = 2;
 const JOBS_PER_NODE: (usize, usize) = (4, 32);
-/// A scheduler puts clients first at a spindle, but a rebuild at full speed also fills the network and the
-/// processors. So while there are clients, extents that could lose another piece are repaired this few at a time.
-///
-/// A job that makes a copy keeps two spindles busy, so with any fewer jobs the stated bound would lose its slack.
-const SPINDLES_PER_PACED_JOB: usize = 2;
-/// Small pieces take so little of a spindle that the processors would be the limit instead. So paced jobs also start
-/// no faster, over the whole cell, than if each took this long.
-pub(super) const LEAST_PACED_JOB: Duration = Duration::from_millis(200);
-const PACED_FOR: Duration = Duration::from_secs(2);
+/// While there are clients, a node runs only one move of a whole extent for this many spindles.
+const SPINDLES_PER_MOVE: usize = 2;
 const BACKOFF: Backoff = Backoff { first: Duration::from_millis(100), longest: Duration::from_secs(5) };
 /// After this many failures that were a target's fault, the piece is planned anew.
 const FAILURES_PER_TARGET: u32 = 3;
@@ -42,12 +39,19 @@ const MASS_FAILURE_SHARE: f64 = 0.25;
 /// In multiples of `rebuild_after`, from when they vanished.
 const HELD_OFF_FOR: u32 = 6;
 
-/// How many repairs a node runs at once.
-fn repair_concurrency(node: &Node, is_paced: bool) -> usize {
-    if is_paced {
-        node.spindles().div_ceil(SPINDLES_PER_PACED_JOB)
-    } else {
-        (node.spindles() * JOBS_PER_SPINDLE).clamp(JOBS_PER_NODE.0, JOBS_PER_NODE.1)
+/// What a running repair has been counted as.
+#[derive(Clone, Copy)]
+pub(super) struct Charge {
+    pub urgency: Urgency,
+    /// For how long its work would keep all of the cell's spindles busy.
+    pub cell_seconds: f64,
+    /// By how much it has put off the next repair.
+    pub gap: Duration,
+}
+
+impl Rank {
+    fn kind(self) -> Kind {
+        if self.is_whole { Kind::Move } else { Kind::Repair }
     }
 }
 
@@ -55,8 +59,12 @@ impl Cell {
     pub fn watch_repairs(&mut self) {
         self.detect_mass_failure();
         let requests = self.counters.client_reads.saturating_add(self.counters.client_writes);
-        if std::mem::replace(&mut self.repairs.client_requests, requests) != requests {
-            self.repairs.paced_until = self.now + PACED_FOR;
+        let repairs = &mut self.repairs;
+        repairs.pace.observe(self.now, requests, &self.latencies, repairs.degraded_bytes > 0);
+        if repairs.degraded_bytes == 0 {
+            repairs.progress = Progress::default();
+        } else if self.jobs.running(Kind::Repair) > 0 || repairs.pace.is_holding_back() {
+            repairs.progress.note_running_for(TICK);
         }
         while let Some(&(_, id)) = self.repairs.backing_off.first().filter(|(at, _)| *at <= self.now) {
             self.repairs.backing_off.pop_first();
@@ -106,49 +114,66 @@ impl Cell {
         }
     }
 
-    pub(super) fn paced_lanes(&self) -> usize {
-        let up = self.nodes.iter().filter(|(_, node)| node.is_up() || node.answers(self.now));
-        (up.map(|(_, node)| node.spindles()).sum::<usize>() / SPINDLES_PER_PACED_JOB).max(1)
-    }
-
     pub fn start_repairs(&mut self) {
-        let most_redundancy = if self.repairs.held_off_until.is_some() { 0 } else { i8::MAX };
-        let workers: Vec<NodeId> = self.repairs.ready.keys().copied().collect();
-        let mut gap = None;
-        for worker in workers {
-            loop {
-                let first = self.repairs.ready.get(&worker).and_then(|queue| queue.first());
-                let Some(&(rank, id)) = first.filter(|(rank, _)| rank.redundancy <= most_redundancy) else {
-                    break;
-                };
-                let is_paced = rank.redundancy > 0 && self.now < self.repairs.paced_until;
-                let is_spaced = is_paced && !rank.is_whole;
-                // We may not be asked again for a tick, so what is due by then starts now.
-                let is_early = is_spaced && self.repairs.next_paced_start > self.now + TICK;
-                let kind = if rank.is_whole { Kind::Move } else { Kind::Repair };
-                if is_early
-                    || self.jobs_ahead(worker, kind) >= repair_concurrency(&self.nodes[worker], is_paced)
-                {
-                    break;
-                }
-                self.repairs.ready.entry(worker).or_default().pop_first();
-                if self.can_repair(id, rank, worker) {
-                    let layout = self.repaired_layout(id);
-                    self.start_job(kind, id, layout, worker);
-                    if is_spaced {
-                        let gap = *gap.get_or_insert_with(|| LEAST_PACED_JOB / self.paced_lanes() as u32);
-                        self.repairs.next_paced_start = self.repairs.next_paced_start.max(self.now) + gap;
-                    }
-                }
+        let mut may_repair = true;
+        while let Some((worker, rank, id)) = self.next_repair(may_repair) {
+            if !rank.is_whole && !self.repairs.pace.admits(self.now) {
+                may_repair = false;
+                continue;
+            }
+            self.repairs.ready.entry(worker).or_default().pop_first();
+            if self.can_repair(id, rank, worker) {
+                let (kind, layout) = (rank.kind(), self.repaired_layout(id));
+                self.start_job(kind, id, layout, worker);
             }
         }
+        if may_repair {
+            self.repairs.pace.note_nothing_to_start();
+        }
         self.repairs.ready.retain(|_, queue| !queue.is_empty());
+    }
+
+    /// The most endangered extent for which a worker is free. Among equals, workers get jobs in proportion to what
+    /// they have left to do, so that they finish together.
+    fn next_repair(&self, may_repair: bool) -> Option<(NodeId, Rank, ExtentId)> {
+        let most_redundancy = if self.repairs.held_off_until.is_some() { 0 } else { i8::MAX };
+        let candidates = self.repairs.ready.iter().filter_map(|(&worker, queue)| {
+            let &(rank, id) = queue.first().filter(|(rank, _)| rank.redundancy <= most_redundancy)?;
+            let running = self.jobs_ahead(worker, rank.kind());
+            let is_free = (may_repair || rank.is_whole) && running < self.concurrency(worker, rank.kind());
+            is_free.then_some((rank, Reverse(1024 * queue.len() / (running + 1)), worker, id))
+        });
+        candidates.min().map(|(rank, _, worker, id)| (worker, rank, id))
+    }
+
+    fn concurrency(&self, worker: NodeId, kind: Kind) -> usize {
+        let spindles = self.nodes[worker].spindles();
+        if kind == Kind::Move && self.repairs.pace.has_clients(self.now) {
+            spindles.div_ceil(SPINDLES_PER_MOVE)
+        } else {
+            (spindles * JOBS_PER_SPINDLE).clamp(JOBS_PER_NODE.0, JOBS_PER_NODE.1)
+        }
     }
 
     /// A move waits for repairs, but no repair for a move.
     fn jobs_ahead(&self, worker: NodeId, kind: Kind) -> usize {
         let moves = if kind == Kind::Move { self.jobs.running_on(worker, Kind::Move) } else { 0 };
         self.jobs.running_on(worker, Kind::Repair) + moves
+    }
+
+    /// The nodes that a rebuild can count on.
+    pub(super) fn survivors(&self) -> impl Iterator<Item = (NodeId, &Node)> {
+        self.nodes.iter().filter(|(_, node)| node.is_up() || node.answers(self.now))
+    }
+
+    /// Counts a repair of `pieces` pieces that is starting against the pace.
+    pub(super) fn charge_repair(&mut self, id: ExtentId, pieces: usize) -> Charge {
+        let extent = &self.extents.all[&id];
+        let seconds = RepairModel::default().job_seconds(extent.layout.scheme(), piece_bytes(extent), pieces);
+        let spindles: usize = self.survivors().map(|(_, node)| node.spindles()).sum();
+        let cell_seconds = seconds / spindles.max(1) as f64;
+        let urgency = Urgency::of(self.repairs.pending[&id].redundancy.into());
+        Charge { urgency, cell_seconds, gap: self.repairs.pace.charge(self.now, cell_seconds, urgency) }
     }
 
     /// Whatever makes this false queues the extent again when it changes, or a retry is set here.

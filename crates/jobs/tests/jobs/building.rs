@@ -32,7 +32,7 @@ fn jobs_spread_their_reads_over_the_copies() {
 
 #[test]
 fn two_lost_pieces_are_decoded_from_one_read_of_each_row() {
-    let mut cluster = Cluster::holding("4+2", 2100);
+    let mut cluster = Cluster::holding("4+2", 8400);
     cluster.lose(1);
     cluster.lose(4);
     cluster.repair(&[4, 1]).unwrap();
@@ -41,7 +41,7 @@ fn two_lost_pieces_are_decoded_from_one_read_of_each_row() {
 
 #[test]
 fn a_drain_copies_the_piece_instead_of_decoding_it() {
-    let cluster = Cluster::holding("4+2", 2100);
+    let cluster = Cluster::holding("4+2", 8400);
     cluster.repair(&[2]).unwrap();
     assert_eq!(cluster.reads(), [0, 0, 3, 0, 0, 0]);
 }

@@ -15,6 +15,11 @@ pub fn report(sheet: &mut Sheet, status: &Status) {
             "If nothing else fails, nothing is degraded by then. 4294967295 while no time can be promised.",
             status.redundancy_bound_seconds,
         ),
+        (
+            "redundancy_estimate_seconds",
+            "When nothing will be degraded, at the present pace of repair.",
+            status.redundancy_estimate_seconds.unwrap_or(status.redundancy_bound_seconds),
+        ),
         ("repaired_bytes", "Data repaired since nothing was last degraded.", status.repaired_bytes),
         (
             "scrub_damaged_pieces",

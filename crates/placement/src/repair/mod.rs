@@ -6,7 +6,7 @@ mod time;
 
 use weir_core::NodeId;
 
-pub use time::{Lost, RepairModel, Survivor};
+pub use time::{LostPiece, Rebuild, RepairModel, Survivor, Urgency};
 
 use crate::{Ledger, Nodes};
 

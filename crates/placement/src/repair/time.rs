@@ -1,119 +1,255 @@
 //! How long a rebuild takes, not counting the time to notice the loss.
 //!
-//! Each lost byte is read from `k` pieces and written once. The rebuild is as slow as the slowest of: all
-//! spindles together, all networks together, and the node with the most traffic that no other can take over.
+//! A job reads a lost piece's length from `k` pieces and writes it once, in long runs that each cost one seek. Work is
+//! counted in seconds of one spindle. The rebuild is as slow as the slowest of: all spindles together, the spindles of
+//! the busiest node, and the network of the busiest node.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use weir_core::Scheme;
 use weir_core::size::MIB;
+use weir_core::{NodeId, Scheme};
 
-/// The pieces of one scheme that must be rebuilt.
+/// No schedule keeps every spindle busy, so the promise counts on only this part of repair's share.
+const PROMISED_PART_OF_SHARE: f64 = 2.0 / 3.0;
+/// However much clients feel it, jobs are started fast enough to use this part of repair's share.
+const FLOOR_PART_OF_SHARE: f64 = 0.75;
+/// The last job may have to share a spindle with this many others.
+const RIVALS_OF_THE_LAST_JOB: f64 = 3.0;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Lost {
-    pub scheme: Scheme,
-    pub bytes: u64,
-    pub pieces: u64,
+pub enum Urgency {
+    /// One more loss would lose the data.
+    Urgent,
+    Normal,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Survivor {
-    pub spindles: u32,
-    /// What this node must read or write itself: it has the only source, or is the planned target.
-    pub forced_bytes: u64,
-    /// The number of pieces that those bytes are in.
-    pub forced_pieces: u64,
+impl Urgency {
+    /// `redundancy` is the number of further pieces that the extent could lose.
+    pub fn of(redundancy: isize) -> Self {
+        if redundancy > 0 { Urgency::Normal } else { Urgency::Urgent }
+    }
+
+    /// The part of a spindle's time that a node's scheduler guarantees to repair, however busy clients keep it.
+    pub fn share(self) -> f64 {
+        match self {
+            Urgency::Urgent => 0.45,
+            Urgency::Normal => 0.3,
+        }
+    }
+
+    /// The part of all spindles' time below which repair is never paced.
+    pub fn floor(self) -> f64 {
+        self.share() * FLOOR_PART_OF_SHARE
+    }
 }
 
+/// What the hardware is assumed to be capable of.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct RepairModel {
-    /// Pieces move in slices of this size, each of which pays a seek.
-    pub slice_bytes: u64,
+    /// Pieces are read and written in runs of this size.
+    pub run_bytes: u64,
     pub seek: Duration,
     pub spindle_bytes_per_second: u64,
-    /// The part of each spindle's time that repair is guaranteed.
-    pub share: f64,
-    /// Of each node.
+    /// The part of a node's network that repair can count on, each way.
     pub network_bytes_per_second: u64,
+    /// A small piece takes little of a spindle, but its job still takes calls, commits and processor time. So no job
+    /// counts for less than this.
+    pub least_job: Duration,
 }
 
-/// The stand-in spindle, and 10 Gbit/s.
+/// The stand-in spindle, and half of 10 Gbit/s.
 impl Default for RepairModel {
     fn default() -> Self {
         Self {
-            slice_bytes: MIB,
+            run_bytes: 4 * MIB,
             seek: Duration::from_millis(8),
             spindle_bytes_per_second: 180_000_000,
-            share: 0.3,
-            network_bytes_per_second: 1_250_000_000,
+            network_bytes_per_second: 625_000_000,
+            least_job: Duration::from_millis(100),
         }
     }
 }
 
 impl RepairModel {
-    /// The least time that the rebuild can take. `Duration::MAX` if there is work and nobody to do it.
-    pub fn time(&self, lost: &[Lost], survivors: &[Survivor]) -> Duration {
-        let (mut spindle_seconds, mut network_bytes) = (0.0, 0.0);
-        for lost in lost {
-            let sources = lost.scheme.data_pieces() as f64;
-            spindle_seconds += (sources + 1.0) * self.spindle_seconds(lost.bytes, lost.pieces);
-            network_bytes += sources * lost.bytes as f64;
-        }
-        if spindle_seconds == 0.0 {
-            return Duration::ZERO;
-        }
-        let spindles = |node: &Survivor| self.share * f64::from(node.spindles.max(1));
-        let disks = spindle_seconds / survivors.iter().map(spindles).fold(0.0, |sum, one| sum + one);
-        let network = network_bytes / (survivors.len() as f64 * self.network_bytes_per_second as f64);
-        let forced = survivors
-            .iter()
-            .map(|node| self.spindle_seconds(node.forced_bytes, node.forced_pieces) / spindles(node));
-        Duration::try_from_secs_f64(forced.fold(disks.max(network), f64::max)).unwrap_or(Duration::MAX)
+    /// The work of a job that rebuilds `pieces` pieces of one extent.
+    pub fn job_seconds(&self, scheme: Scheme, piece_bytes: u64, pieces: usize) -> f64 {
+        let reads = scheme.data_pieces() as f64 * self.read_seconds(piece_bytes);
+        (reads + pieces as f64 * self.write_seconds(piece_bytes)).max(self.least_job.as_secs_f64())
     }
 
-    /// The time to promise: twice the formula, since no schedule keeps every spindle busy to the end.
-    pub fn promise(&self, lost: &[Lost], survivors: &[Survivor]) -> Duration {
-        self.time(lost, survivors).saturating_mul(2)
+    fn read_seconds(&self, piece_bytes: u64) -> f64 {
+        // Slots are a little larger than the blocks that they hold, and that costs no further run.
+        let runs = (piece_bytes - piece_bytes / 128).div_ceil(self.run_bytes);
+        runs as f64 * self.seek.as_secs_f64() + piece_bytes as f64 / self.spindle_bytes_per_second as f64
     }
 
-    /// Every piece may end in a short slice.
-    fn spindle_seconds(&self, bytes: u64, pieces: u64) -> f64 {
-        let slices = bytes as f64 / self.slice_bytes as f64 + pieces as f64;
-        slices * self.seek.as_secs_f64() + bytes as f64 / self.spindle_bytes_per_second as f64
+    /// Making the piece durable costs a seek, and so does recording it.
+    fn write_seconds(&self, piece_bytes: u64) -> f64 {
+        self.read_seconds(piece_bytes) + 2.0 * self.seek.as_secs_f64()
     }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Survivor {
+    pub spindles: u32,
+    /// Pieces that have no target yet are taken to go where the room is.
+    pub free_bytes: u64,
+}
+
+/// A piece that must be rebuilt.
+#[derive(Clone, Copy, Debug)]
+pub struct LostPiece<'a> {
+    pub scheme: Scheme,
+    pub bytes: u64,
+    pub urgency: Urgency,
+    /// The nodes that have good pieces of its extent, as far as they are known.
+    pub sources: &'a [NodeId],
+    pub target: Option<NodeId>,
+}
+
+/// Work, and the time that one spindle needs for it when repair has no more than its share.
+#[derive(Clone, Copy, Default)]
+struct SpindleTime {
+    alone: f64,
+    at_share: f64,
+}
+
+impl SpindleTime {
+    fn add(&mut self, seconds: f64, urgency: Urgency) {
+        self.alone += seconds;
+        self.at_share += seconds / urgency.share();
+    }
+}
+
+struct NodeWork {
+    survivor: Survivor,
+    spindle_time: SpindleTime,
+    sent_bytes: f64,
+    received_bytes: f64,
+}
+
+/// The work of a rebuild, and how it falls on the survivors.
+pub struct Rebuild {
+    model: RepairModel,
+    nodes: BTreeMap<NodeId, NodeWork>,
+    total: SpindleTime,
+    longest_write: SpindleTime,
+}
+
+impl Rebuild {
+    pub fn new(model: RepairModel, survivors: impl IntoIterator<Item = (NodeId, Survivor)>) -> Self {
+        let idle = |(node, survivor)| {
+            let spindle_time = SpindleTime::default();
+            (node, NodeWork { survivor, spindle_time, sent_bytes: 0.0, received_bytes: 0.0 })
+        };
+        let (total, longest_write) = Default::default();
+        Self { model, nodes: survivors.into_iter().map(idle).collect(), total, longest_write }
+    }
+
+    /// Adds `count` pieces like this one.
+    pub fn add(&mut self, piece: LostPiece, count: f64) {
+        let LostPiece { scheme, bytes, urgency, sources, target } = piece;
+        let (read, write) = (self.model.read_seconds(bytes), self.model.write_seconds(bytes));
+        self.total.add(count * self.model.job_seconds(scheme, bytes, 1), urgency);
+        if write / urgency.share() > self.longest_write.at_share {
+            self.longest_write = SpindleTime { alone: write, at_share: write / urgency.share() };
+        }
+
+        let needed = scheme.data_pieces() as f64;
+        let reads_of_each = count * needed / (sources.len() as f64).max(needed);
+        let room_of = |node: &NodeId, work: &NodeWork| match target {
+            Some(target) => f64::from(*node == target),
+            None if sources.contains(node) => 0.0,
+            None => work.survivor.free_bytes as f64,
+        };
+        let all_room: f64 = self.nodes.iter().map(|(node, work)| room_of(node, work)).sum();
+        for (node, work) in &mut self.nodes {
+            let reads = if sources.contains(node) { reads_of_each } else { 0.0 };
+            let writes = count * room_of(node, work) / all_room.max(1.0);
+            work.spindle_time.add(reads * read + writes * write, urgency);
+            work.sent_bytes += reads * bytes as f64;
+            work.received_bytes += writes * needed * bytes as f64;
+        }
+    }
+
+    /// The time within which it ends, however busy clients are. `Duration::MAX` if there is nobody to do the work.
+    pub fn promise(&self) -> Duration {
+        let spindles = self.spindle_seconds(|time| time.at_share) / PROMISED_PART_OF_SHARE;
+        let last_job = (1.0 + RIVALS_OF_THE_LAST_JOB) * self.longest_write.at_share;
+        duration(spindles.max(self.network_seconds()) + last_job)
+    }
+
+    /// The time that it will probably take, if repair goes on using this part of all spindles' time.
+    pub fn estimate(&self, part_of_spindles: f64) -> Duration {
+        let together = self.total.alone / (part_of_spindles * self.spindles());
+        let busiest = self.busiest_node_seconds(|time| time.alone);
+        duration(together.max(busiest).max(self.longest_write.alone))
+    }
+
+    fn spindle_seconds(&self, seconds: fn(SpindleTime) -> f64) -> f64 {
+        (seconds(self.total) / self.spindles()).max(self.busiest_node_seconds(seconds))
+    }
+
+    fn busiest_node_seconds(&self, seconds: fn(SpindleTime) -> f64) -> f64 {
+        let of_node = |work: &NodeWork| seconds(work.spindle_time) / f64::from(work.survivor.spindles.max(1));
+        self.nodes.values().map(of_node).fold(0.0, f64::max)
+    }
+
+    fn network_seconds(&self) -> f64 {
+        let bytes = self.nodes.values().map(|work| work.sent_bytes.max(work.received_bytes));
+        bytes.fold(0.0, f64::max) / self.model.network_bytes_per_second as f64
+    }
+
+    fn spindles(&self) -> f64 {
+        self.nodes.values().fold(0.0, |sum, work| sum + f64::from(work.survivor.spindles.max(1)))
+    }
+}
+
+fn duration(seconds: f64) -> Duration {
+    Duration::try_from_secs_f64(seconds).unwrap_or(Duration::MAX)
 }
 
 #[cfg(test)]
 mod tests {
+    use weir_core::{Stripe, slot};
+
     use super::*;
 
+    const HOUR: Duration = Duration::from_secs(3600);
+
     /// The fleet without one 48 TB node has 63 nodes and 388 spindles.
-    fn fleet_survivors() -> Vec<Survivor> {
+    fn fleet() -> Rebuild {
         let nodes = [(10, 1), (8, 2), (8, 3), (6, 4), (7, 6), (4, 8), (20, 12)];
-        let survivor = |spindles| Survivor { spindles, forced_bytes: 0, forced_pieces: 0 };
-        nodes.into_iter().flat_map(|(count, spindles)| vec![survivor(spindles); count]).collect()
+        let survivor = |spindles| Survivor { spindles, free_bytes: spindles.into() };
+        let survivors = nodes.into_iter().flat_map(|(count, spindles)| vec![survivor(spindles); count]);
+        Rebuild::new(RepairModel::default(), (0..).map(NodeId).zip(survivors))
     }
 
-    const LOST: Lost = Lost { scheme: Scheme::Copies(3), bytes: 33_600_000_000_000, pieces: 0 };
+    /// Loses 33.6 TB in pieces of 256 MiB.
+    fn losing_stripes(mut rebuild: Rebuild, urgency: Urgency, target: Option<NodeId>) -> Rebuild {
+        let (scheme, bytes) = (Scheme::Stripe(Stripe::new(4, 2).unwrap()), slot::bytes_of(65_536));
+        rebuild.add(LostPiece { scheme, bytes, urgency, sources: &[], target }, 33.6e12 / bytes as f64);
+        rebuild
+    }
 
     #[test]
-    fn streaming_rebuilds_a_large_node_within_an_hour_and_seeks_slow_it_down() {
-        let streaming = RepairModel { seek: Duration::ZERO, ..RepairModel::default() };
-        assert_eq!(streaming.time(&[LOST], &fleet_survivors()).as_secs() / 60, 53);
-        assert_eq!(RepairModel::default().time(&[LOST], &fleet_survivors()).as_secs() / 60, 126);
+    fn a_large_node_of_stripes_is_promised_within_five_hours_and_sooner_if_it_is_urgent() {
+        let promise = |urgency| losing_stripes(fleet(), urgency, None).promise();
+        assert!((4 * HOUR..5 * HOUR).contains(&promise(Urgency::Normal)));
+        assert!(promise(Urgency::Urgent) < 3 * HOUR + HOUR / 10);
     }
 
     #[test]
     fn a_node_that_must_do_it_all_sets_the_pace() {
-        let mut survivors = fleet_survivors();
-        let spread = RepairModel::default().time(&[LOST], &survivors);
-        survivors[0].forced_bytes = LOST.bytes;
-        assert!(RepairModel::default().time(&[LOST], &survivors) > spread * 100);
+        let promise = |target| losing_stripes(fleet(), Urgency::Normal, target).promise();
+        assert!(promise(Some(NodeId(0))) > promise(None) * 50);
     }
 
     #[test]
     fn nothing_takes_no_time_and_nobody_takes_for_ever() {
-        assert_eq!(RepairModel::default().promise(&[], &[]), Duration::ZERO);
-        assert_eq!(RepairModel::default().promise(&[LOST], &[]), Duration::MAX);
+        assert_eq!(fleet().promise(), Duration::ZERO);
+        let nobody = Rebuild::new(RepairModel::default(), []);
+        assert_eq!(losing_stripes(nobody, Urgency::Normal, None).promise(), Duration::MAX);
     }
 }

@@ -17,6 +17,7 @@ mod late_claims;
 mod overload;
 mod ownership;
 mod repair;
+mod repair_pace;
 mod rollbacks;
 mod sharing;
 mod slowness;

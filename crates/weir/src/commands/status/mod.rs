@@ -101,7 +101,8 @@ fn summary(status: &Status, cells: usize) -> String {
         let outlook = match &status.no_bound_reason {
             Some(reason) => format!("No time can be promised: {reason}."),
             None => format!(
-                "If nothing else fails, all is whole within {}.",
+                "If nothing else fails, all is whole in about {}, and certainly within {}.",
+                within(status.redundancy_estimate_seconds.unwrap_or(status.redundancy_bound_seconds)),
                 within(status.redundancy_bound_seconds)
             ),
         };
