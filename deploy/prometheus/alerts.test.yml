@@ -85,3 +85,21 @@ tests:
           - exp_labels: { severity: ticket }
             exp_annotations:
               summary: Reads take over 10 ms at p99. Look at the flash hit ratio, and for a slow node.
+
+  - name: a disk is named when its errors mount, and when it fails
+    interval: 1m
+    input_series:
+      - { series: 'weir_cell_disk_errors_total{instance="c0", node="n3", disk="sdb", kind="read"}', values: "0 1x5 46x9" }
+      - { series: 'weir_cell_disk_state{instance="c0", node="n3", disk="sdb", state="failed"}', values: "_x10 1x5" }
+    alert_rule_test:
+      - { eval_time: 5m, alertname: WeirDiskErrors }
+      - eval_time: 9m
+        alertname: WeirDiskErrors
+        exp_alerts:
+          - exp_labels: { severity: ticket, node: n3, disk: sdb }
+            exp_annotations: { summary: Disk sdb of n3 keeps having errors. Drain it before it fails. }
+      - eval_time: 13m
+        alertname: WeirDiskLost
+        exp_alerts:
+          - exp_labels: { severity: ticket, node: n3, disk: sdb }
+            exp_annotations: { summary: Disk sdb of n3 has failed or is missing. Replace it or remove it. }

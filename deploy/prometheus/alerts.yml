@@ -24,6 +24,19 @@ groups:
         annotations:
           summary: "Node {{ $labels.node }} is lost. Bring it back, replace it or forget it."
 
+      - alert: WeirDiskLost
+        expr: max without (instance, state) (weir_cell_disk_state{state=~"failed|missing"}) == 1
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Disk {{ $labels.disk }} of {{ $labels.node }} has failed or is missing. Replace it or remove it."
+
+      - alert: WeirDiskErrors
+        expr: sum without (instance, kind) (increase(weir_cell_disk_errors_total[1d])) >= 10
+        labels: { severity: ticket }
+        annotations:
+          summary: "Disk {{ $labels.disk }} of {{ $labels.node }} keeps having errors. Drain it before it fails."
+
       - alert: WeirRepairStalled
         expr: |
           max without (instance) (weir_cell_degraded_bytes) > 0

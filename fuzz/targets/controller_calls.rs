@@ -36,6 +36,7 @@ fn heartbeat(name: &str) -> Heartbeat {
         load: Default::default(),
         damaged: vec![PieceId(1)],
         trouble: None,
+        disks: Default::default(),
     }
 }
 

@@ -28,6 +28,7 @@ struct Shared {
     config: DeviceConfig,
     dispatcher: Rc<Dispatcher>,
     faults: Rc<InjectedFaults>,
+    opening: u64,
     _tasks: [Task; 2],
 }
 
@@ -50,7 +51,7 @@ impl Device {
             host.spawn_scoped(dispatcher.clone().run()),
             host.spawn_scoped(watchdog::watch(dispatcher.clone())),
         ];
-        Ok(Self(Rc::new(Shared { config, dispatcher, faults, _tasks: tasks })))
+        Ok(Self(Rc::new(Shared { config, dispatcher, faults, opening: host.random(), _tasks: tasks })))
     }
 
     pub fn config(&self) -> &DeviceConfig {
@@ -118,6 +119,11 @@ impl Device {
 
     pub fn injected_faults(&self) -> &InjectedFaults {
         &self.0.faults
+    }
+
+    /// Differs each time that a device is opened, which is when its statistics and errors start from zero.
+    pub fn opening(&self) -> u64 {
+        self.0.opening
     }
 
     pub fn stats(&self) -> DeviceStats {

@@ -5,14 +5,7 @@ use std::io;
 
 use weir_host::Signal;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct ErrorCounts {
-    pub read: u64,
-    /// Failed writes and syncs.
-    pub write: u64,
-    /// Reads that succeeded, but returned bytes that failed their checksum.
-    pub checksum: u64,
-}
+use crate::ErrorCounts;
 
 #[derive(Default)]
 pub struct Health {

@@ -21,10 +21,10 @@ mod scheduler;
 mod stand_in;
 mod watchdog;
 
-pub use config::{DeviceConfig, StandInModel, Tier};
+pub use config::{DeviceConfig, LocalDisks, StandInModel};
 pub use device::Device;
 pub use dispatch::DeviceStats;
-pub use health::ErrorCounts;
 pub use scheduler::Priority;
 pub use stand_in::InjectedFaults;
 pub use weir_host::device::{PAGE_BYTES, aligned_buffer};
+pub use weir_wire::disk::{ErrorCounts, Tier};

@@ -82,6 +82,7 @@ pub async fn beat_for_ever(node: Rc<Node>) {
             },
             damaged: store.damaged(MAX_DAMAGED),
             trouble: store.trouble(),
+            disks: Default::default(),
         };
 
         node.last_beat.borrow_mut().load = heartbeat.load;

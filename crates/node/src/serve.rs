@@ -64,6 +64,9 @@ impl Node {
                     node.job_queue.run(responder, node.jobs.check_parity(&check)).await
                 });
             }
+            NodeCall::DiskCommand(_, responder) => {
+                responder.reply(Err("this node has no single disks".into()))
+            }
             NodeCall::Limp(limp, responder) => {
                 self.devices.dials.added_latency.set(limp.added_latency);
                 responder.reply(());

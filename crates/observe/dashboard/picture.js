@@ -30,7 +30,18 @@ let pointerX = null;
 function troubleOf(node) {
   if (node.state !== "lost" && node.maintenance_seconds !== null) return "maintenance";
   if (node.state !== "up") return node.state;
-  return node.draining ? "draining" : null;
+  if (node.draining) return "draining";
+  const ailing = node.disks.find((disk) => stateOf(disk) !== "active");
+  return ailing ? `disk ${stateOf(ailing)}` : null;
+}
+
+// A failed disk's state carries its reason, so it is an object and not a word.
+const stateOf = (disk) => (typeof disk.state === "string" ? disk.state : "failed");
+
+function diskSummary(disk) {
+  const errors = disk.errors.read + disk.errors.write + disk.errors.checksum;
+  const state = stateOf(disk) === "active" ? `${percent(disk.busy_share)} busy` : stateOf(disk);
+  return errors > 0 ? `${state}, ${count(errors, "error")}` : state;
 }
 
 export function drawPicture(status, copies) {
@@ -157,7 +168,7 @@ function showTip({ bars, left, right, pitch, floor, y }, cursor, x) {
     ...PARTS.toReversed().map((part) => row(size(space[part.field]), swatch(part), part.name)),
     row(node.domain, "Domain"),
     row(whole(node.load.reads_per_second), "Reads a second"),
-    row(percent(node.load.spindle_busy_share), "Spindles busy"),
+    ...node.disks.map((disk) => row(diskSummary(disk), shortened(disk.path.split("/").at(-1), 14))),
   );
   tip.style.left = `${x + 16 + TIP_WIDTH < right ? x + 16 : x - 16 - TIP_WIDTH}px`;
 }

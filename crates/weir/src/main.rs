@@ -74,6 +74,9 @@ enum Command {
         #[command(flatten)]
         role: Option<roles::Node>,
     },
+    /// List, add, drain and remove the disks of nodes
+    #[command(subcommand)]
+    Disk(commands::disk::Command),
     /// Run a gateway, which serves volumes over NBD
     Gateway(roles::Gateway),
     /// Run a controller
@@ -155,6 +158,7 @@ async fn run(host: Host, cli: Cli) -> Result<()> {
         }
         Command::Node { action: Some(NodeAction::Any(action)), .. } => action.run(&client()?, output).await,
         Command::Node { role, .. } => role.context("a node needs --dir")?.run(host, output).await,
+        Command::Disk(command) => command.run(&client()?, output).await,
         Command::Gateway(role) => role.run(host, output).await,
         Command::Controller(role) => role.run(host, output).await,
         Command::Directory(role) => role.run(host, output).await,

@@ -9,6 +9,7 @@ use weir_core::slot::BLOCK_BYTES;
 use weir_core::{CellId, ExtentId, Identity, Policy, Role, is_plain_name};
 
 use crate::control::{Answer, VolumeInfo};
+use crate::disk::DiskCommand;
 use crate::status::Status;
 use crate::usage::{Caps, Usage};
 
@@ -31,6 +32,7 @@ crate::service! {
         422: ForgetNode by Operator => Outcome<()>,
         425: MaintainNode by Operator => Outcome<()>,
         426: ResumeNode by Operator => Outcome<()>,
+        427: CommandDisk by Operator => Outcome<()>,
         430: StartScrub by Operator => Answer<u64>,
     }
 }
@@ -158,6 +160,13 @@ pub struct DeleteVolumes {
 pub struct ThrottleNode {
     pub name: String,
     pub added_latency: Duration,
+}
+
+/// Passed on to the node. A drain is refused at once if the cell could not do without the disk.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CommandDisk {
+    pub node: String,
+    pub command: DiskCommand,
 }
 
 /// Refused at once if the other nodes could not hold everything with headroom.

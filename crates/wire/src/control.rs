@@ -11,6 +11,7 @@ use weir_core::{
     SessionId, Stamp, Term, Ticket, VolumeId,
 };
 
+use crate::disk::Disks;
 use crate::latency::Latencies;
 use crate::status::{Counters, NodeLoad, NodeState};
 use crate::usage::{Caps, Usage};
@@ -92,6 +93,7 @@ pub struct Heartbeat {
     pub damaged: Vec<PieceId>,
     /// Set while the node can store nothing: a sync has failed, or the real disk is full.
     pub trouble: Option<String>,
+    pub disks: Disks,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -5,6 +5,7 @@ mod cluster_status;
 pub mod control;
 mod controllers;
 pub mod directory;
+pub mod disk;
 pub mod forward;
 pub mod latency;
 pub mod node;

@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 use weir_core::slot::Tag;
 use weir_core::{DiskId, Heat, Incarnation, PieceId, Scheme, Stamp};
 
+use crate::disk::DiskCommand;
+
 crate::service! {
     NodeCall at Node {
         100: Append by Gateway => Result<JournalRoom, NodeError>,
@@ -30,6 +32,7 @@ crate::service! {
         124: CheckParity by Controller => Result<Vec<PieceId>, JobError>,
         125: Limp by Controller => (),
         126: Witness by Controller => Result<(), NodeError>,
+        130: DiskCommand by Controller => Result<(), String>,
     }
 }
 

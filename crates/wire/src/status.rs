@@ -6,6 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use weir_core::{Incarnation, Term};
 
+use crate::disk::DiskReport;
 use crate::latency::Latencies;
 
 /// Stands for no bound at all. It is a number, so that whoever compares it with a deadline gets the right answer.
@@ -153,6 +154,8 @@ pub struct NodeReport {
     pub striped_bytes: u64,
     pub flash_bytes: u64,
     pub load: NodeLoad,
+    /// As of its last heartbeat to this controller.
+    pub disks: Vec<DiskReport>,
     /// By number of copies.
     pub space: BTreeMap<String, NodeSpace>,
 }

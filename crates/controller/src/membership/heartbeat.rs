@@ -38,9 +38,13 @@ impl Cell {
 
         let id = known.unwrap_or_else(|| self.enrol(&beat));
         let record = &self.nodes[id].record;
-        if (record.incarnation, record.disk, &record.profile) != (beat.incarnation, beat.disk, &beat.profile)
+        let (known, told) = (&record.profile, &beat.profile);
+        if (record.incarnation, record.disk) != (beat.incarnation, beat.disk)
+            || (&known.address, &known.labels) != (&told.address, &told.labels)
         {
             self.reincarnate(id, &beat);
+        } else if known != told {
+            self.resize_node(id, told);
         }
         self.hear_testimony(id, &beat);
         let node = &mut self.nodes[id];
@@ -52,6 +56,7 @@ impl Cell {
         if had_trouble != node.trouble.is_some() {
             self.doubt_node(id);
         }
+        self.hear_of_disks(id, beat.disks);
         for piece in beat.damaged {
             self.mark_flawed(id, piece, Flaw::Damaged);
         }
@@ -71,6 +76,7 @@ impl Cell {
         if profile.usable_bytes > profile.capacity_bytes
             || sizes.iter().any(|&bytes| bytes > MAX_NODE_BYTES)
             || profile.spindles > MAX_SPINDLES
+            || beat.disks.each.len() > MAX_SPINDLES as usize
         {
             return Err("its sizes make no sense".into());
         }
@@ -107,6 +113,7 @@ impl Cell {
             draining: false,
             maintenance: None,
             forgotten: false,
+            disk_errors: Vec::new(),
         };
         let id = self.add_node(record, NodeState::Suspect);
         self.save_node(id);

@@ -1,5 +1,6 @@
 //! The nodes: who they are, whether they answer, and whether their disks hold what the records say.
 
+mod disks;
 mod health;
 mod heartbeat;
 mod inventory;
@@ -14,6 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
+pub use disks::DiskErrors;
 pub use heartbeat::MAX_NODES;
 pub use jury::Jury;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -65,6 +67,7 @@ pub struct Node {
     /// The incarnations before this one, newest last.
     predecessors: Vec<Incarnation>,
     pub load: NodeLoad,
+    pub disks: disks::NodeDisks,
     counters: Counters,
 
     /// The pieces that layouts name.
@@ -113,7 +116,7 @@ impl Node {
     }
 
     pub fn takes_pieces(&self) -> bool {
-        self.is_up() && !self.stands_aside()
+        self.is_up() && !self.stands_aside() && !self.disks.lacks_journal
     }
 
     pub fn answers(&self, now: Instant) -> bool {
@@ -121,10 +124,12 @@ impl Node {
     }
 
     fn standing(&self) -> Standing {
-        match self.state {
-            _ if self.is_leaving() => Standing::Gone,
-            NodeState::Up if !self.stands_aside() => Standing::Accepting,
-            _ => Standing::Paused,
+        if self.is_leaving() {
+            Standing::Gone
+        } else if self.takes_pieces() {
+            Standing::Accepting
+        } else {
+            Standing::Paused
         }
     }
 }
@@ -164,7 +169,7 @@ impl Nodes {
             state: node.state,
             incarnation: node.record.incarnation,
             forgotten: node.record.forgotten,
-            stands_aside: node.stands_aside(),
+            stands_aside: node.stands_aside() || node.disks.lacks_journal,
         };
         self.iter().map(view).collect()
     }
@@ -213,6 +218,7 @@ impl Cell {
             trouble: None,
             predecessors: Vec::new(),
             load: NodeLoad::default(),
+            disks: disks::NodeDisks::default(),
             counters: Counters::default(),
             pieces: FxHashMap::default(),
             flaws: FxHashMap::default(),

@@ -18,6 +18,8 @@ use weir_core::{
 };
 use weir_wire::control::{Extent, Garbage, NodeProfile, VolumeInfo};
 
+use crate::membership::DiskErrors;
+
 const VERSION: u8 = 1;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,6 +43,8 @@ pub struct NodeRecord {
     /// The time that is left of it. This runs ahead of the store, and is saved now and then.
     pub maintenance: Option<Duration>,
     pub forgotten: bool,
+    /// This too runs ahead of the store.
+    pub disk_errors: Vec<DiskErrors>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

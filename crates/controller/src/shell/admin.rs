@@ -3,7 +3,8 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use weir_wire::admin::{AdminCall, Outcome, ThrottleNode};
+use weir_core::NodeId;
+use weir_wire::admin::{AdminCall, CommandDisk, Outcome, ThrottleNode};
 use weir_wire::control::Answer;
 use weir_wire::directory::CellCall;
 use weir_wire::node::Limp;
@@ -14,7 +15,7 @@ use super::office::Office;
 use crate::cell::Cell;
 
 /// Outlasts a node's hiccup, and is well within a command's patience.
-const THROTTLE_TIMEOUT: Duration = Duration::from_secs(5);
+const NODE_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub fn serve(desk: &Desk, call: AdminCall) {
     match call {
@@ -31,6 +32,7 @@ pub fn serve(desk: &Desk, call: AdminCall) {
         AdminCall::GrowVolume(call, to) => answer(desk, to, |cell| cell.grow_volume(call)),
         AdminCall::CapVolume(call, to) => answer(desk, to, |cell| cell.cap_volume(call)),
         AdminCall::ThrottleNode(call, to) => desk.answer(to, |office| throttle(office, call)),
+        AdminCall::CommandDisk(call, to) => desk.answer(to, |office| command_disk(office, call)),
         AdminCall::DrainNode(call, to) => answer(desk, to, |cell| cell.drain_node(&call.name)),
         AdminCall::MaintainNode(call, to) => answer(desk, to, |cell| cell.maintain_node(call)),
         AdminCall::ResumeNode(call, to) => answer(desk, to, |cell| cell.resume_node(&call.name)),
@@ -59,9 +61,24 @@ async fn throttle(office: Rc<Office>, ThrottleNode { name, added_latency }: Thro
         Ok(node) => node,
         Err(unknown) => return Ok(Err(unknown)),
     };
-    let limping = office.with_link(node, |link| link.call(&Limp { added_latency }));
-    Ok(match office.host.timeout(THROTTLE_TIMEOUT, limping).await {
+    Ok(pass_on(&office, node, &name, &Limp { added_latency }).await)
+}
+
+async fn command_disk(office: Rc<Office>, call: CommandDisk) -> Outcome<()> {
+    Ok(match office.confirmed(office.look(|cell| cell.admit_disk_command(&call))).await? {
+        Ok(node) => pass_on(&office, node, &call.node, &call.command).await.flatten(),
+        Err(refusal) => Err(refusal),
+    })
+}
+
+async fn pass_on<C: Call>(
+    office: &Rc<Office>,
+    node: NodeId,
+    name: &str,
+    call: &C,
+) -> Result<C::Reply, String> {
+    match office.host.timeout(NODE_TIMEOUT, office.with_link(node, |link| link.call(call))).await {
         Ok(answer) => answer.map_err(|error| format!("{name} cannot be reached: {error}")),
         Err(_) => Err(format!("{name} does not answer")),
-    })
+    }
 }

@@ -1,6 +1,7 @@
 //! The cell as an operator sees it.
 
 mod dead_links;
+mod disks;
 mod node_space;
 mod traffic;
 mod warnings;
@@ -70,6 +71,7 @@ impl Cell {
             striped_bytes: node.striped_bytes,
             flash_bytes: node.record.profile.flash_bytes,
             load: if node.answers(self.now) { node.load } else { NodeLoad::default() },
+            disks: node.disk_reports(),
             space,
         }
     }

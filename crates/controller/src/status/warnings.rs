@@ -21,6 +21,7 @@ impl Cell {
         self.warn_of_gateways(&mut warnings);
         self.warn_of_room(&mut warnings);
         self.warn_of_nodes(&mut warnings);
+        warnings.extend(self.disk_warnings());
         warnings.extend(self.dead_link_warning());
         for (policy, why) in &self.encoding.pointless {
             if self.volumes.policies().any(|used| used == *policy) {

@@ -1,5 +1,6 @@
 //! The state machine against nodes that are only lists of pieces.
 
+mod disks;
 mod encoding;
 mod fleet;
 mod histories;

@@ -129,6 +129,7 @@ impl Rig {
             load: NodeLoad::default(),
             damaged: Vec::new(),
             trouble: None,
+            disks: Default::default(),
         };
         self.nodes.push(FakeNode { beat, is_alive: true, pieces: BTreeMap::new(), rotten: BTreeSet::new() });
     }

@@ -116,7 +116,10 @@ impl Cell {
     }
 
     pub(super) fn must_move(&self, extent: &Extent, piece: Piece) -> bool {
-        self.must_leave_its_node(extent, piece) || self.nodes[piece.node].flaws.contains_key(&piece.id)
+        let node = &self.nodes[piece.node];
+        self.must_leave_its_node(extent, piece)
+            || node.flaws.contains_key(&piece.id)
+            || node.disks.evacuating.contains(&piece.id)
     }
 
     /// A node in maintenance is waited for only by extents that still have redundancy.
@@ -131,6 +134,14 @@ impl Cell {
         self.repairs.pending.entry(id).or_default().is_optional = true;
         self.set_moves(id, Moves::from_slice(&[planned]));
         self.update_health(id);
+    }
+
+    /// The moves to a node that has lost some of its room are planned again.
+    pub fn forget_plans_for(&mut self, node: NodeId) {
+        for id in self.nodes[node].incoming.clone() {
+            self.set_moves(id, Moves::new());
+            self.update_health(id);
+        }
     }
 
     /// After a change among their nodes, earlier failures say nothing about the next attempt.

@@ -56,6 +56,7 @@ impl Cell {
             for to in targets {
                 moves.push(Move { piece: unplaced.remove(local_to(&unplaced, to).unwrap_or(0)), to });
             }
+            self.fall_back_on_own_nodes(id, &mut moves, &mut unplaced);
             self.give_homes_to_lost_pieces(&mut moves, &mut unplaced);
             let repair = self.repairs.pending.get_mut(&id).expect("only a pending repair is planned");
             if unplaced.is_empty() {
@@ -70,6 +71,20 @@ impl Cell {
             self.queue_repair(id);
         }
         without_other_targets
+    }
+
+    /// A piece for which no other node was found is rebuilt on its own after all, if that node has room for it.
+    fn fall_back_on_own_nodes(&self, id: ExtentId, moves: &mut Moves, unplaced: &mut Vec<Piece>) {
+        let (extent, repair) = (&self.extents.all[&id], &self.repairs.pending[&id]);
+        let domain = |node: NodeId| &self.nodes[node].domain;
+        unplaced.retain(|&piece| {
+            let must_leave = self.must_leave_its_node(extent, piece)
+                || repair.avoided.contains(&piece.node)
+                || self.is_overfull(piece.node)
+                || moves.iter().any(|planned| domain(planned.to) == domain(piece.node));
+            moves.extend((!must_leave).then_some(Move { piece, to: piece.node }));
+            must_leave
+        });
     }
 
     /// Where homes are too few, a good piece stays where it is, though it had found one first.
@@ -93,7 +108,10 @@ impl Cell {
             if !self.must_move(extent, piece) || moves.iter().any(|planned| planned.piece == piece) {
                 continue;
             }
-            if self.must_leave_its_node(extent, piece) || repair.avoided.contains(&piece.node) {
+            if self.must_leave_its_node(extent, piece)
+                || repair.avoided.contains(&piece.node)
+                || self.prefers_another_node(piece)
+            {
                 unplaced.push(piece);
             } else {
                 moves.push(Move { piece, to: piece.node });

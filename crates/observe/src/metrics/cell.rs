@@ -36,6 +36,7 @@ pub fn report(sheet: &mut Sheet, status: &Status) {
     }
     space(sheet, status);
     nodes(sheet, &status.nodes);
+    super::disks::report(sheet, &status.nodes);
     super::counters(sheet, "cell", status.counters);
     super::latencies(sheet, "cell", &status.latencies);
 }

@@ -4,6 +4,7 @@
 //! over processes counts anything twice.
 
 mod cell;
+mod disks;
 mod sheet;
 
 use weir_wire::latency::Latencies;

@@ -27,6 +27,7 @@ type Labels = Vec<(&'static str, String)>;
 #[derive(Debug)]
 enum Samples {
     Gauges(Vec<(Labels, f64)>),
+    Counters(Vec<(Labels, u64)>),
     Counter(u64),
     Histogram(Box<Histogram>),
 }
@@ -43,10 +44,17 @@ impl Sheet {
         keys: [&'static str; N],
         samples: impl IntoIterator<Item = ([&'a str; N], f64)>,
     ) {
-        let label = |(values, sample): ([&str; N], f64)| {
-            (keys.into_iter().zip(values.map(String::from)).collect(), sample)
-        };
-        self.add(name, help, Samples::Gauges(samples.into_iter().map(label).collect()));
+        self.add(name, help, Samples::Gauges(labelled(keys, samples)));
+    }
+
+    pub fn counters<'a, const N: usize>(
+        &mut self,
+        name: &str,
+        help: &str,
+        keys: [&'static str; N],
+        samples: impl IntoIterator<Item = ([&'a str; N], u64)>,
+    ) {
+        self.add(name, help, Samples::Counters(labelled(keys, samples)));
     }
 
     pub fn counter(&mut self, name: &str, help: &str, value: u64) {
@@ -69,12 +77,20 @@ impl Sheet {
     }
 }
 
+fn labelled<'a, const N: usize, T>(
+    keys: [&'static str; N],
+    samples: impl IntoIterator<Item = ([&'a str; N], T)>,
+) -> Vec<(Labels, T)> {
+    let labels = |values: [&str; N]| keys.into_iter().zip(values.map(String::from)).collect();
+    samples.into_iter().map(|(values, sample)| (labels(values), sample)).collect()
+}
+
 impl Collector for Sheet {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
         for Metric { name, help, samples } in &self.0 {
             let kind = match samples {
                 Samples::Gauges(_) => MetricType::Gauge,
-                Samples::Counter(_) => MetricType::Counter,
+                Samples::Counters(_) | Samples::Counter(_) => MetricType::Counter,
                 Samples::Histogram(_) => MetricType::Histogram,
             };
             let mut metric = encoder.encode_descriptor(name, help, None, kind)?;
@@ -82,6 +98,9 @@ impl Collector for Sheet {
                 Samples::Gauges(gauges) => gauges
                     .iter()
                     .try_for_each(|(labels, value)| metric.encode_family(labels)?.encode_gauge(value))?,
+                Samples::Counters(counters) => counters.iter().try_for_each(|(labels, value)| {
+                    metric.encode_family(labels)?.encode_counter::<NoLabelSet, _, u64>(value, None)
+                })?,
                 Samples::Counter(value) => metric.encode_counter::<NoLabelSet, _, u64>(value, None)?,
                 Samples::Histogram(histogram) => encode_histogram(&mut metric, histogram)?,
             }

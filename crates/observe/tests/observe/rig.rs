@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use weir_core::size::TIB;
 use weir_observe::{Dashboard, Subject};
+use weir_wire::disk::{DiskReport, DiskState, ErrorCounts, Tier};
 use weir_wire::latency::Latencies;
 use weir_wire::status::{
     ClientLoad, Counters, NodeLoad, NodeReport, NodeSpace, NodeState, SpaceReport, Status,
@@ -95,6 +96,19 @@ fn node(index: usize, capacity_bytes: u64) -> NodeReport {
         used_bytes: space.copied_bytes + space.striped_bytes + space.garbage_bytes,
         striped_bytes: space.striped_bytes,
         flash_bytes: capacity_bytes / 20,
+        disks: vec![DiskReport {
+            path: "/dev/sdb".into(),
+            identity: 1,
+            tier: Tier::Slow,
+            state: if index == 1 { DiskState::Failed("worn out".into()) } else { DiskState::Active },
+            size_bytes: capacity_bytes,
+            used_bytes: 0,
+            opening: 1,
+            errors: ErrorCounts { checksum: 46, ..ErrorCounts::default() },
+            read_bytes: 0,
+            written_bytes: 0,
+            busy_share: 0.2,
+        }],
         load: NodeLoad { reads_per_second: 900.0, flash_hit_ratio: 0.984375, ..NodeLoad::default() },
         space: [("2".into(), space), ("3".into(), space)].into(),
     }

@@ -1,4 +1,4 @@
-//! Could the cluster do without a node?
+//! Could the cluster do without a node, or without one of its disks?
 
 use weir_core::NodeId;
 
@@ -30,6 +30,28 @@ impl Ledger {
         let piece_bytes = self.held_back_bytes().saturating_mul(PIECES_HELD_BACK_IN_REHEARSAL);
         let afterwards = Headroom::new(&rehearsal, WhatIf { piece_bytes, loose: true, ..WhatIf::default() });
         match stranded_bytes.max(afterwards.deficit_bytes()) {
+            0 => Ok(()),
+            short_bytes => Err(Refusal::NoHeadroom { short_bytes }),
+        }
+    }
+
+    /// Whether the cluster would keep its headroom if `node` had `bytes` less. Whatever no longer fits on the node is
+    /// taken to be shared among the other members, in proportion to their free space.
+    pub fn can_shrink(&self, node: NodeId, bytes: u64) -> Result<(), Refusal> {
+        let Some(account) = self.account(node).filter(|account| account.is_member()) else { return Ok(()) };
+        let excess_bytes = bytes.min(account.capacity_bytes).saturating_sub(account.free_bytes());
+        let others = || self.members().filter(|&(member, _)| member != node);
+        let free_bytes: u64 = others().map(|(_, other)| other.free_bytes()).sum();
+        if excess_bytes > free_bytes {
+            return Err(Refusal::NoHeadroom { short_bytes: excess_bytes - free_bytes });
+        }
+        let mut rehearsal = self.clone();
+        rehearsal.accounts[node.0 as usize].capacity_bytes = account.capacity_bytes.saturating_sub(bytes);
+        for (member, other) in others().filter(|_| excess_bytes > 0) {
+            let share = u128::from(excess_bytes) * u128::from(other.free_bytes()) / u128::from(free_bytes);
+            rehearsal.add_loose(member, share as u64);
+        }
+        match Headroom::now(&rehearsal).deficit_bytes() {
             0 => Ok(()),
             short_bytes => Err(Refusal::NoHeadroom { short_bytes }),
         }

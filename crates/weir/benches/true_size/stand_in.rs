@@ -132,6 +132,7 @@ impl StandIn {
             load,
             damaged,
             trouble,
+            disks: Default::default(),
         }
     }
 
@@ -226,6 +227,7 @@ impl StandIn {
             NodeCall::Probe(_, to) => to.reply(Ok(())),
             NodeCall::Warm(_, to) => to.reply(()),
             NodeCall::Cool(_, to) => to.reply(()),
+            NodeCall::DiskCommand(_, to) => to.reply(Ok(())),
             NodeCall::Limp(_, to) => to.reply(()),
             NodeCall::Ping(_, to) => to.reply(()),
             NodeCall::Relay(_, to) => to.reply(None),

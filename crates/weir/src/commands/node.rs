@@ -6,19 +6,25 @@ use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use weir_core::size::Size;
 use weir_wire::admin::{DrainNode, ForgetNode, MaintainNode, ResumeNode, ThrottleNode};
+use weir_wire::disk::{DiskAction, DiskReport};
 use weir_wire::status::{NodeReport, NodeState, Status};
 
+use super::disk::NodeDisk;
 use crate::client::Client;
 use crate::terminal::{Consent, Output, Progress, Standing, Unit};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Make a node's stand-in disks limp
+    /// Make a node's disks limp, or make one of them fail, to see how the cluster copes
+    #[command(group = clap::ArgGroup::new("fault").required(true))]
     Throttle {
         name: String,
         /// Added to every disk request, like 50ms. 0ms ends it
-        #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
-        add_latency: Duration,
+        #[arg(long, group = "fault", value_name = "DURATION", value_parser = humantime::parse_duration)]
+        add_latency: Option<Duration>,
+        /// This disk answers every request with an I/O error: its path, the number of a slow disk from 0, or `flash`
+        #[arg(long, group = "fault", value_name = "DISK")]
+        fail_disk: Option<String>,
     },
     /// Move everything off a node, with no dip in redundancy
     Drain {
@@ -53,7 +59,15 @@ impl Command {
         | Self::Forget { name, .. }) = &self;
         let client = client.cell_of_node(name).await?;
         match self {
-            Self::Throttle { name, add_latency } => {
+            Self::Throttle { name, fail_disk: Some(which), .. } => {
+                let (disk, DiskReport { path, .. }) = NodeDisk::find(client, &name, &which).await?;
+                disk.order(DiskAction::InjectFailure).await?;
+                output.show(&json!({ "name": name, "failed_disk": path }), || {
+                    format!("Every request to {path} of {name} now fails.")
+                })
+            }
+            Self::Throttle { name, add_latency, .. } => {
+                let add_latency = add_latency.unwrap_or_default();
                 client.order(&ThrottleNode { name: name.clone(), added_latency: add_latency }).await?;
                 let result = json!({ "name": name, "added_latency_seconds": add_latency.as_secs_f64() });
                 output.show(&result, || match add_latency {
@@ -123,6 +137,6 @@ pub async fn until_empty(client: &Client, name: &str, tell: impl Fn(Standing)) -
     }
 }
 
-fn find<'a>(status: &'a Status, name: &str) -> Result<&'a NodeReport> {
+pub fn find<'a>(status: &'a Status, name: &str) -> Result<&'a NodeReport> {
     status.nodes.iter().find(|node| node.name == name).with_context(|| format!("there is no node '{name}'"))
 }

@@ -1,14 +1,15 @@
-//! `weir node add` and `weir node replace`: what an operator of real machines does with a screwdriver.
+//! `weir node add` and `weir node replace`: what an operator of real machines does by hand.
 
 use std::io;
 use std::num::{NonZeroU16, NonZeroU32};
 use std::path::Path;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use weir_core::size::{MIB, Size};
 use weir_host::Host;
 use weir_wire::admin::DrainNode;
+use weir_wire::disk::DiskAction;
 
 use super::job::{self, Job, Summary};
 use super::manifest::Manifest;
@@ -17,6 +18,7 @@ use super::roster::Roster;
 use super::spec::{Bytes, NodeGroup};
 use super::{down, launch};
 use crate::client::{Client, Target};
+use crate::commands::disk::NodeDisk;
 use crate::commands::node::until_empty;
 use crate::signals;
 use crate::terminal::phrase::some_of;
@@ -58,6 +60,10 @@ pub struct Add {
 #[derive(clap::Args)]
 pub struct Replace {
     name: String,
+    /// Replace only this disk, while the node runs: the number of a slow disk from 0, or `flash`. One that still
+    /// works is drained first
+    #[arg(long, value_name = "DISK", conflicts_with_all = ["capacity", "flash", "spindles"])]
+    disk: Option<String>,
     /// The new slow tier [default: as before]
     #[arg(long, value_name = "SIZE")]
     capacity: Option<Size>,
@@ -120,6 +126,9 @@ impl Add {
 impl Replace {
     async fn run(self, client: &Client, root: &Path, output: Output) -> Result<()> {
         let name = &self.name;
+        if let Some(which) = &self.disk {
+            return replace_disk(client, root, name, which, output).await;
+        }
         let manifest = Manifest::load(root)?;
         let found = manifest
             .spec
@@ -144,6 +153,31 @@ impl Replace {
     }
 }
 
+async fn replace_disk(client: &Client, root: &Path, name: &str, which: &str, output: Output) -> Result<()> {
+    let (disk, old) = NodeDisk::find(client, name, which).await?;
+    let (path, root) = (Path::new(&old.path), root.canonicalize()?);
+    let is_ours = path
+        .ancestors()
+        .find_map(|step| step.canonicalize().ok())
+        .is_some_and(|found| found.starts_with(root));
+    ensure!(is_ours, "{} is not a file of this local cluster: use `weir disk`", old.path);
+    if !old.state.is_lost() {
+        disk.order(DiskAction::Drain).await?;
+        if let Err(error) = disk.until_empty().await {
+            // A disk that fails while it drains can be replaced all the same.
+            let (_, now) = NodeDisk::find(client, name, &old.path).await?;
+            ensure!(now.state.is_lost(), error);
+        }
+    }
+    let _not_to_be_cut_short = signals::stop_request()?;
+    disk.order(DiskAction::Remove).await?;
+    ignoring_absence(std::fs::remove_file(path), path)?;
+    disk.add(old.tier, Some(old.size_bytes), false).await?;
+    output.show(&json!({ "name": name, "replaced_disk": old.path }), || {
+        format!("{name} has a new, empty disk at {}.", old.path)
+    })
+}
+
 /// Every step can be repeated, so the job can be given again wherever it was cut short.
 async fn replace(client: &Client, manifest: &Manifest, member: Member, new: NodeGroup) -> Result<Summary> {
     let (host, root, name) = (client.host(), manifest.root(), &member.to_string());
@@ -156,7 +190,8 @@ async fn replace(client: &Client, manifest: &Manifest, member: Member, new: Node
     let drained = until_empty(cell, name, job::report).await?;
     let _not_to_be_cut_short = signals::stop_request()?;
     down::stop(host, &roster, &[member]).await?;
-    erase(&manifest.directory(member).expect("a node has a directory"))?;
+    let directory = manifest.directory(member).expect("a node has a directory");
+    ignoring_absence(std::fs::remove_dir_all(&directory), &directory)?;
     let capacity = Size(new.capacity.0);
     let manifest = Manifest::load(root)?.with_nodes(|nodes| nodes[member.index] = new)?;
     launch::start(host, &manifest, &mut roster, &[member]).await?.until_back(cell, &drained).await?;
@@ -172,9 +207,9 @@ fn check_disks(node: &NodeGroup) -> Result<()> {
     Ok(weir_node::check_disks(node.capacity.0, node.flash.0, spindles)?)
 }
 
-fn erase(directory: &Path) -> Result<()> {
-    match std::fs::remove_dir_all(directory) {
+fn ignoring_absence(erased: io::Result<()>, path: &Path) -> Result<()> {
+    match erased {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-        erased => erased.with_context(|| format!("cannot erase {}", directory.display())),
+        erased => erased.with_context(|| format!("cannot erase {}", path.display())),
     }
 }

@@ -160,6 +160,7 @@ mod tests {
             used_bytes: 3 * TIB,
             striped_bytes: TIB,
             flash_bytes: TIB / 5,
+            disks: Vec::new(),
             load: NodeLoad { reads_per_second: 900.0, flash_hit_ratio: 0.98, ..NodeLoad::default() },
             space: Default::default(),
         };

@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 
 use weir_core::size::Size;
+use weir_wire::disk::DiskState;
 use weir_wire::status::{NodeLoad, NodeReport, NodeState};
 
 use crate::terminal::phrase::{count, percent, share};
@@ -29,6 +30,7 @@ pub fn render(nodes: &[NodeReport], list_all: bool) -> String {
         ">cached",
         ">flash",
         ">spindles",
+        "disks",
     ]);
     let mut footnote = "flash, spindles: the share of the time that they are busy".to_owned();
     let mut add = |name: String, nodes: &[&NodeReport]| table.row(row(name, nodes, largest_bytes));
@@ -36,14 +38,17 @@ pub fn render(nodes: &[NodeReport], list_all: bool) -> String {
         nodes.iter().for_each(|node| add(name(node), &[node]));
     } else {
         let (mut sound, ailing): (Vec<_>, Vec<_>) = nodes.iter().partition(|node| {
-            node.state == NodeState::Up && !node.draining && node.maintenance_seconds.is_none()
+            node.state == NodeState::Up
+                && !node.draining
+                && node.maintenance_seconds.is_none()
+                && ailing_disks(node).is_empty()
         });
         ailing.iter().take(MAX_AILING).for_each(|node| add(name(node), &[node]));
         sound.sort_by_key(|node| Reverse(node.capacity_bytes));
         groups(&sound).into_iter().for_each(|group| add(count(group.len(), "node"), group));
         if ailing.len() > MAX_AILING {
             footnote += &format!(
-                "\n{} more are suspect, lost, draining or in maintenance",
+                "\n{} more are suspect, lost, draining, in maintenance or short of a disk",
                 ailing.len() - MAX_AILING
             );
         }
@@ -93,9 +98,22 @@ fn row(name: String, nodes: &[&NodeReport], largest_bytes: u64) -> Vec<String> {
             Size(bytes(|node| node.load.cached_bytes)).to_string(),
             percent(load(|load| load.flash_busy_share)),
             percent(load(|load| load.spindle_busy_share)),
+            format!("{:.0}{}", mean(&|node| node.disks.len() as f64), paint(WARY, ailing_disks(nodes[0]))),
         ]);
     }
     cells
+}
+
+/// Like ", 1 failed", or nothing.
+fn ailing_disks(node: &NodeReport) -> String {
+    let mut states: Vec<_> = node
+        .disks
+        .iter()
+        .filter(|disk| disk.state != DiskState::Active)
+        .map(|disk| disk.state.name())
+        .collect();
+    states.sort_unstable();
+    states.chunk_by(|a, b| a == b).map(|alike| format!(", {} {}", alike.len(), alike[0])).collect()
 }
 
 fn state(node: &NodeReport) -> String {

@@ -1,0 +1,155 @@
+//! A node's disks, as its heartbeats report them.
+//!
+//! The controller places pieces on nodes, not on disks. To it, a failed disk is a node that has become smaller and
+//! lacks some pieces, and a draining disk is a smaller node with a list of pieces to move. It also keeps the disks'
+//! error counts, which would otherwise start again from zero whenever their node did.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashSet;
+use serde::{Deserialize, Serialize};
+use weir_core::size::usable_bytes;
+use weir_core::{NodeId, Piece, PieceId};
+use weir_host::Instant;
+use weir_wire::admin::CommandDisk;
+use weir_wire::control::NodeProfile;
+use weir_wire::disk::{DiskAction, DiskReport, DiskState, Disks, ErrorCounts, Tier};
+
+use super::{Flaw, Node};
+use crate::cell::Cell;
+
+/// A disk that fails every request must not cause a write to the metadata store for each.
+const ERRORS_SAVED_EVERY: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub struct NodeDisks {
+    /// From the last heartbeat.
+    pub reports: Vec<DiskReport>,
+    pub evacuating: FxHashSet<PieceId>,
+    pub lacks_journal: bool,
+    errors_are_unsaved: bool,
+    next_save: Instant,
+}
+
+/// The errors of one disk that has had any.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskErrors {
+    identity: u64,
+    /// Those from before the disk was last opened.
+    earlier: ErrorCounts,
+    opening: u64,
+    latest: ErrorCounts,
+}
+
+impl DiskErrors {
+    fn total(&self) -> ErrorCounts {
+        self.earlier.combine(self.latest, u64::saturating_add)
+    }
+
+    /// Hearing the same report twice counts nothing twice, even across a failover.
+    fn after(&self, report: &DiskReport) -> Self {
+        let (earlier, latest) = match report.opening == self.opening {
+            true => (self.earlier, self.latest.combine(report.errors, u64::max)),
+            false => (self.total(), report.errors),
+        };
+        Self { identity: report.identity, earlier, opening: report.opening, latest }
+    }
+}
+
+impl Node {
+    /// The reports with all the errors that are remembered.
+    pub fn disk_reports(&self) -> Vec<DiskReport> {
+        let with_history =
+            |report: &DiskReport| DiskReport { errors: self.errors_of(report).total(), ..report.clone() };
+        self.disks.reports.iter().map(with_history).collect()
+    }
+
+    fn errors_of(&self, report: &DiskReport) -> DiskErrors {
+        let known = self.record.disk_errors.iter().find(|errors| errors.identity == report.identity);
+        known.cloned().unwrap_or_default().after(report)
+    }
+
+    fn has_lost_a_disk(&self) -> bool {
+        self.disks.reports.iter().any(|disk| disk.tier == Tier::Slow && disk.state.is_lost())
+    }
+}
+
+impl Cell {
+    pub(super) fn hear_of_disks(&mut self, id: NodeId, disks: Disks) {
+        let node = &mut self.nodes[id];
+        let errors: Vec<_> = disks
+            .each
+            .iter()
+            .map(|disk| node.errors_of(disk))
+            .filter(|errors| errors.total().sum() > 0)
+            .collect();
+        node.disks.errors_are_unsaved |= errors != node.record.disk_errors;
+        (node.record.disk_errors, node.disks.reports) = (errors, disks.each);
+
+        let evacuating: FxHashSet<PieceId> = disks.evacuating.into_iter().collect();
+        let changed = evacuating.symmetric_difference(&node.disks.evacuating);
+        let mut extents: Vec<_> = changed.filter_map(|piece| node.pieces.get(piece).copied()).collect();
+        extents.sort_unstable();
+        node.disks.evacuating = evacuating;
+        let journal_has_changed =
+            std::mem::replace(&mut node.disks.lacks_journal, disks.lacks_journal) != disks.lacks_journal;
+
+        if node.disks.errors_are_unsaved && self.now >= node.disks.next_save {
+            (node.disks.errors_are_unsaved, node.disks.next_save) = (false, self.now + ERRORS_SAVED_EVERY);
+            self.save_node(id);
+        }
+        self.update_health_and_retry(extents);
+        if journal_has_changed {
+            self.abandon_jobs_of(id);
+            self.node_has_changed(id);
+        }
+    }
+
+    /// A disk has been added, or has failed or begun to drain. The node stays up.
+    pub(super) fn resize_node(&mut self, id: NodeId, profile: &NodeProfile) {
+        let node = &mut self.nodes[id];
+        tracing::info!(
+            node = node.name(),
+            from = node.record.profile.capacity_bytes,
+            to = profile.capacity_bytes,
+            "a node's capacity has changed"
+        );
+        let has_shrunk = profile.usable_bytes < node.record.profile.usable_bytes;
+        node.record.profile = profile.clone();
+        self.save_node(id);
+        // A job's piece may have been on the disk that is gone, and no inventory judges a piece that is being built.
+        self.abandon_jobs_of(id);
+        if has_shrunk {
+            self.forget_plans_for(id);
+        }
+        self.node_has_changed(id);
+    }
+
+    /// Whether a piece that needs rebuilding should go wherever there is most room, and not simply back to its node.
+    /// The pieces of a dead spindle are then written by the whole cell, and not by its few neighbours.
+    pub fn prefers_another_node(&self, piece: Piece) -> bool {
+        let node = &self.nodes[piece.node];
+        let is_missing = node.flaws.get(&piece.id) == Some(&Flaw::Missing);
+        node.disks.evacuating.contains(&piece.id)
+            || is_missing && node.has_lost_a_disk()
+            || self.is_overfull(piece.node)
+    }
+
+    /// The node is owed more pieces than its remaining disks can hold.
+    pub fn is_overfull(&self, id: NodeId) -> bool {
+        self.ledger.used_bytes(id) > self.nodes[id].record.profile.usable_bytes
+    }
+
+    /// Returns the node to pass the command to. A drain is refused if the cell could not do without the disk.
+    pub fn admit_disk_command(&self, CommandDisk { node, command }: &CommandDisk) -> Result<NodeId, String> {
+        let id = self.nodes.named(node)?;
+        let is_it = |disk: &&DiskReport| disk.path == command.path && disk.state == DiskState::Active;
+        if let Some(disk) = self.nodes[id].disks.reports.iter().find(is_it)
+            && (command.action, disk.tier) == (DiskAction::Drain, Tier::Slow)
+        {
+            let refused = |why| format!("{} of {node} cannot be drained: {why}", disk.path);
+            self.ledger.can_shrink(id, usable_bytes(disk.size_bytes)).map_err(refused)?;
+        }
+        Ok(id)
+    }
+}

@@ -1,0 +1,113 @@
+use weir_core::size::MIB;
+use weir_core::{NodeId, PieceId};
+use weir_wire::admin::CommandDisk;
+use weir_wire::disk::{DiskAction, DiskCommand, DiskReport, DiskState, ErrorCounts, Tier};
+use weir_wire::status::NodeState;
+
+use super::rig::*;
+
+fn spindle(state: DiskState, mib: u64) -> DiskReport {
+    DiskReport {
+        path: "sda".into(),
+        identity: 1,
+        tier: Tier::Slow,
+        state,
+        size_bytes: mib * MIB,
+        used_bytes: 0,
+        opening: 1,
+        errors: ErrorCounts::default(),
+        read_bytes: 0,
+        written_bytes: 0,
+        busy_share: 0.0,
+    }
+}
+
+/// Takes a disk out of the first node's capacity, and returns every second of the node's pieces.
+fn take_out(rig: &mut Rig, disk: DiskReport) -> Vec<PieceId> {
+    let node = &mut rig.nodes[0];
+    node.beat.profile.capacity_bytes -= disk.size_bytes;
+    node.beat.profile.usable_bytes -= disk.size_bytes;
+    node.beat.disks.each = vec![disk];
+    node.pieces.keys().copied().step_by(2).collect()
+}
+
+#[test]
+fn the_pieces_of_a_failed_disk_are_rebuilt_at_once_and_its_node_stays_up() {
+    // With three nodes, the only home for a third copy is the node that lost it.
+    for nodes in [3, 6] {
+        let mut rig = Rig::new(&vec![256; nodes]);
+        let (_, owned) = rig.attach(copies(2 + u8::from(nodes > 3)));
+        rig.write(owned, 30);
+        let free_before = rig.cell.status().free_bytes["2"];
+        let lost = take_out(&mut rig, spindle(DiskState::Failed("worn out".into()), 128));
+        rig.nodes[0].pieces.retain(|piece, _| !lost.contains(piece));
+        rig.nodes[0].beat.damaged = lost.clone();
+        rig.hear(0);
+        assert_eq!(rig.cell.status().nodes[0].state, NodeState::Up);
+
+        rig.run(2.0);
+        let status = rig.cell.status();
+        assert_eq!((status.degraded_bytes, status.counters.pieces_rebuilt), (0, lost.len() as u64));
+        assert!(status.free_bytes["2"] < free_before);
+        assert!(rig.warns("Disk sda of n0 has failed: worn out"));
+    }
+}
+
+#[test]
+fn a_draining_disk_is_emptied_with_no_dip_in_redundancy() {
+    let mut rig = Rig::new(&[256; 5]);
+    let (_, owned) = rig.attach(copies(3));
+    rig.write(owned, 30);
+    let leaving = take_out(&mut rig, spindle(DiskState::Draining, 128));
+    rig.nodes[0].beat.disks.evacuating = leaving.clone();
+    for _ in 0..100 {
+        rig.run(0.1);
+        assert_eq!(rig.cell.status().degraded_bytes, 0);
+    }
+    assert!(leaving.iter().all(|piece| !rig.cell.nodes[NodeId(0)].pieces.contains_key(piece)));
+}
+
+#[test]
+fn a_disk_that_a_full_cell_needs_cannot_be_drained() {
+    let mut rig = Rig::new(&[64; 5]);
+    rig.nodes[0].beat.disks.each = vec![spindle(DiskState::Active, 48)];
+    rig.hear(0);
+    let drain = CommandDisk {
+        node: "n0".into(),
+        command: DiskCommand { path: "sda".into(), action: DiskAction::Drain },
+    };
+    let (_, owned) = rig.attach(copies(3));
+    assert_eq!(rig.cell.admit_disk_command(&drain), Ok(NodeId(0)));
+    rig.fill(owned);
+    assert!(rig.cell.admit_disk_command(&drain).unwrap_err().contains("cannot be drained"));
+}
+
+#[test]
+fn a_node_without_flash_is_given_no_extents() {
+    let mut rig = Rig::new(&[256; 5]);
+    let (_, owned) = rig.attach(copies(3));
+    rig.nodes[0].beat.disks.lacks_journal = true;
+    rig.hear(0);
+    rig.write(owned, 30);
+    assert!(rig.nodes[0].pieces.is_empty());
+    assert_eq!(rig.cell.status().nodes[0].state, NodeState::Up);
+}
+
+#[test]
+fn errors_are_remembered_through_restarts_and_failovers_until_the_disk_is_replaced() {
+    let mut rig = Rig::new(&[64; 4]);
+    let errors_after = |rig: &mut Rig, identity, opening, checksum| {
+        let errors = ErrorCounts { checksum, ..ErrorCounts::default() };
+        rig.nodes[0].beat.disks.each =
+            vec![DiskReport { identity, opening, errors, ..spindle(DiskState::Active, 64) }];
+        rig.run(11.0);
+        rig.cell.status().nodes[0].disks[0].errors.checksum
+    };
+    assert_eq!(errors_after(&mut rig, 1, 1, 46), 46);
+    rig.restart(0);
+    assert_eq!(errors_after(&mut rig, 1, 2, 3), 49);
+    rig.fail_over();
+    assert_eq!(errors_after(&mut rig, 1, 2, 4), 50);
+    assert!(rig.warns("has had errors (50 checksum)"));
+    assert_eq!(errors_after(&mut rig, 2, 3, 0), 0);
+}

@@ -1,0 +1,142 @@
+//! What is said about a node's disks: their state, and an operator's commands for them.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use weir_core::PieceId;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Tier {
+    Slow,
+    Flash,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum DiskState {
+    Active,
+    /// It is given nothing new, and what it holds is being moved.
+    Draining,
+    /// With the reason.
+    Failed(String),
+    /// The node's other disks remember it, but it could not be opened.
+    Missing,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ErrorCounts {
+    pub read: u64,
+    /// Failed writes and syncs.
+    pub write: u64,
+    /// Reads that succeeded, but returned bytes that failed their checksum.
+    pub checksum: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct DiskReport {
+    pub path: String,
+    /// From its label. A new disk at the same path has another.
+    pub identity: u64,
+    pub tier: Tier,
+    pub state: DiskState,
+    pub size_bytes: u64,
+    /// What must be moved before it can be removed.
+    pub used_bytes: u64,
+    /// Drawn at random when the node opens the disk, which is when its counters start from zero.
+    pub opening: u64,
+    /// In a heartbeat, since the disk was opened. In status, all that the controllers have heard of.
+    pub errors: ErrorCounts,
+    pub read_bytes: u64,
+    pub written_bytes: u64,
+    /// The share of the last few seconds for which it had a request, from 0 to 1.
+    pub busy_share: f32,
+}
+
+/// The part of a heartbeat that is about disks.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Disks {
+    pub each: Vec<DiskReport>,
+    /// Pieces on draining disks, as many as fit. The controller moves them.
+    pub evacuating: Vec<PieceId>,
+    /// The node has no working flash, so it can take no appends.
+    pub lacks_journal: bool,
+}
+
+/// From the controller to a node. Repeating one does no harm.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DiskCommand {
+    pub path: String,
+    pub action: DiskAction,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DiskAction {
+    /// It takes the place of a failed or missing disk with the same path.
+    Add {
+        tier: Tier,
+        /// For a file that is to be created.
+        file_bytes: Option<u64>,
+        /// Format it even if it holds something else.
+        overwrite: bool,
+    },
+    Drain,
+    /// Ends a drain.
+    Resume,
+    /// Refused unless the disk has been drained, has failed or is missing.
+    Remove,
+    /// Makes the disk answer every request with an I/O error, until it is replaced or the node restarts.
+    InjectFailure,
+}
+
+impl DiskState {
+    /// Whether what was on the disk is out of reach.
+    pub fn is_lost(&self) -> bool {
+        matches!(self, Self::Failed(_) | Self::Missing)
+    }
+
+    pub fn name(&self) -> &'static str {
+        match self {
+            Self::Active => "active",
+            Self::Draining => "draining",
+            Self::Failed(_) => "failed",
+            Self::Missing => "missing",
+        }
+    }
+}
+
+impl Tier {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Slow => "slow",
+            Self::Flash => "flash",
+        }
+    }
+}
+
+impl ErrorCounts {
+    pub fn by_kind(self) -> [(&'static str, u64); 3] {
+        [("read", self.read), ("write", self.write), ("checksum", self.checksum)]
+    }
+
+    pub fn sum(self) -> u64 {
+        self.read.saturating_add(self.write).saturating_add(self.checksum)
+    }
+
+    /// Counts come from other processes, so the arithmetic must not overflow whatever they say.
+    pub fn combine(self, other: Self, with: fn(u64, u64) -> u64) -> Self {
+        Self {
+            read: with(self.read, other.read),
+            write: with(self.write, other.write),
+            checksum: with(self.checksum, other.checksum),
+        }
+    }
+}
+
+/// Like "2 read, 46 checksum".
+impl fmt::Display for ErrorCounts {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let seen = self.by_kind().into_iter().filter(|&(_, count)| count > 0);
+        f.write_str(&seen.map(|(kind, count)| format!("{count} {kind}")).collect::<Vec<_>>().join(", "))
+    }
+}
