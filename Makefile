@@ -5,12 +5,17 @@ FUZZ_SECONDS ?= 60
 export PROPTEST_RNG_SEED ?= 1
 WEIR := target/release/weir --cluster $(CLUSTER)
 
-.PHONY: run stop test fuzz build
+.PHONY: run hints stop test fuzz build
 
 # Starts eight unequal nodes on this machine, with a volume. Whatever is there already is kept.
 run: build
 	@$(WEIR) up --detach --spec examples/eight-nodes.toml
 	@$(WEIR) volume show $(VOLUME) >/dev/null 2>&1 || $(WEIR) volume create $(VOLUME) --size 16GiB >/dev/null
+	@$(MAKE) --no-print-directory hints
+
+# With these options a gateway's restart is a pause for the guest, and an outage or a full cluster stops the VM until it
+# is told to continue. A test runs a guest with this very line.
+hints:
 	@uri=$$($(WEIR) volume show $(VOLUME) | grep -o -m 1 'nbd://.*') && printf '%s\n' \
 	  "" \
 	  "The volume is at $$uri" \
@@ -18,7 +23,7 @@ run: build
 	  "  qemu-img info $$uri" \
 	  "  qemu-img convert -n -O raw YOUR-IMAGE.qcow2 $$uri" \
 	  "  qemu-system-x86_64 -accel kvm -accel tcg -m 2G \\" \
-	  "    -drive file=$$uri,format=raw,if=virtio,discard=unmap,werror=enospc" \
+	  "    -drive file=$$uri,format=raw,if=virtio,discard=unmap,file.reconnect-delay=120,werror=stop,rerror=stop" \
 	  "" \
 	  "  $(WEIR) status" \
 	  "  make stop"

@@ -1,5 +1,7 @@
 # Writes that land late
 
+These rules now hold for shared volumes only. Other volumes have [one writer at a time](one-writer.md).
+
 **The problem.** On a shared volume, a write whose client had given up could land on that client's next one. The simulator found it
 first. After the first fix, an independent audit still saw 30 stale blocks as a frozen gateway woke, and 98 after a client was cut off.
 

@@ -52,9 +52,10 @@ impl Ownership {
         let controllers = Controllers::new(&world.host(), &[CONTROLLER.into()]);
         world.block_on(async {
             controllers.call(&create("v")).await.unwrap();
-            let join = Join { name: "g".into(), address: "g:1".into(), seen: None };
+            let join =
+                Join { name: "g".into(), address: "g:1".into(), client_address: String::new(), seen: None };
             let session = controllers.call(&join).await.unwrap();
-            let volume = controllers.call(&Lookup { name: "v".into() }).await.unwrap().0.id;
+            let volume = controllers.call(&Lookup { name: "v".into() }).await.unwrap().info.id;
             let claim = Claim { session, volume, held: None, writer: None, seen: None };
             let Ok(Claimed::Granted(attachment)) = controllers.call(&claim).await else {
                 panic!("not granted")

@@ -11,7 +11,9 @@ use weir_fuzz::node::CONTROLLER;
 use weir_metastore::MemoryStore;
 use weir_wire::Controllers;
 use weir_wire::admin::*;
+use weir_wire::admin::{AttachMode, AttachmentChange, ChangeAttachments, ListClients};
 use weir_wire::control::*;
+use weir_wire::writers::{Attachment, AttachmentId, ConnectionId};
 use weir_world::World;
 
 fn heartbeat(name: &str) -> Heartbeat {
@@ -49,10 +51,11 @@ fuzz_target!(|steps: Vec<Step>| {
     let extent = ExtentId { volume, number };
     let (volumes, dying) = (vec![(volume, garbage)], vec![extent]);
     let cursor = Some(Cursor { term: weir_core::Term(1), news: 0, nodes: 0 });
+    let attachment = Attachment { id: AttachmentId(1), gateway: "g".into(), address: String::new() };
     let models = [
         model(&heartbeat("n0")),
         model(&heartbeat("n9")),
-        model(&Join { name: "g".into(), address: "g:1".into(), seen: None }),
+        model(&Join { name: "g".into(), address: "g:1".into(), client_address: String::new(), seen: None }),
         model(&Renew {
             session,
             seen: None,
@@ -62,9 +65,16 @@ fuzz_target!(|steps: Vec<Step>| {
             dying,
             waits: vec![],
             activity: vec![Activity { volume, revision: 0, usage: Default::default() }],
+            shut_outs: vec![],
             latencies: Box::default(),
         }),
-        model(&Claim { session, volume, held: Some(epoch), writer: Some(Ticket(1)), seen: None }),
+        model(&Claim {
+            session,
+            volume,
+            held: Some(epoch),
+            writer: Some(ConnectionId { ticket: Ticket(1), attachment: None }),
+            seen: None,
+        }),
         model(&Release { volume, epoch }),
         model(&ownership.open(ExtentNumber(2))),
         model(&Open { purpose: Purpose::Cleaning { cold: true }, ..ownership.open(ExtentNumber(3)) }),
@@ -82,6 +92,12 @@ fuzz_target!(|steps: Vec<Step>| {
         model(&ListExtents { after: Some(extent) }),
         model(&create("w")),
         model(&DeleteVolumes { names: vec!["v".into()] }),
+        model(&ChangeAttachments {
+            volume,
+            revision: 0,
+            change: AttachmentChange::Attach(attachment, AttachMode::Force),
+        }),
+        model(&ListClients { volumes: vec![volume] }),
         model(&DrainNode { name: "n0".into() }),
         model(&ForgetNode { name: "n1".into() }),
         model(&StartScrub),

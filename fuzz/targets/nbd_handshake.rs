@@ -8,7 +8,7 @@ use futures::future::{join3, select};
 use libfuzzer_sys::fuzz_target;
 use weir_core::Identity;
 use weir_fuzz::{ignore, say};
-use weir_nbd::{Catalog, Unavailable, negotiate};
+use weir_nbd::{Catalog, ExportInfo, Unavailable, negotiate};
 use weir_world::World;
 
 #[derive(Arbitrary, Debug)]
@@ -27,8 +27,9 @@ impl Catalog for OneDisk {
         Ok(vec!["d".into()])
     }
 
-    async fn find(&self, _: Option<&Identity>, name: &str) -> Result<(String, u64), Unavailable> {
-        (name == "d").then(|| (name.into(), 1 << 20)).ok_or(Unavailable::Unknown)
+    async fn find(&self, _: Option<&Identity>, name: &str) -> Result<(String, ExportInfo), Unavailable> {
+        let info = ExportInfo { size_bytes: 1 << 20, is_read_only: false, offers_multi_conn: true };
+        (name == "d").then(|| (name.into(), info)).ok_or(Unavailable::Unknown)
     }
 }
 

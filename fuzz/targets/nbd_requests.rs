@@ -3,13 +3,14 @@
 
 use bytes::BytesMut;
 use libfuzzer_sys::fuzz_target;
-use weir_nbd::{Command, Dialect, MAX_PAYLOAD_BYTES, Parsed, Request};
+use weir_nbd::{Command, Dialect, ExportInfo, MAX_PAYLOAD_BYTES, Parsed, Request};
 
 const HEADER_BYTES: usize = 28;
 
-fuzz_target!(|input: (u64, bool, bool, &[u8])| {
-    let (size_bytes, structured_replies, block_status, bytes) = input;
-    let dialect = Dialect { size_bytes, structured_replies, block_status };
+fuzz_target!(|input: (u64, bool, bool, bool, &[u8])| {
+    let (size_bytes, is_read_only, structured_replies, block_status, bytes) = input;
+    let export = ExportInfo { size_bytes, is_read_only, offers_multi_conn: false };
+    let dialect = Dialect { export, structured_replies, block_status };
     let mut buffer = BytesMut::from(bytes);
     loop {
         let before = buffer.len();
@@ -22,6 +23,7 @@ fuzz_target!(|input: (u64, bool, bool, &[u8])| {
             Ok(Parsed::Request(request)) => {
                 let Request { offset, bytes, ref command, .. } = request;
                 assert!(offset + u64::from(bytes) <= size_bytes);
+                assert!(!(is_read_only && command.writes()));
                 assert_eq!(bytes == 0, *command == Command::Flush);
                 assert!(bytes <= MAX_PAYLOAD_BYTES || !matches!(command, Command::Read | Command::Write(_)));
                 request

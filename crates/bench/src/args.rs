@@ -62,7 +62,7 @@ pub struct Args {
     #[arg(long, help_heading = "Phases")]
     pub read_back: bool,
 
-    /// Connections to each volume, each with its own part of the span
+    /// Connections to each volume, each with its own part of the span. Only shared volumes take several
     #[arg(long, default_value = "1", help_heading = "Connections")]
     pub connections: NonZero<u16>,
     /// [default: one for each connection, up to 4]

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tokio::sync::Mutex;
 use weir_host::Host;
-use weir_nbd::{Client, ClientError};
+use weir_nbd::{Client, ClientError, ExportInfo};
 
 use crate::Args;
 use crate::target::Target;
@@ -67,8 +67,8 @@ impl Route {
         })
     }
 
-    pub fn size_bytes(&self) -> u64 {
-        self.client.borrow().size_bytes()
+    pub fn export(&self) -> ExportInfo {
+        self.client.borrow().export()
     }
 
     pub fn reconnections(&self) -> u64 {

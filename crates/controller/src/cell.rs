@@ -151,6 +151,7 @@ impl Cell {
         self.watch_jury();
         self.pace_inventories();
         self.watch_sessions();
+        self.enforce_fences();
         self.offer_ownerless_volumes();
         self.remind_owners_of_garbage();
         self.watch_repairs();

@@ -25,12 +25,12 @@ pub fn usable_bytes(capacity_bytes: u64) -> u64 {
 const BINARY: [(&str, u64); 5] = [("PiB", 1 << 50), ("TiB", TIB), ("GiB", GIB), ("MiB", MIB), ("KiB", KIB)];
 const DECIMAL: [&str; 6] = ["B", "kB", "MB", "GB", "TB", "PB"];
 
-/// A number of bytes that parses from `4096`, `64MiB` or `1.5TB`, and prints in binary units.
+/// A number of bytes that parses from `4096`, `64MiB`, `10G` or `1.5TB`, and prints in binary units.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Size(pub u64);
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("'{0}' is not a size: write plain bytes, or like 64MiB or 4TB")]
+#[error("'{0}' is not a size: write plain bytes, or like 64MiB, 10G or 4TB")]
 pub struct BadSize(String);
 
 impl FromStr for Size {
@@ -39,8 +39,9 @@ impl FromStr for Size {
     fn from_str(text: &str) -> Result<Self, BadSize> {
         let parse = || {
             let (number, unit) = text.split_at(text.find(char::is_alphabetic).unwrap_or(text.len()));
-            let mut units = BINARY.into_iter().chain(DECIMAL.into_iter().zip((0..).map(|n| 1000u64.pow(n))));
-            let unit = if unit.is_empty() { 1 } else { units.find(|u| u.0.eq_ignore_ascii_case(unit))?.1 };
+            let unit = bytes_per(unit.trim_end())?;
+            // Where a sign makes sense, as in growing a volume, the caller takes it off first.
+            let number = Some(number).filter(|number| !number.trim().starts_with(['+', '-']))?;
             match number.trim().parse::<u64>() {
                 Ok(whole) => whole.checked_mul(unit),
                 Err(_) => {
@@ -51,6 +52,15 @@ impl FromStr for Size {
         };
         parse().map(Size).ok_or_else(|| BadSize(text.into()))
     }
+}
+
+/// A bare prefix, as in `10G` or `10Gi`, is binary. That is what it means to QEMU and LVM.
+fn bytes_per(unit: &str) -> Option<u64> {
+    let binary =
+        BINARY.into_iter().flat_map(|(name, bytes)| [name, &name[..2], &name[..1]].map(|name| (name, bytes)));
+    let decimal = DECIMAL.into_iter().zip((0..).map(|power| 1000u64.pow(power)));
+    let mut units = binary.chain(decimal).chain([("", 1)]);
+    units.find(|(name, _)| name.eq_ignore_ascii_case(unit)).map(|(_, bytes)| bytes)
 }
 
 impl fmt::Display for Size {
@@ -71,7 +81,9 @@ mod tests {
         assert_eq!("64MiB".parse(), Ok(Size(64 << 20)));
         assert_eq!("1.5TB".parse(), Ok(Size(1_500_000_000_000)));
         assert_eq!("4096".parse(), Ok(Size(4096)));
-        for bad in ["", "MiB", "-1GB", "1.5", "3 parsecs", "99999999PiB"] {
+        assert_eq!("10G".parse(), Ok(Size(10 << 30)));
+        assert_eq!("20gb".parse(), Ok(Size(20_000_000_000)));
+        for bad in ["", "+3GiB", "MiB", "-1GB", "1.5", "3 parsecs", "99999999PiB"] {
             assert!(bad.parse::<Size>().is_err(), "{bad}");
         }
     }

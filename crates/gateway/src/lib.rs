@@ -2,9 +2,9 @@
 //!
 //! | Folder | Holds |
 //! |---|---|
-//! | `front` | Client connections, and their protocol |
+//! | `front` | Protocols, which turn what clients send into requests on a session |
 //! | `discovery` | Finding cells, and keeping a session in each |
-//! | `route` | Finding or becoming each volume's owner |
+//! | `route` | Sessions, each volume's owner, and which connection may write |
 //! | `volume` | One owned volume, which puts the parts below together: recovery, requests and writes |
 //! | `gc` | Cleaning and checkpoints |
 //! | `read` | Reading blocks, and reading ahead |
@@ -41,6 +41,7 @@ mod wait_queue;
 mod wakeup;
 
 use std::io;
+use std::net::SocketAddr;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -49,13 +50,13 @@ use futures::future::join_all;
 pub use log::{Record, end as log_end};
 pub use map::{BlockMap, Root, Summary, page as map_page};
 use weir_core::Labels;
-use weir_host::{Host, Lobby};
+use weir_host::Host;
 use weir_wire::latency::Latencies;
 use weir_wire::status::Counters;
 use weir_wire::vitals::{Figures, Monitor, Vitals};
 
 use crate::discovery::CellLocator;
-use crate::front::{Accounts, Budget, LoneClient};
+use crate::front::Front;
 use crate::route::Routes;
 use crate::volume::Resources;
 
@@ -74,6 +75,19 @@ pub struct Config {
     pub labels: Labels,
     /// For the pages of all block maps together.
     pub map_cache_bytes: u64,
+}
+
+impl Config {
+    /// The address that the URIs of attachments name: the first for TCP, or else a Unix socket. A gateway that listens
+    /// on all interfaces is reached under the name that it advertises.
+    fn client_address(&self) -> String {
+        let tcp = self.nbd.iter().find(|address| !address.contains('/'));
+        let address = tcp.or(self.nbd.first()).cloned().unwrap_or_default();
+        match (address.parse::<SocketAddr>(), self.advertise.rsplit_once(':')) {
+            (Ok(any), Some((host, _))) if any.ip().is_unspecified() => format!("{host}:{}", any.port()),
+            _ => address,
+        }
+    }
 }
 
 /// The addresses through which a gateway finds everything else.
@@ -104,10 +118,6 @@ struct Gateway {
     shared: Rc<Shared>,
     locator: CellLocator,
     routes: Routes,
-    budget: Budget,
-    lone_client: LoneClient,
-    accounts: Accounts,
-    lobby: Lobby,
 }
 
 impl Gateway {
@@ -149,8 +159,8 @@ pub async fn run_monitored(
         config,
     });
     let locator = CellLocator::new(&host, &shared.config.cluster);
-    let (routes, budget, accounts, lobby, lone_client) = Default::default();
-    let gateway = Rc::new(Gateway { shared, locator, routes, budget, accounts, lobby, lone_client });
+    let gateway = Rc::new(Gateway { shared, locator, routes: Routes::default() });
+    let front = Rc::new(Front::new(gateway.clone()));
 
     let monitored = gateway.clone();
     monitor.attach(move || monitored.vitals());
@@ -161,7 +171,7 @@ pub async fn run_monitored(
     let _peers = host.spawn_scoped(route::serve_peers(gateway.clone(), peers));
     let accepting: Vec<_> = clients
         .into_iter()
-        .map(|listener| host.spawn_scoped(front::serve_clients(gateway.clone(), listener)))
+        .map(|listener| host.spawn_scoped(front::nbd::serve(front.clone(), listener)))
         .collect();
     shutdown.await;
 

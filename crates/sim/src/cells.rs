@@ -46,7 +46,7 @@ fn run_nudged(seed: u64, nudge_rate: f64) {
     let volumes: Vec<_> =
         (0..cells).map(|n| cluster.create_volume(&format!("v{n}"), 64, policy(), false)).collect();
     let workloads: Vec<_> =
-        volumes.iter().map(|v| Workload::start(&host, v, 3, Habits::random(rng))).collect();
+        volumes.iter().map(|v| Workload::start(&host, v, 3, Habits::random(rng), None)).collect();
     let operate =
         |_| host.spawn_scoped(operate(host.clone(), cluster.shape.front_addresses(), orders.clone()));
     let operators: Vec<_> = (0..OPERATORS).map(operate).collect();

@@ -25,5 +25,5 @@ mod storm;
 pub use cells::run_cells;
 pub use cluster::{Cluster, Machine, Shape};
 pub use dead_links::DeadLink;
-pub use guest::{Guest, Outcome, Roamer, Tally, Volume};
+pub use guest::{Guest, Orchestrator, Outcome, Roamer, Tally, Uri, Volume};
 pub use run::{Report, replay_command, run};

@@ -71,7 +71,11 @@ pub fn run(seed: u64) -> Report {
     cluster.resume_all();
 
     let host = cluster.world.host();
-    let start_load = |volume| Workload::start(&host, volume, gateways, Habits::random(rng));
+    let start_load = |volume: &Rc<Volume>| {
+        volume.needs_attachment.set(!volume.shared && rng.random_bool(0.35));
+        let orchestrator = volume.needs_attachment.get().then(|| cluster.orchestrator_of(volume));
+        Workload::start(&host, volume, gateways, Habits::random(rng), orchestrator)
+    };
     let workloads: Vec<Workload> = volumes.iter().map(start_load).collect();
     for _ in 0..3 {
         workloads.iter().for_each(Workload::burst);
@@ -100,6 +104,9 @@ pub fn run(seed: u64) -> Report {
         storm.calm();
     }
     drop(workloads);
+    for volume in volumes.iter().filter(|volume| volume.needs_attachment.take()) {
+        cluster.wait("a detach", cluster.orchestrator_of(volume).detach_for_good());
+    }
 
     finish(&cluster, &volumes, rng);
     let status = cluster.status();

@@ -6,12 +6,13 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use weir_core::size::{Size, TIB};
 use weir_core::slot::BLOCK_BYTES;
-use weir_core::{CellId, ExtentId, Identity, Policy, Role, is_plain_name};
+use weir_core::{CellId, ExtentId, Identity, Policy, Role, VolumeId, is_plain_name};
 
 use crate::control::{Answer, VolumeInfo};
 use crate::disk::DiskCommand;
 use crate::status::Status;
 use crate::usage::{Caps, Usage};
+use crate::writers::{Attachment, Attachments, ClientList};
 
 const MAX_VOLUME_BYTES: u64 = 64 * TIB;
 const MAX_NAME_BYTES: usize = 128;
@@ -25,8 +26,12 @@ crate::service! {
         410: CreateVolumes by Operator => Outcome<()>,
         411: ListVolumes by Operator => Answer<Vec<VolumeReport>>,
         412: DeleteVolumes by Operator => Outcome<()>,
+        413: DescribeVolume by Operator => Answer<Option<VolumeReport>>,
+        414: ListClients by Operator => Answer<ClientList>,
         415: GrowVolume by Operator => Outcome<()>,
         416: CapVolume by Operator => Outcome<()>,
+        417: ChangeAttachments by Operator => Outcome<Fence>,
+        418: FindGateway by Operator => Answer<Option<String>>,
         420: ThrottleNode by Operator => Outcome<()>,
         421: DrainNode by Operator => Outcome<()>,
         422: ForgetNode by Operator => Outcome<()>,
@@ -126,6 +131,7 @@ pub struct VolumeReport {
     pub info: VolumeInfo,
     /// The gateway's name.
     pub owner: Option<String>,
+    pub attachments: Attachments,
     /// As of the last checkpoint.
     pub stored_bytes: u64,
     pub raw_bytes: u64,
@@ -134,6 +140,60 @@ pub struct VolumeReport {
     pub striped_extents: u64,
     /// None while it is idle.
     pub usage: Option<Usage>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DescribeVolume {
+    pub name: String,
+}
+
+/// Has the gateways asked who has these volumes open just now.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListClients {
+    pub volumes: Vec<VolumeId>,
+}
+
+/// The answer is the address at which that gateway takes clients, if it has a session in the cell.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindGateway {
+    pub name: String,
+}
+
+/// The caller repeats this until the fence is complete.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ChangeAttachments {
+    pub volume: VolumeId,
+    /// The revision of the [`Attachments`] that the caller has seen. The call is refused if they have changed since.
+    pub revision: u64,
+    pub change: AttachmentChange,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum AttachmentChange {
+    Attach(Attachment, AttachMode),
+    /// Ends every attachment.
+    Detach,
+    /// Ends the attachments that were made for migrations and have not written.
+    AbortMigration,
+}
+
+/// What becomes of the attachments that the volume has already.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AttachMode {
+    /// There must be none.
+    Exclusive,
+    /// They end at the first write of the new one.
+    Migrate,
+    /// They end now.
+    Force,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fence {
+    /// No write that an ended attachment sends from now on is carried out.
+    Complete,
+    /// The change is recorded, but a gateway may not have heard of it yet.
+    Pending,
 }
 
 /// Refused if the volume is larger already.

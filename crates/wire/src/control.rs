@@ -15,6 +15,7 @@ use crate::disk::Disks;
 use crate::latency::Latencies;
 use crate::status::{Counters, NodeLoad, NodeState};
 use crate::usage::{Caps, Usage};
+use crate::writers::{Attachments, ConnectionId, OpenClient, ShutOuts, WriteRefusal};
 
 crate::service! {
     ControlCall at Controller {
@@ -22,9 +23,10 @@ crate::service! {
         301: Ping by Controller => Answer<()>,
         310: Join by Gateway as name => Answer<Result<SessionId, Refusal>>,
         311: Renew by Gateway => Answer<Result<Renewal, Refusal>>,
-        312: Lookup by Gateway => Answer<Option<(VolumeInfo, Ticket)>>,
+        312: Lookup by Gateway => Answer<Option<LookedUp>>,
         313: ListNames by Gateway | Operator => Answer<Vec<String>>,
         314: WantsGateway by Gateway => Answer<bool>,
+        318: ReportClients by Gateway => Answer<()>,
         319: ListNamesOf by Gateway => Answer<Vec<String>>,
         320: Claim by Gateway => Answer<Result<Claimed, Refusal>>,
         321: Release by Gateway => Answer<()>,
@@ -124,6 +126,8 @@ pub struct Join {
     pub name: String,
     /// Where other gateways forward to.
     pub address: String,
+    /// Where clients connect.
+    pub client_address: String,
     pub seen: Option<Stamp>,
 }
 
@@ -153,6 +157,7 @@ pub struct Renew {
     pub waits: Vec<String>,
     /// About once a second, the volumes that have been used since the last time.
     pub activity: Vec<Activity>,
+    pub shut_outs: Vec<ShutOuts>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -250,6 +255,18 @@ pub enum News {
     Close(ExtentId),
     /// A volume that the session owns has a new size or new caps.
     Altered(VolumeInfo),
+    /// An operator is waiting to hear who has these volumes open. Answer with [`ReportClients`].
+    ListClients(PollId, Vec<VolumeId>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct PollId(pub u64);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReportClients {
+    pub session: SessionId,
+    pub poll: PollId,
+    pub clients: Vec<OpenClient>,
 }
 
 // Volumes
@@ -268,10 +285,19 @@ pub struct VolumeInfo {
     pub tenant: Option<String>,
 }
 
-/// Made for each client connection. Its ticket is higher than any given before, by any controller.
+/// Made for each client connection.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Lookup {
     pub name: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LookedUp {
+    pub info: VolumeInfo,
+    /// Higher than any given before, by any controller.
+    pub ticket: Ticket,
+    /// They tell the client early what it may do. What counts is the answer to its [`Claim`].
+    pub attachments: Attachments,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -290,9 +316,9 @@ pub struct Claim {
     pub volume: VolumeId,
     /// The epoch under which the caller believes that it owns the volume already.
     pub held: Option<Epoch>,
-    /// The connection that is about to make its first write, unless the volume is shared. A live owner is
-    /// then told to hand over. Without a ticket it is left alone.
-    pub writer: Option<Ticket>,
+    /// The connection that wants to become the writer of a volume that is not shared. A live owner elsewhere is
+    /// then told to hand over. Otherwise it is left alone.
+    pub writer: Option<ConnectionId>,
     /// As in [`Renew`]: a store that has been rolled back must not hand out an old checkpoint.
     pub seen: Option<Stamp>,
 }
@@ -309,8 +335,8 @@ pub enum Claimed {
     },
     /// A hand-over or a lease is being waited for. Ask again.
     Wait,
-    /// A newer connection has written through another gateway, so this one must be closed.
-    Superseded,
+    /// The connection may not write, and must be closed.
+    Refused(WriteRefusal),
     NoSuchVolume,
 }
 

@@ -13,6 +13,7 @@ pub mod rpc;
 pub mod status;
 pub mod usage;
 pub mod vitals;
+pub mod writers;
 
 pub use controllers::{Controllers, Unreachable};
 

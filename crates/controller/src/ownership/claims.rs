@@ -3,33 +3,27 @@
 use std::time::Duration;
 
 use weir_core::{Epoch, SessionId, Ticket, VolumeId};
-use weir_wire::control::{Claim, Claimed, ExtentState, Grant, News, Origin, Refusal, Release, VolumeInfo};
+use weir_wire::control::{Claim, Claimed, ExtentState, Grant, LookedUp, News, Origin, Refusal, Release};
 
+use super::Writers;
 use crate::cell::Cell;
-use crate::records::Writer;
+use crate::records::VolumeRecord;
 
 /// A released volume is kept this long for the writer that asked for it, or readers could take it back for ever.
 const KEPT_FOR_WRITER: Duration = Duration::from_secs(1);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
 
-impl Writer {
-    /// The record once the connection with `ticket` writes through `session`. None if it is superseded.
-    fn joined_by(self, session: SessionId, ticket: Ticket) -> Option<Writer> {
-        let barrier = if self.session == Some(session) { self.barrier } else { self.newest };
-        (ticket > barrier).then(|| Writer {
-            session: Some(session),
-            newest: self.newest.max(ticket),
-            barrier,
-        })
-    }
-}
-
 impl Cell {
     /// The term must be confirmed before the ticket goes out, or a later one may have given higher tickets.
-    pub fn lookup(&mut self, name: &str) -> Option<(VolumeInfo, Ticket)> {
-        let info = self.volumes.named(name)?.record.info.clone();
+    pub fn lookup(&mut self, name: &str) -> Option<LookedUp> {
+        let record = &self.volumes.named(name)?.record;
+        let (info, attachments) = (record.info.clone(), record.writers.attachments.clone());
+        Some(LookedUp { info, attachments, ticket: self.issue_ticket() })
+    }
+
+    pub(super) fn issue_ticket(&mut self) -> Ticket {
         self.volumes.tickets += 1;
-        Some((info, Ticket((self.term.0 << 32) + self.volumes.tickets)))
+        Ticket((self.term.0 << 32) + self.volumes.tickets)
     }
 
     pub fn owner_of(&self, volume: VolumeId) -> Option<SessionId> {
@@ -54,26 +48,28 @@ impl Cell {
             return Ok(Claimed::Wait);
         }
         let Some(volume) = self.volumes.all.get(&id) else { return Ok(Claimed::NoSuchVolume) };
-        let (epoch, last_writer) = (volume.record.epoch, volume.record.writer);
-        let ticket = claim.writer.filter(|_| !volume.record.info.shared);
-        let Some(writer) = ticket.map_or(Some(last_writer), |ticket| last_writer.joined_by(session, ticket))
-        else {
-            return Ok(Claimed::Superseded);
+        let VolumeRecord { epoch, ref writers, ref info, .. } = volume.record;
+        let writer = claim.writer.filter(|_| !info.shared);
+        let take_over = |writer| writers.taken_over_by(writer, &self.sessions[&session].record.name);
+        let new_writers = match writer.map(take_over).transpose() {
+            Ok(new_writers) => new_writers.filter(|new_writers| new_writers != writers),
+            Err(refusal) => return Ok(Claimed::Refused(refusal)),
         };
         let is_kept_for_another = volume.wanted.is_some_and(|(by, until)| by != session && self.now < until);
 
         match self.owner_of(id) {
             Some(owner) if owner == session && held == Some(epoch) => {
-                if writer != last_writer {
-                    self.volumes[id].record.writer = writer;
+                if let Some(writers) = new_writers {
+                    self.volumes[id].record.writers = writers;
                     self.save_volume(id);
                 }
                 return Ok(Claimed::Kept);
             }
             Some(owner) if owner == session => {}
             Some(owner) if self.sessions[&owner].lease.has_run_out(self.now) => self.end_session(owner),
-            Some(owner) if ticket.is_some() => {
-                self.ask_for_hand_over(id, owner, session);
+            Some(owner) if writer.is_some() => {
+                self.volumes[id].wanted = Some((session, self.now + KEPT_FOR_WRITER));
+                self.ask_for_hand_over(id, owner);
                 return Ok(Claimed::Wait);
             }
             Some(owner) => {
@@ -89,21 +85,21 @@ impl Cell {
         if self.wait_for_probation() || !self.has_heard_enough_nodes(copies) {
             return Ok(Claimed::Wait);
         }
-        Ok(Claimed::Granted(self.grant(id, session, writer)))
+        Ok(Claimed::Granted(self.grant(id, session, new_writers)))
     }
 
     pub fn release(&mut self, Release { volume, epoch }: Release) {
         let Ok(owner) = self.check_owner(volume, epoch) else { return };
         self.sessions.entry(owner).and_modify(|session| _ = session.volumes.remove(&volume));
         self.volumes[volume].record.owner = None;
+        self.volumes[volume].record.must_release = None;
         self.save_volume(volume);
         self.volumes.put_up_for_adoption(volume, self.now);
         self.stirred = true;
     }
 
-    fn ask_for_hand_over(&mut self, id: VolumeId, owner: SessionId, successor: SessionId) {
+    pub(super) fn ask_for_hand_over(&mut self, id: VolumeId, owner: SessionId) {
         let volume = &mut self.volumes[id];
-        volume.wanted = Some((successor, self.now + KEPT_FOR_WRITER));
         if self.now >= volume.ask_again {
             volume.ask_again = self.now + ASK_AGAIN_AFTER;
             let epoch = volume.record.epoch;
@@ -111,7 +107,7 @@ impl Cell {
         }
     }
 
-    fn grant(&mut self, id: VolumeId, session: SessionId, writer: Writer) -> Grant {
+    fn grant(&mut self, id: VolumeId, session: SessionId, new_writers: Option<Writers>) -> Grant {
         // No checkpoint can refer to these, and nobody knows how much of them was written.
         let unfinished = self.extents.of(id).filter(|(_, extent)| {
             extent.origin == Origin::Cleaner && matches!(extent.state, ExtentState::Open { .. })
@@ -131,9 +127,11 @@ impl Cell {
         let record = &mut volume.record;
         record.epoch.0 += 1;
         record.owner = Some(session);
-        record.writer = writer;
+        if let Some(writers) = new_writers {
+            record.writers = writers;
+        }
         record.committed = None;
-        let attachment = Grant {
+        let grant = Grant {
             stamp: self.stamp,
             info: record.info.clone(),
             epoch: record.epoch,
@@ -142,6 +140,6 @@ impl Cell {
             next_extent: record.next_extent,
         };
         self.save_volume(id);
-        attachment
+        grant
     }
 }

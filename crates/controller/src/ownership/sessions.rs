@@ -10,6 +10,7 @@ use weir_core::{Policy, SessionId, Stamp, VolumeId};
 use weir_host::Instant;
 use weir_wire::control::{Join, LeaseTerms, Refusal, Renew};
 use weir_wire::status::Counters;
+use weir_wire::writers::ShutOuts;
 
 use super::Lease;
 use super::news::Mailbox;
@@ -40,6 +41,7 @@ pub struct Session {
     counters: Counters,
     pub traffic: Traffic,
     pub waits: Vec<String>,
+    pub shut_outs: Vec<ShutOuts>,
 }
 
 impl Session {
@@ -56,6 +58,7 @@ impl Session {
             counters: Counters::default(),
             traffic: Traffic::default(),
             waits: Vec::new(),
+            shut_outs: Vec::new(),
         }
     }
 
@@ -77,7 +80,7 @@ impl Session {
 impl Cell {
     pub fn join(&mut self, join: Join) -> Result<SessionId, Refusal> {
         self.vouch_for_store(&join.name, join.seen)?;
-        if [&join.name, &join.address].iter().any(|text| text.len() > MAX_TEXT_BYTES) {
+        if [&join.name, &join.address, &join.client_address].iter().any(|text| text.len() > MAX_TEXT_BYTES) {
             return Err(Refusal::Invalid(format!("a name or address has at most {MAX_TEXT_BYTES} bytes")));
         }
         if self.sessions.len() >= MAX_SESSIONS {
@@ -86,10 +89,17 @@ impl Cell {
         self.record.next_session += 1;
         self.save_cell();
         let id = SessionId(self.record.next_session);
-        let record = SessionRecord { name: join.name, address: join.address };
+        let record =
+            SessionRecord { name: join.name, address: join.address, client_address: join.client_address };
         self.changes.push(records::put(Key::Session(id), &record));
         self.sessions.insert(id, Session::new(record, Lease::new(self.now), self.now));
         Ok(id)
+    }
+
+    /// Returns where clients reach the gateway of that name, as its newest session has it.
+    pub fn client_address_of(&self, gateway: &str) -> Option<String> {
+        let newest = self.sessions.values().rfind(|session| session.record.name == gateway)?;
+        Some(newest.record.client_address.clone())
     }
 
     /// Takes a renewal's arrival. The term must be confirmed after this, and before [`Self::renewal`] goes out.
@@ -120,6 +130,8 @@ impl Cell {
         self.latencies = self.latencies.plus(&timed);
         renew.waits.truncate(MAX_WAITS);
         session.waits = renew.waits;
+        renew.shut_outs.truncate(ShutOuts::MAX_REPORTED);
+        session.shut_outs = renew.shut_outs;
 
         for (volume, garbage) in renew.garbage {
             if self.owner_of(volume) == Some(id) {

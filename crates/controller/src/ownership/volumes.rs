@@ -6,12 +6,14 @@ use std::ops::{Index, IndexMut};
 use weir_core::{Epoch, ExtentNumber, Policy, SessionId, VolumeId};
 use weir_host::Instant;
 use weir_wire::admin::{CreateVolumes, VolumeReport};
-use weir_wire::control::{Garbage, News, VolumeInfo};
+use weir_wire::control::{Garbage, News, PollId, VolumeInfo};
 use weir_wire::usage::{Caps, Usage};
 
+use super::Writers;
+use super::client_polls::ClientPoll;
 use crate::cell::Cell;
 use crate::extents::share_of;
-use crate::records::{self, Key, VolumeRecord, Writer};
+use crate::records::{self, Key, VolumeRecord};
 
 pub struct Volume {
     /// Its garbage and next extent run ahead of the store, and are saved along with other changes.
@@ -44,6 +46,9 @@ pub struct Volumes {
     /// When to look next at each volume that may have no owner.
     pub(super) offers: BTreeSet<(Instant, VolumeId)>,
     pub(super) next_reminder: Instant,
+    /// The volumes whose owner may still have to be told that an attachment has ended.
+    pub(super) fencing: BTreeSet<VolumeId>,
+    pub(super) client_polls: BTreeMap<PollId, ClientPoll>,
 }
 
 impl Volumes {
@@ -117,7 +122,8 @@ impl Cell {
                 request,
                 epoch: Epoch(0),
                 owner: None,
-                writer: Writer::default(),
+                writers: Writers::default(),
+                must_release: None,
                 next_extent: ExtentNumber(1),
                 committed: None,
                 checkpoint: Vec::new(),
@@ -177,20 +183,26 @@ impl Cell {
     }
 
     pub fn list_volumes(&self) -> Vec<VolumeReport> {
-        let report = |&id: &VolumeId| {
-            let volume = &self.volumes[id];
-            VolumeReport {
-                info: volume.record.info.clone(),
-                owner: self.owner_of(id).map(|owner| self.sessions[&owner].record.name.clone()),
-                stored_bytes: volume.record.stored_bytes,
-                raw_bytes: volume.raw_bytes,
-                garbage_bytes: volume.record.garbage.0,
-                extents: volume.extents,
-                striped_extents: volume.striped_extents,
-                usage: self.usage_of(id),
-            }
-        };
-        self.volumes.by_name.values().map(report).collect()
+        self.volumes.by_name.values().map(|&id| self.report_on(id)).collect()
+    }
+
+    pub fn describe_volume(&self, name: &str) -> Option<VolumeReport> {
+        self.volumes.by_name.get(name).map(|&id| self.report_on(id))
+    }
+
+    fn report_on(&self, id: VolumeId) -> VolumeReport {
+        let volume = &self.volumes[id];
+        VolumeReport {
+            info: volume.record.info.clone(),
+            owner: self.owner_of(id).map(|owner| self.sessions[&owner].record.name.clone()),
+            attachments: volume.record.writers.attachments.clone(),
+            stored_bytes: volume.record.stored_bytes,
+            raw_bytes: volume.raw_bytes,
+            garbage_bytes: volume.record.garbage.0,
+            extents: volume.extents,
+            striped_extents: volume.striped_extents,
+            usage: self.usage_of(id),
+        }
     }
 
     pub fn add_volume(&mut self, record: VolumeRecord) {
@@ -199,6 +211,7 @@ impl Cell {
         volumes.by_name.insert(record.info.name.clone(), id);
         *volumes.policies.entry(record.info.policy).or_default() += 1;
         volumes.garbage_bytes += record.garbage.0;
+        volumes.fencing.extend(record.must_release.map(|_| id));
         let volume = Volume {
             // If it has had an owner, that was under an earlier controller.
             is_mending_log: owner.is_some(),

@@ -14,13 +14,15 @@ pub use restore::restore;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use weir_core::{
-    CellId, DiskId, Epoch, ExtentId, ExtentNumber, Incarnation, NodeId, PieceId, SessionId, Ticket, VolumeId,
+    CellId, DiskId, Epoch, ExtentId, ExtentNumber, Incarnation, NodeId, PieceId, SessionId, VolumeId,
 };
 use weir_wire::control::{Extent, Garbage, NodeProfile, VolumeInfo};
 
 use crate::membership::DiskErrors;
 
-const VERSION: u8 = 1;
+use crate::ownership::Writers;
+
+const VERSION: u8 = 2;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CellRecord {
@@ -51,6 +53,7 @@ pub struct NodeRecord {
 pub struct SessionRecord {
     pub name: String,
     pub address: String,
+    pub client_address: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,7 +64,9 @@ pub struct VolumeRecord {
     pub epoch: Epoch,
     /// A session that has ended owns nothing, so ending one rewrites no volume.
     pub owner: Option<SessionId>,
-    pub writer: Writer,
+    pub writers: Writers,
+    /// While this session is the owner, it may still be writing for an attachment that has ended.
+    pub must_release: Option<SessionId>,
     /// Above every extent that has been deleted. Those that exist speak for themselves.
     pub next_extent: ExtentNumber,
     /// The serial of this epoch's last commit.
@@ -69,16 +74,6 @@ pub struct VolumeRecord {
     pub checkpoint: Vec<u8>,
     pub garbage: Garbage,
     pub stored_bytes: u64,
-}
-
-/// Which client connections may still write to a volume.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Writer {
-    /// The gateway through which the newest connection writes.
-    pub session: Option<SessionId>,
-    pub newest: Ticket,
-    /// The newest connection that wrote through any other gateway.
-    pub barrier: Ticket,
 }
 
 /// A record to write, or with no value, to delete.

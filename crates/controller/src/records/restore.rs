@@ -8,7 +8,8 @@ use std::collections::BTreeMap;
 
 use weir_core::{ExtentId, ExtentNumber, PieceId};
 
-use super::{Key, RecordError, Records, Writer, delete, put};
+use super::{Key, RecordError, Records, delete, put};
+use crate::ownership::Writers;
 
 const SKIPPED_PIECES: u64 = 1 << 52;
 const SKIPPED_VOLUMES: u32 = 1 << 24;
@@ -42,7 +43,11 @@ pub fn restore(backup: &mut BTreeMap<Vec<u8>, Vec<u8>>) -> Result<(), RecordErro
         volume.epoch.0 = volume.epoch.0.saturating_add(SKIPPED);
         volume.info.revision = volume.info.revision.saturating_add(SKIPPED);
         volume.owner = None;
-        volume.writer = Writer::default();
+        volume.must_release = None;
+        // An attachment in the backup may have been ended since, and must not write again. So all of them end.
+        let revision = volume.writers.attachments.revision.saturating_add(SKIPPED);
+        volume.writers = Writers::default();
+        volume.writers.attachments.revision = revision;
         changes.push(put(Key::Volume(id), &volume));
     }
     for (key, value) in changes {

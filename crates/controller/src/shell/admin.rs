@@ -4,11 +4,14 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use weir_core::NodeId;
-use weir_wire::admin::{AdminCall, CommandDisk, Outcome, ThrottleNode};
+use weir_wire::admin::{
+    AdminCall, ChangeAttachments, CommandDisk, Fence, ListClients, Outcome, ThrottleNode,
+};
 use weir_wire::control::Answer;
 use weir_wire::directory::CellCall;
 use weir_wire::node::Limp;
 use weir_wire::rpc::{Call, Responder};
+use weir_wire::writers::ClientList;
 
 use super::Desk;
 use super::office::Office;
@@ -16,6 +19,10 @@ use crate::cell::Cell;
 
 /// Outlasts a node's hiccup, and is well within a command's patience.
 const NODE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A gateway that takes longer to say who its clients are is reported as silent, if it owns one of the volumes.
+const CLIENTS_LISTED_WITHIN: Duration = Duration::from_secs(1);
+/// A fence that takes longer is reported as pending, and the caller asks again.
+const HOLD_FOR_FENCE: Duration = Duration::from_secs(1);
 
 pub fn serve(desk: &Desk, call: AdminCall) {
     match call {
@@ -29,6 +36,10 @@ pub fn serve(desk: &Desk, call: AdminCall) {
         AdminCall::DeleteVolumes(call, to) => {
             answer(desk, to, |cell| cell.check_stands_alone().and_then(|()| cell.delete_volumes(&call.names)))
         }
+        AdminCall::DescribeVolume(call, to) => answer(desk, to, |cell| cell.describe_volume(&call.name)),
+        AdminCall::ListClients(call, to) => desk.answer(to, |office| list_clients(office, call)),
+        AdminCall::ChangeAttachments(call, to) => desk.answer(to, |office| change_attachments(office, call)),
+        AdminCall::FindGateway(call, to) => answer(desk, to, |cell| cell.client_address_of(&call.name)),
         AdminCall::GrowVolume(call, to) => answer(desk, to, |cell| cell.grow_volume(call)),
         AdminCall::CapVolume(call, to) => answer(desk, to, |cell| cell.cap_volume(call)),
         AdminCall::ThrottleNode(call, to) => desk.answer(to, |office| throttle(office, call)),
@@ -54,6 +65,33 @@ where
     C: Call<Reply = Answer<T>>,
 {
     desk.answer(to, |office| office.confirmed(office.decide(step)));
+}
+
+async fn list_clients(office: Rc<Office>, call: ListClients) -> Answer<ClientList> {
+    let poll = office.decide(|cell| cell.begin_client_poll(call.volumes));
+    let answered = office.stirred.until(|| office.look(|cell| cell.is_client_poll_answered(poll)));
+    let _ = office.host.timeout(CLIENTS_LISTED_WITHIN, answered).await;
+    office.confirmed(office.decide(|cell| cell.end_client_poll(poll))).await
+}
+
+/// As with a grant, nodes must know of the change, so that a rollback of the store cannot undo it unnoticed. And a new
+/// leader must wait for the owners that its store may have forgotten.
+async fn change_attachments(office: Rc<Office>, call: ChangeAttachments) -> Outcome<Fence> {
+    if let Err(refusal) = office.confirmed(office.decide(|cell| cell.change_attachments(&call))).await? {
+        return Ok(Err(refusal));
+    }
+    let fenced = async {
+        office.stirred.until(|| office.look(|cell| cell.is_fenced(call.volume))).await;
+        office.durable(()).await?;
+        office.witnessed().await;
+        office.confirmed(()).await
+    };
+    let is_fenced = office.host.timeout(HOLD_FOR_FENCE, fenced).await.ok().transpose()?.is_some();
+    Ok(Ok(if is_fenced && !office.decide(Cell::wait_for_probation) {
+        Fence::Complete
+    } else {
+        Fence::Pending
+    }))
 }
 
 async fn throttle(office: Rc<Office>, ThrottleNode { name, added_latency }: ThrottleNode) -> Outcome<()> {

@@ -56,6 +56,10 @@ pub fn serve(desk: &Desk, call: ControlCall) {
         ControlCall::WantsGateway(call, to) => {
             desk.answer(to, |office| ready(Ok(office.look(|cell| cell.wants_gateway(call.besides)))))
         }
+        ControlCall::ReportClients(call, to) => desk.answer(to, |office| {
+            office.decide(|cell| cell.note_clients(call));
+            ready(Ok(()))
+        }),
         ControlCall::Claim(call, to) => desk.answer(to, |office| claim(office, call)),
         ControlCall::Release(call, to) => desk.answer(to, |office| {
             office.decide(|cell| cell.release(call));

@@ -26,6 +26,9 @@ pub fn screen(desk: &Desk, call: ControlCall) -> Option<ControlCall> {
         ControlCall::Claim(call, to) if is_anothers(desk, &to, Session(call.session)) => {
             refuse(desk, to, Err(Refusal::SessionEnded));
         }
+        ControlCall::ReportClients(call, to) if is_anothers(desk, &to, Session(call.session)) => {
+            refuse(desk, to, ());
+        }
         ControlCall::Release(call, to) if is_anothers(desk, &to, Owner(call.volume, call.epoch)) => {
             refuse(desk, to, ());
         }

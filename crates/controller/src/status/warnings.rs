@@ -18,6 +18,7 @@ impl Cell {
     pub(super) fn warnings(&self) -> Vec<String> {
         let mut warnings: Vec<String> = self.stale_store().into_iter().collect();
         self.warn_of_data(&mut warnings);
+        warnings.extend(self.shut_out_warnings());
         self.warn_of_gateways(&mut warnings);
         self.warn_of_room(&mut warnings);
         self.warn_of_nodes(&mut warnings);

@@ -1,15 +1,16 @@
+use weir_core::SessionId;
 use weir_core::size::{GIB, TIB};
-use weir_core::{SessionId, Ticket};
 use weir_wire::admin::CreateVolumes;
 use weir_wire::control::{Claim, Claimed, News, Opened, Purpose, Refusal, Release};
+use weir_wire::writers::ConnectionId;
 
 use super::rig::*;
 
-fn connect(rig: &mut Rig) -> Option<Ticket> {
-    rig.cell.lookup("v").map(|(_, ticket)| ticket)
+fn connect(rig: &mut Rig) -> Option<ConnectionId> {
+    rig.cell.lookup("v").map(|found| ConnectionId { ticket: found.ticket, attachment: None })
 }
 
-fn claim_held(rig: &mut Rig, session: SessionId, owned: Owned, writer: Option<Ticket>) -> Claimed {
+fn claim_held(rig: &mut Rig, session: SessionId, owned: Owned, writer: Option<ConnectionId>) -> Claimed {
     let claim = Claim { session, volume: owned.volume, held: Some(owned.epoch), seen: None, writer };
     let claimed = rig.cell.claim(claim).unwrap();
     rig.flush();
@@ -214,26 +215,26 @@ fn a_live_owner_hands_over_and_the_volume_is_kept_for_the_writer_that_asked() {
 }
 
 #[test]
-fn once_a_newer_connection_has_written_elsewhere_older_ones_never_write_again() {
+fn once_a_newer_connection_has_written_older_ones_never_write_again() {
     let mut rig = Rig::new(&[64; 3]);
     let (first, owned) = rig.attach(copies(2));
     let second = rig.join("g1");
     let [oldest, older, middle, newer] = [(); 4].map(|()| connect(&mut rig));
     assert!(matches!(claim_held(&mut rig, first, owned, older), Claimed::Kept));
     rig.fail_over_without_probation();
-    assert!(matches!(rig.claim(second, owned.volume, oldest), Claimed::Superseded));
+    assert!(matches!(rig.claim(second, owned.volume, oldest), Claimed::Refused(_)));
 
     release(&mut rig, owned);
     let owned = rig.take_over(second, owned.volume, newer);
-    assert!(matches!(claim_held(&mut rig, second, owned, middle), Claimed::Kept));
-    assert!(matches!(rig.claim(first, owned.volume, older), Claimed::Superseded));
+    assert!(matches!(claim_held(&mut rig, second, owned, middle), Claimed::Refused(_)));
+    assert!(matches!(rig.claim(first, owned.volume, older), Claimed::Refused(_)));
 
     // Not even after the volume has come back to its gateway.
     let newest = connect(&mut rig);
-    assert!(newest > newer);
+    assert!(newest.unwrap().ticket > newer.unwrap().ticket);
     release(&mut rig, owned);
     let owned = rig.take_over(first, owned.volume, newest);
-    assert!(matches!(claim_held(&mut rig, first, owned, older), Claimed::Superseded));
+    assert!(matches!(claim_held(&mut rig, first, owned, older), Claimed::Refused(_)));
 }
 
 #[test]

@@ -13,6 +13,7 @@ use weir_wire::admin::CreateVolumes;
 use weir_wire::control::*;
 use weir_wire::node::{Build, Holding, Holdings, JobError, Scrubbed};
 use weir_wire::status::{Counters, NodeLoad};
+use weir_wire::writers::ConnectionId;
 
 use crate::Config;
 use crate::cell::{Cell, Chore, Reign, TICK};
@@ -293,7 +294,10 @@ impl Rig {
     }
 
     pub fn join(&mut self, name: &str) -> SessionId {
-        let session = self.cell.join(Join { name: name.into(), address: name.into(), seen: None }).unwrap();
+        let session = self
+            .cell
+            .join(Join { name: name.into(), address: name.into(), client_address: String::new(), seen: None })
+            .unwrap();
         self.gateways.insert(session, (None, Vec::new()));
         self.renew(session).unwrap();
         session
@@ -312,6 +316,7 @@ impl Rig {
             dying: vec![],
             waits: vec![],
             activity: vec![],
+            shut_outs: vec![],
         }
     }
 
@@ -336,16 +341,16 @@ impl Rig {
             tenant: None,
             cell: None,
         })?;
-        Ok(self.cell.lookup(name).unwrap().0.id)
+        Ok(self.cell.lookup(name).unwrap().info.id)
     }
 
-    pub fn claim(&mut self, session: SessionId, volume: VolumeId, writer: Option<Ticket>) -> Claimed {
+    pub fn claim(&mut self, session: SessionId, volume: VolumeId, writer: Option<ConnectionId>) -> Claimed {
         let claimed = self.cell.claim(Claim { session, volume, held: None, seen: None, writer }).unwrap();
         self.flush();
         claimed
     }
 
-    pub fn take_over(&mut self, session: SessionId, volume: VolumeId, writer: Option<Ticket>) -> Owned {
+    pub fn take_over(&mut self, session: SessionId, volume: VolumeId, writer: Option<ConnectionId>) -> Owned {
         if !self.cell.has_heard_enough_nodes(self.cell.volumes[volume].record.info.policy.copies()) {
             self.hear_nodes();
         }

@@ -15,11 +15,11 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::{Either, join_all, select};
 use futures::stream::FuturesUnordered;
-use weir_core::{CellId, Ticket, checksum};
+use weir_core::{CellId, checksum};
 use weir_host::Host;
 use weir_wire::Controllers;
 use weir_wire::admin::ListCells;
-use weir_wire::control::{ListNames, ListNamesOf, Lookup, VolumeInfo, WantsGateway};
+use weir_wire::control::{ListNames, ListNamesOf, LookedUp, Lookup, WantsGateway};
 use weir_wire::directory::FindCell;
 
 use super::SessionGuard;
@@ -43,8 +43,7 @@ pub struct CellLocator {
 
 pub struct Found {
     pub guard: SessionGuard,
-    pub info: VolumeInfo,
-    pub ticket: Ticket,
+    pub volume: LookedUp,
 }
 
 impl CellLocator {
@@ -148,8 +147,8 @@ impl CellLocator {
     pub async fn find(&self, gateway: &Rc<Gateway>, name: &str) -> Option<Found> {
         let look_in = async |id| {
             let guard = self.join(gateway, id)?;
-            let (info, ticket) = guard.cell.controllers.call(&Lookup { name: name.into() }).await?;
-            Some(Found { guard, info, ticket })
+            let volume = guard.cell.controllers.call(&Lookup { name: name.into() }).await?;
+            Some(Found { guard, volume })
         };
         let Some(directory) = &self.directory else { return look_in(CellId(0)).await };
         let remembered = self.remembered.borrow().get(name).copied();

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use weir_core::SessionId;
 use weir_host::{Host, Instant};
-use weir_wire::control::{Cursor, Join, LEASE, News, PULSE, Refusal, Renew, Renewal};
+use weir_wire::control::{Cursor, Join, LEASE, News, PULSE, Refusal, Renew, Renewal, ReportClients};
 use weir_wire::rpc::Pending;
 
 use crate::Gateway;
@@ -21,7 +21,12 @@ const REPORT_ACTIVITY_AFTER: Duration = Duration::from_secs(1);
 pub async fn keep_lease(gateway: Rc<Gateway>, cell: Rc<CellClient>) {
     let config = &gateway.shared.config;
     loop {
-        let join = Join { name: config.name.clone(), address: config.advertise.clone(), seen: cell.seen() };
+        let join = Join {
+            name: config.name.clone(),
+            address: config.advertise.clone(),
+            client_address: config.client_address(),
+            seen: cell.seen(),
+        };
         match cell.controllers.call(&join).await {
             Ok(session) => {
                 renew_until_ended(&gateway, &cell, session).await;
@@ -59,6 +64,7 @@ async fn renew_until_ended(gateway: &Rc<Gateway>, cell: &Rc<CellClient>, session
             dying,
             waits,
             activity,
+            shut_outs: gateway.routes.shut_outs_within(cell, host.now()),
         };
         gateway.routes.owned_within(cell).iter().for_each(|volume| volume.report(&mut renew, report_all));
         renew.waits.extend(cell.nodes.dead_link_warning());
@@ -82,7 +88,7 @@ async fn renew_until_ended(gateway: &Rc<Gateway>, cell: &Rc<CellClient>, session
                 cursor = Some(renewal.cursor);
                 cell.extend_lease(session, sent_at, renewal.lease);
                 cell.see(renewal.stamp, renew.seen);
-                take_in(gateway, cell, renewal);
+                take_in(gateway, cell, session, renewal);
             }
             Ok(Err(Refusal::SessionEnded)) => return,
             Ok(Err(refusal)) => wait_after(gateway, refusal).await,
@@ -111,7 +117,7 @@ async fn wait_after(gateway: &Gateway, refusal: Refusal) {
     gateway.shared.host.sleep(RETRY_WHEN_REFUSED).await;
 }
 
-fn take_in(gateway: &Rc<Gateway>, cell: &Rc<CellClient>, renewal: Renewal) {
+fn take_in(gateway: &Rc<Gateway>, cell: &Rc<CellClient>, session: SessionId, renewal: Renewal) {
     let (routes, host) = (&gateway.routes, &gateway.shared.host);
     cell.set_settings(renewal.settings);
     cell.hear_of(renewal.space);
@@ -139,6 +145,11 @@ fn take_in(gateway: &Rc<Gateway>, cell: &Rc<CellClient>, renewal: Renewal) {
                 host.spawn(async move { route.adopt().await });
             }
             News::Altered(info) => drop(routes.to(gateway, cell, info)),
+            News::ListClients(poll, volumes) => {
+                let clients = routes.open_clients_of(&volumes);
+                let (report, cell) = (ReportClients { session, poll, clients }, cell.clone());
+                host.spawn(async move { drop(cell.controllers.try_each(&report, ANSWER_WITHIN).await) });
+            }
             News::Deleted(id) => routes.remove(id),
         }
     }

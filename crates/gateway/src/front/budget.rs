@@ -11,16 +11,16 @@ const MAX_REQUESTS_PER_CONNECTION: u32 = 128;
 const MAX_BYTES_PER_CONNECTION: u64 = 64 << 20;
 /// Requests that wait for their volume's cap must not fill the room that other volumes need.
 const MAX_BYTES_PER_CAPPED_CONNECTION: u64 = 2 << 20;
-/// One party cannot fill the gateway.
-const MAX_BYTES_PER_PARTY: u64 = 128 << 20;
+/// One principal cannot fill the gateway.
+const MAX_BYTES_PER_PRINCIPAL: u64 = 128 << 20;
 const MAX_BYTES: u64 = 256 << 20;
-/// Nor can several shut out another: a party with less than this may go on, up to a second limit.
+/// Nor can several shut out another: a principal with less than this may go on, up to a second limit.
 const MODEST_BYTES: u64 = 4 << 20;
 const MAX_BYTES_WITH_THE_MODEST: u64 = 512 << 20;
 /// A connection may always have this much, so that busy ones cannot shut out a quiet one.
 const ASSURED_BYTES: u64 = 64 << 10;
 
-/// Of one connection, of one party, or of all.
+/// Of one connection, of one principal, or of all.
 #[derive(Default)]
 pub struct Budget {
     requests: Cell<u32>,
@@ -40,16 +40,16 @@ impl Budget {
             || (self.requests.get() < MAX_REQUESTS_PER_CONNECTION && self.bytes.get() + bytes <= most_bytes)
     }
 
-    /// Whether the gateway has room for more from `connection`, which is `party`'s.
-    pub fn admits_from(&self, party: &Budget, connection: &Budget, bytes: u64) -> bool {
-        !self.is_short_for(party)
+    /// Whether the gateway has room for more from `connection`, which is `principal`'s.
+    pub fn admits_from(&self, principal: &Budget, connection: &Budget, bytes: u64) -> bool {
+        !self.is_short_for(principal)
             || connection.bytes.get() + bytes <= ASSURED_BYTES
-            || (party.bytes.get() < MODEST_BYTES && self.bytes.get() < MAX_BYTES_WITH_THE_MODEST)
+            || (principal.bytes.get() < MODEST_BYTES && self.bytes.get() < MAX_BYTES_WITH_THE_MODEST)
     }
 
-    /// Whether the gateway, or `party`'s share of it, is full.
-    pub fn is_short_for(&self, party: &Budget) -> bool {
-        self.bytes.get() >= MAX_BYTES || party.bytes.get() >= MAX_BYTES_PER_PARTY
+    /// Whether the gateway, or `principal`'s share of it, is full.
+    pub fn is_short_for(&self, principal: &Budget) -> bool {
+        self.bytes.get() >= MAX_BYTES || principal.bytes.get() >= MAX_BYTES_PER_PRINCIPAL
     }
 
     pub fn take(&self, bytes: u64) {

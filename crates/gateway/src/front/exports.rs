@@ -1,92 +1,80 @@
-//! Which volumes a client may list and open: a tenant its own, and an operator all. Without TLS, anybody all.
+//! Which volumes a client may list and open, and whether it may write to them.
+//!
+//! A tenant sees its own volumes, and an operator sees all. Without TLS, anybody sees all.
 
-use std::rc::Rc;
+use weir_core::{Identity, Role};
+use weir_host::{NoSeat, Seat};
+use weir_wire::control::{LookedUp, VolumeInfo};
+use weir_wire::writers::{ConnectionId, WriteRefusal, parse_export_name};
 
-use tokio::sync::Semaphore;
-use weir_core::{Identity, Role, VolumeId};
-use weir_host::{NoSeat, Seat, Seats};
-use weir_nbd::{Catalog, Unavailable};
+use super::Front;
+use super::quota::{Principal, Quota};
+use crate::discovery::{Found, SessionGuard};
 
-use super::Budget;
-use crate::Gateway;
-use crate::discovery::Found;
-
-const MAX_CONNECTIONS: usize = 16_384;
-const MAX_CONNECTIONS_PER_PARTY: usize = 1024;
-/// So that a tenant's handshakes cannot keep the controllers busy.
-const MAX_QUESTIONS_PER_TENANT: usize = 8;
-
-/// Whose share of the gateway a connection uses.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Party {
-    Tenant(String),
-    /// For clients that are not tenants.
-    Volume(VolumeId),
+/// A volume that a client has been allowed to open.
+pub struct Export {
+    pub guard: SessionGuard,
+    pub info: VolumeInfo,
+    pub connection: ConnectionId,
+    /// The volume is attached, and the client has opened it by its plain name.
+    pub is_read_only: bool,
+    pub quota: Seat<Principal, Quota>,
 }
 
-/// What all of a party's connections share.
-pub struct Account {
-    pub budget: Budget,
-    questions: Semaphore,
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    /// Another tenant's volume looks like this too, so that names cannot be probed.
+    #[error("there is no such volume")]
+    Unknown,
+    #[error("{0} may not use volumes")]
+    WrongRole(Identity),
+    #[error(transparent)]
+    TooManyConnections(#[from] NoSeat),
+    #[error("this URI cannot be used here: {0}")]
+    Attachment(WriteRefusal),
 }
 
-impl Default for Account {
-    fn default() -> Self {
-        Self { budget: Budget::default(), questions: Semaphore::new(MAX_QUESTIONS_PER_TENANT) }
-    }
+pub async fn list(front: &Front, client: Option<&Identity>) -> Result<Vec<String>, OpenError> {
+    let locator = &front.gateway.locator;
+    let Some(tenant) = tenant_of(client)? else { return Ok(locator.names().await) };
+    let quota = front.quotas.admit(Principal::Tenant(tenant.into()))?;
+    let _lookup = quota.lookups.acquire().await;
+    Ok(locator.names_of(tenant).await)
 }
 
-pub struct Accounts(Rc<Seats<Party, Account>>);
-
-impl Default for Accounts {
-    fn default() -> Self {
-        Self(Seats::new(MAX_CONNECTIONS))
-    }
+pub async fn open(front: &Front, client: Option<&Identity>, export: &str) -> Result<Export, OpenError> {
+    let gateway = &front.gateway;
+    let tenant = tenant_of(client)?;
+    let (name, attachment) = parse_export_name(export).ok_or(OpenError::Unknown)?;
+    let (found, quota) = if let Some(tenant) = tenant {
+        let quota = front.quotas.admit(Principal::Tenant(tenant.into()))?;
+        let lookup = quota.lookups.acquire().await;
+        let found = gateway.locator.find(gateway, name).await;
+        drop(lookup);
+        let own = found.filter(|found| found.volume.info.tenant.as_deref() == Some(tenant));
+        (own.ok_or(OpenError::Unknown)?, quota)
+    } else {
+        let found = gateway.locator.find(gateway, name).await.ok_or(OpenError::Unknown)?;
+        let quota = front.quotas.admit(Principal::Volume(found.volume.info.id))?;
+        (found, quota)
+    };
+    let Found { guard, volume: LookedUp { info, ticket, attachments } } = found;
+    let is_read_only = match attachments.check(attachment, &gateway.shared.config.name) {
+        Ok(()) => false,
+        Err(_) if attachment.is_none() => true,
+        Err(reason) => {
+            tracing::warn!(volume = name, "refusing a client: {reason}");
+            return Err(OpenError::Attachment(reason));
+        }
+    };
+    Ok(Export { guard, info, connection: ConnectionId { ticket, attachment }, is_read_only, quota })
 }
 
-pub struct Exports<'a>(pub &'a Rc<Gateway>);
-
-impl Exports<'_> {
-    fn seat(&self, party: Party) -> Result<Seat<Party, Account>, Unavailable> {
-        let refusal = |full: NoSeat| Unavailable::Refused(full.to_string());
-        self.0.accounts.0.take(party, MAX_CONNECTIONS_PER_PARTY).map_err(refusal)
-    }
-}
-
-impl Catalog for Exports<'_> {
-    type Export = (Found, Seat<Party, Account>);
-
-    async fn names(&self, client: Option<&Identity>) -> Result<Vec<String>, Unavailable> {
-        let Some(tenant) = tenant(client)? else { return Ok(self.0.locator.names().await) };
-        let seat = self.seat(Party::Tenant(tenant.into()))?;
-        let _turn = seat.questions.acquire().await;
-        Ok(self.0.locator.names_of(tenant).await)
-    }
-
-    async fn find(&self, client: Option<&Identity>, name: &str) -> Result<(Self::Export, u64), Unavailable> {
-        let (found, seat) = if let Some(tenant) = tenant(client)? {
-            let seat = self.seat(Party::Tenant(tenant.into()))?;
-            let turn = seat.questions.acquire().await;
-            let found = self.0.locator.find(self.0, name).await;
-            drop(turn);
-            // Another's volume looks like none at all, so that names cannot be probed.
-            let own = found.filter(|found| found.info.tenant.as_deref() == Some(tenant));
-            (own.ok_or(Unavailable::Unknown)?, seat)
-        } else {
-            let found = self.0.locator.find(self.0, name).await.ok_or(Unavailable::Unknown)?;
-            let seat = self.seat(Party::Volume(found.info.id))?;
-            (found, seat)
-        };
-        let size_bytes = found.info.size_bytes;
-        Ok(((found, seat), size_bytes))
-    }
-}
-
-/// None for a client that may see everything.
-fn tenant(client: Option<&Identity>) -> Result<Option<&str>, Unavailable> {
+/// Returns None for a client that may see everything.
+fn tenant_of(client: Option<&Identity>) -> Result<Option<&str>, OpenError> {
     match client.map(|client| (client, client.role())) {
         None | Some((_, Role::Operator)) => Ok(None),
         Some((client, Role::Tenant)) => Ok(Some(client.name())),
-        Some((other, _)) => Err(Unavailable::Refused(format!("{other} may not use volumes"))),
+        Some((other, _)) => Err(OpenError::WrongRole(other.clone())),
     }
 }

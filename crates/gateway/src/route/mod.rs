@@ -1,39 +1,51 @@
-//! Who serves a volume's requests: this gateway, or its owner elsewhere.
+//! Between the front and the volumes: who serves a volume's requests, and which connection may write.
 //!
-//! A connection's first write is cleared with the controller, which moves the ownership here, or says that a
-//! newer connection has written elsewhere. Reads, and a shared volume's writes, go to whoever the owner is.
+//! The front opens a [`Session`] for each client. All sessions of one volume share its [`Route`], which knows the
+//! owner: this gateway, or one that requests are forwarded to. A connection's first write is cleared with the
+//! controller, which moves the ownership here, or says why that connection may not write.
 
+mod client;
 mod forwarding;
+mod permit;
 mod remote_clients;
 mod routes;
+mod session;
+mod shut_outs;
 
-use std::cell::{self, RefCell};
+use std::cell::{Cell, RefCell};
 use std::pin::pin;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use forwarding::Undelivered;
+pub use client::Client;
 pub use forwarding::serve_peers;
+use permit::WritePermit;
 pub use routes::{Routes, hand_over};
-use weir_core::{Epoch, Ticket};
-use weir_host::{Backoff, Host, Instant};
+pub use session::{LEAST_CLIENT_TIMEOUT, Session};
+use shut_outs::ShutOutLog;
+use weir_core::{Epoch, SessionId, Ticket};
+use weir_host::{Host, Instant};
 use weir_wire::control::{Claim, Claimed, Release, VolumeInfo};
-use weir_wire::forward::{Mark, Rival, Writer};
+use weir_wire::forward::Mark;
 use weir_wire::rpc::Link;
+use weir_wire::writers::{ConnectionId, OpenClient, ShutOuts, WriteRefusal};
 
 use crate::Gateway;
 use crate::cell::CellClient;
-use crate::front::client::Client;
-use crate::front::doubt;
-use crate::volume::{Arrivals, Caller, IoError, Reply, Request, Volume, VolumeLimits};
+use crate::volume::{IoError, Volume, VolumeLimits};
 
-/// After being told to wait, however many requests are waiting.
+/// After the controller has said to wait, it is not asked again sooner, however many requests are waiting.
 const BETWEEN_CLAIMS: Duration = Duration::from_millis(20);
-/// No machine restarts sooner.
+/// An owner that has answered is taken to be there for this long, since no machine restarts sooner.
 const OWNER_TRUSTED_FOR: Duration = Duration::from_secs(1);
 /// While an owner elsewhere is silent, the controller is asked this often whether it still is the owner.
 const BETWEEN_INQUIRIES: Duration = Duration::from_millis(200);
-const BACKOFF: Backoff = Backoff { first: Duration::from_millis(2), longest: Duration::from_millis(200) };
+
+enum ClaimError {
+    /// The volume has been deleted, or the gateway is stopping.
+    Closed,
+    Refused(WriteRefusal),
+}
 
 #[derive(Clone)]
 enum Owner {
@@ -49,38 +61,37 @@ pub struct Route {
     pub limits: Rc<VolumeLimits>,
     owner: RefCell<Owner>,
     /// Held for each claim and release, so that we never give up an epoch that we are about to hear of.
-    turn: tokio::sync::Mutex<()>,
-    released: cell::Cell<Option<Epoch>>,
-    ask_again_at: cell::Cell<Instant>,
-    inquire_again_at: cell::Cell<Instant>,
-    owner_trusted_until: cell::Cell<Instant>,
-    /// The latest that we have heard of, from an owner elsewhere.
-    mark: cell::Cell<Mark>,
-    /// Of a volume that is not shared, while it has several clients here.
-    arrivals: Arrivals,
-    clients: RefCell<Vec<Rc<Client>>>,
-    is_shut: cell::Cell<bool>,
+    claiming: tokio::sync::Mutex<()>,
+    released: Cell<Option<Epoch>>,
+    ask_again_at: Cell<Instant>,
+    inquire_again_at: Cell<Instant>,
+    owner_trusted_until: Cell<Instant>,
+    /// The latest mark that an owner elsewhere has told us of.
+    remote_mark: Cell<Mark>,
+    clients: RefCell<Vec<Rc<dyn Client>>>,
+    permit: RefCell<Option<Rc<WritePermit>>>,
+    shut_outs: RefCell<ShutOutLog>,
+    is_shut: Cell<bool>,
 }
 
 impl Route {
     pub fn new(gateway: &Rc<Gateway>, cell: Rc<CellClient>, info: VolumeInfo) -> Self {
-        let (limits, turn, ask_again_at, owner_trusted_until, mark, arrivals, clients, is_shut) =
-            Default::default();
         Self {
             gateway: Rc::downgrade(gateway),
             cell,
             info,
-            limits,
+            limits: Rc::default(),
             owner: RefCell::new(Owner::Unknown),
-            turn,
-            released: None.into(),
-            ask_again_at,
-            inquire_again_at: cell::Cell::default(),
-            owner_trusted_until,
-            mark,
-            arrivals,
-            clients,
-            is_shut,
+            claiming: tokio::sync::Mutex::default(),
+            released: Cell::default(),
+            ask_again_at: Cell::default(),
+            inquire_again_at: Cell::default(),
+            owner_trusted_until: Cell::default(),
+            remote_mark: Cell::default(),
+            clients: RefCell::default(),
+            permit: RefCell::default(),
+            shut_outs: RefCell::default(),
+            is_shut: Cell::default(),
         }
     }
 
@@ -95,117 +106,22 @@ impl Route {
         }
     }
 
-    pub fn has_clients(&self) -> bool {
-        !self.clients.borrow().is_empty()
+    fn has_clients(&self) -> bool {
+        self.clients.borrow().iter().any(|client| !client.is_disconnected())
     }
 
-    pub async fn welcome(&self, host: &Host, client: &Rc<Client>) {
-        let older = self.clients.borrow().clone();
-        self.clients.borrow_mut().push(client.clone());
-        older.iter().for_each(|older| older.doubt.note_newcomer());
-        for older in older {
-            older.backlog_taken_in(host).await;
-        }
+    pub fn open_clients(&self) -> Vec<OpenClient> {
+        let (clients, permit) = (self.clients.borrow(), self.permit.borrow());
+        let describe = |client: &Rc<dyn Client>| OpenClient {
+            volume: self.info.id,
+            name: client.name(),
+            is_writer: permit.as_ref().is_some_and(|permit| Rc::ptr_eq(&permit.client, client)),
+        };
+        clients.iter().filter(|client| !client.has_hung_up()).map(describe).collect()
     }
 
-    pub fn see_off(&self, client: &Rc<Client>) {
-        self.clients.borrow_mut().retain(|other| !Rc::ptr_eq(other, client));
-        if !self.has_clients() {
-            self.arrivals.clear();
-        }
-    }
-
-    pub async fn execute(
-        &self,
-        client: &Rc<Client>,
-        request: &Request,
-        arrived: Instant,
-    ) -> Result<Reply, IoError> {
-        let mut writer = Writer { ticket: client.ticket, mark: client.note_request(arrived, self.mark()) };
-        if request.operation.writes()
-            && !self.info.shared
-            && (self.has_rival_here(request, writer, arrived) || client.doubt.may_have_been_replaced())
-        {
-            Box::pin(client.wait_out_doubt(&self.gateway()?.shared.host, self.mark())).await;
-        }
-        loop {
-            let rival = match self.deliver(client, writer, request).await? {
-                Ok(reply) => return Ok(reply),
-                Err(rival) => rival,
-            };
-            let gateway = self.gateway()?;
-            if doubt::may_have_succeeded(&rival, gateway.shared.host.now() - arrived) {
-                return Err(IoError::Closed);
-            }
-            writer.mark = rival.mark;
-            Box::pin(client.wait_out_doubt(&gateway.shared.host, rival.mark)).await;
-        }
-    }
-
-    /// Counts the write, unless it comes from the only client and nothing has been written since its mark.
-    fn has_rival_here(&self, request: &Request, writer: Writer, now: Instant) -> bool {
-        let is_alone = self.clients.borrow().len() == 1 && writer.mark == self.arrivals.mark();
-        !is_alone && self.arrivals.enter(request.range(), writer, now).is_err()
-    }
-
-    /// Takes a request to the owner, whoever that comes to be.
-    async fn deliver(
-        &self,
-        client: &Rc<Client>,
-        writer: Writer,
-        request: &Request,
-    ) -> Result<Result<Reply, Rival>, IoError> {
-        let (id, writes) = (self.info.id, request.operation.writes());
-        let needs_ticket = writes && !self.info.shared;
-        let mut pauses = 0;
-        loop {
-            let owner = match self.usable_owner(client, needs_ticket) {
-                Owner::Unknown => Box::pin(self.find_owner(client, needs_ticket)).await?,
-                usable => usable,
-            };
-            match owner {
-                Owner::Here(volume) => match volume.execute(request, writer, client.clone()).await {
-                    Ok(Err(IoError::Closed)) if !writes => {}
-                    Ok(outcome) => return outcome.map(Ok),
-                    Err(rival) => return Ok(Err(rival)),
-                },
-                // An idle link may be dead without knowing it, and a write lost in it costs the client its
-                // connection. So the link is tried first.
-                Owner::Elsewhere(link, epoch) if writes && !self.trusts_owner()? => {
-                    let answers = forwarding::owner_answers(&link, id, epoch, writer, request.offset);
-                    if Box::pin(self.while_owner(&link, epoch, answers)).await? == Some(true) {
-                        self.trust_owner()?;
-                        continue;
-                    }
-                    self.forget_owner(epoch);
-                }
-                Owner::Elsewhere(link, epoch) if !(writes && client.has_hung_up()) => {
-                    let host = self.gateway()?.shared.host.clone();
-                    let forwarded = forwarding::forward(&host, &link, id, epoch, writer, request, &**client);
-                    let answer = Box::pin(self.while_owner(&link, epoch, forwarded)).await?;
-                    match answer.unwrap_or(Err(Undelivered::Perhaps)) {
-                        Ok(outcome) => {
-                            // The lease was checked elsewhere, so nothing here has noted the time.
-                            self.cell.latency.read_clock();
-                            self.trust_owner()?;
-                            let (reply, mark) = outcome?;
-                            self.mark.update(|heard| heard.max(mark));
-                            return Ok(Ok(reply));
-                        }
-                        // Sent again, it might be applied twice, with another client's write in between.
-                        Err(Undelivered::Perhaps) if writes => return Err(IoError::Closed),
-                        Err(Undelivered::TurnedBack(rival)) => return Ok(Err(rival)),
-                        Err(_) => self.forget_owner(epoch),
-                    }
-                }
-                Owner::Elsewhere(..) | Owner::Unknown => {}
-            }
-            if client.has_hung_up() {
-                return Err(IoError::Closed);
-            }
-            self.gateway()?.shared.host.sleep(BACKOFF.after(pauses)).await;
-            pauses = pauses.saturating_add(1);
-        }
+    pub fn shut_outs(&self, now: Instant) -> Option<ShutOuts> {
+        self.shut_outs.borrow_mut().report(self.info.id, now)
     }
 
     /// None if the owner has been replaced while it was silent. A link takes up to 6 s to give up on a dead peer, and
@@ -247,32 +163,39 @@ impl Route {
         }
     }
 
+    /// The latest mark that this gateway has heard of. It means something on a shared volume only.
     pub fn mark(&self) -> Mark {
         match &*self.owner.borrow() {
-            _ if !self.info.shared => self.arrivals.mark(),
             Owner::Here(volume) => volume.turns.mark(),
-            Owner::Elsewhere(..) | Owner::Unknown => self.mark.get(),
+            Owner::Elsewhere(..) | Owner::Unknown => self.remote_mark.get(),
         }
     }
 
-    fn trusts_owner(&self) -> Result<bool, IoError> {
-        Ok(self.gateway()?.shared.host.now() < self.owner_trusted_until.get())
+    fn has_heard_from_owner(&self, now: Instant) -> bool {
+        now < self.owner_trusted_until.get()
     }
 
-    fn trust_owner(&self) -> Result<(), IoError> {
-        self.owner_trusted_until.set(self.gateway()?.shared.host.now() + OWNER_TRUSTED_FOR);
-        Ok(())
+    /// The owner elsewhere has answered.
+    fn note_answer(&self, now: Instant, mark: Mark) {
+        self.owner_trusted_until.set(now + OWNER_TRUSTED_FOR);
+        self.remote_mark.update(|heard| heard.max(mark));
     }
 
-    fn usable_owner(&self, client: &Client, needs_ticket: bool) -> Owner {
+    fn usable_owner(&self) -> Owner {
         match &*self.owner.borrow() {
             Owner::Here(volume) if !volume.takes_requests() => Owner::Unknown,
-            Owner::Here(volume) if needs_ticket && client.writes_under.get() != Some(volume.epoch) => {
-                Owner::Unknown
-            }
-            Owner::Elsewhere(..) if needs_ticket => Owner::Unknown,
             usable => usable.clone(),
         }
+    }
+
+    fn permit_of(&self, ticket: Ticket) -> Option<(Rc<Volume>, Rc<WritePermit>)> {
+        let Owner::Here(volume) = self.usable_owner() else { return None };
+        let permit = self.permit.borrow().clone()?;
+        (permit.ticket == ticket && permit.epoch == volume.epoch).then_some((volume, permit))
+    }
+
+    fn revoke_permit(&self) {
+        self.permit.take().inspect(|permit| permit.revoke());
     }
 
     fn is_owner_elsewhere(&self, under: Epoch) -> bool {
@@ -286,23 +209,47 @@ impl Route {
     }
 
     /// Asks the controller once, unless another request has just done so.
-    async fn find_owner(&self, client: &Client, needs_ticket: bool) -> Result<Owner, IoError> {
-        let _turn = self.turn.lock().await;
-        let gateway = self.gateway()?;
-        let may_ask = gateway.shared.host.now() >= self.ask_again_at.get() && !client.has_hung_up();
-        if may_ask && matches!(self.usable_owner(client, needs_ticket), Owner::Unknown) {
-            if !self.claim(needs_ticket.then_some(client.ticket)).await? {
-                self.ask_again_at.set(gateway.shared.host.now() + BETWEEN_CLAIMS);
-            } else if needs_ticket {
-                client.writes_under.set(self.owned().map(|volume| volume.epoch));
-            }
+    async fn find_owner(&self, client: &dyn Client) -> Result<Owner, IoError> {
+        let _claiming = self.claiming.lock().await;
+        if self.may_ask_for(client)? && matches!(self.usable_owner(), Owner::Unknown) {
+            self.claim_for_request(None).await.map_err(|_| IoError::Closed)?;
         }
-        Ok(self.usable_owner(client, needs_ticket))
+        Ok(self.usable_owner())
     }
 
-    /// Returns whether the controller has named an owner. The caller has the turn.
-    async fn claim(&self, writer: Option<Ticket>) -> Result<bool, IoError> {
-        let gateway = self.gateway()?;
+    /// Asks the controller once to make `client` the writer, unless it is already. It may have to ask again.
+    async fn claim_permit(&self, id: ConnectionId, client: &Rc<dyn Client>) -> Result<(), ClaimError> {
+        let _claiming = self.claiming.lock().await;
+        if self.may_ask_for(&**client).map_err(|_| ClaimError::Closed)?
+            && self.permit_of(id.ticket).is_none()
+            && let Some(lease) = self.claim_for_request(Some(id)).await?
+        {
+            self.revoke_permit();
+            let volume = self.owned().filter(|_| !client.has_hung_up());
+            let issue = |volume: Rc<Volume>| {
+                Rc::new(WritePermit::new(id.ticket, volume.epoch, lease, client.clone()))
+            };
+            self.permit.replace(volume.map(issue));
+        }
+        Ok(())
+    }
+
+    fn may_ask_for(&self, client: &dyn Client) -> Result<bool, IoError> {
+        Ok(self.gateway()?.shared.host.now() >= self.ask_again_at.get() && !client.has_hung_up())
+    }
+
+    async fn claim_for_request(&self, writer: Option<ConnectionId>) -> Result<Option<SessionId>, ClaimError> {
+        let claimed = self.claim(writer).await?;
+        if claimed.is_none() {
+            self.ask_again_at.set(self.cell.latency.read_clock() + BETWEEN_CLAIMS);
+        }
+        Ok(claimed)
+    }
+
+    /// Returns our session if the controller has named an owner, and None if it must be asked again. The caller holds
+    /// the lock for claims.
+    async fn claim(&self, writer: Option<ConnectionId>) -> Result<Option<SessionId>, ClaimError> {
+        let gateway = self.gateway().map_err(|_| ClaimError::Closed)?;
         let cell = &self.cell;
         // The answer lists the volume's extents, unless we have them already.
         let _permit = gateway
@@ -315,39 +262,39 @@ impl Route {
         let held = self.owned().map(|volume| volume.epoch);
         let claim = Claim { session, volume: self.info.id, held, writer, seen: cell.seen() };
         let claimed = cell.controllers.call(&claim).await;
-        self.gateway()?;
-        if let Ok(Claimed::Granted(attachment)) = &claimed {
-            cell.see(attachment.stamp, claim.seen);
+        self.gateway().map_err(|_| ClaimError::Closed)?;
+        if let Ok(Claimed::Granted(grant)) = &claimed {
+            cell.see(grant.stamp, claim.seen);
         }
         let owner = match claimed {
-            _ if cell.session() != Some(session) => return Ok(false),
-            Ok(Claimed::Wait) | Err(_) => return Ok(false),
-            Ok(Claimed::Kept) => return Ok(true),
-            Ok(Claimed::Superseded) => return Err(IoError::Closed),
+            _ if cell.session() != Some(session) => return Ok(None),
+            Ok(Claimed::Wait) | Err(_) => return Ok(None),
+            Ok(Claimed::Kept) => return Ok(Some(session)),
+            Ok(Claimed::Refused(reason)) => return Err(ClaimError::Refused(reason)),
             Ok(Claimed::NoSuchVolume) => {
                 gateway.routes.remove(self.info.id);
-                return Err(IoError::Closed);
+                return Err(ClaimError::Closed);
             }
             Ok(Claimed::Elsewhere { address, epoch }) => {
                 Owner::Elsewhere(gateway.routes.peer(&gateway, cell, address), epoch)
             }
-            Ok(Claimed::Granted(attachment)) => Owner::Here(Volume::open(
+            Ok(Claimed::Granted(grant)) => Owner::Here(Volume::open(
                 &gateway.shared.resources,
                 cell.clone(),
                 self.limits.clone(),
                 session,
-                attachment,
+                grant,
             )),
         };
         if let Owner::Here(old) = self.owner.replace(owner) {
             old.close();
         }
-        Ok(true)
+        Ok(Some(session))
     }
 
     /// Takes on the volume if nobody owns it, and otherwise learns who does.
     pub async fn adopt(&self) {
-        if let Ok(_turn) = self.turn.try_lock()
+        if let Ok(_claiming) = self.claiming.try_lock()
             && self.owned().is_none()
         {
             let _ = self.claim(None).await;
@@ -357,13 +304,13 @@ impl Route {
     /// Another gateway has been told that we own `epoch`. A claim of ours that the network held up may have been
     /// granted since we last asked, even after a hand-over. Or the volume has closed to be attached afresh, and its own
     /// clients have left. Nobody would serve it until we claimed it again.
-    pub async fn catch_up_with(&self, epoch: Epoch) {
+    async fn catch_up_with(&self, epoch: Epoch) {
         let has_closed = matches!(&*self.owner.borrow(), Owner::Here(volume) if volume.is_closed());
         let known = self.owners_epoch();
-        let is_lagging = known < Some(epoch) || (known == Some(epoch) && has_closed);
-        if is_lagging
+        let is_behind = known < Some(epoch) || (known == Some(epoch) && has_closed);
+        if is_behind
             && self.released.get() < Some(epoch)
-            && let Ok(_turn) = self.turn.try_lock()
+            && let Ok(_claiming) = self.claiming.try_lock()
         {
             let _ = self.claim(None).await;
         }
@@ -372,17 +319,13 @@ impl Route {
     /// Gives up `epoch`, and any earlier one that we hold.
     pub async fn hand_over(&self, epoch: Epoch) {
         let released_before = self.released.get();
-        let _turn = self.turn.lock().await;
+        let _claiming = self.claiming.lock().await;
         match self.owned() {
             // However many asked while the volume was leaving, one release answers them all.
             _ if self.released.get() == Some(epoch) && released_before != Some(epoch) => return,
             Some(volume) if volume.epoch > epoch => return,
             Some(volume) => {
-                self.clients
-                    .borrow()
-                    .iter()
-                    .filter(|client| client.writes_under.get().is_some())
-                    .for_each(|client| client.close());
+                self.revoke_permit();
                 volume.leave().await;
                 self.owner.replace(Owner::Unknown);
             }
@@ -402,7 +345,7 @@ impl Route {
     /// The gateway is stopping.
     pub async fn leave(&self) {
         self.is_shut.set(true);
-        self.close_clients();
+        self.disconnect_clients();
         if let Some(volume) = self.owned() {
             volume.leave_in_haste().await;
             self.hand_over(volume.epoch).await;
@@ -414,15 +357,15 @@ impl Route {
         if let Owner::Here(volume) = self.owner.replace(Owner::Unknown) {
             volume.close();
         }
-        self.close_clients();
+        self.disconnect_clients();
     }
 
-    pub fn shut(&self) {
+    fn shut(&self) {
         self.is_shut.set(true);
         self.depose();
     }
 
-    fn close_clients(&self) {
-        self.clients.borrow().iter().for_each(|client| client.close());
+    fn disconnect_clients(&self) {
+        self.clients.borrow().iter().for_each(|client| client.disconnect());
     }
 }

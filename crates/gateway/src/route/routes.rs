@@ -5,8 +5,10 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use weir_core::{Epoch, VolumeId};
+use weir_host::Instant;
 use weir_wire::control::{Release, VolumeInfo};
 use weir_wire::rpc::Link;
+use weir_wire::writers::{OpenClient, ShutOuts};
 
 use super::Route;
 use crate::Gateway;
@@ -48,6 +50,17 @@ impl Routes {
 
     pub fn owned_within(&self, cell: &Rc<CellClient>) -> Vec<Rc<Volume>> {
         self.within(cell).iter().filter_map(|route| route.owned()).collect()
+    }
+
+    pub fn shut_outs_within(&self, cell: &Rc<CellClient>, now: Instant) -> Vec<ShutOuts> {
+        let mut reports: Vec<_> = self.within(cell).iter().filter_map(|route| route.shut_outs(now)).collect();
+        reports.sort_by_key(|report| report.last_age);
+        reports.truncate(ShutOuts::MAX_REPORTED);
+        reports
+    }
+
+    pub fn open_clients_of(&self, volumes: &[VolumeId]) -> Vec<OpenClient> {
+        volumes.iter().filter_map(|&id| self.get(id)).flat_map(|route| route.open_clients()).collect()
     }
 
     pub fn owner_of(&self, id: VolumeId) -> Option<Rc<Volume>> {

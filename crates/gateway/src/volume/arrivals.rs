@@ -1,4 +1,4 @@
-//! The latest writes to a volume, counted, to tell whether another connection has written some bytes since a mark.
+//! The latest writes to a shared volume, counted, to tell whether another connection has written some bytes since a mark.
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
@@ -54,11 +54,6 @@ impl Arrivals {
             Some(None) => Ok(()),
             age => Err(Rival { mark: self.mark(), age: age.flatten() }),
         }
-    }
-
-    /// Gives back the memory. Nobody may be left who holds a mark.
-    pub fn clear(&self) {
-        self.recent.take();
     }
 }
 

@@ -22,7 +22,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use arrivals::Arrivals;
+use arrivals::Arrivals;
 use backpressure::Backpressure;
 use range_locks::RangeLocks;
 pub use request::{Reply, Request};

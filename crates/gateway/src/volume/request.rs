@@ -65,7 +65,12 @@ impl Volume {
         caller.while_waiting(&self.ownership.host, pin!(place.granted())).await
     }
 
-    async fn carry_out(self: &Rc<Self>, request: &Request, caller: Rc<dyn Caller>) -> Result<Reply, IoError> {
+    /// The writes of a shared volume must go through [`Self::execute`] instead, which has them take turns.
+    pub async fn carry_out(
+        self: &Rc<Self>,
+        request: &Request,
+        caller: Rc<dyn Caller>,
+    ) -> Result<Reply, IoError> {
         let arrived = self.ownership.host.now();
         let early = self.ownership.is_recovering().then(|| self.ownership.early_requests.try_read());
         if early.is_some() {

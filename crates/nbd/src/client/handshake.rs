@@ -8,8 +8,9 @@ use weir_host::net::Stream;
 use weir_host::{Host, Inbox};
 
 use super::ClientError;
+use crate::ExportInfo;
 use crate::protocol::{
-    Fields, MAX_OPTION_BYTES, allocation, handshake_flag, info, magic, option, option_reply,
+    Fields, MAX_OPTION_BYTES, allocation, export_flag, handshake_flag, info, magic, option, option_reply,
 };
 use crate::send::send;
 
@@ -22,7 +23,7 @@ pub async fn open(
     host: &Host,
     address: &str,
     export: &str,
-) -> Result<(Rc<dyn Stream>, Inbox, u64), ClientError> {
+) -> Result<(Rc<dyn Stream>, Inbox, ExportInfo), ClientError> {
     let mut stream = host.connect(address).await?;
     let mut inbox = Inbox::new(stream.clone());
     let mut greeting = inbox.take(GREETING_BYTES).await?;
@@ -48,9 +49,9 @@ pub async fn open(
     put_option(&mut out, option::GO, &[&name, &no_requests]);
     // A server that has hung up may have said why.
     let sent = send(&*stream, &out).await;
-    let size_bytes = take_size(&mut inbox, export).await?;
+    let info = take_info(&mut inbox, export).await?;
     sent?;
-    Ok((stream, inbox, size_bytes))
+    Ok((stream, inbox, info))
 }
 
 /// The option that is answered, the kind of reply, and its body.
@@ -64,16 +65,22 @@ async fn take_reply(inbox: &mut Inbox) -> Result<(u32, u32, BytesMut), ClientErr
     Ok((answered, kind, inbox.take(length).await?))
 }
 
-async fn take_size(inbox: &mut Inbox, export: &str) -> Result<u64, ClientError> {
-    let mut size_bytes = None;
+async fn take_info(inbox: &mut Inbox, export: &str) -> Result<ExportInfo, ClientError> {
+    let mut told = None;
     loop {
         let (answered, kind, body) = take_reply(inbox).await?;
         let mut fields = Fields(&body);
         match kind {
             // We can do without the other options, and each later reply says which form it has.
             _ if answered != option::GO => {}
-            option_reply::INFO if fields.u16() == Some(info::EXPORT) => size_bytes = fields.u64(),
-            option_reply::ACK => return size_bytes.ok_or(ClientError::Protocol("an export with no size")),
+            option_reply::INFO if fields.u16() == Some(info::EXPORT) => {
+                told = fields.u64().zip(fields.u16()).map(|(size_bytes, flags)| ExportInfo {
+                    size_bytes,
+                    is_read_only: flags & export_flag::READ_ONLY != 0,
+                    offers_multi_conn: flags & export_flag::MULTI_CONN != 0,
+                });
+            }
+            option_reply::ACK => return told.ok_or(ClientError::Protocol("an export with no size")),
             _ if kind & option_reply::ERROR == 0 => {}
             _ if body.is_empty() => return Err(ClientError::Refused(format!("cannot open {export:?}"))),
             _ => return Err(ClientError::Refused(String::from_utf8_lossy(&body).into())),

@@ -18,8 +18,8 @@ use weir_host::net::Stream;
 use weir_host::{Host, Inbox, Outbox, Task};
 
 use self::reply::{Chunk, Reply};
-use crate::Errno;
 use crate::protocol::{command, command_flag, magic};
+use crate::{Errno, ExportInfo};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ClientError {
@@ -53,7 +53,7 @@ pub struct Span {
 /// Dropping the client closes it.
 pub struct Client {
     connection: Rc<Connection>,
-    size_bytes: u64,
+    export: ExportInfo,
     _tasks: [Task; 2],
 }
 
@@ -71,7 +71,7 @@ struct Outstanding {
 
 impl Client {
     pub async fn connect(host: &Host, address: &str, export: &str) -> Result<Self, ClientError> {
-        let (stream, mut inbox, size_bytes) = handshake::open(host, address, export).await?;
+        let (stream, mut inbox, export) = handshake::open(host, address, export).await?;
         let connection = Rc::new(Connection {
             stream,
             outbox: Outbox::default(),
@@ -91,11 +91,15 @@ impl Client {
                 }
             }
         });
-        Ok(Self { connection, size_bytes, _tasks: [writer, reader] })
+        Ok(Self { connection, export, _tasks: [writer, reader] })
     }
 
     pub fn size_bytes(&self) -> u64 {
-        self.size_bytes
+        self.export.size_bytes
+    }
+
+    pub fn export(&self) -> ExportInfo {
+        self.export
     }
 
     pub fn read(&self, offset: u64, bytes: u32) -> impl Future<Output = Result<Bytes, ClientError>> + use<> {

@@ -11,8 +11,8 @@ use weir_host::Inbox;
 use weir_host::net::Stream;
 use weir_host::tls::Tls;
 
-use super::Dialect;
 use super::options::{Ask, Refusal};
+use super::{Dialect, ExportInfo};
 use crate::protocol::{
     MAX_OPTION_BYTES, MAX_PAYLOAD_BYTES, allocation, clipped, export_flag, handshake_flag, info, magic,
     option, option_reply,
@@ -35,8 +35,12 @@ pub trait Catalog {
 
     async fn names(&self, client: Option<&Identity>) -> Result<Vec<String>, Unavailable>;
 
-    /// An export and its size in bytes. Clients also call for this when they only want to look.
-    async fn find(&self, client: Option<&Identity>, name: &str) -> Result<(Self::Export, u64), Unavailable>;
+    /// An export, and what the client is told about it. Clients also call for this when they only want to look.
+    async fn find(
+        &self,
+        client: Option<&Identity>,
+        name: &str,
+    ) -> Result<(Self::Export, ExportInfo), Unavailable>;
 }
 
 #[derive(Debug)]
@@ -60,7 +64,7 @@ impl Unavailable {
 }
 
 /// A connection that is ready for requests, some of which may be in the inbox already.
-pub struct Session<E> {
+pub struct Negotiated<E> {
     pub export: E,
     /// To be used from here on, in place of the stream that the handshake began on.
     pub stream: Rc<dyn Stream>,
@@ -100,7 +104,7 @@ pub async fn negotiate<C: Catalog>(
     mut stream: Rc<dyn Stream>,
     tls: Option<&dyn Tls>,
     catalog: &C,
-) -> Result<Session<C::Export>, HandshakeError> {
+) -> Result<Negotiated<C::Export>, HandshakeError> {
     let mut inbox = Inbox::new(stream.clone());
     let wants_padding = greet(&*stream, &mut inbox).await?;
     let mut terms = Terms {
@@ -144,7 +148,7 @@ pub async fn negotiate<C: Catalog>(
             }
             Step::Transmit(export, dialect) => {
                 sent?;
-                return Ok(Session { export, stream, inbox, dialect });
+                return Ok(Negotiated { export, stream, inbox, dialect });
             }
             Step::End(error) => return Err(error),
         }
@@ -283,15 +287,19 @@ impl<'a, C: Catalog> Terms<'a, C> {
 
     async fn find(&self, name: &str) -> Result<(C::Export, Dialect), Refusal> {
         let found = self.catalog.find(self.client.as_ref(), name).await;
-        let (export, size_bytes) = found.map_err(|why| why.refusal(name))?;
+        let (export, info) = found.map_err(|why| why.refusal(name))?;
         let block_status = self.status_of.as_deref() == Some(name);
-        Ok((export, Dialect { size_bytes, structured_replies: self.structured_replies, block_status }))
+        Ok((export, Dialect { export: info, structured_replies: self.structured_replies, block_status }))
     }
 }
 
 fn size_and_flags(dialect: Dialect) -> Vec<u8> {
     use export_flag::*;
-    let always = HAS_FLAGS | FLUSH | FUA | TRIM | WRITE_ZEROES | MULTI_CONN | CACHE | FAST_ZERO;
-    let flags = always | if dialect.structured_replies { DONT_FRAGMENT } else { 0 };
-    [&dialect.size_bytes.to_be_bytes()[..], &flags.to_be_bytes()].concat()
+    let flag_if = |is_set, flag| if is_set { flag } else { 0 };
+    let always = HAS_FLAGS | FLUSH | FUA | TRIM | WRITE_ZEROES | CACHE | FAST_ZERO;
+    let flags = always
+        | flag_if(dialect.structured_replies, DONT_FRAGMENT)
+        | flag_if(dialect.export.is_read_only, READ_ONLY)
+        | flag_if(dialect.export.offers_multi_conn, MULTI_CONN);
+    [&dialect.export.size_bytes.to_be_bytes()[..], &flags.to_be_bytes()].concat()
 }

@@ -31,6 +31,12 @@ pub enum Command {
     Cache,
 }
 
+impl Command {
+    pub fn writes(&self) -> bool {
+        matches!(self, Self::Write(_) | Self::Trim | Self::Zero { .. })
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Parsed {
     /// Nothing was consumed. Try again when the buffer holds this many bytes in all.
@@ -93,10 +99,13 @@ impl Dialect {
     fn objection(self, request: &Request, flags: u16) -> Option<(Errno, &'static str)> {
         const PAST_THE_END: &str = "the request reaches past the end of the volume";
         let Request { offset, bytes, ref command, .. } = *request;
-        let fits = offset.checked_add(bytes.into()).is_some_and(|end| end <= self.size_bytes);
+        let fits = offset.checked_add(bytes.into()).is_some_and(|end| end <= self.export.size_bytes);
         Some(match command {
             _ if flags & !self.flags_allowed_on(command) != 0 => {
                 (Errno::Invalid, "the request has a flag that its command does not take")
+            }
+            _ if command.writes() && self.export.is_read_only => {
+                (Errno::NotPermitted, "the export is read-only")
             }
             Command::Flush if offset == 0 && bytes == 0 => return None,
             Command::Flush => (Errno::Invalid, "a flush takes no offset or length"),

@@ -9,7 +9,7 @@ use futures::future::select;
 use weir_core::Identity;
 use weir_host::Host;
 use weir_host::net::{Listener, Stream};
-use weir_nbd::{Catalog, Command, Parsed, Replies, Request, Session, Unavailable, negotiate};
+use weir_nbd::{Catalog, Command, ExportInfo, Negotiated, Parsed, Replies, Request, Unavailable, negotiate};
 
 pub const SIZE_BYTES: u64 = 1 << 20;
 
@@ -34,7 +34,8 @@ impl Disks {
     }
 
     async fn converse(self, stream: Rc<dyn Stream>) {
-        let Ok(Session { export, stream, mut inbox, dialect }) = negotiate(stream, None, &self).await else {
+        let Ok(Negotiated { export, stream, mut inbox, dialect }) = negotiate(stream, None, &self).await
+        else {
             return;
         };
         let replies = Replies::new(dialect);
@@ -60,9 +61,10 @@ impl Catalog for Disks {
         Ok((0..self.count).map(|number| format!("disk{number}")).collect())
     }
 
-    async fn find(&self, _: Option<&Identity>, name: &str) -> Result<(Disk, u64), Unavailable> {
+    async fn find(&self, _: Option<&Identity>, name: &str) -> Result<(Disk, ExportInfo), Unavailable> {
+        let info = ExportInfo { size_bytes: SIZE_BYTES, is_read_only: false, offers_multi_conn: true };
         let exists = (0..self.count).any(|number| name == format!("disk{number}"));
-        exists.then(|| (self.contents.clone(), SIZE_BYTES)).ok_or(Unavailable::Unknown)
+        exists.then(|| (self.contents.clone(), info)).ok_or(Unavailable::Unknown)
     }
 }
 

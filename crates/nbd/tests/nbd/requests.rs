@@ -1,10 +1,11 @@
 //! Requests that stock clients do not make. The numbers are the specification's.
 
 use bytes::{BufMut, BytesMut};
-use weir_nbd::{Command, Dialect, Errno, MAX_PAYLOAD_BYTES, Parsed, ProtocolError, Request};
+use weir_nbd::{Command, Dialect, Errno, ExportInfo, MAX_PAYLOAD_BYTES, Parsed, ProtocolError, Request};
 
 const SIZE: u64 = 1 << 40;
-const DIALECT: Dialect = Dialect { size_bytes: SIZE, structured_replies: true, block_status: false };
+const EXPORT: ExportInfo = ExportInfo { size_bytes: SIZE, is_read_only: false, offers_multi_conn: true };
+const DIALECT: Dialect = Dialect { export: EXPORT, structured_replies: true, block_status: false };
 
 const READ: u16 = 0;
 const WRITE: u16 = 1;

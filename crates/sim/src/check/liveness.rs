@@ -6,8 +6,9 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::join_all;
 use weir_host::Host;
+use weir_wire::admin::AttachMode;
 
-use crate::guest::{Change, Connection, Outcome, registers};
+use crate::guest::{Change, Connection, Orchestrator, Outcome, registers};
 use crate::{Cluster, Volume};
 
 /// A controller's election, the lease that it must wait out, and a recovery.
@@ -21,12 +22,25 @@ impl Cluster {
         let (host, mut trials) = (self.world.host(), Vec::new());
         for volume in volumes {
             for gateway in 0..self.shape.gateways {
-                trials.push(Trial { host: host.clone(), volume: volume.clone(), gateway, writes: false });
+                trials.push(Trial {
+                    host: host.clone(),
+                    volume: volume.clone(),
+                    gateway,
+                    writes: false,
+                    orchestrator: None,
+                });
             }
             // Writers depose each other, and on a tight cluster they may wait a minute for the cleaner.
             if !self.shape.is_tight() {
                 let gateway = host.random() as usize % self.shape.gateways;
-                trials.push(Trial { host: host.clone(), volume: volume.clone(), gateway, writes: true });
+                let orchestrator = volume.needs_attachment.get().then(|| self.orchestrator_of(volume));
+                trials.push(Trial {
+                    host: host.clone(),
+                    volume: volume.clone(),
+                    gateway,
+                    writes: true,
+                    orchestrator,
+                });
             }
         }
         let (run, ended) = join_all(trials.into_iter().map(Trial::run)).remote_handle();
@@ -41,11 +55,13 @@ struct Trial {
     volume: Rc<Volume>,
     gateway: usize,
     writes: bool,
+    /// Set if it must attach the volume before it writes.
+    orchestrator: Option<Orchestrator>,
 }
 
 impl Trial {
     async fn run(self) {
-        let Self { host, volume, gateway, writes } = &self;
+        let Self { host, volume, gateway, writes, .. } = &self;
         let (what, began) = (if *writes { "write" } else { "read" }, host.now());
         let until_answered = async {
             while !self.is_answered().await {
@@ -60,10 +76,16 @@ impl Trial {
         tracing::info!(volume = volume.name, gateway, took = ?host.now() - began, "a trial {what} was answered");
     }
 
-    async fn is_answered(&self) -> bool {
-        let Some(connection) = Connection::open(&self.host, &self.volume, self.gateway).await else {
-            return false;
+    async fn connect(&self) -> Option<Connection> {
+        let Some(orchestrator) = &self.orchestrator else {
+            return Connection::open(&self.host, &self.volume, self.gateway).await;
         };
+        let uri = orchestrator.attach(self.gateway, AttachMode::Force).await?;
+        Connection::open_at(&self.host, &self.volume, &uri).await
+    }
+
+    async fn is_answered(&self) -> bool {
+        let Some(connection) = self.connect().await else { return false };
         let registers = registers::of_blocks(0..1);
         let outcome = if self.writes {
             connection.change(Change::Write, registers).await

@@ -33,7 +33,7 @@ pub struct Cluster {
     stop_buttons: RefCell<BTreeMap<usize, oneshot::Sender<()>>>,
     /// The directory, or the only cell.
     front: Controllers,
-    cells: Vec<Rc<Controllers>>,
+    pub(crate) cells: Vec<Rc<Controllers>>,
     pub world: World,
 }
 

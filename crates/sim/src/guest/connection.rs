@@ -1,6 +1,6 @@
 //! An NBD connection whose every answer is checked.
 //!
-//! The only error that a client may get is ENOSPC, and only for a request that needs space.
+//! The only errors that a client may get are ENOSPC for a request that needs space, or EPERM if it has no right to write.
 
 use std::rc::Rc;
 
@@ -8,6 +8,7 @@ use futures::FutureExt;
 use weir_host::Host;
 use weir_nbd::{Client, ClientError, Errno};
 
+use super::Uri;
 use super::registers::{self, Registers};
 use super::volume::{Lifetime, Volume};
 use crate::Machine;
@@ -26,6 +27,8 @@ pub enum Change {
 pub enum Outcome {
     Done,
     NoSpace,
+    /// The volume was opened read-only, since it is attached.
+    NotPermitted,
     Disconnected,
 }
 
@@ -39,14 +42,25 @@ pub struct Connection {
 impl Connection {
     /// None if the gateway is down, or goes down.
     pub async fn open(host: &Host, volume: &Rc<Volume>, gateway: usize) -> Option<Self> {
-        let opened = volume.now();
-        match Client::connect(host, &Machine::Gateway(gateway).nbd_address(), &volume.name).await {
+        Self::open_at(host, volume, &volume.plain_uri(gateway)).await
+    }
+
+    /// As [`Self::open`]. It is also None if the URI is that of an attachment, and the gateway refuses that.
+    pub async fn open_at(host: &Host, volume: &Rc<Volume>, uri: &Uri) -> Option<Self> {
+        let (opened, gateway, generation) = (volume.now(), uri.gateway, uri.generation);
+        match Client::connect(host, &Machine::Gateway(gateway).nbd_address(), &uri.export).await {
             Ok(client) => {
-                let lifetime =
-                    Rc::new(Lifetime { gateway, opened, established: volume.now(), closed: None.into() });
+                let lifetime = Rc::new(Lifetime {
+                    gateway,
+                    generation,
+                    opened,
+                    established: volume.now(),
+                    closed: None.into(),
+                });
                 Some(Self { client, volume: volume.clone(), lifetime })
             }
             Err(ClientError::Disconnected(_)) => None,
+            Err(ClientError::Refused(why)) if uri.export != volume.name && why.contains("attach") => None,
             Err(error) => panic!("g{gateway} would not open {}: {error}", volume.name),
         }
     }
@@ -101,9 +115,12 @@ impl Connection {
                 Err(ClientError::Failed { errno: Errno::NoSpace, .. })
                     if matches!(change, Change::Write | Change::Zero) =>
                 {
-                    volume.refuse(id, registers);
+                    volume.refuse(id, if is_superseded { 0..0 } else { registers });
                     tally.refused += 1;
                     Outcome::NoSpace
+                }
+                Err(ClientError::Failed { errno: Errno::NotPermitted, .. }) if is_superseded => {
+                    Outcome::NotPermitted
                 }
                 Err(ClientError::Disconnected(_)) => return Outcome::Disconnected,
                 Err(error) => panic!(

@@ -1,6 +1,7 @@
 //! The VMs: NBD clients that check every answer.
 
 mod connection;
+mod orchestrator;
 pub mod registers;
 mod roamer;
 mod story;
@@ -8,6 +9,7 @@ mod volume;
 mod workload;
 
 pub use connection::{Change, Connection, Outcome};
+pub use orchestrator::{Orchestrator, Uri};
 pub use roamer::Roamer;
 pub use story::Guest;
 pub use volume::{Tally, Volume};

@@ -86,7 +86,7 @@ impl Vm {
             match self.host.timeout(self.patience, request).await {
                 Ok(Outcome::Done) if writes => self.written_at.set(self.host.now()),
                 Ok(Outcome::Done | Outcome::NoSpace) => {}
-                Ok(Outcome::Disconnected) | Err(_) => return Err(()),
+                Ok(Outcome::Disconnected | Outcome::NotPermitted) | Err(_) => return Err(()),
             }
             *unanswered = None;
         }

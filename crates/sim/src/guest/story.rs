@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
-use super::{Change, Connection, Outcome, Volume, registers};
+use super::{Change, Connection, Outcome, Uri, Volume, registers};
 use crate::Cluster;
 
 /// The most blocks in one request of a longer range.
@@ -26,6 +26,14 @@ impl Cluster {
     pub fn try_attach(&self, volume: &Rc<Volume>, gateway: usize, limit: Duration) -> Option<Guest<'_>> {
         let connection =
             self.world.try_block_on(limit, Connection::open(&self.world.host(), volume, gateway))??;
+        Some(Guest { cluster: self, connection })
+    }
+
+    /// Returns None if the gateway refuses the URI.
+    #[track_caller]
+    pub fn connect(&self, volume: &Rc<Volume>, uri: &Uri) -> Option<Guest<'_>> {
+        let connection =
+            self.wait("an NBD handshake", Connection::open_at(&self.world.host(), volume, uri))?;
         Some(Guest { cluster: self, connection })
     }
 

@@ -8,6 +8,7 @@ use std::time::Duration;
 use weir_core::Policy;
 use weir_host::{Host, Instant, Signal};
 
+use super::Uri;
 use super::registers::{self, REGISTERS_PER_BLOCK, Registers};
 use crate::check::history::{Anomaly, History, Moment, Value, WriteId};
 
@@ -31,8 +32,12 @@ pub struct Volume {
     histories: RefCell<Vec<History>>,
     /// Who sent each write, and when. By identifier, from 1.
     senders: RefCell<Vec<(Rc<Lifetime>, Moment)>>,
-    /// For each gateway, when the newest connection was opened that has had a write acknowledged through it.
-    newest_writers: RefCell<BTreeMap<usize, Moment>>,
+    /// The lowest [generation](super::Uri) that may still write, and when the newest of its connections was opened
+    /// that has had a write acknowledged.
+    newest_writer: Cell<(u64, Moment)>,
+    pub(super) plain_generation: Cell<u64>,
+    /// Whether its writers must attach it first.
+    pub(crate) needs_attachment: Cell<bool>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -46,6 +51,7 @@ pub struct Tally {
 /// Of one connection.
 pub(super) struct Lifetime {
     pub gateway: usize,
+    pub generation: u64,
     /// Before and after its handshake.
     pub opened: Moment,
     pub established: Moment,
@@ -67,12 +73,23 @@ impl Volume {
             cut_off_until: RefCell::default(),
             histories: RefCell::new(vec![History::default(); (blocks * REGISTERS_PER_BLOCK) as usize]),
             senders: RefCell::default(),
-            newest_writers: RefCell::default(),
+            newest_writer: Cell::default(),
+            plain_generation: Cell::new(0),
+            needs_attachment: Cell::new(false),
         }
     }
 
     pub fn tally(&self) -> Tally {
         *self.tally.borrow()
+    }
+
+    pub(super) fn plain_uri(&self, gateway: usize) -> Uri {
+        Uri { gateway, export: self.name.clone(), generation: self.plain_generation.get() }
+    }
+
+    /// The operator has been told that they are fenced.
+    pub(super) fn end_generations_before(&self, generation: u64) {
+        self.newest_writer.update(|newest| newest.max((generation, Moment::default())));
     }
 
     pub(crate) fn note_cut_off(&self, gateway: usize) {
@@ -97,6 +114,8 @@ impl Volume {
         let now = self.now();
         self.senders.borrow_mut().push((sender.clone(), now));
         let id = WriteId(self.senders.borrow().len() as u32);
+        // No history learns of a write that must not land, so a read that returns it fails the check.
+        let registers = if self.has_moved_on_from(sender) { 0..0 } else { registers };
         self.check_each(registers, |_, history| {
             history.send(id, if has_data { Value::Of(id) } else { Value::Zeros }, now);
             Ok(())
@@ -110,17 +129,13 @@ impl Volume {
         let (sender, sent) = sender_of(id);
         let fences = |other| self.supersedes(sender, *sent, &sender_of(other).0);
         self.check_each(registers, |_, history| history.acknowledge(id, now, fences));
-        let Lifetime { gateway, opened, .. } = **sender;
-        let mut newest_writers = self.newest_writers.borrow_mut();
-        let newest = newest_writers.entry(gateway).or_default();
-        *newest = opened.max(*newest);
+        self.newest_writer.update(|newest| newest.max((sender.generation, sender.opened)));
         self.acknowledged.raise();
     }
 
-    /// Whether a newer connection has written through another gateway, so that `connection` must write no more.
+    /// Whether a newer connection has written, or its attachment has ended, so that `connection` must write no more.
     pub(super) fn has_moved_on_from(&self, connection: &Lifetime) -> bool {
-        let is_newer = |(&gateway, &opened)| gateway != connection.gateway && opened > connection.established;
-        !self.shared && self.newest_writers.borrow().iter().any(is_newer)
+        !self.shared && self.newest_writer.get() > (connection.generation, connection.established)
     }
 
     pub(super) fn refuse(&self, id: WriteId, registers: Registers) {
@@ -149,14 +164,16 @@ impl Volume {
 
     /// Whether what is left in the `older` connection must not land on what the `newer` had `sent`.
     ///
-    /// A gateway cannot tell a client's second connection from its replacement, except by the close, or by its
-    /// coming through another gateway if the volume is not shared.
+    /// On a volume that is not shared, being older is enough. Otherwise a gateway cannot tell a client's second
+    /// connection from its replacement, except by the close.
     fn supersedes(&self, newer: &Lifetime, sent: Moment, older: &Lifetime) -> bool {
+        if !self.shared && (older.generation, older.established) < (newer.generation, newer.opened) {
+            return true;
+        }
         let Some(closed) = older.closed.get() else { return false };
         let was_cut_off =
             self.cut_off_until.borrow().get(&older.gateway).is_some_and(|&until| older.opened.time <= until);
-        let close_is_known = !was_cut_off && closed.time + CLOSE_ARRIVES_WITHIN < sent.time;
-        close_is_known || (!self.shared && closed < newer.opened && newer.gateway != older.gateway)
+        !was_cut_off && closed.time + CLOSE_ARRIVES_WITHIN < sent.time
     }
 
     fn check_each(

@@ -3,7 +3,7 @@
 //! Load comes in bursts, so that a long stretch of virtual time is cheap. Whoever is about to inject a fault
 //! asks for a burst first, to have requests in flight when it strikes.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
@@ -15,9 +15,10 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use weir_host::{Host, Signal, Task};
+use weir_wire::admin::AttachMode;
 
 use super::registers::{self, REGISTERS_PER_BLOCK, Registers};
-use super::{Change, Connection, Outcome, Volume};
+use super::{Change, Connection, Orchestrator, Outcome, Uri, Volume};
 use crate::chance::Chance;
 
 #[derive(Clone, Debug)]
@@ -72,13 +73,23 @@ struct Vm {
     gateways: usize,
     /// Where it writes, unless the volume is shared.
     home: Cell<usize>,
+    /// Set if the volume needs an attachment.
+    orchestrator: Option<Orchestrator>,
+    /// Every attachment that the VM has had, oldest first.
+    uris: RefCell<Vec<Uri>>,
     bursts_asked: Cell<u64>,
     moves_asked: Cell<u64>,
     asked: Signal,
 }
 
 impl Workload {
-    pub fn start(host: &Host, volume: &Rc<Volume>, gateways: usize, habits: Habits) -> Self {
+    pub fn start(
+        host: &Host,
+        volume: &Rc<Volume>,
+        gateways: usize,
+        habits: Habits,
+        orchestrator: Option<Orchestrator>,
+    ) -> Self {
         let (writers, readers) = (habits.writing_connections, habits.reading_connections);
         let vm = Rc::new(Vm {
             host: host.clone(),
@@ -86,6 +97,8 @@ impl Workload {
             habits,
             gateways,
             home: Cell::new(host.rng().random_range(0..gateways)),
+            orchestrator,
+            uris: RefCell::default(),
             bursts_asked: Cell::new(0),
             moves_asked: Cell::new(0),
             asked: Signal::default(),
@@ -114,7 +127,11 @@ impl Vm {
         let stays_home = writes && !self.volume.shared;
         loop {
             let gateway = if stays_home { self.home.get() } else { rng.random_range(0..self.gateways) };
-            let opening = Connection::open(&self.host, &self.volume, gateway);
+            let uri = match &self.orchestrator {
+                Some(orchestrator) if writes => self.pick_attachment(orchestrator, gateway, &mut rng).await,
+                _ => self.volume.plain_uri(gateway),
+            };
+            let opening = Connection::open_at(&self.host, &self.volume, &uri);
             let mut opened = self.host.timeout(self.habits.patience, opening).await.ok().flatten();
             if let Some(unused) = opened.take_if(|_| rng.random_bool(self.habits.migration_rate)) {
                 left_behind = Some(self.host.spawn_scoped(self.clone().dawdle(unused, writes)));
@@ -134,6 +151,30 @@ impl Vm {
                 self.home.set(rng.random_range(0..self.gateways));
             }
             left_behind.take_if(|_| rng.random_bool(0.1));
+            self.host.sleep(rng.duration_up_to(Duration::from_secs(1))).await;
+        }
+    }
+
+    /// Takes an attachment that it has had, as a VM does that reconnects or was never stopped, or else makes a new one.
+    async fn pick_attachment(&self, orchestrator: &Orchestrator, gateway: usize, rng: &mut SmallRng) -> Uri {
+        let old = self.uris.borrow().iter().rev().nth(rng.one_of([0, 0, 0, 1, 3])).cloned();
+        if let Some(old) = old.filter(|_| rng.random_bool(0.4)) {
+            return old;
+        }
+        loop {
+            let mode = rng.one_of([
+                AttachMode::Force,
+                AttachMode::Migrate,
+                AttachMode::Migrate,
+                AttachMode::Exclusive,
+            ]);
+            if mode == AttachMode::Exclusive {
+                orchestrator.detach().await;
+            }
+            if let Some(uri) = orchestrator.attach(gateway, mode).await {
+                self.uris.borrow_mut().push(uri.clone());
+                return uri;
+            }
             self.host.sleep(rng.duration_up_to(Duration::from_secs(1))).await;
         }
     }
@@ -173,7 +214,7 @@ impl Vm {
             match self.host.timeout(self.habits.patience, in_flight.next()).await {
                 Ok(None) => return true,
                 Ok(Some(Outcome::Done | Outcome::NoSpace)) => {}
-                Ok(Some(Outcome::Disconnected)) | Err(_) => return false,
+                Ok(Some(Outcome::Disconnected | Outcome::NotPermitted)) | Err(_) => return false,
             }
         }
     }

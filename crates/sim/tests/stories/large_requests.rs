@@ -1,4 +1,5 @@
 use futures::FutureExt;
+use weir_core::Policy;
 use weir_sim::{Cluster, Outcome, Shape};
 
 use crate::{MILLISECOND, SECOND, replicated};
@@ -21,9 +22,9 @@ fn a_sweep_sees_what_was_written_after_it_was_read_ahead_of() {
 
 /// A read that is pending does not show that the old connection's socket is empty.
 #[test]
-fn a_new_connection_does_not_overtake_a_write_that_is_still_being_received() {
+fn a_new_connection_does_not_overtake_a_write_that_is_still_being_received_on_a_shared_volume() {
     let cluster = Cluster::new(1, Shape::roomy(4));
-    let volume = replicated(&cluster, 2, 64);
+    let volume = cluster.create_volume("disk", 64, Policy::new(2, None).unwrap(), true);
     let old = cluster.attach(&volume, 0);
     old.write(0..1);
     cluster.world.adjust(|conditions| conditions.large_read_time = 300 * MILLISECOND);

@@ -16,7 +16,12 @@ fn with_a_known_session() -> (Cluster, Rc<Volume>, SessionId) {
     cluster.stop_gateway(0);
     cluster.revive(Gateway(0));
     cluster.world.run_for(SECOND);
-    let next = cluster.ask(&Join { name: "stranger".into(), address: "stranger:1".into(), seen: None });
+    let next = cluster.ask(&Join {
+        name: "stranger".into(),
+        address: "stranger:1".into(),
+        client_address: String::new(),
+        seen: None,
+    });
     let volume = replicated(&cluster, 3, 8);
     (cluster, volume, SessionId(next.unwrap().0 - 1))
 }

@@ -14,6 +14,7 @@ mod impatience;
 mod invariants;
 mod large_requests;
 mod late_claims;
+mod one_writer;
 mod overload;
 mod ownership;
 mod repair;

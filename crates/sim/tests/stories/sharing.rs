@@ -8,7 +8,7 @@ use weir_sim::Machine::{Controller, Gateway};
 use weir_sim::{Cluster, Guest, Outcome, Shape, Volume};
 use weir_world::Latency;
 
-use crate::{MILLISECOND, SECOND, replicated};
+use crate::{MILLISECOND, SECOND};
 
 /// Of three gateways, the first is its owner.
 fn shared_volume(seed: u64) -> (Cluster, Rc<Volume>) {
@@ -248,7 +248,7 @@ fn a_write_held_up_on_the_way_does_not_land_on_one_through_an_older_connection_t
     for seed in 0..24 {
         let cluster = Cluster::new(seed, Shape::roomy(4));
         cluster.world.adjust(|conditions| conditions.retransmissions_back_off = true);
-        let volume = replicated(&cluster, 3, 400);
+        let volume = cluster.create_volume("disk", 400, Policy::new(3, None).unwrap(), true);
         let [older, abandoned] = [0, 0].map(|gateway| cluster.attach(&volume, gateway));
         older.write(8..16);
         abandoned.write(0..8);
@@ -267,9 +267,9 @@ fn a_write_held_up_on_the_way_does_not_land_on_one_through_an_older_connection_t
 
 #[test]
 fn a_client_that_writes_seldom_is_not_doubted_for_ever_after_another_has_come_and_gone() {
-    for (shared, gateway) in [(false, 0), (true, 0), (true, 1)] {
+    for gateway in 0..2 {
         let cluster = Cluster::new(1, Shape::roomy(4));
-        let volume = cluster.create_volume("disk", 400, Policy::new(3, None).unwrap(), shared);
+        let volume = cluster.create_volume("disk", 400, Policy::new(3, None).unwrap(), true);
         cluster.attach(&volume, 0).write(0..8);
         let seldom = cluster.attach(&volume, gateway);
         cluster.attach(&volume, 0).write(0..8);
@@ -278,7 +278,7 @@ fn a_client_that_writes_seldom_is_not_doubted_for_ever_after_another_has_come_an
 
         cluster.world.run_for(2 * SECOND);
         let write = cluster.world.try_block_on(200 * MILLISECOND, seldom.begin_write(0..1));
-        assert_eq!(write, Some(Outcome::Done), "shared: {shared}, through g{gateway}");
+        assert_eq!(write, Some(Outcome::Done), "through g{gateway}");
     }
 }
 
@@ -286,7 +286,7 @@ fn a_client_that_writes_seldom_is_not_doubted_for_ever_after_another_has_come_an
 fn a_connection_that_is_never_short_of_trims_does_not_shut_out_a_new_one() {
     const BLOCKS: u32 = 6000;
     let cluster = Cluster::new(1, Shape::roomy(6));
-    let volume = replicated(&cluster, 2, BLOCKS);
+    let volume = cluster.create_volume("disk", BLOCKS, Policy::new(2, None).unwrap(), true);
     let busy = cluster.attach(&volume, 0);
     busy.write(0..BLOCKS);
     let trims: Vec<_> = (0..BLOCKS).map(|block| busy.begin_trim(block..block + 1)).collect();

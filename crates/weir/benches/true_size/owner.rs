@@ -22,16 +22,33 @@ pub struct Session {
 
 impl Session {
     pub async fn join(rig: &Rc<Rig>) -> Result<Self> {
-        let id =
-            rig.controllers.call(&Join { name: "bench".into(), address: "none".into(), seen: None }).await?;
+        let id = rig
+            .controllers
+            .call(&Join {
+                name: "bench".into(),
+                address: "none".into(),
+                client_address: String::new(),
+                seen: None,
+            })
+            .await?;
         let longest_gap = Rc::<Cell<Duration>>::default();
         let (renewing, gap) = (rig.clone(), longest_gap.clone());
         let _renewals = rig.host.spawn_scoped(async move {
             let mut cursor = None;
             loop {
                 let (seen, counters, latencies, garbage, dying, waits, activity) = Default::default();
-                let renew =
-                    Renew { session: id, seen, cursor, counters, latencies, garbage, dying, waits, activity };
+                let renew = Renew {
+                    session: id,
+                    seen,
+                    cursor,
+                    counters,
+                    latencies,
+                    garbage,
+                    dying,
+                    waits,
+                    activity,
+                    shut_outs: Vec::new(),
+                };
                 let started = renewing.host.now();
                 cursor = renewing.controllers.call(&renew).await.ok().map(|renewal| renewal.cursor);
                 gap.set(gap.get().max(renewing.host.now() - started));

@@ -100,10 +100,23 @@ impl Client {
         self.local.as_deref().map(Manifest::nbd_addresses).unwrap_or_default()
     }
 
+    /// The same for the gateway of that name.
+    pub fn nbd_address_of(&self, gateway: &str) -> Option<String> {
+        self.local.as_deref()?.nbd_address_of(gateway)
+    }
+
     /// What to give QEMU, for each gateway of a local cluster.
     pub fn nbd_uris(&self, volume: &str) -> Vec<String> {
+        self.nbd_addresses().iter().map(|address| self.nbd_uri(address, volume)).collect()
+    }
+
+    /// An address with a slash in it is the path of a Unix socket.
+    pub fn nbd_uri(&self, address: &str, export: &str) -> String {
         let scheme = if self.host.tls().is_some() { "nbds" } else { "nbd" };
-        self.nbd_addresses().iter().map(|address| format!("{scheme}://{address}/{volume}")).collect()
+        match address.contains('/') {
+            true => format!("{scheme}+unix:///{export}?socket={address}"),
+            false => format!("{scheme}://{address}/{export}"),
+        }
     }
 
     /// The status a moment from now.

@@ -182,6 +182,11 @@ impl Manifest {
         gateways.filter_map(|member| Some(self.nbd(member)?.to_string())).collect()
     }
 
+    pub fn nbd_address_of(&self, gateway: &str) -> Option<String> {
+        let member = self.spec.members_of(Role::Gateway).find(|member| member.to_string() == gateway)?;
+        Some(self.nbd(member)?.to_string())
+    }
+
     pub(super) fn nbd(&self, member: Member) -> Option<SocketAddr> {
         self.addresses(member).second.filter(|_| member.role == Role::Gateway)
     }

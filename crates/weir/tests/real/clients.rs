@@ -118,20 +118,24 @@ fn the_map_shows_what_was_written_and_not_what_was_trimmed() {
 fn a_listing_names_every_volume_with_its_size_and_abilities() {
     let setting = Setting::new("--size 1GiB");
     let others: Vec<_> = (0..50).map(|number| format!("vm{number}")).collect();
-    setting.cluster.run(&format!("volume create {} --size 3MiB", others.join(" ")));
+    setting.cluster.run(&format!("volume create {} --size 3MiB --shared", others.join(" ")));
 
     let listing: Value = serde_json::from_str(&setting.run("nbdinfo --list --json URI")).unwrap();
     let exports = listing["exports"].as_array().unwrap();
     assert_eq!(exports.len(), 51);
     for export in exports {
         assert_eq!(export["export-size"], if export["export-name"] == "disk" { 1024 * MIB } else { 3 * MIB });
-        assert!(["can_trim", "can_fua", "can_multi_conn"].iter().all(|&ability| export[ability] == true));
+        assert!(["can_trim", "can_fua"].iter().all(|&ability| export[ability] == true));
+        assert_eq!(export["can_multi_conn"], export["export-name"] != "disk", "only shared volumes offer it");
     }
 }
 
 #[test]
-fn nbdcopy_goes_in_over_tcp_and_out_over_a_unix_socket_on_several_connections() {
-    let setting = Setting::new("--size 64MiB");
+fn nbdcopy_goes_in_over_tcp_and_out_over_a_unix_socket_on_as_many_connections_as_are_offered() {
+    ["--size 64MiB", "--size 64MiB --shared"].map(Setting::new).iter().for_each(copy_in_and_out);
+}
+
+fn copy_in_and_out(setting: &Setting) {
     setting.make_image("in", &[(0, 20 * MIB), (33 * MIB, 31 * MIB)]);
     let socket = setting.cluster.process("g0")["nbd_socket"].as_str().unwrap().to_owned();
     setting.run("nbdcopy --connections=4 --threads=4 --flush in URI");
@@ -148,12 +152,13 @@ fn requests_of_32_mib_work_whole_even_off_a_block_boundary_and_through_another_g
 }
 
 #[test]
-fn fio_verifies_deep_random_writes_of_mixed_sizes_on_several_connections() {
-    let setting = Setting::new("--size 64MiB");
-    setting.run(
-        "fio --name=verify --ioengine=nbd --uri=URI --rw=randwrite --bsrange=512-64k --iodepth=32 \
-         --numjobs=4 --size=8m --offset_increment=8m --loops=3 --verify=crc32c --verify_fatal=1",
-    );
+fn fio_verifies_deep_random_writes_of_mixed_sizes_on_one_connection_and_on_several() {
+    for (flags, jobs) in [("", 1), ("--shared", 4)] {
+        Setting::new(&format!("--size 64MiB {flags}")).run(&format!(
+            "fio --name=verify --ioengine=nbd --uri=URI --rw=randwrite --bsrange=512-64k --iodepth=32 \
+             --numjobs={jobs} --size=8m --offset_increment=8m --loops=3 --verify=crc32c --verify_fatal=1",
+        ));
+    }
 }
 
 #[test]

@@ -38,6 +38,21 @@ fn a_volume_grows_under_a_connection_that_goes_on_working() {
     cluster.verify("g1", "disk");
 }
 
+#[test]
+fn sizes_mean_what_people_mean_by_them() {
+    let cluster = Cluster::start(&spec("", &[64; 4]));
+    let size_after = |line: &str| {
+        cluster.run(line);
+        cluster.json("volume show disk")["size_bytes"].as_u64().unwrap()
+    };
+    assert_eq!(size_after("volume create disk --size 1G"), 1 << 30);
+    assert_eq!(size_after("volume grow disk --size +3GiB"), 4 << 30);
+    assert_eq!(size_after("volume grow disk --size 10G"), 10 << 30);
+    assert_eq!(size_after("volume grow disk --size 20GB"), 20_000_000_000u64.next_multiple_of(4096));
+    assert!(refuse(&mut cluster.command("volume create other --size +1G")).contains("not a size"));
+    assert!(refuse(&mut cluster.command("volume grow disk --size +16000PiB")).contains("up to 64"));
+}
+
 /// How long `count` reads of `bytes` take when all are sent at once.
 fn time_to_read(cluster: &Cluster, gateway: &str, count: usize, bytes: u64) -> Duration {
     let started = Instant::now();

@@ -18,11 +18,17 @@ pub struct Machine {
 }
 
 impl Machine {
-    /// With `disk` through `gateway`, in files of `file_kib`.
-    pub fn start(cluster: &Cluster, gateway: &str, initramfs: &Path, file_kib: u32, flags: &[&str]) -> Self {
-        let [console, socket] = ["console", "qmp"].map(|kind| cluster.path(&format!("{gateway}.{kind}")));
-        let drive = format!("{},cache=none,werror=enospc", cluster.uri(gateway, "disk"));
-        let qemu = super::qemu(initramfs, &drive, &format!("stream file_kib={file_kib}"))
+    /// The guest writes files of `file_kib` to `drive`, which is QEMU's option of that name.
+    pub fn start(
+        cluster: &Cluster,
+        name: &str,
+        drive: &str,
+        initramfs: &Path,
+        file_kib: u32,
+        flags: &[&str],
+    ) -> Self {
+        let [console, socket] = ["console", "qmp"].map(|kind| cluster.path(&format!("{name}.{kind}")));
+        let qemu = super::qemu(initramfs, drive, &format!("stream file_kib={file_kib}"))
             .args(["-qmp", &format!("unix:{},server=on,wait=off", socket.display())])
             .args(flags)
             .stdin(Stdio::piped())

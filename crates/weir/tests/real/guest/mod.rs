@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use machine::Machine;
+use rustix::process::Signal;
 use serde_json::json;
 
 use crate::support::{Cluster, eventually, spec, succeed, unpacked};
@@ -23,7 +24,20 @@ fn make_initramfs(at: &Path) {
     archive(Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/real/guest"), "init");
 }
 
-/// `drive` is a URI, with any further options after commas.
+/// The `-drive` option that `make run` prints for the volume `disk`, exactly as it is printed.
+fn printed_drive(cluster: &Cluster) -> String {
+    let weir = format!("WEIR={} --cluster {}", env!("CARGO_BIN_EXE_weir"), cluster.path("cluster").display());
+    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
+    let hints = succeed(Command::new("make").args(["-s", "hints", "VOLUME=disk", &weir]).current_dir(root));
+    hints.split_whitespace().skip_while(|&word| word != "-drive").nth(1).expect("a line for QEMU").into()
+}
+
+/// The same options, for another URI.
+fn drive_at(cluster: &Cluster, uri: &str) -> String {
+    let printed = printed_drive(cluster);
+    format!("file={uri},{}", printed.split_once(',').unwrap().1)
+}
+
 fn qemu(initramfs: &Path, drive: &str, task: &str) -> Command {
     let mut qemu = Command::new("timeout");
     qemu.arg("10m")
@@ -32,13 +46,13 @@ fn qemu(initramfs: &Path, drive: &str, task: &str) -> Command {
         .args([Path::new("-kernel"), &unpacked(GUEST).join("vmlinuz"), Path::new("-initrd"), initramfs])
         // The kernel would panic if the emulator were kept waiting while it counts its first few timer ticks.
         .args(["-append", &format!("console=ttyS0 quiet panic=-1 no_timer_check task={task}")])
-        .args(["-drive", &format!("file={drive},format=raw,if=virtio,discard=unmap")]);
+        .args(["-drive", drive]);
     qemu
 }
 
 /// Returns the name and checksum of each file that the guest saw.
-fn boot(initramfs: &Path, uri: &str, task: &str) -> Vec<String> {
-    let console = succeed(qemu(initramfs, uri, task).stdin(Stdio::null()));
+fn boot(initramfs: &Path, drive: &str, task: &str) -> Vec<String> {
+    let console = succeed(qemu(initramfs, drive, task).stdin(Stdio::null()));
     assert!(console.contains("the guest has finished") && !console.contains("I/O error"), "{console}");
     console.lines().filter_map(|line| Some(line.split_once("file: ")?.1.into())).collect()
 }
@@ -50,25 +64,49 @@ fn a_linux_guest_finds_its_files_again_after_the_whole_cluster_has_restarted() {
     let initramfs = cluster.path("initramfs");
     make_initramfs(&initramfs);
 
-    let written = boot(&initramfs, &cluster.uri("g0", "disk"), "write");
+    let written = boot(&initramfs, &printed_drive(&cluster), "write");
     assert_eq!(written.len(), 51);
     cluster.run("down");
     cluster.run("up --detach");
 
-    assert_eq!(boot(&initramfs, &cluster.uri("g1", "disk"), "read"), written);
+    assert_eq!(boot(&initramfs, &drive_at(&cluster, &cluster.uri("g1", "disk")), "read"), written);
 }
 
 #[test]
-fn a_guest_migrates_to_another_gateway_while_it_writes() {
-    let cluster = Cluster::start(&spec("gateways = 2", &[512, 256, 256, 128, 128]));
+fn a_guest_with_the_line_that_make_run_prints_outlives_a_stop_and_a_crash_of_its_gateway() {
+    let cluster = Cluster::start(&spec("", &[512, 256, 256, 128, 128]));
     cluster.run("volume create disk --size 256MiB");
     let initramfs = cluster.path("initramfs");
     make_initramfs(&initramfs);
-    let channel = format!("unix:{}", cluster.path("migration").display());
 
-    let mut source = Machine::start(&cluster, "g0", &initramfs, 64, &[]);
+    let mut guest = Machine::start(&cluster, "vm", &printed_drive(&cluster), &initramfs, 64, &[]);
+    eventually("the guest writes", || guest.files_written() >= 5);
+    for signal in [Signal::TERM, Signal::KILL] {
+        cluster.signal("g0", signal);
+        eventually("the gateway has gone", || !cluster.is_alive("g0"));
+        cluster.revive();
+        let written = guest.files_written();
+        eventually("the guest writes on", || guest.files_written() >= written + 5);
+        assert_eq!(guest.state(), "running");
+    }
+    guest.finish();
+}
+
+/// Moves a writing guest from g0 to g1. `uri_at` gives the URI for each, and the flags to attach with if it does.
+fn migrate(cluster: &Cluster, uri_at: impl Fn(&str, &str) -> String) {
+    let initramfs = cluster.path("initramfs");
+    make_initramfs(&initramfs);
+    let channel = format!("unix:{}", cluster.path("migration").display());
+    let start = |gateway, attach_flags, qemu_flags: &[&str]| {
+        let drive = drive_at(cluster, &uri_at(gateway, attach_flags)) + ",cache=none";
+        Machine::start(cluster, gateway, &drive, &initramfs, 64, qemu_flags)
+    };
+
+    let mut source = start("g0", "", &[]);
     eventually("the guest writes", || source.files_written() >= 10);
-    let destination = Machine::start(&cluster, "g1", &initramfs, 64, &["-incoming", &channel]);
+    let destination = start("g1", "--migrate", &["-incoming", &channel]);
+    let written = source.files_written();
+    eventually("the guest writes on at the source", || source.files_written() >= written + 2);
     assert_eq!(cluster.json("volume show disk")["owner"], "g0");
 
     source.execute("migrate-set-parameters", json!({ "downtime-limit": 2000 }));
@@ -83,6 +121,24 @@ fn a_guest_migrates_to_another_gateway_while_it_writes() {
 }
 
 #[test]
+fn a_guest_migrates_to_another_gateway_while_it_writes() {
+    let cluster = Cluster::start(&spec("gateways = 2", &[512, 256, 256, 128, 128]));
+    cluster.run("volume create disk --size 256MiB");
+    migrate(&cluster, |gateway, _| cluster.uri(gateway, "disk"));
+}
+
+#[test]
+fn a_guest_migrates_from_one_attachment_to_the_next_while_it_writes() {
+    let cluster = Cluster::start(&spec("gateways = 2", &[512, 256, 256, 128, 128]));
+    cluster.run("volume create disk --size 256MiB");
+    migrate(&cluster, |gateway, flags| {
+        cluster.run(&format!("volume attach disk --gateway {gateway} {flags}")).trim().into()
+    });
+    let volume = cluster.json("volume show disk");
+    assert_eq!((&volume["attachment"]["gateway"], &volume["migrations"]), (&json!("g1"), &json!([])));
+}
+
+#[test]
 fn a_guest_pauses_on_a_full_cluster_and_carries_on_once_a_node_is_added() {
     // The large node's space is stranded until it has a partner.
     let cluster = Cluster::start(&spec("", &[512, 24, 24]));
@@ -90,7 +146,7 @@ fn a_guest_pauses_on_a_full_cluster_and_carries_on_once_a_node_is_added() {
     let initramfs = cluster.path("initramfs");
     make_initramfs(&initramfs);
 
-    let mut guest = Machine::start(&cluster, "g0", &initramfs, 1024, &[]);
+    let mut guest = Machine::start(&cluster, "vm", &printed_drive(&cluster), &initramfs, 1024, &[]);
     eventually("the guest is paused", || guest.state() == "io-error");
     assert_eq!(guest.execute("query-block", json!({}))[0]["io-status"], "nospace");
     let written = guest.files_written();

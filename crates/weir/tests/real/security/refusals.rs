@@ -10,6 +10,7 @@ use weir_wire::admin::DeleteVolumes;
 use weir_wire::control::{Claim, Claimed, Garbage, Join, Lookup, Refusal, Seal};
 use weir_wire::node::{Class, Read};
 use weir_wire::rpc::{Link, LinkError};
+use weir_wire::writers::ConnectionId;
 
 use super::{holding, on_host, secured};
 use crate::support::{Cluster, eventually, refuse, spec, succeed, weir};
@@ -82,12 +83,18 @@ fn a_gateway_acts_only_under_its_own_name() {
         let link =
             |name| Link::new(&holding(host, &cluster.issue("gateway", name)), &cluster.at("c0", "address"));
         let (honest, impostor) = (link("honest"), link("impostor"));
-        let join = Join { name: "honest".into(), address: "127.0.0.1:1".into(), seen: None };
+        let join = Join {
+            name: "honest".into(),
+            address: "127.0.0.1:1".into(),
+            client_address: String::new(),
+            seen: None,
+        };
         assert_says(impostor.call(&join).await.unwrap_err(), "may not act as \"honest\"");
 
         let session = honest.call(&join).await.unwrap().unwrap().unwrap();
         let volume = honest.call(&Lookup { name: "red".into() }).await.unwrap().unwrap().unwrap();
-        let claim = Claim { session, volume: volume.0.id, held: None, writer: Some(volume.1), seen: None };
+        let writer = Some(ConnectionId { ticket: volume.ticket, attachment: None });
+        let claim = Claim { session, volume: volume.info.id, held: None, writer, seen: None };
         assert_eq!(impostor.call(&claim).await.unwrap().unwrap().err(), Some(Refusal::SessionEnded));
 
         let epoch = loop {

@@ -1,4 +1,4 @@
-//! Staying awake for a lone client that sends each request as soon as the last is answered.
+//! Adaptive busy-polling, for a lone client that sends each request as soon as the last is answered.
 //!
 //! Such a client feels every wake-up on its way, and two of the four are this gateway's. Polling through them
 //! costs a core that nobody else here is using.
@@ -14,13 +14,13 @@ const SOON: Duration = Duration::from_micros(250);
 const LEAST_STREAK: u32 = 16;
 
 #[derive(Default)]
-pub struct LoneClient {
+pub struct BusyPoll {
     in_flight: Cell<u32>,
     answered_at: Cell<Instant>,
     streak: Cell<u32>,
 }
 
-impl LoneClient {
+impl BusyPoll {
     pub fn note_request(&self, host: &Host, now: Instant) {
         let is_next =
             self.in_flight.replace(self.in_flight.get() + 1) == 0 && now - self.answered_at.get() < SOON;

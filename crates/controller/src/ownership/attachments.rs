@@ -1,0 +1,58 @@
+//! Attaching and detaching a volume, and fencing the attachment that has ended.
+//!
+//! The volume's owner does not ask the controller about each write, so it would go on serving an attachment that has
+//! ended. It is therefore made to release the volume, or its lease is waited out, before the operator is told that
+//! the change is complete.
+
+use weir_core::VolumeId;
+use weir_wire::admin::ChangeAttachments;
+
+use crate::cell::Cell;
+
+impl Cell {
+    pub fn change_attachments(&mut self, call: &ChangeAttachments) -> Result<(), String> {
+        self.stale_store().map_or(Ok(()), Err)?;
+        let (id, next_ticket) = (call.volume, self.issue_ticket());
+        let owner = self.owner_of(id);
+        let record = &mut self.volumes.all.get_mut(&id).ok_or("the volume has been deleted")?.record;
+        let name = &record.info.name;
+        if record.info.shared {
+            return Err(format!(
+                "volume '{name}' is shared, so it has no attachments: any client may write to it"
+            ));
+        }
+        let writers = record.writers.changed(&call.change, call.revision, next_ticket);
+        let writers = writers.map_err(|refusal| format!("volume '{name}' is left as it is: {refusal}"))?;
+        if writers == record.writers {
+            return Ok(());
+        }
+        tracing::info!(volume = name, change = ?call.change, "changing the attachments");
+        if writers.attachments.holder != record.writers.attachments.holder {
+            record.must_release = owner;
+            self.volumes.fencing.insert(id);
+        }
+        self.volumes[id].record.writers = writers;
+        self.save_volume(id);
+        self.enforce_fence(id);
+        Ok(())
+    }
+
+    /// Whether no gateway that this store knows of can still be writing for an attachment that has ended.
+    pub fn is_fenced(&self, id: VolumeId) -> bool {
+        self.owner_of(id).is_none_or(|owner| self.volumes[id].record.must_release != Some(owner))
+    }
+
+    /// News can be lost, so the owners that must release a volume are told until they have.
+    pub fn enforce_fences(&mut self) {
+        self.volumes.fencing.clone().into_iter().for_each(|id| self.enforce_fence(id));
+    }
+
+    fn enforce_fence(&mut self, id: VolumeId) {
+        match self.owner_of(id).filter(|_| !self.is_fenced(id)) {
+            // Until the session has ended, a renewal could revive its lease.
+            Some(owner) if self.sessions[&owner].lease.has_run_out(self.now) => self.end_session(owner),
+            Some(owner) => self.ask_for_hand_over(id, owner),
+            None => _ = self.volumes.fencing.remove(&id),
+        }
+    }
+}

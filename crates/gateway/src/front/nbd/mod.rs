@@ -1,0 +1,73 @@
+//! NBD: accepting clients, and their handshakes. `requests` serves a connection from then on.
+
+mod backlog;
+mod connection;
+mod liveness;
+mod requests;
+mod reservation;
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use weir_core::Identity;
+use weir_host::net::{Listener, Stream};
+use weir_nbd::{Catalog, ExportInfo, Unavailable};
+
+use super::Front;
+use super::exports::{self, Export, OpenError};
+
+/// Long enough to outlast the absence of a controller, since it takes one to find a volume.
+const HANDSHAKE_WITHIN: Duration = Duration::from_secs(60);
+const ACCEPT_RETRY: Duration = Duration::from_millis(100);
+
+pub async fn serve(front: Rc<Front>, listener: Box<dyn Listener>) {
+    let host = &front.gateway.shared.host;
+    loop {
+        match listener.accept().await {
+            Ok(stream) => host.spawn(serve_client(front.clone(), stream)),
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a client");
+                host.sleep(ACCEPT_RETRY).await;
+            }
+        }
+    }
+}
+
+async fn serve_client(front: Rc<Front>, stream: Rc<dyn Stream>) {
+    let host = &front.gateway.shared.host;
+    let origin = stream.origin();
+    let handshake = host.timeout(HANDSHAKE_WITHIN, weir_nbd::negotiate(stream, host.tls(), &*front));
+    match front.handshakes.hold(origin, Box::pin(handshake)).await {
+        Some(Ok(Ok(negotiated))) => requests::serve(&front, negotiated).await,
+        Some(Ok(Err(error))) => tracing::debug!(%error, "a handshake ended without an export"),
+        Some(Err(_)) | None => tracing::debug!("a client did not finish its handshake"),
+    }
+}
+
+impl Catalog for Front {
+    type Export = Export;
+
+    async fn names(&self, client: Option<&Identity>) -> Result<Vec<String>, Unavailable> {
+        Ok(exports::list(self, client).await?)
+    }
+
+    async fn find(&self, client: Option<&Identity>, name: &str) -> Result<(Export, ExportInfo), Unavailable> {
+        let export = exports::open(self, client, name).await?;
+        let info = ExportInfo {
+            size_bytes: export.info.size_bytes,
+            is_read_only: export.is_read_only,
+            // On any other volume, a second connection that writes shuts out the first.
+            offers_multi_conn: export.info.shared,
+        };
+        Ok((export, info))
+    }
+}
+
+impl From<OpenError> for Unavailable {
+    fn from(error: OpenError) -> Self {
+        match error {
+            OpenError::Unknown => Self::Unknown,
+            refusal => Self::Refused(refusal.to_string()),
+        }
+    }
+}

@@ -1,0 +1,81 @@
+//! One request's part of the budgets of its connection, its principal and the gateway.
+
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::Duration;
+
+use super::connection::Connection;
+use crate::front::Budget;
+use crate::route::Client;
+use crate::volume::{Caller, VolumeLimits};
+
+/// While a client has no more than this unread, a reply is as good as gone once it is queued.
+const UNRESERVED_REPLY_BYTES: usize = 256 << 10;
+/// How long a client may take over one write or reply while others lack the room that it holds.
+const TIMEOUT_WHEN_SHORT: Duration = Duration::from_secs(15);
+
+/// The room is given back when this is dropped.
+pub struct Reservation {
+    pub connection: Rc<Connection>,
+    bytes: u64,
+}
+
+impl Reservation {
+    pub async fn wait_for(connection: &Rc<Connection>, limits: &VolumeLimits, bytes: u64) -> Self {
+        let (own, principal, all) = (&connection.budget, &connection.quota.budget, &connection.front.budget);
+        let has_own_room = || own.admits(bytes, limits.is_capped()) || connection.is_disconnected();
+        let gateway_has_room = || all.admits_from(principal, own, bytes) || connection.is_disconnected();
+        if !(has_own_room() && gateway_has_room()) {
+            connection.backlog.note_held_back();
+            let room = async {
+                own.eased.until(has_own_room).await;
+                all.eased.until(gateway_has_room).await;
+            };
+            // A connection that is not read does not come to its end of stream, so its hang-up is looked for.
+            let client: &dyn Caller = &**connection;
+            if client.while_waiting(connection.host(), pin!(room)).await.is_err() {
+                connection.disconnect();
+            }
+        }
+        let reservation = Self { connection: connection.clone(), bytes };
+        reservation.budgets().into_iter().for_each(|budget| budget.take(bytes));
+        reservation
+    }
+
+    /// Keeps the room until the reply, which has been queued, has left.
+    pub async fn hold_until_sent(self) {
+        let outbox = &self.connection.replies.outbox;
+        if outbox.queued_bytes() > UNRESERVED_REPLY_BYTES {
+            Box::pin(self.unless_stalled(outbox.flushed())).await;
+        }
+    }
+
+    /// Waits for what only the client can bring about. A paused VM may take as long as it likes, unless room is
+    /// short: then its connection is closed.
+    pub async fn unless_stalled<T>(&self, progress: impl Future<Output = T>) -> Option<T> {
+        let (connection, mut progress) = (&self.connection, pin!(progress));
+        loop {
+            if let Ok(done) = connection.host().timeout(TIMEOUT_WHEN_SHORT, &mut progress).await {
+                return Some(done);
+            }
+            if connection.front.budget.is_short_for(&connection.quota.budget) {
+                tracing::warn!(
+                    client = connection.name(),
+                    "dropping a client that has stalled while memory is short"
+                );
+                connection.disconnect();
+                return None;
+            }
+        }
+    }
+
+    fn budgets(&self) -> [&Budget; 3] {
+        [&self.connection.budget, &self.connection.quota.budget, &self.connection.front.budget]
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.budgets().into_iter().for_each(|budget| budget.give_back(self.bytes));
+    }
+}

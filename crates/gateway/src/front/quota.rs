@@ -1,0 +1,48 @@
+//! The share of the gateway that all connections of one tenant, or of one volume, have together.
+
+use std::rc::Rc;
+
+use tokio::sync::Semaphore;
+use weir_core::VolumeId;
+use weir_host::{NoSeat, Seat, Seats};
+
+use super::Budget;
+
+const MAX_CONNECTIONS: usize = 16_384;
+const MAX_CONNECTIONS_PER_PRINCIPAL: usize = 1024;
+/// So that a tenant's handshakes cannot keep the controllers busy.
+const MAX_LOOKUPS_PER_TENANT: usize = 8;
+
+/// Whose quota a connection uses.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Principal {
+    Tenant(String),
+    /// For clients that are not tenants.
+    Volume(VolumeId),
+}
+
+pub struct Quota {
+    pub budget: Budget,
+    pub lookups: Semaphore,
+}
+
+impl Default for Quota {
+    fn default() -> Self {
+        Self { budget: Budget::default(), lookups: Semaphore::new(MAX_LOOKUPS_PER_TENANT) }
+    }
+}
+
+pub struct Quotas(Rc<Seats<Principal, Quota>>);
+
+impl Default for Quotas {
+    fn default() -> Self {
+        Self(Seats::new(MAX_CONNECTIONS))
+    }
+}
+
+impl Quotas {
+    /// Counts one connection until the result is dropped.
+    pub fn admit(&self, principal: Principal) -> Result<Seat<Principal, Quota>, NoSeat> {
+        self.0.take(principal, MAX_CONNECTIONS_PER_PRINCIPAL)
+    }
+}

@@ -1,0 +1,36 @@
+//! What a protocol must tell about the client at the other end of a session.
+
+use futures::future::LocalBoxFuture;
+use weir_host::Instant;
+use weir_wire::forward::Mark;
+
+use crate::volume::Caller;
+
+/// On a volume that is not shared, a right answer depends on none of these methods. On a shared volume, the last three
+/// keep an abandoned write from landing late (`docs/abandoned-writes.md`). A transport that learns of a hang-up at
+/// once, and keeps no requests unread, can leave them as they are.
+pub trait Client: Caller {
+    /// Names the client for an operator.
+    fn name(&self) -> String;
+
+    /// Ends the connection, so that the client has to make another. Nothing that it has queued is answered.
+    fn disconnect(&self);
+
+    /// Whether the connection has been ended. Unlike [`Caller::has_hung_up`], this is cheap enough for every write.
+    fn is_disconnected(&self) -> bool;
+
+    /// Returns the mark for a request that has just arrived, given the latest that this gateway has heard of.
+    fn mark_request(&self, _now: Instant, latest: Mark) -> Mark {
+        latest
+    }
+
+    /// Waits until the client has shown that it was still there after `latest` was heard of, or is known to have gone.
+    fn confirm_presence(&self, _latest: Mark) -> LocalBoxFuture<'_, ()> {
+        Box::pin(async {})
+    }
+
+    /// Waits until all that the client has sent so far has been passed to its session, or will never be.
+    fn backlog_submitted(&self) -> LocalBoxFuture<'_, ()> {
+        Box::pin(async {})
+    }
+}

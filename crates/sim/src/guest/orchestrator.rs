@@ -1,0 +1,77 @@
+//! Attaches and detaches a volume as a cloud's control plane would, and notes what it has been promised.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use weir_host::Host;
+use weir_wire::Controllers;
+use weir_wire::admin::{AttachMode, AttachmentChange, ChangeAttachments, DescribeVolume, Fence};
+use weir_wire::writers::{Attachment, AttachmentId};
+
+use super::Volume;
+use crate::{Cluster, Machine};
+
+const BETWEEN_TRIES: Duration = Duration::from_millis(50);
+
+/// How a client reaches a volume.
+#[derive(Clone, Debug)]
+pub struct Uri {
+    pub gateway: usize,
+    pub export: String,
+    /// Each attachment has a higher one than all before it. So has the plain name, after each detach.
+    pub(super) generation: u64,
+}
+
+pub struct Orchestrator {
+    host: Host,
+    controllers: Rc<Controllers>,
+    volume: Rc<Volume>,
+}
+
+impl Cluster {
+    /// The volume must be in the first cell.
+    pub fn orchestrator_of(&self, volume: &Rc<Volume>) -> Orchestrator {
+        Orchestrator { host: self.world.host(), controllers: self.cells[0].clone(), volume: volume.clone() }
+    }
+}
+
+impl Orchestrator {
+    /// Returns None if the controller refuses.
+    pub async fn attach(&self, gateway: usize, mode: AttachMode) -> Option<Uri> {
+        let name = Machine::Gateway(gateway).to_string();
+        let attachment =
+            Attachment { id: AttachmentId(self.host.random()), gateway: name, address: String::new() };
+        let export = attachment.export_name(&self.volume.name);
+        let generation = self.change(AttachmentChange::Attach(attachment, mode)).await?;
+        if mode != AttachMode::Migrate {
+            self.volume.end_generations_before(generation);
+        }
+        Some(Uri { gateway, export, generation })
+    }
+
+    /// Returns None if the controller refuses, as it does if another change came in between.
+    pub async fn detach(&self) -> Option<()> {
+        let generation = self.change(AttachmentChange::Detach).await?;
+        self.volume.end_generations_before(generation);
+        self.volume.plain_generation.update(|plain| plain.max(generation));
+        Some(())
+    }
+
+    /// Leaves the volume with no attachment, whatever calls of other orchestrators are still on their way.
+    pub async fn detach_for_good(&self) {
+        while self.attach(0, AttachMode::Force).await.is_none() || self.detach().await.is_none() {
+            self.host.sleep(BETWEEN_TRIES).await;
+        }
+    }
+
+    async fn change(&self, change: AttachmentChange) -> Option<u64> {
+        let report = self.controllers.call(&DescribeVolume { name: self.volume.name.clone() }).await?;
+        let call =
+            ChangeAttachments { volume: report.info.id, revision: report.attachments.revision, change };
+        tracing::info!(volume = self.volume.name, ?call);
+        while self.controllers.call(&call).await.ok()? == Fence::Pending {
+            self.host.sleep(BETWEEN_TRIES).await;
+        }
+        Some(call.revision + 1)
+    }
+}

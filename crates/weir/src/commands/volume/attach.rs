@@ -1,0 +1,109 @@
+//! `weir volume attach` and `weir volume detach`.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use serde_json::json;
+use weir_wire::admin::{AttachMode, AttachmentChange, ChangeAttachments, Fence, FindGateway, VolumeReport};
+use weir_wire::writers::{Attachment, AttachmentId};
+
+use super::describe;
+use crate::client::Client;
+use crate::terminal::Output;
+
+/// Far longer than it takes to wait out the lease of a gateway that does not answer, with a failover on top.
+const FENCED_WITHIN: Duration = Duration::from_secs(60);
+const BETWEEN_TRIES: Duration = Duration::from_millis(50);
+
+#[derive(clap::Args)]
+pub struct Attach {
+    name: String,
+    /// The gateway on the VM's hypervisor
+    #[arg(long, value_name = "NAME")]
+    gateway: String,
+    /// Prepare a live migration: the present attachment ends at the first write of the new one
+    #[arg(long, conflicts_with = "force")]
+    migrate: bool,
+    /// End the present attachment now, even if its VM is still running
+    #[arg(long)]
+    force: bool,
+    /// Where clients reach that gateway, as HOST:PORT or a socket's path [default: what the gateway says]
+    #[arg(long)]
+    address: Option<String>,
+}
+
+#[derive(clap::Args)]
+pub struct Detach {
+    name: String,
+    /// End only the attachments that were made with --migrate and have not written yet
+    #[arg(long)]
+    abort_migration: bool,
+}
+
+impl Attach {
+    pub async fn run(self, client: &Client, output: Output) -> Result<()> {
+        let (cell, volume) = describe(client, &self.name).await?;
+        let address = match self.address {
+            Some(address) => address,
+            None => address_of(client, cell, &self.gateway).await?,
+        };
+        let attachment =
+            Attachment { id: AttachmentId(client.host().random()), gateway: self.gateway, address };
+        let mode = match (self.migrate, self.force) {
+            (true, _) => AttachMode::Migrate,
+            (_, true) => AttachMode::Force,
+            _ => AttachMode::Exclusive,
+        };
+        change(cell, &volume, AttachmentChange::Attach(attachment.clone(), mode)).await?;
+        let export = attachment.export_name(&self.name);
+        let uri = client.nbd_uri(&attachment.address, &export);
+        output.show(&json!({ "uri": uri, "export": export, "gateway": attachment.gateway }), || uri.clone())
+    }
+}
+
+impl Detach {
+    pub async fn run(self, client: &Client, output: Output) -> Result<()> {
+        let (cell, volume) = describe(client, &self.name).await?;
+        let (how, ending): (_, Vec<_>) = match self.abort_migration {
+            true => (AttachmentChange::AbortMigration, volume.attachments.successors.iter().collect()),
+            false => (AttachmentChange::Detach, volume.attachments.all().collect()),
+        };
+        // Even with nothing to end, an earlier command may have been interrupted before its fence was complete.
+        change(cell, &volume, how).await?;
+        let gateways: Vec<&str> = ending.iter().map(|attachment| attachment.gateway.as_str()).collect();
+        output.show(&json!({ "name": self.name, "detached_from": gateways }), || match gateways[..] {
+            [] => format!("{} had no such attachment.", self.name),
+            _ => format!("Detached {} from {}.", self.name, gateways.join(", ")),
+        })
+    }
+}
+
+/// A gateway joins a cell only once it has business there, so the other cells are asked too.
+async fn address_of(client: &Client, cell: &Client, gateway: &str) -> Result<String> {
+    let find = FindGateway { name: gateway.into() };
+    let mut address = client.nbd_address_of(gateway);
+    if address.is_none() {
+        address = cell.ask(&find).await?;
+    }
+    if address.is_none() {
+        address = client.ask_each(&find).await?.into_iter().flatten().flatten().next();
+    }
+    address.with_context(|| {
+        format!("no gateway '{gateway}' is running. If it is yet to start, give its --address")
+    })
+}
+
+/// Returns once no attachment that has ended can write any more.
+async fn change(cell: &Client, volume: &VolumeReport, change: AttachmentChange) -> Result<()> {
+    let call = ChangeAttachments { volume: volume.info.id, revision: volume.attachments.revision, change };
+    let deadline = cell.host().now() + FENCED_WITHIN;
+    while cell.order(&call).await? == Fence::Pending {
+        ensure!(
+            cell.host().now() < deadline,
+            "the change is recorded, but the last writer of '{}' may not have stopped yet: see `weir status`",
+            volume.info.name
+        );
+        cell.host().sleep(BETWEEN_TRIES).await;
+    }
+    Ok(())
+}

@@ -1,0 +1,66 @@
+//! `weir volume create`.
+
+use anyhow::Result;
+use serde_json::json;
+use weir_core::size::Size;
+use weir_core::{CellId, Policy, PolicyError};
+use weir_wire::admin::CreateVolumes;
+
+use super::size::volume_size;
+use crate::client::Client;
+use crate::terminal::Output;
+use crate::terminal::phrase::some_of;
+
+#[derive(clap::Args)]
+pub struct Create {
+    #[arg(required = true, value_name = "NAME")]
+    names: Vec<String>,
+    /// Plain bytes, or like 64MiB, 10G (which is GiB) or 20GB
+    #[arg(long, value_parser = volume_size)]
+    size: Size,
+    /// How many copies new data gets
+    #[arg(long, default_value_t = 3, value_name = "2|3")]
+    copies: u8,
+    /// What write-cold data becomes [default: 4+2 after 3 copies, 4+1 after 2]
+    #[arg(long, value_name = "4+2|4+1|none")]
+    stripe: Option<String>,
+    /// Let clients write over several connections at once, through any gateways
+    #[arg(long)]
+    shared: bool,
+    /// Who may list and open them over TLS, besides operators
+    #[arg(long, value_name = "NAME")]
+    tenant: Option<String>,
+    /// Where they will live, for good [default: the cell with the most room]
+    #[arg(long, value_name = "NUMBER")]
+    cell: Option<u16>,
+}
+
+impl Create {
+    fn policy(&self) -> Result<Policy, PolicyError> {
+        match self.stripe.as_deref() {
+            None => Policy::with_usual_stripe(self.copies),
+            Some("none") => Policy::new(self.copies, None),
+            Some(stripe) => Policy::new(self.copies, Some(stripe.parse()?)),
+        }
+    }
+
+    pub async fn run(self, client: &Client, output: Output) -> Result<()> {
+        let call = CreateVolumes {
+            request: client.host().random(),
+            policy: self.policy()?,
+            names: self.names,
+            size_bytes: self.size.0,
+            shared: self.shared,
+            tenant: self.tenant,
+            cell: self.cell.map(CellId),
+        };
+        client.order(&call).await?;
+        output.show(&json!({ "created": call.names }), || {
+            let created = format!("Created {}: {}, {}.", some_of(&call.names), self.size, call.policy);
+            match (&call.names[..], client.nbd_uris(&call.names[0]).first()) {
+                ([_], Some(uri)) => format!("{created}\n{uri}"),
+                _ => created,
+            }
+        })
+    }
+}

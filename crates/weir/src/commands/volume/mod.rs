@@ -1,0 +1,108 @@
+//! `weir volume`.
+
+mod attach;
+mod create;
+mod delete;
+mod report;
+mod size;
+
+use std::num::NonZeroU64;
+
+use anyhow::{Context, Result};
+use attach::{Attach, Detach};
+use create::Create;
+use delete::Delete;
+use serde_json::json;
+use size::Growth;
+use weir_core::size::Size;
+use weir_wire::admin::{CapVolume, DescribeVolume, GrowVolume, VolumeReport};
+use weir_wire::usage::Caps;
+
+use crate::client::Client;
+use crate::terminal::Output;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Create thin volumes: all of them, or none
+    Create(Create),
+    /// List the volumes
+    List,
+    /// Show one volume, and who uses it
+    Show { name: String },
+    /// Give a volume to one VM, and print the only URI that may write to it
+    Attach(Attach),
+    /// End a volume's attachment. Its URI never writes again
+    Detach(Detach),
+    /// Make a volume larger. Clients see the new size when they next connect
+    Grow {
+        name: String,
+        /// The new size, like 20GiB, or how much more, like +5GiB
+        #[arg(long)]
+        size: Growth,
+    },
+    /// Limit what a volume's clients may ask of it, from now on. A cap that is left out is lifted
+    Cap(Cap),
+    /// Delete volumes that are not in use, and their data: all of them, or none
+    Delete(Delete),
+}
+
+#[derive(clap::Args)]
+pub struct Cap {
+    name: String,
+    /// Requests a second
+    #[arg(long, value_name = "COUNT")]
+    ops: Option<NonZeroU64>,
+    /// Bytes a second, read and written together, like 100MB
+    #[arg(long, value_name = "SIZE", value_parser = more_than_nothing)]
+    bandwidth: Option<NonZeroU64>,
+    /// Lift both caps
+    #[arg(long, conflicts_with_all = ["ops", "bandwidth"], required_unless_present_any = ["ops", "bandwidth"])]
+    none: bool,
+}
+
+fn more_than_nothing(text: &str) -> Result<NonZeroU64> {
+    NonZeroU64::new(text.parse::<Size>()?.0).context("a cap cannot be zero")
+}
+
+impl Command {
+    pub async fn run(self, client: &Client, output: Output) -> Result<()> {
+        match self {
+            Self::Create(create) => create.run(client, output).await,
+            Self::List => report::list(client, output).await,
+            Self::Show { name } => report::show(client, &name, output).await,
+            Self::Attach(attach) => attach.run(client, output).await,
+            Self::Detach(detach) => detach.run(client, output).await,
+            Self::Grow { name, size } => {
+                let (cell, volume) = describe(client, &name).await?;
+                let size = size.applied_to(volume.info.size_bytes);
+                cell.order(&GrowVolume { name: name.clone(), size_bytes: size.0 }).await?;
+                output.show(&json!({ "name": name, "size_bytes": size.0 }), || {
+                    format!("{name} has {size} now. Clients see that when they next connect.")
+                })
+            }
+            Self::Cap(Cap { name, ops, bandwidth, .. }) => {
+                let call =
+                    CapVolume { name, caps: Caps { ops_per_second: ops, bytes_per_second: bandwidth } };
+                client.cell_of_volume(&call.name).await?.order(&call).await?;
+                output.show(&call, || format!("Caps of {}: {}.", call.name, limits(call.caps)))
+            }
+            Self::Delete(delete) => delete.run(client, output).await,
+        }
+    }
+}
+
+/// Returns the client of the volume's cell as well.
+async fn describe<'a>(client: &'a Client, name: &str) -> Result<(&'a Client, VolumeReport)> {
+    let cell = client.cell_of_volume(name).await?;
+    let volume = cell.ask(&DescribeVolume { name: name.into() }).await?;
+    Ok((cell, volume.with_context(|| format!("there is no volume '{name}'"))?))
+}
+
+pub fn limits(caps: Caps) -> String {
+    let ops = caps.ops_per_second.map(|ops| format!("{ops} op/s"));
+    let bandwidth = caps.bytes_per_second.map(|bytes| format!("{}/s", Size(bytes.get())));
+    ops.into_iter()
+        .chain(bandwidth)
+        .reduce(|ops, bandwidth| format!("{ops}, {bandwidth}"))
+        .unwrap_or("none".into())
+}

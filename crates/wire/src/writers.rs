@@ -1,0 +1,140 @@
+//! Which client connection may write to a volume that is not shared, and what is reported about the clients.
+//!
+//! `docs/one-writer.md` has the rules. The controller enforces them, when a connection is about to write.
+
+use std::fmt;
+use std::str::FromStr;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use weir_core::{Ticket, VolumeId};
+
+/// Drawn at random for each attachment, so that none is used twice, even by a store that was restored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AttachmentId(pub u64);
+
+impl fmt::Display for AttachmentId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}", self.0)
+    }
+}
+
+impl FromStr for AttachmentId {
+    type Err = std::num::ParseIntError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        u64::from_str_radix(text, 16).map(Self)
+    }
+}
+
+/// The right to write to a volume through one gateway, which an operator has given to one VM.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attachment {
+    pub id: AttachmentId,
+    pub gateway: String,
+    /// Where clients reach that gateway. It is kept only to show the attachment's URI.
+    pub address: String,
+}
+
+impl Attachment {
+    /// The name under which a client opens `volume` with this attachment.
+    pub fn export_name(&self, volume: &str) -> String {
+        format!("{volume}/{}", self.id)
+    }
+}
+
+/// Splits what a client asked for into a volume's name and perhaps an attachment. Returns None if it is malformed.
+pub fn parse_export_name(export: &str) -> Option<(&str, Option<AttachmentId>)> {
+    match export.split_once('/') {
+        Some((volume, attachment)) => Some((volume, Some(attachment.parse().ok()?))),
+        None => Some((export, None)),
+    }
+}
+
+/// The attachments of one volume that have not ended.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attachments {
+    /// Rises with each change that an operator makes.
+    pub revision: u64,
+    /// While there is none, the volume's plain name may be used for writing.
+    pub holder: Option<Attachment>,
+    /// The targets of migrations, oldest first. The first write of one ends the holder and all that are older.
+    pub successors: Vec<Attachment>,
+}
+
+impl Attachments {
+    pub fn all(&self) -> impl Iterator<Item = &Attachment> {
+        self.holder.iter().chain(&self.successors)
+    }
+
+    /// Checks whether a client of `gateway` may write with `attachment`, or with none.
+    pub fn check(&self, attachment: Option<AttachmentId>, gateway: &str) -> Result<(), WriteRefusal> {
+        let Some(id) = attachment else {
+            return self
+                .holder
+                .as_ref()
+                .map_or(Ok(()), |holder| Err(WriteRefusal::Attached(holder.gateway.clone())));
+        };
+        match self.all().find(|attachment| attachment.id == id) {
+            Some(attachment) if attachment.gateway == gateway => Ok(()),
+            Some(attachment) => Err(WriteRefusal::Attached(attachment.gateway.clone())),
+            None => Err(WriteRefusal::AttachmentEnded),
+        }
+    }
+}
+
+/// One client connection, as the controller knows it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ConnectionId {
+    pub ticket: Ticket,
+    /// None if the client opened the volume by its plain name.
+    pub attachment: Option<AttachmentId>,
+}
+
+/// Why a connection may not write.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum WriteRefusal {
+    #[error("a newer connection or attachment has taken over the writing")]
+    Superseded,
+    #[error("the volume is attached at {0}, and only the URI of that attachment may write")]
+    Attached(String),
+    #[error("its attachment has ended")]
+    AttachmentEnded,
+}
+
+/// The clients of one volume that a gateway has lately disconnected for trying to write.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShutOuts {
+    pub volume: VolumeId,
+    /// How many of them had been superseded, within [`ShutOuts::REMEMBERED_FOR`].
+    pub superseded: u32,
+    pub last_client: String,
+    pub last_reason: WriteRefusal,
+    pub last_age: Duration,
+}
+
+impl ShutOuts {
+    /// Long enough to count the turns of two guests that are nearly idle.
+    pub const REMEMBERED_FOR: Duration = Duration::from_secs(300);
+    /// The most that one renewal carries.
+    pub const MAX_REPORTED: usize = 16;
+}
+
+/// A client that has a volume open.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OpenClient {
+    pub volume: VolumeId,
+    /// Its certificate's name or its address, for people.
+    pub name: String,
+    /// Whether it is the one connection that may write to a volume that is not shared.
+    pub is_writer: bool,
+}
+
+/// Who has some volumes open, as the gateways have just said.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClientList {
+    /// Each comes with the name of its gateway.
+    pub clients: Vec<(String, OpenClient)>,
+    /// Gateways that did not answer, each with a volume that it owns and may still be serving.
+    pub silent_owners: Vec<(String, VolumeId)>,
+}

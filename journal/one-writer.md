@@ -1,0 +1,54 @@
+# One writer at a time, and attachments
+
+A write that was abandoned could land late through the same gateway, and a VM that was started twice had two writers for ever.
+Now one connection writes at a time, by the order of tickets, and an attachment says whose connections count.
+Guessing from TCP whether a client is still there remains for shared volumes only.
+
+## The problem
+
+An audit sent a write late on an old connection that had never hung up, which is what a proxy or a slow link makes of an
+abandoned one. It landed. [The earlier rules](abandoned-writes.md) shut out older connections only at *other* gateways,
+because multi-conn let one client write over several at the same gateway. There they guessed, from silences and from
+TCP's acknowledgements, and each audit had found one more case that the guess missed.
+
+## Late writes
+
+| Option | Result |
+|---|---|
+| More rules for guessing | Not built. A write whose hang-up is withheld cannot be told from a live client's |
+| **A newer connection's first write shuts out all older ones** | Kept. The controller was asked about each first write already, so it costs no message |
+| Also refuse a first write if another connection has written since this one was opened | Not built. It would cover a client that gives up on a newer connection and returns to an older one. But the target of a live migration looks exactly the same, and would need to reconnect |
+
+The price is multi-conn: only shared volumes offer it. The gain, beside the promise, is that a write no longer asks the
+kernel whether its client has hung up, which was a system call each time the log looked at it. A route no longer
+remembers its last 4,096 writes, and a new connection no longer waits for the backlogs of older ones.
+
+An older connection is not closed when it loses the right to write, only when it next tries to. Closing it at once
+would make every QEMU with `reconnect-delay` come back with a newer ticket, even one that had nothing more to write, and
+nobody could tell a client that was shut out from one that had merely reconnected. Now each entry in the log and in
+status is a live client that wanted to write.
+
+## Attachments
+
+| Question | Options | Choice |
+|---|---|---|
+| What names an attachment? | A counter, or 64 random bits | Random. A counter would be given out again by a restored store, or to a new volume of the same name |
+| How is the owner fenced? | A new message that it must confirm, or the hand-over that exists | The hand-over. It costs a checkpoint, but a dead or frozen owner is handled already |
+| A second `--migrate` before the first target has written | Replace that target, or keep both | Keep both. An idle guest may be running there, and replacing it would fence a live VM |
+| Who has a volume open? | Report it with each renewal, or ask the gateways when an operator wants to know | Ask. A report is up to 400 ms old, and scripts delete a volume right after its client has left |
+
+Three traps were found while writing it.
+
+- **A fence cannot name an epoch.** A claim that the network held up can be granted under a new epoch while the gateway
+  goes on serving the old one. The record names the *session* that must release the volume.
+- **Checking the lease before a reply is not enough.** A gateway that is cut off from the controllers answers nothing,
+  but it still appended, and the next owner would have replayed a write that was sent after `--force` had returned. A
+  write now begins only while the lease holds.
+- **A repeated call must not revive an attachment.** Each change names the revision that it was decided on.
+
+## What the simulator checks
+
+Its checker used to excuse a late write on a connection that had been cut off, or had not hung up. On a volume that is
+not shared it now excuses none, and a write that is sent after its connection was superseded or fenced must never be
+read, whether or not it was answered. In a third of such volumes the clients attach, migrate, force and detach at
+random through all the faults, and reuse old URIs.
