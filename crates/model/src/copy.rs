@@ -10,6 +10,10 @@ pub struct Copy {
     pub confirmed: u8,
     pub takes_appends: bool,
     pub witness: bool,
+    /// It knows of no loss.
+    pub intact: bool,
+    /// It has lost slots, and does not know it.
+    pub rolled_back: bool,
     pub written_off: bool,
     /// It has lost slots or been written off, and so counts against the policy's tolerance.
     pub failed: bool,
@@ -20,7 +24,7 @@ pub struct Copy {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Heard {
     Nothing,
-    Fenced { slots: u8, witness: bool },
+    Fenced { slots: u8, witness: bool, intact: bool },
     Mended,
 }
 
@@ -30,6 +34,8 @@ impl Copy {
         confirmed: 0,
         takes_appends: true,
         witness: true,
+        intact: true,
+        rolled_back: false,
         written_off: false,
         failed: false,
         heard: Heard::Nothing,
@@ -42,8 +48,8 @@ impl Copy {
 
     pub fn answer(&self) -> Answer {
         match self.heard {
-            Heard::Fenced { slots, witness } => {
-                Answer::Fenced(Fenced { slots: slots.into(), acknowledged_slots: 0, witness })
+            Heard::Fenced { slots, witness, intact } => {
+                Answer::Fenced(Fenced { slots: slots.into(), acknowledged_slots: 0, witness, intact })
             }
             _ if self.written_off => Answer::WrittenOff,
             _ => Answer::Silent,

@@ -1,11 +1,13 @@
 //! Every interleaving of one open extent's owner, its successors and the faults of its nodes.
 //!
-//! The successor's decision is the production [`find_end`](weir_gateway::log_end::find_end). The rest follows
+//! The successor's decision is the production [`find_end`](weir_gateway::log_end::find_end), or
+//! [`presume_end`](weir_gateway::log_end::presume_end) at any moment at which that has no answer. The rest follows
 //! the contracts of `Append`, `Fence`, `Mend` and `Seal` in `weir-wire`, with these simplifications:
 //!
 //! - One owner writes each slot once, so a copy is described by its length.
 //! - There are no leases. A deposed owner goes on appending and acknowledging for as long as nodes let it.
 //! - A node that has been written off may still be alive, and take the old owner's appends.
+//! - A copy loses slots either knowingly or unnoticed, and not both.
 //! - Copies are interchangeable, so states that differ only in their order are one.
 //!
 //! That is [`Takeover`]. [`Cut`] has what follows when a copy stays out of reach, for a log of several extents.

@@ -25,6 +25,12 @@ pub fn all() -> Vec<Property<Takeover>> {
         Property::sometimes("a seal keeps a slot that was never on every copy", |_, state: &State| {
             state.seal.is_some_and(|seal| state.copies.iter().any(|copy| copy.confirmed < seal.slots))
         }),
+        Property::sometimes(
+            "of three restarted copies, two are enough",
+            |model: &Takeover, state: &State| {
+                model.copies < 3 || (state.acknowledged > 0 && state.has_presumed_end())
+            },
+        ),
         Property::sometimes("a deposed owner acknowledges after the seal", |_, state: &State| {
             state.seal.is_some_and(|seal| state.acknowledged > seal.acknowledged_then)
         }),

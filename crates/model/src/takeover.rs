@@ -1,7 +1,7 @@
 //! The states of the extent, and the steps between them.
 
 use stateright::{Model, Property};
-use weir_gateway::log_end::{Answer, find_end};
+use weir_gateway::log_end::{Answer, find_end, presume_end};
 
 use crate::copy::{Copy, Heard};
 use crate::promise;
@@ -26,6 +26,12 @@ pub enum Flaw {
     LeaveSilentCopiesShort,
     /// One more than the policy tolerates.
     EveryCopyMayFail,
+    /// A silent copy is passed over although both others have been rolled back unnoticed. That is a third fault.
+    TwoRollbacksAndASilence,
+    /// A copy that knows that it has lost slots is taken to be intact.
+    TrustEmptiedCopies,
+    /// One intact copy is enough to pass over the silent ones.
+    TrustOneCopy,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -53,6 +59,8 @@ pub enum Step {
     OwnerSeals,
     TakeOver,
     FindEnd,
+    /// The successor has waited long enough for a silent copy, which may yet answer.
+    PresumeEnd,
     SuccessorSeals,
     AtCopy(usize, Event),
 }
@@ -66,8 +74,10 @@ pub enum Event {
     Mend,
     DeposedMend,
     Restart,
-    /// Damage; or, with a restart, a disk that was rolled back or wiped.
+    /// Damage or, with a restart, a wiped disk. The node knows.
     ShrinkTo(u8),
+    /// The node does not know.
+    RollBackTo(u8),
     WriteOff,
 }
 
@@ -88,11 +98,12 @@ impl Model for Takeover {
             Step::OwnerSeals,
             Step::TakeOver,
             Step::FindEnd,
+            Step::PresumeEnd,
             Step::SuccessorSeals,
         ]);
         for (index, copy) in state.copies.iter().enumerate() {
             let events = [Append, Fence, FenceUnanswered, Mend, DeposedMend, Restart, WriteOff];
-            let losses = (0..copy.slots).map(ShrinkTo);
+            let losses = (0..copy.slots).flat_map(|slots| [ShrinkTo(slots), RollBackTo(slots)]);
             steps.extend(events.into_iter().chain(losses).map(|event| Step::AtCopy(index, event)));
         }
     }
@@ -114,11 +125,18 @@ impl Model for Takeover {
             Step::FindEnd if state.is_taken_over() && state.end.is_none() => {
                 next.end = Some(self.find_end(state)?)
             }
+            Step::PresumeEnd if state.is_taken_over() && state.end.is_none() => {
+                next.end = Some(self.presume_end(state)?)
+            }
             Step::SuccessorSeals if is_open && self.has_mended_enough(state) => next.seal_at(state.end?),
             Step::AtCopy(index, event) => {
                 next.copies[index] = self.next_copy(state, state.copies[index], event)?
             }
             _ => return None,
+        }
+        if next.seal.is_some() {
+            // Nobody asks any more, so these would only multiply the states.
+            next.copies.iter_mut().for_each(|copy| (copy.intact, copy.rolled_back) = (true, false));
         }
         next.copies.sort();
         Some(next)
@@ -138,9 +156,10 @@ impl Takeover {
             Event::Append if copy.can_append() && copy.slots < self.slots => {
                 Copy { slots: copy.slots + 1, confirmed: copy.slots + 1, ..copy }
             }
-            Event::Fence if state.is_taken_over() && copy.heard == Heard::Nothing => {
-                Copy { heard: Heard::Fenced { slots: copy.slots, witness: copy.witness }, ..closed }
-            }
+            Event::Fence if state.is_taken_over() && copy.heard == Heard::Nothing => Copy {
+                heard: Heard::Fenced { slots: copy.slots, witness: copy.witness, intact: copy.intact },
+                ..closed
+            },
             Event::FenceUnanswered if state.epoch > 0 => closed,
             Event::Mend if matches!(copy.heard, Heard::Fenced { .. }) => {
                 Copy { heard: Heard::Mended, ..state.mended(copy, state.end?)? }
@@ -150,7 +169,13 @@ impl Takeover {
             Event::Restart => {
                 Copy { witness: false, takes_appends: self.has(Flaw::AppendAfterRestart), ..copy }
             }
-            Event::ShrinkTo(slots) if may_fail => Copy { slots, witness: false, failed: true, ..copy },
+            Event::ShrinkTo(slots) if may_fail && !copy.rolled_back => {
+                let intact = self.has(Flaw::TrustEmptiedCopies);
+                Copy { slots, witness: false, intact, failed: true, ..copy }
+            }
+            Event::RollBackTo(slots) if may_fail && copy.intact && state.seal.is_none() => {
+                Copy { slots, witness: false, rolled_back: true, failed: true, ..copy }
+            }
             Event::WriteOff if may_fail => Copy { written_off: true, failed: true, ..copy },
             _ => return None,
         })
@@ -163,6 +188,18 @@ impl Takeover {
             end = answers.iter().filter_map(Answer::fenced).map(|copy| copy.slots).min()?;
         }
         Some(u8::try_from(end).expect("the end is the length of some copy"))
+    }
+
+    fn presume_end(&self, state: &State) -> Option<u8> {
+        let rollbacks = state.copies.iter().filter(|copy| copy.rolled_back).count();
+        let mut answers: Vec<Answer> = state.copies.iter().map(Copy::answer).collect();
+        if find_end(&answers).is_some() || (rollbacks >= 2 && !self.has(Flaw::TwoRollbacksAndASilence)) {
+            return None;
+        }
+        if self.has(Flaw::TrustOneCopy) {
+            answers.extend_from_within(..);
+        }
+        Some(u8::try_from(presume_end(&answers)?).expect("the end is the length of some copy"))
     }
 
     fn has_mended_enough(&self, state: &State) -> bool {
@@ -184,6 +221,13 @@ impl Takeover {
 impl State {
     pub(crate) fn some_copy_has(&self, slots: u8) -> bool {
         self.copies.iter().any(|copy| copy.slots >= slots && !copy.written_off)
+    }
+
+    /// Whether the successor has found the end without a witness, and without an answer from every copy.
+    pub(crate) fn has_presumed_end(&self) -> bool {
+        self.end.is_some()
+            && find_end(&self.copies.iter().map(Copy::answer).collect::<Vec<_>>()).is_none()
+            && self.copies.iter().all(|copy| copy.heard != Heard::Mended)
     }
 
     fn is_taken_over(&self) -> bool {

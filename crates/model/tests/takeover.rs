@@ -12,7 +12,11 @@ fn search_all(copies: usize, slots: u8, flaw: Option<Flaw>) -> impl Checker<Take
 }
 
 fn assert_breaks(flaw: Flaw, promise: &'static str) {
-    for (copies, slots) in SIZES {
+    assert_breaks_at(&SIZES, flaw, promise);
+}
+
+fn assert_breaks_at(sizes: &[(usize, u8)], flaw: Flaw, promise: &'static str) {
+    for &(copies, slots) in sizes {
         let checker = Takeover { copies, slots, flaw: Some(flaw) }.checker();
         let checker = checker.finish_when(HasDiscoveries::AnyOf([promise].into())).spawn_bfs().join();
         println!("{flaw:?}, {copies} copies: {:?}", checker.assert_any_discovery(promise).into_actions());
@@ -39,6 +43,21 @@ fn appends_after_a_restart_let_a_deposed_owner_acknowledge_beyond_the_seal() {
 #[test]
 fn one_failure_more_than_the_policy_tolerates_loses_acknowledged_writes() {
     assert_breaks(Flaw::EveryCopyMayFail, KEEPS_ACKNOWLEDGED);
+}
+
+#[test]
+fn passing_over_a_silent_copy_loses_writes_if_both_others_were_rolled_back_unnoticed() {
+    assert_breaks_at(&[(3, 2)], Flaw::TwoRollbacksAndASilence, KEEPS_ACKNOWLEDGED);
+}
+
+#[test]
+fn copies_that_have_come_back_empty_must_not_stand_in_for_a_silent_one() {
+    assert_breaks_at(&[(3, 2)], Flaw::TrustEmptiedCopies, KEEPS_ACKNOWLEDGED);
+}
+
+#[test]
+fn one_restarted_copy_must_not_stand_in_for_a_silent_one() {
+    assert_breaks(Flaw::TrustOneCopy, KEEPS_ACKNOWLEDGED);
 }
 
 /// A successor that will not wait for a silent copy must give the tail its full count somewhere else.

@@ -170,6 +170,9 @@ pub struct Fenced {
     /// The node has been up since the extent was opened and has lost nothing, so it remembers every append
     /// that it acknowledged. Anything else may be short without knowing it.
     pub witness: bool,
+    /// The node has the disks that it had when the extent was opened, and knows of no loss or damage that could touch
+    /// the piece. The copy is then short only if a disk has been rolled back unnoticed.
+    pub intact: bool,
 }
 
 /// Extends a fenced copy, or creates a missing one, with slots from a longer copy. Slots that it has already

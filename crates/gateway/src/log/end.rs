@@ -33,6 +33,14 @@ pub fn find_end(answers: &[Answer]) -> Option<u32> {
     shortest_witness.or_else(|| (!answers.contains(&Answer::Silent)).then(longest))
 }
 
+/// For when [`find_end`] has waited in vain for a silent copy. Each of two intact copies has every acknowledged slot,
+/// unless it has been rolled back unnoticed. For both to be, while the third is away, is one fault more than three
+/// copies promise to survive.
+pub fn presume_end(answers: &[Answer]) -> Option<u32> {
+    let copies = || answers.iter().filter_map(Answer::fenced);
+    copies().map(|copy| copy.slots).max().filter(|_| copies().filter(|copy| copy.intact).count() >= 2)
+}
+
 /// How much of an extent the last checkpoint may refer to, for blocks or for its own pages. That much must not be
 /// cut off, whatever the copies say. It is everything up to the summary, which is written last.
 pub fn checkpointed_slots(extent: ExtentNumber, summary: &[Location]) -> u32 {
@@ -48,7 +56,7 @@ mod tests {
     use super::*;
 
     fn copy(slots: u32, witness: bool) -> Answer {
-        Answer::Fenced(Fenced { slots, acknowledged_slots: 0, witness })
+        Answer::Fenced(Fenced { slots, acknowledged_slots: 0, witness, intact: true })
     }
 
     #[test]
@@ -65,6 +73,15 @@ mod tests {
     fn without_a_witness_a_silent_copy_is_waited_for_until_it_is_written_off() {
         assert_eq!(find_end(&[copy(4, false), Answer::Silent]), None);
         assert_eq!(find_end(&[copy(4, false), Answer::WrittenOff]), Some(4));
+    }
+
+    #[test]
+    fn two_intact_copies_stand_in_for_a_silent_one_but_an_emptied_copy_does_not_count() {
+        let emptied =
+            Answer::Fenced(Fenced { slots: 0, acknowledged_slots: 0, witness: false, intact: false });
+        assert_eq!(presume_end(&[copy(4, false), copy(5, false), Answer::Silent]), Some(5));
+        assert_eq!(presume_end(&[copy(4, false), emptied, Answer::Silent]), None);
+        assert_eq!(presume_end(&[copy(4, false), Answer::Silent]), None);
     }
 
     #[test]

@@ -10,7 +10,7 @@ use weir_core::ExtentNumber;
 use weir_wire::control::Extent;
 use weir_wire::node::{Class, Fence, Mend, NodeError, Read};
 
-use super::end::{Answer, find_end};
+use super::end::{Answer, find_end, presume_end};
 use super::{OpenCopy, WINDOW_SLOTS};
 use crate::cell::Node;
 use crate::ownership::Ownership;
@@ -18,6 +18,9 @@ use crate::ownership::Ownership;
 const RETRY: Duration = Duration::from_millis(100);
 /// A copy that may not be needed is given this long, and then for as long as its node passes probes.
 const FIRST_WAIT: Duration = Duration::from_millis(300);
+/// After a power cut nodes return one by one, and an answer from every copy is the safest. So a silent copy is passed
+/// over only after this long, and only once the controller misses its node too.
+const PASS_OVER_AFTER: Duration = Duration::from_secs(3);
 const CATCH_UP_SLOTS: u32 = 256;
 
 pub struct Ended {
@@ -32,7 +35,7 @@ pub struct Ended {
 pub async fn end_extent(ownership: &Ownership, extent: &Extent) -> Ended {
     let copies: Vec<OpenCopy> = OpenCopy::all_of(extent, &ownership.cell.nodes).collect();
     let mut answers = vec![Answer::Silent; copies.len()];
-    let mut is_needed = false;
+    let (began, mut is_needed) = (ownership.host.now(), false);
     let end = loop {
         let asked = copies.iter().zip(&answers).map(async |(copy, &answer)| match answer {
             Answer::Silent => fence(ownership, copy, is_needed).await,
@@ -46,6 +49,15 @@ pub async fn end_extent(ownership: &Ownership, extent: &Extent) -> Ended {
             continue;
         }
         let silent = copies.iter().zip(&answers).filter(|(_, answer)| **answer == Answer::Silent);
+        let has_waited = ownership.host.now() - began >= PASS_OVER_AFTER;
+        if has_waited
+            && silent.clone().all(|(copy, _)| !copy.node.is_up())
+            && let Some(end) = presume_end(&answers)
+        {
+            let volume = &ownership.info.name;
+            tracing::warn!(volume, extent = %extent.number, "ending the log by two copies, since the third is away");
+            break end;
+        }
         ownership.report_wait(format!(
             "cannot tell where its log ends without {}: start the node{}",
             silent.clone().map(|(copy, _)| copy.node.name()).collect::<Vec<_>>().join(" and "),

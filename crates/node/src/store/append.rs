@@ -99,6 +99,9 @@ impl Store {
             witness: fence.incarnation == self.incarnation
                 && catalog.has_lost_nothing(fence.piece)
                 && !failed,
+            intact: fence.incarnation.0 >> 32 == self.incarnation.0 >> 32
+                && catalog.has_lost_nothing(fence.piece)
+                && !failed,
         })
     }
 

@@ -58,12 +58,14 @@ impl Store {
         if format >= PERFORATED_FORMAT {
             files.perforate();
         }
+        // A new identity disowns all that is in the files, since it is part of every checksum.
+        let disk = label.map_or_else(|| DiskId(host.random()), |label| label.disk);
         let store = Rc::new(Store {
             host: host.clone(),
             sizes,
-            // A new identity disowns all that is in the files, since it is part of every checksum.
-            disk: label.map_or_else(|| DiskId(host.random()), |label| label.disk),
-            incarnation: Incarnation(host.random()),
+            disk,
+            // The upper half tells a later incarnation whether this one had the same disk.
+            incarnation: Incarnation(disk.0 << 32 | host.random() >> 32),
             files,
             catalog: RefCell::new(Catalog::new(&sizes)),
             cache: RefCell::new(Cache::new(sizes.cache_berths, host.rng())),

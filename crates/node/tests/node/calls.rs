@@ -35,7 +35,7 @@ fn a_fence_waits_for_appends_under_way_and_stops_the_rest() {
     let rig = Rig::small(1);
     let appends = [0..200, 200..256].map(|indices| rig.send_append(1, 300, indices, Heat::COLD));
     let fenced = rig.fence(1, rig.incarnation());
-    assert_eq!(fenced, Ok(Fenced { slots: 256, acknowledged_slots: 200, witness: true }));
+    assert_eq!(fenced, Ok(Fenced { slots: 256, acknowledged_slots: 200, witness: true, intact: true }));
     assert_eq!(appends.map(|append| rig.wait(append).map(drop)), [Ok(()), Ok(())]);
     assert_eq!(rig.append(1, 300, 256..257), Err(NodeError::Closed));
 }
@@ -45,7 +45,7 @@ fn a_late_first_append_finds_its_piece_fenced_or_deleted() {
     let rig = Rig::small(1);
     assert_eq!(
         rig.fence(1, rig.incarnation()),
-        Ok(Fenced { slots: 0, acknowledged_slots: 0, witness: true })
+        Ok(Fenced { slots: 0, acknowledged_slots: 0, witness: true, intact: true })
     );
     rig.settle(&[], &[2]);
     assert_eq!([1, 2].map(|piece| rig.append(piece, 4, 0..1)), [Err(NodeError::Closed); 2]);
@@ -67,7 +67,10 @@ fn a_restarted_node_is_no_witness_and_vouches_for_no_absence_until_reconciled() 
     rig.next_heartbeat();
     assert_eq!(rig.read(2, 0..1), Err(NodeError::Absent));
     assert_eq!(rig.append(2, 4, 0..1), Err(NodeError::Closed));
-    assert_eq!(rig.fence(1, before), Ok(Fenced { slots: 4, acknowledged_slots: 0, witness: false }));
+    assert_eq!(
+        rig.fence(1, before),
+        Ok(Fenced { slots: 4, acknowledged_slots: 0, witness: false, intact: true })
+    );
 }
 
 #[test]

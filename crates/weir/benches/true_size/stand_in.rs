@@ -166,7 +166,7 @@ impl StandIn {
             NodeCall::Mend(call, to) => to.reply(state.write(call.piece, call.at, self.common.keep(slots))),
             NodeCall::Fence(call, to) => {
                 let slots = state.lengths.get(&call.piece).copied().unwrap_or(0);
-                to.reply(Ok(Fenced { slots, acknowledged_slots: 0, witness: true }));
+                to.reply(Ok(Fenced { slots, acknowledged_slots: 0, witness: true, intact: true }));
             }
             NodeCall::Read(read, to) => {
                 let (done, slots) =
