@@ -1,6 +1,6 @@
 //! One reign: committing batches, confirming that it goes on, and keeping the log short.
 //!
-//! The head is changed in **rounds**, one at a time. A round commits whatever was queued when it began, and
+//! The head is changed in [**rounds**](crate::rounds). A round commits whatever was queued when it began, and
 //! proves to all who asked before then that the reign goes on. Snapshots are written alongside. Finding the
 //! store changed by someone else, or giving up on reaching it, ends the reign for good.
 
@@ -10,16 +10,22 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::future::{Either, select};
+use futures::StreamExt;
+use futures::future::{Either, pending, select};
+use futures::stream::FuturesOrdered;
 use weir_core::{Stamp, Term};
 use weir_host::{Instant, Signal, Task};
 
 use crate::history::snapshot::Manifest;
-use crate::history::{self, HEAD, Head, Lineage, ReadError, Turn, TurnError, codec, compaction, log};
+use crate::history::{self, HEAD, Head, Lineage, Turn, TurnError, codec, compaction, log};
+use crate::rounds::{Rounds, Swap};
 use crate::store::{Patient, Transaction};
 
 /// How often an idle leader shows its standbys that it still reaches the store.
 const PULSE: Duration = Duration::from_millis(250);
+/// While the store is slow, a round begins this long after the last, without waiting for it.
+const BETWEEN_ROUNDS: Duration = Duration::from_millis(150);
+const MAX_ROUNDS_UNDER_WAY: usize = 10;
 /// A leader that the store has kept waiting for this long may have been replaced without knowing it.
 const OUT_OF_TOUCH: Duration = Duration::from_secs(1);
 /// Less than a failover and a rollback take together.
@@ -32,6 +38,10 @@ const MAX_QUEUED_BYTES: usize = 256 << 20;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("this controller no longer leads")]
 pub struct Deposed;
+
+/// A place in the sequence of one reign's writes. The default comes before all of them.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct WriteMark(u64);
 
 /// The right to change the state. The reign ends when the last clone is dropped.
 #[derive(Clone)]
@@ -68,10 +78,10 @@ struct Reign {
     /// Whether a caller does. The leader's own writes do not show that anyone reaches it.
     in_demand: Cell<bool>,
     rounds_begun: Cell<u64>,
-    rounds_done: Cell<u64>,
+    rounds: Rounds,
     /// The round that commits the latest write.
     writing_round: Cell<u64>,
-    /// When the request that is on its way to the store was first sent.
+    /// While rounds are under way: since when none has ended.
     waiting_since: Cell<Option<Instant>>,
     swapped_at: Cell<Instant>,
     was_absent: Cell<bool>,
@@ -79,6 +89,12 @@ struct Reign {
 
     committed: Cell<Stamp>,
     log_weight: Cell<u64>,
+}
+
+struct EndedRound {
+    number: u64,
+    stamp: Stamp,
+    log_weight: u64,
 }
 
 impl Leadership {
@@ -96,7 +112,7 @@ impl Leadership {
             want: Signal::default(),
             in_demand: Cell::new(false),
             rounds_begun: Cell::new(0),
-            rounds_done: Cell::new(0),
+            rounds: Rounds::default(),
             writing_round: Cell::new(0),
             waiting_since: Cell::new(None),
             swapped_at: Cell::new(store.host.now()),
@@ -156,7 +172,17 @@ impl Leadership {
     /// Even with nothing queued, it waits while the store is out of reach. Peers then look for another
     /// controller, instead of staying with one that cannot learn that it was replaced.
     pub fn durable(&self) -> impl Future<Output = Result<(), Deposed>> + use<> {
-        self.0.reign.clone().wait_for(self.0.reign.writing_round.get())
+        self.durable_up_to(self.last_write())
+    }
+
+    /// Stands for all that has been queued so far.
+    pub fn last_write(&self) -> WriteMark {
+        WriteMark(self.0.reign.writing_round.get())
+    }
+
+    /// As [`Self::durable`], for only what had been queued at `mark`.
+    pub fn durable_up_to(&self, mark: WriteMark) -> impl Future<Output = Result<(), Deposed>> + use<> {
+        self.0.reign.clone().wait_for(mark.0)
     }
 
     /// Proves that this controller still led at some moment after the call. It implies [`Self::durable`].
@@ -209,58 +235,84 @@ impl Reign {
 
     async fn wait_for(self: Rc<Self>, round: u64) -> Result<(), Deposed> {
         let in_touch = |since| self.store.host.now() - since < OUT_OF_TOUCH;
-        let done = || self.rounds_done.get() >= round && self.waiting_since.get().is_none_or(in_touch);
+        let done = || self.rounds.done() >= round && self.waiting_since.get().is_none_or(in_touch);
         self.progress.until(|| self.over.get() || done()).await;
         if self.over.get() { Err(Deposed) } else { Ok(()) }
     }
 
     async fn run_rounds(&self, mut head: Head) -> Result<Infallible, TurnError> {
+        let (host, mut under_way) = (&self.store.host, FuturesOrdered::new());
+        let mut last_began = host.now();
         loop {
-            let wanted = self.want.until(|| self.wanted.get());
-            if self.store.is_shared() {
-                let _pulse_anyway = self.store.host.timeout(PULSE, wanted).await;
+            let due = pin!(self.until_round_is_due(under_way.len(), last_began));
+            let next_end =
+                async { if under_way.is_empty() { pending().await } else { under_way.next().await } };
+            let ended = match select(pin!(next_end), due).await {
+                Either::Left((ended, _)) => ended,
+                Either::Right(_) => None,
+            };
+            if let Some(ended) = ended {
+                self.waiting_since.set((!under_way.is_empty()).then(|| host.now()));
+                self.end_round(ended?);
             } else {
-                wanted.await;
+                last_began = host.now();
+                self.waiting_since.set(self.waiting_since.get().or(Some(last_began)));
+                under_way.push_back(self.begin_round(&mut head));
             }
-            self.rounds_begun.set(self.rounds_begun.get() + 1);
-            self.wanted.set(false);
-            let (batch, served) = (self.queue.take(), head.served + u64::from(self.in_demand.take()));
-            if !batch.is_empty() {
-                let next = Stamp { revision: head.stamp.revision + 1, ..head.stamp };
-                for (stamp, part) in log::entry(head.stamp, next, &batch) {
-                    head = self.swap_head(head, stamp, served, part).await?;
-                }
-                self.committed.set(next);
-                self.log_weight.set(self.log_weight.get() + log::weight(&batch));
-            } else if self.store.is_shared() {
-                // A read should do, but etcd has served stale ones after a member was paused. A write goes
-                // through its log.
-                head = self.swap_head(head, self.committed.get(), served, Transaction::default()).await?;
-            } else if history::read(&self.store, HEAD).await?.as_ref() != Some(&head) {
-                return Err(TurnError::Lost);
-            }
-            self.rounds_done.set(self.rounds_begun.get());
-            self.progress.raise();
         }
     }
 
-    async fn swap_head(
-        &self,
-        old: Head,
-        stamp: Stamp,
-        served: u64,
-        rest: Transaction,
-    ) -> Result<Head, TurnError> {
-        let from = codec::seal(HEAD, &old);
-        let new = Head { stamp, pulse: old.pulse + 1, served, ..old };
-        self.waiting_since.set(Some(self.store.host.now()));
-        let swapped = self.store.swap(HEAD, Some(from), codec::seal(HEAD, &new), rest).await;
-        self.waiting_since.set(None);
+    async fn until_round_is_due(&self, under_way: usize, last_began: Instant) {
+        let (host, wanted) = (&self.store.host, self.want.until(|| self.wanted.get()));
+        match (under_way, self.store.is_shared()) {
+            (0, true) => _ = host.timeout(PULSE, wanted).await,
+            (0, false) => wanted.await,
+            (1..MAX_ROUNDS_UNDER_WAY, true) => {
+                host.sleep_until(last_began + BETWEEN_ROUNDS).await;
+                wanted.await;
+            }
+            _ => pending().await,
+        }
+    }
+
+    /// Takes what is queued, and moves `head` on to what it will be after the round.
+    fn begin_round(&self, head: &mut Head) -> impl Future<Output = Result<EndedRound, TurnError>> + use<'_> {
+        let number = self.rounds_begun.get() + 1;
+        self.rounds_begun.set(number);
+        self.wanted.set(false);
+        let (batch, served) = (self.queue.take(), head.served + u64::from(self.in_demand.take()));
+        let from = head.stamp;
+        let mut swap = |(stamp, rest)| {
+            let to = Head { stamp, pulse: head.pulse + 1, served, ..head.clone() };
+            Swap::new(head, to, rest)
+        };
+        let swaps: Vec<Swap> = if !batch.is_empty() {
+            log::entry(from, Stamp { revision: from.revision + 1, ..from }, &batch).map(swap).collect()
+        } else if self.store.is_shared() {
+            // A read should do, but etcd has served stale ones after a member was paused. A write goes through its log.
+            vec![swap((from, Transaction::default()))]
+        } else {
+            Vec::new()
+        };
+        let (head, log_weight) = (head.clone(), if batch.is_empty() { 0 } else { log::weight(&batch) });
+        async move {
+            if swaps.is_empty() && history::read(&self.store, HEAD).await?.as_ref() != Some(&head) {
+                return Err(TurnError::Lost);
+            }
+            self.rounds.run(&self.store, number, swaps).await?;
+            Ok(EndedRound { number, stamp: head.stamp, log_weight })
+        }
+    }
+
+    fn end_round(&self, round: EndedRound) {
         let now = self.store.host.now();
         if now - self.swapped_at.replace(now) > LONGEST_ABSENCE && self.store.is_shared() {
             self.was_absent.set(true);
         }
-        if swapped.map_err(ReadError::from)? { Ok(new) } else { Err(TurnError::Lost) }
+        self.committed.set(round.stamp);
+        self.log_weight.set(self.log_weight.get() + round.log_weight);
+        self.rounds.note_done(round.number);
+        self.progress.raise();
     }
 
     async fn compact_log(&self, mut turn: Turn, mut snapshot: Manifest) -> Result<Infallible, TurnError> {

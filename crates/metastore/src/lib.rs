@@ -9,10 +9,11 @@ mod backup;
 mod election;
 mod history;
 mod leadership;
+mod rounds;
 pub mod store;
 
 pub use backup::{Backup, Overwrite, Records, RestoreError, backup, restore};
-pub use election::Replica;
+pub use election::{Fitness, Replica};
 pub use history::{Damage, Follower, ReadError};
-pub use leadership::{Deposed, Leadership};
+pub use leadership::{Deposed, Leadership, WriteMark};
 pub use store::{MemoryStore, Store, StoreError};

@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use weir_core::Incarnation;
 use weir_core::size::usable_bytes;
-use weir_host::Instant;
+use weir_host::{Host, Instant};
 use weir_wire::Controllers;
-use weir_wire::control::{Heartbeat, NodeProfile, PULSE, Refusal};
+use weir_wire::control::{Heartbeat, Hello, NodeProfile, PULSE, Refusal};
+use weir_wire::rpc::Link;
 use weir_wire::status::NodeLoad;
 use weir_wire::vitals::{Figures, Vitals};
 
@@ -19,6 +20,7 @@ const ANSWER_LIMIT: Duration = Duration::from_millis(500);
 /// While the node is not reconciled, or no controller answers, it asks this often for a while.
 const EAGER_PULSE: Duration = Duration::from_millis(50);
 const EAGER_BEATS: u32 = 40;
+const HELLOS_PER_CONNECTION: u32 = 10;
 const MAX_DAMAGED: usize = 4096;
 const LOAD_WINDOW: Duration = Duration::from_secs(2);
 /// A node stays ready through a controller failover.
@@ -45,9 +47,27 @@ pub fn vitals(node: &Node) -> Vitals {
     Vitals { hindrance, figures: Figures::Node(store.counters(), last.load) }
 }
 
+/// A new connection now and then shows that the controller still accepts one: its clock may have left the period in
+/// which certificates are valid.
+async fn say_hello_for_ever(host: Host, controller: String, name: String) {
+    let hello = Hello { name };
+    loop {
+        let link = Link::new(&host, &controller);
+        for _ in 0..HELLOS_PER_CONNECTION {
+            drop(link.call(&hello));
+            host.sleep(PULSE).await;
+        }
+    }
+}
+
 pub async fn beat_for_ever(node: Rc<Node>) {
     let (host, config) = (&node.host, &node.config);
     let controllers = Controllers::new(host, &config.controllers);
+    let greet = |controller: &String| {
+        host.spawn_scoped(say_hello_for_ever(host.clone(), controller.clone(), config.name.clone()))
+    };
+    let _hellos: Vec<_> =
+        config.controllers.iter().filter(|_| config.controllers.len() > 1).map(greet).collect();
     let profile = NodeProfile {
         name: config.name.clone(),
         address: config.advertise.clone(),

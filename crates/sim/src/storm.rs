@@ -52,6 +52,7 @@ pub enum Fault {
     StoreDown,
     StoreCutOff,
     StoreFlaky,
+    StoreSlow,
     DiskFull,
     FailingDisk,
     FlippedBits,
@@ -62,7 +63,7 @@ pub enum Fault {
 }
 
 impl Fault {
-    pub const ALL: [Fault; 25] = {
+    pub const ALL: [Fault; 26] = {
         use Fault::*;
         [
             Crash,
@@ -84,6 +85,7 @@ impl Fault {
             StoreDown,
             StoreCutOff,
             StoreFlaky,
+            StoreSlow,
             DiskFull,
             FailingDisk,
             FlippedBits,
@@ -111,6 +113,8 @@ pub struct Storm<'a> {
     tolerance: usize,
     /// Nodes.
     harmed: BTreeSet<usize>,
+    /// The one harmed failure domain whose disks may have been rolled back.
+    rolled_back: Option<usize>,
     limping: BTreeSet<usize>,
     /// The order to limp got no answer, so it may still be on its way.
     may_limp_later: BTreeSet<usize>,
@@ -139,6 +143,7 @@ impl<'a> Storm<'a> {
             faults,
             tolerance,
             harmed,
+            rolled_back: None,
             limping,
             may_limp_later,
             old_images,
@@ -166,6 +171,7 @@ impl<'a> Storm<'a> {
     pub fn calm(&mut self) {
         tracing::info!("the storm is over");
         self.remedies.clear();
+        self.rolled_back = None;
         for node in std::mem::take(&mut self.harmed) {
             // Harm to what a node reads only as it starts must come to light now.
             self.cluster.process(Machine::Node(node)).lose_power();
@@ -331,11 +337,14 @@ impl<'a> Storm<'a> {
                 return;
             }
             Fault::ConnectionReset => return world.reset_connections(&name),
-            Fault::StoreDown | Fault::StoreCutOff | Fault::StoreFlaky => {
+            Fault::StoreDown | Fault::StoreCutOff | Fault::StoreFlaky | Fault::StoreSlow => {
                 let controller = Machine::Controller(self.rng.random_range(0..shape.controllers));
                 store.set_faults(|faults| match fault {
                     Fault::StoreDown => faults.down = true,
                     Fault::StoreCutOff => drop(faults.cut_off.insert(controller.to_string())),
+                    Fault::StoreSlow => {
+                        faults.delay = Duration::from_millis(self.rng.one_of([200, 1000, 2000]))
+                    }
                     _ => (faults.unknown_percent, faults.latency) = (20, Duration::from_millis(50)),
                 });
                 Remedy::HealStore
@@ -375,7 +384,11 @@ impl<'a> Storm<'a> {
                 (0..self.rng.one_of([1, 10, 100])).for_each(|_| disks[tier].flip_random_bit())
             }
             _ => {
-                let old = self.old_images.get(&node).filter(|_| fault == Fault::Rollback);
+                // Two rollbacks that nobody can notice, with the third copy away, would be three faults.
+                let domain = self.cluster.shape.domain_of(node);
+                let rolls_back =
+                    fault == Fault::Rollback && *self.rolled_back.get_or_insert(domain) == domain;
+                let old = self.old_images.get(&node).filter(|_| rolls_back);
                 let mut images = old.cloned().unwrap_or_default();
                 if self.rng.random_bool(0.3) {
                     images[tier] = disks[tier].image();

@@ -1,7 +1,8 @@
 //! A store in etcd, under a key prefix.
 //!
-//! Requests stay with one member while it answers promptly, and move to the next as soon as it does not.
-//! gRPC's own balancing would keep sending a share of them to a member that is frozen.
+//! Requests stay with one member while it answers as promptly as usual. One that is late is also sent to the next
+//! member, and the first answer counts. It is not given up, since on slow disks every member is late, and giving up would
+//! only add to their work. gRPC's own balancing would keep sending a share of the requests to a member that is frozen.
 
 use std::cell::Cell;
 use std::ops::Range;
@@ -12,6 +13,8 @@ use etcd_client::{
     Certificate, Client, Compare, CompareOp, ConnectOptions, DeleteOptions, GetOptions, Identity, KvClient,
     TlsOptions, Txn, TxnOp,
 };
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use weir_core::Role;
 use weir_host::Host;
 use weir_host::tls::host_name;
@@ -26,11 +29,12 @@ pub const ETCD_FLAGS: &[&str] = &[
     "--quota-backend-bytes=4294967296",
 ];
 
-const TIMEOUT: Duration = Duration::from_millis(300);
-/// The timeout doubles after this many in a row, which is longer than an election. A store that is slow
-/// everywhere then still gets its work done.
-const TIMEOUTS_PER_DOUBLING: u32 = 6;
-const MAX_DOUBLINGS: u32 = 4;
+/// A request is late after twice the usual time, within these bounds.
+const LATE_AFTER: (Duration, Duration) = (Duration::from_millis(300), Duration::from_secs(3));
+/// It fails once every member has been asked, and this much more time has passed.
+const GIVE_UP_AFTER: Duration = Duration::from_secs(3);
+/// What one prompt answer leaves of the usual time.
+const USUAL_TIME_KEPT: f64 = 0.8;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 /// etcd hangs up on clients that ping more often than every 5 s.
 const KEEP_ALIVE: Duration = Duration::from_secs(6);
@@ -56,7 +60,8 @@ pub struct EtcdStore {
     prefix: String,
     members: Vec<Member>,
     favourite: Cell<usize>,
-    timeouts_in_a_row: Cell<u32>,
+    /// About the longest that recent answers took.
+    usual_time: Cell<Duration>,
     history_bytes: Cell<usize>,
 }
 
@@ -97,7 +102,7 @@ impl EtcdStore {
             prefix: format!("{}/", prefix.trim_end_matches('/')),
             members,
             favourite: Cell::new(0),
-            timeouts_in_a_row: Cell::new(0),
+            usual_time: Cell::default(),
             history_bytes: Cell::new(0),
         })
     }
@@ -106,29 +111,36 @@ impl EtcdStore {
         format!("{}{key}", self.prefix)
     }
 
-    /// Asks one member. After a failure, the next request goes to another.
+    /// Asks the favourite member, and another whenever those asked so far have failed or are late. The one that
+    /// answers is the new favourite.
     async fn ask<T>(
         &self,
-        request: impl AsyncFnOnce(KvClient) -> Result<T, etcd_client::Error>,
+        request: impl AsyncFn(KvClient) -> Result<T, etcd_client::Error>,
     ) -> Result<T, StoreError> {
-        let (asked, timeouts) = (self.favourite.get(), self.timeouts_in_a_row.get());
-        let member = &self.members[asked];
-        let limit = TIMEOUT * (1 << MAX_DOUBLINGS.min(timeouts / TIMEOUTS_PER_DOUBLING));
-        let why = match self.host.timeout(limit, request(member.client.clone())).await {
-            Ok(Ok(reply)) => {
-                self.timeouts_in_a_row.set(self.timeouts_in_a_row.get().saturating_sub(1));
-                return Ok(reply);
-            }
-            Ok(Err(error)) => error.to_string(),
-            Err(silent) => {
-                self.timeouts_in_a_row.set((timeouts + 1).min(TIMEOUTS_PER_DOUBLING * MAX_DOUBLINGS));
-                silent.to_string()
-            }
+        let (first, count) = (self.favourite.get(), self.members.len());
+        let late_after = (self.usual_time.get() * 2).clamp(LATE_AFTER.0, LATE_AFTER.1);
+        let attempt = async |member: usize| {
+            let began = self.host.now();
+            (member, request(self.members[member].client.clone()).await, self.host.now() - began)
         };
-        if self.favourite.get() == asked {
-            self.favourite.set((asked + 1) % self.members.len());
+        let (mut unasked, mut attempts) = ((first..count).chain(0..first), FuturesUnordered::new());
+        loop {
+            let next = unasked.next();
+            attempts.extend(next.map(&attempt));
+            let limit = if next.is_some() { late_after } else { GIVE_UP_AFTER };
+            let (member, why) = match self.host.timeout(limit, attempts.next()).await {
+                Ok(Some((member, Ok(reply), took))) => {
+                    self.favourite.set(member);
+                    self.usual_time.set(took.max(self.usual_time.get().mul_f64(USUAL_TIME_KEPT)));
+                    return Ok(reply);
+                }
+                Ok(Some((member, Err(error), _))) => (member, error.to_string()),
+                Ok(None) | Err(_) => (first, "timed out".into()),
+            };
+            if next.is_none() || (attempts.is_empty() && unasked.size_hint().0 == 0) {
+                return Err(StoreError(format!("etcd at {}: {why}", self.members[member].endpoint)));
+            }
         }
-        Err(StoreError(format!("etcd at {}: {why}", member.endpoint)))
     }
 
     fn translate(&self, transaction: &Transaction) -> Txn {

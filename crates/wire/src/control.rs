@@ -21,6 +21,7 @@ crate::service! {
     ControlCall at Controller {
         300: Heartbeat by Node as profile.name => Answer<Result<Welcome, Refusal>>,
         301: Ping by Controller => Answer<()>,
+        302: Hello by Node as name => (),
         310: Join by Gateway as name => Answer<Result<SessionId, Refusal>>,
         311: Renew by Gateway => Answer<Result<Renewal, Refusal>>,
         312: Lookup by Gateway => Answer<Option<LookedUp>>,
@@ -76,6 +77,13 @@ pub struct Settings {
 pub struct Ping;
 
 // Nodes
+
+/// Goes to every controller, active or not, once in each [`PULSE`], and never through a relay. By these they learn
+/// which of them the nodes can reach.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Hello {
+    pub name: String,
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Heartbeat {

@@ -271,10 +271,15 @@ impl Cell {
         let live_bytes = self.extents.raw_bytes.saturating_sub(self.volumes.garbage_bytes).max(1);
         let allowance = (GARBAGE_SHARE * spare_bytes as f64 / live_bytes as f64).min(1.0) * self.room.ease;
 
+        // Cleaning by such a view would rewrite the cell's stripes as copies on the few nodes that are heard.
+        let is_cut_off = self.misses_most_nodes();
+        pressed &= !is_cut_off;
         let room = &mut self.room;
         // Losing a node takes much room at a stroke. Every volume would clean at once, just as the repair begins.
         let elapsed = self.now - std::mem::replace(&mut room.judged_at, self.now);
-        let kept = if pressed || is_tight || may_be_tight {
+        let kept = if is_cut_off {
+            1.0
+        } else if pressed || is_tight || may_be_tight {
             0.0
         } else {
             (-elapsed.div_duration_f64(TIGHTENING)).exp()

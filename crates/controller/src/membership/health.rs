@@ -6,7 +6,7 @@ use weir_core::NodeId;
 use weir_host::Instant;
 use weir_wire::status::NodeState;
 
-use super::{FAILOVER_GRACE, Nodes, SUSPECT_AFTER};
+use super::{FAILOVER_GRACE, Node, Nodes, SUSPECT_AFTER};
 use crate::cell::{Cell, OWN_PAUSE, TICK};
 
 /// A node must be up for this many seconds to work off one of downtime.
@@ -74,6 +74,15 @@ impl Cell {
                 NodeState::Lost => {}
             }
         }
+    }
+
+    /// Whether this controller hears from fewer nodes than it misses. That is nearly always its own network, and
+    /// what it then believes of the cell's room is wrong.
+    pub fn misses_most_nodes(&self) -> bool {
+        let members = || self.nodes.iter().map(|(_, node)| node).filter(|node| !node.record.forgotten);
+        let is_present = |node: &&Node| node.is_up() || node.answers(self.now);
+        let missed = members().filter(|node| !is_present(node) && !node.pieces.is_empty());
+        missed.count() > members().filter(is_present).count()
     }
 
     /// The node may have lost pieces, or can store none. It is not up again before its next inventory.

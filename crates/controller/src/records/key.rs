@@ -14,6 +14,8 @@ pub enum Key {
     Node(NodeId),
     /// How many of the nodes can witness.
     Jury,
+    /// How many nodes reach the leader.
+    Reach,
     Session(SessionId),
     /// What is left of a silent session's lease.
     Lease(SessionId),
@@ -41,6 +43,7 @@ impl Key {
         Some(match text.split_once('/').unwrap_or((text, "")) {
             ("cell", "") => Key::Cell,
             ("jury", "") => Key::Jury,
+            ("reach", "") => Key::Reach,
             ("p", first) => Key::Issued(PieceId(first.parse().ok()?)),
             ("n", id) => Key::Node(NodeId(id.parse().ok()?)),
             ("s", id) => Key::Session(SessionId(id.parse().ok()?)),
@@ -58,6 +61,7 @@ impl fmt::Display for Key {
         match self {
             Key::Cell => f.write_str("cell"),
             Key::Jury => f.write_str("jury"),
+            Key::Reach => f.write_str("reach"),
             Key::Issued(first) => write!(f, "p/{first}"),
             Key::Node(id) => write!(f, "n/{id}"),
             Key::Session(id) => write!(f, "s/{id}"),

@@ -14,7 +14,7 @@ pub use restore::restore;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use weir_core::{
-    CellId, DiskId, Epoch, ExtentId, ExtentNumber, Incarnation, NodeId, PieceId, SessionId, VolumeId,
+    CellId, DiskId, Epoch, ExtentId, ExtentNumber, Incarnation, NodeId, PieceId, SessionId, Term, VolumeId,
 };
 use weir_wire::control::{Extent, Garbage, NodeProfile, VolumeInfo};
 
@@ -76,6 +76,14 @@ pub struct VolumeRecord {
     pub stored_bytes: u64,
 }
 
+/// How many nodes reach a controller.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reach {
+    pub direct: u32,
+    /// These reach it only through another controller.
+    pub relayed: u32,
+}
+
 /// A record to write, or with no value, to delete.
 pub type Change = (String, Option<Vec<u8>>);
 
@@ -109,6 +117,7 @@ pub struct Records {
     pub issued: BTreeMap<PieceId, PieceId>,
     pub nodes: BTreeMap<NodeId, NodeRecord>,
     pub jury: Option<u32>,
+    pub reach: Option<(Term, Reach)>,
     pub sessions: BTreeMap<SessionId, SessionRecord>,
     /// The most that was left of each silent session's lease, when that was committed.
     pub leases: BTreeMap<SessionId, Duration>,
@@ -134,6 +143,7 @@ impl Records {
             Key::Issued(first) => set(&mut self.issued, first, decode(key, value)?),
             Key::Node(id) => set(&mut self.nodes, id, decode(key, value)?),
             Key::Jury => self.jury = decode(key, value)?,
+            Key::Reach => self.reach = decode(key, value)?,
             Key::Session(id) => set(&mut self.sessions, id, decode(key, value)?),
             Key::Lease(id) => set(&mut self.leases, id, decode(key, value)?),
             Key::Volume(id) => set(&mut self.volumes, id, decode(key, value)?),

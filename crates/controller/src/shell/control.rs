@@ -1,13 +1,14 @@
 //! The calls of nodes and gateways, and what each must wait for before it is answered.
 
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::ready;
 use weir_wire::control::{
-    Answer, Claim, Claimed, ControlCall, Heartbeat, NotActive, Open, Opened, PULSE, Refusal, Renew, Renewal,
-    Welcome,
+    Answer, Claim, Claimed, ControlCall, Heartbeat, LeaseTerms, NotActive, Open, Opened, PULSE, Refusal,
+    Renew, Renewal, Welcome,
 };
 
 use super::office::Office;
@@ -28,8 +29,15 @@ pub fn serve(desk: &Desk, call: ControlCall) {
     let Some(call) = impostors::screen(desk, call) else { return };
     match call {
         ControlCall::Ping(_, to) => desk.answer(to, |_| ready(Ok(()))),
+        ControlCall::Hello(call, to) => {
+            desk.callers.borrow_mut().note_hello(&call.name, desk.host.now());
+            to.reply(());
+        }
         ControlCall::Heartbeat(call, to) => {
             let is_relayed = to.is_relayed();
+            if is_relayed {
+                desk.callers.borrow_mut().note_relayed_heartbeat(&call.profile.name, desk.host.now());
+            }
             desk.answer(to, |office| heartbeat(office, call, is_relayed));
         }
         // After a pause of ours, these may be from a gateway that has long been dead. They would start its lease
@@ -99,7 +107,11 @@ fn heartbeat(
     is_relayed: bool,
 ) -> impl Future<Output = Answer<Result<Welcome, Refusal>>> {
     let name = beat.profile.name.clone();
-    let reply = fallible(&office, |cell| cell.heartbeat(beat));
+    // The answer reveals only the node's own record. It must not wait for a slow store to commit anything else.
+    let reply = match office.decide(|cell| (cell.heartbeat(beat), !cell.changes.is_empty())) {
+        (reply @ Ok(_), has_changed) => office.durable_for_node(&name, has_changed, reply).left_future(),
+        (refusal, _) => office.confirmed(refusal).right_future(),
+    };
     office.decide(|cell| cell.note_path_of_node(&name, is_relayed));
     async move {
         let Ok(reply) = office.host.timeout(HOLD_HEARTBEAT, reply).await else {
@@ -125,17 +137,30 @@ fn renew(
         let urgency = || office.look(|cell| cell.urgency(session, cursor));
         let (host, stirred) = (&office.host, &office.stirred);
         let started = host.now();
-        let lease = match arrival.await? {
+        let mut arrival = pin!(arrival);
+        let (terms, early_reply) = match host.timeout(PULSE, &mut arrival).await {
+            Ok(terms) => (terms, None),
+            // The store is slow. The news is taken now, so that it becomes durable during the same wait.
+            Err(_) => {
+                let reply = office.decide(|cell| cell.renewal(session, cursor, LeaseTerms::default()));
+                let reply = office.durable(reply);
+                (arrival.await, Some(reply))
+            }
+        };
+        let lease = match terms? {
             Ok(terms) => office.decide(|cell| cell.confirm_renewal(session, arrived, terms)),
             Err(refusal) => return Ok(Err(refusal)),
         };
-        let _ = host
-            .timeout(started + GATHER_NEWS - host.now(), stirred.until(|| urgency() == Urgency::Now))
-            .await;
-        let _ =
-            host.timeout(started + PULSE - host.now(), stirred.until(|| urgency() > Urgency::Quiet)).await;
-        let reply = office.durable(office.decide(|cell| cell.renewal(session, cursor, lease))).await?;
-        Ok(reply.map(|renewal| Renewal { stamp: office.leadership.stamp(), ..renewal }))
+        let reply = match early_reply {
+            Some(reply) => reply.await?,
+            None => {
+                let until = |end: Duration| started + end - host.now();
+                let _ = host.timeout(until(GATHER_NEWS), stirred.until(|| urgency() == Urgency::Now)).await;
+                let _ = host.timeout(until(PULSE), stirred.until(|| urgency() > Urgency::Quiet)).await;
+                office.durable(office.decide(|cell| cell.renewal(session, cursor, lease))).await?
+            }
+        };
+        Ok(reply.map(|renewal| Renewal { lease, stamp: office.leadership.stamp(), ..renewal }))
     }
 }
 

@@ -5,6 +5,7 @@ mod chores;
 mod control;
 mod impostors;
 mod office;
+mod reach;
 
 use std::cell::RefCell;
 use std::convert::Infallible;
@@ -12,9 +13,9 @@ use std::io;
 use std::rc::Rc;
 
 use futures::future::Either;
-use weir_core::CellId;
+use weir_core::{CellId, Term};
 use weir_host::Host;
-use weir_metastore::{Follower, Replica, Store};
+use weir_metastore::{Fitness, Follower, Replica, Store};
 use weir_wire::admin::AdminCall;
 use weir_wire::control::{Answer, ControlCall, NotActive};
 use weir_wire::directory::CellCall;
@@ -22,6 +23,7 @@ use weir_wire::rpc::{self, Call, Responder};
 use weir_wire::vitals::{Figures, Monitor, Vitals};
 
 use self::office::Office;
+use self::reach::Callers;
 use crate::Config;
 use crate::cell::Cell;
 use crate::estate::Estate;
@@ -54,7 +56,7 @@ pub async fn run_monitored(
     let listener = host
         .listen(&config.listen)
         .map_err(|source| StartError::Listen { address: config.listen.clone(), source })?;
-    let desk = Rc::new(Desk { host: host.clone(), office: RefCell::new(None) });
+    let desk = Rc::new(Desk { host: host.clone(), office: RefCell::new(None), callers: Rc::default() });
     let serving = desk.clone();
     let _server = host.spawn_scoped(rpc::serve(host.clone(), listener, move |call, _payload| match call {
         Either::<ControlCall, Either<AdminCall, CellCall>>::Left(call) => control::serve(&serving, call),
@@ -66,13 +68,13 @@ pub async fn run_monitored(
     let monitored = (desk.clone(), replica.clone());
     monitor.attach(move || vitals(&monitored.0, &monitored.1));
     loop {
-        let mut standby = Standby { estate: Estate::new(config.failure_domain), trouble: None };
+        let mut standby = Standby { desk: &desk, estate: Estate::new(config.failure_domain), trouble: None };
         let leadership = replica.campaign(&mut standby).await;
         let estate = standby.into_estate(config.cell)?;
         tracing::info!(term = %leadership.term(), extents = estate.records.extents.len(), "now the active controller");
         let office = Office::take(&host, config.clone(), estate, leadership);
         desk.office.replace(Some(office.clone()));
-        office.hold().await;
+        office.hold(desk.callers.clone()).await;
         desk.office.replace(None);
     }
 }
@@ -87,14 +89,15 @@ fn vitals(desk: &Desk, replica: &Replica) -> Vitals {
 }
 
 /// Decodes changes as they are committed, so that taking over needs no reading.
-struct Standby {
+struct Standby<'a> {
+    desk: &'a Desk,
     estate: Estate,
     trouble: Option<RecordError>,
 }
 
-impl Follower for Standby {
+impl Follower for Standby<'_> {
     fn reset(&mut self) {
-        *self = Self { estate: self.estate.emptied(), trouble: None };
+        (self.estate, self.trouble) = (self.estate.emptied(), None);
     }
 
     fn apply(&mut self, key: &[u8], value: Option<&[u8]>) {
@@ -102,9 +105,17 @@ impl Follower for Standby {
             self.trouble.get_or_insert(error);
         }
     }
+
+    fn fitness(&self, term: Term) -> Fitness {
+        let own = self.desk.callers.borrow_mut().reach(self.desk.host.now());
+        match self.estate.records.reach {
+            Some((recorded_in, leaders)) if recorded_in == term => reach::fitness(own.direct, leaders),
+            _ => Fitness::Equal,
+        }
+    }
 }
 
-impl Standby {
+impl Standby<'_> {
     /// A controller that cannot read every record would take the pieces of the others for rubbish.
     fn into_estate(self, expected: CellId) -> Result<Estate, StartError> {
         self.trouble.map_or_else(|| self.estate.records.check(), Err)?;
@@ -119,6 +130,7 @@ impl Standby {
 struct Desk {
     host: Host,
     office: RefCell<Option<Rc<Office>>>,
+    callers: Rc<RefCell<Callers>>,
 }
 
 impl Desk {

@@ -9,14 +9,16 @@ use futures::TryFutureExt;
 use rand::seq::IteratorRandom;
 use weir_core::NodeId;
 use weir_host::{Host, Signal};
-use weir_metastore::Leadership;
+use weir_metastore::{Leadership, WriteMark};
 use weir_wire::control::{Answer, NotActive};
 use weir_wire::rpc::{Link, Relays, Role};
 
 use super::chores;
+use super::reach::Callers;
 use crate::Config;
 use crate::cell::{Cell, Reign, TICK};
 use crate::estate::Estate;
+use crate::records::{self, Key};
 
 const RELAYS_TRIED: usize = 3;
 
@@ -27,6 +29,8 @@ pub struct Office {
     /// Raised when a call that is being held should look again.
     pub stirred: Signal,
     links: RefCell<BTreeMap<NodeId, Link>>,
+    /// For each node, the last write that one of its heartbeats caused.
+    heartbeat_writes: RefCell<BTreeMap<String, WriteMark>>,
 }
 
 impl Office {
@@ -46,14 +50,20 @@ impl Office {
             cell,
             stirred: Signal::default(),
             links: RefCell::default(),
+            heartbeat_writes: RefCell::default(),
         })
     }
 
-    /// Keeps time until the term ends.
-    pub async fn hold(self: Rc<Self>) {
+    /// Keeps time until the term ends, and keeps the record of how many nodes are among the `callers`.
+    pub async fn hold(self: Rc<Self>, callers: Rc<RefCell<Callers>>) {
         let office = self.clone();
         let _clock = self.host.spawn_scoped(async move {
+            let mut recorded = None;
             loop {
+                let reach = callers.borrow_mut().reach(office.host.now());
+                if recorded.replace(reach) != Some(reach) {
+                    office.decide(|cell| cell.changes.push(records::put(Key::Reach, &(cell.term, reach))));
+                }
                 if office.host.nudge() {
                     office.decide(Cell::hurry_encoding);
                 }
@@ -96,6 +106,21 @@ impl Office {
     /// Yields `reply` once all changes so far are durable.
     pub fn durable<T>(&self, reply: T) -> impl Future<Output = Answer<T>> + use<T> {
         self.leadership.durable().map_ok(|()| reply).map_err(|_| NotActive)
+    }
+
+    /// Yields `reply` once all that the node's heartbeats have changed is durable. The latest `has_changed` something.
+    pub fn durable_for_node<T>(
+        &self,
+        node: &str,
+        has_changed: bool,
+        reply: T,
+    ) -> impl Future<Output = Answer<T>> + use<T> {
+        let mut writes = self.heartbeat_writes.borrow_mut();
+        if has_changed {
+            writes.insert(node.into(), self.leadership.last_write());
+        }
+        let mark = writes.get(node).copied().unwrap_or_default();
+        self.leadership.durable_up_to(mark).map_ok(|()| reply).map_err(|_| NotActive)
     }
 
     /// Also proves that no later term had begun when this was called. For replies that a later term could

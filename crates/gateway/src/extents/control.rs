@@ -25,6 +25,23 @@ pub enum OpenError {
     Closed,
 }
 
+/// Lists an extent as being opened, until it is dropped.
+struct Opening<'a>(&'a Extents, ExtentNumber);
+
+impl<'a> Opening<'a> {
+    fn begin(extents: &'a Extents, number: ExtentNumber) -> Self {
+        extents.being_opened.borrow_mut().push(number);
+        Self(extents, number)
+    }
+}
+
+impl Drop for Opening<'_> {
+    fn drop(&mut self) {
+        self.0.being_opened.borrow_mut().retain(|&number| number != self.1);
+        self.0.opening_ended.raise();
+    }
+}
+
 impl Extents {
     /// Asks for an extent of `slots` slots, of which `waiting_slots` are needed at once.
     pub async fn open(
@@ -34,10 +51,11 @@ impl Extents {
         waiting_slots: u32,
         mut avoid: Vec<NodeId>,
     ) -> Result<Placed, OpenError> {
-        let _in_order = self.opening.lock().await;
         let (ownership, cell) = (&self.ownership, &self.ownership.cell);
         avoid.extend(cell.nodes.to_avoid());
         let (volume, epoch, number) = (ownership.info.id, ownership.epoch, self.take_number());
+        // Openings may overlap. One that is overtaken on its way to the controller is merely told to wait.
+        let _under_way = Opening::begin(self, number);
         let open =
             Open { volume, epoch, number, purpose, slots, waiting_slots, avoid, garbage: self.garbage() };
         let opened = ownership.change(&open).await.map_err(|_| OpenError::Closed)?;
@@ -74,7 +92,7 @@ impl Extents {
 
     /// Deals with the controller's wish to have an open extent sealed. Returns who is writing it, if anyone is.
     pub async fn seal_unless_in_use(&self, number: ExtentNumber) -> Option<Origin> {
-        let _no_opening_under_way = self.opening.lock().await;
+        self.opening_ended.until(|| !self.being_opened.borrow().contains(&number)).await;
         let origin = self.all().entry(number).map(|entry| entry.origin);
         if origin.is_none() && number < self.next_number() {
             // It comes from a late repeat of an opening that we had given up on.

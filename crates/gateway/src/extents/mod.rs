@@ -12,7 +12,7 @@ pub use location::Location;
 use table::{Entry, ExtentTable};
 pub use table::{ExtentLayout, Stage};
 use weir_core::{ExtentNumber, Layout};
-use weir_host::Instant;
+use weir_host::{Instant, Signal};
 use weir_wire::control::{Extent, ExtentState, Garbage, Grant};
 
 use crate::ownership::Ownership;
@@ -20,8 +20,9 @@ use crate::ownership::Ownership;
 pub struct Extents {
     ownership: Rc<Ownership>,
     table: RefCell<ExtentTable>,
-    /// This is held for the whole of an opening, so that numbers reach the controller in order.
-    opening: tokio::sync::Mutex<()>,
+    /// The extents that the controller has been asked for, and has not answered about yet.
+    being_opened: RefCell<Vec<ExtentNumber>>,
+    opening_ended: Signal,
     last_opening_was_refused: Cell<bool>,
     next: Cell<ExtentNumber>,
     /// How much cleaning could give back. The controller is told with every change.
@@ -47,7 +48,8 @@ impl Extents {
         let table = ExtentTable::of(extents.iter().map(|extent| (entry_of(extent, now), &extent.layout)));
         Self {
             table: table.expect("the numbers rise").into(),
-            opening: Default::default(),
+            being_opened: RefCell::default(),
+            opening_ended: Signal::default(),
             last_opening_was_refused: Cell::new(false),
             garbage: Cell::default(),
             ownership,

@@ -6,6 +6,7 @@
 mod copy;
 pub mod end;
 mod open_extent;
+mod openings;
 mod queue;
 mod rate;
 mod record;

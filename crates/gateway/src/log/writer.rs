@@ -9,12 +9,12 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::LocalBoxFuture;
 use weir_core::{ExtentNumber, Heat, NodeId};
 use weir_host::{Backoff, Instant, Sleep};
 use weir_wire::control::{Grade, Intake, Purpose};
 
 use super::open_extent::{InFlightAppend, OpenExtent, take_unused_preallocations};
+use super::openings::Openings;
 use super::queue::{Destination, Entry, Queue};
 use super::{Log, WINDOW_SLOTS};
 use crate::cell::Node;
@@ -34,6 +34,8 @@ const MAX_DOUBLINGS: u32 = 5;
 /// records to another busy node, and leave a small extent behind.
 const LONGEST_WAIT: Duration = Duration::from_millis(700);
 const LOOK_AGAIN: Duration = Duration::from_millis(10);
+/// However slow the controller is, no more room is opened in advance than for this long.
+const LONGEST_LEAD: Duration = Duration::from_secs(2);
 
 pub enum Event {
     Acknowledged(Acknowledgement),
@@ -69,7 +71,7 @@ pub struct Writer {
     /// These are in log order: those that wait for acknowledgements, the one being filled, and one opened in advance.
     open_extents: VecDeque<OpenExtent>,
     in_flight: VecDeque<InFlightAppend>,
-    opening: Option<LocalBoxFuture<'static, Result<Placed, OpenError>>>,
+    openings: Openings,
     progressed_at: Instant,
     /// How many times appends have been abandoned since the last acknowledgement.
     failures: u32,
@@ -89,7 +91,7 @@ impl Writer {
             log,
             open_extents: VecDeque::new(),
             in_flight: VecDeque::new(),
-            opening: None,
+            openings: Openings::default(),
             progressed_at: Instant::default(),
             failures: 0,
             refusals: 0,
@@ -106,7 +108,10 @@ impl Writer {
         log.for_writer.register(cx);
         loop {
             let now = self.ownership.host.now();
-            let refusal = self.take_opened(cx, now)?;
+            let mut refusal = None;
+            while let Some(opened) = self.openings.take_next(cx, now) {
+                refusal = self.take_opened(opened, now)?;
+            }
             let mut queue = log.queue.borrow_mut();
             let queue = queue.as_mut().ok_or(IoError::Closed)?;
             if let Some(intake) = refusal {
@@ -122,11 +127,11 @@ impl Writer {
     }
 
     /// Returns the intake, if the controller has answered that the cell is full.
-    fn take_opened(&mut self, cx: &mut Context<'_>, now: Instant) -> Result<Option<Intake>, IoError> {
-        let Some(Poll::Ready(opened)) = self.opening.as_mut().map(|opening| opening.poll_unpin(cx)) else {
-            return Ok(None);
-        };
-        self.opening = None;
+    fn take_opened(
+        &mut self,
+        opened: Result<Placed, OpenError>,
+        now: Instant,
+    ) -> Result<Option<Intake>, IoError> {
         self.refusals = if let Err(OpenError::NoRoomYet) = opened { self.refusals + 1 } else { 0 };
         let placed = match opened {
             Ok(placed) => placed,
@@ -142,6 +147,8 @@ impl Writer {
             .iter_mut()
             .filter(|extent| extent.grade < Grade::Overwrites)
             .for_each(OpenExtent::close);
+        let is_last = self.open_extents.back().is_none_or(|last| last.number < placed.extent.number);
+        assert!(is_last, "the log is replayed in the order of its extents' numbers");
         self.open_extents.push_back(OpenExtent::new(&placed, &self.ownership.cell.nodes, now));
         Ok(None)
     }
@@ -173,6 +180,7 @@ impl Writer {
 
     fn abandon_appends(&mut self, queue: &mut Queue, culprits: &[Rc<Node>]) {
         self.failures += 1;
+        self.openings.expect_nothing();
         self.blamed = culprits.iter().map(|node| node.id).collect();
         tracing::debug!(volume = %self.ownership.info.id, blamed = ?self.blamed, "moving the log to another extent");
         for extent in &mut self.open_extents {
@@ -246,7 +254,7 @@ impl Writer {
         if log.wants_to_quiesce.get() && queue.is_empty() && self.in_flight.is_empty() {
             self.open_extents.iter_mut().for_each(OpenExtent::close);
             log.rate.take();
-            log.wants_to_quiesce.set(self.opening.is_some());
+            log.wants_to_quiesce.set(!self.openings.is_empty());
         }
         while let Some(extent) = self.open_extents.pop_front_if(|extent| extent.is_finished()) {
             log.skip_to(ExtentNumber(extent.number.0 + 1));
@@ -257,12 +265,15 @@ impl Writer {
             log.to_seal.borrow_mut().push((unused.number, 0));
             log.for_sealer.raise();
         }
-        log.open_extents.set(self.open_extents.len() + usize::from(self.opening.is_some()));
+        log.open_extents.set(self.open_extents.len() + self.openings.len());
         log.sealed.raise();
     }
 
     fn open_if_needed(&mut self, queue: &mut Queue, now: Instant) -> bool {
-        if self.opening.is_some() {
+        if self.open_more_if_slow(queue, now) {
+            return true;
+        }
+        if !self.openings.is_empty() {
             return false;
         }
         let room = |least| {
@@ -290,14 +301,36 @@ impl Writer {
         let slots = self.log.rate.borrow().extent_slots(now, most).max(waiting.min(most));
         let failures = self.refusals.max(self.failures.saturating_sub(1));
         let delay = failures.checked_sub(1).map_or(Duration::ZERO, |earlier| BACKOFF.after(earlier));
-        let blamed = self.blamed.clone();
         queue.note_asking();
-        let (host, extents) = (self.ownership.host.clone(), self.extents.clone());
-        self.opening = Some(Box::pin(async move {
-            host.sleep(delay).await;
-            extents.open(purpose, slots, waiting, blamed).await
-        }));
+        self.open(delay, purpose, slots, waiting);
         true
+    }
+
+    /// While openings are slow and room is plenty, asks for all that is queued and all that will come meanwhile.
+    fn open_more_if_slow(&mut self, queue: &Queue, now: Instant) -> bool {
+        let Some(opening_time) = self.openings.slowness(now) else { return false };
+        let has_room = self.ownership.intake() == Intake::Everything && !self.ownership.cell.space().pressed;
+        let queued = queue.upkeep_slots() + queue.trim_slots() + queue.write_slots();
+        if !has_room || self.refusals > 0 || self.failures > 1 || (queued == 0 && self.in_flight.is_empty()) {
+            return false;
+        }
+        let usable = self.open_extents.iter().filter(|extent| extent.grade >= Grade::Overwrites);
+        let coming = usable.map(OpenExtent::room).sum::<u32>() + self.openings.expected_slots();
+        let (rate, most) = (self.log.rate.borrow(), self.ownership.max_extent_slots());
+        if coming >= queued + rate.slots_in(now, opening_time.min(LONGEST_LEAD)) {
+            return false;
+        }
+        let waiting = queued.saturating_sub(coming);
+        let slots = rate.extent_slots(now, most).max(waiting.min(most));
+        drop(rate);
+        self.open(Duration::ZERO, Purpose::Writes, slots, waiting);
+        true
+    }
+
+    fn open(&mut self, delay: Duration, purpose: Purpose, slots: u32, waiting: u32) {
+        let (extents, blamed) = (self.extents.clone(), self.blamed.clone());
+        let open = Box::pin(async move { extents.open(purpose, slots, waiting, blamed).await });
+        self.openings.push(&self.ownership.host, delay, slots, open);
     }
 
     /// Gives up on the oldest append if it is stalled, and otherwise sees to it that we are woken to look again.

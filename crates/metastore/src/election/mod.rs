@@ -11,6 +11,7 @@ use weir_host::{Host, Instant, Task};
 use weir_wire::control::{NotActive, Ping};
 use weir_wire::rpc::{Link, LinkError};
 
+pub use self::vigil::Fitness;
 use self::vigil::{Echo, Vigil};
 use crate::history::snapshot::Manifest;
 use crate::history::{self, Damage, Follower, HEAD, Head, LINEAGE, Lineage, ReadError, Reader};
@@ -109,7 +110,9 @@ impl Replica {
         follower: &mut impl Follower,
     ) -> Result<Option<Leadership>, ReadError> {
         let head = reader.catch_up(follower).await?;
-        match head.as_ref().map_or(Some("the store is new"), |head| self.reason_to_succeed(head, watch)) {
+        let reason =
+            head.as_ref().map(|head| self.reason_to_succeed(head, follower.fitness(head.term), watch));
+        match reason.unwrap_or(Some("the store is new")) {
             Some(reason) => {
                 let watched =
                     watch.as_ref().filter(|watch| head.as_ref().is_some_and(|head| watch.is_of(head)));
@@ -120,7 +123,12 @@ impl Replica {
         }
     }
 
-    fn reason_to_succeed(&self, head: &Head, watch: &mut Option<Watch>) -> Option<&'static str> {
+    fn reason_to_succeed(
+        &self,
+        head: &Head,
+        fitness: Fitness,
+        watch: &mut Option<Watch>,
+    ) -> Option<&'static str> {
         let host = &self.store.host;
         let Some(leader) = &head.leader else { return Some("the store has been restored") };
         if *leader == self.address || !self.store.is_shared() {
@@ -142,7 +150,7 @@ impl Replica {
         if echo == Some(Echo::Active) {
             self.lone_reigns.set(0);
         }
-        let failure = watch.vigil.observe(host.now(), head, echo);
+        let failure = watch.vigil.observe(host.now(), head, echo, fitness);
         let may_do_better = host.now() >= self.rests_until.get();
         failure.or((may_do_better && watch.vigil.finds_leader_slow()).then_some("the leader keeps stalling"))
     }

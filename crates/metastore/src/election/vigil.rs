@@ -6,6 +6,8 @@
 //!
 //! A leader that is starved of processor time is never silent for long, but stalls again and again. That too takes
 //! both witnesses: pings alone may be late for the network, and the pulse alone for the store.
+//!
+//! A leader that runs well may still be cut off from those it serves. The standby's [`Fitness`] tells.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -28,6 +30,19 @@ const STALL: Duration = Duration::from_millis(380);
 /// A leader is slow once its stalls make up half of this time.
 const STALLS_REMEMBERED: Duration = Duration::from_secs(6);
 
+/// A standby takes over once it has been the fitter for this long. A node that starts or stops is noticed by all the
+/// controllers sooner.
+const FITTER_FOR: Duration = Duration::from_millis(1500);
+
+/// How well a standby would serve, compared with the leader. Two controllers must not each be better than the other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fitness {
+    /// It takes over only from a leader that has stopped, and not from one that it merely cannot reach.
+    Worse,
+    Equal,
+    Better,
+}
+
 /// What came of a ping.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Echo {
@@ -44,6 +59,7 @@ pub struct Vigil {
     /// The part of the pulse's stillness since the store was last out of sight. A rollback may hide in such a gap.
     watched_still_for: Duration,
     silent_for: Duration,
+    fitter_for: Duration,
     late_pulses: Stalls,
     late_echoes: Stalls,
     /// For a leader that lives, but that neither this controller nor anyone else has been heard to reach.
@@ -98,6 +114,7 @@ impl Vigil {
             served: Stillness::default(),
             watched_still_for: Duration::ZERO,
             silent_for: Duration::ZERO,
+            fitter_for: Duration::ZERO,
             late_pulses: Stalls::default(),
             late_echoes: Stalls::default(),
             stranger_patience: LOADING * (1 << lone_reigns.min(MAX_DOUBLINGS)),
@@ -114,7 +131,13 @@ impl Vigil {
     }
 
     /// Takes a fresh head, and the echo since the last look. Returns the reason to take over, if there is one.
-    pub fn observe(&mut self, now: Instant, head: &Head, echo: Option<Echo>) -> Option<&'static str> {
+    pub fn observe(
+        &mut self,
+        now: Instant,
+        head: &Head,
+        echo: Option<Echo>,
+        fitness: Fitness,
+    ) -> Option<&'static str> {
         let since_last_look = now - std::mem::replace(&mut self.looked_at, now);
         let passed = since_last_look.min(LONGEST_LOOK);
         let still_for = self.pulse.observe(head.pulse, passed);
@@ -131,7 +154,11 @@ impl Vigil {
             // This controller would do no better.
             (self.late_pulses, self.late_echoes) = Default::default();
         }
-        let unheard_for = self.silent_for.min(idle_for);
+        self.fitter_for = if fitness == Fitness::Better { self.fitter_for + passed } else { Duration::ZERO };
+        if self.fitter_for >= FITTER_FOR {
+            return Some("more nodes reach this controller than the leader");
+        }
+        let unheard_for = self.silent_for.min(if fitness == Fitness::Worse { still_for } else { idle_for });
 
         let reasons = if self.was_active {
             // After a long silence, a failed connection is only more of the same partition.

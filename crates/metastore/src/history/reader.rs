@@ -1,8 +1,11 @@
 //! Bringing a copy of the state up to the head, while the leader commits, snapshots and trims.
 
+use weir_core::Term;
+
 use super::log::Cursor;
 use super::snapshot::Manifest;
 use super::{Damage, HEAD, Head, ReadError, TURN};
+use crate::Fitness;
 use crate::store::Patient;
 
 const CHUNKS_IN_FLIGHT: usize = 8;
@@ -14,6 +17,11 @@ pub trait Follower {
 
     /// Sets a key, or deletes it. A key that is deleted may never have been set.
     fn apply(&mut self, key: &[u8], value: Option<&[u8]>);
+
+    /// How well this standby would do in place of the leader of `term`.
+    fn fitness(&self, _term: Term) -> Fitness {
+        Fitness::Equal
+    }
 }
 
 /// Knows how far one follower has come.

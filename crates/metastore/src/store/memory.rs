@@ -21,6 +21,8 @@ const STRAGGLER_ODDS: u64 = 8;
 pub struct Faults {
     /// The longest round trip. Each takes between half of it and all of it.
     pub latency: Duration,
+    /// Every request also waits this long inside the store, as it does in an etcd on slow disks.
+    pub delay: Duration,
     /// Nobody is answered.
     pub down: bool,
     /// The clients that are not answered, by the names that they connected under.
@@ -31,7 +33,13 @@ pub struct Faults {
 
 impl Default for Faults {
     fn default() -> Self {
-        Self { latency: Duration::from_millis(2), down: false, cut_off: BTreeSet::new(), unknown_percent: 0 }
+        Self {
+            latency: Duration::from_millis(2),
+            delay: Duration::ZERO,
+            down: false,
+            cut_off: BTreeSet::new(),
+            unknown_percent: 0,
+        }
     }
 }
 
@@ -113,6 +121,10 @@ impl Client {
         serve: impl FnOnce(&mut State) -> T,
     ) -> Result<T, StoreError> {
         self.travel().await;
+        let delay = self.store.0.borrow().faults.delay;
+        if !delay.is_zero() {
+            self.host.sleep(delay).await;
+        }
         let answer = self.arrive(transaction, serve);
         self.travel().await;
         if answer.is_none() {

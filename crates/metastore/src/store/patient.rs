@@ -42,6 +42,15 @@ impl Patient {
         self.persist(|| self.store.range(keys, limits.next().unwrap_or(1))).await
     }
 
+    /// False does not rule out that an earlier attempt took effect.
+    pub async fn commit(&self, transaction: &Transaction) -> Result<bool, StoreError> {
+        self.persist(|| self.store.commit(transaction)).await
+    }
+
+    pub async fn commit_once(&self, transaction: &Transaction) -> Result<bool, StoreError> {
+        self.store.commit(transaction).await
+    }
+
     /// Changes `key` from one value to another, along with `rest`. False if someone else has changed it, in
     /// which case our change may or may not have come before theirs.
     ///
@@ -55,7 +64,7 @@ impl Patient {
         rest: Transaction,
     ) -> Result<bool, StoreError> {
         let transaction = rest.when(key, from).put(key, to.clone());
-        Ok(self.persist(|| self.store.commit(&transaction)).await? || self.get(key).await? == Some(to))
+        Ok(self.commit(&transaction).await? || self.get(key).await? == Some(to))
     }
 
     async fn persist<'a, T>(&self, mut attempt: impl FnMut() -> Reply<'a, T>) -> Result<T, StoreError> {

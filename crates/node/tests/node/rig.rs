@@ -77,7 +77,7 @@ impl Rig {
         let (world, controller) = (World::new(seed), Rc::new(Controller::default()));
         let (host, heard) = (world.host(), controller.clone());
         host.spawn(rpc::serve(host.clone(), host.listen("test:1").unwrap(), move |call, _| {
-            let ControlCall::Heartbeat(heartbeat, responder) = call else { unreachable!() };
+            let ControlCall::Heartbeat(heartbeat, responder) = call else { return };
             heard.last_heartbeat.replace(Some(heartbeat));
             let settings =
                 Settings { encode_after: SECOND, heat_half_life: HALF_LIFE, max_extent_slots: 256 };

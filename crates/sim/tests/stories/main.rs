@@ -2,12 +2,14 @@
 //!
 //! Every read is checked against the whole history of its volume, so `verify` needs no expected value.
 
+mod blackout;
 mod capacity;
 mod cells;
 mod cleaning;
 mod dead_links;
 mod encoding;
 mod failover;
+mod giving_way;
 mod hand_over;
 mod idleness;
 mod impatience;
@@ -21,6 +23,7 @@ mod repair;
 mod repair_pace;
 mod rollbacks;
 mod sharing;
+mod slow_store;
 mod slowness;
 mod takeover;
 mod tiering;

@@ -171,6 +171,10 @@ impl<'a> Stage<'a> {
 
 fn cut_off(cluster: &Cluster, machine: Machine) {
     cluster.shape.controllers_of(0).for_each(|controller| cluster.partition(machine, controller));
+    if let Node(_) = machine {
+        // They would relay the controller's calls.
+        (0..cluster.shape.nodes()).for_each(|other| cluster.partition(machine, Node(other)));
+    }
 }
 
 /// The store goes back to when the lease was on record as over, just as the gateway has had it renewed.

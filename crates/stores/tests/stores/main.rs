@@ -1,5 +1,7 @@
 mod contract;
 mod members;
+mod runbook;
+mod slow;
 
 use std::fs;
 use std::rc::Rc;

@@ -1,5 +1,6 @@
 //! Nobody gets in who does not belong.
 
+mod clocks;
 mod hostile;
 mod refusals;
 mod revocation;

@@ -1,0 +1,86 @@
+//! How many nodes can reach this controller, so that a leader that few can reach gives way to one that more can.
+//!
+//! Every node says hello to every controller. The leader records its count in the store, and each standby compares
+//! that with its own. A takeover for this reason always improves the leader's count, so controllers that are all
+//! badly connected do not take turns.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use weir_host::Instant;
+use weir_metastore::Fitness;
+use weir_wire::control::PULSE;
+
+use crate::membership::MAX_NODES;
+use crate::records::Reach;
+
+/// Three hellos have been missed by then.
+const HEARD_FOR: Duration = PULSE.saturating_mul(3);
+
+/// When each node was last heard from.
+#[derive(Default)]
+pub struct Callers {
+    direct: BTreeMap<String, Instant>,
+    relayed: BTreeMap<String, Instant>,
+}
+
+impl Callers {
+    pub fn note_hello(&mut self, node: &str, now: Instant) {
+        note(&mut self.direct, node, now);
+    }
+
+    pub fn note_relayed_heartbeat(&mut self, node: &str, now: Instant) {
+        note(&mut self.relayed, node, now);
+    }
+
+    pub fn reach(&mut self, now: Instant) -> Reach {
+        self.direct.retain(|_, at| now - *at < HEARD_FOR);
+        self.relayed.retain(|_, at| now - *at < HEARD_FOR);
+        let only_relayed = self.relayed.keys().filter(|node| !self.direct.contains_key(*node));
+        Reach { direct: self.direct.len() as u32, relayed: only_relayed.count() as u32 }
+    }
+}
+
+fn note(heard: &mut BTreeMap<String, Instant>, node: &str, now: Instant) {
+    if let Some(at) = heard.get_mut(node) {
+        *at = now;
+    } else if heard.len() < MAX_NODES && node.len() <= u8::MAX.into() {
+        heard.insert(node.into(), now);
+    }
+}
+
+/// Compares a standby that `direct` nodes reach with the leader. A few relayed nodes are not worth a failover.
+pub fn fitness(direct: u32, leader: Reach) -> Fitness {
+    let (direct, leader_direct) = (u64::from(direct), u64::from(leader.direct));
+    let leader_total = leader_direct + u64::from(leader.relayed);
+    let relays_too_many = leader.relayed > 0 && 3 * leader_direct <= 2 * leader_total;
+    if direct > leader_total || (direct == leader_total && relays_too_many) {
+        Fitness::Better
+    } else if direct < leader_direct {
+        Fitness::Worse
+    } else {
+        Fitness::Equal
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_leader_that_has_given_way_does_not_take_over_again_while_the_network_stays_as_it_is() {
+        for old in (0..10).flat_map(|direct| (0..10).map(move |relayed| Reach { direct, relayed })) {
+            for direct in (0..20).filter(|&direct| fitness(direct, old) == Fitness::Better) {
+                for relayed in 0..10 {
+                    assert_eq!(fitness(old.direct, Reach { direct, relayed }), Fitness::Worse);
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn one_relayed_node_in_nine_is_borne_and_six_are_not() {
+        assert_eq!(fitness(9, Reach { direct: 8, relayed: 1 }), Fitness::Equal);
+        assert_eq!(fitness(9, Reach { direct: 3, relayed: 6 }), Fitness::Better);
+    }
+}

@@ -1,0 +1,84 @@
+//! The extents that the log has asked the controller for, and has not been given yet.
+//!
+//! Normally it asks for one at a time. While the controller's store is slow, a write would then wait for one commit
+//! after another, so the log asks for all that it will need at once.
+
+use std::collections::VecDeque;
+use std::pin::Pin;
+use std::task::Context;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{LocalBoxFuture, MaybeDone, maybe_done};
+use weir_host::{Host, Instant, Sleep};
+
+use crate::extents::{OpenError, Placed};
+
+/// A store on flash commits many times in this long.
+const SLOW_AFTER: Duration = Duration::from_millis(150);
+const MAX_AT_ONCE: usize = 64;
+
+type Answer = LocalBoxFuture<'static, Result<Placed, OpenError>>;
+
+struct Opening {
+    answer: MaybeDone<Answer>,
+    asked_at: Instant,
+    /// The room that it is expected to bring.
+    slots: u32,
+    /// It has not taken its extent's number yet, so a later opening would get a lower one.
+    is_delayed: bool,
+}
+
+#[derive(Default)]
+pub struct Openings {
+    /// In the order of their extents' numbers.
+    pending: VecDeque<Opening>,
+    last_took: Duration,
+    /// Rings when the oldest becomes slow.
+    timer: Option<Sleep>,
+}
+
+impl Openings {
+    pub fn len(&self) -> usize {
+        self.pending.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.pending.is_empty()
+    }
+
+    pub fn expected_slots(&self) -> u32 {
+        self.pending.iter().map(|opening| opening.slots).sum()
+    }
+
+    /// Those that have been asked for so far may be placed on a node that has just failed.
+    pub fn expect_nothing(&mut self) {
+        self.pending.iter_mut().for_each(|opening| opening.slots = 0);
+    }
+
+    /// How long an opening takes, if that is long and another may be asked for now.
+    pub fn slowness(&self, now: Instant) -> Option<Duration> {
+        let waited = self.pending.front().map_or(Duration::ZERO, |oldest| now - oldest.asked_at);
+        let may_add = self.len() < MAX_AT_ONCE && !self.pending.iter().any(|opening| opening.is_delayed);
+        Some(waited.max(self.last_took)).filter(|&time| time >= SLOW_AFTER && may_add)
+    }
+
+    /// `open` is first polled after `delay`.
+    pub fn push(&mut self, host: &Host, delay: Duration, slots: u32, open: Answer) {
+        let is_delayed = !delay.is_zero();
+        let answer = if is_delayed { host.sleep(delay).then(|()| open).boxed_local() } else { open };
+        let asked_at = host.now() + delay;
+        self.pending.push_back(Opening { answer: maybe_done(answer), asked_at, slots, is_delayed });
+        self.timer.get_or_insert_with(|| host.sleep_until(asked_at + SLOW_AFTER));
+    }
+
+    /// Returns the oldest one's answer if it has come, and has the task woken when there is more to do.
+    pub fn take_next(&mut self, cx: &mut Context<'_>, now: Instant) -> Option<Result<Placed, OpenError>> {
+        self.timer.take_if(|timer| timer.poll_unpin(cx).is_ready());
+        self.pending.iter_mut().for_each(|opening| _ = opening.answer.poll_unpin(cx));
+        let answer = Pin::new(&mut self.pending.front_mut()?.answer).take_output()?;
+        self.last_took = now - self.pending.pop_front()?.asked_at;
+        self.timer = None;
+        Some(answer)
+    }
+}
