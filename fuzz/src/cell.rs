@@ -29,7 +29,7 @@ pub fn start_controller(world: &World, store: &MemoryStore) -> Process {
 }
 
 pub fn start_nodes(world: &World) -> [Process; 4] {
-    ["n0", "n1", "n2", "n3"].map(|name| node::start(world, name, 16 << 20, &[world.disk(), world.disk()]))
+    ["n0", "n1", "n2", "n3"].map(|name| node::start(world, name, 16 << 20, &world.drives()))
 }
 
 pub fn create(name: &str) -> CreateVolumes {

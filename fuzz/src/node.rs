@@ -7,10 +7,11 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use weir_core::{Incarnation, Labels, PieceId, ReignId, Stamp, StoreId, slot};
+use weir_device::LocalDisks;
 use weir_node::Config;
 use weir_wire::control::{ControlCall, Settings, Welcome};
 use weir_wire::rpc::serve;
-use weir_world::{Disk, Process, World};
+use weir_world::{Drives, Process, World};
 
 pub const CONTROLLER: &str = "controller:1";
 pub const ADDRESS: &str = "node:1";
@@ -24,28 +25,24 @@ pub fn slots(piece: PieceId, indexes: Range<u32>) -> Bytes {
 }
 
 /// The process runs on even if the node refuses to start.
-pub fn start(world: &World, name: &str, capacity_bytes: u64, [slow, flash]: &[Disk; 2]) -> Process {
+pub fn start(world: &World, name: &str, capacity_bytes: u64, disks: &Drives) -> Process {
     let config = Config {
         name: name.into(),
         listen: format!("{name}:1"),
         advertise: format!("{name}:1"),
         controllers: vec![CONTROLLER.into()],
         labels: Labels::default(),
-        capacity_bytes,
-        flash_bytes: 512 << 10,
-        spindles: 2,
-        flash_iops: 80_000,
-        flash_bandwidth: 500_000_000,
-        throttle: false,
+        disks: LocalDisks { capacity_bytes, spindles: 2, flash_bytes: 512 << 10 }.files_in("", None),
+        format_foreign: true,
     };
     let process = world.start(name);
-    let serving = weir_node::run(process.host(), config, process.mount(slow), process.mount(flash));
+    let serving = weir_node::run(process.host(), config, process.attach(disks));
     process.spawn(async { drop(serving.await) });
     process
 }
 
 /// Starts a node at [`ADDRESS`] and waits until it is welcomed. None if it refuses its disks.
-pub fn start_alone(world: &World, disks: &[Disk; 2]) -> Option<(Process, Incarnation)> {
+pub fn start_alone(world: &World, disks: &Drives) -> Option<(Process, Incarnation)> {
     let (controller, heard) = (world.start("controller"), Rc::new(Cell::new(None)));
     let (host, hearing) = (controller.host(), heard.clone());
     controller.spawn(serve(host.clone(), host.listen(CONTROLLER).unwrap(), move |call, _| {

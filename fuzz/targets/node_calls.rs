@@ -10,7 +10,7 @@ use weir_world::World;
 
 fuzz_target!(|steps: Vec<Step>| {
     let world = World::new(0);
-    let disks = [world.disk(), world.disk()];
+    let disks = world.drives();
     let (node, incarnation) = start_alone(&world, &disks).unwrap();
 
     let (piece, class, capacity_slots, heat) = (PieceId(1), Class::Client, 8, Heat(100));

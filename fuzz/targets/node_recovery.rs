@@ -1,4 +1,4 @@
-//! Whatever has been done to its files, a node starts, and returns no slot but the right one.
+//! Whatever has been done to its disks, a node starts, and returns no slot but the right one.
 //!
 //! The offsets are those of `docs/formats/node.md`.
 #![no_main]
@@ -11,22 +11,20 @@ use weir_core::{Incarnation, PieceId, checksum};
 use weir_fuzz::node::{ADDRESS, STAMP, slots, start_alone};
 use weir_wire::node::{Append, Class, Inventory, Put, Read, Scrub, Settle};
 use weir_wire::rpc::Link;
-use weir_world::{Disk, DiskImage, World};
+use weir_world::{Drive, DriveImage, Drives, World};
 
 const PIECES: [PieceId; 3] = [PieceId(1), PieceId(2), PieceId(3)];
 const SLOTS: u32 = 3;
-/// Each with its disk: the slow tier, or flash.
-const FILES: [(usize, &str); 3] = [(1, "journal"), (0, "spindle-0"), (0, "spindle-1")];
-const DISK_ID_OFFSET: u64 = 12;
-const TABLE_OFFSET: u64 = 4096;
-const ROW_BYTES: usize = 32;
+const FILES: [&str; 3] = ["flash/journal", "slow/spindle-0", "slow/spindle-1"];
+const PAGE_BYTES: u64 = 4096;
+const PREFIX_BYTES: usize = 24;
 
 #[derive(Arbitrary, Debug)]
 enum Damage<'a> {
     Overwrite(Place, &'a [u8]),
     Zero(Place, u16),
     Copy { from: Place, to: Place, bytes: u16 },
-    ForgeRow { from: u8, to: u8, changes: Vec<(u8, u8)> },
+    ForgeHeader { frame: Place, changes: Vec<(u16, u8)> },
 }
 
 #[derive(Arbitrary, Clone, Copy, Debug)]
@@ -40,9 +38,9 @@ fn first_append(piece: PieceId, incarnation: Incarnation) -> Append {
 }
 
 /// One piece that was put, one that was appended and sealed, and one that is still open.
-fn sound_disks() -> [DiskImage; 2] {
+fn sound_disks() -> [DriveImage; 3] {
     let world = World::new(0);
-    let disks = [world.disk(), world.disk()];
+    let disks = world.drives();
     let (node, incarnation) = start_alone(&world, &disks).unwrap();
     let link = Link::new(&world.host(), ADDRESS);
     world.block_on(async {
@@ -66,42 +64,52 @@ fn sound_disks() -> [DiskImage; 2] {
             .unwrap();
     });
     node.crash();
-    disks.each_ref().map(Disk::image)
+    FILES.map(|path| disks.get(path).unwrap().image())
 }
 
 thread_local! {
-    static SOUND: [DiskImage; 2] = sound_disks();
+    static SOUND: [DriveImage; 3] = sound_disks();
 }
 
-async fn inflict(world: &World, disks: &[Disk; 2], damages: &[Damage<'_>]) {
-    let vandal = world.start("vandal");
-    let files = FILES.map(|(disk, name)| vandal.mount(&disks[disk]).open(name).unwrap());
-    let file = |place: Place| &files[usize::from(place.file) % files.len()];
-    let read =
-        async |place: Place, bytes| file(place).read(place.offset.into(), bytes).await.unwrap().to_vec();
-    let in_journal = |offset: u64| Place { file: 0, offset: offset as u16 };
-    let row = |number: u8| in_journal(TABLE_OFFSET + u64::from(number) * ROW_BYTES as u64);
+fn inflict(disks: &Drives, damages: &[Damage<'_>]) {
+    let drive = |place: Place| disks.get(FILES[usize::from(place.file) % FILES.len()]).unwrap();
     for damage in damages {
-        let (place, bytes) = match *damage {
-            Damage::Overwrite(place, bytes) => (place, bytes.to_vec()),
-            Damage::Zero(place, bytes) => (place, vec![0; bytes.into()]),
-            Damage::Copy { from, to, bytes } => (to, read(from, bytes.into()).await),
-            Damage::ForgeRow { from, to, ref changes } => {
-                let mut fields = read(row(from), ROW_BYTES - 4).await;
-                changes.iter().for_each(|&(at, value)| fields[usize::from(at) % (ROW_BYTES - 4)] = value);
-                let salted = [&fields[..], &read(in_journal(DISK_ID_OFFSET), 8).await].concat();
-                (row(to), [&fields[..], &checksum(&salted).to_le_bytes()].concat())
+        match *damage {
+            Damage::Overwrite(place, bytes) => drive(place).overwrite(place.offset.into(), bytes),
+            Damage::Zero(place, bytes) => drive(place).overwrite(place.offset.into(), &vec![0; bytes.into()]),
+            Damage::Copy { from, to, bytes } => {
+                drive(to).overwrite(to.offset.into(), &drive(from).read(from.offset.into(), bytes.into()));
             }
-        };
-        file(place).commit(vec![(place.offset.into(), vec![bytes.into()])]).await.unwrap();
+            Damage::ForgeHeader { frame, ref changes } => {
+                forge(&drive(frame), u64::from(frame.offset) / PAGE_BYTES * PAGE_BYTES, changes);
+            }
+        }
+    }
+}
+
+/// Changes the first copy of the header of the frame at `offset`, and makes its checksums fit.
+fn forge(drive: &Drive, offset: u64, changes: &[(u16, u8)]) {
+    let mut prefix = drive.read(offset, PREFIX_BYTES);
+    let header_bytes = u32::from_le_bytes(prefix[8..12].try_into().unwrap()) as usize;
+    if (1..=PAGE_BYTES as usize).contains(&header_bytes) {
+        let header_offset = offset + 2 * PREFIX_BYTES as u64;
+        let mut header = drive.read(header_offset, header_bytes);
+        changes.iter().for_each(|&(at, value)| header[usize::from(at) % header_bytes] = value);
+        prefix[12..16].copy_from_slice(&checksum(&header).to_le_bytes());
+        let sum = checksum(&prefix[..20]);
+        prefix[20..].copy_from_slice(&sum.to_le_bytes());
+        drive.overwrite(offset, &prefix);
+        drive.overwrite(header_offset, &header);
     }
 }
 
 fuzz_target!(|damages: Vec<Damage>| {
     let world = World::new(1);
-    let disks = [world.disk(), world.disk()];
-    SOUND.with(|images| disks.iter().zip(images).for_each(|(disk, image)| disk.restore(image)));
-    world.block_on(inflict(&world, &disks, &damages));
+    let disks = world.drives();
+    for (path, image) in FILES.into_iter().zip(SOUND.with(Clone::clone)) {
+        disks.insert(path, 512 << 10).restore(&image);
+    }
+    inflict(&disks, &damages);
 
     let (_node, incarnation) = start_alone(&world, &disks).expect("the node starts");
     let link = Link::new(&world.host(), ADDRESS);

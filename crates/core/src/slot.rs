@@ -23,9 +23,14 @@ pub type Tag = [u8; TAG_BYTES];
 /// An extent never has more: 1 GiB of blocks.
 pub const MAX_EXTENT_SLOTS: u32 = 1 << 18;
 
-/// The space that `slots` slots take, on a node and in every account of capacity.
+/// The size of `slots` slots.
 pub const fn bytes_of(slots: u32) -> u64 {
     slots as u64 * SLOT_BYTES as u64
+}
+
+/// The space that a piece of `slots` slots takes, on a node and in every account of capacity. Pieces share no pages.
+pub const fn piece_bytes(slots: u32) -> u64 {
+    bytes_of(slots).next_multiple_of(BLOCK_BYTES as u64)
 }
 
 /// Appends one slot. A short `block` is padded with zeros.

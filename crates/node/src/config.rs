@@ -3,8 +3,11 @@
 use std::io;
 
 use weir_core::Labels;
+use weir_core::size::Size;
+use weir_device::DeviceConfig;
 
-use crate::format::{FORMAT, Shape, Sizes};
+use crate::format::{FlashGeometry, SpindleGeometry};
+use crate::store::DiskError;
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -14,31 +17,10 @@ pub struct Config {
     pub advertise: String,
     pub controllers: Vec<String>,
     pub labels: Labels,
-    /// The slow tier's cap.
-    pub capacity_bytes: u64,
-    pub flash_bytes: u64,
-    pub spindles: u32,
-    pub flash_iops: u64,
-    /// In bytes a second.
-    pub flash_bandwidth: u64,
-    /// Whether the directories are as slow as the disks that they stand in for.
-    pub throttle: bool,
-}
-
-impl Config {
-    pub(crate) fn shape(&self) -> Result<Shape, StartError> {
-        if self.controllers.is_empty() {
-            return Err(StartError::Config("a node needs the address of a controller".into()));
-        } else if self.flash_iops == 0 || self.flash_bandwidth == 0 {
-            return Err(StartError::Config("flash needs a request rate and a bandwidth above zero".into()));
-        }
-        Ok(Shape {
-            format: FORMAT,
-            capacity_bytes: self.capacity_bytes,
-            flash_bytes: self.flash_bytes,
-            spindles: self.spindles,
-        })
-    }
+    /// In any order.
+    pub disks: Vec<DeviceConfig>,
+    /// Whether a disk that holds something else may be formatted. A blank one always may.
+    pub format_foreign: bool,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -47,18 +29,20 @@ pub enum StartError {
     Config(String),
     #[error("cannot listen on {address}: {error}")]
     Listen { address: String, error: io::Error },
-    #[error("cannot open the node's files: {0}")]
-    Files(#[from] io::Error),
-    #[error(
-        "the directories were formatted with {capacity_bytes} bytes on {spindles} spindles and {flash_bytes} \
-         bytes of flash: start the node with those sizes, or drain it and empty them"
-    )]
-    Resized { capacity_bytes: u64, flash_bytes: u64, spindles: u32 },
-    #[error("the directories are in format {0}, which this release cannot read")]
-    Format(u32),
+    #[error(transparent)]
+    Disk(#[from] DiskError),
 }
 
-/// Whether a node could be started with these sizes.
+/// Whether a node could be started on files of these sizes.
 pub fn check_disks(capacity_bytes: u64, flash_bytes: u64, spindles: u32) -> Result<(), StartError> {
-    Sizes::of(Shape { format: FORMAT, capacity_bytes, flash_bytes, spindles }).map(drop)
+    let refuse = |why: String| Err(StartError::Config(why));
+    if spindles == 0 || spindles > u16::MAX.into() {
+        refuse(format!("a node cannot have {spindles} spindles"))
+    } else if capacity_bytes / u64::from(spindles) < SpindleGeometry::MIN_BYTES {
+        refuse(format!("a capacity of {capacity_bytes} bytes is too small for {spindles} spindles"))
+    } else if flash_bytes < FlashGeometry::MIN_BYTES {
+        refuse(format!("a node needs {} of flash, not {}", Size(FlashGeometry::MIN_BYTES), Size(flash_bytes)))
+    } else {
+        Ok(())
+    }
 }

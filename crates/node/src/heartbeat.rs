@@ -1,10 +1,11 @@
 //! Tells the controller that the node is alive, and how it is doing.
 
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::future::select;
 use weir_core::Incarnation;
-use weir_core::size::usable_bytes;
 use weir_host::{Host, Instant};
 use weir_wire::Controllers;
 use weir_wire::control::{Heartbeat, Hello, NodeProfile, PULSE, Refusal};
@@ -12,8 +13,9 @@ use weir_wire::rpc::Link;
 use weir_wire::status::NodeLoad;
 use weir_wire::vitals::{Figures, Vitals};
 
-use crate::Node;
-use crate::load::Reading;
+use crate::load::{Reading, counters};
+use crate::store::{Capacity, Store};
+use crate::{Config, Node, disks};
 
 /// A controller that takes longer is passed over for the next.
 const ANSWER_LIMIT: Duration = Duration::from_millis(500);
@@ -44,7 +46,7 @@ pub fn vitals(node: &Node) -> Vitals {
     } else {
         (!store.is_reconciled()).then(|| "it has not caught up with the controller yet".into())
     };
-    Vitals { hindrance, figures: Figures::Node(store.counters(), last.load) }
+    Vitals { hindrance, figures: Figures::Node(counters(&store), last.load) }
 }
 
 /// A new connection now and then shows that the controller still accepts one: its clock may have left the period in
@@ -68,15 +70,6 @@ pub async fn beat_for_ever(node: Rc<Node>) {
     };
     let _hellos: Vec<_> =
         config.controllers.iter().filter(|_| config.controllers.len() > 1).map(greet).collect();
-    let profile = NodeProfile {
-        name: config.name.clone(),
-        address: config.advertise.clone(),
-        labels: config.labels.clone(),
-        capacity_bytes: config.capacity_bytes,
-        usable_bytes: usable_bytes(config.capacity_bytes),
-        flash_bytes: config.flash_bytes,
-        spindles: config.spindles,
-    };
     let (mut earlier, mut rates) = (Reading::of(&node, &node.store()), NodeLoad::default());
     let (mut setbacks, mut first_welcome) = (0, None::<(Incarnation, Instant)>);
     let mut last_reign = None;
@@ -88,21 +81,17 @@ pub async fn beat_for_ever(node: Rc<Node>) {
         }
         first_welcome.take_if(|(incarnation, _)| *incarnation != store.incarnation);
         let heartbeat = Heartbeat {
-            profile: profile.clone(),
+            profile: profile(config, &store),
             disk: store.disk,
             incarnation: store.incarnation,
             seen: store.stamps().seen,
             relayed: store.stamps().relayed().collect(),
             welcomed_for: first_welcome.map_or(Duration::ZERO, |(_, at)| reading.at - at),
             counters: reading.counters,
-            load: NodeLoad {
-                cached_bytes: store.cached_bytes(),
-                undrained_bytes: store.undrained_bytes(),
-                ..rates
-            },
+            load: NodeLoad { undrained_bytes: store.undestaged_bytes(), ..rates },
             damaged: store.damaged(MAX_DAMAGED),
             trouble: store.trouble(),
-            disks: Default::default(),
+            disks: disks::report(&store),
         };
 
         node.last_beat.borrow_mut().load = heartbeat.load;
@@ -130,7 +119,18 @@ pub async fn beat_for_ever(node: Rc<Node>) {
             Err(unreachable) => tracing::debug!(%unreachable),
         }
         setbacks = if is_settled && store.is_reconciled() { 0 } else { (setbacks + 1).min(EAGER_BEATS) };
-        host.sleep_until(reading.at + if (1..EAGER_BEATS).contains(&setbacks) { EAGER_PULSE } else { PULSE })
-            .await;
+        let pause = if (1..EAGER_BEATS).contains(&setbacks) { EAGER_PULSE } else { PULSE };
+        // A disk that has failed is reported at once.
+        let has_news = || {
+            (store.inventory_version(), !store.takes_appends())
+                != (heartbeat.disks.inventory_version, heartbeat.disks.lacks_journal)
+        };
+        select(pin!(host.sleep_until(reading.at + pause)), pin!(store.disks_changed.until(has_news))).await;
     }
+}
+
+fn profile(config: &Config, store: &Store) -> NodeProfile {
+    let Capacity { capacity_bytes, usable_bytes, flash_bytes, spindles } = store.capacity();
+    let (name, address, labels) = (config.name.clone(), config.advertise.clone(), config.labels.clone());
+    NodeProfile { name, address, labels, capacity_bytes, usable_bytes, flash_bytes, spindles }
 }

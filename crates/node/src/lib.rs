@@ -1,21 +1,19 @@
-//! The node: keeps pieces of extents in two capped, throttled directories. It knows nothing of volumes.
+//! The node: keeps pieces of extents on its spindles and its flash. It knows nothing of volumes.
 //!
 //! | Module | Holds |
 //! |---|---|
-//! | `format` | The bytes on disk |
-//! | `device` | The stand-in disks and their schedulers |
-//! | `catalog` | Pieces, their space and the journal's berths. Pure |
-//! | `cache` | What is promoted to flash. Pure |
-//! | `store` | The I/O around those two: commit, drain, read, recovery |
+//! | `format` | The bytes on the devices. Pure |
+//! | `catalog` | Pieces, their pages, and the journal's room. Pure |
+//! | `store` | The I/O around it: commit, destage, checkpoint, read, recovery, and disks that fail |
 
-pub mod cache;
 mod catalog;
 mod config;
-mod device;
+mod disks;
 mod format;
 mod heartbeat;
 mod jobs;
 mod load;
+mod reads;
 mod serve;
 mod stamps;
 mod store;
@@ -26,26 +24,23 @@ use std::rc::Rc;
 use std::time::Duration;
 
 pub use config::{Config, StartError, check_disks};
+pub use store::{CacheRegion, DiskError, Observer, Store};
+use weir_device::Device;
 use weir_host::Host;
-use weir_host::disk::Directory;
+use weir_host::device::Devices;
 use weir_jobs::Jobs;
 use weir_wire::rpc;
 use weir_wire::vitals::Monitor;
 
-use crate::device::Devices;
-use crate::format::Sizes;
 use crate::heartbeat::LastBeat;
 use crate::jobs::JobQueue;
-use crate::store::{Directories, OpenError, Store};
 
-/// Long enough for a heartbeat or two to report the trouble.
-const RECOVERY_PAUSE: Duration = Duration::from_secs(1);
+const OPEN_PAUSE: Duration = Duration::from_secs(1);
 
 struct Node {
     host: Host,
     config: Config,
-    devices: Rc<Devices>,
-    /// Replaced, under a new incarnation, after a disk has failed.
+    /// Replaced, under a new incarnation, when a disk turns up that it has not read.
     store: RefCell<Rc<Store>>,
     jobs: Jobs,
     /// Apart from the other jobs, which get less of the disks and may hold their turns for long.
@@ -61,40 +56,29 @@ impl Node {
 }
 
 /// Serves until the process ends.
-pub async fn run(
-    host: Host,
-    config: Config,
-    slow: Rc<dyn Directory>,
-    flash: Rc<dyn Directory>,
-) -> Result<Infallible, StartError> {
-    run_monitored(host, config, slow, flash, Monitor::default()).await
+pub async fn run(host: Host, config: Config, devices: Rc<dyn Devices>) -> Result<Infallible, StartError> {
+    run_monitored(host, config, devices, Monitor::default()).await
 }
 
 pub async fn run_monitored(
     host: Host,
     config: Config,
-    slow: Rc<dyn Directory>,
-    flash: Rc<dyn Directory>,
+    devices: Rc<dyn Devices>,
     monitor: Monitor,
 ) -> Result<Infallible, StartError> {
-    let sizes = Sizes::of(config.shape()?)?;
+    if config.controllers.is_empty() {
+        return Err(StartError::Config("a node needs the address of a controller".into()));
+    }
     let listener = host
         .listen(&config.listen)
         .map_err(|error| StartError::Listen { address: config.listen.clone(), error })?;
-    let (directories, devices) = (Directories { slow, flash }, Rc::new(Devices::new(&host, &config)));
-    let store = loop {
-        match Store::open(&host, sizes, &directories, devices.clone()).await {
-            Ok(store) => break RefCell::new(store),
-            Err(OpenError::Refused(error)) => return Err(error),
-            Err(error) => tracing::error!(%error, "cannot open the store yet"),
-        }
-        host.sleep(RECOVERY_PAUSE).await;
-    };
+    let opened = disks::open_all(&host, &*devices, &config.disks).await?;
+    let store = RefCell::new(open_store(&host, &opened, config.format_foreign).await?);
+    drop(opened);
 
     let node = Rc::new(Node {
         host: host.clone(),
         config,
-        devices,
         store,
         jobs: Jobs::new(&host),
         repair_queue: JobQueue::new(&host),
@@ -110,18 +94,24 @@ pub async fn run_monitored(
     loop {
         let store = node.store();
         tracing::info!(disk = %store.disk, incarnation = %store.incarnation, "serving");
-        let _background = store.start();
         store.stopped().await;
-        node.store.replace(recover(&host, &store, &directories).await);
+        let opened: Vec<_> = store.disk_infos().into_iter().filter_map(|disk| disk.device).collect();
+        let next = open_store(&host, &opened, node.config.format_foreign).await?;
+        next.inherit_stamps(&store);
+        node.store.replace(next);
     }
 }
 
-async fn recover(host: &Host, failed: &Store, directories: &Directories) -> Rc<Store> {
+/// Waits while the devices cannot be read.
+async fn open_store(host: &Host, devices: &[Device], format_foreign: bool) -> Result<Rc<Store>, DiskError> {
     loop {
-        host.sleep(RECOVERY_PAUSE).await;
-        match failed.reopen(directories).await {
-            Ok(store) => return store,
-            Err(error) => tracing::debug!(%error, "the disks are still failing"),
+        match Store::open(host, devices.to_vec(), format_foreign).await {
+            Err(error) if error.is_transient() => tracing::error!(%error, "cannot open the store yet"),
+            outcome => return outcome,
+        }
+        host.sleep(OPEN_PAUSE).await;
+        for device in devices {
+            let _ = host.timeout(OPEN_PAUSE, device.retry()).await;
         }
     }
 }

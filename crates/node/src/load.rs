@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use weir_device::Tier;
 use weir_host::Instant;
 use weir_wire::status::{Counters, NodeLoad};
 
@@ -12,32 +13,43 @@ use crate::store::Store;
 pub struct Reading {
     pub at: Instant,
     pub counters: Counters,
+    /// The mean over the devices of each tier.
     flash_busy: Duration,
-    /// The mean over the spindles.
     spindle_busy: Duration,
+}
+
+pub fn counters(store: &Store) -> Counters {
+    let (slow_written_bytes, flash_written_bytes) = store.written_bytes();
+    Counters { slow_written_bytes, flash_written_bytes, ..Counters::default() }
 }
 
 impl Reading {
     pub fn of(node: &Node, store: &Store) -> Self {
-        let spindles = &node.devices.spindles;
+        let devices: Vec<_> = store.disk_infos().into_iter().filter_map(|disk| disk.device).collect();
+        let mean_busy = |tier| {
+            let devices = devices.iter().filter(|device| device.config().tier == tier);
+            let busy: Duration = devices.clone().map(|device| device.stats().busy).sum();
+            busy.checked_div(devices.count() as u32).unwrap_or_default()
+        };
         Self {
             at: node.host.now(),
-            counters: store.counters(),
-            flash_busy: node.devices.flash.busy(),
-            spindle_busy: spindles.iter().map(|spindle| spindle.busy()).sum::<Duration>()
-                / spindles.len() as u32,
+            counters: counters(store),
+            flash_busy: mean_busy(Tier::Flash),
+            spindle_busy: mean_busy(Tier::Slow),
         }
     }
 
     pub fn rates_since(&self, earlier: &Reading) -> NodeLoad {
         let (window, counted) = (self.at - earlier.at, self.counters.since(earlier.counters));
         let reads = (counted.flash_hits + counted.flash_misses) as f32;
+        // A mean falls when a disk is added.
+        let share = |now: Duration, before| now.saturating_sub(before).div_duration_f32(window).min(1.0);
         NodeLoad {
             reads_per_second: reads / window.as_secs_f32(),
             flash_hit_ratio: counted.flash_hits as f32 / reads.max(1.0),
             promoted_bytes_per_second: counted.promoted_bytes as f32 / window.as_secs_f32(),
-            flash_busy_share: (self.flash_busy - earlier.flash_busy).div_duration_f32(window).min(1.0),
-            spindle_busy_share: (self.spindle_busy - earlier.spindle_busy).div_duration_f32(window).min(1.0),
+            flash_busy_share: share(self.flash_busy, earlier.flash_busy),
+            spindle_busy_share: share(self.spindle_busy, earlier.spindle_busy),
             ..NodeLoad::default()
         }
     }

@@ -8,43 +8,44 @@ use weir_core::slot;
 use weir_wire::node::{NodeCall, Probe, ReadTags};
 use weir_wire::rpc::{Call, Responder};
 
-use crate::Node;
 use crate::store::Appender;
+use crate::{Node, reads};
 
 impl Node {
     pub fn handle(self: &Rc<Self>, call: NodeCall, payload: Bytes) {
         let (node, store) = (self.clone(), self.store());
         match call {
-            NodeCall::Append(append, responder) => store.append(append, payload, Appender::Append(responder)),
+            NodeCall::Append(append, responder) => {
+                store.append(&append, payload, Appender::Append(responder))
+            }
             NodeCall::Mend(mend, responder) => store.mend(mend, payload, Appender::Mend(responder)),
             NodeCall::Probe(Probe::Append, responder) => store.probe(Appender::Probe(responder)),
-            NodeCall::Probe(Probe::Read, responder) => self.answer_later(responder, store.probe_reading()),
+            NodeCall::Probe(Probe::Read, responder) => {
+                self.answer_later(responder, async move { store.probe_reading().await })
+            }
             NodeCall::Read(read, responder) => self.host.spawn(async move {
-                match store.read(read).await {
+                match reads::read(&store, read).await {
                     Ok(slots) => responder.reply_with(Ok(()), slots),
                     Err(error) => responder.reply(Err(error)),
                 }
             }),
             NodeCall::ReadTags(ReadTags(read), responder) => {
-                self.answer_later(responder, async move { Ok(slot::tags_of(&store.read(read).await?)) });
+                self.answer_later(
+                    responder,
+                    async move { Ok(slot::tags_of(&reads::read(&store, read).await?)) },
+                );
             }
             NodeCall::Gather(gather, responder) => self.host.spawn(async move {
-                match store.gather(&gather.reads).await {
+                match reads::gather(&store, &gather.reads).await {
                     Ok(slots) => responder.reply_with_parts(Ok(()), slots),
                     Err(error) => responder.reply(Err(error)),
                 }
             }),
             NodeCall::Put(put, responder) => self.answer_later(responder, store.put(put, payload)),
             NodeCall::Fence(fence, responder) => self.answer_later(responder, store.fence(fence)),
-            NodeCall::Warm(warm, responder) => {
-                store.warm(warm, payload);
-                responder.reply(());
-            }
-            NodeCall::Cool(cool, responder) => {
-                store.cool(cool);
-                responder.reply(());
-            }
-            NodeCall::TakeHeat(take, responder) => responder.reply(store.take_heat(take.piece)),
+            NodeCall::Warm(_, responder) => responder.reply(()),
+            NodeCall::Cool(_, responder) => responder.reply(()),
+            NodeCall::TakeHeat(_, responder) => responder.reply(Vec::new()),
             NodeCall::Ping(_, responder) => responder.reply(()),
             NodeCall::Relay(relay, responder) => {
                 self.host.spawn(async move { node.jobs.relay(relay, payload, responder).await });
@@ -68,7 +69,9 @@ impl Node {
                 responder.reply(Err("this node has no single disks".into()))
             }
             NodeCall::Limp(limp, responder) => {
-                self.devices.dials.added_latency.set(limp.added_latency);
+                for device in store.disk_infos().into_iter().filter_map(|disk| disk.device) {
+                    device.injected_faults().added_latency.set(limp.added_latency);
+                }
                 responder.reply(());
             }
         }

@@ -3,13 +3,14 @@
 //! Any stamp may belong to either side of a rollback. So it replaces only an earlier one of its own reign. The others
 //! are kept until a controller has vouched for them.
 
+use serde::{Deserialize, Serialize};
 use weir_core::Stamp;
 use weir_wire::node::NodeError;
 
 /// As many failovers would have to pass without one heartbeat being answered.
 pub const MAX_RELAYED: usize = 4;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stamps {
     /// The newest from a controller.
     pub seen: Option<Stamp>,

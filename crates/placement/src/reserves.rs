@@ -42,7 +42,7 @@ impl Reserves {
     }
 
     pub fn largest_extent_bytes(&self) -> u64 {
-        slot::bytes_of(self.largest_extent_slots)
+        slot::piece_bytes(self.largest_extent_slots)
     }
 
     /// Below this, writes to new blocks are refused. It is the cleaner's over-provisioning.

@@ -67,7 +67,7 @@ impl Ledger {
 
     /// The reserves for the present members.
     pub fn reserves(&self) -> Reserves {
-        let smallest = self.members().map(|(_, account)| account.capacity_bytes).min();
+        let smallest = self.members().map(|(_, account)| account.spindle_bytes).min();
         Reserves::new(self.domain_capacities(), smallest.unwrap_or(0))
     }
 

@@ -14,7 +14,7 @@ use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use weir_wire::admin::{ListExtents, StartScrub, ThrottleNode};
 use weir_wire::control::{LEASE, LEASE_MARGIN};
-use weir_world::{DiskFaults, DiskImage};
+use weir_world::{DiskFaults, Drive, DrivesImage};
 
 use crate::chance::Chance;
 use crate::check::placement::Placement;
@@ -118,7 +118,7 @@ pub struct Storm<'a> {
     limping: BTreeSet<usize>,
     /// The order to limp got no answer, so it may still be on its way.
     may_limp_later: BTreeSet<usize>,
-    old_images: BTreeMap<usize, [DiskImage; 2]>,
+    old_images: BTreeMap<usize, DrivesImage>,
     dead_links: Vec<DeadLink>,
     /// By when each is due.
     remedies: Vec<(Duration, Remedy)>,
@@ -351,11 +351,12 @@ impl<'a> Storm<'a> {
             }
             Fault::DiskFull => {
                 let node = self.any_node();
-                let disk = &self.cluster.disks[node][self.rng.random_range(0..2)];
-                disk.set_faults(DiskFaults {
-                    capacity_bytes: Some(disk.used_bytes()),
-                    ..DiskFaults::default()
-                });
+                for disk in self.some_drives(node) {
+                    disk.set_faults(DiskFaults {
+                        capacity_bytes: Some(disk.used_bytes()),
+                        ..DiskFaults::default()
+                    });
+                }
                 Remedy::HealDisks(node)
             }
             Fault::FailingDisk | Fault::FlippedBits | Fault::Wipe | Fault::Rollback => self.harm(fault),
@@ -364,24 +365,35 @@ impl<'a> Storm<'a> {
         self.prescribe(remedy);
     }
 
+    /// A node's flash, all of its spindles, or one of them.
+    fn some_drives(&mut self, node: usize) -> Vec<Drive> {
+        let prefix = self.rng.one_of(["flash", "flash", "slow", "slow/spindle-0"]);
+        tracing::info!("choosing {prefix} of n{node}");
+        self.cluster.drives_of(node, prefix)
+    }
+
     fn harm(&mut self, fault: Fault) -> Remedy {
         let node = self.expendable_node();
-        let (disks, tier) = (&self.cluster.disks[node], self.rng.random_range(0..2));
-        tracing::info!("harming n{node}, perhaps only tier {tier}");
+        let drives = self.some_drives(node);
         match fault {
+            Fault::FailingDisk if self.rng.random_bool(0.25) => {
+                drives.iter().for_each(Drive::fail);
+                return Remedy::HealDisks(node);
+            }
             Fault::FailingDisk => {
                 let [read_failure_rate, write_failure_rate, sync_failure_rate] =
                     [(); 3].map(|()| self.rng.one_of([0.0, 0.1, 1.0]));
-                disks[tier].set_faults(DiskFaults {
+                let faults = DiskFaults {
                     read_failure_rate,
                     write_failure_rate,
                     sync_failure_rate,
                     capacity_bytes: None,
-                });
+                };
+                drives.iter().for_each(|drive| drive.set_faults(faults));
                 return Remedy::HealDisks(node);
             }
             Fault::FlippedBits => {
-                (0..self.rng.one_of([1, 10, 100])).for_each(|_| disks[tier].flip_random_bit())
+                drives.iter().cycle().take(self.rng.one_of([1, 10, 100])).for_each(Drive::flip_random_bit)
             }
             _ => {
                 // Two rollbacks that nobody can notice, with the third copy away, would be three faults.
@@ -389,11 +401,11 @@ impl<'a> Storm<'a> {
                 let rolls_back =
                     fault == Fault::Rollback && *self.rolled_back.get_or_insert(domain) == domain;
                 let old = self.old_images.get(&node).filter(|_| rolls_back);
-                let mut images = old.cloned().unwrap_or_default();
-                if self.rng.random_bool(0.3) {
-                    images[tier] = disks[tier].image();
-                }
-                self.cluster.roll_back(node, &images);
+                let old = old.cloned().unwrap_or_default();
+                let spared = if self.rng.random_bool(0.3) { drives } else { Vec::new() };
+                let images: Vec<_> = spared.iter().map(Drive::image).collect();
+                self.cluster.roll_back(node, &old);
+                spared.iter().zip(images).for_each(|(drive, image)| drive.restore(&image));
             }
         }
         Remedy::Revive(Machine::Node(node))
@@ -431,7 +443,7 @@ impl<'a> Storm<'a> {
 
     /// Lets time pass, and applies the remedies that fall due.
     fn pass(&mut self, duration: Duration) {
-        let Cluster { world, disks, .. } = self.cluster;
+        let Cluster { world, .. } = self.cluster;
         let store = &self.cluster.stores[0];
         let end = world.elapsed() + duration;
         while let Some((due, remedy)) = self.remedies.pop_if(|(due, _)| *due <= end) {
@@ -444,9 +456,7 @@ impl<'a> Storm<'a> {
                     self.volumes.iter().for_each(|volume| volume.note_healing());
                 }
                 Remedy::HealStore => store.set_faults(|faults| *faults = Default::default()),
-                Remedy::HealDisks(node) => {
-                    disks[node].iter().for_each(|disk| disk.set_faults(DiskFaults::default()))
-                }
+                Remedy::HealDisks(node) => self.cluster.heal_disks(node),
             }
         }
         world.run_for(end.saturating_sub(world.elapsed()));

@@ -61,6 +61,8 @@ pub struct Disks {
     pub evacuating: Vec<PieceId>,
     /// The node has no working flash, so it can take no appends.
     pub lacks_journal: bool,
+    /// Changes, within an incarnation, whenever pieces have gone or come back with a disk.
+    pub inventory_version: u64,
 }
 
 /// From the controller to a node. Repeating one does no harm.

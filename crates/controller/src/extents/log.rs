@@ -49,7 +49,12 @@ impl Cell {
         let piece_slots = extent.layout.scheme().piece_slots(slots);
         for piece in extent.layout.pieces() {
             self.nodes[piece.node].inventory.note_final(piece.id);
-            self.seal_piece(piece.node, piece.id, piece_slots, reserved_bytes - slot::bytes_of(piece_slots));
+            self.seal_piece(
+                piece.node,
+                piece.id,
+                piece_slots,
+                reserved_bytes - slot::piece_bytes(piece_slots),
+            );
         }
         self.put_extent(id, extent);
     }

@@ -52,11 +52,11 @@ pub fn is_open(extent: &Extent) -> bool {
 }
 
 pub fn piece_bytes(extent: &Extent) -> u64 {
-    slot::bytes_of(extent.layout.scheme().piece_slots(slots(extent)))
+    slot::piece_bytes(extent.layout.scheme().piece_slots(slots(extent)))
 }
 
 pub fn raw_bytes(scheme: Scheme, slots: u32) -> u64 {
-    slot::bytes_of(scheme.piece_slots(slots)) * scheme.width() as u64
+    slot::piece_bytes(scheme.piece_slots(slots)) * scheme.width() as u64
 }
 
 /// `bytes` times `part` over `whole`, where the part is no more than the whole.

@@ -24,7 +24,7 @@ struct Homes {
 
 impl Homes {
     fn piece_bytes(&self) -> u64 {
-        slot::bytes_of(self.scheme.piece_slots(self.slots))
+        slot::piece_bytes(self.scheme.piece_slots(self.slots))
     }
 }
 
@@ -169,7 +169,7 @@ impl Cell {
     }
 
     fn place(&mut self, scheme: Scheme, slots: u32, avoid: &[NodeId], limits: &Limits) -> Option<Homes> {
-        let (piece_bytes, Limits { mode, guarded }) = (slot::bytes_of(scheme.piece_slots(slots)), limits);
+        let (piece_bytes, Limits { mode, guarded }) = (slot::piece_bytes(scheme.piece_slots(slots)), limits);
         let mut place = |avoid| {
             self.ledger.place(Request { scheme, piece_bytes, avoid, mode: *mode, guarded }, &mut self.rng)
         };

@@ -201,7 +201,7 @@ impl Cell {
         let max_slots = self.config.max_extent_slots.unwrap_or(reserves.largest_extent_slots());
         self.room.settings = self.derive_settings(max_slots.clamp(1, MAX_EXTENT_SLOTS));
         let reserves = reserves.with_largest_extent(self.room.settings.max_extent_slots);
-        self.ledger.set_largest_piece(slot::bytes_of(self.room.settings.max_extent_slots));
+        self.ledger.set_largest_piece(slot::piece_bytes(self.room.settings.max_extent_slots));
         self.room.domains = self.ledger.domain_capacities().len();
         for (level, copies) in self.room.levels.iter_mut().zip(Policy::COPIES) {
             level.growth_bytes = reserves.growth_bytes(Scheme::Copies(copies));

@@ -27,6 +27,7 @@ pub struct NodeDisks {
     pub reports: Vec<DiskReport>,
     pub evacuating: FxHashSet<PieceId>,
     pub lacks_journal: bool,
+    inventory_version: u64,
     errors_are_unsaved: bool,
     next_save: Instant,
 }
@@ -93,13 +94,19 @@ impl Cell {
         node.disks.evacuating = evacuating;
         let journal_has_changed =
             std::mem::replace(&mut node.disks.lacks_journal, disks.lacks_journal) != disks.lacks_journal;
+        let pieces_have_changed =
+            std::mem::replace(&mut node.disks.inventory_version, disks.inventory_version)
+                != disks.inventory_version;
+        if pieces_have_changed {
+            node.inventory.retake();
+        }
 
         if node.disks.errors_are_unsaved && self.now >= node.disks.next_save {
             (node.disks.errors_are_unsaved, node.disks.next_save) = (false, self.now + ERRORS_SAVED_EVERY);
             self.save_node(id);
         }
         self.update_health_and_retry(extents);
-        if journal_has_changed {
+        if journal_has_changed || pieces_have_changed {
             self.abandon_jobs_of(id);
             self.node_has_changed(id);
         }

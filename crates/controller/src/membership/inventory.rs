@@ -49,6 +49,11 @@ impl Progress {
 
     pub(super) fn outdate(&mut self) {
         self.current = false;
+        self.retake();
+    }
+
+    /// Has an inventory taken at once, and ignores one that is under way. The node stays as it is meanwhile.
+    pub(super) fn retake(&mut self) {
         self.too_new = None;
         self.due = Instant::default();
         self.interval = Duration::ZERO;
@@ -134,7 +139,12 @@ impl Cell {
                     // The seal was still waiting to be sent when an earlier term ended.
                     let spare_slots = holding.reserved_slots.max(holding.slots).min(MAX_EXTENT_SLOTS) - slots;
                     if spare_slots > 0 {
-                        self.seal_piece(id, piece, slots, slot::bytes_of(spare_slots));
+                        self.seal_piece(
+                            id,
+                            piece,
+                            slots,
+                            slot::piece_bytes(slots + spare_slots) - slot::piece_bytes(slots),
+                        );
                     }
                     if self.nodes[id].flaws.get(&piece) == Some(&Flaw::Missing) {
                         self.nodes[id].flaws.remove(&piece);
@@ -157,7 +167,7 @@ impl Cell {
             {
                 continue;
             }
-            let bytes = slot::bytes_of(holding.reserved_slots.max(holding.slots).min(MAX_EXTENT_SLOTS));
+            let bytes = slot::piece_bytes(holding.reserved_slots.max(holding.slots).min(MAX_EXTENT_SLOTS));
             if self.piece_ids.was_issued(piece) {
                 self.doom_on(id, piece, bytes);
                 self.nodes[id].unsettled.delete(piece);

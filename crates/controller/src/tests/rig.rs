@@ -460,7 +460,9 @@ impl Rig {
                 named[node].0.insert(piece.id);
                 named[node].1 += piece_bytes(extent);
                 let reserved_slots = self.nodes[node].pieces.get(&piece.id).map(|held| held.reserved_slots);
-                assert!(is_open(extent) || reserved_slots.map(slot::bytes_of) == Some(piece_bytes(extent)));
+                assert!(
+                    is_open(extent) || reserved_slots.map(slot::piece_bytes) == Some(piece_bytes(extent))
+                );
             }
         }
         for (id, (node, (pieces, bytes))) in self.cell.nodes.ids().zip(self.nodes.iter().zip(named)) {

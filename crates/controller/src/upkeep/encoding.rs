@@ -205,7 +205,7 @@ impl Cell {
         let request = Request {
             mode: limits.mode,
             guarded: &limits.guarded,
-            ..Request::new(scheme, slot::bytes_of(scheme.piece_slots(slots(extent))))
+            ..Request::new(scheme, slot::piece_bytes(scheme.piece_slots(slots(extent))))
         };
         let nodes = match self.ledger.place_replacing(request, &old_nodes, piece_bytes(extent), &mut self.rng)
         {

@@ -163,7 +163,7 @@ impl Cell {
         };
         let extent = &self.extents.all[&id];
         let build = Build { source: self.source(extent), scheme: layout.scheme(), targets, class };
-        let piece_bytes = slot::bytes_of(layout.scheme().piece_slots(slots(extent)));
+        let piece_bytes = slot::piece_bytes(layout.scheme().piece_slots(slots(extent)));
         let job = Job {
             kind,
             extent: id,

@@ -1,212 +1,196 @@
-//! Which berths of the journal hold what, and which pieces to drain next.
-//!
-//! Berths describe themselves, so they need no order. The head sweeps round the file and steps over those in
-//! use, which lets a slow piece's few slots stay for many laps without being copied or drained.
-//!
-//! A drain costs one seek however little it moves. For a given journal size the seeks are fewest when each
-//! piece is drained at a size proportional to the square root of its rate, and that is what draining by the
-//! highest product of slots and age comes to.
+//! How slots and records enter the journal, move within it, and leave it.
 
-use std::cmp::Reverse;
-use std::collections::VecDeque;
-use std::time::Duration;
+use std::ops::Range;
 
-use rustc_hash::FxHashMap;
-use weir_core::{Heat, PieceId};
+use weir_core::PieceId;
 use weir_host::Instant;
 use weir_wire::node::JournalRoom;
 
-/// Above this fill, pieces are drained until the lower one is reached. The rest absorbs bursts, and keeps
-/// the free berths ahead of the head in runs.
-const HIGH_FILL: f32 = 0.62;
-const LOW_FILL: f32 = 0.5;
-/// Above this fill, however it came about, a spindle should have a few pieces to drain.
-const TIGHT_FILL: f32 = 0.72;
-const FEW_PIECES: usize = 4;
-/// The drain is falling behind.
-const CROWDED_FILL: f32 = 0.76;
-/// A piece with this many is drained even when there is room.
-const RIPE_SLOTS: u32 = 256;
+use super::backlog::Backlog;
+use super::segments::{Head, Segments};
+use super::{Catalog, EncodedFrame, State, Vacated};
+use crate::format::{Address, DeviceId, SegmentContents};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Entry {
-    /// None if recovery did not find the slot.
-    pub berth: Option<u32>,
-    /// If warm, the slot moves to the cache when it is drained.
-    pub heat: Heat,
+/// Above this fill, destaging is falling behind.
+const CROWDED_FILL: f32 = 0.88;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct JournalSlot {
+    pub address: Address,
+    pub piece: PieceId,
+    pub index: u32,
 }
 
-/// A piece's slots from `drained` to `length`.
-struct Tail {
-    entries: VecDeque<Entry>,
-    since: Instant,
-    /// Its size when it was chosen for draining, until that is over.
-    pledged: Option<u32>,
-}
+impl Catalog {
+    pub fn journal_fill(&self) -> f32 {
+        self.segments.as_ref().map_or(0.0, Segments::fill)
+    }
 
-pub struct Journal {
-    in_use: Vec<bool>,
-    free_berths: u32,
-    head: usize,
-    tails: FxHashMap<PieceId, Tail>,
-    /// The sum of the tails, and of their pledges.
-    slots: u32,
-    pledged_slots: u32,
-    pledged_pieces: usize,
-    spindles: usize,
-    due: Vec<PieceId>,
-}
+    pub fn journal_room(&self) -> JournalRoom {
+        if self.journal_fill() > CROWDED_FILL { JournalRoom::Crowded } else { JournalRoom::Ample }
+    }
 
-impl Journal {
-    pub fn new(berths: u32, spindles: usize) -> Self {
-        let (head, tails, slots, pledged_slots, due) = Default::default();
-        Self {
-            in_use: vec![false; berths as usize],
-            free_berths: berths,
-            head,
-            tails,
-            slots,
-            pledged_slots,
-            pledged_pieces: 0,
-            spindles,
-            due,
+    /// Notes that a frame is durable, but nothing yet about its slots. Returns the segment that it has closed.
+    pub fn frame_written(&mut self, frame: &EncodedFrame) -> Option<Head> {
+        let segments = self.segments_mut();
+        let is_new = segments.head.as_ref().is_none_or(|head| head.segment != frame.segment);
+        let closed = if is_new { segments.open(frame.segment, SegmentContents::default()) } else { None };
+        for (spindle, change) in &frame.header.changes {
+            segments.note_record(change.piece(), *spindle, frame.segment);
         }
-    }
-
-    pub fn free_berths(&self) -> u32 {
-        self.free_berths
-    }
-
-    pub fn undrained_pieces(&self) -> usize {
-        self.tails.len()
-    }
-
-    pub fn undrained_slots(&self) -> u32 {
-        self.slots
-    }
-
-    pub fn fill(&self) -> f32 {
-        1.0 - self.free_berths as f32 / self.in_use.len() as f32
-    }
-
-    pub fn room(&self) -> JournalRoom {
-        if self.fill() > CROWDED_FILL { JournalRoom::Crowded } else { JournalRoom::Ample }
-    }
-
-    pub fn take_berth(&mut self) -> u32 {
-        assert!(self.free_berths > 0, "the journal is full");
-        while self.in_use[self.head] {
-            self.head = (self.head + 1) % self.in_use.len();
+        if frame.header.membership.is_some() {
+            segments.membership_segment = Some(frame.segment);
         }
-        self.claim_berth(self.head as u32);
-        let berth = self.head as u32;
-        self.head = (self.head + 1) % self.in_use.len();
-        berth
+        let end_bytes =
+            (frame.offset - segments.geometry.segment_offset(frame.segment)) as usize + frame.bytes.len();
+        let head = segments.head.as_mut().expect("the frame's segment is the head");
+        head.contents.add(frame.header.clone(), frame.first_slot, end_bytes, |_, _| true);
+        closed
     }
 
-    pub fn claim_berth(&mut self, berth: u32) {
-        assert!(!std::mem::replace(&mut self.in_use[berth as usize], true), "berth {berth} is taken twice");
-        self.free_berths -= 1;
-    }
-
-    pub fn release_berths(&mut self, berths: impl IntoIterator<Item = u32>) {
-        for berth in berths {
-            assert!(std::mem::take(&mut self.in_use[berth as usize]), "berth {berth} is freed twice");
-            self.free_berths += 1;
-        }
-    }
-
-    pub fn entries(&mut self, piece: PieceId) -> impl Iterator<Item = &mut Entry> {
-        self.tails.get_mut(&piece).into_iter().flat_map(|tail| &mut tail.entries)
-    }
-
-    pub fn entry(&mut self, piece: PieceId, nth: u32) -> Option<&mut Entry> {
-        self.tails.get_mut(&piece)?.entries.get_mut(nth as usize)
-    }
-
-    pub fn push(&mut self, piece: PieceId, entry: Entry, now: Instant) {
-        let fresh = || Tail { entries: VecDeque::new(), since: now, pledged: None };
-        self.tails.entry(piece).or_insert_with(fresh).entries.push_back(entry);
-        self.slots += 1;
-    }
-
-    /// Drops all but the first `kept` slots of a tail.
-    pub fn truncate(&mut self, piece: PieceId, kept: u32) {
-        let Some(tail) = self.tails.get_mut(&piece) else { return };
-        let dropped = tail.entries.split_off(tail.entries.len().min(kept as usize));
-        if tail.entries.is_empty() {
-            self.pledged_slots -= tail.pledged.unwrap_or(0);
-            self.pledged_pieces -= usize::from(tail.pledged.is_some());
-            self.tails.remove(&piece);
-        }
-        self.slots -= dropped.len() as u32;
-        self.release_berths(dropped.iter().filter_map(|entry| entry.berth));
-    }
-
-    /// Ends a drain, and returns the entries that it moved. Their berths are still in use.
-    pub fn pop_drained(&mut self, piece: PieceId, slots: u32, now: Instant) -> Vec<Entry> {
-        let Some(tail) = self.tails.get_mut(&piece) else { return Vec::new() };
-        let drained = tail.entries.drain(..slots as usize).collect();
-        self.pledged_pieces -= usize::from(tail.pledged.is_some());
-        self.pledged_slots -= tail.pledged.take().unwrap_or(0);
-        self.slots -= slots;
-        tail.since = now;
-        if tail.entries.is_empty() {
-            self.tails.remove(&piece);
-        }
-        drained
-    }
-
-    /// Chooses a piece for draining if nothing is gained by waiting.
-    pub fn drain_if_ripe(&mut self, piece: PieceId, may_grow: bool) {
-        if self.tails.get(&piece).is_some_and(|tail| !may_grow || tail.entries.len() as u32 >= RIPE_SLOTS) {
-            self.pledge(piece);
-        }
-    }
-
-    pub fn drain_older_than(&mut self, age: Duration, now: Instant) {
-        let stale = self.tails.iter().filter(|(_, tail)| now - tail.since >= age);
-        for piece in stale.map(|(&piece, _)| piece).collect::<Vec<_>>() {
-            self.pledge(piece);
-        }
-    }
-
-    pub fn drain_for_room(&mut self, now: Instant) {
-        // Slow syncs fill the journal with berths that are drained and not yet free. Its gaps then get so small
-        // that commits slow down further, unless idle spindles are put to making room.
-        let wants_more = |journal: &Self, pieces_per_spindle| {
-            journal.fill() > TIGHT_FILL && journal.pledged_pieces < journal.spindles * pieces_per_spindle
-        };
-        if self.unpledged_fill() <= HIGH_FILL && !wants_more(self, FEW_PIECES) {
+    /// Notes that an appended slot is durable, unless it has been cut off meanwhile.
+    pub fn appended(&mut self, JournalSlot { address, piece: id, index }: JournalSlot, now: Instant) {
+        let piece = self.pieces.get_mut(&id);
+        let Some(piece) = piece.filter(|piece| piece.length == index && index < piece.accepted) else {
             return;
+        };
+        piece.length += 1;
+        self.backlog.add(id, piece.spindle, index, address, now);
+        self.backlog.review(id, piece.may_grow());
+        self.segments_mut().retain(id, index, address);
+    }
+
+    /// Notes that compaction has made a durable copy of a slot, unless the slot has left the journal meanwhile.
+    pub fn moved(&mut self, from: Address, JournalSlot { address, piece, index }: JournalSlot) {
+        if self.backlog.relocate(piece, index, from, address) {
+            self.segments_mut().retain(piece, index, address);
+            self.segments_mut().release(from);
         }
-        let worth = |tail: &Tail| tail.entries.len() as u128 * (now - tail.since).as_nanos().max(1);
-        let mut ranked: Vec<_> =
-            self.tails.iter().map(|(&piece, tail)| (Reverse(worth(tail)), piece)).collect();
-        ranked.sort_unstable();
-        for (_, piece) in ranked {
-            if self.unpledged_fill() <= LOW_FILL && !wants_more(self, 2 * FEW_PIECES) {
-                break;
+    }
+
+    /// Announces in the piece's record that the page in which slot `index` ends is going to be written again.
+    /// Returns false if the piece no longer needs that.
+    pub fn begin_rewrite(&mut self, id: PieceId, index: u32) -> bool {
+        let is_needed = self.precedes_tail(id, index);
+        if let Some(piece) = self.pieces.get_mut(&id).filter(|_| is_needed) {
+            piece.rewriting = true;
+            self.record(id);
+        }
+        is_needed
+    }
+
+    /// Notes that the journal has a durable copy of the piece's last destaged slot. Returns whether it is still needed.
+    pub fn copied_for_rewrite(&mut self, slot: JournalSlot, now: Instant) -> bool {
+        let is_needed = self.precedes_tail(slot.piece, slot.index);
+        if is_needed {
+            self.backlog.add(slot.piece, self.pieces[&slot.piece].spindle, slot.index, slot.address, now);
+            self.segments_mut().retain(slot.piece, slot.index, slot.address);
+        }
+        is_needed
+    }
+
+    /// Notes that slots are durable on their spindle. Returns how many of them the piece still has.
+    pub fn destaged(&mut self, id: PieceId, slots: Range<u32>, now: Instant) -> u32 {
+        let Some(piece) = self.pieces.get_mut(&id).filter(|piece| piece.destaged == slots.start) else {
+            return 0;
+        };
+        (piece.destaged, piece.rewriting) = (slots.end.min(piece.length), false);
+        let (spindle, destaged, may_grow) = (piece.spindle, piece.destaged, piece.may_grow());
+        self.release_after_commit(spindle, |backlog| backlog.pop_destaged(id, destaged, now));
+        self.backlog.review(id, may_grow);
+        self.record(id);
+        destaged - slots.start
+    }
+
+    /// The live slots of a segment, in the order of their addresses.
+    pub fn slots_in(&self, segment: u32) -> Vec<JournalSlot> {
+        let Some(segments) = &self.segments else { return Vec::new() };
+        let mut slots = Vec::new();
+        for run in segments.runs_in(segment) {
+            for (index, address) in self.backlog.addresses(run.piece, run.first..run.first + run.slots) {
+                if address != Address::LOST && address.segment(&segments.geometry) == segment {
+                    slots.push(JournalSlot { address, piece: run.piece, index });
+                }
             }
-            self.pledge(piece);
+        }
+        slots.sort_unstable();
+        slots.dedup();
+        slots
+    }
+
+    /// Frees the segments that are no longer needed, and has records logged again where that will free more.
+    /// Returns whether there are any such records, and whether the membership is one of them.
+    pub fn reclaim_segments(&mut self) -> (bool, bool) {
+        let Some(mut segments) = self.segments.take() else { return (false, false) };
+        let relog = segments.reclaim(|piece, spindle| self.journal_needs_record(piece, spindle));
+        self.segments = Some(segments);
+        for &(piece, spindle) in &relog.records {
+            self.unsaved.unlogged.entry(piece).or_insert(spindle);
+        }
+        (relog.membership || !relog.records.is_empty(), relog.membership)
+    }
+
+    /// After a checkpoint, drops the records that no longer have to be logged.
+    pub fn prune_unlogged(&mut self) {
+        let mut unlogged = std::mem::take(&mut self.unsaved.unlogged);
+        unlogged.retain(|&piece, &mut spindle| self.journal_needs_record(piece, spindle));
+        self.unsaved.unlogged = unlogged;
+    }
+
+    /// Gives up the journal, with any slots that are only there, and starts an empty one if there is a device for it.
+    pub fn replace_journal(&mut self, segments: Option<Segments>, vacated: &mut Vacated) {
+        let short =
+            self.pieces_after(None).filter(|(_, piece)| piece.has_record() && piece.destaged < piece.length);
+        for id in short.map(|(id, _)| id).collect::<Vec<_>>() {
+            self.lose_tail(id, self.pieces[&id].destaged, vacated);
+        }
+        self.backlog = Backlog::new(segments.as_ref().map_or(0, Segments::limit));
+        self.segments = segments;
+        self.unsaved.released.clear();
+        self.log_all_needed_records();
+    }
+
+    pub(super) fn log_all_needed_records(&mut self) {
+        let pieces = self.pieces_after(None).map(|(id, piece)| (id, piece.spindle));
+        let needed = pieces.filter(|&(id, spindle)| self.journal_needs_record(id, spindle));
+        // A piece's own spindle comes last, and so wins over one that it has been deleted from.
+        self.unsaved.unlogged = self.unsaved.all_dirty().chain(needed).collect();
+    }
+
+    /// Shortens a piece whose last slots are gone for good.
+    pub(super) fn lose_tail(&mut self, id: PieceId, length: u32, vacated: &mut Vacated) {
+        self.mark_damaged(id, length);
+        self.fence(id);
+        let piece = self.pieces.get_mut(&id).expect("only a piece that is here loses its tail");
+        if piece.state == State::Sealed {
+            self.cut(id, length, vacated);
+        } else {
+            (piece.length, piece.accepted) = (length, length);
         }
     }
 
-    /// The pieces chosen since the last call. Each stays chosen until [`Journal::pop_drained`].
-    pub fn take_due(&mut self) -> Vec<PieceId> {
-        std::mem::take(&mut self.due)
+    pub(super) fn release_after_commit(
+        &mut self,
+        spindle: DeviceId,
+        take: impl FnOnce(&mut Backlog) -> Vec<Address>,
+    ) {
+        self.unsaved.released.extend(take(&mut self.backlog).into_iter().map(|address| (spindle, address)));
     }
 
-    fn unpledged_fill(&self) -> f32 {
-        self.slots.saturating_sub(self.pledged_slots) as f32 / self.in_use.len() as f32
+    /// The journal keeps what a table lacks. It also keeps the record of every piece that is unsealed or has slots in
+    /// it, so that a node which starts without that piece's spindle loses none of them and knows what is missing.
+    fn journal_needs_record(&self, id: PieceId, spindle: DeviceId) -> bool {
+        let piece = self.pieces.get(&id).filter(|piece| piece.spindle == spindle && piece.has_record());
+        piece.is_some_and(|piece| piece.state != State::Sealed || self.backlog.range_of(id).is_some())
+            || self.unsaved.is_dirty(id, spindle)
     }
 
-    fn pledge(&mut self, piece: PieceId) {
-        if let Some(tail) = self.tails.get_mut(&piece).filter(|tail| tail.pledged.is_none()) {
-            tail.pledged = Some(tail.entries.len() as u32);
-            self.pledged_slots += tail.entries.len() as u32;
-            self.pledged_pieces += 1;
-            self.due.push(piece);
-        }
+    fn precedes_tail(&self, id: PieceId, index: u32) -> bool {
+        self.pieces.get(&id).is_some_and(|piece| piece.destaged == index + 1)
+            && self.backlog.range_of(id).is_some_and(|tail| tail.start == index + 1)
+    }
+
+    fn segments_mut(&mut self) -> &mut Segments {
+        self.segments.as_mut().expect("the journal is not replaced during a commit")
     }
 }

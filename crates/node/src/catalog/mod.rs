@@ -1,66 +1,63 @@
 //! All that a node knows about its pieces, and every decision about them. No I/O.
 //!
-//! The catalog runs ahead of the table on flash: it collects the rows that have changed, and the store
-//! writes them with its next commit. Nothing that an old row points at is reused before then.
+//! The catalog runs ahead of the devices. It collects the records that have changed, and the store saves them with
+//! its next commit. Nothing that an old record points at is reused before then.
 
+mod backlog;
+mod batch;
 mod free_runs;
 mod journal;
 mod piece;
 mod restore;
+mod segments;
 mod space;
 mod tombstones;
+mod unsaved;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::{Bound, Range};
+use std::ops::Bound;
 
-pub use journal::Entry;
-use journal::Journal;
-pub use piece::{Piece, Span, State};
+use backlog::Backlog;
+pub use batch::{Batch, EncodedFrame};
+pub use journal::JournalSlot;
+use piece::pages_for;
+pub use piece::{Piece, State, shares_page};
+pub use restore::{Restore, SpindleState};
+pub use segments::{RESERVE_FOR_COMPACTION, RESERVE_FROM_APPENDS, Segments};
+pub use space::Access;
 use space::Space;
 use tombstones::Tombstones;
+use unsaved::Unsaved;
+use weir_core::PieceId;
 use weir_core::slot::MAX_EXTENT_SLOTS;
-use weir_core::{Heat, PieceId};
-use weir_host::Instant;
 use weir_wire::node::{Append, Holding, Mend, NodeError, Put};
 
-use crate::format::{Row, Sizes};
+use crate::format::{Change, DeviceId, Span};
 
+#[derive(Default)]
 pub struct Catalog {
     pieces: BTreeMap<PieceId, Piece>,
     damaged: BTreeSet<PieceId>,
-    space: Space,
-    pub journal: Journal,
-    /// Apart, so that a stream of deletions cannot push a fence out.
+    /// The unsealed pieces that went with a spindle while the node was running.
+    lost: BTreeSet<PieceId>,
+    /// These two are kept apart, so that a stream of deletions cannot push a fence out.
     fenced: Tombstones,
     deleted: Tombstones,
-    changes: Changes,
+    pub space: Space,
+    pub backlog: Backlog,
+    /// None while the node has no journal, or its device is missing.
+    pub segments: Option<Segments>,
+    /// Set while the slots in the journal cannot be read, or are not known to be durable.
+    pub journal_is_in_doubt: bool,
+    pub unsaved: Unsaved,
 }
 
-/// What the next commit makes durable.
-#[derive(Default)]
-pub struct Changes {
-    /// None frees the row.
-    pub rows: BTreeMap<u32, Option<Row>>,
-    /// Free once those rows are durable.
-    pub drained_berths: Vec<u32>,
-}
-
-/// Space that no piece has any more, but that an old row or a write under way may still point at.
+/// Pages that no piece has any more, but that an old record or a write under way may still point at.
 #[derive(Default)]
 #[must_use]
-pub struct Vacated {
-    spans: Vec<Span>,
-    ends: Vec<Span>,
-}
+pub struct Vacated(Vec<(DeviceId, Span)>);
 
 impl Catalog {
-    pub fn new(sizes: &Sizes) -> Self {
-        let (pieces, damaged, fenced, deleted, changes) = Default::default();
-        let (space, journal) =
-            (Space::new(sizes), Journal::new(sizes.journal_berths, sizes.shape.spindles as usize));
-        Self { pieces, damaged, space, journal, fenced, deleted, changes }
-    }
-
     pub fn piece(&self, id: PieceId) -> Option<&Piece> {
         self.pieces.get(&id)
     }
@@ -70,50 +67,53 @@ impl Catalog {
         self.pieces.range((start, Bound::Unbounded)).map(|(&id, piece)| (id, piece))
     }
 
+    pub fn pieces_on(&self, spindle: DeviceId) -> impl Iterator<Item = (PieceId, &Piece)> {
+        self.pieces_after(None).filter(move |(_, piece)| piece.spindle == spindle)
+    }
+
+    /// A piece on a device that has failed is listed as short, so that it is rebuilt and then deleted.
     pub fn holdings(&self) -> Vec<Holding> {
         let holding = |(id, piece): (PieceId, &Piece)| Holding {
             piece: id,
-            slots: piece.length,
-            reserved_slots: piece.capacity(),
+            slots: self.available_slots(piece),
+            reserved_slots: piece.capacity,
             damaged: self.damaged.contains(&id),
         };
         self.pieces_after(None).map(holding).collect()
+    }
+
+    /// How much of a piece, from its start, lies on devices that can be relied on.
+    pub fn available_slots(&self, piece: &Piece) -> u32 {
+        match self.space.access(piece.spindle) {
+            Access::Unreadable => 0,
+            _ if self.journal_is_in_doubt => piece.destaged,
+            _ => piece.length,
+        }
     }
 
     pub fn damaged(&self) -> &BTreeSet<PieceId> {
         &self.damaged
     }
 
-    /// Whether the piece has everything that it was ever given.
+    /// Whether the piece has everything that this incarnation has given it.
     pub fn has_lost_nothing(&self, id: PieceId) -> bool {
-        !self.damaged.contains(&id) && !self.deleted.has(id)
-    }
-
-    /// The slot's place in the journal, if it is there.
-    pub fn journal_entry(&mut self, id: PieceId, index: u32) -> Option<&mut Entry> {
-        self.journal.entry(id, index.checked_sub(self.pieces.get(&id)?.drained)?)
+        !self.damaged.contains(&id) && !self.deleted.has(id) && !self.lost.contains(&id)
     }
 
     pub fn accept_append(&mut self, append: &Append, slots: u32) -> Result<(), NodeError> {
-        let id = append.piece;
-        if append.at == 0 && !self.pieces.contains_key(&id) && !self.fenced.has(id) {
-            self.create(id, append.capacity_slots, State::Open)?;
-        }
-        let piece = self.accept(id, State::Open, append.at, slots)?;
+        self.create_if_new(append.piece, append.at, append.capacity_slots, State::Open)?;
+        let piece = self.accept(append.piece, State::Open, append.at, slots)?;
         piece.acknowledged = piece.acknowledged.max(append.acknowledged_slots);
         Ok(())
     }
 
-    /// Returns where to write the slots.
-    pub fn accept_put(&mut self, put: &Put, slots: u32) -> Result<Vec<Span>, NodeError> {
-        if put.at == 0 && !self.pieces.contains_key(&put.piece) && !self.fenced.has(put.piece) {
-            self.create(put.piece, put.capacity_slots, State::Unfinished)?;
-        }
+    pub fn accept_put(&mut self, put: &Put, slots: u32) -> Result<&Piece, NodeError> {
+        self.create_if_new(put.piece, put.at, put.capacity_slots, State::Unfinished)?;
         let piece = self.accept(put.piece, State::Unfinished, put.at, slots)?;
         if put.last {
             piece.state = State::Finishing;
         }
-        Ok(piece.spans_of(put.at..put.at + slots).collect())
+        Ok(piece)
     }
 
     /// Returns how many of the slots the piece has already.
@@ -126,18 +126,23 @@ impl Catalog {
         }
         self.fence(id);
         let piece = self.pieces.get_mut(&id).ok_or(NodeError::Short { slots: 0 })?;
-        let (had, capacity) = (piece.accepted, piece.capacity());
+        let had = piece.accepted;
         match piece.state {
             State::Unfinished | State::Finishing => return Err(NodeError::Closed),
+            _ if self.space.access(piece.spindle) < Access::Draining => return Err(NodeError::DiskFailed),
             _ if end <= had => return Ok(slots),
             State::Sealed => return Err(NodeError::Closed),
             _ if mend.at > had => return Err(NodeError::Short { slots: had }),
             _ => {}
         }
-        if end > capacity {
-            // Recovery has dropped the spans after a damaged row.
-            piece.spans.extend(self.space.allocate(capacity, end - capacity).ok_or(NodeError::Full)?);
-            self.record(id, capacity..end);
+        if end > piece.capacity {
+            // An earlier mend has created the piece, for a shorter log.
+            if !self.space.extend(piece.spindle, &mut piece.spans, pages_for(end) - pages_for(piece.capacity))
+            {
+                return Err(NodeError::Full);
+            }
+            piece.capacity = end;
+            self.record(id);
         }
         self.accept(id, State::Closed, had, end - had).map(|_| had - mend.at)
     }
@@ -150,98 +155,104 @@ impl Catalog {
         }
     }
 
-    /// Notes that a slot is durable in the journal, unless it has been cut off meanwhile.
-    pub fn journaled(&mut self, id: PieceId, index: u32, berth: u32, heat: Heat, now: Instant) {
-        match self.pieces.get_mut(&id).filter(|piece| piece.length == index && index < piece.accepted) {
-            Some(piece) => {
-                piece.length += 1;
-                self.journal.push(id, Entry { berth: Some(berth), heat }, now);
-                self.journal.drain_if_ripe(id, piece.may_grow());
-            }
-            None => self.journal.release_berths([berth]),
+    /// Ends appends to the pieces that `applies` picks.
+    pub fn close_where(&mut self, applies: impl Fn(&Piece) -> bool) {
+        for piece in self.pieces.values_mut().filter(|piece| piece.state == State::Open && applies(piece)) {
+            piece.state = State::Closed;
         }
     }
 
-    /// Notes that slots are durable on their spindle. Returns the entries of those that the piece still has.
-    pub fn drained(&mut self, id: PieceId, slots: Range<u32>, now: Instant) -> Vec<Entry> {
-        let Some(piece) = self.pieces.get_mut(&id).filter(|piece| piece.drained == slots.start) else {
-            return Vec::new();
-        };
-        piece.drained = slots.end.min(piece.length);
-        let entries = self.journal.pop_drained(id, piece.drained - slots.start, now);
-        self.journal.drain_if_ripe(id, piece.may_grow());
-        self.changes.drained_berths.extend(entries.iter().filter_map(|entry| entry.berth));
-        self.record(id, slots);
-        entries
+    /// Gives up the slots that a piece has accepted and the journal will not get.
+    pub fn abandon_appends(&mut self, id: PieceId) {
+        self.fence(id);
+        if let Some(piece) = self.pieces.get_mut(&id).filter(|piece| piece.has_record()) {
+            piece.accepted = piece.length;
+        }
     }
 
-    /// Enters a piece whose `slots` are all durable on their spindles in the table.
+    /// Gives a record to a piece whose `slots` are all durable on its spindle.
     pub fn finish_put(&mut self, id: PieceId, slots: u32, vacated: &mut Vacated) -> Result<(), NodeError> {
         let piece = self.pieces.get_mut(&id).filter(|piece| piece.state == State::Finishing);
         let piece = piece.ok_or(NodeError::Closed)?;
-        (piece.state, piece.drained, piece.length) = (State::Closed, slots, slots);
-        self.seal(id, slots, vacated);
-        self.record(id, 0..slots);
+        (piece.destaged, piece.length) = (slots, slots);
+        self.cut(id, slots, vacated);
         Ok(())
     }
 
     /// Cuts a piece at `slots`, or at its own length if that is less. Returns whether it is whole.
     pub fn seal(&mut self, id: PieceId, slots: u32, vacated: &mut Vacated) -> bool {
         self.fence(id);
-        let Some(piece) = self.pieces.get_mut(&id).filter(|piece| piece.is_in_table()) else {
+        let Some(piece) = self.pieces.get(&id).filter(|piece| piece.has_record()) else { return false };
+        if piece.length < slots && self.journal_is_in_doubt {
+            // The rest may come back with the journal.
             return false;
-        };
-        let length = piece.length.min(slots);
-        if piece.state != State::Sealed || length < piece.length {
-            piece.state = State::Sealed;
-            (piece.drained, piece.length, piece.accepted) = (piece.drained.min(length), length, length);
-            self.journal.truncate(id, length - piece.drained);
-            self.journal.drain_if_ripe(id, false);
-
-            let kept = piece.spans.partition_point(|span| span.first < length).max(1);
-            for span in piece.spans.drain(kept..) {
-                self.changes.rows.insert(span.row, None);
-                vacated.spans.push(span);
-            }
-            let last = &mut piece.spans[kept - 1];
-            vacated.ends.push(last.within(&(length..u32::MAX)));
-            last.slots = length - last.first;
-            self.record(id, length..length);
         }
-        length == slots && !self.damaged.contains(&id)
+        if piece.state != State::Sealed || slots < piece.length {
+            self.cut(id, slots.min(piece.length), vacated);
+        }
+        self.available_slots(&self.pieces[&id]) == slots && !self.damaged.contains(&id)
     }
 
     pub fn delete(&mut self, id: PieceId, vacated: &mut Vacated) {
         self.deleted.add(id);
+        self.lost.remove(&id);
         self.damaged.remove(&id);
-        self.journal.truncate(id, 0);
-        for span in self.pieces.remove(&id).into_iter().flat_map(|piece| piece.spans) {
-            self.changes.rows.insert(span.row, None);
-            vacated.spans.push(span);
+        let Some(piece) = self.pieces.remove(&id) else { return };
+        self.release_after_commit(piece.spindle, |backlog| backlog.truncate(id, 0));
+        self.space.forget_spans(piece.spindle, piece.spans.len().max(1));
+        vacated.0.extend(piece.spans.iter().map(|&span| (piece.spindle, span)));
+        if piece.has_record() {
+            self.unsaved.note(id, piece.spindle);
         }
     }
 
     pub fn release(&mut self, vacated: Vacated) {
-        vacated.spans.into_iter().for_each(|span| self.space.release(span));
-        vacated.ends.into_iter().for_each(|end| self.space.release_slots(end));
+        vacated.0.into_iter().for_each(|(spindle, span)| self.space.release(spindle, span));
     }
 
-    /// Believes it only of a slot that the piece still has: any other has just lost its place.
+    /// Forgets a spindle and its pieces, and returns those.
+    pub fn remove_spindle(&mut self, spindle: DeviceId) -> Vec<PieceId> {
+        let pieces: Vec<_> = self.pieces_on(spindle).map(|(id, piece)| (id, piece.state)).collect();
+        for &(id, state) in &pieces {
+            self.pieces.remove(&id);
+            self.damaged.remove(&id);
+            self.release_after_commit(spindle, |backlog| backlog.truncate(id, 0));
+            if state != State::Sealed {
+                self.lost.insert(id);
+            }
+        }
+        self.space.remove_spindle(spindle);
+        self.unsaved.remove_spindle(spindle);
+        pieces.into_iter().map(|(id, _)| id).collect()
+    }
+
+    /// Believes it only of a slot that the piece still has. Any other has merely lost its place.
     pub fn mark_damaged(&mut self, id: PieceId, index: u32) -> bool {
         let has_slot = self.pieces.get(&id).is_some_and(|piece| index < piece.length);
         if has_slot && self.damaged.insert(id) {
             tracing::warn!(piece = %id, index, "a slot is damaged");
-            self.record(id, 0..0);
+            self.record(id);
         }
         has_slot
     }
 
-    pub fn has_changes(&self) -> bool {
-        !self.changes.rows.is_empty()
+    /// What the journal or the table of `spindle` is to say about a piece.
+    pub fn change_of(&self, id: PieceId, spindle: DeviceId) -> Change {
+        match self.pieces.get(&id).filter(|piece| piece.spindle == spindle && piece.has_record()) {
+            Some(piece) => Change::Set(piece.record(id, self.damaged.contains(&id))),
+            None => Change::Delete(id),
+        }
     }
 
-    pub fn take_changes(&mut self) -> Changes {
-        std::mem::take(&mut self.changes)
+    pub fn snapshot_of(&self, spindle: DeviceId) -> Vec<Change> {
+        let pieces = self.pieces_on(spindle).filter(|(_, piece)| piece.has_record());
+        pieces.map(|(id, piece)| Change::Set(piece.record(id, self.damaged.contains(&id)))).collect()
+    }
+
+    fn create_if_new(&mut self, id: PieceId, at: u32, capacity: u32, state: State) -> Result<(), NodeError> {
+        let is_new =
+            at == 0 && !self.pieces.contains_key(&id) && !self.fenced.has(id) && !self.lost.contains(&id);
+        if is_new { self.create(id, capacity, state) } else { Ok(()) }
     }
 
     fn create(&mut self, id: PieceId, capacity: u32, state: State) -> Result<(), NodeError> {
@@ -249,11 +260,13 @@ impl Catalog {
             return Err(NodeError::Invalid);
         } else if self.deleted.has(id) {
             return Err(NodeError::Closed);
+        } else if self.space.writable_spindles() == 0 {
+            return Err(NodeError::DiskFailed);
         }
-        let spans = self.space.allocate(0, capacity).ok_or(NodeError::Full)?;
-        self.pieces.insert(id, Piece::new(spans, state));
+        let (spindle, spans) = self.space.allocate(pages_for(capacity)).ok_or(NodeError::Full)?;
+        self.pieces.insert(id, Piece::new(spindle, spans, capacity, state));
         if state != State::Unfinished {
-            self.record(id, 0..capacity);
+            self.record(id);
         }
         Ok(())
     }
@@ -261,29 +274,32 @@ impl Catalog {
     fn accept(&mut self, id: PieceId, state: State, at: u32, slots: u32) -> Result<&mut Piece, NodeError> {
         let piece = self.pieces.get_mut(&id).filter(|piece| piece.state == state && piece.accepted == at);
         let piece = piece.ok_or(NodeError::Closed)?;
-        if slots > piece.capacity() - at {
+        if slots > piece.capacity - at {
             return Err(NodeError::Invalid);
         }
         piece.accepted += slots;
         Ok(piece)
     }
 
-    /// Has the rows of the spans that overlap or touch `slots` rewritten.
-    fn record(&mut self, id: PieceId, slots: Range<u32>) {
-        let piece = &self.pieces[&id];
-        let skipped = piece.spans.partition_point(|span| span.end() < slots.start);
-        for span in piece.spans[skipped..].iter().take_while(|span| span.first <= slots.end) {
-            let row = Row {
-                piece: id,
-                first: span.first,
-                slots: span.slots,
-                drained_slots: span.within(&(0..piece.drained)).slots,
-                spindle: span.spindle,
-                start: span.start,
-                ends_sealed_piece: piece.state == State::Sealed && span.end() == piece.length,
-                damaged: self.damaged.contains(&id),
-            };
-            self.changes.rows.insert(span.row, Some(row));
-        }
+    /// Seals a piece at a length that it has.
+    fn cut(&mut self, id: PieceId, length: u32, vacated: &mut Vacated) {
+        let piece = self.pieces.get_mut(&id).expect("only a piece that is here is cut");
+        assert!(length <= piece.length, "a piece is not cut beyond its end");
+        piece.state = State::Sealed;
+        piece.rewriting &= piece.destaged <= length;
+        (piece.destaged, piece.length, piece.accepted) = (piece.destaged.min(length), length, length);
+        let (spindle, spans_before) = (piece.spindle, piece.spans.len().max(1));
+        vacated.0.extend(piece.shrink(length).into_iter().map(|span| (spindle, span)));
+        self.space.forget_spans(spindle, spans_before - piece.spans.len().max(1));
+        self.release_after_commit(spindle, |backlog| backlog.truncate(id, length));
+        self.backlog.review(id, false);
+        self.record(id);
+    }
+
+    /// Has a piece's record saved again.
+    fn record(&mut self, id: PieceId) {
+        let piece = self.pieces.get_mut(&id).expect("only a piece that is here is recorded");
+        piece.version = piece.version.wrapping_add(1);
+        self.unsaved.note(id, piece.spindle);
     }
 }

@@ -1,46 +1,26 @@
 //! What a node remembers of one piece.
 //!
 //! ```text
-//! 0              drained          length          accepted        capacity
-//! | on a spindle | in the journal | on their way  | reserved      |
+//! 0                destaged         length          accepted        capacity
+//! | on its spindle | in the journal | on their way  | reserved      |
 //! ```
+//!
+//! On its spindle, a piece is its slots one after another, from the start of a page.
 
 use std::ops::Range;
 
-use smallvec::SmallVec;
+use weir_core::PieceId;
+use weir_core::slot::{bytes_of, piece_bytes};
 
-pub type Spans = SmallVec<[Span; 1]>;
-
-/// Consecutive slots of a piece that are consecutive on a spindle.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Span {
-    pub row: u32,
-    pub first: u32,
-    pub slots: u32,
-    pub spindle: u16,
-    pub start: u32,
-}
-
-impl Span {
-    pub fn end(&self) -> u32 {
-        self.first + self.slots
-    }
-
-    /// The part that holds these slots of the piece, which may be none.
-    pub fn within(&self, slots: &Range<u32>) -> Span {
-        let first = slots.start.clamp(self.first, self.end());
-        let end = slots.end.clamp(first, self.end());
-        Span { first, slots: end - first, start: self.start + (first - self.first), ..*self }
-    }
-}
+use crate::format::{DeviceId, PAGE, Record, Span, Spans};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum State {
-    /// Takes appends.
+    /// It takes appends.
     Open,
-    /// Fenced, or found after a restart. It can still be mended.
+    /// It has been fenced, or found after a restart. It can still be mended.
     Closed,
-    /// Being put.
+    /// It is being put, and has no record yet.
     Unfinished,
     /// Its last part has arrived, and is not durable yet.
     Finishing,
@@ -49,44 +29,87 @@ pub enum State {
 
 #[derive(Debug)]
 pub struct Piece {
-    /// In order, without gaps, and at least one.
+    pub spindle: DeviceId,
     pub spans: Spans,
     pub state: State,
-    pub drained: u32,
+    /// As in [`Record`].
+    pub version: u32,
+    /// As in [`Record`].
+    pub rewriting: bool,
+    pub destaged: u32,
     pub length: u32,
     pub accepted: u32,
+    pub capacity: u32,
+    /// How many slots the writer has said to be durable on every copy.
     pub acknowledged: u32,
 }
 
+/// How many pages a piece of this many slots takes.
+pub fn pages_for(slots: u32) -> u32 {
+    (piece_bytes(slots) / PAGE) as u32
+}
+
+/// Whether the slot before this one ends within a page, which the two then share.
+pub fn shares_page(index: u32) -> bool {
+    !bytes_of(index).is_multiple_of(PAGE)
+}
+
 impl Piece {
-    pub fn new(spans: Spans, state: State) -> Self {
-        Self { spans, state, drained: 0, length: 0, accepted: 0, acknowledged: 0 }
+    pub fn new(spindle: DeviceId, spans: Spans, capacity: u32, state: State) -> Self {
+        let (version, rewriting, destaged, length, accepted, acknowledged) = Default::default();
+        Self { spindle, spans, state, version, rewriting, destaged, length, accepted, capacity, acknowledged }
     }
 
-    pub fn capacity(&self) -> u32 {
-        self.spans.last().map_or(0, Span::end)
+    pub fn record(&self, piece: PieceId, damaged: bool) -> Record {
+        Record {
+            piece,
+            version: self.version,
+            capacity_slots: self.capacity,
+            destaged_slots: self.destaged,
+            sealed: self.state == State::Sealed,
+            damaged,
+            rewriting: self.rewriting,
+            spans: self.spans.clone(),
+        }
     }
 
-    pub fn span_at(&self, index: u32) -> Span {
-        self.spans[self.spans.partition_point(|span| span.end() <= index)]
+    /// Translates bytes of the piece into bytes of its spindle's data pages.
+    pub fn locate(&self, bytes: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+        let mut span_end = 0;
+        self.spans.iter().filter_map(move |span| {
+            let span_start = span_end;
+            span_end += u64::from(span.pages) * PAGE;
+            let (start, end) = (bytes.start.max(span_start), bytes.end.min(span_end));
+            (start < end)
+                .then(|| span.start * PAGE + (start - span_start)..span.start * PAGE + (end - span_start))
+        })
     }
 
-    /// Where `slots` lie.
-    pub fn spans_of(&self, slots: Range<u32>) -> impl Iterator<Item = Span> {
-        let skipped = self.spans.partition_point(|span| span.end() <= slots.start);
-        self.spans[skipped..].iter().map(move |span| span.within(&slots)).take_while(|span| span.slots > 0)
+    /// Lowers the capacity, and returns the pages that are no longer needed.
+    pub fn shrink(&mut self, capacity: u32) -> Spans {
+        let (mut needed, mut freed) = (pages_for(capacity), Spans::new());
+        self.capacity = capacity;
+        self.spans.retain(|span| {
+            let kept = span.pages.min(needed);
+            if kept < span.pages {
+                freed.push(Span { start: span.start + u64::from(kept), pages: span.pages - kept });
+            }
+            (span.pages, needed) = (kept, needed - kept);
+            kept > 0
+        });
+        freed
     }
 
-    pub fn is_in_table(&self) -> bool {
+    pub fn has_record(&self) -> bool {
         !matches!(self.state, State::Unfinished | State::Finishing)
     }
 
     pub fn awaits_journal(&self) -> bool {
-        self.is_in_table() && self.length < self.accepted
+        self.has_record() && self.length < self.accepted
     }
 
-    /// Whether waiting could make the next drain any larger.
+    /// Whether waiting could make the next destage any larger.
     pub fn may_grow(&self) -> bool {
-        self.awaits_journal() || self.state == State::Open && self.length < self.capacity()
+        self.awaits_journal() || self.state == State::Open && self.length < self.capacity
     }
 }

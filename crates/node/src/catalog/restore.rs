@@ -1,78 +1,241 @@
-//! Rebuilds the catalog from whatever rows and berths have survived.
+//! Rebuilds the catalog from whatever the spindles' tables and the journal hold.
 //!
-//! A crash may keep any of one commit's rows and not the others, and damage may take any row or berth. So a
-//! piece is the longest prefix that its rows describe, and the rest of them are freed.
+//! A table is complete as of some frame of the journal, and the journal's later records bring it up to date. That is
+//! all that a crash needs. But a device may also be damaged, missing or an older copy of itself, and then two records
+//! can claim the same pages. The table's wins, because it lies on the same device as they do.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
+use rustc_hash::FxHashMap;
+use weir_core::PieceId;
 use weir_core::slot::MAX_EXTENT_SLOTS;
-use weir_core::{Heat, PieceId};
 use weir_host::Instant;
 
-use super::piece::Spans;
-use super::{Catalog, Entry, Piece, Span, State};
-use crate::format::Row;
+use super::backlog::Backlog;
+use super::piece::{pages_for, shares_page};
+use super::space::MAX_SPANS;
+use super::{Catalog, JournalSlot, Piece, Segments, State, Vacated};
+use crate::format::{Address, Change, DeviceId, LoggedChange, PlacedRun, Record, SpindleGeometry, Table};
+
+pub struct SpindleState {
+    pub id: DeviceId,
+    pub geometry: SpindleGeometry,
+    /// None if the spindle is missing or cannot be read.
+    pub table: Option<Table>,
+    /// How far the table is known to have come.
+    pub covered_sequence: u64,
+}
+
+/// A catalog whose pieces are known, and whose journal slots are still being found.
+pub struct Restore {
+    catalog: Catalog,
+    /// For each piece that may have slots in the journal: the index of the first, and the addresses found so far.
+    tails: FxHashMap<PieceId, (u32, Vec<Address>)>,
+}
+
+impl SpindleState {
+    pub fn is_rolled_back(&self) -> bool {
+        self.table.as_ref().is_some_and(|table| table.covered_sequence() < self.covered_sequence)
+    }
+
+    /// Whether a change in the journal says anything that the table does not know better.
+    fn accepts(&self, logged: &LoggedChange) -> bool {
+        let record = match &logged.change {
+            Change::Set(record) => Some(record),
+            Change::Delete(_) => None,
+        };
+        match &self.table {
+            // An older copy of the spindle lacks whatever the journal says has been written to it.
+            Some(_) if self.is_rolled_back() && record.is_none_or(|record| record.destaged_slots > 0) => {
+                false
+            }
+            Some(table) => logged.sequence > table.covered_sequence(),
+            None => {
+                let needs_journal =
+                    |it: &Record| !it.sealed || it.destaged_slots < it.capacity_slots || it.rewriting;
+                logged.sequence > self.covered_sequence || record.is_some_and(needs_journal)
+            }
+        }
+    }
+}
+
+impl Restore {
+    /// Takes the newest change to each piece that the journal has.
+    pub fn new(spindles: Vec<SpindleState>, changes: impl Iterator<Item = LoggedChange>) -> Self {
+        let mut by_spindle = BTreeMap::<DeviceId, Vec<LoggedChange>>::new();
+        changes.for_each(|logged| by_spindle.entry(logged.spindle).or_default().push(logged));
+        let mut catalog = Catalog::default();
+        for spindle in spindles {
+            let changes = by_spindle.remove(&spindle.id).unwrap_or_default();
+            let changes = changes.into_iter().filter(|logged| spindle.accepts(logged)).collect();
+            catalog.restore_spindle(spindle, changes);
+        }
+        let tail = |(id, piece): (PieceId, &Piece)| {
+            let first = piece.destaged - u32::from(piece.rewriting);
+            (first < piece.capacity).then_some((id, (first, Vec::new())))
+        };
+        Self { tails: catalog.pieces_after(None).filter_map(tail).collect(), catalog }
+    }
+
+    /// Runs must be offered in the order in which they were written, so that the newest copy of a slot is kept.
+    pub fn offer(&mut self, PlacedRun { run, address, .. }: &PlacedRun) {
+        let Some((first, addresses)) = self.tails.get_mut(&run.piece) else { return };
+        let end = (run.first + run.slots).min(self.catalog.pieces[&run.piece].capacity);
+        for index in run.first.max(*first)..end {
+            let nth = (index - *first) as usize;
+            addresses.resize(addresses.len().max(nth + 1), Address::LOST);
+            addresses[nth] = address.after(index - run.first);
+        }
+    }
+
+    /// The copies of destaged slots that have been found. Each must be checked, since a torn commit may have left only
+    /// the summary of a segment that held an earlier copy.
+    pub fn copies_for_rewrites(&self) -> Vec<JournalSlot> {
+        let copy = |(&piece, (index, addresses)): (&PieceId, &(u32, Vec<Address>))| {
+            let address = *addresses.first().filter(|&&address| address != Address::LOST)?;
+            self.catalog.pieces[&piece].rewriting.then_some(JournalSlot { address, piece, index: *index })
+        };
+        self.tails.iter().filter_map(copy).collect()
+    }
+
+    pub fn reject(&mut self, slot: JournalSlot) {
+        if let Some((first, addresses)) = self.tails.get_mut(&slot.piece) {
+            addresses[(slot.index - *first) as usize] = Address::LOST;
+        }
+    }
+
+    /// An unsealed piece ends at the first slot that is missing. A sealed one knows its length, so it is damaged
+    /// instead, and keeps the slots beyond. While the journal's device `is_missing`, no slot is given up.
+    pub fn finish(self, segments: Option<Segments>, is_missing: bool, now: Instant) -> Catalog {
+        let (mut catalog, mut vacated) = (self.catalog, Vacated::default());
+        catalog.backlog = Backlog::new(segments.as_ref().map_or(0, Segments::limit));
+        catalog.segments = segments;
+        if !is_missing {
+            for (id, (first, addresses)) in self.tails {
+                catalog.restore_tail(id, first, addresses, &mut vacated, now);
+            }
+        }
+        // Nothing is written to these pages before the first commit, which saves the shorter records.
+        catalog.release(vacated);
+        catalog.log_all_needed_records();
+        catalog
+    }
+}
 
 impl Catalog {
-    /// Takes rows with their numbers. Those on a spindle that has been emptied or replaced are dropped.
-    pub fn restore_rows(&mut self, mut rows: Vec<(u32, Row)>, spindle_is_ours: &[bool]) {
-        rows.sort_unstable_by_key(|(number, row)| (row.piece, row.first, row.slots, *number));
-        for rows in rows.chunk_by(|(_, one), (_, other)| one.piece == other.piece) {
-            let mut piece = Piece::new(Spans::new(), State::Closed);
-            for &(number, row) in rows {
-                let Row { first, slots, spindle, start, .. } = row;
-                let span = Span { row: number, first, slots, spindle, start };
-                let continues = piece.state != State::Sealed
-                    && first == piece.capacity()
-                    && slots <= MAX_EXTENT_SLOTS - first
-                    && row.drained_slots <= slots
-                    && spindle_is_ours.get(usize::from(spindle)) == Some(&true);
-                if !continues || !self.space.claim(span) {
-                    self.changes.rows.insert(number, None);
-                    continue;
-                }
-                piece.spans.push(span);
-                if piece.drained == first {
-                    piece.drained += row.drained_slots;
-                }
-                if row.ends_sealed_piece {
-                    piece.state = State::Sealed;
-                }
-                if row.damaged {
-                    self.damaged.insert(row.piece);
-                }
+    fn restore_spindle(&mut self, spindle: SpindleState, changes: Vec<LoggedChange>) {
+        let id = spindle.id;
+        self.space.add_spindle(id, spindle.geometry);
+        let mut saved = records_in(spindle.table.unwrap_or_default());
+        let mut newer = Vec::new();
+        for LoggedChange { sequence, change, .. } in changes {
+            self.unsaved.note(change.piece(), id);
+            let older = saved.remove(&change.piece()).map(|(_, record)| record);
+            if let Change::Set(record) = change {
+                newer.push((sequence, record, older));
             }
-            if !piece.spans.is_empty() {
-                (piece.length, piece.accepted) = (piece.drained, piece.drained);
-                self.pieces.insert(rows[0].1.piece, piece);
+        }
+
+        // If a deletion has been lost to damage, the piece that got the pages afterwards keeps them.
+        let mut saved: Vec<_> = saved.into_values().collect();
+        saved.sort_unstable_by_key(|(batch, record)| (Reverse(*batch), record.piece));
+        saved.iter().for_each(|(_, record)| _ = self.restore_record(id, record));
+        newer.sort_unstable_by_key(|(sequence, record, older)| {
+            (older.is_none(), Reverse(*sequence), record.piece)
+        });
+        let mut displaced = Vec::new();
+        for (_, record, older) in newer {
+            // The table can be ahead of the journal, if the node has run without it.
+            let is_newest = older.as_ref().is_none_or(|older| older.version <= record.version);
+            let is_restored = is_newest && self.restore_record(id, &record)
+                || older.is_some_and(|older| self.restore_record(id, &older));
+            if !is_restored && record.destaged_slots == 0 && record.capacity_slots <= MAX_EXTENT_SLOTS {
+                displaced.push(record);
             }
+        }
+        displaced.into_iter().for_each(|record| self.restore_elsewhere(id, record));
+    }
+
+    fn restore_record(&mut self, spindle: DeviceId, record: &Record) -> bool {
+        let pages: u64 = record.spans.iter().map(|span| u64::from(span.pages)).sum();
+        let is_valid = record.capacity_slots <= MAX_EXTENT_SLOTS
+            && record.destaged_slots <= record.capacity_slots
+            && record.spans.len() <= MAX_SPANS
+            && pages == pages_for(record.capacity_slots).into();
+        if !is_valid || self.pieces.contains_key(&record.piece) || !self.space.claim(spindle, &record.spans) {
+            return false;
+        }
+        let state = if record.sealed { State::Sealed } else { State::Closed };
+        let length = if record.sealed { record.capacity_slots } else { record.destaged_slots };
+        let piece = Piece {
+            version: record.version,
+            rewriting: record.rewriting && shares_page(record.destaged_slots),
+            destaged: record.destaged_slots,
+            length,
+            accepted: length,
+            ..Piece::new(spindle, record.spans.clone(), record.capacity_slots, state)
+        };
+        self.pieces.insert(record.piece, piece);
+        if record.damaged {
+            self.damaged.insert(record.piece);
+        }
+        true
+    }
+
+    /// A piece that has nothing on its spindle yet can have any pages.
+    fn restore_elsewhere(&mut self, spindle: DeviceId, mut record: Record) {
+        if let Some(spans) = self.space.allocate_on(spindle, pages_for(record.capacity_slots)) {
+            self.space.forget_spans(spindle, spans.len().max(1));
+            spans.iter().for_each(|&span| self.space.release(spindle, span));
+            record.spans = spans;
+            self.restore_record(spindle, &record);
         }
     }
 
-    /// Whether a berth that holds this slot would be of any use. Most berths are left over from drained slots.
-    pub fn lacks(&self, id: PieceId, index: u32) -> bool {
-        self.pieces.get(&id).is_some_and(|piece| (piece.drained..piece.capacity()).contains(&index))
-    }
-
-    /// An unsealed piece ends at the first slot that is missing. A sealed one knows its length, so it is
-    /// damaged instead, and keeps the slots beyond.
-    pub fn restore_berths(&mut self, berths: &BTreeMap<(PieceId, u32), u32>, now: Instant) {
-        let mut gaps = Vec::new();
-        for (&id, piece) in &mut self.pieces {
-            for index in piece.drained..piece.capacity() {
-                let berth = berths.get(&(id, index)).copied();
-                match berth {
-                    Some(berth) => self.journal.claim_berth(berth),
-                    None if piece.state == State::Sealed => gaps.push((id, index)),
-                    None => break,
-                }
-                self.journal.push(id, Entry { berth, heat: Heat::COLD }, now);
-                (piece.length, piece.accepted) = (index + 1, index + 1);
+    fn restore_tail(
+        &mut self,
+        id: PieceId,
+        first: u32,
+        found: Vec<Address>,
+        vacated: &mut Vacated,
+        now: Instant,
+    ) {
+        let piece = self.pieces.get_mut(&id).expect("a tail belongs to a piece");
+        let (mut first_gap, mut end) = (None, piece.destaged);
+        for (index, address) in (first..).zip(found) {
+            match address {
+                // The copy for a rewrite was not durable yet, so the rewrite had not begun.
+                Address::LOST if index < piece.destaged => continue,
+                Address::LOST if piece.state != State::Sealed => break,
+                Address::LOST => first_gap = first_gap.or(Some(index)),
+                _ => self.segments.as_mut().expect("a slot was found in it").retain(id, index, address),
             }
-            self.journal.drain_if_ripe(id, false);
+            self.backlog.add(id, piece.spindle, index, address, now);
+            end = index + 1;
         }
-        for (id, index) in gaps {
+        piece.length = piece.length.max(end);
+        piece.accepted = piece.length;
+        if end < piece.length {
+            self.lose_tail(id, end, vacated);
+        }
+        if let Some(index) = first_gap {
             self.mark_damaged(id, index);
         }
+        self.backlog.review(id, false);
     }
+}
+
+/// The newest record of each piece in a table, with the number of the batch that it came in.
+fn records_in(table: Table) -> FxHashMap<PieceId, (usize, Record)> {
+    let mut records = FxHashMap::default();
+    for (number, batch) in table.batches.into_iter().enumerate() {
+        for change in batch.changes {
+            match change {
+                Change::Set(record) => records.insert(record.piece, (number, record)),
+                Change::Delete(piece) => records.remove(&piece),
+            };
+        }
+    }
+    records
 }

@@ -1,67 +1,148 @@
-//! Room on the spindles, and rows in the table to describe it.
+//! The room on each spindle, and the choice of a spindle for a new piece.
 
-use smallvec::SmallVec;
+use std::collections::BTreeMap;
 
 use super::free_runs::FreeRuns;
-use super::piece::{Span, Spans};
-use crate::format::Sizes;
+use crate::format::{DeviceId, Span, Spans, SpindleGeometry};
 
-pub struct Space {
-    spindles: Vec<FreeRuns>,
-    rows: FreeRuns,
-    next_spindle: usize,
+/// A record with more might not fit into a frame of the smallest journal.
+pub const MAX_SPANS: usize = 1024;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Access {
+    Unreadable,
+    ReadOnly,
+    /// Its pieces can still be written, but it gets no new ones.
+    Draining,
+    Full,
 }
 
+struct Spindle {
+    free: FreeRuns,
+    data_pages: u64,
+    /// How many more spans its table has room for. A piece without any counts as one.
+    spare_spans: u64,
+    access: Access,
+    /// Grows with its free pages while other spindles are chosen.
+    credit: i64,
+}
+
+#[derive(Default)]
+pub struct Space(BTreeMap<DeviceId, Spindle>);
+
 impl Space {
-    pub fn new(sizes: &Sizes) -> Self {
-        let spindles = (0..sizes.shape.spindles).map(|spindle| FreeRuns::new(sizes.slots_on(spindle)));
-        Self { spindles: spindles.collect(), rows: FreeRuns::new(sizes.rows), next_spindle: 0 }
+    pub fn add_spindle(&mut self, id: DeviceId, geometry: SpindleGeometry) {
+        let SpindleGeometry { data_pages, max_spans: spare_spans, .. } = geometry;
+        let free = FreeRuns::new(data_pages);
+        self.0.insert(id, Spindle { free, data_pages, spare_spans, access: Access::Unreadable, credit: 0 });
     }
 
-    /// One span on the next spindle that has such a run, and otherwise as few spans as will do.
-    pub fn allocate(&mut self, first: u32, slots: u32) -> Option<Spans> {
-        if self.spindles.iter().map(|free| u64::from(free.total())).sum::<u64>() < slots.into() {
-            return None;
+    pub fn remove_spindle(&mut self, id: DeviceId) {
+        self.0.remove(&id);
+    }
+
+    pub fn access(&self, id: DeviceId) -> Access {
+        self.0.get(&id).map_or(Access::Unreadable, |spindle| spindle.access)
+    }
+
+    pub fn set_access(&mut self, id: DeviceId, access: Access) {
+        self.spindle(id).access = access;
+    }
+
+    pub fn writable_spindles(&self) -> usize {
+        self.0.values().filter(|spindle| spindle.access >= Access::Draining).count()
+    }
+
+    pub fn used_pages(&self, id: DeviceId) -> u64 {
+        self.0.get(&id).map_or(0, |spindle| spindle.data_pages - spindle.free.total())
+    }
+
+    /// A page that no piece has. Unless the spindle is nearly full, `random` makes it one that was never written.
+    pub fn unused_page(&self, id: DeviceId, random: u64) -> Option<u64> {
+        self.0.get(&id)?.free.longest().map(|run| run.start + random % (run.end - run.start))
+    }
+
+    /// Finds room for a new piece. The spindles take turns in proportion to their free room, so that they share the
+    /// load and become full together.
+    pub fn allocate(&mut self, pages: u32) -> Option<(DeviceId, Spans)> {
+        let (mut candidates, mut all_free) = (Vec::new(), 0);
+        for (&id, spindle) in &mut self.0 {
+            if spindle.access == Access::Full && spindle.free.total() >= pages.into() {
+                spindle.credit += spindle.free.total().cast_signed();
+                all_free += spindle.free.total().cast_signed();
+                candidates.push((spindle.credit, id));
+            }
         }
-        let (mut spans, mut taken) = (SmallVec::new(), 0);
-        while taken < slots || spans.is_empty() {
-            let Some(row) = self.rows.take(1).next() else {
-                spans.into_iter().for_each(|span| self.release(span));
-                return None;
-            };
-            let spindle = self.spindle_for(slots - taken);
-            let run = self.spindles[spindle].take(slots - taken);
-            let (spindle, start, slots) = (spindle as u16, run.start, run.end - run.start);
-            spans.push(Span { row, first: first + taken, slots, spindle, start });
-            taken += slots;
+        candidates.sort_unstable();
+        let (id, spans) =
+            candidates.iter().rev().find_map(|&(_, id)| Some((id, self.allocate_on(id, pages)?)))?;
+        self.spindle(id).credit -= all_free;
+        Some((id, spans))
+    }
+
+    pub fn allocate_on(&mut self, id: DeviceId, pages: u32) -> Option<Spans> {
+        let (spindle, mut spans) = (self.spindle(id), Spans::new());
+        spindle.spare_spans = spindle.spare_spans.checked_sub(1)?;
+        if self.extend(id, &mut spans, pages) {
+            return Some(spans);
         }
-        Some(spans)
+        self.forget_spans(id, 1);
+        None
     }
 
-    /// Takes the place that a row names, unless it does not exist or is taken.
-    pub fn claim(&mut self, span: Span) -> bool {
-        let spindle = self.spindles.get_mut(usize::from(span.spindle));
-        let end = span.start.checked_add(span.slots);
-        spindle.zip(end).is_some_and(|(free, end)| free.claim(span.start..end))
-            && self.rows.claim(span.row..span.row + 1)
+    /// Adds pages to a piece in as few spans as will do, or changes nothing.
+    pub fn extend(&mut self, id: DeviceId, spans: &mut Spans, pages: u32) -> bool {
+        let (spindle, before, mut wanted) = (self.spindle(id), spans.len(), u64::from(pages));
+        let most_spans = MAX_SPANS.min(before.max(1) + spindle.spare_spans.min(MAX_SPANS as u64) as usize);
+        while wanted > 0 && wanted <= spindle.free.total() && spans.len() < most_spans {
+            let run = spindle.free.take(wanted);
+            wanted -= run.end - run.start;
+            spans.push(Span { start: run.start, pages: (run.end - run.start) as u32 });
+        }
+        if wanted > 0 {
+            spans.drain(before..).for_each(|span| spindle.give_back(span));
+        }
+        spindle.spare_spans -= (spans.len().max(1) - before.max(1)) as u64;
+        wanted == 0
     }
 
-    pub fn release(&mut self, span: Span) {
-        self.release_slots(span);
-        self.rows.give_back(span.row..span.row + 1);
+    /// Takes the pages that a record names, unless any of them does not exist or is taken.
+    pub fn claim(&mut self, id: DeviceId, spans: &[Span]) -> bool {
+        let spindle = self.spindle(id);
+        let Some(spare_spans) = spindle.spare_spans.checked_sub(spans.len().max(1) as u64) else {
+            return false;
+        };
+        let mut claim = |span: &&Span| {
+            span.start.checked_add(span.pages.into()).is_some_and(|end| spindle.free.claim(span.start..end))
+        };
+        let claimed = spans.iter().take_while(&mut claim).count();
+        if claimed < spans.len() {
+            spans[..claimed].iter().for_each(|&span| spindle.give_back(span));
+            return false;
+        }
+        spindle.spare_spans = spare_spans;
+        true
     }
 
-    /// For the end of a span whose row lives on.
-    pub fn release_slots(&mut self, span: Span) {
-        self.spindles[usize::from(span.spindle)].give_back(span.start..span.start + span.slots);
+    /// Notes that the table has this many fewer spans to describe.
+    pub fn forget_spans(&mut self, id: DeviceId, spans: usize) {
+        self.spindle(id).spare_spans += spans as u64;
     }
 
-    fn spindle_for(&mut self, slots: u32) -> usize {
-        let count = self.spindles.len();
-        let in_turn = (0..count).map(|step| (self.next_spindle + step) % count);
-        let chosen = in_turn.min_by_key(|&spindle| slots.saturating_sub(self.spindles[spindle].longest()));
-        let chosen = chosen.expect("a node has a spindle");
-        self.next_spindle = chosen + 1;
-        chosen
+    /// Does nothing if the spindle has been removed meanwhile.
+    pub fn release(&mut self, id: DeviceId, span: Span) {
+        if let Some(spindle) = self.0.get_mut(&id) {
+            spindle.give_back(span);
+        }
+    }
+
+    fn spindle(&mut self, id: DeviceId) -> &mut Spindle {
+        self.0.get_mut(&id).expect("a piece's spindle is known")
+    }
+}
+
+impl Spindle {
+    fn give_back(&mut self, span: Span) {
+        self.free.give_back(span.start..span.start + u64::from(span.pages));
     }
 }

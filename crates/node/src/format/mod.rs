@@ -1,13 +1,19 @@
-//! The bytes on a node's disks, as `docs/formats/node.md` describes them.
+//! The bytes on a node's devices, as `docs/formats/node.md` describes them. No I/O.
 
-mod binding;
+mod frame;
+mod geometry;
+mod journal;
 mod label;
-mod row;
-mod sizes;
+mod record;
+mod salt;
+mod table;
 #[cfg(test)]
 mod tests;
 
-pub use binding::{BERTH_BYTES, Binding};
-pub use label::{FORMAT, LABEL_BYTES, Label, PERFORATED_FORMAT, Shape};
-pub use row::{ROW_BYTES, Row};
-pub use sizes::{PAGE_BYTES, Sizes};
+pub use frame::Frames;
+pub use geometry::{FlashGeometry, PAGE, SpindleGeometry};
+pub use journal::{Address, JournalHeader, LoggedChange, PlacedRun, Run, SegmentContents};
+pub use label::{DeviceId, LABEL_BYTES, Label, LabelError};
+pub use record::{Change, Member, Membership, Record, SavedStamps, Span, Spans};
+pub use salt::Salt;
+pub use table::{Table, TableArea, TableBatch};

@@ -5,12 +5,13 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use bytes::{Buf, Bytes};
+use weir_core::PieceId;
 use weir_core::slot::bytes_of;
-use weir_core::{Heat, PieceId};
 use weir_wire::node::{Append, Fence, Fenced, JournalRoom, Mend, NodeError, Probe};
 use weir_wire::rpc::Responder;
 
 use super::{Store, receive};
+use crate::catalog::State;
 
 /// Beyond this many slots waiting for the journal, the node says that it is busy.
 const MAX_STAGED_SLOTS: u32 = 16 << 10;
@@ -37,41 +38,35 @@ pub(super) struct Staged {
     pub piece: Option<PieceId>,
     pub indices: Range<u32>,
     pub slots: Bytes,
-    pub heat: std::vec::IntoIter<Heat>,
 }
 
 impl Store {
-    pub fn append(&self, append: Append, slots: Bytes, appender: Appender) {
+    pub fn append(&self, append: &Append, slots: Bytes, appender: Appender) {
         self.stage(appender, || {
-            let count = receive(append.at, &slots, &append.heat)?;
+            let count = receive(append.at, &slots)?;
             if append.incarnation != self.incarnation {
                 return Err(NodeError::Closed);
             }
             if let Some(stamp) = append.opened {
                 self.change_stamps(|stamps| stamps.relay(stamp))?;
             }
-            self.catalog.borrow_mut().accept_append(&append, count)?;
-            self.retained.borrow_mut().offer(append.piece, append.at, &slots);
-            let indices = append.at..append.at + count;
-            Ok(Staged { piece: Some(append.piece), indices, slots, heat: append.heat.into_iter() })
+            self.catalog.borrow_mut().accept_append(append, count)?;
+            Ok(Staged { piece: Some(append.piece), indices: append.at..append.at + count, slots })
         });
     }
 
     /// Slots that are skipped may not be durable yet, so even a mend with nothing to add takes its turn.
     pub fn mend(&self, mend: Mend, mut slots: Bytes, appender: Appender) {
         self.stage(appender, || {
-            let count = receive(mend.at, &slots, &[])?;
+            let count = receive(mend.at, &slots)?;
             let skipped = self.catalog.borrow_mut().accept_mend(&mend, count)?;
             slots.advance(bytes_of(skipped) as usize);
-            let indices = mend.at + skipped..mend.at + count;
-            Ok(Staged { piece: Some(mend.piece), indices, slots, heat: Default::default() })
+            Ok(Staged { piece: Some(mend.piece), indices: mend.at + skipped..mend.at + count, slots })
         });
     }
 
     pub fn probe(&self, appender: Appender) {
-        self.stage(appender, || {
-            Ok(Staged { piece: None, indices: 0..0, slots: Bytes::new(), heat: Default::default() })
-        });
+        self.stage(appender, || Ok(Staged { piece: None, indices: 0..0, slots: Bytes::new() }));
     }
 
     /// Takes effect at once. The answer waits for the appends that had been accepted.
@@ -79,36 +74,52 @@ impl Store {
         self.catalog.borrow_mut().fence(fence.piece);
         let store = self.clone();
         async move {
+            store.check_recovered()?;
             if !store.is_reconciled() {
                 return Err(NodeError::Unknown);
             }
+            let is_pending =
+                || store.catalog.borrow().piece(fence.piece).is_some_and(|piece| piece.awaits_journal());
+            store.commits.ended.until(|| !is_pending() || store.check_recovered().is_err()).await;
             store.check_recovered()?;
-            Ok(store.commits.ended.until_some(|| store.fenced(fence)).await)
+            store.fenced(fence)
         }
     }
 
-    fn fenced(&self, fence: Fence) -> Option<Fenced> {
-        let (catalog, failed) = (self.catalog.borrow(), self.files.health.has_failed());
+    /// A copy that lies on a device which has failed is not short. It is out of reach, and may come back.
+    fn fenced(&self, fence: Fence) -> Result<Fenced, NodeError> {
+        let (catalog, is_same_incarnation) = (self.catalog.borrow(), fence.incarnation == self.incarnation);
         let piece = catalog.piece(fence.piece);
-        if piece.is_some_and(|piece| piece.awaits_journal()) && !failed {
-            return None;
+        let lacks_journal = self.journal().is_some_and(|journal| !journal.is_loaded());
+        let may_be_longer =
+            lacks_journal && !is_same_incarnation && piece.is_none_or(|it| it.state != State::Sealed);
+        if may_be_longer || piece.is_some_and(|piece| catalog.available_slots(piece) < piece.length) {
+            return Err(NodeError::DiskFailed);
         }
-        Some(Fenced {
+        let has_lost_nothing = catalog.has_lost_nothing(fence.piece);
+        let is_unbroken = self.membership.borrow().intact_incarnations.contains(&fence.incarnation);
+        Ok(Fenced {
             slots: piece.map_or(0, |piece| piece.length),
             acknowledged_slots: piece.map_or(0, |piece| piece.acknowledged),
-            witness: fence.incarnation == self.incarnation
-                && catalog.has_lost_nothing(fence.piece)
-                && !failed,
-            intact: fence.incarnation.0 >> 32 == self.incarnation.0 >> 32
-                && catalog.has_lost_nothing(fence.piece)
-                && !failed,
+            witness: is_same_incarnation && has_lost_nothing && self.trouble().is_none(),
+            intact: (is_same_incarnation || is_unbroken) && has_lost_nothing,
         })
     }
 
     fn stage(&self, appender: Appender, accept: impl FnOnce() -> Result<Staged, NodeError>) {
-        let has_room =
-            if self.commits.staged_slots() < MAX_STAGED_SLOTS { Ok(()) } else { Err(NodeError::Busy) };
-        match self.check_health().and(has_room).and_then(|()| accept()) {
+        let accepted = self.check_recovered().and_then(|()| {
+            if !self.takes_appends()
+                || !self.journal_is_writable()
+                || self.catalog.borrow().journal_is_in_doubt
+            {
+                Err(NodeError::DiskFailed)
+            } else if self.commits.staged_slots() >= MAX_STAGED_SLOTS {
+                Err(NodeError::Busy)
+            } else {
+                accept()
+            }
+        });
+        match accepted {
             Ok(staged) => self.commits.stage(staged, appender),
             Err(refusal) => appender.reply(Err(refusal)),
         }

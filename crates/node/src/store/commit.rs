@@ -1,211 +1,449 @@
-//! Group commit. One task writes all waiting appends, the rows that have changed and perhaps the label, and
-//! syncs once. Whatever arrives meanwhile makes up the next batch.
+//! Group commit. One task puts all waiting appends, the records that have changed and the stamps into one durable write
+//! to the journal. Whatever arrives meanwhile makes up the next batch.
 //!
-//! A full journal holds up appends only. Rows are written in place, so sealing and deleting go ahead.
+//! A full journal holds up appends only. If it has no room even for records, or has failed, they are committed to the
+//! spindles' tables instead.
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
+use std::io;
 use std::rc::Rc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use weir_core::slot::SLOT_BYTES;
-use weir_core::{Heat, PieceId};
+use bytes::{Buf, Bytes};
+use futures::future::join_all;
+use tokio::sync::{Mutex, oneshot};
+use weir_core::PieceId;
+use weir_core::slot::{self, SLOT_BYTES};
+use weir_device::Device;
 use weir_host::Signal;
-use weir_wire::node::NodeError;
+use weir_wire::node::{Class, NodeError};
 
-use super::Store;
 use super::append::{Appender, Staged};
-use super::files::Write;
-use crate::catalog::Catalog;
-use crate::format::{Label, ROW_BYTES, Row};
-use crate::stamps::Stamps;
+use super::disk::Disk;
+use super::health::zeros;
+use super::{Phase, Store};
+use crate::catalog::{
+    Batch, Catalog, EncodedFrame, JournalSlot, RESERVE_FOR_COMPACTION, RESERVE_FROM_APPENDS,
+};
+use crate::format::{Address, DeviceId, Frames, JournalHeader, SegmentContents};
 
-/// Client reads of flash queue behind a batch, so it is kept to a few milliseconds. With less, a disk whose syncs
+/// Client reads of flash queue behind a batch, so it is kept to a few milliseconds. With less, a device whose syncs
 /// have slowed to 30 ms could not keep up with a large node's appends.
 const MAX_BATCH_SLOTS: u32 = 1024;
 
 #[derive(Default)]
 pub struct Commits {
-    staged: RefCell<VecDeque<(Staged, Appender)>>,
+    /// Held during a commit, and while the journal is being changed in any other way.
+    pub lock: Mutex<()>,
+    pub membership_is_unlogged: Cell<bool>,
+    /// Raised after each commit, and when the journal's device fails or works again.
+    pub ended: Signal,
+    appends: RefCell<VecDeque<(Staged, Appender)>>,
     staged_slots: Cell<u32>,
-    asked: Cell<bool>,
-    label_asked: Cell<bool>,
-    saved_stamps: Cell<Stamps>,
+    /// Slots that compaction has read. Those that the next commit has no room for are dropped.
+    moves: RefCell<Vec<(JournalSlot, Bytes)>>,
+    rewrites: RefCell<VecDeque<RewriteCopy>>,
+    is_asked: Cell<bool>,
+    /// Whether the next commit's records will free a segment.
+    frees_segments: Cell<bool>,
     work: Signal,
     begun_count: Cell<u64>,
     ended_count: Cell<u64>,
-    /// Also raised when the store fails.
-    pub ended: Signal,
+    last_durable_count: Cell<u64>,
+    saved_stamps_revision: Cell<u64>,
+    /// Of the last frame that was tried, and of the last that is durable.
+    last_sequence: Cell<u64>,
+    durable_sequence: Cell<u64>,
+    /// The first frame that recovery found and could not be sure of.
+    recovered_unconfirmed: Cell<u64>,
+    /// The offsets and sizes of frames whose commit failed.
+    failed_frames: RefCell<Vec<(u64, usize)>>,
 }
 
-impl Commits {
-    /// Counts a call with no slots as one, so that those are bounded too.
-    pub fn staged_slots(&self) -> u32 {
-        self.staged_slots.get() + self.staged.borrow().len() as u32
-    }
-
-    pub fn stage(&self, staged: Staged, appender: Appender) {
-        self.staged_slots.update(|slots| slots + staged.indices.len() as u32);
-        self.staged.borrow_mut().push_back((staged, appender));
-        self.work.raise();
-    }
-
-    pub fn ask(&self) {
-        self.asked.set(true);
-        self.work.raise();
-    }
-
-    pub fn ask_with_label(&self) {
-        self.label_asked.set(true);
-        self.ask();
-    }
+/// The last destaged slot of a piece, which must be in the journal while its last page is written again.
+pub struct RewriteCopy {
+    pub piece: PieceId,
+    pub index: u32,
+    pub slot: Bytes,
+    pub done: oneshot::Sender<()>,
 }
 
+/// What a batch holds. Its slots are the moves, the copies for rewrites, and then the appended ones.
 #[derive(Default)]
-struct Batch {
-    /// Two parts for each slot.
-    berths: Vec<Bytes>,
-    slots: Vec<Journaled>,
+struct Contents {
+    has_all_records: bool,
+    has_membership: bool,
+    records: Vec<(PieceId, DeviceId)>,
+    released: Vec<(DeviceId, Address)>,
+    moves: Vec<Address>,
+    rewrites: Vec<oneshot::Sender<()>>,
     /// The calls whose last slot is in this batch or an earlier one.
     calls: Vec<(Staged, Appender)>,
 }
 
-struct Journaled {
-    piece: PieceId,
-    index: u32,
-    berth: u32,
-    heat: Heat,
+impl Commits {
+    pub fn after_recovery(last_sequence: u64, first_unconfirmed: u64) -> Self {
+        Self {
+            membership_is_unlogged: Cell::new(true),
+            last_sequence: Cell::new(last_sequence),
+            durable_sequence: Cell::new(last_sequence),
+            recovered_unconfirmed: Cell::new(first_unconfirmed),
+            ..Self::default()
+        }
+    }
+
+    pub fn durable_sequence(&self) -> u64 {
+        self.durable_sequence.get()
+    }
+
+    /// Counts a call with no slots as one, so that those are bounded too.
+    pub fn staged_slots(&self) -> u32 {
+        self.staged_slots.get() + self.appends.borrow().len() as u32
+    }
+
+    pub fn stage(&self, staged: Staged, appender: Appender) {
+        self.staged_slots.update(|slots| slots + staged.indices.len() as u32);
+        self.appends.borrow_mut().push_back((staged, appender));
+        self.work.raise();
+    }
+
+    pub fn stage_moves(&self, moves: Vec<(JournalSlot, Bytes)>) {
+        self.moves.replace(moves);
+    }
+
+    pub fn stage_rewrite_copy(&self, copy: RewriteCopy) {
+        self.rewrites.borrow_mut().push_back(copy);
+        self.work.raise();
+    }
+
+    pub fn ask(&self) {
+        self.is_asked.set(true);
+        self.work.raise();
+    }
+
+    pub fn forget_journal(&self) {
+        self.failed_frames.take();
+        self.durable_sequence.set(self.last_sequence.get());
+    }
 }
 
 impl Store {
-    /// Returns once all that the catalog knows now is durable.
+    /// Returns once all that the catalog knows now is durable. Without the journal, that leaves out the pieces on
+    /// spindles that have failed.
     pub(super) async fn commit(&self) -> Result<(), NodeError> {
         let commits = &self.commits;
         let needed = commits.begun_count.get() + 1;
         commits.ask();
-        commits.ended.until(|| commits.ended_count.get() >= needed || self.files.health.has_failed()).await;
-        self.check_health()
-    }
-
-    /// Until recovery's own commit has succeeded, the lengths that it found may not be durable.
-    pub(super) fn check_recovered(&self) -> Result<(), NodeError> {
-        if self.commits.ended_count.get() == 0 { Err(NodeError::DiskFailed) } else { Ok(()) }
+        commits
+            .ended
+            .until(|| commits.ended_count.get() >= needed || self.phase.get() == Phase::Stopped)
+            .await;
+        if commits.last_durable_count.get() >= needed { Ok(()) } else { Err(NodeError::DiskFailed) }
     }
 
     pub(super) fn stamps_are_saved(&self) -> bool {
-        self.commits.saved_stamps.get() == self.stamps()
+        self.commits.saved_stamps_revision.get() == self.stamps.get().revision
     }
 
-    pub(super) async fn commit_for_ever(self: Rc<Self>) {
-        let commits = &self.commits;
-        let can_append =
-            || !commits.staged.borrow().is_empty() && self.catalog.borrow().journal.free_berths() > 0;
-        while !self.files.health.has_failed() {
-            commits.work.until(|| commits.asked.get() || can_append()).await;
-            self.commit_once().await;
+    pub(super) fn journal_is_writable(&self) -> bool {
+        self.journal().is_some_and(|journal| journal.permit().is_ok())
+    }
+
+    /// To be called when the journal's device may have failed or come back.
+    pub(super) fn journal_changed(&self) {
+        // A commit that is under way does this itself when it ends.
+        if !self.journal_is_writable() && self.commits.lock.try_lock().is_ok() {
+            self.refuse_staged();
         }
-        self.refuse_staged();
+        self.commits.work.raise();
+        self.commits.ended.raise();
     }
 
     pub(super) fn refuse_staged(&self) {
         self.commits.staged_slots.set(0);
-        self.commits.staged.take().into_iter().for_each(|(_, call)| call.reply(Err(NodeError::DiskFailed)));
+        self.commits.moves.take();
+        self.commits.rewrites.take();
+        self.refuse(self.commits.appends.take());
         self.commits.ended.raise();
     }
 
-    pub(super) async fn commit_once(&self) {
-        let commits = &self.commits;
-        commits.asked.set(false);
-        commits.begun_count.update(|count| count + 1);
-        let mut batch = self.next_batch();
-        let changes = self.catalog.borrow_mut().take_changes();
-        let mut writes = self.row_writes(&changes.rows);
-        // A probe must wait for a real write, and the label is one that changes nothing.
-        let probed = batch.slots.is_empty() && !batch.calls.is_empty();
-        // An older store knows nothing of these slots. It must be refused from the moment they are acknowledged.
-        let outruns_stamp = !batch.slots.is_empty() && !self.stamps_are_saved();
-        let label = (commits.label_asked.take() || probed || outruns_stamp).then(|| self.label());
-        writes.extend(label.map(|label| (0, vec![label.encode()])));
-        let mut berths = std::mem::take(&mut batch.berths).into_iter();
-        for run in batch.slots.chunk_by(|one, next| one.berth + 1 == next.berth) {
-            writes
-                .push((self.sizes.berth_offset(run[0].berth), berths.by_ref().take(2 * run.len()).collect()));
+    /// Makes sure that recovery will not find the frames of a commit that failed. They may be readable without being
+    /// durable.
+    pub(super) async fn erase_failed_frames(&self, disk: &Disk, device: &Device) -> io::Result<()> {
+        let _no_commit = self.commits.lock.lock().await;
+        if self.membership.borrow().journal == Some(disk.id) {
+            let frames = self.commits.failed_frames.borrow().clone();
+            for (offset, bytes) in frames {
+                device.write_durably(Class::Client, offset, vec![zeros(bytes)]).await?;
+            }
+            self.commits.failed_frames.take();
         }
-
-        if !writes.is_empty() && self.files.commit(writes).await.is_err() {
-            return batch.calls.into_iter().for_each(|(_, call)| call.reply(Err(NodeError::DiskFailed)));
-        }
-
-        if let Some(label) = label {
-            commits.saved_stamps.set(label.stamps);
-        }
-        self.apply(batch, changes.drained_berths);
-        commits.ended_count.update(|count| count + 1);
-        commits.ended.raise();
+        Ok(())
     }
 
-    fn label(&self) -> Label {
-        Label { disk: self.disk, shape: self.sizes.shape, spindle: None, stamps: self.stamps() }
+    pub(super) async fn commit_for_ever(self: Rc<Self>) {
+        let commits = &self.commits;
+        loop {
+            commits.work.until(|| commits.is_asked.get() || self.has_slots_to_log()).await;
+            let _lock = commits.lock.lock().await;
+            commits.is_asked.set(false);
+            commits.begun_count.update(|count| count + 1);
+            if self.commit_to_journal().await || self.commit_to_tables().await {
+                commits.last_durable_count.set(commits.begun_count.get());
+            }
+            if !self.journal_is_writable() {
+                self.refuse_staged();
+            }
+            self.tend_journal();
+            commits.ended_count.set(commits.begun_count.get());
+            commits.ended.raise();
+        }
+    }
+
+    /// The caller holds the lock. Returns whether the stamps, and the records of the spindles that work, are durable.
+    pub(super) async fn commit_to_tables(&self) -> bool {
+        let (keeper, stamps_revision) = (self.stamp_keeper(), self.stamps.get().revision);
+        let released = std::mem::take(&mut self.catalog.borrow_mut().unsaved.released);
+        let saved = self.checkpoint_all(Class::Client).await;
+        let (free, kept) = released.into_iter().partition(|(spindle, _)| saved.contains(spindle));
+        let mut catalog = self.catalog.borrow_mut();
+        release(&mut catalog, free);
+        catalog.unsaved.released.extend::<Vec<_>>(kept);
+        catalog.prune_unlogged();
+        let is_durable = keeper.is_some_and(|keeper| saved.contains(&keeper));
+        if is_durable {
+            self.commits.saved_stamps_revision.set(stamps_revision);
+        }
+        is_durable
+    }
+
+    fn has_slots_to_log(&self) -> bool {
+        let (commits, catalog) = (&self.commits, self.catalog.borrow());
+        let Some(segments) = &catalog.segments else { return false };
+        let has_slots = !commits.appends.borrow().is_empty() && segments.room_for_appends() > 0
+            || !commits.rewrites.borrow().is_empty() && segments.free().len() > RESERVE_FOR_COMPACTION;
+        has_slots && self.journal_is_writable()
+    }
+
+    /// Returns whether the stamps and all records are durable.
+    async fn commit_to_journal(&self) -> bool {
+        let Some(journal) = self.journal() else { return false };
+        let Ok(permit) = journal.permit() else { return false };
+        let stamps_revision = self.stamps.get().revision;
+        let Some((batch, contents)) = self.next_batch() else { return false };
+        let (frames, salt) = (Frames(journal.id), self.salt());
+        let encoded = self
+            .host
+            .pass_over(batch.slots() as usize * SLOT_BYTES, move || batch.encode(frames, salt))
+            .await;
+        encoded.last().inspect(|frame| self.commits.last_sequence.set(frame.header.sequence));
+
+        let write = async |frame: &EncodedFrame| {
+            journal
+                .for_writing(permit)?
+                .write_durably(Class::Client, frame.offset, vec![frame.bytes.clone()])
+                .await
+        };
+        if join_all(encoded.iter().map(write)).await.iter().any(Result::is_err) {
+            self.commits
+                .failed_frames
+                .borrow_mut()
+                .extend(encoded.iter().map(|it| (it.offset, it.bytes.len())));
+            self.undo(contents);
+            return false;
+        }
+
+        if let Some(frame) = encoded.last() {
+            self.commits.durable_sequence.set(frame.header.sequence);
+            self.commits.saved_stamps_revision.set(stamps_revision);
+        }
+        let has_all_records = contents.has_all_records;
+        self.apply(&journal, &encoded, contents);
+        has_all_records
+    }
+
+    /// Returns None if the room that is left must be kept for compaction.
+    fn next_batch(&self) -> Option<(Batch, Contents)> {
+        let (commits, mut catalog) = (&self.commits, self.catalog.borrow_mut());
+        let (segments, moves) = (catalog.segments.as_ref()?, commits.moves.take());
+        if !commits.frees_segments.take()
+            && moves.is_empty()
+            && segments.free().len() < RESERVE_FOR_COMPACTION
+        {
+            return None;
+        }
+        let sequence = commits.last_sequence.get() + 1;
+        let is_confirmed = self.unconfirmed_slots.borrow().is_empty();
+        let first_unconfirmed = if is_confirmed { sequence } else { commits.recovered_unconfirmed.get() };
+        let header =
+            JournalHeader { sequence, first_unconfirmed, stamps: self.stamps.get(), ..Default::default() };
+        let (mut batch, mut contents) = (Batch::new(segments, header), Contents::default());
+        let room = segments.room_for_appends().min(MAX_BATCH_SLOTS);
+
+        self.add_records(&mut catalog, &mut batch, &mut contents);
+        for (JournalSlot { address, piece, index }, slot) in moves {
+            let is_live = catalog.backlog.address(piece, index) == Some(address);
+            if is_live && batch.push_slots(piece, index, &slot, 0) == 1 {
+                contents.moves.push(address);
+            }
+        }
+        // The other slots depend on records: that their piece exists, or that it is being rewritten.
+        if contents.has_all_records {
+            let mut fits = |it: &mut RewriteCopy| {
+                batch.push_slots(it.piece, it.index, &it.slot, RESERVE_FOR_COMPACTION) == 1
+            };
+            while let Some(copy) = commits.rewrites.borrow_mut().pop_front_if(&mut fits) {
+                contents.rewrites.push(copy.done);
+            }
+            self.add_appends(&catalog, room, &mut batch, &mut contents);
+        }
+        Some((batch, contents))
+    }
+
+    fn add_records(&self, catalog: &mut Catalog, batch: &mut Batch, contents: &mut Contents) {
+        let unlogged = &self.commits.membership_is_unlogged;
+        contents.has_membership = unlogged.get() && batch.push_membership(&self.membership.borrow());
+        unlogged.update(|is_unlogged| is_unlogged && !contents.has_membership);
+        while let Some((&piece, &spindle)) = catalog.unsaved.unlogged.first_key_value()
+            && batch.push_change(spindle, catalog.change_of(piece, spindle))
+        {
+            contents.records.extend(catalog.unsaved.unlogged.pop_first());
+        }
+        contents.has_all_records = !unlogged.get()
+            && catalog.unsaved.unlogged.is_empty()
+            && (self.stamps_are_saved() || batch.push_stamps());
+        if contents.has_all_records {
+            contents.released = std::mem::take(&mut catalog.unsaved.released);
+        }
     }
 
     /// An append that is larger than the room there is goes in over several batches.
-    fn next_batch(&self) -> Batch {
-        let (mut queue, mut catalog) = (self.commits.staged.borrow_mut(), self.catalog.borrow_mut());
-        let room =
-            self.commits.staged_slots.get().min(catalog.journal.free_berths()).min(MAX_BATCH_SLOTS) as usize;
-        let mut batch = Batch { berths: Vec::with_capacity(2 * room), ..Batch::default() };
-        while let Some((staged, _)) = queue.front_mut() {
-            if let Some(piece) = staged.piece.filter(|_| is_wanted(&catalog, staged)) {
-                let count = staged.indices.len().min(room - batch.slots.len());
-                let slots = staged.slots.split_to(count * SLOT_BYTES);
-                batch.berths.extend(self.binding().berths(piece, staged.indices.start, &slots));
-                for index in staged.indices.by_ref().take(count) {
-                    let heat = staged.heat.next().unwrap_or_default();
-                    batch.slots.push(Journaled { piece, index, berth: catalog.journal.take_berth(), heat });
-                }
-                if !staged.indices.is_empty() {
-                    break;
+    fn add_appends(&self, catalog: &Catalog, mut room: u32, batch: &mut Batch, contents: &mut Contents) {
+        let mut queue = self.commits.appends.borrow_mut();
+        // Even a call without slots waits for a real write, which is the point of a probe.
+        while room > 0
+            && let Some((staged, _)) = queue.front_mut()
+            && batch.push_stamps()
+        {
+            let mut taken = staged.indices.len() as u32;
+            if let Some(piece) = staged.piece.filter(|_| is_wanted(catalog, staged)) {
+                let slots = slot::slice(&staged.slots, 0, taken.min(room));
+                taken = batch.push_slots(piece, staged.indices.start, &slots, RESERVE_FROM_APPENDS);
+                staged.slots.advance(taken as usize * SLOT_BYTES);
+                room -= taken;
+            }
+            staged.indices.start += taken;
+            self.commits.staged_slots.update(|slots| slots - taken);
+            if !staged.indices.is_empty() {
+                break;
+            }
+            contents.calls.extend(queue.pop_front());
+        }
+    }
+
+    fn apply(&self, journal: &Rc<Disk>, frames: &[EncodedFrame], contents: Contents) {
+        let (mut catalog, now) = (self.catalog.borrow_mut(), self.host.now());
+        release(&mut catalog, contents.released);
+        let (mut moves, mut rewrites) = (contents.moves.into_iter(), contents.rewrites.into_iter());
+        for frame in frames {
+            if let Some(closed) = catalog.frame_written(frame) {
+                self.write_summary(journal, closed.segment, closed.contents);
+            }
+            let slots = frame
+                .header
+                .runs
+                .iter()
+                .flat_map(|run| (run.first..run.first + run.slots).map(|at| (run.piece, at)));
+            for (nth, (piece, index)) in (0..).zip(slots) {
+                let slot = JournalSlot { address: frame.first_slot.after(nth), piece, index };
+                if let Some(from) = moves.next() {
+                    catalog.moved(from, slot);
+                } else if let Some(done) = rewrites.next() {
+                    if catalog.copied_for_rewrite(slot, now) {
+                        let _ = done.send(());
+                    }
+                } else {
+                    catalog.appended(slot, now);
                 }
             }
-            self.commits.staged_slots.update(|slots| slots - staged.indices.len() as u32);
-            batch.calls.extend(queue.pop_front());
         }
-        self.commits.staged_slots.update(|slots| slots - batch.slots.len() as u32);
-        batch
-    }
-
-    fn row_writes(&self, rows: &BTreeMap<u32, Option<Row>>) -> Vec<Write> {
-        let rows: Vec<_> = rows.iter().collect();
-        let write = |run: &[(&u32, &Option<Row>)]| {
-            let mut bytes = Vec::with_capacity(run.len() * ROW_BYTES);
-            run.iter().for_each(|(_, row)| bytes.extend(row.map_or(Row::FREE, |row| row.encode(self.disk))));
-            (self.sizes.row_offset(*run[0].0), vec![bytes.into()])
-        };
-        rows.chunk_by(|one, next| one.0 + 1 == *next.0).map(write).collect()
-    }
-
-    fn apply(&self, batch: Batch, drained_berths: Vec<u32>) {
-        let (mut catalog, now) = (self.catalog.borrow_mut(), self.host.now());
-        catalog.journal.release_berths(drained_berths);
-        for Journaled { piece, index, berth, heat } in batch.slots {
-            catalog.journaled(piece, index, berth, heat, now);
-        }
-        for (staged, call) in batch.calls {
+        for (staged, call) in contents.calls {
             call.reply(if is_wanted(&catalog, &staged) {
-                Ok(catalog.journal.room())
+                Ok(catalog.journal_room())
             } else {
                 Err(NodeError::Closed)
             });
         }
-        if self.host.nudge() {
-            catalog.journal.drain_older_than(Duration::ZERO, now);
-        }
-        catalog.journal.drain_for_room(now);
-        self.files.devices.dials.journal_fill.set(catalog.journal.fill());
-        self.host.note_streams(catalog.journal.undrained_pieces());
+    }
+
+    /// Puts back what a failed commit had taken, and refuses every append, since later ones would leave a gap.
+    fn undo(&self, contents: Contents) {
+        let mut catalog = self.catalog.borrow_mut();
+        let newer = std::mem::replace(&mut catalog.unsaved.unlogged, BTreeMap::from_iter(contents.records));
+        catalog.unsaved.unlogged.extend(newer);
+        catalog.unsaved.released.extend(contents.released);
         drop(catalog);
-        self.dispatch_drains();
+        self.commits.membership_is_unlogged.update(|is_unlogged| is_unlogged || contents.has_membership);
+        self.refuse(contents.calls);
+        self.refuse_staged();
+    }
+
+    fn refuse(&self, calls: impl IntoIterator<Item = (Staged, Appender)>) {
+        for (staged, call) in calls {
+            staged.piece.inspect(|&piece| self.catalog.borrow_mut().abandon_appends(piece));
+            call.reply(Err(NodeError::DiskFailed));
+        }
+    }
+
+    /// A summary only saves time, so nobody waits for it. Recovery scans a segment that lacks one.
+    fn write_summary(&self, journal: &Rc<Disk>, segment: u32, contents: SegmentContents) {
+        let Some(geometry) = journal.flash_geometry().filter(|geometry| geometry.summary_bytes > 0) else {
+            return;
+        };
+        let (journal, summary) = (journal.clone(), Frames(journal.id).encode(&contents));
+        if summary.len() <= geometry.summary_bytes {
+            self.host.spawn(async move {
+                if let Ok(device) = journal.permit().and_then(|permit| journal.for_writing(permit)) {
+                    let _ = device
+                        .write_durably(Class::Drain, geometry.segment_offset(segment), vec![summary])
+                        .await;
+                }
+            });
+        }
+    }
+
+    /// After a commit, frees segments and starts the work that will free more.
+    fn tend_journal(&self) {
+        let mut catalog = self.catalog.borrow_mut();
+        let (has_relog, relogs_membership) = catalog.reclaim_segments();
+        self.commits.membership_is_unlogged.update(|is_unlogged| is_unlogged || relogs_membership);
+        let Some(segments) = &catalog.segments else { return };
+        let has_room = !segments.free().is_empty();
+        self.commits.frees_segments.set(has_relog);
+        if has_relog && has_room && segments.is_short_of_segments() && self.journal_is_writable() {
+            self.commits.ask();
+        }
+        let (disks, fill) = (self.disks.borrow(), segments.fill());
+        let dirty_records: usize = disks.iter().map(|disk| catalog.unsaved.dirty_records(disk.id)).sum();
+        for disk in disks.iter() {
+            disk.device.iter().for_each(|device| device.set_journal_fill(fill));
+            if dirty_records > segments.max_records() {
+                disk.ask_for_checkpoint();
+            }
+        }
+        self.host.note_streams(catalog.backlog.pieces());
+        drop((catalog, disks));
+        if self.host.nudge() {
+            self.destage_older_than(Duration::ZERO);
+        }
+        self.dispatch_destages();
+    }
+}
+
+fn release(catalog: &mut Catalog, released: Vec<(DeviceId, Address)>) {
+    if let Some(segments) = &mut catalog.segments {
+        released.into_iter().for_each(|(_, address)| segments.release(address));
     }
 }
 

@@ -1,49 +1,135 @@
-//! Whether a write or a sync has failed. After one has, no other begins, and none that ends counts as done.
+//! Checks a disk that has failed, until it works again.
+//!
+//! A failure may lose what had not been synced, and nothing else. None of that was acknowledged or recorded, so a
+//! device that passes the check needs no recovery.
 
-use std::cell::{Cell, RefCell};
 use std::io;
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::Duration;
 
-use weir_host::Signal;
+use bytes::Bytes;
+use weir_device::{Device, PAGE_BYTES, Tier};
+use weir_wire::node::Class;
 
-#[derive(Default)]
-pub struct Health {
-    trouble: RefCell<Option<String>>,
-    writes_under_way: Cell<u32>,
-    failed: Signal,
+use super::Store;
+use super::disk::{Condition, Disk};
+use super::recover::{Identity, identify, read_metadata};
+use crate::format::{Label, PAGE};
+
+/// A disk keeps its pieces through this many checks in quick succession, so that one error starts no rebuild.
+const QUICK_CHECKS: u32 = 3;
+const CHECK_EVERY: Duration = Duration::from_secs(1);
+/// A disk whose check takes longer is out of service until the check ends.
+const SLOW_CHECK: Duration = Duration::from_secs(5);
+/// After this many failed checks, the journal moves to another flash device if there is one.
+const CHECKS_BEFORE_MOVING_JOURNAL: u32 = 10;
+
+impl Store {
+    pub(super) async fn watch(self: Rc<Self>, disk: Rc<Disk>) {
+        let Some(device) = &disk.device else { return };
+        if !disk.is_loaded() {
+            return self.wait_until_usable(device).await;
+        }
+        loop {
+            let why = device.failed().await;
+            tracing::warn!(disk = disk.path, why, "a disk has failed, and is being checked");
+            disk.failures.update(|count| count + 1);
+            disk.is_suspended.set(true);
+            self.review_disks();
+            self.check_until_working(&disk, device, why).await;
+            disk.is_suspended.set(false);
+            self.set_condition(&disk, Condition::Working);
+            self.review_disks();
+        }
+    }
+
+    async fn check_until_working(self: &Rc<Self>, disk: &Disk, device: &Device, why: String) {
+        for checks in 1.. {
+            let mut check = pin!(self.check(disk, device));
+            let condition = match self.host.timeout(SLOW_CHECK, check.as_mut()).await {
+                Ok(condition) => condition,
+                Err(_) => {
+                    self.set_condition(disk, Condition::Failed(why.clone()));
+                    check.await
+                }
+            };
+            if condition == Condition::Working {
+                return;
+            } else if checks >= QUICK_CHECKS {
+                self.set_condition(disk, condition);
+                self.host.sleep(CHECK_EVERY).await;
+            }
+            let has_journal = self.membership.borrow().journal == Some(disk.id);
+            if checks >= CHECKS_BEFORE_MOVING_JOURNAL && has_journal && self.spare_flash().is_some() {
+                self.move_journal().await;
+            }
+        }
+    }
+
+    async fn check(&self, disk: &Disk, device: &Device) -> Condition {
+        device.retry().await;
+        let Err(error) = self.try_writing(disk, device).await else { return Condition::Working };
+        device.retry().await;
+        match device.read(Class::Client, 0, PAGE_BYTES).await {
+            Ok(_) if error.kind() == io::ErrorKind::StorageFull => Condition::Full(error.to_string()),
+            Ok(_) => Condition::ReadOnly(error.to_string()),
+            Err(error) => Condition::Failed(error.to_string()),
+        }
+    }
+
+    async fn try_writing(&self, disk: &Disk, device: &Device) -> io::Result<()> {
+        if let Some(geometry) = disk.spindle_geometry() {
+            // A page that was never written shows whether a file system has room, which an old one does not.
+            let page = self.catalog.borrow().space.unused_page(disk.id, self.host.random());
+            if let Some(page) = page {
+                device.write(Class::Client, geometry.page_offset(page), vec![zeros(PAGE_BYTES)]).await?;
+            }
+            self.write_table(disk, device, true, Class::Client).await?;
+        } else {
+            self.erase_failed_frames(disk, device).await?;
+            let label =
+                Label { node: self.disk, device: disk.id, tier: Tier::Flash, size_bytes: disk.size_bytes };
+            device.write(Class::Client, PAGE, vec![label.encode().slice(..PAGE_BYTES)]).await?;
+        }
+        device.sync(Class::Client).await?;
+        device.read(Class::Client, 0, PAGE_BYTES).await.map(drop)
+    }
+
+    /// Has the store opened anew once a device that it could not use at its start can be read, and written too unless
+    /// it holds something already.
+    async fn wait_until_usable(&self, device: &Device) {
+        loop {
+            self.host.sleep(CHECK_EVERY).await;
+            device.retry().await;
+            let is_usable = match identify(device).await {
+                Identity::Labelled(label) => {
+                    label.node == self.disk
+                        && self.disk_with(label.device).is_none_or(|disk| !disk.is_loaded())
+                        && read_metadata(device, label).await.is_ok()
+                }
+                Identity::Blank => {
+                    device.write_durably(Class::Scrub, 0, vec![zeros(PAGE_BYTES)]).await.is_ok()
+                }
+                Identity::Foreign(_) | Identity::Unreadable(_) => false,
+            };
+            if is_usable {
+                return self.stop();
+            }
+        }
+    }
+
+    fn set_condition(&self, disk: &Disk, condition: Condition) {
+        if disk.condition.replace(condition.clone()) != condition {
+            match condition {
+                Condition::Working => tracing::info!(disk = disk.path, "a disk works again"),
+                _ => tracing::error!(disk = disk.path, ?condition, "a disk is out of service"),
+            }
+            self.review_disks();
+        }
+    }
 }
 
-impl Health {
-    pub fn trouble(&self) -> Option<String> {
-        self.trouble.borrow().clone()
-    }
-
-    pub fn has_failed(&self) -> bool {
-        self.trouble.borrow().is_some()
-    }
-
-    pub fn fail(&self, error: &io::Error) {
-        if !self.has_failed() {
-            tracing::error!(%error, "a disk has failed; storing nothing until it has been checked");
-            self.trouble.replace(Some(error.to_string()));
-        }
-        self.failed.raise();
-    }
-
-    /// Returns once there has been a failure, and the last write has ended.
-    pub async fn stopped(&self) {
-        self.failed.until(|| self.has_failed() && self.writes_under_way.get() == 0).await;
-    }
-
-    pub fn check(&self) -> io::Result<()> {
-        self.trouble().map_or(Ok(()), |trouble| Err(io::Error::other(trouble)))
-    }
-
-    /// Lets a write or a sync begin only if none has failed, and remembers if it does.
-    pub async fn guard(&self, write: impl Future<Output = io::Result<()>>) -> io::Result<()> {
-        self.check()?;
-        self.writes_under_way.update(|count| count + 1);
-        let outcome = write.await;
-        self.writes_under_way.update(|count| count - 1);
-        outcome.and_then(|()| self.check()).inspect_err(|error| self.fail(error))
-    }
+pub(super) fn zeros(bytes: usize) -> Bytes {
+    vec![0; bytes].into()
 }

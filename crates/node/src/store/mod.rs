@@ -1,102 +1,116 @@
-//! The open store: one incarnation's I/O around the [`Catalog`] and the [`Cache`].
+//! The open store: one incarnation's I/O around the [`Catalog`].
 //!
-//! What a reply vouches for has been synced. After a write or a sync fails the store writes nothing more,
-//! though it still serves what passes its checksum, and the node replaces it with a recovered one.
+//! Appends and changed records are committed to the journal on flash. Later the slots are destaged to a spindle, and
+//! the records are checkpointed to that spindle's table. What a reply vouches for is durable.
+//!
+//! Each device fails alone. The catalog in memory stays the authority, so a device that works again is simply used
+//! again, and nothing on it is given up until an operator removes or replaces it.
 
 mod append;
+mod checkpoint;
 mod commit;
-mod drain;
-mod fetch;
-mod files;
-mod gather;
+mod compact;
+mod destage;
+mod disk;
+mod disks;
 mod health;
-mod passes;
-mod perforated;
-mod promote;
+mod pages;
 mod put;
 mod read;
 mod recover;
-mod retained;
 mod scrub;
 mod settle;
 mod writing;
 
 use std::cell::{Cell, RefCell};
-use std::io;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 pub use append::Appender;
-pub use files::Directories;
-pub use recover::OpenError;
+use bytes::Bytes;
+pub use disks::{CacheRegion, Capacity, DiskInfo};
+pub use recover::DiskError;
+use rustc_hash::FxHashMap;
 use weir_core::slot::{self, SLOT_BYTES, bytes_of};
-use weir_core::{DiskId, Heat, Incarnation, PieceId, Stamp};
+use weir_core::{DiskId, Incarnation, PieceId, Stamp};
 use weir_host::{Host, Signal, Task};
 use weir_wire::control::{Heartbeat, Welcome};
 use weir_wire::node::{Class, MAX_CALL_SLOTS, NodeError};
-use weir_wire::status::Counters;
 
 use self::commit::Commits;
-use self::drain::DrainQueue;
-use self::files::Files;
-use self::retained::Retained;
+use self::destage::Rewrites;
+use self::disk::Disk;
+use self::put::PutProgress;
 use self::writing::Writes;
-use crate::cache::Cache;
-use crate::catalog::Catalog;
-use crate::format::{Binding, Sizes};
+use crate::catalog::{Catalog, JournalSlot};
+use crate::format::{Membership, Salt, SavedStamps};
 use crate::stamps::Stamps;
 
 /// How often work that nobody waits for is looked for.
 const TIDY_EVERY: Duration = Duration::from_secs(3);
-/// A slot is drained after about this long, even if the journal has room to spare.
-const MAX_JOURNAL_AGE: Duration = Duration::from_secs(10);
-/// Beyond this many slots in reads, or in puts, under way, the node says that it is busy.
+/// Beyond this many slots in reads, or in puts, under way, the node says that it is busy. Repair may have half of
+/// this for each spindle, if that is more.
 const MAX_PENDING_SLOTS: u32 = 32 << 10;
+
+/// Is told what happens to pieces, in the same step in which it happens.
+pub trait Observer {
+    /// These plain slots have left the journal for a spindle.
+    fn destaged(self: Rc<Self>, piece: PieceId, first: u32, slots: &Bytes);
+    fn deleted(self: Rc<Self>, piece: PieceId);
+}
 
 pub struct Store {
     host: Host,
-    sizes: Sizes,
+    /// The identity that the node's devices share.
     pub disk: DiskId,
     pub incarnation: Incarnation,
-    files: Files,
+    /// Raised when a disk is added or removed, fails, or works again.
+    pub disks_changed: Signal,
+    disks: RefCell<Vec<Rc<Disk>>>,
+    membership: RefCell<Membership>,
     catalog: RefCell<Catalog>,
-    cache: RefCell<Cache>,
     commits: Commits,
-    drains: Vec<DrainQueue>,
-    retained: RefCell<Retained>,
+    /// The slots of the last commit before this start. They could be read, but that commit may have failed.
+    unconfirmed_slots: RefCell<Vec<JournalSlot>>,
+    rewrites: RefCell<Rewrites>,
     writes: Rc<Writes>,
-    cache_filled: Signal,
+    puts: RefCell<FxHashMap<PieceId, PutProgress>>,
     pending_reads: Pending,
     pending_puts: Pending,
-    stamps: Cell<Stamps>,
-    reconciled: Cell<bool>,
-    counters: RefCell<Counters>,
+    stamps: Cell<SavedStamps>,
+    phase: Cell<Phase>,
+    inventory_version: Cell<u64>,
+    /// What was written to disks that have been removed since: to spindles, and to flash.
+    formerly_written_bytes: Cell<(u64, u64)>,
+    observer: RefCell<Option<Weak<dyn Observer>>>,
+    tasks: RefCell<Vec<Task>>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    /// What was found on the devices is being made durable. Only reads are served.
+    Recovering,
+    Recovered,
+    /// The controller has compared this incarnation's inventory with its records.
+    Reconciled,
+    /// A device has appeared that recovery must read. The store writes nothing more, and another takes its place.
+    Stopped,
 }
 
 impl Store {
-    /// Starts the background work, which lasts as long as the tasks are kept.
-    pub fn start(self: &Rc<Self>) -> Vec<Task> {
-        let mut tasks = vec![
-            self.host.spawn_scoped(self.clone().commit_for_ever()),
-            self.host.spawn_scoped(self.clone().tidy()),
-        ];
-        let spindles = 0..self.drains.len();
-        tasks.extend(spindles.map(|spindle| self.host.spawn_scoped(self.clone().drain_for_ever(spindle))));
-        tasks
-    }
-
-    pub fn trouble(&self) -> Option<String> {
-        self.files.health.trouble()
-    }
-
-    /// Returns once the store has failed, has told all who waited, and has no write under way.
-    pub async fn stopped(&self) {
-        self.files.health.stopped().await;
-        self.refuse_staged();
+    pub fn observe(&self, observer: Weak<dyn Observer>) {
+        self.observer.replace(Some(observer));
     }
 
     pub fn stamps(&self) -> Stamps {
-        self.stamps.get()
+        self.stamps.get().stamps
+    }
+
+    /// Takes over the stamps that a stopped store has learned since it last saved them.
+    pub fn inherit_stamps(&self, stopped: &Store) {
+        if stopped.disk == self.disk && stopped.stamps.get().revision > self.stamps.get().revision {
+            self.stamps.set(stopped.stamps.get());
+        }
     }
 
     pub fn witness(&self, stamp: Stamp) -> Result<(), NodeError> {
@@ -104,114 +118,132 @@ impl Store {
     }
 
     pub fn is_reconciled(&self) -> bool {
-        self.reconciled.get()
+        self.phase.get() == Phase::Reconciled
     }
 
     /// Calls that have arrived since the heartbeat was sent may have brought a newer stamp, which is nothing
-    /// against the answer.
-    pub fn welcome(&self, welcome: Welcome, heartbeat: &Heartbeat) {
-        if heartbeat.seen.is_none_or(|seen| welcome.stamp.follows(seen)) {
+    /// against the answer. Returns whether the answer was believed.
+    pub fn welcome(&self, welcome: Welcome, heartbeat: &Heartbeat) -> bool {
+        let is_believed = heartbeat.seen.is_none_or(|seen| welcome.stamp.follows(seen));
+        if is_believed {
             // The first makes room for the stamp that is replaced.
             self.change_stamps(|stamps| stamps.forget_vouched(&heartbeat.relayed));
             let _ = self.see(welcome.stamp);
             self.change_stamps(|stamps| stamps.forget_vouched(heartbeat.seen.as_slice()));
-            self.cache.borrow_mut().set_half_life(welcome.settings.heat_half_life, self.host.now());
-            self.reconciled.set(self.reconciled.get() || welcome.reconciled);
+            if welcome.reconciled && self.phase.get() == Phase::Recovered {
+                self.phase.set(Phase::Reconciled);
+            }
         }
+        is_believed
     }
 
-    pub fn counters(&self) -> Counters {
-        let (slow_written_bytes, flash_written_bytes) = self.files.written_bytes();
-        Counters { slow_written_bytes, flash_written_bytes, ..*self.counters.borrow() }
+    /// Changes whenever pieces have gone or come back with a disk, so that the controller takes a new inventory.
+    pub fn inventory_version(&self) -> u64 {
+        self.inventory_version.get()
     }
 
-    pub fn cached_bytes(&self) -> u64 {
-        bytes_of(self.cache.borrow().cached_slots())
+    pub fn undestaged_bytes(&self) -> u64 {
+        bytes_of(self.catalog.borrow().backlog.slots())
     }
 
-    pub fn undrained_bytes(&self) -> u64 {
-        bytes_of(self.catalog.borrow().journal.undrained_slots())
+    /// How many of a piece's slots are read from its spindle. The others are in the journal.
+    pub fn destaged_slots(&self, id: PieceId) -> Option<u32> {
+        self.catalog.borrow().piece(id).map(|piece| piece.destaged)
     }
 
     pub fn damaged(&self, limit: usize) -> Vec<PieceId> {
         self.catalog.borrow().damaged().iter().copied().take(limit).collect()
     }
 
-    fn binding(&self) -> Binding {
-        Binding(self.disk)
+    fn salt(&self) -> Salt {
+        Salt(self.disk)
     }
 
-    fn check_health(&self) -> Result<(), NodeError> {
-        if self.files.health.has_failed() { Err(NodeError::DiskFailed) } else { Ok(()) }
+    fn observer(&self) -> Option<Rc<dyn Observer>> {
+        self.observer.borrow().as_ref()?.upgrade()
+    }
+
+    fn check_recovered(&self) -> Result<(), NodeError> {
+        match self.phase.get() {
+            Phase::Recovering | Phase::Stopped => Err(NodeError::DiskFailed),
+            Phase::Recovered | Phase::Reconciled => Ok(()),
+        }
     }
 
     fn see(&self, stamp: Stamp) -> Result<(), NodeError> {
         if self.stamps().seen.is_none() {
-            self.commits.ask_with_label();
+            self.commits.ask();
         }
         self.change_stamps(|stamps| stamps.see(stamp))
     }
 
     fn change_stamps<T>(&self, change: impl FnOnce(&mut Stamps) -> T) -> T {
-        let mut stamps = self.stamps();
+        let SavedStamps { revision, mut stamps } = self.stamps.get();
         let outcome = change(&mut stamps);
-        self.stamps.set(stamps);
+        if stamps != self.stamps() {
+            self.stamps.set(SavedStamps { revision: revision + 1, stamps });
+        }
         outcome
     }
 
-    async fn tidy(self: Rc<Self>) {
+    fn spawn(&self, task: impl Future<Output = ()> + 'static) {
+        self.tasks.borrow_mut().push(self.host.spawn_scoped(task));
+    }
+
+    async fn tidy_for_ever(self: Rc<Self>) {
         loop {
-            self.catalog.borrow_mut().journal.drain_older_than(MAX_JOURNAL_AGE, self.host.now());
-            self.dispatch_drains();
-            if !self.stamps_are_saved() || self.catalog.borrow().has_changes() {
-                self.commits.ask_with_label();
-            }
             self.host.sleep(TIDY_EVERY).await;
+            let max_age = self.catalog.borrow().backlog.max_age();
+            self.destage_older_than(max_age);
+            if !self.stamps_are_saved() || !self.catalog.borrow().unsaved.unlogged.is_empty() {
+                self.commits.ask();
+            }
+            self.disks().iter().for_each(|disk| disk.ask_for_checkpoint());
         }
     }
-}
 
-/// A bound on the slots of calls under way. Repair has its own, or a backlog of other work would shut it out.
-#[derive(Default)]
-struct Pending {
-    repair: Cell<u32>,
-    other: Cell<u32>,
-}
-
-impl Pending {
-    fn of(&self, class: Class) -> &Cell<u32> {
-        if class.is_repair() { &self.repair } else { &self.other }
-    }
-
-    fn enter(&self, class: Class, slots: u32) -> Result<(), NodeError> {
-        if self.of(class).get() >= MAX_PENDING_SLOTS {
+    fn admit(&self, pending: &Pending, class: Class, slots: u32) -> Result<Admitted, NodeError> {
+        let (count, limit) = if class.is_repair() {
+            let spindles = self.catalog.borrow().space.writable_spindles() as u32;
+            (&pending.repair, MAX_PENDING_SLOTS.max(spindles * (MAX_PENDING_SLOTS / 2)))
+        } else {
+            (&pending.other, MAX_PENDING_SLOTS)
+        };
+        if count.get() >= limit {
             return Err(NodeError::Busy);
         }
-        self.of(class).update(|pending| pending + slots + 1);
-        Ok(())
+        count.update(|count| count + slots + 1);
+        Ok(Admitted { count: count.clone(), slots })
     }
+}
 
-    fn leave(&self, class: Class, slots: u32) {
-        self.of(class).update(|pending| pending - slots - 1);
+/// The slots of calls under way. Repair has its own count, or a backlog of other work would shut it out.
+#[derive(Default)]
+struct Pending {
+    repair: Rc<Cell<u32>>,
+    other: Rc<Cell<u32>>,
+}
+
+/// Counts as under way until it is dropped.
+struct Admitted {
+    count: Rc<Cell<u32>>,
+    slots: u32,
+}
+
+impl Drop for Admitted {
+    fn drop(&mut self) {
+        self.count.update(|count| count - self.slots - 1);
     }
 }
 
 /// Checks slots that have come over the network, and counts them.
-fn receive(at: u32, slots: &[u8], heat: &[Heat]) -> Result<u32, NodeError> {
+pub fn receive(at: u32, slots: &[u8]) -> Result<u32, NodeError> {
     let count = slot::count(slots);
-    if !slots.len().is_multiple_of(SLOT_BYTES)
-        || count > MAX_CALL_SLOTS
-        || at > slot::MAX_EXTENT_SLOTS
-        || !heat.is_empty() && heat.len() != count as usize
-    {
+    if !slots.len().is_multiple_of(SLOT_BYTES) || count > MAX_CALL_SLOTS || at > slot::MAX_EXTENT_SLOTS {
         return Err(NodeError::Invalid);
     }
     match slot::first_damaged(slots) {
         Some(nth) => Err(NodeError::Damaged { at: at + nth as u32 }),
         None => Ok(count),
     }
-}
-
-fn disk_failed(_: io::Error) -> NodeError {
-    NodeError::DiskFailed
 }

@@ -1,17 +1,32 @@
-//! Pieces that are made in one go. They bypass the journal, and enter the table only when all is synced.
+//! Pieces that are made in one go. They bypass the journal, and get a record only when all of them is synced.
 
-use std::collections::BTreeSet;
-use std::io;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use weir_core::PieceId;
 use weir_core::slot;
-use weir_wire::node::{Class, NodeError, Put};
+use weir_wire::node::{NodeError, Put};
 
+use super::disk::{Disk, WritePermit};
+use super::pages::{LastPage, PageWrite};
 use super::writing::Writing;
-use super::{Store, disk_failed, receive};
-use crate::catalog::{Span, Vacated};
+use super::{Admitted, Store, receive};
+use crate::catalog::Vacated;
+
+/// What is remembered of a piece between its parts.
+pub struct PutProgress {
+    /// None if its spindle was not writable when the piece began.
+    permit: Option<WritePermit>,
+    /// Its last page is written with the next part.
+    last_slot: Bytes,
+}
+
+struct Part {
+    disk: Rc<Disk>,
+    permit: WritePermit,
+    write: PageWrite,
+    slot_before: Bytes,
+    under_way: (Writing, Admitted),
+}
 
 impl Store {
     /// Decides at once, so that parts keep their order however their writes overtake each other.
@@ -22,55 +37,54 @@ impl Store {
     ) -> impl Future<Output = Result<(), NodeError>> + use<> {
         let (store, accepted) = (self.clone(), self.accept_put(&put, &slots));
         async move {
-            let (spans, writing) = accepted?;
-            let written = store.write_part(&put, &slots, spans).await;
-            drop(writing);
-            store.pending_puts.leave(put.class, slot::count(&slots));
-            written.map_err(disk_failed)?;
-            if put.last { store.finish_put(put.piece, put.at + slot::count(&slots)).await } else { Ok(()) }
+            let Part { disk, permit, write, slot_before, under_way } = accepted?;
+            let length = put.at + slot::count(&slots);
+            let written = store.write_pages((&disk, permit), write, slot_before, slots, put.class).await;
+            drop(under_way);
+            written.map_err(|_| NodeError::DiskFailed)?;
+            if put.last { store.finish_put(&put, length, &disk, permit).await } else { Ok(()) }
         }
     }
 
-    pub(super) async fn write_span(&self, span: Span, bound: Vec<Bytes>, class: Class) -> io::Result<()> {
-        self.files.write_slow(span.spindle.into(), class, self.sizes.slot_offset(span.start), bound).await
-    }
+    fn accept_put(&self, put: &Put, slots: &Bytes) -> Result<Part, NodeError> {
+        self.check_recovered()?;
+        let count = receive(put.at, slots)?;
+        let admitted = self.admit(&self.pending_puts, put.class, count)?;
+        let mut catalog = self.catalog.borrow_mut();
+        let piece = catalog.accept_put(put, count)?;
+        let disk = self.disk_with(piece.spindle).expect("a piece's spindle is known");
+        let last_page = if put.last { LastPage::Pad } else { LastPage::Leave };
+        let write = PageWrite::new(put.piece, piece, put.at..put.at + count, last_page);
 
-    fn accept_put(self: &Rc<Self>, put: &Put, slots: &Bytes) -> Result<(Vec<Span>, Writing), NodeError> {
-        self.check_health()?;
-        let count = receive(put.at, slots, &put.heat)?;
-        self.pending_puts.enter(put.class, count)?;
-        let accepted = self.catalog.borrow_mut().accept_put(put, count);
-        let spans = accepted.inspect_err(|_| self.pending_puts.leave(put.class, count))?;
-        self.carry_heat(put.piece, put.at, slots, &put.heat);
-        Ok((spans, self.writes.begin(put.piece)))
-    }
-
-    async fn write_part(&self, put: &Put, slots: &Bytes, spans: Vec<Span>) -> io::Result<()> {
-        for span in spans {
-            let slots = slot::slice(slots, span.first - put.at, span.slots);
-            self.write_span(span, self.binding().bound(put.piece, span.first, &slots), put.class).await?;
+        let fresh = || PutProgress { permit: disk.permit().ok(), last_slot: Bytes::new() };
+        let PutProgress { permit, last_slot: slot_before } =
+            self.puts.borrow_mut().remove(&put.piece).unwrap_or_else(fresh);
+        if !put.last {
+            let last_slot = match count {
+                0 => slot_before.clone(),
+                _ => Bytes::copy_from_slice(&slot::slice(slots, count - 1, 1)),
+            };
+            self.puts.borrow_mut().insert(put.piece, PutProgress { permit, last_slot });
         }
-        Ok(())
+        let permit = permit.ok_or(NodeError::DiskFailed)?;
+        Ok(Part { disk, permit, write, slot_before, under_way: (self.writes.begin(put.piece), admitted) })
     }
 
-    async fn finish_put(&self, id: PieceId, length: u32) -> Result<(), NodeError> {
-        self.writes.ended(id).await;
-        let spindles: BTreeSet<_> = self
-            .catalog
-            .borrow()
-            .piece(id)
-            .iter()
-            .flat_map(|piece| piece.spans_of(0..length))
-            .map(|span| span.spindle)
-            .collect();
-        for spindle in spindles {
-            self.files.sync_slow(spindle.into()).await.map_err(disk_failed)?;
-        }
-        self.check_health()?;
+    async fn finish_put(
+        &self,
+        put: &Put,
+        length: u32,
+        disk: &Disk,
+        permit: WritePermit,
+    ) -> Result<(), NodeError> {
+        self.writes.ended(put.piece).await;
+        let sync = async { disk.for_writing(permit)?.sync(put.class).await };
+        sync.await.map_err(|_| NodeError::DiskFailed)?;
         let mut unused = Vacated::default();
-        self.catalog.borrow_mut().finish_put(id, length, &mut unused)?;
-        self.commit().await?;
+        self.catalog.borrow_mut().finish_put(put.piece, length, &mut unused)?;
+        let committed = self.commit().await;
         self.catalog.borrow_mut().release(unused);
-        Ok(())
+        // Without the journal, the record is durable only if the spindle has not failed meanwhile.
+        committed.and(disk.for_writing(permit).map(drop).map_err(|_| NodeError::DiskFailed))
     }
 }

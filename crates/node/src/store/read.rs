@@ -1,160 +1,175 @@
-//! Reads. They take no locks: a slot that moves or dies during a read fails its bound checksum, and the read
+//! Reads. They take no locks: a slot that moves or dies during a read fails its salted checksum, and the read
 //! looks again.
 
+use std::io;
 use std::ops::Range;
 use std::rc::Rc;
-use std::time::Duration;
 
-use bytes::Bytes;
-use weir_core::slot::{self, MAX_EXTENT_SLOTS};
-use weir_core::{Heat, PieceId};
-use weir_wire::node::{Class, MAX_CALL_SLOTS, NodeError, Read};
+use bytes::{BufMut, Bytes, BytesMut};
+use futures::future::join_all;
+use smallvec::SmallVec;
+use weir_core::PieceId;
+use weir_core::slot::{self, MAX_EXTENT_SLOTS, SLOT_BYTES, bytes_of};
+use weir_device::{PAGE_BYTES, Priority, Tier};
+use weir_wire::node::{Class, MAX_CALL_SLOTS, NodeError};
 
 use super::Store;
-use super::fetch::{Place, Plan};
-use super::files::OnFlash;
-use crate::cache::{Found, Reserved};
-use crate::format::PAGE_BYTES;
+use super::disk::Disk;
+use crate::format::Address;
 
-/// Longer than a client's read takes. The other read may be a warming one, which waits behind all clients.
-const FILL_AWAITED: Duration = Duration::from_millis(40);
-
-/// How a read may use the cache. Each setback leaves it less.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum CacheUse {
-    /// Including waiting for slots that another read is fetching already.
-    Full,
-    WhatIsReady,
-    None,
+/// Plain slots, as a device has them.
+pub(super) struct Fetched {
+    pub slots: Bytes,
+    /// The index of the first that fails its checksum.
+    pub damaged: Option<u32>,
 }
 
+/// Where some of the bytes of a read lie.
+#[derive(Clone)]
+pub(super) struct Part {
+    /// None for a slot that the journal has lost. It reads as zeros, which no checksum passes.
+    pub disk: Option<Rc<Disk>>,
+    offset: u64,
+    bytes: usize,
+}
+
+pub(super) type Plan = SmallVec<[Part; 2]>;
+
 impl Store {
-    pub async fn read(self: &Rc<Self>, read: Read) -> Result<Bytes, NodeError> {
-        if read.count > MAX_CALL_SLOTS || read.at > MAX_EXTENT_SLOTS {
+    /// Returns plain slots that have passed their checksums, from the journal or the piece's spindle.
+    pub async fn read(
+        &self,
+        piece: PieceId,
+        slots: Range<u32>,
+        who: impl Into<Priority>,
+    ) -> Result<Bytes, NodeError> {
+        let who = who.into();
+        if slots.start > MAX_EXTENT_SLOTS
+            || !(slots.start..=slots.start + MAX_CALL_SLOTS).contains(&slots.end)
+        {
             return Err(NodeError::Invalid);
         }
-        // The other read may be at the back of the clients' queue, and waiting for it would forfeit a share.
-        let cache_use = if read.class == Class::Client { CacheUse::Full } else { CacheUse::WhatIsReady };
-        self.pending_reads.enter(read.class, read.count)?;
-        let outcome = self.read_with(read, cache_use).await;
-        self.pending_reads.leave(read.class, read.count);
-        outcome
+        let _admitted = self.admit(&self.pending_reads, who.class, slots.len() as u32)?;
+        let Fetched { slots, damaged } = self.fetch(piece, slots, who).await?;
+        damaged.map_or(Ok(slots), |at| Err(NodeError::Damaged { at }))
     }
 
-    pub fn probe_reading(self: &Rc<Self>) -> impl Future<Output = Result<(), NodeError>> + use<> {
-        let store = self.clone();
-        async move {
-            let label = store.files.read_flash(Class::Client, &[(OnFlash::Journal, 0, PAGE_BYTES)]).await;
-            label.map(drop).map_err(|_| NodeError::DiskFailed)
-        }
+    /// Waits as a read of flash would. A node without flash reads a spindle.
+    pub async fn probe_reading(&self) -> Result<(), NodeError> {
+        let readable = self.disks().into_iter().filter(|disk| disk.is_readable());
+        let disk = readable.min_by_key(|disk| disk.tier == Tier::Slow).ok_or(NodeError::DiskFailed)?;
+        let read = async { disk.for_reading()?.read(Class::Client, 0, PAGE_BYTES).await };
+        read.await.map(drop).map_err(|_| NodeError::DiskFailed)
     }
 
-    pub(super) async fn read_with(
-        self: &Rc<Self>,
-        read: Read,
-        mut cache_use: CacheUse,
-    ) -> Result<Bytes, NodeError> {
-        let granule = read.granule.filter(|_| matches!(read.class, Class::Client | Class::Warming));
-        let (wanted, heat) = (read.at..read.at + read.count, granule.map(|granule| granule.heat));
-        let (mut missed, mut read_failed) = (false, false);
+    /// A slot counts as damaged once it has failed its checksum twice in the same place. Its piece is then marked.
+    pub(super) async fn fetch(
+        &self,
+        piece: PieceId,
+        wanted: Range<u32>,
+        who: Priority,
+    ) -> Result<Fetched, NodeError> {
+        let (mut last_mismatch, mut has_failed) = (None, false);
         loop {
-            let Some(mut plan) = self.plan(read.piece, wanted.clone(), heat, cache_use)? else {
-                let must_wait = || {
-                    self.plan(read.piece, wanted.clone(), None, cache_use).is_ok_and(|plan| plan.is_none())
-                };
-                let _ = self.host.timeout(FILL_AWAITED, self.cache_filled.until(|| !must_wait())).await;
-                (missed, cache_use) = (true, CacheUse::WhatIsReady);
-                continue;
-            };
-            missed |= plan.needs_spindle();
-            let reserved = match granule {
-                Some(granule) if plan.needs_spindle() => self.widen_to_promote(&mut plan, granule),
-                _ => Reserved::new(),
-            };
-            let fetched = self.fetch(&plan, read.class).await.map(|slots| slots.freeze());
-            self.fill_cache(reserved, |run| {
-                self.bound_if_intact(run, plan.slots.start, fetched.as_ref().ok()?)
-            });
-            cache_use = CacheUse::None;
-            let slots = match fetched {
+            let plan = self.plan(piece, wanted.clone())?;
+            let mut slots = match read_parts(&plan, who).await {
                 Ok(slots) => slots,
-                Err(_) if read_failed => return Err(NodeError::DiskFailed),
+                Err(_) if std::mem::replace(&mut has_failed, true) => return Err(NodeError::DiskFailed),
                 Err(error) => {
-                    tracing::warn!(piece = %read.piece, %error, "a read has failed");
-                    read_failed = true;
+                    tracing::debug!(%piece, %error, "a read has failed");
                     continue;
                 }
             };
-            let slots = slot::slice(&slots, read.at - plan.slots.start, read.count);
-            match slot::first_damaged(&slots) {
-                Some(nth) => self.explain_mismatch(&plan, read.at + nth as u32)?,
-                None => {
-                    self.count_read(read.class, missed);
-                    return Ok(slots);
-                }
+            self.salt().toggle(piece, wanted.start, &mut slots);
+            let slots = slots.freeze();
+            let checked = slots.clone();
+            let Some(nth) = self.host.pass_over(slots.len(), move || slot::first_damaged(&checked)).await
+            else {
+                return Ok(Fetched { slots, damaged: None });
+            };
+            let (index, (disk, offset)) = (wanted.start + nth as u32, place_of(&plan, nth * SLOT_BYTES));
+            let mismatch = Some((index, disk.map(|disk| disk.id), offset));
+            if std::mem::replace(&mut last_mismatch, mismatch) == mismatch
+                && self.catalog.borrow_mut().mark_damaged(piece, index)
+            {
+                disk.and_then(|disk| disk.device.as_ref()).inspect(|device| device.count_checksum_error());
+                return Ok(Fetched { slots, damaged: Some(index) });
             }
         }
     }
 
-    /// None if it is worth waiting for the cache.
-    pub(super) fn plan(
-        &self,
-        id: PieceId,
-        slots: Range<u32>,
-        heat: Option<Heat>,
-        cache_use: CacheUse,
-    ) -> Result<Option<Plan>, NodeError> {
-        let (mut catalog, mut cache, now) =
-            (self.catalog.borrow_mut(), self.cache.borrow_mut(), self.host.now());
-        let mut plan = Plan::starting_at(id, slots.start);
-        while plan.slots.end < slots.end {
-            let next = plan.slots.end;
-            let found =
-                if cache_use == CacheUse::None { Found::Nothing } else { cache.find(id, next, heat, now) };
-            if let Found::Ready { berth, slots: ready } = found {
-                plan.push(Place::Cache { berth }, ready.min(slots.end - next));
-            } else if let Some(entry) = catalog.journal_entry(id, next) {
-                entry.heat = heat.unwrap_or(entry.heat);
-                plan.push_entry(*entry);
-            } else if found == Found::Filling && cache_use == CacheUse::Full {
-                return Ok(None);
+    pub(super) fn plan(&self, id: PieceId, slots: Range<u32>) -> Result<Plan, NodeError> {
+        let catalog = self.catalog.borrow();
+        let Some(piece) = catalog.piece(id) else { return Err(self.explain_absence()) };
+        if slots.end > piece.length {
+            let may_be_longer = self.journal().is_some_and(|journal| !journal.is_loaded());
+            return Err(if may_be_longer {
+                NodeError::DiskFailed
             } else {
-                let absent = if self.is_reconciled() { NodeError::Absent } else { NodeError::Unknown };
-                let piece = catalog.piece(id).ok_or(absent)?;
-                if slots.end > piece.length {
-                    return Err(NodeError::Short { slots: piece.length });
-                }
-                // The seek is the cost, so what the cache may have further on is not looked for.
-                piece.spans_of(next..slots.end.min(piece.drained)).for_each(|span| plan.push_span(span));
+                NodeError::Short { slots: piece.length }
+            });
+        }
+        let in_journal = catalog.backlog.range_of(id).unwrap_or(piece.destaged..piece.destaged);
+        if slots.end > in_journal.end {
+            return Err(NodeError::DiskFailed);
+        }
+        let mut plan = Plan::new();
+        if slots.start < in_journal.start {
+            let spindle = self.disk_with(piece.spindle).ok_or(NodeError::DiskFailed)?;
+            let first_page = spindle.spindle_geometry().ok_or(NodeError::DiskFailed)?.page_offset(0);
+            for place in piece.locate(bytes_of(slots.start)..bytes_of(slots.end.min(in_journal.start))) {
+                push(&mut plan, Some(&spindle), first_page + place.start, (place.end - place.start) as usize);
             }
         }
-        Ok(Some(plan))
-    }
-
-    /// Tells damage, which is an error, from a slot that is somewhere else by now.
-    fn explain_mismatch(&self, plan: &Plan, index: u32) -> Result<(), NodeError> {
-        let mut catalog = self.catalog.borrow_mut();
-        let is_still_there = match plan.place_of(index) {
-            Place::Cache { .. } => {
-                self.cache.borrow_mut().forget(plan.piece, plan.slots.clone());
-                false
+        if slots.end > in_journal.start {
+            let journal = self.journal();
+            for (_, address) in catalog.backlog.addresses(id, slots) {
+                push(
+                    &mut plan,
+                    journal.as_ref().filter(|_| address != Address::LOST),
+                    address.offset(),
+                    SLOT_BYTES,
+                );
             }
-            Place::Journal { .. } | Place::Nowhere => catalog.journal_entry(plan.piece, index).is_some(),
-            Place::Spindle { .. } => true,
-        };
-        if is_still_there && catalog.mark_damaged(plan.piece, index) {
-            Err(NodeError::Damaged { at: index })
-        } else {
-            Ok(())
         }
+        Ok(plan)
     }
 
-    pub(super) fn count_read(&self, class: Class, missed: bool) {
-        if class == Class::Client {
-            self.cache.borrow_mut().count_client_read();
-            let mut counters = self.counters.borrow_mut();
-            counters.flash_misses += u64::from(missed);
-            counters.flash_hits += u64::from(!missed);
-        }
+    fn explain_absence(&self) -> NodeError {
+        if self.is_reconciled() { NodeError::Absent } else { NodeError::Unknown }
     }
+}
+
+fn push(plan: &mut Plan, disk: Option<&Rc<Disk>>, offset: u64, bytes: usize) {
+    let is_same_disk = |last: &Part| last.disk.as_ref().map(|disk| disk.id) == disk.map(|disk| disk.id);
+    match plan.last_mut().filter(|last| is_same_disk(last) && last.offset + last.bytes as u64 == offset) {
+        Some(last) => last.bytes += bytes,
+        None => plan.push(Part { disk: disk.cloned(), offset, bytes }),
+    }
+}
+
+/// Where the byte at `position` of a read came from.
+fn place_of(plan: &Plan, mut position: usize) -> (Option<&Rc<Disk>>, u64) {
+    for part in plan {
+        if position < part.bytes {
+            return (part.disk.as_ref(), part.offset + position as u64);
+        }
+        position -= part.bytes;
+    }
+    unreachable!("the position is within the read")
+}
+
+async fn read_parts(plan: &Plan, who: Priority) -> io::Result<BytesMut> {
+    let read = async |part: &Part| match &part.disk {
+        Some(disk) => disk.for_reading()?.read(who, part.offset, part.bytes).await,
+        None => Ok(BytesMut::zeroed(part.bytes)),
+    };
+    if let [only] = &plan[..] {
+        return read(only).await;
+    }
+    let mut all = BytesMut::with_capacity(plan.iter().map(|part| part.bytes).sum());
+    for bytes in join_all(plan.iter().map(read)).await {
+        all.put_slice(&bytes?);
+    }
+    Ok(all)
 }

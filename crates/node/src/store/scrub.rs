@@ -1,30 +1,30 @@
 //! Reads stored slots for the sake of their checksums.
 
-use std::io;
-use std::rc::Rc;
+use std::ops::Range;
 use std::time::Duration;
 
 use futures::StreamExt;
 use weir_core::PieceId;
 use weir_core::slot::bytes_of;
-use weir_wire::node::{Class, NodeError, Read, Scrub, Scrubbed};
+use weir_device::PAGE_BYTES;
+use weir_wire::node::{Class, NodeError, Scrub, Scrubbed};
 
-use super::files::persist;
-use super::read::CacheUse;
-use super::{Store, disk_failed};
-use crate::format::LABEL_BYTES;
+use super::Store;
 
 const STEP_SLOTS: u32 = 256;
-/// Without a throttle nothing else would make a scrub give up the thread.
+/// On a fast device, nothing else would make a scrub give up the thread.
 const PAUSE: Duration = Duration::from_micros(100);
 const MAX_PIECES_PER_CALL: usize = 4096;
+/// Each of these tries twice.
+const FETCH_ATTEMPTS: u32 = 8;
 
 impl Store {
-    pub async fn scrub(self: &Rc<Self>, scrub: Scrub) -> Result<Scrubbed, NodeError> {
+    pub async fn scrub(&self, scrub: Scrub) -> Result<Scrubbed, NodeError> {
         let (pieces, resume_after) = self.next_to_scrub(scrub);
         // Consecutive pieces tend to be on different spindles.
-        let checks = futures::stream::iter(&pieces).map(|&(id, length)| self.verify(id, length));
-        let outcomes: Vec<_> = checks.buffer_unordered(self.drains.len()).collect().await;
+        let spindles = self.catalog.borrow().space.writable_spindles().max(1);
+        let checks = futures::stream::iter(&pieces).map(|&(id, length)| self.scrub_piece(id, length));
+        let outcomes: Vec<_> = checks.buffer_unordered(spindles).collect().await;
         outcomes.into_iter().collect::<Result<(), _>>()?;
         let catalog = self.catalog.borrow();
         Ok(Scrubbed {
@@ -34,46 +34,52 @@ impl Store {
         })
     }
 
+    /// Marks the piece as damaged if these slots fail their checksums or lie on a bad sector. Returns whether they are
+    /// intact. A device that reads nothing at all says nothing about any piece, and is an error.
+    pub(super) async fn verify(
+        &self,
+        piece: PieceId,
+        slots: Range<u32>,
+        class: Class,
+    ) -> Result<bool, NodeError> {
+        for _ in 0..FETCH_ATTEMPTS {
+            match self.fetch(piece, slots.clone(), class.into()).await {
+                Err(NodeError::DiskFailed) => {}
+                outcome => return Ok(outcome.is_ok_and(|fetched| fetched.damaged.is_none())),
+            }
+        }
+        let first = slots.start;
+        for disk in self.plan(piece, slots)?.into_iter().filter_map(|part| part.disk) {
+            let label = async { disk.for_reading()?.read(class, 0, PAGE_BYTES).await };
+            label.await.map_err(|_| NodeError::DiskFailed)?;
+        }
+        self.catalog.borrow_mut().mark_damaged(piece, first);
+        Ok(false)
+    }
+
+    /// What lies on a device that has failed is left out. The controller knows of that already.
     fn next_to_scrub(&self, scrub: Scrub) -> (Vec<(PieceId, u32)>, Option<PieceId>) {
-        let (mut pieces, mut bytes) = (Vec::new(), 0);
-        for (id, piece) in self.catalog.borrow().pieces_after(scrub.after) {
+        let (catalog, mut pieces, mut bytes) = (self.catalog.borrow(), Vec::new(), 0);
+        for (id, piece) in catalog.pieces_after(scrub.after) {
             if let Some(&(last, _)) = pieces.last()
                 && (bytes >= scrub.budget_bytes || pieces.len() == MAX_PIECES_PER_CALL)
             {
                 return (pieces, Some(last));
             }
-            pieces.push((id, piece.length));
-            bytes += bytes_of(piece.length);
+            pieces.push((id, catalog.available_slots(piece)));
+            bytes += bytes_of(catalog.available_slots(piece));
         }
         (pieces, None)
     }
 
-    async fn verify(self: &Rc<Self>, piece: PieceId, length: u32) -> Result<(), NodeError> {
+    async fn scrub_piece(&self, piece: PieceId, length: u32) -> Result<(), NodeError> {
         for at in (0..length).step_by(STEP_SLOTS as usize) {
-            let read =
-                Read { piece, at, count: STEP_SLOTS.min(length - at), class: Class::Scrub, granule: None };
-            let is_intact = || async move {
-                match self.read_with(read, CacheUse::None).await {
-                    Err(NodeError::DiskFailed) => Err(io::Error::other(NodeError::DiskFailed)),
-                    outcome => Ok(outcome.is_ok()),
-                }
-            };
-            match persist(is_intact).await {
-                Ok(true) => self.host.sleep(PAUSE).await,
-                // Damage has been noted, and a piece that has been deleted or cut needs no more.
-                Ok(false) => break,
-                Err(_) => return self.judge_unreadable(piece, at).await,
+            // Damage has been noted, and a piece that has been deleted or cut needs no more.
+            if !self.verify(piece, at..length.min(at + STEP_SLOTS), Class::Scrub).await? {
+                break;
             }
+            self.host.sleep(PAUSE).await;
         }
-        Ok(())
-    }
-
-    /// A bad sector damages its piece. A device that reads nothing at all says nothing about any piece.
-    async fn judge_unreadable(&self, piece: PieceId, at: u32) -> Result<(), NodeError> {
-        for spindle in 0..self.drains.len() {
-            self.files.read_slow(spindle, Class::Scrub, 0, LABEL_BYTES).await.map_err(disk_failed)?;
-        }
-        self.catalog.borrow_mut().mark_damaged(piece, at);
         Ok(())
     }
 }

@@ -24,16 +24,22 @@ impl Store {
         self: &Rc<Self>,
         settle: Settle,
     ) -> impl Future<Output = Result<Vec<PieceId>, NodeError>> + use<> {
-        let (store, allowed) = (self.clone(), self.see(settle.stamp).and_then(|()| self.check_health()));
+        let (store, allowed) = (self.clone(), self.see(settle.stamp).and_then(|()| self.check_recovered()));
         async move {
             allowed?;
             if !settle.delete.is_empty() && !store.stamps_are_saved() {
                 // An older store would count on these pieces. It must be refused from the moment that they go.
-                store.commits.ask_with_label();
                 store.commit().await?;
             }
             store.seal_and_delete(settle).await
         }
+    }
+
+    /// Drops what is kept in memory for a piece that has gone.
+    pub(super) fn forget_piece(&self, piece: PieceId) {
+        self.puts.borrow_mut().remove(&piece);
+        self.rewrites.borrow_mut().forget(piece);
+        self.observer().into_iter().for_each(|observer| observer.deleted(piece));
     }
 
     async fn seal_and_delete(&self, settle: Settle) -> Result<Vec<PieceId>, NodeError> {
@@ -41,24 +47,26 @@ impl Store {
         for (id, slots) in settle.seal {
             let mut catalog = self.catalog.borrow_mut();
             if catalog.piece(id).is_some_and(|piece| piece.length > slots) {
-                self.cache.borrow_mut().forget(id, slots..u32::MAX);
                 cut.push(id);
             }
             if !catalog.seal(id, slots, &mut vacated) {
                 lacking.push(id);
             }
+            if catalog.backlog.range_of(id).is_none() {
+                self.rewrites.borrow_mut().forget(id);
+            }
         }
         for id in settle.delete {
             self.catalog.borrow_mut().delete(id, &mut vacated);
-            self.cache.borrow_mut().forget(id, 0..u32::MAX);
+            self.forget_piece(id);
         }
-        self.prune_retained();
-        self.dispatch_drains();
-        self.commit().await?;
+        self.dispatch_destages();
+        let committed = self.commit().await;
         for id in cut {
             self.writes.ended(id).await;
         }
+        // If the commit has failed, these records are still saved before any that could name the same pages.
         self.catalog.borrow_mut().release(vacated);
-        Ok(lacking)
+        committed.map(|()| lacking)
     }
 }

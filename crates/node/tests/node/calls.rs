@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use weir_core::{Heat, Incarnation, PieceId, Stamp, StoreId};
+use weir_core::{Heat, Incarnation, PieceId, Stamp, StoreId, slot};
 use weir_wire::node::*;
 
 use crate::rig::*;
@@ -112,19 +112,24 @@ fn an_unfinished_put_is_listed_but_does_not_survive_a_restart() {
 }
 
 #[test]
-fn whatever_fits_by_count_fits_however_space_is_fragmented() {
+fn whatever_the_controller_would_admit_fits_however_space_is_fragmented() {
+    const LARGEST_SLOTS: u32 = 200;
     let mut rig = Rig::small(1);
-    let pieces = u64::from(rig.usable_slots() / 3);
+    // The controller counts one largest piece less for each further spindle.
+    let mut room_bytes = rig.next_heartbeat().profile.usable_bytes - 2 * slot::piece_bytes(LARGEST_SLOTS);
+    let pieces = room_bytes / slot::piece_bytes(3);
     (0..pieces).for_each(|piece| rig.put(piece, 3).unwrap());
-    let deleted: Vec<_> = (0..pieces).filter(|piece| piece / 3 % 2 == 0).collect();
+    let deleted: Vec<_> = (0..pieces).filter(|piece| piece / 9 % 2 == 0).collect();
     rig.settle(&[], &deleted);
 
-    let room = rig.usable_slots() - 3 * (pieces as u32 - deleted.len() as u32);
-    assert_eq!(rig.append(9999, room + 1, 0..1), Err(NodeError::Full));
-    (0..room).step_by(200).for_each(|at| rig.append(9999, room, at..room.min(at + 200)).unwrap());
+    room_bytes -= (pieces - deleted.len() as u64) * slot::piece_bytes(3);
+    let large = 9000..9000 + room_bytes / slot::piece_bytes(LARGEST_SLOTS);
+    for piece in large.clone() {
+        (0..LARGEST_SLOTS).step_by(50).for_each(|at| rig.append(piece, LARGEST_SLOTS, at..at + 50).unwrap());
+    }
+    assert_eq!(rig.append(9999, 3 * LARGEST_SLOTS + 1, 0..1), Err(NodeError::Full));
     rig.restart();
-    (0..room).step_by(500).for_each(|at| rig.read(9999, at..room.min(at + 500)).unwrap());
-    rig.assert_within_caps();
+    large.for_each(|piece| rig.read(piece, 0..LARGEST_SLOTS).unwrap());
 }
 
 #[test]
@@ -183,18 +188,4 @@ fn numbers_out_of_range_get_errors() {
     rig.call(&Cool { slots: vec![(piece, max)] });
     assert_eq!(rig.settle(&[(1, max)], &[]), [1]);
     assert!(!rig.fence(1, Incarnation(0)).unwrap().witness);
-}
-
-#[test]
-fn other_sizes_are_refused_rather_than_losing_what_is_stored() {
-    let mut rig = Rig::small(1);
-    rig.put(1, 1).unwrap();
-    rig.process.crash();
-    let process = rig.world.start("node");
-    let (slow, flash) = (process.mount(&rig.slow), process.mount(&rig.flash));
-    let refusal = rig.world.block_on(weir_node::run(process.host(), config(32, 2048, false), slow, flash));
-    assert!(matches!(refusal, Err(weir_node::StartError::Resized { .. })));
-    rig.process = process;
-    rig.restart();
-    rig.read(1, 0..1).unwrap();
 }

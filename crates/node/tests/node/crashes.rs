@@ -11,7 +11,7 @@ use rand::{Rng, SeedableRng};
 use weir_core::{Heat, PieceId};
 use weir_wire::node::{Class, Granule, NodeError, Read};
 use weir_wire::rpc::{Call, Pending};
-use weir_world::DiskFaults;
+use weir_world::{DiskFaults, Drive};
 
 use crate::rig::*;
 
@@ -38,16 +38,29 @@ struct History {
     pieces: BTreeMap<u64, Expected>,
     calls: Vec<LocalBoxFuture<'static, Option<Confirmed>>>,
     rig: Rig,
+    /// What is sealed or deleted on a disk that is out of reach has to be sealed or deleted again once it is back.
+    disks_go_away: bool,
+    /// The pages of pieces whose records were only on flash may be given to others while that is missing.
+    sends_puts: bool,
 }
 
 impl History {
     fn new(seed: u64) -> Self {
-        let rig = Rig::new(seed, config(4, 1024, seed.is_multiple_of(2)));
+        // The smallest journal is compacted all the time, and the largest has summaries.
+        let flash_kib = [512, 1024, 1024, 8 << 10, 52 << 10][seed as usize % 5];
+        let rig = Rig::new(seed, config(4, flash_kib, seed.is_multiple_of(2)));
         rig.world.adjust(|conditions| {
             conditions.disk_latency = conditions.disk_latency.with_spikes(0.02, Duration::from_millis(20));
             (conditions.overtake_rate, conditions.nudge_rate) = (0.2, 0.02);
         });
-        Self { rng: SmallRng::seed_from_u64(seed), pieces: BTreeMap::new(), calls: Vec::new(), rig }
+        Self {
+            rng: SmallRng::seed_from_u64(seed),
+            pieces: BTreeMap::new(),
+            calls: Vec::new(),
+            rig,
+            disks_go_away: false,
+            sends_puts: true,
+        }
     }
 
     fn expect<C: Call<Reply = Result<T, NodeError>>, T>(&mut self, call: Pending<C>, then: Confirmed) {
@@ -65,7 +78,7 @@ impl History {
             0..2 => drop(
                 self.pieces.insert(fresh, Expected { capacity: size, is_open: true, ..Expected::default() }),
             ),
-            2 => {
+            2 if self.sends_puts => {
                 self.pieces.insert(fresh, Expected { sent: size, ..Expected::default() });
                 drop(self.rig.send_put(fresh, size + 5, 0..size / 2, false));
                 self.expect(
@@ -154,7 +167,8 @@ impl History {
         self.rig.world.run_for(SECOND);
         self.take_replies();
         self.calls.clear();
-        [&self.rig.slow, &self.rig.flash].iter().for_each(|disk| disk.set_faults(DiskFaults::default()));
+        self.rig.set_faults("", DiskFaults::default());
+        self.rig.drives("").iter().for_each(Drive::revive);
         self.rig.restart();
     }
 
@@ -165,6 +179,8 @@ impl History {
         for (&id, piece) in &mut self.pieces {
             let (slots, taken) = held.get(&id).copied().unwrap_or_default();
             piece.is_open = false;
+            (piece.deleted, piece.sealed) =
+                (piece.deleted && !self.disks_go_away, piece.sealed && !self.disks_go_away);
             if piece.maybe_deleted {
                 assert!(!piece.deleted || !held.contains_key(&id), "piece {id} has come back");
                 continue;
@@ -185,20 +201,19 @@ impl History {
         }
         let doomed: Vec<_> = held.keys().copied().filter(|id| self.pieces[id].maybe_deleted).collect();
         self.rig.settle(&[], &doomed);
-        self.rig.assert_within_caps();
     }
 
     fn check_that_no_space_has_leaked(&self) {
         self.rig.settle(&[], &self.pieces.keys().copied().collect::<Vec<_>>());
         self.rig.world.run_for(SECOND);
         assert_eq!(self.rig.next_heartbeat().load.undrained_bytes, 0);
-        self.rig.append(u64::MAX >> 1, self.rig.usable_slots(), 0..200).unwrap();
+        self.rig.assert_is_empty();
     }
 }
 
 fn for_each_seed(story: impl Fn(&mut History)) {
     let seeds = std::env::var("WEIR_SEEDS").map_or(100, |seeds| seeds.parse().unwrap());
-    for seed in 0..seeds {
+    for seed in std::env::var("WEIR_FIRST_SEED").map_or(0, |seed| seed.parse().unwrap())..seeds {
         println!("seed {seed}");
         story(&mut History::new(seed));
     }
@@ -227,7 +242,7 @@ fn what_was_acknowledged_survives_failed_writes_and_syncs() {
                 sync_failure_rate: 0.05,
                 capacity_bytes: None,
             };
-            [&history.rig.slow, &history.rig.flash][history.rng.random_range(0..2)].set_faults(faults);
+            history.rig.set_faults(["slow", "flash"][history.rng.random_range(0..2)], faults);
             for _ in 0..3 {
                 history.run();
                 history.rig.world.run_for(SECOND * history.rng.random_range(0..3));
@@ -239,21 +254,63 @@ fn what_was_acknowledged_survives_failed_writes_and_syncs() {
 }
 
 #[test]
-fn what_recovery_finds_after_a_failed_sync_is_made_durable_before_it_is_listed() {
-    for seed in 0..10 {
-        let mut rig = Rig::small(seed);
-        rig.flash.set_faults(DiskFaults { sync_failure_rate: 1.0, ..DiskFaults::default() });
-        assert_eq!(rig.append(1, 20, 0..20), Err(NodeError::DiskFailed));
-        rig.restart();
-        assert_eq!(rig.fence(1, rig.incarnation()), Err(NodeError::DiskFailed));
+fn what_was_acknowledged_survives_disks_that_fail_or_go_missing_and_come_back() {
+    for_each_seed(|history| {
+        history.disks_go_away = true;
+        for _ in 0..4 {
+            history.sends_puts = true;
+            history.run();
+            let prefix = ["flash", "slow/spindle-1", "slow"][history.rng.random_range(0..3)];
+            let harm = [Drive::fail, Drive::unplug][history.rng.random_range(0..2)];
+            history.rig.drives(prefix).iter().for_each(harm);
+            history.run();
+            if history.rng.random_bool(0.5) {
+                history.rig.process.lose_power();
+                history.rig.world.run_for(SECOND);
+                history.take_replies();
+                history.pieces.values_mut().for_each(|piece| piece.is_open = false);
+                history.rig.restart();
+                history.sends_puts = prefix != "flash";
+                history.run();
+            }
+            if history.rng.random_bool(0.5) {
+                history.rig.drives(prefix).iter().for_each(Drive::revive);
+                history.rig.world.run_for(SECOND * history.rng.random_range(0..3));
+                history.run();
+            }
+            history.stop_and_restart();
+            history.check();
+        }
+    });
+}
 
-        rig.flash.set_faults(DiskFaults::default());
-        // With no drain, the journal stays the only home of these slots.
-        rig.slow.set_faults(DiskFaults { write_failure_rate: 1.0, ..DiskFaults::default() });
+#[test]
+fn what_recovery_finds_after_a_failed_sync_is_made_durable_before_it_is_listed() {
+    let mut found = 0;
+    for seed in 0..40 {
+        let mut rig = Rig::small(seed);
+        // The node dies before it can erase the commit that has failed.
+        rig.flash().set_faults(DiskFaults { sync_failure_rate: 1.0, ..DiskFaults::default() });
+        let _append = rig.send_append(1, 20, 0..10, Heat::COLD);
+        while rig.flash().find(needle(1, 9).as_bytes()).is_empty() {
+            rig.world.run_for(Duration::from_micros(20));
+        }
+        // With no destaging, the journal stays the only home of these slots.
+        rig.set_faults("slow", DiskFaults { write_failure_rate: 1.0, ..DiskFaults::default() });
         rig.restart();
-        assert_eq!(rig.holdings(), [(1, 20, 20)]);
+        let fenced = rig.fence(1, rig.incarnation()).map(|fenced| fenced.slots);
+        assert!(matches!(fenced, Ok(0) | Err(NodeError::DiskFailed)), "{fenced:?}");
+
+        rig.flash().set_faults(DiskFaults::default());
+        rig.restart();
+        let listed = rig.holdings();
         rig.process.lose_power();
         rig.restart();
-        rig.read(1, 0..20).unwrap();
+        assert_eq!(rig.holdings(), listed);
+        if listed == [(1, 10, 20)] {
+            rig.read(1, 0..10).unwrap();
+            found += 1;
+        }
     }
+    assert!(found >= 10, "only {found} seeds show anything");
 }

@@ -1,30 +1,94 @@
-//! A disk keeps the format that it was given.
+//! What a node does with disks that are not what it expects.
 
 use weir_core::checksum;
+use weir_node::{DiskError, StartError};
+use weir_wire::disk::DiskState;
+use weir_world::Drive;
 
 use crate::rig::*;
 
-/// Makes an empty disk one that an earlier release has formatted.
-fn relabel(rig: &mut Rig, format: u32) {
+/// Starts the node, which must refuse and leave its drives as they are.
+fn refusal(rig: &Rig) -> DiskError {
     rig.process.crash();
-    let journal = rig.world.start("formatter").mount(&rig.flash).open("journal").unwrap();
-    let mut label = rig.world.block_on(journal.read(0, 512)).unwrap();
-    label[8..12].copy_from_slice(&format.to_le_bytes());
-    let sum = checksum(&label[..508]);
-    label[508..].copy_from_slice(&sum.to_le_bytes());
-    rig.world.block_on(journal.commit(vec![(0, vec![label.repeat(8).into()])])).unwrap();
-    rig.restart();
+    let contents = || rig.drives("").iter().map(|drive| drive.read(0, 1 << 19)).collect::<Vec<_>>();
+    let (process, before) = (rig.world.start("node"), contents());
+    let outcome =
+        rig.world.block_on(weir_node::run(process.host(), rig.config.clone(), process.attach(&rig.drives)));
+    assert!(contents() == before, "a drive was changed");
+    process.crash();
+    match outcome {
+        Err(StartError::Disk(error)) => error,
+        Err(other) => panic!("{other}"),
+    }
+}
+
+fn emptied() -> Rig {
+    let rig = Rig::small(1);
+    rig.process.crash();
+    rig.drives.wipe();
+    rig
 }
 
 #[test]
-fn only_the_spindles_of_format_3_have_holes() {
-    for (format, place) in [(1, 1_237_696), (2, 1_237_696), (3, 1_241_792)] {
-        let mut rig = Rig::small(1);
-        relabel(&mut rig, format);
-        rig.put(1, 400).unwrap();
-        assert_eq!(rig.slow.find(needle(1, 300).as_bytes())[0].1, place);
-        rig.restart();
-        rig.read(1, 0..400).unwrap();
-        rig.read(1, 250..260).unwrap();
-    }
+fn disks_of_an_earlier_format_are_refused_even_if_others_may_be_formatted() {
+    let mut rig = emptied();
+    let mut label = [b"WEIRNODE".as_slice(), &3u32.to_le_bytes(), &[0; 496]].concat();
+    label.extend(checksum(&label).to_le_bytes());
+    rig.drives("").iter().for_each(|drive| drive.overwrite(0, &label.repeat(8)));
+    rig.config.format_foreign = true;
+    assert_eq!(refusal(&rig), DiskError::OtherFormat { path: "slow/spindle-0".into(), format: 3 });
+}
+
+#[test]
+fn a_new_node_formats_a_disk_that_holds_something_else_only_if_it_is_told_to() {
+    let mut rig = emptied();
+    rig.drives("slow")[1].overwrite(0x10040, b"_BHRfS_M");
+    assert_eq!(refusal(&rig), DiskError::Foreign { path: "slow/spindle-1".into() });
+    rig.config.format_foreign = true;
+    rig.restart();
+    rig.assert_is_empty();
+}
+
+#[test]
+fn a_node_runs_without_a_disk_that_has_been_swapped_for_another_nodes_and_leaves_it_alone() {
+    let (mut rig, other) = (Rig::small(1), Rig::small(2));
+    rig.process.crash();
+    let swapped: Drive = rig.drives("slow").remove(2);
+    swapped.restore(&other.drives("slow")[2].image());
+    let before = swapped.read(0, 1 << 20);
+    rig.restart();
+    (0..6).for_each(|piece| rig.put(piece, 10).unwrap());
+    let disks = rig.next_heartbeat().disks.each;
+    let state = &disks.iter().find(|disk| disk.path == "slow/spindle-2").unwrap().state;
+    assert!(matches!(state, DiskState::Failed(why) if why.contains("another node")), "{state:?}");
+    assert!(swapped.read(0, 1 << 20) == before);
+}
+
+#[test]
+fn a_disk_that_has_shrunk_is_refused_and_one_that_has_grown_is_used_as_before() {
+    let mut rig = Rig::small(1);
+    (0..3).for_each(|piece| rig.put(piece, 1).unwrap());
+    let (usable_bytes, spindle) = (rig.next_heartbeat().profile.usable_bytes, rig.drives("slow").remove(0));
+    rig.process.crash();
+    rig.drives.insert("slow/spindle-0", spindle.size_bytes() / 2).restore(&spindle.image());
+    assert!(matches!(refusal(&rig), DiskError::Shrunk { .. }));
+
+    rig.drives.insert("slow/spindle-0", spindle.size_bytes() * 2).restore(&spindle.image());
+    rig.restart();
+    assert_eq!(rig.next_heartbeat().profile.usable_bytes, usable_bytes);
+    (0..3).for_each(|piece| rig.read(piece, 0..1).unwrap());
+}
+
+#[test]
+fn disks_may_come_back_at_each_others_paths() {
+    let mut rig = Rig::small(1);
+    (0..6).for_each(|piece| rig.put(piece, 10).unwrap());
+    rig.process.crash();
+    let (spindles, mut images) =
+        (rig.drives("slow"), rig.drives("slow").iter().map(Drive::image).collect::<Vec<_>>());
+    images.rotate_left(1);
+    spindles.iter().zip(&images).for_each(|(spindle, image)| spindle.restore(image));
+    rig.config.disks.reverse();
+    rig.restart();
+    (0..6).for_each(|piece| rig.read(piece, 0..10).unwrap());
 }

@@ -3,7 +3,6 @@
 mod calls;
 mod crashes;
 mod damage;
-mod flash;
 mod formats;
 mod gather;
 mod rig;

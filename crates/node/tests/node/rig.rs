@@ -1,4 +1,4 @@
-//! One node, its two disks, a controller that only welcomes it, and a caller.
+//! One node, its drives, a controller that only welcomes it, and a caller.
 
 use std::cell::{Cell, RefCell};
 use std::ops::Range;
@@ -7,28 +7,34 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use weir_core::{Heat, Incarnation, PieceId, ReignId, Stamp, StoreId, slot};
+use weir_device::{LocalDisks, StandInModel};
 use weir_node::Config;
 use weir_wire::control::{ControlCall, Heartbeat, Settings, Welcome};
 use weir_wire::node::*;
 use weir_wire::rpc::{self, Call, Link, Pending};
-use weir_world::{Disk, Process, World};
+use weir_world::{DiskFaults, Drive, Drives, Process, World};
 
 pub const SECOND: Duration = Duration::from_secs(1);
 pub const HALF_LIFE: Duration = Duration::from_secs(30);
 
+/// A node with three spindles.
 pub fn config(capacity_mib: u64, flash_kib: u64, throttle: bool) -> Config {
+    config_of(
+        LocalDisks { capacity_bytes: capacity_mib << 20, spindles: 3, flash_bytes: flash_kib << 10 },
+        throttle,
+    )
+}
+
+pub fn config_of(disks: LocalDisks, throttle: bool) -> Config {
+    let flash_model = StandInModel::Flash { iops: 80_000, bytes_per_second: 500_000_000 };
     Config {
         name: "node".into(),
         listen: "node:1".into(),
         advertise: "node:1".into(),
         controllers: vec!["gone:1".into(), "test:1".into()],
         labels: Default::default(),
-        capacity_bytes: capacity_mib << 20,
-        flash_bytes: flash_kib << 10,
-        spindles: 3,
-        flash_iops: 80_000,
-        flash_bandwidth: 500_000_000,
-        throttle,
+        disks: disks.files_in("", throttle.then_some(flash_model)),
+        format_foreign: false,
     }
 }
 
@@ -62,8 +68,7 @@ pub struct Rig {
     pub link: Link,
     pub controller: Rc<Controller>,
     pub config: Config,
-    pub slow: Disk,
-    pub flash: Disk,
+    pub drives: Drives,
     pub process: Process,
     pub world: World,
 }
@@ -88,8 +93,7 @@ impl Rig {
             })));
         }));
         let (link, process) = (Link::new(&host, "node:1"), world.start("node"));
-        let mut rig =
-            Self { link, controller, config, slow: world.disk(), flash: world.disk(), process, world };
+        let mut rig = Self { link, controller, config, drives: world.drives(), process, world };
         rig.restart();
         rig
     }
@@ -100,8 +104,8 @@ impl Rig {
         self.world.run_for(SECOND / 10);
         self.controller.last_heartbeat.take();
         self.process = self.world.start("node");
-        let (slow, flash) = (self.process.mount(&self.slow), self.process.mount(&self.flash));
-        let node = weir_node::run(self.process.host(), self.config.clone(), slow, flash);
+        let node =
+            weir_node::run(self.process.host(), self.config.clone(), self.process.attach(&self.drives));
         self.process.spawn(async { panic!("the node has not started: {}", node.await.unwrap_err()) });
         self.link = Link::new(&self.world.host(), "node:1");
         self.next_heartbeat();
@@ -209,12 +213,45 @@ impl Rig {
         pieces.iter().map(|held| (held.piece.0, held.slots, held.reserved_slots)).collect()
     }
 
-    pub fn usable_slots(&self) -> u32 {
-        (weir_core::size::usable_bytes(self.config.capacity_bytes) / slot::SLOT_BYTES as u64) as u32
+    /// The drives whose paths start with `prefix`, such as "slow" or "flash".
+    pub fn drives(&self, prefix: &str) -> Vec<Drive> {
+        self.drives
+            .all()
+            .into_iter()
+            .filter(|(path, _)| path.starts_with(prefix))
+            .map(|(_, drive)| drive)
+            .collect()
     }
 
-    pub fn assert_within_caps(&self) {
-        assert!(self.slow.used_bytes() <= self.config.capacity_bytes);
-        assert!(self.flash.used_bytes() <= self.config.flash_bytes);
+    pub fn flash(&self) -> Drive {
+        self.drives("flash").remove(0)
+    }
+
+    pub fn set_faults(&self, prefix: &str, faults: DiskFaults) {
+        self.drives(prefix).iter().for_each(|drive| drive.set_faults(faults));
+    }
+
+    /// Damages every stored copy of a slot on these drives.
+    pub fn flip(&self, prefix: &str, piece: u64, index: u32) {
+        let mut copies = 0;
+        for drive in self.drives(prefix) {
+            for offset in drive.find(needle(piece, index).as_bytes()) {
+                drive.flip_bit(offset + 100);
+                copies += 1;
+            }
+        }
+        assert!(copies > 0, "slot {index} of piece {piece} is not on {prefix}");
+    }
+
+    /// The longest piece that fits on each spindle while it is empty. This needs equal spindles.
+    pub fn spindle_slots(&self) -> u32 {
+        let profile = self.next_heartbeat().profile;
+        ((profile.usable_bytes / u64::from(profile.spindles) - 4096) / slot::SLOT_BYTES as u64) as u32
+    }
+
+    /// Fills every spindle with a piece, to show that none has anything else.
+    pub fn assert_is_empty(&self) {
+        let (slots, spindles) = (self.spindle_slots(), self.drives("slow").len() as u64);
+        (0..spindles).for_each(|nth| self.append((1 << 60) + nth, slots, 0..200).unwrap());
     }
 }

@@ -2,6 +2,7 @@
 
 use futures::FutureExt;
 use weir_core::{Heat, PieceId, Scheme};
+use weir_device::LocalDisks;
 use weir_wire::node::*;
 
 use crate::rig::*;
@@ -9,7 +10,10 @@ use crate::rig::*;
 const SLOTS: u32 = 1024;
 
 fn holding_a_piece() -> Rig {
-    let rig = Rig::new(1, weir_node::Config { spindles: 1, ..config(32, 2048, true) });
+    let rig = Rig::new(
+        1,
+        config_of(LocalDisks { capacity_bytes: 32 << 20, spindles: 1, flash_bytes: 2 << 20 }, true),
+    );
     rig.put(1, SLOTS).unwrap();
     rig
 }

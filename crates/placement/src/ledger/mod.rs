@@ -44,6 +44,9 @@ const UNKNOWN_DOMAIN: Domain = 0;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Account {
+    /// What the spindles have together.
+    pub spindle_bytes: u64,
+    /// What is sure to fit on them.
     pub capacity_bytes: u64,
     pub domain: Domain,
     pub spindles: u32,
@@ -53,6 +56,13 @@ pub(crate) struct Account {
 }
 
 impl Account {
+    /// A piece lies on one spindle, and each may be left with room for a little less than one. Counting one piece less
+    /// for every further spindle makes sure that whatever fits by this count fits on one of them.
+    fn measure(&mut self, largest_piece_bytes: u64) {
+        let stranded_bytes = u64::from(self.spindles.max(1) - 1) * largest_piece_bytes;
+        self.capacity_bytes = self.spindle_bytes.saturating_sub(stranded_bytes);
+    }
+
     pub fn is_member(&self) -> bool {
         self.standing != Standing::Gone
     }
@@ -102,6 +112,7 @@ impl Ledger {
     /// will be keeps free space from dropping when the first arrives. Larger pieces are still handled.
     pub fn set_largest_piece(&mut self, bytes: u64) {
         self.largest_piece_bytes = bytes;
+        self.accounts.iter_mut().for_each(|account| account.measure(bytes));
     }
 
     /// Adds a node or describes it anew. What it holds stays.
@@ -111,12 +122,14 @@ impl Ledger {
         if domain == next {
             self.demand.grow_to(next + 1);
         }
+        let largest_piece_bytes = self.largest_piece_bytes;
         let account = self.account_mut(node);
         let moves_pieces = account.domain != domain && account.piece_bytes > 0;
-        account.capacity_bytes = spec.capacity_bytes;
+        account.spindle_bytes = spec.capacity_bytes;
         account.domain = domain;
         account.spindles = spec.spindles.max(1);
         account.standing = spec.standing;
+        account.measure(largest_piece_bytes);
         if moves_pieces {
             self.recount_demand();
         }

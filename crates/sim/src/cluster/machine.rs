@@ -106,15 +106,10 @@ impl Cluster {
             advertise: machine.address(),
             controllers: shape.controller_addresses(shape.cell_of(number)),
             labels: on_machine(shape, shape.domain_of(number)),
-            capacity_bytes: shape.capacities[number],
-            flash_bytes: shape.flash_bytes,
-            spindles: shape.spindles,
-            flash_iops: 80_000,
-            flash_bandwidth: 500_000_000,
-            throttle: shape.throttle,
+            disks: shape.disks_of(number),
+            format_foreign: true,
         };
-        let [slow, flash] = self.disks[number].each_ref().map(|disk| process.mount(disk));
-        let running = weir_node::run(process.host(), config, slow, flash);
+        let running = weir_node::run(process.host(), config, process.attach(&self.disks[number]));
         process.spawn(async move {
             let Err(error) = running.await;
             panic!("{machine} gave up: {error}");

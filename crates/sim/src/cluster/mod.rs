@@ -16,7 +16,7 @@ pub use machine::Machine;
 pub use shape::Shape;
 use weir_metastore::MemoryStore;
 use weir_wire::Controllers;
-use weir_world::{Disk, DiskFaults, DiskImage, Process, World};
+use weir_world::{DiskFaults, Drive, Drives, DrivesImage, Process, World};
 
 /// Whatever should happen in a cluster that is being left alone happens within this time.
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -26,8 +26,8 @@ pub struct Cluster {
     pub shape: Shape,
     /// Each cell's, and then the directory's.
     pub stores: Vec<MemoryStore>,
-    /// Each node's slow tier and flash.
-    pub disks: Vec<[Disk; 2]>,
+    /// Each node's spindles and flash.
+    pub disks: Vec<Drives>,
     processes: RefCell<BTreeMap<Machine, Process>>,
     /// Dropping one tells its gateway to stop.
     stop_buttons: RefCell<BTreeMap<usize, oneshot::Sender<()>>>,
@@ -43,7 +43,7 @@ impl Cluster {
         let world = World::new(seed);
         let cluster = Self {
             stores: (0..=shape.cells).map(|_| MemoryStore::default()).collect(),
-            disks: (0..shape.nodes()).map(|_| [world.disk(), world.disk()]).collect(),
+            disks: (0..shape.nodes()).map(|_| world.drives()).collect(),
             processes: RefCell::default(),
             stop_buttons: RefCell::default(),
             front: Controllers::new(&world.host(), &shape.front_addresses()),
@@ -90,19 +90,36 @@ impl Cluster {
         self.shape.machines().into_iter().for_each(|machine| self.process(machine).lose_power());
     }
 
-    /// The node loses power and both its disks. If it is revived, it is empty.
+    /// The node loses power and all its disks. If it is revived, it is empty.
     pub fn destroy(&self, node: usize) {
         self.roll_back(node, &Default::default());
     }
 
-    pub fn image_of(&self, node: usize) -> [DiskImage; 2] {
-        self.disks[node].each_ref().map(Disk::image)
+    /// The node's drives whose paths start with `prefix`, such as "slow" or "flash".
+    pub fn drives_of(&self, node: usize, prefix: &str) -> Vec<Drive> {
+        self.disks[node]
+            .all()
+            .into_iter()
+            .filter(|(path, _)| path.starts_with(prefix))
+            .map(|(_, drive)| drive)
+            .collect()
+    }
+
+    pub fn heal_disks(&self, node: usize) {
+        for drive in self.drives_of(node, "") {
+            drive.set_faults(DiskFaults::default());
+            drive.revive();
+        }
+    }
+
+    pub fn image_of(&self, node: usize) -> DrivesImage {
+        self.disks[node].image()
     }
 
     /// The node loses power, and its disks are replaced.
-    pub fn roll_back(&self, node: usize, images: &[DiskImage; 2]) {
+    pub fn roll_back(&self, node: usize, image: &DrivesImage) {
         self.process(Machine::Node(node)).lose_power();
-        self.disks[node].iter().zip(images).for_each(|(disk, image)| disk.restore(image));
+        self.disks[node].restore(image);
     }
 
     pub fn partition(&self, one: Machine, other: Machine) {
@@ -119,7 +136,7 @@ impl Cluster {
     pub fn heal(&self) {
         self.world.heal();
         self.stores.iter().for_each(|store| store.set_faults(|faults| *faults = Default::default()));
-        self.disks.iter().flatten().for_each(|disk| disk.set_faults(DiskFaults::default()));
+        (0..self.disks.len()).for_each(|node| self.heal_disks(node));
         self.shape.machines().into_iter().for_each(|machine| self.revive(machine));
     }
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 use rand::Rng;
 use rand::rngs::SmallRng;
 use weir_core::size::MIB;
+use weir_device::{DeviceConfig, LocalDisks, StandInModel};
 
 use crate::Machine;
 use crate::chance::Chance;
@@ -52,6 +53,18 @@ impl Shape {
             rebuild_after: Duration::from_secs(5),
             encode_after: Duration::from_secs(3600),
         }
+    }
+
+    pub(crate) fn disks_of(&self, node: usize) -> Vec<DeviceConfig> {
+        let disks = LocalDisks {
+            capacity_bytes: self.capacities[node],
+            spindles: self.spindles,
+            flash_bytes: self.flash_bytes,
+        };
+        disks.files_in(
+            "",
+            self.throttle.then_some(StandInModel::Flash { iops: 80_000, bytes_per_second: 500_000_000 }),
+        )
     }
 
     pub fn roomy(nodes: usize) -> Self {

@@ -104,7 +104,7 @@ fn deleting_a_volume_during_encoding_leaks_no_space() {
 fn a_scrub_mends_rot_before_it_can_add_up() {
     let (cluster, volume) = cooling(1);
     await_stripes(&cluster, &volume);
-    for [slow, _] in &cluster.disks {
+    for slow in (0..cluster.disks.len()).flat_map(|node| cluster.drives_of(node, "slow")) {
         (0..30).for_each(|_| slow.flip_random_bit());
         cluster.settle_and_scrub();
     }

@@ -203,7 +203,7 @@ fn rot_in_one_copy_cuts_no_acknowledged_write_off_the_log_though_every_node_has_
         cluster.heal();
         // Only now, or recovery would find the rot first and the copy would look merely short.
         cluster.world.run_for(SECOND);
-        cluster.disks[homes[1]].iter().for_each(|disk| (0..200).for_each(|_| disk.flip_random_bit()));
+        cluster.drives_of(homes[1], "").iter().for_each(|disk| (0..200).for_each(|_| disk.flip_random_bit()));
         cluster.attach(&volume, 1).verify(0..32);
     }
 }
@@ -219,7 +219,7 @@ fn a_takeover_with_one_copy_wiped_and_the_other_rotten_says_so_rather_than_go_ba
     cluster.destroy(homes[0]);
     cluster.heal();
     cluster.wait_until("the volume to be given up for now", || {
-        cluster.disks[homes[1]].iter().for_each(|disk| (0..200).for_each(|_| disk.flip_random_bit()));
+        cluster.drives_of(homes[1], "").iter().for_each(|disk| (0..200).for_each(|_| disk.flip_random_bit()));
         cluster.status().warnings.iter().any(|warning| warning.contains("cannot be attached"))
     });
 

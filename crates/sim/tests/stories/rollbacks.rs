@@ -491,7 +491,7 @@ fn a_gateway_that_had_been_silent_reads_again_though_no_node_can_store_anything(
     let guest = cluster.attach(&volume, 0);
     guest.write(0..8);
     cluster.stop_gateway(1);
-    for disk in cluster.disks.iter().flatten() {
+    for disk in (0..3).flat_map(|node| cluster.drives_of(node, "")) {
         disk.set_faults(DiskFaults { capacity_bytes: Some(disk.used_bytes()), ..DiskFaults::default() });
     }
     cluster.world.try_block_on(10 * SECOND, guest.begin_write(4..8));

@@ -3,10 +3,12 @@
 use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use weir_core::Role;
 use weir_core::size::{Size, usual_spindles};
+use weir_device::{LocalDisks, StandInModel};
 use weir_host::Host;
+use weir_linux::IoEngine;
 use weir_node::Config;
 use weir_observe::Dashboard;
 
@@ -52,22 +54,30 @@ impl Node {
         self.common.check_exposure(&host, Role::Node, &[])?;
         super::begin("node", &self.common, output)?;
         let monitor = self.common.observed(&host, "node", Dashboard::None)?;
+        let directory = std::path::absolute(&self.dir)?;
+        let _claim = claim(&directory)?;
+        let disks = LocalDisks {
+            capacity_bytes: self.capacity.0,
+            spindles: self.spindles.unwrap_or(usual_spindles(self.capacity.0)),
+            flash_bytes: self.flash.0,
+        };
+        weir_node::check_disks(disks.capacity_bytes, disks.flash_bytes, disks.spindles)?;
+        ensure!(
+            self.flash_iops > 0 && self.flash_bandwidth.0 > 0,
+            "flash needs a request rate and a bandwidth above zero"
+        );
+        let flash_model =
+            StandInModel::Flash { iops: self.flash_iops, bytes_per_second: self.flash_bandwidth.0 };
         let config = Config {
             advertise: self.common.advertised()?,
             name: self.common.name,
             listen: self.common.listen,
             labels: self.place.labels(),
             controllers: self.controllers,
-            capacity_bytes: self.capacity.0,
-            flash_bytes: self.flash.0,
-            spindles: self.spindles.unwrap_or(usual_spindles(self.capacity.0)),
-            flash_iops: self.flash_iops,
-            flash_bandwidth: self.flash_bandwidth.0,
-            throttle: self.throttle,
+            disks: disks.files_in(&format!("{}/", directory.display()), self.throttle.then_some(flash_model)),
+            format_foreign: true,
         };
-        let _claim = claim(&std::path::absolute(&self.dir)?)?;
-        let [slow, flash] = ["slow", "flash"].map(|tier| weir_linux::directory(self.dir.join(tier)));
-        match weir_node::run_monitored(host, config, slow, flash, monitor).await? {}
+        match weir_node::run_monitored(host, config, weir_linux::devices(IoEngine::Auto), monitor).await? {}
     }
 }
 

@@ -1,0 +1,222 @@
+//! The slots that are in the journal and not yet on a spindle, and which pieces to destage next.
+//!
+//! A destage costs one seek however little it moves. For a given journal size the seeks are fewest when each piece
+//! is destaged at a size proportional to the square root of its rate, and that is what choosing the highest product
+//! of slots and age comes to.
+
+use std::cmp::Reverse;
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use weir_core::PieceId;
+use weir_host::Instant;
+
+use super::space::{Access, Space};
+use crate::format::{Address, DeviceId};
+
+/// Above this fill, pieces are scheduled until the lower one is reached. The rest of the journal absorbs bursts.
+const HIGH_FILL: f32 = 0.72;
+const LOW_FILL: f32 = 0.6;
+/// Above this fill, however it came about, each spindle should have a few pieces to destage.
+const TIGHT_FILL: f32 = 0.82;
+const FEW_PIECES: usize = 4;
+/// A piece with this many slots in the journal gains little by waiting for more.
+const READY_SLOTS: usize = 256;
+/// A journal keeps this many slots for bursts and for slow pieces. Half of any more room is used to delay destaging,
+/// because slots that are deleted meanwhile never have to be written to a spindle.
+const ESSENTIAL_SLOTS: u32 = 1 << 18;
+/// How long a slot may stay in a journal for each [`ESSENTIAL_SLOTS`] of its size, even if there is room to spare.
+const MAX_AGE: Duration = Duration::from_secs(10);
+
+/// A piece's slots in the journal.
+struct Tail {
+    spindle: DeviceId,
+    /// The piece's count of destaged slots, or one less while the last of those is being rewritten.
+    first: u32,
+    addresses: VecDeque<Address>,
+    since: Instant,
+    is_ready: bool,
+    /// Its size when it was scheduled for destaging, until that is over.
+    scheduled: Option<u32>,
+}
+
+#[derive(Default)]
+pub struct Backlog {
+    /// How many slots the journal takes.
+    limit: u32,
+    tails: FxHashMap<PieceId, Tail>,
+    slots: u32,
+    scheduled_slots: u32,
+    scheduled_pieces: usize,
+    /// The pieces that gain nothing by waiting for more slots, oldest first. Some may have gone since.
+    ready: VecDeque<PieceId>,
+    due: Vec<(DeviceId, PieceId)>,
+}
+
+impl Backlog {
+    pub fn new(limit: u32) -> Self {
+        Self { limit, ..Self::default() }
+    }
+
+    pub fn pieces(&self) -> usize {
+        self.tails.len()
+    }
+
+    pub fn slots(&self) -> u32 {
+        self.slots
+    }
+
+    /// Which of a piece's slots are in the journal, if any.
+    pub fn range_of(&self, piece: PieceId) -> Option<Range<u32>> {
+        self.tails.get(&piece).map(|tail| tail.first..tail.first + tail.addresses.len() as u32)
+    }
+
+    pub fn address(&self, piece: PieceId, index: u32) -> Option<Address> {
+        let tail = self.tails.get(&piece)?;
+        tail.addresses.get(index.checked_sub(tail.first)? as usize).copied()
+    }
+
+    /// The addresses of those of `slots` that are in the journal, each with its index.
+    pub fn addresses(&self, piece: PieceId, slots: Range<u32>) -> impl Iterator<Item = (u32, Address)> {
+        self.tails.get(&piece).into_iter().flat_map(move |tail| {
+            let held = slots.start.max(tail.first)..slots.end.min(tail.first + tail.addresses.len() as u32);
+            held.map(|index| (index, tail.addresses[(index - tail.first) as usize]))
+        })
+    }
+
+    /// Changes the address of a slot, unless it has left the old one.
+    pub fn relocate(&mut self, piece: PieceId, index: u32, from: Address, to: Address) -> bool {
+        let is_there = self.address(piece, index) == Some(from);
+        if let Some(tail) = self.tails.get_mut(&piece).filter(|_| is_there) {
+            tail.addresses[(index - tail.first) as usize] = to;
+        }
+        is_there
+    }
+
+    /// Adds a slot at either end of the piece's tail.
+    pub fn add(&mut self, piece: PieceId, spindle: DeviceId, index: u32, address: Address, now: Instant) {
+        let tail = self.tails.entry(piece).or_insert_with(|| Tail {
+            spindle,
+            first: index,
+            addresses: VecDeque::new(),
+            since: now,
+            is_ready: false,
+            scheduled: None,
+        });
+        if index + 1 == tail.first {
+            tail.first = index;
+            tail.addresses.push_front(address);
+        } else {
+            assert_eq!(index, tail.first + tail.addresses.len() as u32, "a tail has no gaps");
+            tail.addresses.push_back(address);
+        }
+        self.slots += 1;
+    }
+
+    /// Removes a piece's slots from `end` on, and returns their addresses.
+    pub fn truncate(&mut self, piece: PieceId, end: u32) -> Vec<Address> {
+        let Some(held) = self.range_of(piece) else { return Vec::new() };
+        let kept = end.clamp(held.start, held.end) - held.start;
+        self.remove(piece, |tail| tail.addresses.drain(kept as usize..).collect())
+    }
+
+    /// Ends a destage. Removes the slots before `end`, and returns their addresses.
+    pub fn pop_destaged(&mut self, piece: PieceId, end: u32, now: Instant) -> Vec<Address> {
+        self.unschedule(piece);
+        self.remove(piece, |tail| {
+            let first = std::mem::replace(&mut tail.first, end);
+            tail.since = now;
+            tail.addresses.drain(..(end - first) as usize).collect()
+        })
+    }
+
+    pub fn unschedule(&mut self, piece: PieceId) {
+        let Some(tail) = self.tails.get_mut(&piece) else { return };
+        tail.is_ready = false;
+        if let Some(slots) = tail.scheduled.take() {
+            self.scheduled_slots -= slots;
+            self.scheduled_pieces -= 1;
+        }
+    }
+
+    /// Notes that a piece's tail has grown, or that it cannot grow any more.
+    pub fn review(&mut self, piece: PieceId, may_grow: bool) {
+        let Some(tail) = self.tails.get_mut(&piece) else { return };
+        if !tail.is_ready && (!may_grow || tail.addresses.len() >= READY_SLOTS) {
+            tail.is_ready = true;
+            self.ready.push_back(piece);
+        }
+    }
+
+    pub fn max_age(&self) -> Duration {
+        MAX_AGE * (self.limit / ESSENTIAL_SLOTS).max(1)
+    }
+
+    pub fn schedule_older_than(&mut self, age: Duration, space: &Space, now: Instant) {
+        let old = self.tails.iter().filter(|(_, tail)| now - tail.since >= age);
+        for piece in old.map(|(&piece, _)| piece).collect::<Vec<_>>() {
+            self.schedule(piece, space);
+        }
+    }
+
+    /// Schedules what the journal's `fill` calls for, and returns all that has been scheduled since the last call.
+    /// Each piece stays scheduled until [`Backlog::pop_destaged`] or [`Backlog::unschedule`].
+    pub fn take_due(&mut self, fill: f32, space: &Space, now: Instant) -> Vec<(DeviceId, PieceId)> {
+        let delayed_slots = self.limit.saturating_sub(ESSENTIAL_SLOTS) / 2;
+        while (delayed_slots == 0 || self.slots > self.scheduled_slots + delayed_slots)
+            && let Some(piece) = self.ready.pop_front()
+        {
+            self.schedule(piece, space);
+        }
+        // A few of those that have gone are dropped each time, so that the queue cannot grow without bound.
+        while self.ready.pop_front_if(|piece| !self.tails.contains_key(piece)).is_some() {}
+        self.schedule_for_room(fill, space, now);
+        std::mem::take(&mut self.due)
+    }
+
+    fn schedule_for_room(&mut self, fill: f32, space: &Space, now: Instant) {
+        // Slow syncs fill the journal with slots that are destaged and not yet free. Idle spindles then make room.
+        let wants_more = |backlog: &Self, pieces_per_spindle| {
+            fill > TIGHT_FILL && backlog.scheduled_pieces < space.writable_spindles() * pieces_per_spindle
+        };
+        let is_above = |backlog: &Self, mark: f32| {
+            backlog.slots > backlog.scheduled_slots + (backlog.limit as f32 * mark) as u32
+        };
+        if !is_above(self, HIGH_FILL) && !wants_more(self, FEW_PIECES) {
+            return;
+        }
+        let worth = |tail: &Tail| tail.addresses.len() as u128 * (now - tail.since).as_nanos().max(1);
+        let unscheduled = self.tails.iter().filter(|(_, tail)| tail.scheduled.is_none());
+        let mut ranked: Vec<_> = unscheduled.map(|(&piece, tail)| (Reverse(worth(tail)), piece)).collect();
+        ranked.sort_unstable();
+        for (_, piece) in ranked {
+            if !is_above(self, LOW_FILL) && !wants_more(self, 2 * FEW_PIECES) {
+                break;
+            }
+            self.schedule(piece, space);
+        }
+    }
+
+    fn schedule(&mut self, piece: PieceId, space: &Space) {
+        let Some(tail) = self.tails.get_mut(&piece) else { return };
+        if tail.scheduled.is_none() && space.access(tail.spindle) >= Access::Draining {
+            tail.scheduled = Some(tail.addresses.len() as u32);
+            self.scheduled_slots += tail.addresses.len() as u32;
+            self.scheduled_pieces += 1;
+            self.due.push((tail.spindle, piece));
+        }
+    }
+
+    fn remove(&mut self, piece: PieceId, take: impl FnOnce(&mut Tail) -> Vec<Address>) -> Vec<Address> {
+        let Some(tail) = self.tails.get_mut(&piece) else { return Vec::new() };
+        let removed = take(tail);
+        if tail.addresses.is_empty() {
+            self.unschedule(piece);
+            self.tails.remove(&piece);
+        }
+        self.slots -= removed.len() as u32;
+        removed
+    }
+}

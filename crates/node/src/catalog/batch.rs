@@ -1,0 +1,169 @@
+//! Packs one commit into frames. It is one frame, unless it goes past the end of the journal's head segment.
+//!
+//! Nothing is taken from the journal until the frames are durable, so a commit that fails can be forgotten.
+
+use bytes::{BufMut, Bytes};
+use weir_core::PieceId;
+use weir_core::slot::{self, SLOT_BYTES};
+use weir_device::{PAGE_BYTES, aligned_buffer};
+
+use super::segments::Segments;
+use crate::format::{Address, Change, DeviceId, FlashGeometry, Frames, JournalHeader, Membership, Run, Salt};
+
+/// The most that a header's fixed fields and its stamps take, and the most that a run does.
+const BASE_HEADER_BYTES: usize = 200;
+const RUN_BYTES: usize = 16;
+/// No commit takes more new segments.
+const MAX_SEGMENTS: usize = 64;
+
+pub struct Batch {
+    geometry: FlashGeometry,
+    /// The header of the next frame, before anything is added to it.
+    template: JournalHeader,
+    /// The head and the room that is used in it, until the first frame is begun.
+    head: Option<(u32, usize)>,
+    next_segments: std::vec::IntoIter<u32>,
+    free_segments: usize,
+    frames: Vec<PlannedFrame>,
+}
+
+pub struct PlannedFrame {
+    pub segment: u32,
+    /// Where in the segment it starts.
+    pub offset: usize,
+    pub header: JournalHeader,
+    /// No less than the encoded header will take.
+    header_bytes: usize,
+    slots: u32,
+    /// The plain slots of each of the header's runs.
+    payload: Vec<Bytes>,
+}
+
+pub struct EncodedFrame {
+    pub segment: u32,
+    pub header: JournalHeader,
+    /// Where on the device it starts.
+    pub offset: u64,
+    pub first_slot: Address,
+    pub bytes: Bytes,
+}
+
+impl Batch {
+    pub fn new(segments: &Segments, template: JournalHeader) -> Self {
+        Self {
+            geometry: segments.geometry,
+            template,
+            head: segments.head.as_ref().map(|head| (head.segment, head.contents.end_bytes)),
+            next_segments: segments.free().iter().copied().take(MAX_SEGMENTS).collect::<Vec<_>>().into_iter(),
+            free_segments: segments.free().len(),
+            frames: Vec::new(),
+        }
+    }
+
+    /// Makes sure that there is a frame, which will carry the stamps.
+    pub fn push_stamps(&mut self) -> bool {
+        self.frame_with_room(0, 0, 0).is_some()
+    }
+
+    pub fn push_membership(&mut self, membership: &Membership) -> bool {
+        let frame = self.frame_with_room(encoded_bytes(membership), 0, 0);
+        frame.map(|frame| frame.header.membership = Some(membership.clone())).is_some()
+    }
+
+    pub fn push_change(&mut self, spindle: DeviceId, change: Change) -> bool {
+        let change = (spindle, change);
+        self.frame_with_room(encoded_bytes(&change), 0, 0)
+            .map(|frame| frame.header.changes.push(change))
+            .is_some()
+    }
+
+    /// Adds as many of the plain `slots` as fit while `reserve` segments stay free, and returns how many that is.
+    pub fn push_slots(&mut self, piece: PieceId, first: u32, slots: &Bytes, reserve: usize) -> u32 {
+        let (segment_bytes, mut taken) = (self.geometry.segment_bytes, 0);
+        while taken < slot::count(slots)
+            && let Some(frame) = self.frame_with_room(RUN_BYTES, 1, reserve)
+        {
+            let spare_bytes =
+                segment_bytes - frame.offset - Frames::unpadded_bytes(frame.header_bytes, frame.slots);
+            let count = (slot::count(slots) - taken).min((spare_bytes / SLOT_BYTES) as u32);
+            frame.header.runs.push(Run { piece, first: first + taken, slots: count });
+            frame.payload.push(slot::slice(slots, taken, count));
+            frame.slots += count;
+            taken += count;
+        }
+        taken
+    }
+
+    pub fn slots(&self) -> u32 {
+        self.frames.iter().map(|frame| frame.slots).sum()
+    }
+
+    /// Copies and salts the slots, so this is where a commit spends its time.
+    pub fn encode(self, frames: Frames, salt: Salt) -> Vec<EncodedFrame> {
+        let encode = |PlannedFrame { segment, offset, header, slots, payload, .. }| {
+            let start = frames.encode_start(&header, slots);
+            let frame_bytes = (start.len() + slots as usize * SLOT_BYTES).next_multiple_of(PAGE_BYTES);
+            assert!(offset + frame_bytes <= self.geometry.segment_bytes, "a frame stays within its segment");
+            let mut bytes = aligned_buffer(frame_bytes);
+            bytes.put_slice(&start);
+            for (run, slots) in header.runs.iter().zip(payload) {
+                let at = bytes.len();
+                bytes.put_slice(&slots);
+                salt.toggle(run.piece, run.first, &mut bytes[at..]);
+            }
+            bytes.resize(frame_bytes, 0);
+            let offset = self.geometry.segment_offset(segment) + offset as u64;
+            let first_slot = Address::at(offset + start.len() as u64);
+            EncodedFrame { segment, header, offset, first_slot, bytes: bytes.freeze() }
+        };
+        self.frames.into_iter().map(encode).collect()
+    }
+
+    /// Returns a frame that has room for `slots` more, with `header_bytes` more already counted in it.
+    fn frame_with_room(
+        &mut self,
+        header_bytes: usize,
+        slots: u32,
+        reserve: usize,
+    ) -> Option<&mut PlannedFrame> {
+        let fits = |offset, used_header_bytes, used_slots| {
+            offset + Frames::unpadded_bytes(used_header_bytes + header_bytes, used_slots + slots)
+                <= self.geometry.segment_bytes
+        };
+        if self.free_segments < reserve {
+            return None;
+        }
+        if !self.frames.last().is_some_and(|last| fits(last.offset, last.header_bytes, last.slots)) {
+            let (segment, offset) = match self.head.filter(|&(_, offset)| fits(offset, BASE_HEADER_BYTES, 0))
+            {
+                Some(head) => head,
+                None if self.free_segments > reserve
+                    && fits(self.geometry.summary_bytes, BASE_HEADER_BYTES, 0) =>
+                {
+                    let segment = self.next_segments.next()?;
+                    self.free_segments -= 1;
+                    (segment, self.geometry.summary_bytes)
+                }
+                None => return None,
+            };
+            let (header, header_bytes) = (self.template.clone(), BASE_HEADER_BYTES);
+            self.frames.push(PlannedFrame {
+                segment,
+                offset,
+                header,
+                header_bytes,
+                slots: 0,
+                payload: Vec::new(),
+            });
+            self.template.sequence += 1;
+            self.head = None;
+        }
+        let frame = self.frames.last_mut()?;
+        frame.header_bytes += header_bytes;
+        Some(frame)
+    }
+}
+
+fn encoded_bytes(value: &impl serde::Serialize) -> usize {
+    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default()).expect("it can be encoded")
+}

@@ -1,0 +1,214 @@
+//! The journal's room: which segments are free, and what keeps the others in use.
+//!
+//! Frames are added to one segment at a time, the head. A segment is free again once its slots have been destaged or
+//! moved, and the records in it have reached their spindles' tables or have been logged again.
+//!
+//! A piece that grows slowly keeps a few slots in the journal for long. Compaction moves those to the head, which costs
+//! a little of flash's bandwidth and spares the spindle a seek.
+
+use std::collections::VecDeque;
+
+use rustc_hash::FxHashMap;
+use weir_core::PieceId;
+use weir_core::slot::SLOT_BYTES;
+
+use crate::format::{Address, DeviceId, FlashGeometry, Run, SegmentContents};
+
+/// Appends leave this many segments free, so that destaging and compaction can always go on.
+pub const RESERVE_FROM_APPENDS: usize = 3;
+/// Only compaction, which frees more than it takes, may use the last of them.
+pub const RESERVE_FOR_COMPACTION: usize = 2;
+/// Moving a segment's slots can take this many slots' worth of headers and padding.
+const MOVE_OVERHEAD_SLOTS: u32 = 3;
+/// With more of the journal in use, compaction would write each slot several times.
+const MAX_USE_PERCENT: u64 = 72;
+/// About what a record takes in a frame.
+const RECORD_BYTES: usize = 100;
+
+#[derive(Default)]
+struct Segment {
+    is_closed: bool,
+    live_slots: u32,
+    /// Covers every live slot, and perhaps others.
+    runs: Vec<Run>,
+    /// Covers every piece whose newest record is here, and perhaps others.
+    records: Vec<PieceId>,
+}
+
+pub struct Head {
+    pub segment: u32,
+    pub contents: SegmentContents,
+}
+
+pub struct Segments {
+    pub geometry: FlashGeometry,
+    all: Vec<Segment>,
+    free: VecDeque<u32>,
+    pub head: Option<Head>,
+    live_slots: u32,
+    /// Where the newest record of each piece is, and the piece's spindle.
+    logged: FxHashMap<PieceId, (u32, DeviceId)>,
+    pub membership_segment: Option<u32>,
+    /// The segments that compaction is reading. They are not reused meanwhile.
+    pub victims: Vec<u32>,
+}
+
+/// What must be logged again before more segments can be freed.
+#[derive(Default)]
+pub struct Relog {
+    pub records: Vec<(PieceId, DeviceId)>,
+    pub membership: bool,
+}
+
+impl Segments {
+    /// The segments for which `is_used` holds start out closed.
+    pub fn new(geometry: FlashGeometry, is_used: impl Fn(u32) -> bool) -> Self {
+        let segment = |number| Segment { is_closed: is_used(number), ..Segment::default() };
+        Self {
+            geometry,
+            all: (0..geometry.segments).map(segment).collect(),
+            free: (0..geometry.segments).filter(|&number| !is_used(number)).collect(),
+            head: None,
+            live_slots: 0,
+            logged: FxHashMap::default(),
+            membership_segment: None,
+            victims: Vec::new(),
+        }
+    }
+
+    /// In the order in which they will be used.
+    pub fn free(&self) -> &VecDeque<u32> {
+        &self.free
+    }
+
+    pub fn segment_slots(&self) -> u32 {
+        ((self.geometry.segment_bytes - self.geometry.summary_bytes) / SLOT_BYTES) as u32
+    }
+
+    /// How many live slots appends may bring the journal to. Even with the [`Segments::rewrite_slots`] on top, some
+    /// segment is then worth compacting whenever appends lack a free one.
+    pub fn limit(&self) -> u32 {
+        let closed = self.geometry.segments - RESERVE_FROM_APPENDS as u32 - 1;
+        let sure = closed * (self.segment_slots() - MOVE_OVERHEAD_SLOTS) / 9 * 8;
+        sure.min((u64::from(self.geometry.segments * self.segment_slots()) * MAX_USE_PERCENT / 100) as u32)
+    }
+
+    /// How many copies of destaged slots the journal may hold at a time.
+    pub fn rewrite_slots(&self) -> u32 {
+        self.limit() / 8
+    }
+
+    /// The journal cannot be relied on to hold many more changed records than this.
+    pub fn max_records(&self) -> usize {
+        self.geometry.journal_bytes() as usize / 16 / RECORD_BYTES
+    }
+
+    pub fn fill(&self) -> f32 {
+        self.live_slots as f32 / self.limit() as f32
+    }
+
+    /// How many slots may be appended now.
+    pub fn room_for_appends(&self) -> u32 {
+        if self.free.len() > RESERVE_FROM_APPENDS { self.limit().saturating_sub(self.live_slots) } else { 0 }
+    }
+
+    /// Makes `segment` the head, and returns the one before.
+    pub fn open(&mut self, segment: u32, contents: SegmentContents) -> Option<Head> {
+        self.free.pop_front_if(|first| *first == segment);
+        self.all[segment as usize].is_closed = false;
+        let former = self.head.replace(Head { segment, contents })?;
+        let closed = &mut self.all[former.segment as usize];
+        closed.is_closed = true;
+        closed.runs.sort_unstable_by_key(|run| (run.piece, run.first));
+        closed.runs.dedup_by(|later, earlier| {
+            let is_same_piece = later.piece == earlier.piece;
+            if is_same_piece {
+                earlier.slots = earlier.slots.max(later.first + later.slots - earlier.first);
+            }
+            is_same_piece
+        });
+        closed.runs.shrink_to_fit();
+        Some(former)
+    }
+
+    /// Counts a slot as live.
+    pub fn retain(&mut self, piece: PieceId, index: u32, address: Address) {
+        let segment = &mut self.all[address.segment(&self.geometry) as usize];
+        match segment.runs.last_mut().filter(|run| run.piece == piece && run.first <= index) {
+            Some(run) => run.slots = run.slots.max(index + 1 - run.first),
+            None => segment.runs.push(Run { piece, first: index, slots: 1 }),
+        }
+        segment.live_slots += 1;
+        self.live_slots += 1;
+    }
+
+    pub fn release(&mut self, address: Address) {
+        if address != Address::LOST {
+            let live_slots = &mut self.all[address.segment(&self.geometry) as usize].live_slots;
+            *live_slots = live_slots.checked_sub(1).expect("a journal slot is released once");
+            self.live_slots -= 1;
+        }
+    }
+
+    pub fn note_record(&mut self, piece: PieceId, spindle: DeviceId, segment: u32) {
+        if self.logged.insert(piece, (segment, spindle)).is_none_or(|(earlier, _)| earlier != segment) {
+            self.all[segment as usize].records.push(piece);
+        }
+    }
+
+    /// Frees the segments that hold nothing that is needed, once free ones are getting few.
+    pub fn reclaim(&mut self, is_needed: impl Fn(PieceId, DeviceId) -> bool) -> Relog {
+        let mut relog = Relog::default();
+        if self.free.len() > self.all.len() / 2 {
+            return relog;
+        }
+        for (number, segment) in (0..).zip(&mut self.all) {
+            if !segment.is_closed || segment.live_slots > 0 || self.victims.contains(&number) {
+                continue;
+            }
+            segment.records.retain(|piece| match self.logged.get(piece) {
+                Some(&(place, spindle)) if place == number => {
+                    is_needed(*piece, spindle) || self.logged.remove(piece).is_none()
+                }
+                _ => false,
+            });
+            let has_membership = self.membership_segment == Some(number);
+            if segment.records.is_empty() && !has_membership {
+                *segment = Segment::default();
+                self.free.push_back(number);
+            } else if segment.records.len() * RECORD_BYTES < self.geometry.segment_bytes / 2 {
+                relog.records.extend(segment.records.iter().map(|piece| (*piece, self.logged[piece].1)));
+                relog.membership |= has_membership;
+            }
+        }
+        relog
+    }
+
+    pub fn is_short_of_segments(&self) -> bool {
+        self.free.len() < (self.all.len() / 5).max(RESERVE_FROM_APPENDS + 2)
+    }
+
+    /// The emptiest segments that are worth compacting: enough to gain a segment or two, if there is room to move
+    /// their slots to and they have no more than `max_slots`.
+    pub fn choose_victims(&self, max_slots: u32) -> Vec<u32> {
+        let worthwhile = 1..=self.segment_slots() - MOVE_OVERHEAD_SLOTS;
+        let candidates =
+            (0..).zip(&self.all).filter(|(_, it)| it.is_closed && worthwhile.contains(&it.live_slots));
+        let mut ranked: Vec<(u32, u32)> = candidates.map(|(number, it)| (it.live_slots, number)).collect();
+        ranked.sort_unstable();
+        let room = max_slots.min(self.free.len().saturating_sub(1) as u32 * *worthwhile.end());
+        let (mut victims, mut moved, mut gained) = (Vec::new(), 0, 0);
+        for (live_slots, number) in ranked {
+            if !victims.is_empty() && (moved + live_slots > room || gained >= self.segment_slots()) {
+                break;
+            }
+            victims.push(number);
+            (moved, gained) = (moved + live_slots, gained + self.segment_slots() - live_slots);
+        }
+        victims
+    }
+
+    pub fn runs_in(&self, segment: u32) -> &[Run] {
+        &self.all[segment as usize].runs
+    }
+}

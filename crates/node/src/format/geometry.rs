@@ -1,0 +1,107 @@
+//! Where things lie on a device. Every offset follows from the size in its label.
+//!
+//! ```text
+//! spindle   | label | table area 0 | table area 1 | pages of pieces ...                  |
+//! flash     | label | journal segment | journal segment | ... | cache ...                |
+//! ```
+
+use std::ops::Range;
+
+use weir_core::size::{GIB, KIB};
+use weir_device::PAGE_BYTES;
+
+use super::LABEL_BYTES;
+
+pub const PAGE: u64 = PAGE_BYTES as u64;
+const LABEL_PAGES: u64 = (LABEL_BYTES / PAGE_BYTES) as u64;
+
+/// What one span may take in a snapshot of the table, in both copies together.
+const TABLE_BYTES_PER_SPAN: u64 = 80;
+
+/// The journal takes this share of a small flash device, where it decides how many seeks destaging costs.
+const SMALL_JOURNAL_PERCENT: u64 = 16;
+/// An [`Address`](super::Address) reaches no further.
+const MAX_JOURNAL_BYTES: u64 = 63 * GIB;
+const MIN_SEGMENTS: u64 = 12;
+const USUAL_SEGMENTS: u64 = 32;
+const MIN_SEGMENT_PAGES: u64 = 8;
+/// Recovery scans the newest segment, and compaction frees a whole one at a time.
+const MAX_SEGMENT_PAGES: u64 = 4096;
+/// A segment smaller than this has no summary. Its journal is small enough to be scanned.
+const PAGES_PER_SUMMARY_PAGE: u64 = 64;
+
+#[derive(Clone, Copy, Debug)]
+pub struct SpindleGeometry {
+    /// The size of each of the table's two areas.
+    pub table_bytes: u64,
+    pub data_pages: u64,
+    /// How many spans are sure to fit into a snapshot of the table.
+    pub max_spans: u64,
+}
+
+impl SpindleGeometry {
+    pub const MIN_BYTES: u64 = 128 * KIB;
+
+    /// Returns None if the device is too small.
+    pub fn of(size_bytes: u64) -> Option<Self> {
+        let pages = size_bytes / PAGE;
+        // Small spindles get small pieces. The smallest has a span for every slot, and a 4 TB one for every 4 MiB.
+        let max_spans = (pages / 2).min(2048).max((pages / 12).min(1 << 16)).max(pages / 1024);
+        let membership_pages = (pages / 1024).clamp(2, 16);
+        let table_pages = (max_spans * TABLE_BYTES_PER_SPAN).div_ceil(PAGE) + membership_pages;
+        (size_bytes >= Self::MIN_BYTES).then(|| Self {
+            table_bytes: table_pages * PAGE,
+            data_pages: pages - LABEL_PAGES - 2 * table_pages,
+            max_spans,
+        })
+    }
+
+    pub fn table_offset(&self, area: usize) -> u64 {
+        LABEL_PAGES * PAGE + area as u64 * self.table_bytes
+    }
+
+    pub fn page_offset(&self, page: u64) -> u64 {
+        self.table_offset(2) + page * PAGE
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct FlashGeometry {
+    pub segments: u32,
+    pub segment_bytes: usize,
+    /// The part at the start of each segment that is kept for its summary. The frames follow.
+    pub summary_bytes: usize,
+    size_bytes: u64,
+}
+
+impl FlashGeometry {
+    pub const MIN_BYTES: u64 = 512 * KIB;
+    pub const JOURNAL_OFFSET: u64 = LABEL_BYTES as u64;
+
+    /// Returns None if the device is too small.
+    pub fn of(size_bytes: u64) -> Option<Self> {
+        let percent = size_bytes / 100;
+        let journal_bytes = (SMALL_JOURNAL_PERCENT * percent).min(GIB + percent).min(MAX_JOURNAL_BYTES);
+        let segment_pages =
+            (journal_bytes / PAGE / USUAL_SEGMENTS).clamp(MIN_SEGMENT_PAGES, MAX_SEGMENT_PAGES);
+        (size_bytes >= Self::MIN_BYTES).then(|| Self {
+            segments: (journal_bytes / PAGE / segment_pages).max(MIN_SEGMENTS) as u32,
+            segment_bytes: (segment_pages * PAGE) as usize,
+            summary_bytes: (segment_pages / PAGES_PER_SUMMARY_PAGE * PAGE) as usize,
+            size_bytes: size_bytes / PAGE * PAGE,
+        })
+    }
+
+    pub fn journal_bytes(&self) -> u64 {
+        u64::from(self.segments) * self.segment_bytes as u64
+    }
+
+    pub fn segment_offset(&self, segment: u32) -> u64 {
+        Self::JOURNAL_OFFSET + u64::from(segment) * self.segment_bytes as u64
+    }
+
+    /// The bytes of the device that are left to the cache.
+    pub fn cache(&self) -> Range<u64> {
+        self.segment_offset(self.segments)..self.size_bytes
+    }
+}

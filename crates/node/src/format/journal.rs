@@ -1,0 +1,174 @@
+//! The journal on flash: segments, each filled with frames from its start.
+//!
+//! A frame carries appended slots, the records that have changed and the stamps, so one write commits them all. Once
+//! a large segment is full, a summary of its frames is written too, which spares recovery from reading its slots.
+
+use serde::{Deserialize, Serialize};
+use weir_core::PieceId;
+use weir_core::slot::{MAX_EXTENT_SLOTS, SLOT_BYTES};
+use weir_device::PAGE_BYTES;
+
+use super::frame::SLOT_ALIGNMENT;
+use super::{Change, DeviceId, FlashGeometry, Frames, Membership, Salt, SavedStamps};
+
+/// Where a journal slot lies on its device.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Address(u32);
+
+impl Address {
+    /// Stands for a slot that recovery did not find.
+    pub const LOST: Address = Address(u32::MAX);
+
+    pub fn at(offset: u64) -> Self {
+        let units = (offset - FlashGeometry::JOURNAL_OFFSET) / SLOT_ALIGNMENT as u64;
+        Self(u32::try_from(units).expect("the journal is small enough to be addressed"))
+    }
+
+    pub fn offset(self) -> u64 {
+        FlashGeometry::JOURNAL_OFFSET + u64::from(self.0) * SLOT_ALIGNMENT as u64
+    }
+
+    /// The address that lies this many slots further on.
+    pub fn after(self, slots: u32) -> Self {
+        Self(self.0 + slots * (SLOT_BYTES / SLOT_ALIGNMENT) as u32)
+    }
+
+    pub fn segment(self, geometry: &FlashGeometry) -> u32 {
+        ((self.offset() - FlashGeometry::JOURNAL_OFFSET) / geometry.segment_bytes as u64) as u32
+    }
+}
+
+/// Consecutive slots of a piece.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Run {
+    pub piece: PieceId,
+    pub first: u32,
+    pub slots: u32,
+}
+
+/// The header of a frame in the journal.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JournalHeader {
+    /// Rises with every frame.
+    pub sequence: u64,
+    /// Every frame before this one was known to be durable when this header was written.
+    pub first_unconfirmed: u64,
+    pub stamps: SavedStamps,
+    pub membership: Option<Membership>,
+    /// Each change names the spindle of its piece.
+    pub changes: Vec<(DeviceId, Change)>,
+    /// What the frame's slots are, in order.
+    pub runs: Vec<Run>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LoggedChange {
+    pub sequence: u64,
+    pub spindle: DeviceId,
+    pub change: Change,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PlacedRun {
+    pub run: Run,
+    pub address: Address,
+    /// How many frames of the segment's sequence come before the run's.
+    pub frame: u32,
+}
+
+/// What the frames of one segment say. This is also the header of the segment's summary.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SegmentContents {
+    /// Zero if the segment has no frames. A summary counts only while the segment starts with this frame.
+    pub first_sequence: u64,
+    pub last_sequence: u64,
+    pub first_unconfirmed: u64,
+    /// Where in the segment the last frame ends.
+    pub end_bytes: usize,
+    pub stamps: SavedStamps,
+    pub membership: Option<Membership>,
+    pub changes: Vec<LoggedChange>,
+    pub runs: Vec<PlacedRun>,
+}
+
+impl SegmentContents {
+    /// Finds the frames in all the `bytes` of a segment, stepping over damage. Only intact slots are listed.
+    pub fn scan(frames: Frames, salt: Salt, geometry: &FlashGeometry, segment: u32, bytes: &[u8]) -> Self {
+        let (mut contents, mut offset) = (Self::default(), geometry.summary_bytes);
+        while offset < bytes.len() {
+            // A frame with a lower sequence is left over from an earlier use of the segment.
+            let found = frames.decode::<JournalHeader>(&bytes[offset..]).filter(|(header, prefix)| {
+                let slots: u64 = header.runs.iter().map(|run| u64::from(run.slots)).sum();
+                let is_in_range = |run: &Run| run.first <= MAX_EXTENT_SLOTS && run.slots <= MAX_EXTENT_SLOTS;
+                header.sequence > contents.last_sequence
+                    && slots == prefix.slots.into()
+                    && header.runs.iter().all(is_in_range)
+            });
+            let Some((header, prefix)) = found else {
+                offset += PAGE_BYTES;
+                continue;
+            };
+            let slots_offset = offset + prefix.slots_offset();
+            let mut slots = bytes[slots_offset..].chunks_exact(SLOT_BYTES);
+            let is_intact =
+                |piece, index| slots.next().is_some_and(|slot| salt.is_intact(piece, index, slot));
+            let address = Address::at(geometry.segment_offset(segment) + slots_offset as u64);
+            offset += prefix.frame_bytes();
+            contents.add(header, address, offset, is_intact);
+        }
+        contents
+    }
+
+    /// Adds a frame whose slots start at `address`. Each slot is offered to `keep`, in order.
+    pub fn add(
+        &mut self,
+        header: JournalHeader,
+        mut address: Address,
+        end_bytes: usize,
+        mut keep: impl FnMut(PieceId, u32) -> bool,
+    ) {
+        let JournalHeader { sequence, first_unconfirmed, stamps, membership, changes, runs } = header;
+        if self.first_sequence == 0 {
+            self.first_sequence = sequence;
+        }
+        (self.last_sequence, self.first_unconfirmed) = (sequence, first_unconfirmed);
+        (self.end_bytes, self.stamps) = (end_bytes, stamps);
+        self.membership = membership.or(self.membership.take());
+        self.changes.extend(changes.into_iter().map(|(spindle, change)| LoggedChange {
+            sequence,
+            spindle,
+            change,
+        }));
+        let frame = u32::try_from(sequence - self.first_sequence).unwrap_or(u32::MAX);
+        for Run { piece, first, slots } in runs {
+            let mut continues = false;
+            for index in first..first + slots {
+                let is_kept = keep(piece, index);
+                match self.runs.last_mut() {
+                    Some(last) if is_kept && continues => last.run.slots += 1,
+                    _ if is_kept => {
+                        self.runs.push(PlacedRun {
+                            run: Run { piece, first: index, slots: 1 },
+                            address,
+                            frame,
+                        });
+                    }
+                    _ => {}
+                }
+                (continues, address) = (is_kept, address.after(1));
+            }
+        }
+    }
+
+    /// Whether every run lies within the segment. A summary that has been read is used only if so.
+    pub fn fits(&self, geometry: &FlashGeometry, segment: u32) -> bool {
+        let bounds = geometry.segment_offset(segment)..=geometry.segment_offset(segment + 1);
+        let fits = |PlacedRun { run, address, .. }: &PlacedRun| {
+            let end = address.offset() + weir_core::slot::bytes_of(run.slots);
+            run.first <= MAX_EXTENT_SLOTS && bounds.contains(&address.offset()) && bounds.contains(&end)
+        };
+        (geometry.summary_bytes..=geometry.segment_bytes).contains(&self.end_bytes)
+            && self.end_bytes.is_multiple_of(PAGE_BYTES)
+            && self.runs.iter().all(fits)
+    }
+}

@@ -1,0 +1,94 @@
+//! The table on each spindle, which holds the records of the pieces that lie there.
+//!
+//! It has two areas. The current one holds a snapshot, followed by batches of changes. When it is full, the next
+//! generation starts with a snapshot in the other. Nothing that is needed is ever overwritten.
+
+use serde::{Deserialize, Serialize};
+use weir_device::PAGE_BYTES;
+
+use super::{Change, Frames, Membership, SavedStamps};
+
+/// An area is taken to end after this many bytes without a frame of its generation.
+const MAX_GAP_BYTES: usize = 1 << 20;
+
+/// The header of a frame in a table.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TableBatch {
+    pub generation: u64,
+    /// The changes list every piece of the spindle.
+    pub is_snapshot: bool,
+    /// The table now reflects the journal up to and including this frame.
+    pub covered_sequence: u64,
+    pub stamps: SavedStamps,
+    /// Present in snapshots, and when it has changed.
+    pub membership: Option<Membership>,
+    pub changes: Vec<Change>,
+}
+
+/// Finds the batches of an area's newest generation, stepping over damage.
+#[derive(Default)]
+pub struct TableArea {
+    batches: Vec<TableBatch>,
+    next_offset: usize,
+    last_frame_end: usize,
+}
+
+impl TableArea {
+    /// Goes on through `bytes`, which start where the area does. Returns how many bytes it wants to see next time,
+    /// or None if it has found the end.
+    pub fn scan(&mut self, frames: Frames, bytes: &[u8], area_bytes: usize) -> Option<usize> {
+        while self.next_offset < area_bytes.min(self.last_frame_end + MAX_GAP_BYTES) {
+            let rest = &bytes[self.next_offset..];
+            let frame_bytes = frames.prefix(rest).map_or(PAGE_BYTES, |prefix| prefix.frame_bytes());
+            if (bytes.len() + 1..=area_bytes).contains(&(self.next_offset + frame_bytes)) {
+                return Some(area_bytes.min(self.next_offset + frame_bytes + MAX_GAP_BYTES));
+            }
+            match frames.decode::<TableBatch>(rest) {
+                Some((batch, _)) if batch.generation >= self.generation() => {
+                    if batch.generation > self.generation() {
+                        self.batches.clear();
+                    }
+                    self.batches.push(batch);
+                    self.next_offset += frame_bytes;
+                    self.last_frame_end = self.next_offset;
+                }
+                _ => self.next_offset += PAGE_BYTES,
+            }
+        }
+        None
+    }
+
+    fn generation(&self) -> u64 {
+        self.batches.first().map_or(0, |batch| batch.generation)
+    }
+
+    fn has_snapshot(&self) -> bool {
+        self.batches.first().is_some_and(|batch| batch.is_snapshot)
+    }
+}
+
+/// What a spindle's two areas hold together.
+#[derive(Default)]
+pub struct Table {
+    /// In the order in which they were written.
+    pub batches: Vec<TableBatch>,
+    pub generation: u64,
+    /// The area that holds the newest snapshot, and so must not receive the next.
+    pub area: usize,
+}
+
+impl Table {
+    pub fn of(mut areas: [TableArea; 2]) -> Self {
+        let newer = usize::from(areas[1].generation() > areas[0].generation());
+        let generation = areas[newer].generation();
+        let area = if areas[newer].has_snapshot() { newer } else { 1 - newer };
+        let mut batches = std::mem::take(&mut areas[area].batches);
+        // If the newer snapshot is damaged, the older generation stands in for it.
+        batches.append(&mut areas[newer].batches);
+        Self { batches, generation, area }
+    }
+
+    pub fn covered_sequence(&self) -> u64 {
+        self.batches.last().map_or(0, |batch| batch.covered_sequence)
+    }
+}

@@ -1,0 +1,145 @@
+//! Saves changed records to their spindles' tables.
+//!
+//! While the journal works this is done every few seconds, with one write for each spindle. Without the journal, it is
+//! how every change is committed.
+
+use std::io;
+use std::rc::Rc;
+
+use futures::future::join_all;
+use weir_device::{Device, Tier};
+use weir_wire::node::Class;
+
+use super::Store;
+use super::disk::Disk;
+use crate::format::{DeviceId, Frames, Table, TableBatch};
+
+/// Recovery reads all of an area, so the next generation begins once the batches take this much more than their snapshot.
+const MAX_EXCESS_BYTES: u64 = 1 << 20;
+
+/// Where a spindle's table goes on, and what it has.
+#[derive(Default)]
+pub struct TableCursor {
+    generation: u64,
+    area: usize,
+    /// Where the area's frames end. None if that is not certain, and so a snapshot must come next.
+    end_bytes: Option<u64>,
+    snapshot_bytes: u64,
+    covered_sequence: u64,
+    stamps_revision: u64,
+    membership_revision: u64,
+}
+
+impl TableCursor {
+    pub fn after(table: &Table) -> Self {
+        let covered_sequence = table.covered_sequence();
+        Self { generation: table.generation, area: table.area, covered_sequence, ..Self::default() }
+    }
+}
+
+impl Store {
+    pub(super) async fn checkpoint_for_ever(self: Rc<Self>, disk: Rc<Disk>) {
+        loop {
+            disk.work.until(|| disk.checkpoint_is_due.take()).await;
+            // The device remembers a failure, and the next checkpoint takes the same records.
+            let _ = self.checkpoint(&disk, Class::Drain).await;
+        }
+    }
+
+    /// Returns the spindles whose tables have all that the catalog knew at the call.
+    pub(super) async fn checkpoint_all(&self, class: Class) -> Vec<DeviceId> {
+        let disks = self.disks();
+        let checkpoint = async |disk: &Rc<Disk>| self.checkpoint(disk, class).await.ok().map(|()| disk.id);
+        let spindles = disks.iter().filter(|disk| disk.tier == Tier::Slow);
+        join_all(spindles.map(checkpoint)).await.into_iter().flatten().collect()
+    }
+
+    /// The stamps change all the time. They go to every table that is written anyway, and otherwise only to this one.
+    pub(super) fn stamp_keeper(&self) -> Option<DeviceId> {
+        self.disks
+            .borrow()
+            .iter()
+            .find(|disk| disk.tier == Tier::Slow && disk.permit().is_ok())
+            .map(|disk| disk.id)
+    }
+
+    async fn checkpoint(&self, disk: &Disk, class: Class) -> io::Result<()> {
+        let permit = disk.permit()?;
+        let keeps_stamps = self.stamp_keeper() == Some(disk.id);
+        let is_current = {
+            let cursor = disk.table.lock().await;
+            cursor.end_bytes.is_some()
+                && self.catalog.borrow().unsaved.dirty_records(disk.id) == 0
+                && cursor.membership_revision == self.membership.borrow().revision
+                && (!keeps_stamps || cursor.stamps_revision == self.stamps.get().revision)
+        };
+        if is_current {
+            Ok(())
+        } else {
+            self.write_table(disk, disk.for_writing(permit)?, false, class).await
+        }
+    }
+
+    pub(super) async fn write_table(
+        &self,
+        disk: &Disk,
+        device: &Device,
+        wants_snapshot: bool,
+        class: Class,
+    ) -> io::Result<()> {
+        let mut cursor = disk.table.lock().await;
+        let geometry = disk.spindle_geometry().expect("only spindles have tables");
+        let (frames, mut batch) = (Frames(disk.id), self.next_table_batch(disk.id, &cursor));
+        let mut frame = frames.encode(&batch);
+        let room_bytes = geometry.table_bytes.min(2 * cursor.snapshot_bytes + MAX_EXCESS_BYTES);
+        let has_room = |end_bytes: &u64| !wants_snapshot && end_bytes + frame.len() as u64 <= room_bytes;
+        let (area, start) = match cursor.end_bytes.take().filter(has_room) {
+            Some(end_bytes) => (cursor.area, end_bytes),
+            None => {
+                cursor.generation += 1;
+                (batch.generation, batch.is_snapshot) = (cursor.generation, true);
+                batch.membership = Some(self.membership.borrow().clone());
+                batch.changes = self.catalog.borrow().snapshot_of(disk.id);
+                frame = frames.encode(&batch);
+                cursor.snapshot_bytes = frame.len() as u64;
+                (1 - cursor.area, 0)
+            }
+        };
+        let end_bytes = start + frame.len() as u64;
+        if end_bytes > geometry.table_bytes {
+            device.fail("its table has no room for the list of the node's disks");
+        } else if self.phase.get() == super::Phase::Stopped {
+            return Err(io::Error::other("the store has stopped"));
+        }
+        let membership_revision = self.membership.borrow().revision;
+        device.write_durably(class, geometry.table_offset(area) + start, vec![frame]).await?;
+
+        (cursor.area, cursor.end_bytes) = (area, Some(end_bytes));
+        (cursor.stamps_revision, cursor.membership_revision) = (batch.stamps.revision, membership_revision);
+        cursor.covered_sequence = batch.covered_sequence;
+        self.catalog.borrow_mut().unsaved.end_checkpoint(disk.id);
+        let mut membership = self.membership.borrow_mut();
+        let member = membership.members.iter_mut().find(|member| member.device == disk.id);
+        member.into_iter().for_each(|member| member.covered_sequence = batch.covered_sequence);
+        Ok(())
+    }
+
+    fn next_table_batch(&self, spindle: DeviceId, cursor: &TableCursor) -> TableBatch {
+        // A journal that is missing may hold records that this table lacks. They still count if it comes back.
+        let lacks_journal = self.journal().is_some_and(|journal| !journal.is_loaded());
+        let (mut catalog, membership) = (self.catalog.borrow_mut(), self.membership.borrow());
+        let pieces = catalog.unsaved.begin_checkpoint(spindle);
+        TableBatch {
+            generation: cursor.generation,
+            is_snapshot: false,
+            covered_sequence: if lacks_journal {
+                cursor.covered_sequence
+            } else {
+                self.commits.durable_sequence()
+            },
+            stamps: self.stamps.get(),
+            membership: (cursor.membership_revision != membership.revision).then(|| membership.clone()),
+            changes: pieces.into_iter().map(|piece| catalog.change_of(piece, spindle)).collect(),
+        }
+    }
+}

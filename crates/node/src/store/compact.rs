@@ -1,0 +1,103 @@
+//! Moves slots within the journal: out of segments that are mostly dead, and, after a start, out of the last commit.
+
+use std::io;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use weir_core::slot::SLOT_BYTES;
+use weir_wire::node::Class;
+
+use super::Store;
+use crate::catalog::{JournalSlot, RESERVE_FROM_APPENDS};
+
+/// Appends share a commit with the slots of one step.
+const MAX_STEP_SLOTS: u32 = 256;
+/// Reading this much that is not needed costs flash about as much as another request.
+const MAX_GAP_BYTES: u64 = 32 << 10;
+const PAUSE_AFTER_SETBACK: Duration = Duration::from_millis(20);
+
+impl Store {
+    pub(super) async fn compact_for_ever(self: Rc<Self>) {
+        loop {
+            let slots = self.commits.ended.until_some(|| self.next_to_move()).await;
+            let is_near = |one: &JournalSlot, next: &JournalSlot| {
+                (one.address.offset()..=one.address.after(1).offset() + MAX_GAP_BYTES)
+                    .contains(&next.address.offset())
+            };
+            let read = join_all(slots.chunk_by(is_near).map(|near| self.read_to_move(near))).await;
+            self.commits.stage_moves(read.into_iter().flatten().collect());
+            self.catalog.borrow_mut().segments.iter_mut().for_each(|segments| segments.victims.clear());
+            let _ = self.commit().await;
+            self.prune_unconfirmed();
+            if slots.iter().all(|slot| self.is_live(slot)) {
+                self.host.sleep(PAUSE_AFTER_SETBACK).await;
+            }
+        }
+    }
+
+    pub(super) fn prune_unconfirmed(&self) {
+        let mut slots = self.unconfirmed_slots.take();
+        let had_any = !slots.is_empty();
+        slots.retain(|slot| self.is_live(slot));
+        let is_done = had_any && slots.is_empty();
+        self.unconfirmed_slots.replace(slots);
+        if is_done {
+            self.review_disks();
+        }
+    }
+
+    /// Chooses slots, in the order of their addresses, and keeps their segments from being reused.
+    fn next_to_move(&self) -> Option<Vec<JournalSlot>> {
+        let (mut catalog, unconfirmed) = (self.catalog.borrow_mut(), self.unconfirmed_slots.borrow());
+        let segments = catalog.segments.as_ref()?;
+        let mut slots: Vec<_> = if !unconfirmed.is_empty() && segments.free().len() >= RESERVE_FROM_APPENDS {
+            unconfirmed.iter().take(segments.segment_slots() as usize / 2).copied().collect()
+        } else if segments.is_short_of_segments() {
+            let victims =
+                Some(segments.choose_victims(MAX_STEP_SLOTS)).filter(|victims| !victims.is_empty())?;
+            victims.into_iter().flat_map(|victim| catalog.slots_in(victim)).collect()
+        } else {
+            return None;
+        };
+        if !self.journal_is_writable() {
+            return None;
+        }
+        slots.truncate(MAX_STEP_SLOTS as usize);
+        slots.sort_unstable();
+        let segments = catalog.segments.as_mut()?;
+        segments.victims = slots.iter().map(|slot| slot.address.segment(&segments.geometry)).collect();
+        segments.victims.dedup();
+        Some(slots)
+    }
+
+    /// A slot that is damaged is moved as it is, and goes on failing its checksum.
+    async fn read_to_move(&self, slots: &[JournalSlot]) -> Vec<(JournalSlot, Bytes)> {
+        let start = slots[0].address.offset();
+        let place = |slot: &JournalSlot| (slot.address.offset() - start) as usize;
+        let read = async {
+            let journal = self.journal().ok_or_else(|| io::Error::other("the journal has been given up"))?;
+            journal
+                .for_reading()?
+                .read(Class::Drain, start, place(&slots[slots.len() - 1]) + SLOT_BYTES)
+                .await
+        };
+        let Ok(mut bytes) = read.await else {
+            // If a sector is bad, the piece is rebuilt elsewhere and deleted here, which frees the segment too.
+            for slot in slots {
+                let _ = self.verify(slot.piece, slot.index..slot.index + 1, Class::Drain).await;
+            }
+            return Vec::new();
+        };
+        for slot in slots {
+            self.salt().toggle(slot.piece, slot.index, &mut bytes[place(slot)..][..SLOT_BYTES]);
+        }
+        let bytes = bytes.freeze();
+        slots.iter().map(|slot| (*slot, bytes.slice(place(slot)..place(slot) + SLOT_BYTES))).collect()
+    }
+
+    fn is_live(&self, slot: &JournalSlot) -> bool {
+        self.catalog.borrow().backlog.address(slot.piece, slot.index) == Some(slot.address)
+    }
+}

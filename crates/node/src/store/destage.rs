@@ -1,0 +1,253 @@
+//! Moves slots from the journal to the spindles: one task for each spindle, and one sync for several pieces.
+//!
+//! The order is data, sync, record, commit, and only then is the room in the journal free. A crash at any point leaves
+//! each slot in at least one place that the records know.
+//!
+//! A destage that goes on where an earlier one ended has to write the page between them again, and a power loss could
+//! tear it. That page holds the end of one earlier slot, so a copy of that slot is committed to the journal first.
+
+use std::io;
+use std::ops::Range;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::{join, join_all};
+use futures::{StreamExt, stream};
+use rustc_hash::FxHashMap;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+use weir_core::PieceId;
+use weir_core::slot;
+use weir_wire::node::{Class, NodeError};
+
+use super::Store;
+use super::commit::RewriteCopy;
+use super::disk::{Disk, WritePermit};
+use super::pages::{LastPage, PageWrite};
+use super::read::Fetched;
+use super::writing::Writing;
+use crate::catalog::{Piece, Segments, shares_page};
+
+/// A round's slots stay in the journal until its sync ends, so it is kept short. But a sync costs a seek.
+const MAX_ROUND_PIECES: usize = 12;
+const MAX_ROUND_SLOTS: u32 = 2048;
+const MAX_STEP_SLOTS: u32 = 1024;
+/// This many slots fill a whole number of pages.
+const ALIGNED_SLOTS: u32 = 256;
+/// The spindle goes on to the next round while a slow sync is under way.
+const UNSYNCED_ROUNDS: usize = 3;
+/// Any other piece's last slot is read back from its spindle.
+const MAX_KEPT_SLOTS: usize = 1024;
+
+/// What it takes to write again the pages that two destages share.
+pub struct Rewrites {
+    /// The last destaged slot of pieces that have more to come, with its index.
+    last_slots: FxHashMap<PieceId, (u32, Bytes)>,
+    /// One for each copy that the journal has room for.
+    permits: Arc<Semaphore>,
+}
+
+impl Rewrites {
+    pub fn for_journal(segments: Option<&Segments>) -> Self {
+        let permits = Arc::new(Semaphore::new(segments.map_or(0, Segments::rewrite_slots) as usize));
+        Self { last_slots: FxHashMap::default(), permits }
+    }
+
+    pub fn forget(&mut self, piece: PieceId) {
+        self.last_slots.remove(&piece);
+    }
+}
+
+/// One piece's part of a round.
+struct Step {
+    piece: PieceId,
+    slots: Range<u32>,
+    /// Held if the step has to put a copy into the journal.
+    rewrite_permit: Option<OwnedSemaphorePermit>,
+    _writing: Writing,
+}
+
+impl Store {
+    pub(super) fn destage_older_than(&self, age: Duration) {
+        {
+            let catalog = &mut *self.catalog.borrow_mut();
+            catalog.backlog.schedule_older_than(age, &catalog.space, self.host.now());
+        }
+        self.dispatch_destages();
+    }
+
+    /// Hands the pieces that are due to their spindles.
+    pub(super) fn dispatch_destages(&self) {
+        let catalog = &mut *self.catalog.borrow_mut();
+        let fill = catalog.journal_fill();
+        for (spindle, piece) in catalog.backlog.take_due(fill, &catalog.space, self.host.now()) {
+            if let Some(disk) = self.disk_with(spindle) {
+                disk.destage_queue.borrow_mut().push_back(piece);
+                disk.work.raise();
+            }
+        }
+    }
+
+    pub(super) async fn destage_for_ever(self: Rc<Self>, disk: Rc<Disk>) {
+        let write_round = async |()| {
+            let (round, permit) = (self.wait_for_round(&disk).await, disk.permit());
+            let write = async |step: Step| {
+                let written = match &permit {
+                    Ok(permit) => self.write_step(&disk, *permit, &step).await,
+                    Err(_) => Err(NodeError::DiskFailed),
+                };
+                (step, written)
+            };
+            Some(((join_all(round.into_iter().map(write)).await, permit.ok()), ()))
+        };
+        let finish_round = async |(round, permit): (Vec<(Step, Result<_, _>)>, Option<WritePermit>)| {
+            let has_written = round.iter().any(|(_, written)| written.is_ok());
+            let is_durable = has_written && sync(&disk, permit).await.is_ok();
+            for (step, written) in round {
+                self.finish_step(
+                    step,
+                    written.and_then(|it| is_durable.then_some(it).ok_or(NodeError::DiskFailed)),
+                );
+            }
+            if is_durable {
+                self.commits.ask();
+                if !self.unconfirmed_slots.borrow().is_empty() && self.commit().await.is_ok() {
+                    self.prune_unconfirmed();
+                }
+            }
+        };
+        stream::unfold((), write_round).for_each_concurrent(UNSYNCED_ROUNDS, finish_round).await;
+    }
+
+    async fn wait_for_round(&self, disk: &Disk) -> Vec<Step> {
+        loop {
+            disk.work.until(|| !disk.destage_queue.borrow().is_empty()).await;
+            let round = self.next_round(disk);
+            if !round.is_empty() {
+                return round;
+            } else if !disk.destage_queue.borrow().is_empty() {
+                // Other rounds hold all the permits, and each of those ends with a commit or gives up soon.
+                let permits = self.rewrites.borrow().permits.clone();
+                let _ = self.host.timeout(Duration::from_secs(1), permits.acquire()).await;
+            }
+        }
+    }
+
+    fn next_round(&self, disk: &Disk) -> Vec<Step> {
+        let (catalog, mut queue) = (self.catalog.borrow(), disk.destage_queue.borrow_mut());
+        let (mut round, mut round_slots) = (Vec::new(), 0);
+        while round.len() < MAX_ROUND_PIECES
+            && round_slots < MAX_ROUND_SLOTS
+            && let Some(&id) = queue.front()
+        {
+            if let Some((piece, tail)) = catalog.piece(id).zip(catalog.backlog.range_of(id)) {
+                let mut rewrite_permit = None;
+                if shares_page(piece.destaged) && tail.start == piece.destaged {
+                    let Ok(permit) = self.rewrites.borrow().permits.clone().try_acquire_owned() else {
+                        break;
+                    };
+                    rewrite_permit = Some(permit);
+                }
+                let slots = slots_to_destage(piece);
+                round_slots += slots.len() as u32;
+                round.push(Step { piece: id, slots, rewrite_permit, _writing: self.writes.begin(id) });
+            }
+            queue.pop_front();
+        }
+        round
+    }
+
+    async fn write_step(&self, disk: &Disk, permit: WritePermit, step: &Step) -> Result<Fetched, NodeError> {
+        let (slot_before, fetched) =
+            join(self.secure_slot_before(step), self.fetch_to_destage(step.piece, step.slots.clone())).await;
+        let (slot_before, fetched) = (slot_before?, fetched?);
+        let write = {
+            let catalog = self.catalog.borrow();
+            let piece = catalog.piece(step.piece).filter(|piece| step.slots.end <= piece.length);
+            PageWrite::new(step.piece, piece.ok_or(NodeError::Closed)?, step.slots.clone(), LastPage::Pad)
+        };
+        let written =
+            self.write_pages((disk, permit), write, slot_before, fetched.slots.clone(), Class::Drain).await;
+        written.map(|()| fetched).map_err(|_| NodeError::DiskFailed)
+    }
+
+    /// Returns the slot that shares a page with the step's first, once the journal has a copy of it.
+    async fn secure_slot_before(&self, step: &Step) -> Result<Bytes, NodeError> {
+        if !shares_page(step.slots.start) {
+            return Ok(Bytes::new());
+        }
+        let (piece, index) = (step.piece, step.slots.start - 1);
+        let kept = self.rewrites.borrow_mut().last_slots.remove(&piece).filter(|(kept, _)| *kept == index);
+        let slot = match kept {
+            Some((_, slot)) => slot,
+            None => self.fetch_to_destage(piece, index..index + 1).await?.slots,
+        };
+        if step.rewrite_permit.is_some() {
+            if !self.journal_is_writable() {
+                return Err(NodeError::DiskFailed);
+            } else if !self.catalog.borrow_mut().begin_rewrite(piece, index) {
+                return Err(NodeError::Closed);
+            }
+            let (done, copied) = oneshot::channel();
+            self.commits.stage_rewrite_copy(RewriteCopy { piece, index, slot: slot.clone(), done });
+            copied.await.map_err(|_| NodeError::DiskFailed)?;
+        }
+        Ok(slot)
+    }
+
+    /// Slots that are damaged are written as they are, and go on failing their checksums.
+    async fn fetch_to_destage(&self, piece: PieceId, slots: Range<u32>) -> Result<Fetched, NodeError> {
+        match self.fetch(piece, slots.clone(), Class::Drain.into()).await {
+            Err(NodeError::DiskFailed) => {
+                self.verify(piece, slots.clone(), Class::Drain).await?;
+                self.fetch(piece, slots, Class::Drain.into()).await
+            }
+            outcome => outcome,
+        }
+    }
+
+    fn finish_step(&self, Step { piece: id, slots, .. }: Step, written: Result<Fetched, NodeError>) {
+        let mut catalog = self.catalog.borrow_mut();
+        let fetched = match written {
+            Ok(fetched) => fetched,
+            Err(error) => {
+                // After a failure, the piece is tried again when room is short or its slots are old.
+                catalog.backlog.unschedule(id);
+                if error != NodeError::DiskFailed {
+                    catalog.backlog.review(id, false);
+                    self.commits.ask();
+                }
+                return;
+            }
+        };
+        let kept_slots = catalog.destaged(id, slots.clone(), self.host.now());
+        let has_more = catalog.piece(id).is_some_and(|piece| slots.end < piece.capacity);
+        drop(catalog);
+        let last_slots = &mut self.rewrites.borrow_mut().last_slots;
+        if has_more && kept_slots > 0 && shares_page(slots.end) && last_slots.len() < MAX_KEPT_SLOTS {
+            let last = slot::slice(&fetched.slots, slots.end - 1 - slots.start, 1);
+            last_slots.insert(id, (slots.end - 1, Bytes::copy_from_slice(&last)));
+        }
+        if let Some(observer) = self.observer().filter(|_| kept_slots > 0 && fetched.damaged.is_none()) {
+            observer.destaged(id, slots.start, &slot::slice(&fetched.slots, 0, kept_slots));
+        }
+    }
+}
+
+/// A step that leaves slots behind anyway ends where a page does, so that the next needs no rewrite.
+fn slots_to_destage(piece: &Piece) -> Range<u32> {
+    let end = piece.length.min(piece.destaged + MAX_STEP_SLOTS);
+    let aligned_end = end - end % ALIGNED_SLOTS;
+    let is_continued = end < piece.length || piece.may_grow();
+    piece.destaged..if is_continued && aligned_end >= piece.destaged + ALIGNED_SLOTS / 2 {
+        aligned_end
+    } else {
+        end
+    }
+}
+
+async fn sync(disk: &Disk, permit: Option<WritePermit>) -> io::Result<()> {
+    let permit = permit.ok_or_else(|| io::Error::other("nothing was written"))?;
+    disk.for_writing(permit)?.sync(Class::Drain).await
+}

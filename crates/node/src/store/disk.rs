@@ -1,0 +1,135 @@
+//! One of the store's devices, and how far it can be relied on.
+
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
+use std::io;
+
+use tokio::sync::Mutex;
+use weir_core::PieceId;
+use weir_device::{Device, Tier};
+use weir_host::{Signal, Task};
+
+use super::checkpoint::TableCursor;
+use crate::format::{DeviceId, FlashGeometry, SpindleGeometry};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Condition {
+    Working,
+    /// The file system that it lies on is full.
+    Full(String),
+    ReadOnly(String),
+    Failed(String),
+    /// It could not be read or formatted when the store was opened, so the catalog does not know all that is on it.
+    Unusable(String),
+    Missing,
+}
+
+pub struct Disk {
+    pub id: DeviceId,
+    pub path: String,
+    pub tier: Tier,
+    pub size_bytes: u64,
+    /// None if it is missing.
+    pub device: Option<Device>,
+    pub condition: RefCell<Condition>,
+    pub is_draining: Cell<bool>,
+    /// Set from a failure until the device has passed a check. Nothing else writes to it meanwhile.
+    pub is_suspended: Cell<bool>,
+    pub failures: Cell<u64>,
+    /// What the device had written before this store was opened.
+    pub earlier_written_bytes: u64,
+    /// On a spindle, the pieces that are due to be destaged.
+    pub destage_queue: RefCell<VecDeque<PieceId>>,
+    pub table: Mutex<TableCursor>,
+    pub checkpoint_is_due: Cell<bool>,
+    /// Wakes the disk's tasks.
+    pub work: Signal,
+    pub tasks: RefCell<Vec<Task>>,
+}
+
+/// The right to write to a disk until its next failure. A failure may lose whatever has not been synced, so a sync
+/// vouches for earlier writes only if the same permit is still valid after it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct WritePermit(u64);
+
+impl Disk {
+    pub fn new(id: DeviceId, device: Device, size_bytes: u64, condition: Condition) -> Self {
+        let (path, tier) = (device.config().path.clone(), device.config().tier);
+        Self {
+            earlier_written_bytes: device.stats().written_bytes,
+            device: Some(device),
+            condition: RefCell::new(condition),
+            ..Self::missing(id, path, tier, size_bytes)
+        }
+    }
+
+    pub fn missing(id: DeviceId, path: String, tier: Tier, size_bytes: u64) -> Self {
+        Self {
+            id,
+            path,
+            tier,
+            size_bytes,
+            device: None,
+            condition: RefCell::new(Condition::Missing),
+            is_draining: Cell::new(false),
+            is_suspended: Cell::new(false),
+            failures: Cell::new(0),
+            earlier_written_bytes: 0,
+            destage_queue: RefCell::default(),
+            table: Mutex::default(),
+            checkpoint_is_due: Cell::new(false),
+            work: Signal::default(),
+            tasks: RefCell::default(),
+        }
+    }
+
+    pub fn spindle_geometry(&self) -> Option<SpindleGeometry> {
+        SpindleGeometry::of(self.size_bytes).filter(|_| self.tier == Tier::Slow)
+    }
+
+    pub fn flash_geometry(&self) -> Option<FlashGeometry> {
+        FlashGeometry::of(self.size_bytes).filter(|_| self.tier == Tier::Flash)
+    }
+
+    pub fn is_working(&self) -> bool {
+        *self.condition.borrow() == Condition::Working
+    }
+
+    pub fn is_readable(&self) -> bool {
+        matches!(*self.condition.borrow(), Condition::Working | Condition::Full(_) | Condition::ReadOnly(_))
+    }
+
+    /// Whether recovery has read it.
+    pub fn is_loaded(&self) -> bool {
+        !matches!(*self.condition.borrow(), Condition::Unusable(_) | Condition::Missing)
+    }
+
+    /// A device that has failed is still tried. It refuses at once if it is of no use.
+    pub fn for_reading(&self) -> io::Result<&Device> {
+        self.device.as_ref().filter(|_| self.is_loaded()).ok_or_else(out_of_service)
+    }
+
+    pub fn permit(&self) -> io::Result<WritePermit> {
+        let has_failed = self.device.as_ref().is_none_or(|device| device.failure().is_some());
+        let is_writable = self.is_working() && !self.is_suspended.get() && !has_failed;
+        is_writable.then(|| WritePermit(self.failures.get())).ok_or_else(out_of_service)
+    }
+
+    pub fn for_writing(&self, permit: WritePermit) -> io::Result<&Device> {
+        let is_valid = self.permit()? == permit;
+        self.device.as_ref().filter(|_| is_valid).ok_or_else(out_of_service)
+    }
+
+    pub fn written_bytes(&self) -> u64 {
+        self.device.as_ref().map_or(0, |device| device.stats().written_bytes - self.earlier_written_bytes)
+    }
+
+    pub fn ask_for_checkpoint(&self) {
+        self.checkpoint_is_due.set(true);
+        self.work.raise();
+    }
+}
+
+fn out_of_service() -> io::Error {
+    io::Error::other("the disk is out of service")
+}

@@ -1,0 +1,409 @@
+//! The set of disks: what they add up to, and adding, draining and removing them while the node runs.
+
+use std::ops::Range;
+use std::rc::Rc;
+use std::time::Duration;
+
+use weir_core::PieceId;
+use weir_core::size::usable_bytes;
+use weir_device::{Device, Tier};
+use weir_wire::disk::DiskState;
+use weir_wire::node::Class;
+
+use super::disk::{Condition, Disk};
+use super::recover::{DiskError, Identity, format, identify};
+use super::{Phase, Store};
+use crate::catalog::{Access, Segments, Vacated};
+use crate::format::{DeviceId, Member, PAGE};
+
+/// How often a journal that is being drained is looked at.
+const DRAIN_POLL: Duration = Duration::from_millis(100);
+
+pub struct DiskInfo {
+    pub path: String,
+    /// From its label.
+    pub identity: u64,
+    pub tier: Tier,
+    /// None if it is missing.
+    pub device: Option<Device>,
+    pub state: DiskState,
+    pub size_bytes: u64,
+    /// What pieces or the journal take. A draining disk can be removed once this is zero.
+    pub used_bytes: u64,
+}
+
+/// What the disks in service add up to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Capacity {
+    pub capacity_bytes: u64,
+    pub usable_bytes: u64,
+    pub flash_bytes: u64,
+    pub spindles: u32,
+}
+
+/// A part of a flash device that the store never touches. It is the same after a restart.
+#[derive(Clone)]
+pub struct CacheRegion {
+    pub device: Device,
+    pub bytes: Range<u64>,
+    /// Drawn at random when the device was formatted.
+    pub identity: u64,
+}
+
+impl Store {
+    pub fn disk_infos(&self) -> Vec<DiskInfo> {
+        let info = |disk: &Rc<Disk>| {
+            let state = match disk.condition.borrow().clone() {
+                Condition::Working | Condition::Full(_) if disk.is_draining.get() => DiskState::Draining,
+                Condition::Working | Condition::Full(_) => DiskState::Active,
+                Condition::ReadOnly(why) => {
+                    DiskState::Failed(format!("it can be read but not written: {why}"))
+                }
+                Condition::Failed(why) | Condition::Unusable(why) => DiskState::Failed(why),
+                Condition::Missing => DiskState::Missing,
+            };
+            let (identity, used_bytes) = (disk.id.0, self.used_bytes(disk));
+            let (path, device) = (disk.path.clone(), disk.device.clone());
+            DiskInfo {
+                path,
+                tier: disk.tier,
+                device,
+                state,
+                size_bytes: disk.size_bytes,
+                identity,
+                used_bytes,
+            }
+        };
+        self.disks.borrow().iter().map(info).collect()
+    }
+
+    /// A node without any spindle in service is in [trouble](Store::trouble), and reports the size that it had.
+    pub fn capacity(&self) -> Capacity {
+        let disks = self.disks.borrow();
+        let is_in_service = |disk: &&Rc<Disk>| {
+            matches!(*disk.condition.borrow(), Condition::Working | Condition::Full(_))
+                && !disk.is_draining.get()
+        };
+        let spindles = disks.iter().filter(|disk| disk.spindle_geometry().is_some());
+        let any_in_service = spindles.clone().any(|disk| is_in_service(&disk));
+        let spindles = spindles.filter(|disk| !any_in_service || is_in_service(disk));
+        let capacity_bytes = spindles.clone().map(|disk| disk.size_bytes).sum();
+        let data_pages: u64 =
+            spindles.clone().flat_map(|disk| disk.spindle_geometry()).map(|it| it.data_pages).sum();
+        let flash = disks.iter().filter(|disk| disk.tier == Tier::Flash).filter(is_in_service);
+        Capacity {
+            capacity_bytes,
+            usable_bytes: usable_bytes(capacity_bytes).min(data_pages * PAGE),
+            flash_bytes: flash.map(|disk| disk.size_bytes).sum(),
+            spindles: spindles.count() as u32,
+        }
+    }
+
+    /// What this incarnation has written to spindles, and to flash.
+    pub fn written_bytes(&self) -> (u64, u64) {
+        self.disks
+            .borrow()
+            .iter()
+            .fold(self.formerly_written_bytes.get(), |sums, disk| add_written(sums, disk))
+    }
+
+    pub fn cache_regions(&self) -> Vec<CacheRegion> {
+        let region = |disk: &Rc<Disk>| {
+            let device = disk.device.clone().filter(|_| disk.is_working() && !disk.is_draining.get())?;
+            Some(CacheRegion { device, bytes: disk.flash_geometry()?.cache(), identity: disk.id.0 })
+        };
+        self.disks.borrow().iter().filter_map(region).collect()
+    }
+
+    /// False while the node has no journal to put them in. It can still be read, and take pieces in one go.
+    pub fn takes_appends(&self) -> bool {
+        self.journal().is_some_and(|journal| journal.is_working() && !journal.is_draining.get())
+    }
+
+    /// Why the node can store nothing at all.
+    pub fn trouble(&self) -> Option<String> {
+        let mut trouble = Some("it has no spindle".to_owned());
+        for disk in self.disks.borrow().iter() {
+            match (&*disk.condition.borrow(), disk.tier) {
+                (Condition::Full(why), _) => return Some(format!("{}: {why}", disk.path)),
+                (_, Tier::Flash) => {}
+                (Condition::Working, _) => trouble = None,
+                (Condition::Missing, _) => trouble = trouble.map(|_| format!("{} is missing", disk.path)),
+                (Condition::ReadOnly(why) | Condition::Failed(why) | Condition::Unusable(why), _) => {
+                    trouble = trouble.map(|_| format!("{}: {why}", disk.path));
+                }
+            }
+        }
+        trouble
+    }
+
+    /// Formats a device and puts it to use. If a disk that is out of service has its path, that one is removed.
+    pub async fn add_disk(self: &Rc<Self>, device: Device, format_foreign: bool) -> Result<(), DiskError> {
+        let path = device.config().path.clone();
+        let check_path = || match self.disk_at(&path) {
+            _ if self.check_recovered().is_err() => Err(DiskError::NotReady),
+            Ok(disk) if disk.permit().is_ok() => Err(DiskError::InService { path: path.clone() }),
+            former => Ok(former.ok()),
+        };
+        check_path()?;
+        match identify(&device).await {
+            Identity::Labelled(label) if label.node == self.disk && !format_foreign => {
+                return self.take_back(device, label.device);
+            }
+            identity => identity.check_formattable(&device, format_foreign)?,
+        }
+        let disk = Rc::new(format(&self.host, self.disk, device).await?);
+        if let Some(former) = check_path()? {
+            self.give_up(&former).await;
+        }
+        if let Some(geometry) = disk.spindle_geometry() {
+            self.catalog.borrow_mut().space.add_spindle(disk.id, geometry);
+        }
+        self.disks.borrow_mut().push(disk.clone());
+        self.change_members(|members| members.push(member_of(&disk)));
+        self.start_disk(&disk);
+        if self.journal().is_none_or(|journal| !journal.is_working()) && disk.tier == Tier::Flash {
+            self.move_journal().await;
+        }
+        self.save_membership().await
+    }
+
+    /// A draining spindle gets no new pieces, and the controller moves the others. A draining flash device is no longer
+    /// used as a cache, and gives up the journal as soon as that is empty.
+    pub async fn set_draining(&self, path: &str, draining: bool) -> Result<(), DiskError> {
+        let disk = self.disk_at(path)?;
+        disk.is_draining.set(draining);
+        self.change_members(|members| {
+            members
+                .iter_mut()
+                .filter(|member| member.device == disk.id)
+                .for_each(|it| it.draining = draining);
+        });
+        if self.journal().is_none() {
+            self.move_journal().await;
+        }
+        self.save_membership().await
+    }
+
+    /// The pieces that should leave their spindles, because those are draining or can no longer be written.
+    pub fn pieces_on_draining(&self, limit: usize) -> Vec<PieceId> {
+        let is_left = |disk: &&Rc<Disk>| {
+            disk.is_draining.get() && disk.is_readable()
+                || matches!(*disk.condition.borrow(), Condition::ReadOnly(_))
+        };
+        let (disks, catalog) = (self.disks.borrow(), self.catalog.borrow());
+        let spindles = disks.iter().filter(|disk| disk.tier == Tier::Slow).filter(is_left);
+        spindles.flat_map(|disk| catalog.pieces_on(disk.id)).map(|(id, _)| id).take(limit).collect()
+    }
+
+    /// Removes a disk that has been drained or is out of service. Whatever is still on it is given up.
+    pub async fn remove_disk(&self, path: &str) -> Result<(), DiskError> {
+        let disk = self.disk_at(path)?;
+        self.check_recovered().map_err(|_| DiskError::NotReady)?;
+        if disk.permit().is_ok() && (!disk.is_draining.get() || self.used_bytes(&disk) > 0) {
+            return Err(DiskError::InService { path: path.into() });
+        }
+        self.give_up(&disk).await;
+        self.save_membership().await
+    }
+
+    pub(super) fn disks(&self) -> Vec<Rc<Disk>> {
+        self.disks.borrow().clone()
+    }
+
+    pub(super) fn disk_with(&self, id: DeviceId) -> Option<Rc<Disk>> {
+        self.disks.borrow().iter().find(|disk| disk.id == id).cloned()
+    }
+
+    /// The flash device whose journal is in use.
+    pub(super) fn journal(&self) -> Option<Rc<Disk>> {
+        self.disk_with(self.membership.borrow().journal?)
+    }
+
+    pub(super) fn start_disk(self: &Rc<Self>, disk: &Rc<Disk>) {
+        let mut tasks = vec![self.host.spawn_scoped(self.clone().watch(disk.clone()))];
+        if disk.tier == Tier::Slow && disk.is_loaded() {
+            tasks.push(self.host.spawn_scoped(self.clone().destage_for_ever(disk.clone())));
+            tasks.push(self.host.spawn_scoped(self.clone().checkpoint_for_ever(disk.clone())));
+        }
+        disk.tasks.replace(tasks);
+    }
+
+    /// Brings the catalog up to date with the disks' conditions.
+    pub(super) fn review_disks(&self) {
+        let journal = self.journal();
+        let is_in_doubt = journal.as_ref().is_some_and(|journal| !journal.is_readable())
+            || !self.unconfirmed_slots.borrow().is_empty();
+        let mut catalog = self.catalog.borrow_mut();
+        let mut inventory_changed =
+            std::mem::replace(&mut catalog.journal_is_in_doubt, is_in_doubt) != is_in_doubt;
+        for disk in self.disks.borrow().iter().filter(|disk| self.is_member(disk) && disk.tier == Tier::Slow)
+        {
+            let access = match (disk.is_working(), disk.is_readable()) {
+                (true, _) if disk.is_draining.get() => Access::Draining,
+                (true, _) => Access::Full,
+                (false, true) => Access::ReadOnly,
+                (false, false) => Access::Unreadable,
+            };
+            inventory_changed |= (catalog.space.access(disk.id) == Access::Unreadable) == disk.is_readable();
+            catalog.space.set_access(disk.id, access);
+            if access <= Access::ReadOnly {
+                catalog.close_where(|piece| piece.spindle == disk.id);
+            }
+        }
+        if !self.takes_appends() {
+            catalog.close_where(|_| true);
+        }
+        drop(catalog);
+        self.inventory_version.update(|version| version + u64::from(inventory_changed));
+        self.journal_changed();
+        self.disks_changed.raise();
+    }
+
+    /// Whenever the journal's device is draining, destages all of the journal and then moves it.
+    pub(super) async fn drain_journal_for_ever(self: Rc<Self>) {
+        loop {
+            self.disks_changed
+                .until(|| self.journal().is_some_and(|it| it.is_draining.get() && it.is_working()))
+                .await;
+            if self.catalog.borrow().backlog.slots() == 0 && self.commits.staged_slots() == 0 {
+                self.move_journal().await;
+            }
+            self.destage_older_than(Duration::ZERO);
+            self.host.sleep(DRAIN_POLL).await;
+        }
+    }
+
+    /// A flash device in service that could take over the journal.
+    pub(super) fn spare_flash(&self) -> Option<Rc<Disk>> {
+        let journal = self.membership.borrow().journal;
+        let is_spare = |disk: &Rc<Disk>| {
+            disk.tier == Tier::Flash
+                && disk.is_working()
+                && !disk.is_draining.get()
+                && Some(disk.id) != journal
+        };
+        self.disks().into_iter().filter(is_spare).max_by_key(|disk| disk.size_bytes)
+    }
+
+    /// Gives up the journal with whatever is only there, and starts an empty one on a spare device, if there is one.
+    pub(super) async fn move_journal(&self) {
+        let _no_commit = self.commits.lock.lock().await;
+        self.refuse_staged();
+        let (spare, mut vacated) = (self.spare_flash(), Vacated::default());
+        let is_loss =
+            self.catalog.borrow().backlog.slots() > 0 || self.journal().is_some_and(|it| !it.is_loaded());
+        if is_loss {
+            tracing::warn!("the journal is given up, with the slots that had not been destaged");
+            self.note_loss();
+        }
+        let segments =
+            spare.as_ref().and_then(|disk| disk.flash_geometry()).map(|it| Segments::new(it, |_| false));
+        self.rewrites.replace(super::Rewrites::for_journal(segments.as_ref()));
+        self.catalog.borrow_mut().replace_journal(segments, &mut vacated);
+        self.membership.borrow_mut().journal = spare.map(|disk| disk.id);
+        self.unconfirmed_slots.take();
+        self.commits.forget_journal();
+        self.change_members(|_| {});
+        // The old journal may be the only place that has some records.
+        self.commit_to_tables().await;
+        self.catalog.borrow_mut().release(vacated);
+        self.commits.ask();
+    }
+
+    async fn give_up(&self, disk: &Rc<Disk>) {
+        let was_unknown = !disk.is_loaded() && self.is_member(disk);
+        disk.tasks.take();
+        if disk.is_loaded() {
+            disk.condition.replace(Condition::Failed("it has been removed".into()));
+        }
+        disk.device.iter().for_each(Device::close);
+        if self.journal().is_some_and(|journal| journal.id == disk.id) {
+            self.move_journal().await;
+        } else if disk.tier == Tier::Slow {
+            let pieces = self.catalog.borrow_mut().remove_spindle(disk.id);
+            if was_unknown || !pieces.is_empty() {
+                self.note_loss();
+            }
+            pieces.into_iter().for_each(|piece| self.forget_piece(piece));
+        }
+        self.formerly_written_bytes.update(|sums| add_written(sums, disk));
+        self.disks.borrow_mut().retain(|other| other.id != disk.id);
+        self.change_members(|members| members.retain(|member| member.device != disk.id));
+    }
+
+    /// A member that was missing at the start has turned up. Only recovery can merge what it holds with the rest.
+    fn take_back(&self, device: Device, id: DeviceId) -> Result<(), DiskError> {
+        let path = device.config().path.clone();
+        let absent = self.disk_with(id).filter(|disk| disk.permit().is_err());
+        let absent = absent.ok_or(DiskError::FormerMember { path })?;
+        absent.device.iter().for_each(Device::close);
+        absent.tasks.take();
+        let returned =
+            Disk::new(id, device, absent.size_bytes, Condition::Unusable("it is being read".into()));
+        self.disks.borrow_mut().retain(|disk| disk.id != id);
+        self.disks.borrow_mut().push(Rc::new(returned));
+        self.stop();
+        Ok(())
+    }
+
+    /// From now on, the node cannot say of any earlier piece that it is as long as it was.
+    fn note_loss(&self) {
+        self.membership.borrow_mut().intact_incarnations.clear();
+        self.inventory_version.update(|version| version + 1);
+    }
+
+    fn change_members(&self, change: impl FnOnce(&mut Vec<Member>)) {
+        let mut membership = self.membership.borrow_mut();
+        change(&mut membership.members);
+        membership.revision += 1;
+        drop(membership);
+        self.commits.membership_is_unlogged.set(true);
+        self.review_disks();
+    }
+
+    /// Saves it on every device that keeps it, so that it survives the loss of any.
+    async fn save_membership(&self) -> Result<(), DiskError> {
+        self.checkpoint_all(Class::Client).await;
+        let is_saved = self.commit().await.is_ok() && self.phase.get() != Phase::Stopped;
+        if is_saved { Ok(()) } else { Err(DiskError::NotSaved) }
+    }
+
+    fn is_member(&self, disk: &Disk) -> bool {
+        self.membership.borrow().members.iter().any(|member| member.device == disk.id)
+    }
+
+    /// A missing disk's path may have gone to another. It is the one that is out of service that is meant then.
+    fn disk_at(&self, path: &str) -> Result<Rc<Disk>, DiskError> {
+        let found =
+            self.disks().into_iter().filter(|disk| disk.path == path).min_by_key(|disk| disk.is_working());
+        found.ok_or_else(|| DiskError::Unknown { path: path.into() })
+    }
+
+    fn used_bytes(&self, disk: &Disk) -> u64 {
+        if self.membership.borrow().journal == Some(disk.id) {
+            // A journal takes a page even when it has no slots.
+            self.undestaged_bytes() + PAGE
+        } else {
+            self.catalog.borrow().space.used_pages(disk.id) * PAGE
+        }
+    }
+}
+
+pub(super) fn member_of(disk: &Disk) -> Member {
+    Member {
+        device: disk.id,
+        path: disk.path.clone(),
+        is_flash: disk.tier == Tier::Flash,
+        size_bytes: disk.size_bytes,
+        draining: false,
+        covered_sequence: 0,
+    }
+}
+
+fn add_written((slow, flash): (u64, u64), disk: &Disk) -> (u64, u64) {
+    match disk.tier {
+        Tier::Slow => (slow + disk.written_bytes(), flash),
+        Tier::Flash => (slow, flash + disk.written_bytes()),
+    }
+}

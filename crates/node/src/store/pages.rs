@@ -1,0 +1,85 @@
+//! Writes a piece's slots to its spindle, in whole pages.
+//!
+//! A slot is 16 bytes longer than a page, so most runs of slots start and end within one. A write therefore begins with
+//! the end of the slot before it.
+
+use std::io;
+use std::ops::Range;
+
+use bytes::{BufMut, Bytes};
+use futures::future::join_all;
+use smallvec::SmallVec;
+use weir_core::PieceId;
+use weir_core::slot::{SLOT_BYTES, bytes_of};
+use weir_device::{PAGE_BYTES, aligned_buffer};
+use weir_wire::node::Class;
+
+use super::Store;
+use super::disk::{Disk, WritePermit};
+use crate::catalog::Piece;
+use crate::format::{PAGE, Salt};
+
+/// Slots to write, and where they go.
+pub struct PageWrite {
+    piece: PieceId,
+    first: u32,
+    /// Bytes of the spindle's data pages.
+    places: SmallVec<[Range<u64>; 1]>,
+}
+
+/// What to do with a last page that the slots do not fill.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum LastPage {
+    Pad,
+    /// Leave it to the write that continues this one.
+    Leave,
+}
+
+impl PageWrite {
+    pub fn new(id: PieceId, piece: &Piece, slots: Range<u32>, last_page: LastPage) -> Self {
+        let (start, end) = (bytes_of(slots.start), bytes_of(slots.end));
+        let end = if last_page == LastPage::Pad { end.next_multiple_of(PAGE) } else { end - end % PAGE };
+        Self { piece: id, first: slots.start, places: piece.locate(start - start % PAGE..end).collect() }
+    }
+
+    fn bytes(&self) -> usize {
+        self.places.iter().map(|place| (place.end - place.start) as usize).sum()
+    }
+
+    fn encode(&self, salt: Salt, slot_before: &[u8], slots: &[u8]) -> Bytes {
+        let shared_bytes = (bytes_of(self.first) % PAGE) as usize;
+        let mut pages = aligned_buffer(shared_bytes + slots.len() + PAGE_BYTES);
+        if shared_bytes > 0 {
+            let mut before = slot_before.to_vec();
+            salt.toggle(self.piece, self.first - 1, &mut before);
+            pages.put_slice(&before[SLOT_BYTES - shared_bytes..]);
+        }
+        pages.put_slice(slots);
+        salt.toggle(self.piece, self.first, &mut pages[shared_bytes..]);
+        pages.resize(self.bytes(), 0);
+        pages.freeze()
+    }
+}
+
+impl Store {
+    /// Both `slot_before` and `slots` are plain. The first is needed only if it shares a page with the second.
+    pub(super) async fn write_pages(
+        &self,
+        (disk, permit): (&Disk, WritePermit),
+        write: PageWrite,
+        slot_before: Bytes,
+        slots: Bytes,
+        class: Class,
+    ) -> io::Result<()> {
+        let (salt, places) = (self.salt(), write.places.clone());
+        let mut pages =
+            self.host.pass_over(slots.len(), move || write.encode(salt, &slot_before, &slots)).await;
+        let (device, geometry) =
+            (disk.for_writing(permit)?, disk.spindle_geometry().expect("pieces lie on spindles"));
+        let write = |place: Range<u64>| {
+            let part = pages.split_to((place.end - place.start) as usize);
+            device.write(class, geometry.page_offset(0) + place.start, vec![part])
+        };
+        join_all(places.into_iter().map(write)).await.into_iter().collect()
+    }
+}

@@ -1,0 +1,127 @@
+//! Finds out what a device holds, and formats it if it may.
+
+use std::io;
+
+use weir_core::DiskId;
+use weir_core::size::Size;
+use weir_device::{Device, Tier};
+use weir_host::Host;
+use weir_wire::node::Class;
+
+use super::load::read_persistently;
+use crate::format::{DeviceId, FlashGeometry, LABEL_BYTES, Label, LabelError, SpindleGeometry};
+use crate::store::disk::{Condition, Disk};
+
+/// File systems, partition tables and RAID sets all leave a mark within this much of one of a device's ends.
+const SIGNATURE_BYTES: u64 = 1 << 20;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DiskError {
+    #[error(
+        "{path} is in format {format}, which this release cannot read: drain the node with the release that wrote it, \
+         and erase its disks"
+    )]
+    OtherFormat { path: String, format: u32 },
+    #[error("{path} holds something else: erase it, or allow it to be formatted")]
+    Foreign { path: String },
+    #[error("{path} belongs to another node: erase it, or allow it to be formatted")]
+    OtherNode { path: String },
+    #[error("{path} is, or once was, a disk of this node: erase it, or allow it to be formatted")]
+    FormerMember { path: String },
+    #[error("{path} was formatted for the other tier: give it as such, or erase it")]
+    OtherTier { path: String },
+    #[error("{path} was formatted with {formatted_bytes} bytes, and has fewer now")]
+    Shrunk { path: String, formatted_bytes: u64 },
+    #[error("{path} is smaller than {}", Size(*.least_bytes))]
+    TooSmall { path: String, least_bytes: u64 },
+    #[error("{path}: {why}")]
+    Io { path: String, why: String },
+    #[error("the node has no disk that it can open")]
+    NoDisks,
+    #[error("the node has no disk {path}")]
+    Unknown { path: String },
+    #[error("{path} is in service: drain it first, and wait until it is empty")]
+    InService { path: String },
+    #[error("the node is still starting")]
+    NotReady,
+    #[error("the change could not be saved on any of the node's disks")]
+    NotSaved,
+}
+
+impl DiskError {
+    /// Whether another try might end differently without an operator.
+    pub fn is_transient(&self) -> bool {
+        matches!(self, Self::Io { .. } | Self::NoDisks | Self::NotReady | Self::NotSaved)
+    }
+
+    pub(super) fn io(device: &Device, error: &io::Error) -> Self {
+        Self::Io { path: device.config().path.clone(), why: error.to_string() }
+    }
+}
+
+pub enum Identity {
+    Labelled(Label),
+    Blank,
+    Foreign(DiskError),
+    Unreadable(DiskError),
+}
+
+impl Identity {
+    pub fn label(&self) -> Option<Label> {
+        if let Identity::Labelled(label) = self { Some(*label) } else { None }
+    }
+
+    pub fn check_formattable(&self, device: &Device, format_foreign: bool) -> Result<(), DiskError> {
+        let path = device.config().path.clone();
+        let least_bytes = match device.config().tier {
+            Tier::Slow => SpindleGeometry::MIN_BYTES,
+            Tier::Flash => FlashGeometry::MIN_BYTES,
+        };
+        match self {
+            Identity::Unreadable(error) => Err(error.clone()),
+            _ if device.size_bytes() < least_bytes => Err(DiskError::TooSmall { path, least_bytes }),
+            Identity::Labelled(_) if !format_foreign => Err(DiskError::OtherNode { path }),
+            Identity::Foreign(error) if !format_foreign => Err(error.clone()),
+            _ => Ok(()),
+        }
+    }
+}
+
+pub async fn identify(device: &Device) -> Identity {
+    let (path, size_bytes) = (device.config().path.clone(), device.size_bytes());
+    let identify = async {
+        match Label::decode(&read_persistently(device, 0, LABEL_BYTES.min(size_bytes as usize)).await?) {
+            Ok(label) => return Ok(Identity::Labelled(label)),
+            Err(LabelError::OtherFormat(format)) => {
+                return Ok(Identity::Foreign(DiskError::OtherFormat { path, format }));
+            }
+            Err(LabelError::Missing) => {}
+        }
+        let bytes = SIGNATURE_BYTES.min(size_bytes);
+        for offset in [0, size_bytes - bytes] {
+            if device
+                .read(Class::Client, offset, bytes as usize)
+                .await?
+                .iter()
+                .fold(0, |all, byte| all | byte)
+                != 0
+            {
+                return Ok(Identity::Foreign(DiskError::Foreign { path }));
+            }
+        }
+        Ok(Identity::Blank)
+    };
+    identify.await.unwrap_or_else(|error| Identity::Unreadable(DiskError::io(device, &error)))
+}
+
+/// Only the label is written. Its new identity disowns every frame that the device holds.
+pub async fn format(host: &Host, node: DiskId, device: Device) -> Result<Disk, DiskError> {
+    let (tier, size_bytes) = (device.config().tier, device.size_bytes());
+    let label = Label { node, device: DeviceId(host.random()), tier, size_bytes };
+    device
+        .write_durably(Class::Client, 0, vec![label.encode()])
+        .await
+        .map_err(|error| DiskError::io(&device, &error))?;
+    tracing::info!(disk = device.config().path, "formatted");
+    Ok(Disk::new(label.device, device, size_bytes, Condition::Working))
+}

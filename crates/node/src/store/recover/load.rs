@@ -1,0 +1,186 @@
+//! Reads a spindle's table and a flash device's journal.
+
+use std::io;
+
+use bytes::{BufMut, BytesMut};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use rustc_hash::FxHashMap;
+use weir_core::PieceId;
+use weir_device::{Device, PAGE_BYTES};
+use weir_wire::node::Class;
+
+use crate::format::{
+    FlashGeometry, Frames, JournalHeader, LoggedChange, Membership, Salt, SavedStamps, SegmentContents,
+    SpindleGeometry, Table, TableArea,
+};
+
+const READ_ATTEMPTS: u32 = 8;
+/// With more bad sectors than this in one read, the device is taken to have failed.
+const MAX_BAD_PAGES: usize = 8;
+const SEGMENTS_AT_ONCE: usize = 8;
+
+/// Reads bytes for which there is no other source. A bad sector reads as zeros, like any other damage.
+pub async fn read_persistently(device: &Device, offset: u64, bytes: usize) -> io::Result<BytesMut> {
+    let persist = async |offset, bytes| {
+        for _ in 1..READ_ATTEMPTS {
+            if let Ok(found) = device.read(Class::Client, offset, bytes).await {
+                return Ok(found);
+            }
+        }
+        device.read(Class::Client, offset, bytes).await
+    };
+    if let Ok(found) = persist(offset, bytes).await {
+        return Ok(found);
+    }
+    let (mut found, mut bad_pages) = (BytesMut::with_capacity(bytes), 0);
+    for start in (0..bytes).step_by(PAGE_BYTES) {
+        match persist(offset + start as u64, PAGE_BYTES).await {
+            Ok(page) => found.put_slice(&page),
+            Err(error) => {
+                bad_pages += 1;
+                if bad_pages > MAX_BAD_PAGES
+                    || bad_pages * PAGE_BYTES >= bytes.max(2 * PAGE_BYTES)
+                    || device.failure().is_some()
+                {
+                    return Err(error);
+                }
+                found.put_bytes(0, PAGE_BYTES);
+            }
+        }
+    }
+    Ok(found)
+}
+
+pub async fn read_table(device: &Device, frames: Frames, geometry: SpindleGeometry) -> io::Result<Table> {
+    let mut areas: [TableArea; 2] = Default::default();
+    for (number, area) in areas.iter_mut().enumerate() {
+        let mut bytes = BytesMut::new();
+        while let Some(wanted) = area.scan(frames, &bytes, geometry.table_bytes as usize) {
+            let offset = geometry.table_offset(number) + bytes.len() as u64;
+            bytes.put_slice(&read_persistently(device, offset, wanted - bytes.len()).await?);
+        }
+    }
+    Ok(Table::of(areas))
+}
+
+#[derive(Clone, Copy)]
+pub struct JournalReader<'a> {
+    pub device: &'a Device,
+    pub frames: Frames,
+    pub salt: Salt,
+    pub geometry: FlashGeometry,
+}
+
+/// All that a journal holds but its slots, which may be too many to list.
+#[derive(Default)]
+pub struct JournalRecords {
+    /// The segments that have frames, oldest first.
+    pub segments: Vec<u32>,
+    /// The newest change to each piece, with its segment.
+    pub changes: FxHashMap<PieceId, (u32, LoggedChange)>,
+    /// The newest, with its segment.
+    pub membership: Option<(u32, Membership)>,
+    pub stamps: SavedStamps,
+    pub last_sequence: u64,
+    pub first_unconfirmed: u64,
+    /// The segment with the last frame, unless it has been closed.
+    pub head: Option<(u32, SegmentContents)>,
+}
+
+impl JournalReader<'_> {
+    pub async fn read_records(self) -> io::Result<JournalRecords> {
+        let (mut records, mut order, mut membership_sequence) = (JournalRecords::default(), Vec::new(), 0);
+        let mut segments = std::pin::pin!(self.read_segments((0..self.geometry.segments).collect()));
+        while let Some((segment, contents, is_summary)) = segments.try_next().await? {
+            if contents.first_sequence == 0 {
+                continue;
+            }
+            order.push((contents.first_sequence, segment));
+            for logged in &contents.changes {
+                let known = records.changes.get(&logged.change.piece());
+                if known.is_none_or(|(_, known)| known.sequence < logged.sequence) {
+                    records.changes.insert(logged.change.piece(), (segment, logged.clone()));
+                }
+            }
+            if let Some(membership) =
+                contents.membership.as_ref().filter(|_| contents.last_sequence > membership_sequence)
+            {
+                (records.membership, membership_sequence) =
+                    (Some((segment, membership.clone())), contents.last_sequence);
+            }
+            if contents.last_sequence > records.last_sequence {
+                (records.last_sequence, records.first_unconfirmed) =
+                    (contents.last_sequence, contents.first_unconfirmed);
+                records.stamps = contents.stamps;
+                records.head = (!is_summary).then_some((segment, contents));
+            }
+        }
+        order.sort_unstable();
+        records.segments = order.into_iter().map(|(_, segment)| segment).collect();
+        Ok(records)
+    }
+
+    /// Yields each segment's number and contents, and whether those come from its summary.
+    pub fn read_segments(
+        self,
+        segments: Vec<u32>,
+    ) -> impl Stream<Item = io::Result<(u32, SegmentContents, bool)>> {
+        let read = move |segment| async move {
+            let summary = self.read_summary(segment).await?;
+            let is_summary = summary.is_some();
+            let contents = match summary {
+                Some(contents) => contents,
+                None => self.scan(segment).await?,
+            };
+            Ok((segment, contents, is_summary))
+        };
+        stream::iter(segments).map(read).buffered(SEGMENTS_AT_ONCE)
+    }
+
+    /// A segment that has neither a summary nor a first frame is empty. One that has no valid summary must be scanned.
+    async fn read_summary(self, segment: u32) -> io::Result<Option<SegmentContents>> {
+        let FlashGeometry { summary_bytes, segment_bytes, .. } = self.geometry;
+        if summary_bytes == 0 {
+            return Ok(None);
+        }
+        let offset = self.geometry.segment_offset(segment);
+        let summary = self.read_header::<SegmentContents>(offset, summary_bytes).await?;
+        let first = self
+            .read_header::<JournalHeader>(offset + summary_bytes as u64, segment_bytes - summary_bytes)
+            .await?;
+        Ok(match (summary, first) {
+            (None, None) => Some(SegmentContents::default()),
+            (summary, first) => summary.filter(|summary| {
+                first.is_some_and(|first| first.sequence == summary.first_sequence)
+                    && summary.fits(&self.geometry, segment)
+            }),
+        })
+    }
+
+    async fn read_header<H: serde::de::DeserializeOwned>(
+        self,
+        offset: u64,
+        max_bytes: usize,
+    ) -> io::Result<Option<H>> {
+        let mut bytes = read_persistently(self.device, offset, PAGE_BYTES).await?;
+        let Some(prefix) = self.frames.prefix(&bytes).filter(|it| it.frame_bytes() <= max_bytes) else {
+            return Ok(None);
+        };
+        if prefix.slots_offset() > PAGE_BYTES {
+            bytes =
+                read_persistently(self.device, offset, prefix.slots_offset().next_multiple_of(PAGE_BYTES))
+                    .await?;
+        }
+        Ok(prefix.header(&bytes))
+    }
+
+    async fn scan(self, segment: u32) -> io::Result<SegmentContents> {
+        let bytes = read_persistently(
+            self.device,
+            self.geometry.segment_offset(segment),
+            self.geometry.segment_bytes,
+        )
+        .await?;
+        Ok(SegmentContents::scan(self.frames, self.salt, &self.geometry, segment, &bytes))
+    }
+}

@@ -1,0 +1,251 @@
+//! Opens a store from whatever its devices hold.
+//!
+//! What can be read is not necessarily durable, since the last commit before the start may have failed. So the slots of
+//! that commit and every record are written again, to other places, before anything is vouched for.
+
+mod assemble;
+mod identify;
+mod load;
+
+use std::cell::{Cell, RefCell};
+use std::io;
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::Duration;
+
+pub(super) use assemble::read_metadata;
+use assemble::{Assembly, Metadata, assemble};
+use futures::TryStreamExt;
+pub use identify::DiskError;
+pub(super) use identify::{Identity, format, identify};
+use load::{JournalReader, JournalRecords, read_persistently};
+use tokio::sync::Mutex;
+use weir_core::Incarnation;
+use weir_core::slot::SLOT_BYTES;
+use weir_device::{Device, PAGE_BYTES};
+use weir_host::Host;
+use weir_wire::node::Class;
+
+use super::checkpoint::TableCursor;
+use super::commit::Commits;
+use super::destage::Rewrites;
+use super::{Phase, Store};
+use crate::catalog::{JournalSlot, Restore, Segments, SpindleState};
+use crate::format::{Frames, Salt};
+
+/// A takeover asks about the incarnation in which an extent was opened, which is rarely more than a restart ago.
+const MAX_INTACT_INCARNATIONS: usize = 8;
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
+/// A store whose devices cannot be written still opens after this long, to serve reads and to say what is wrong.
+const MAX_WAIT_FOR_WRITES: Duration = Duration::from_secs(2);
+
+impl Store {
+    /// Takes the devices that could be opened, in any order. Blank ones are formatted, and with `format_foreign` so are
+    /// those that hold something else.
+    pub async fn open(
+        host: &Host,
+        devices: Vec<Device>,
+        format_foreign: bool,
+    ) -> Result<Rc<Self>, DiskError> {
+        let mut assembly = assemble(host, devices, format_foreign).await?;
+        let (spindles, mut journal, last_sequence) = assembly.take_metadata();
+        let Assembly { node, disks, mut membership, stamps, .. } = assembly;
+        let journal_disk = disks.iter().find(|disk| Some(disk.id) == membership.journal);
+        let lacks_journal = journal_disk.is_some_and(|disk| !disk.is_loaded());
+
+        let covered_sequence =
+            spindles.iter().flat_map(|it| &it.table).map(|table| table.covered_sequence()).max();
+        if spindles.iter().any(SpindleState::is_rolled_back)
+            || !lacks_journal && covered_sequence > Some(journal.last_sequence)
+        {
+            tracing::warn!("a disk is older than the others");
+            membership.intact_incarnations.clear();
+        }
+        let incarnation = Incarnation(host.random());
+        membership.intact_incarnations.insert(0, incarnation);
+        membership.intact_incarnations.truncate(MAX_INTACT_INCARNATIONS);
+        membership.revision += 1;
+
+        let reader = journal_disk.and_then(|disk| {
+            let (device, geometry) = (disk.for_reading().ok()?, disk.flash_geometry()?);
+            Some(JournalReader { device, frames: Frames(disk.id), salt: Salt(node), geometry })
+        });
+        let segments = reader.map(|reader| restore_segments(reader, &mut journal));
+        let changes = std::mem::take(&mut journal.changes).into_values().map(|(_, logged)| logged);
+        let mut restore = Restore::new(spindles, changes);
+        let unconfirmed_slots = match reader {
+            Some(reader) => find_slots(reader, &journal, &mut restore)
+                .await
+                .map_err(|it| DiskError::io(reader.device, &it))?,
+            None => Vec::new(),
+        };
+
+        let store = Rc::new(Store {
+            host: host.clone(),
+            disk: node,
+            incarnation,
+            disks_changed: Default::default(),
+            disks: RefCell::new(disks.into_iter().map(Rc::new).collect()),
+            membership: RefCell::new(membership),
+            rewrites: RefCell::new(Rewrites::for_journal(segments.as_ref())),
+            catalog: RefCell::new(restore.finish(segments, lacks_journal, host.now())),
+            commits: Commits::after_recovery(last_sequence, journal.first_unconfirmed),
+            unconfirmed_slots: RefCell::new(unconfirmed_slots),
+            writes: Default::default(),
+            puts: Default::default(),
+            pending_reads: Default::default(),
+            pending_puts: Default::default(),
+            stamps: Cell::new(stamps),
+            phase: Cell::new(Phase::Recovering),
+            inventory_version: Cell::new(0),
+            formerly_written_bytes: Default::default(),
+            observer: Default::default(),
+            tasks: Default::default(),
+        });
+        store.start();
+        let _ = host
+            .timeout(
+                MAX_WAIT_FOR_WRITES,
+                store.disks_changed.until(|| store.phase.get() != Phase::Recovering),
+            )
+            .await;
+        Ok(store)
+    }
+
+    /// Returns once the store must be opened anew, which happens when a device turns up that it has not read. By then it
+    /// has no write under way. It goes on serving reads.
+    pub async fn stopped(&self) {
+        self.disks_changed.until(|| self.phase.get() == Phase::Stopped).await;
+        self.tasks.take();
+        let disks = self.disks();
+        for disk in &disks {
+            disk.tasks.take();
+            disk.is_suspended.set(true);
+        }
+        self.refuse_staged();
+        for device in disks.iter().flat_map(|disk| &disk.device) {
+            device.fail("the node is reading its disks again");
+            // A device that hangs stays failed.
+            let _ = self.host.timeout(MAX_WAIT_FOR_WRITES, device.retry()).await;
+        }
+    }
+
+    pub(super) fn stop(&self) {
+        self.phase.set(Phase::Stopped);
+        self.disks_changed.raise();
+    }
+
+    fn start(self: &Rc<Self>) {
+        self.prune_unconfirmed();
+        self.review_disks();
+        self.disks().iter().for_each(|disk| self.start_disk(disk));
+        self.spawn(self.clone().commit_for_ever());
+        self.spawn(self.clone().compact_for_ever());
+        self.spawn(self.clone().drain_journal_for_ever());
+        self.spawn(self.clone().tidy_for_ever());
+        self.spawn(self.clone().make_durable());
+    }
+
+    async fn make_durable(self: Rc<Self>) {
+        while self.commit().await.is_err() {
+            self.host.sleep(RETRY_PAUSE).await;
+        }
+        let is_failing = || self.journal().is_none_or(|journal| !journal.is_working());
+        self.commits.ended.until(|| self.unconfirmed_slots.borrow().is_empty() || is_failing()).await;
+        self.checkpoint_all(Class::Client).await;
+        // The journal now learns how far the tables have come, which exposes any copy of them from before this start.
+        self.commits.membership_is_unlogged.set(true);
+        let _ = self.commit().await;
+        if self.phase.get() == Phase::Recovering {
+            self.phase.set(Phase::Recovered);
+        }
+        self.disks_changed.raise();
+    }
+}
+
+impl Assembly {
+    /// Returns the spindles, the journal that is in use, and the highest sequence that any device knows.
+    fn take_metadata(&mut self) -> (Vec<SpindleState>, JournalRecords, u64) {
+        let (mut spindles, mut journal, mut last_sequence) = (Vec::new(), JournalRecords::default(), 0);
+        for disk in &mut self.disks {
+            let Some(member) = self.membership.members.iter().find(|member| member.device == disk.id) else {
+                continue;
+            };
+            let mut table = None;
+            match self.metadata.remove(&disk.id) {
+                Some(Metadata::Table(found)) => {
+                    last_sequence = last_sequence.max(found.covered_sequence());
+                    disk.table = Mutex::new(TableCursor::after(&found));
+                    table = Some(found);
+                }
+                Some(Metadata::Journal(found)) => {
+                    last_sequence = last_sequence.max(found.last_sequence);
+                    if self.membership.journal == Some(disk.id) {
+                        journal = *found;
+                    }
+                }
+                None => {}
+            }
+            let covered_sequence = member.covered_sequence;
+            last_sequence = last_sequence.max(covered_sequence);
+            spindles.extend(disk.spindle_geometry().map(|geometry| SpindleState {
+                id: disk.id,
+                geometry,
+                table,
+                covered_sequence,
+            }));
+        }
+        (spindles, journal, last_sequence)
+    }
+}
+
+fn restore_segments(reader: JournalReader<'_>, journal: &mut JournalRecords) -> Segments {
+    let mut is_used = vec![false; reader.geometry.segments as usize];
+    journal.segments.iter().for_each(|&segment| is_used[segment as usize] = true);
+    let mut segments = Segments::new(reader.geometry, |segment| is_used[segment as usize]);
+    for (&piece, (segment, logged)) in &journal.changes {
+        segments.note_record(piece, logged.spindle, *segment);
+    }
+    segments.membership_segment = journal.membership.as_ref().map(|(segment, _)| *segment);
+    if let Some((segment, contents)) = journal.head.take() {
+        segments.open(segment, contents);
+    }
+    segments
+}
+
+/// Reads the journal a second time, now that it is known which slots matter. Returns those that may not be durable.
+async fn find_slots(
+    reader: JournalReader<'_>,
+    journal: &JournalRecords,
+    restore: &mut Restore,
+) -> io::Result<Vec<JournalSlot>> {
+    let (mut segments, mut unconfirmed) = (pin!(reader.read_segments(journal.segments.clone())), Vec::new());
+    while let Some((_, contents, _)) = segments.try_next().await? {
+        for placed in &contents.runs {
+            restore.offer(placed);
+            if contents.first_sequence.saturating_add(placed.frame.into()) >= journal.first_unconfirmed {
+                let (run, address) = (placed.run, placed.address);
+                let slot = |nth| JournalSlot {
+                    address: address.after(nth),
+                    piece: run.piece,
+                    index: run.first + nth,
+                };
+                unconfirmed.extend((0..run.slots).map(slot));
+            }
+        }
+    }
+    for copy in restore.copies_for_rewrites() {
+        let offset = copy.address.offset();
+        let skipped = offset as usize % PAGE_BYTES;
+        let pages = read_persistently(
+            reader.device,
+            offset - skipped as u64,
+            (skipped + SLOT_BYTES).next_multiple_of(PAGE_BYTES),
+        )
+        .await?;
+        if !reader.salt.is_intact(copy.piece, copy.index, &pages[skipped..][..SLOT_BYTES]) {
+            restore.reject(copy);
+        }
+    }
+    Ok(unconfirmed)
+}
