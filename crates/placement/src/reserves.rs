@@ -60,6 +60,16 @@ impl Reserves {
         free_bytes.saturating_sub(self.growth_bytes(scheme)) / SLOT_BYTES as u64 * BLOCK_BYTES as u64
     }
 
+    /// The data that would fit above the growth reserve, with headroom, after the `losses` largest domains were lost.
+    pub fn capacity_after_losses(&self, scheme: Scheme, losses: usize) -> u64 {
+        let mut domain_capacities = self.domain_capacities.clone();
+        domain_capacities.sort_unstable();
+        domain_capacities.truncate(domain_capacities.len().saturating_sub(losses));
+        let less_one_extent = |capacity: &u64| capacity.saturating_sub(self.largest_extent_bytes());
+        let bound = bound_bytes(&domain_capacities.iter().map(less_one_extent).collect::<Vec<_>>(), scheme);
+        bound.saturating_sub(Self { domain_capacities, ..*self }.growth_bytes(scheme))
+    }
+
     /// A share of the bound, or some extents if that is more. Even a toy cluster keeps half for its users.
     fn level(&self, scheme: Scheme, percent: u64, extents: u64) -> u64 {
         let share = bound_bytes(&self.domain_capacities, scheme) / 100 * percent;

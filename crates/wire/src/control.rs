@@ -229,10 +229,11 @@ pub struct NodeView {
 pub struct Space {
     /// For volumes with 2 and with 3 copies.
     pub intake: [Intake; 2],
-    /// The raw garbage that a volume in use may keep for each raw byte that is live. More makes cleaning cheaper.
+    /// The raw garbage that the cell keeps for each raw byte that is live. More makes cleaning cheaper. A volume in
+    /// use multiplies it by the weight that came with its last extent.
     pub garbage_allowance: f32,
-    /// On top of that, it may keep what it makes in this long. A busy volume's extents then die by themselves.
-    pub garbage_grace: Duration,
+    /// Extents of up to this many slots are worth merging into larger ones.
+    pub small_extent_slots: u32,
     /// Writers are waiting, or nearly: give back whatever can be given back, now.
     pub pressed: bool,
 }
@@ -447,6 +448,8 @@ pub enum Opened {
         extent: Extent,
         grade: Grade,
         space: Space,
+        /// The volume's factor on [`Space::garbage_allowance`]. It is above 1 if the volume writes more than others.
+        garbage_weight: f32,
         /// A store that has come this far knows of the extent.
         stamp: Stamp,
     },

@@ -1,9 +1,9 @@
 //! The owner's seals and checkpoints, each conditional on its epoch.
 
 use weir_core::{ExtentId, slot};
-use weir_wire::control::{Commit, ExtentState, Refusal, Seal};
+use weir_wire::control::{Commit, ExtentState, Origin, Refusal, Seal};
 
-use super::{is_open, piece_bytes, slots};
+use super::{is_open, piece_bytes, raw_bytes, slots};
 use crate::cell::Cell;
 
 const MAX_CHECKPOINT_BYTES: usize = 256 << 10;
@@ -55,6 +55,9 @@ impl Cell {
                 piece_slots,
                 reserved_bytes - slot::piece_bytes(piece_slots),
             );
+        }
+        if extent.origin == Origin::Log {
+            self.volumes[id.volume].recently_written_bytes += raw_bytes(extent.layout.scheme(), slots);
         }
         self.put_extent(id, extent);
     }

@@ -3,6 +3,7 @@
 //! An extent enters and leaves only through [`Cell::add_extent`] and [`Cell::take_extent`], and a change is one
 //! of each. That keeps the ledger, the indexes and the queues in step with the table.
 
+mod garbage;
 mod log;
 mod open;
 mod piece_ids;
@@ -12,6 +13,7 @@ mod room;
 use std::collections::BTreeMap;
 use std::ops::Bound;
 
+pub use garbage::WriteHistory;
 pub use piece_ids::PieceIds;
 pub use room::Room;
 use weir_core::{ExtentId, ExtentNumber, Scheme, VolumeId, slot};

@@ -44,6 +44,7 @@ impl Cell {
         let next = open.number.0.checked_add(1).filter(|_| open.slots > 0);
         let next = next.ok_or_else(|| Refusal::Invalid(format!("extent {id} is empty or out of range")))?;
         let policy = self.volumes[id.volume].record.info.policy;
+        let garbage_weight = self.room.garbage_shares.weight_of(self.volumes[id.volume].write_history());
         if let Some(extent) = self.extents.all.get(&id).cloned() {
             // If it may have been borrowed, it takes no more than it was asked for.
             let grade = Some(self.grade(policy, &open)).filter(|&grade| grade > Grade::Trims);
@@ -51,6 +52,7 @@ impl Cell {
                 extent,
                 grade: grade.unwrap_or(Grade::Upkeep).max(least_grade(open.purpose)),
                 space: self.room.space,
+                garbage_weight,
                 stamp: self.stamp,
             });
         }
@@ -90,7 +92,7 @@ impl Cell {
         self.counters.extents_opened += 1;
         self.judge_room();
         tracing::debug!(%id, purpose = ?open.purpose, slots, waiting = open.waiting_slots, ?grade, "opened an extent");
-        Ok(Opened::Extent { extent, grade, space: self.room.space, stamp: self.stamp })
+        Ok(Opened::Extent { extent, grade, space: self.room.space, garbage_weight, stamp: self.stamp })
     }
 
     /// The best that a new log extent could be, unless it comes out of the last reserve.

@@ -20,8 +20,10 @@ use weir_placement::less_block_maps;
 use weir_wire::control::{Intake, Settings, Space};
 use weir_wire::status::NodeState;
 
+use super::garbage::{CellCondition, GarbageAllowance, GarbageShares, SpareRoom};
 use super::reserve::Loan;
 use crate::cell::Cell;
+use crate::ownership::Volume;
 
 /// Writes wait this long before they are refused, in case the shortage is only the moment's.
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -31,12 +33,12 @@ const PATIENCE_WHILE_MENDING: Duration = Duration::from_secs(60);
 const RESERVE_LOST_AFTER: Duration = Duration::from_secs(2);
 /// A writer that was told to wait is taken to be waiting for this long.
 const WAITING_FOR: Duration = Duration::from_millis(300);
-/// The share of the spare room that garbage may fill. The rest absorbs bursts.
-const GARBAGE_SHARE: f64 = 0.8;
-/// More would save little cleaning, and leave more for a repair to copy.
-const LONGEST_GRACE: Duration = Duration::from_secs(10);
-/// While there is room, what garbage is allowed falls no faster than by a factor of e in this long.
-const TIGHTENING: Duration = Duration::from_secs(20);
+/// How often the garbage allowance is divided among the volumes anew.
+const SHARE_GARBAGE_EVERY: Duration = Duration::from_secs(1);
+/// An extent that is larger takes much longer to read than to seek to, even as a stripe.
+const SEEK_BOUND_SLOTS: u32 = 4096;
+/// A controller holds this many extents in under 2 GiB, and a standby loads them in seconds.
+const AMPLE_EXTENTS: usize = 2 << 20;
 /// What a volume may come to hold in garbage that is too little to clean, or to report.
 const LITTER_SLOTS: u32 = 16;
 
@@ -46,6 +48,8 @@ pub struct Level {
     pub free_bytes: u64,
     pub growth_bytes: u64,
     pub upkeep_bytes: u64,
+    /// What the cell could hold above its growth reserve after losing its largest failure domain, and its two largest.
+    capacity_after_losses: [u64; 2],
     pub intake: Intake,
     /// Since when headroom has been short without getting better, and by how much.
     shortage: Option<(Instant, u64)>,
@@ -100,11 +104,6 @@ impl Level {
         self.free_bytes < self.tight_bytes()
     }
 
-    /// Zero until twice the growth reserve is free, and one from seven times.
-    fn roominess(&self) -> f64 {
-        ((self.free_bytes as f64 / self.growth_bytes.max(1) as f64 - 2.0) / 5.0).clamp(0.0, 1.0)
-    }
-
     fn is_pressed(&self) -> bool {
         self.free_bytes <= self.upkeep_bytes + (self.growth_bytes - self.upkeep_bytes) / 8
     }
@@ -124,9 +123,9 @@ pub struct Room {
     drift_bytes: u64,
     is_tight: bool,
     waiting_until: Instant,
-    judged_at: Instant,
-    /// Scales the garbage allowance. It falls quickly while writers wait, and recovers slowly.
-    ease: f64,
+    garbage_allowance: GarbageAllowance,
+    pub(super) garbage_shares: GarbageShares,
+    share_garbage_at: Instant,
 }
 
 impl Default for Room {
@@ -136,6 +135,7 @@ impl Default for Room {
             free_bytes: 0,
             growth_bytes: 0,
             upkeep_bytes: 0,
+            capacity_after_losses: [0; 2],
             intake,
             shortage: None,
             stalled_at: None,
@@ -148,7 +148,7 @@ impl Default for Room {
             space: Space {
                 intake: [intake; 2],
                 garbage_allowance: 0.0,
-                garbage_grace: Duration::ZERO,
+                small_extent_slots: 0,
                 pressed: false,
             },
             settings: Settings {
@@ -164,8 +164,9 @@ impl Default for Room {
             drift_bytes: 0,
             is_tight: false,
             waiting_until: Instant::default(),
-            judged_at: Instant::default(),
-            ease: 1.0,
+            garbage_allowance: GarbageAllowance::default(),
+            garbage_shares: GarbageShares::default(),
+            share_garbage_at: Instant::default(),
         }
     }
 }
@@ -206,6 +207,8 @@ impl Cell {
         for (level, copies) in self.room.levels.iter_mut().zip(Policy::COPIES) {
             level.growth_bytes = reserves.growth_bytes(Scheme::Copies(copies));
             level.upkeep_bytes = reserves.upkeep_bytes(Scheme::Copies(copies)).min(level.growth_bytes);
+            level.capacity_after_losses =
+                [1, 2].map(|losses| reserves.capacity_after_losses(Scheme::Copies(copies), losses));
         }
         self.room.drift(u64::MAX);
         self.weigh_stripes();
@@ -213,7 +216,12 @@ impl Cell {
 
     pub fn watch_room(&mut self) {
         let room = &mut self.room;
-        room.ease = if self.now < room.waiting_until { room.ease * 0.8 } else { (room.ease + 0.01).min(1.0) };
+        room.garbage_allowance.tick(self.now < room.waiting_until);
+        if self.now >= room.share_garbage_at {
+            room.share_garbage_at = self.now + SHARE_GARBAGE_EVERY;
+            self.volumes.age_write_histories();
+            room.garbage_shares = GarbageShares::among(self.volumes.all.values().map(Volume::write_history));
+        }
         self.read_levels();
     }
 
@@ -250,47 +258,62 @@ impl Cell {
             (level.growth_wanted_since, level.growth_was_in_sight) = (None, false);
         }
 
-        let (mut pressed, mut is_tight, mut spare_bytes) =
-            (self.now < self.room.waiting_until, false, u64::MAX);
-        let (mut garbage_grace, mut may_be_tight, at_risk_bytes) =
-            (LONGEST_GRACE, false, self.at_risk_bytes());
-        for copies in self.volumes.copies_in_use() {
-            let level = self.room.level(copies);
-            garbage_grace = garbage_grace.min(LONGEST_GRACE.mul_f64(level.roominess()));
-            pressed |= level.is_pressed();
-            is_tight |= level.is_tight();
-            let raw = |bytes: u64| bytes.saturating_mul(copies.into());
-            let mut reachable_bytes = raw(level.free_bytes).saturating_add(self.returning_bytes());
-            // Writes would wait for the cleaners once the suspects were lost, so those begin now.
-            if at_risk_bytes > 0 && raw(level.free_bytes) < raw(level.tight_bytes()) + at_risk_bytes {
-                (may_be_tight, garbage_grace) = (true, Duration::ZERO);
-                reachable_bytes = reachable_bytes.saturating_sub(at_risk_bytes);
-            }
-            spare_bytes = spare_bytes.min(reachable_bytes.saturating_sub(raw(level.upkeep_bytes)));
-        }
-        let live_bytes = self.extents.raw_bytes.saturating_sub(self.volumes.garbage_bytes).max(1);
-        let allowance = (GARBAGE_SHARE * spare_bytes as f64 / live_bytes as f64).min(1.0) * self.room.ease;
-
-        // Cleaning by such a view would rewrite the cell's stripes as copies on the few nodes that are heard.
-        let is_cut_off = self.misses_most_nodes();
-        pressed &= !is_cut_off;
-        let room = &mut self.room;
-        // Losing a node takes much room at a stroke. Every volume would clean at once, just as the repair begins.
-        let elapsed = self.now - std::mem::replace(&mut room.judged_at, self.now);
-        let kept = if is_cut_off {
-            1.0
-        } else if pressed || is_tight || may_be_tight {
-            0.0
+        let levels_in_use = || self.volumes.copies_in_use().map(|copies| self.room.level(copies));
+        let is_tight = levels_in_use().any(Level::is_tight);
+        // A controller that hears few nodes sees little room. Cleaning by that view would rewrite the cell's stripes
+        // as copies on those few nodes, so it leaves the cleaners as they are.
+        let (pressed, garbage_allowance) = if self.misses_most_nodes() {
+            (false, self.room.space.garbage_allowance)
         } else {
-            (-elapsed.div_duration_f64(TIGHTENING)).exp()
+            let pressed = self.now < self.room.waiting_until || levels_in_use().any(Level::is_pressed);
+            (pressed, self.decide_garbage_allowance(pressed || is_tight) as f32)
         };
-        let allowance = allowance.max(f64::from(room.space.garbage_allowance) * kept);
-        let garbage_grace = garbage_grace.max(room.space.garbage_grace.mul_f64(kept));
+        let small_extent_slots = self.small_extent_slots();
+
+        let room = &mut self.room;
         let intake = room.levels.map(|level| level.intake);
         self.stirred |= (intake, pressed) != (room.space.intake, room.space.pressed);
-        room.space = Space { intake, garbage_allowance: allowance as f32, garbage_grace, pressed };
+        room.space = Space { intake, garbage_allowance, small_extent_slots, pressed };
         room.is_tight = is_tight;
         room.loan = room.loan.filter(|_| is_tight);
+    }
+
+    fn decide_garbage_allowance(&mut self, mut is_short_of_room: bool) -> f64 {
+        // An owner reports its garbage late, so the figure may still count extents that have shrunk or gone.
+        let live_bytes = self.extents.raw_bytes.saturating_sub(self.volumes.garbage_bytes);
+        let suspect_bytes = self.at_risk_bytes();
+        let mut rooms = Vec::new();
+        for copies in self.volumes.copies_in_use() {
+            let level = self.room.level(copies);
+            let raw = |bytes: u64| bytes.saturating_mul(copies.into());
+            let mut kept_bytes = raw(level.upkeep_bytes);
+            // If losing the suspects would make writes wait for the cleaners, the cleaners begin now.
+            if suspect_bytes > 0 && raw(level.free_bytes) < raw(level.tight_bytes()) + suspect_bytes {
+                is_short_of_room = true;
+                kept_bytes += suspect_bytes;
+            }
+            let reachable_bytes = raw(level.free_bytes).saturating_add(self.returning_bytes());
+            let tolerated_losses = usize::from(copies) - 1;
+            let mut capacities = level.capacity_after_losses[..tolerated_losses].iter().rev();
+            rooms.push(SpareRoom {
+                now_bytes: reachable_bytes.saturating_sub(kept_bytes),
+                after_loss_bytes: capacities.find_map(|&bytes| raw(bytes).checked_sub(live_bytes)),
+            });
+        }
+        let condition = match (is_short_of_room, self.repairs.degraded_bytes) {
+            (true, _) => CellCondition::ShortOfRoom,
+            (false, 1..) => CellCondition::Repairing,
+            (false, 0) => CellCondition::Healthy,
+        };
+        self.room.garbage_allowance.decide(self.now, &rooms, live_bytes, condition)
+    }
+
+    /// Merging extents moves data that may never be written again, so it is done only where it saves seeks, or as
+    /// far as the number of extents has become a burden to the controller.
+    fn small_extent_slots(&self) -> u32 {
+        let most = self.room.settings.max_extent_slots / 4;
+        let for_the_controller = most as usize * self.extents.all.len() / AMPLE_EXTENTS;
+        (for_the_controller as u32).max(SEEK_BOUND_SLOTS).min(most)
     }
 
     /// The level of the volumes that have more copies, if any can be written. On unequal nodes their room runs

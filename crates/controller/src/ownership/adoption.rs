@@ -92,9 +92,9 @@ impl Cell {
     fn needs_owner(&self, id: VolumeId) -> bool {
         let (volume, space) = (&self.volumes[id], self.room.space);
         let garbage_bytes = volume.record.garbage.0;
-        let live_bytes = volume.raw_bytes.saturating_sub(garbage_bytes);
+        let live_bytes = volume.live_raw_bytes();
         // With no writer, garbage will not ripen, so an idle volume is allowed less than a busy one.
-        let allowed_bytes = (live_bytes as f64 * f64::from(space.garbage_allowance) / 4.0) as u64;
+        let allowed_bytes = (live_bytes as f64 * f64::from(space.garbage_allowance.min(1.0)) / 4.0) as u64;
         let is_rested = volume.last_offered.is_none_or(|at| self.now - at >= GARBAGE_OFFER_AGAIN_AFTER);
         volume.open_extents > 0 || space.pressed || (garbage_bytes > allowed_bytes && is_rested)
     }

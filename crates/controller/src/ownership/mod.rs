@@ -15,5 +15,5 @@ mod writers;
 pub use lease::{LONGEST_LEASE, Lease};
 pub use news::Urgency;
 pub use sessions::Session;
-pub use volumes::Volumes;
+pub use volumes::{Volume, Volumes};
 pub use writers::Writers;

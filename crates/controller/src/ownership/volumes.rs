@@ -12,7 +12,7 @@ use weir_wire::usage::{Caps, Usage};
 use super::Writers;
 use super::client_polls::ClientPoll;
 use crate::cell::Cell;
-use crate::extents::share_of;
+use crate::extents::{WriteHistory, share_of};
 use crate::records::{self, Key, VolumeRecord};
 
 pub struct Volume {
@@ -22,6 +22,8 @@ pub struct Volume {
     pub extents: u64,
     pub open_extents: u64,
     pub striped_extents: u64,
+    /// The raw bytes of its sealed log extents, halved now and then by [`Volumes::age_write_histories`].
+    pub recently_written_bytes: u64,
     /// Since its last checkpoint, an owner or a node has failed its log, whose tail may have to be written again.
     pub is_mending_log: bool,
     /// The writer that is waiting for a hand-over, and until when it is believed to be.
@@ -31,6 +33,20 @@ pub struct Volume {
     pub(super) last_offered: Option<Instant>,
     /// What its owner last reported, and when.
     pub(super) usage: Option<(Instant, Usage)>,
+}
+
+impl Volume {
+    /// An estimate. The owner reports its garbage late, so that may still count extents that have shrunk or gone.
+    pub fn live_raw_bytes(&self) -> u64 {
+        self.raw_bytes.saturating_sub(self.record.garbage.0)
+    }
+
+    pub fn write_history(&self) -> WriteHistory {
+        WriteHistory {
+            live_bytes: self.live_raw_bytes(),
+            recently_written_bytes: self.recently_written_bytes,
+        }
+    }
 }
 
 #[derive(Default)]
@@ -63,6 +79,15 @@ impl Volumes {
     pub fn names_of(&self, tenant: &str) -> Vec<String> {
         let is_listed = |id: VolumeId| self[id].record.info.tenant.as_deref() == Some(tenant);
         self.by_name.iter().filter(|&(_, &id)| is_listed(id)).map(|(name, _)| name.clone()).collect()
+    }
+
+    /// Halves every volume's recent writes once their sum exceeds the live data. "Recent" thus follows the size and
+    /// the speed of the cell: it is about the time that garbage takes to build up.
+    pub fn age_write_histories(&mut self) {
+        let written_bytes: u64 = self.all.values().map(|volume| volume.recently_written_bytes).sum();
+        if written_bytes > self.all.values().map(Volume::live_raw_bytes).sum() {
+            self.all.values_mut().for_each(|volume| volume.recently_written_bytes /= 2);
+        }
     }
 
     pub fn policies(&self) -> impl Iterator<Item = Policy> {
@@ -220,6 +245,7 @@ impl Cell {
             extents: 0,
             open_extents: 0,
             striped_extents: 0,
+            recently_written_bytes: 0,
             wanted: None,
             ask_again: self.now,
             is_on_offer: false,

@@ -60,7 +60,7 @@ impl CellClient {
         let space = Space {
             intake: [Intake::Paused; 2],
             garbage_allowance: 1.0,
-            garbage_grace: Duration::ZERO,
+            small_extent_slots: 0,
             pressed: false,
         };
         Self {

@@ -61,7 +61,8 @@ impl Extents {
         let opened = ownership.change(&open).await.map_err(|_| OpenError::Closed)?;
         self.last_opening_was_refused.set(!matches!(opened, Opened::Extent { .. }));
         match opened {
-            Opened::Extent { extent, grade, space, stamp } => {
+            Opened::Extent { extent, grade, space, garbage_weight, stamp } => {
+                self.garbage_weight.set(garbage_weight);
                 cell.hear_of(space);
                 let is_sound = matches!(&extent.state, ExtentState::Open { capacity_slots, incarnations }
                     if *capacity_slots <= MAX_EXTENT_SLOTS && incarnations.len() == extent.layout.pieces().len());

@@ -27,6 +27,8 @@ pub struct Extents {
     next: Cell<ExtentNumber>,
     /// How much cleaning could give back. The controller is told with every change.
     garbage: Cell<Garbage>,
+    /// The volume's factor on the cell's garbage allowance, which comes with each new extent.
+    garbage_weight: Cell<f32>,
 }
 
 fn entry_of(extent: &Extent, written_at: Instant) -> Entry {
@@ -52,6 +54,7 @@ impl Extents {
             opening_ended: Signal::default(),
             last_opening_was_refused: Cell::new(false),
             garbage: Cell::default(),
+            garbage_weight: Cell::new(1.0),
             ownership,
             next: Cell::new(grant.next_extent.max(ExtentNumber(1))),
         }
@@ -63,6 +66,10 @@ impl Extents {
 
     pub fn set_garbage(&self, garbage: Garbage) {
         self.garbage.set(garbage);
+    }
+
+    pub fn garbage_weight(&self) -> f32 {
+        self.garbage_weight.get()
     }
 
     pub fn last_opening_was_refused(&self) -> bool {

@@ -6,6 +6,7 @@
 mod accounting;
 mod checkpoint;
 mod cleaner;
+mod merging;
 mod output;
 mod victims;
 
@@ -33,6 +34,9 @@ const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(5);
 const REST_AFTER: Duration = Duration::from_secs(10);
 const REST_AFTER_WHEN_PRESSED: Duration = Duration::from_millis(500);
 const ALLOWANCE_AT_REST: f64 = 0.08;
+/// However much room there is, a volume keeps no more garbage than its live data and what it writes in this long.
+/// More would save little cleaning, and leave more for a repair to copy.
+const KEEP_WRITES_FOR: Duration = Duration::from_secs(10);
 const BETWEEN_LOOKS: Duration = Duration::from_millis(10);
 /// A look goes through all of a volume's extents, so one with very many is looked at less often, unless it must be.
 const BETWEEN_LOOKS_PER_EXTENT: Duration = Duration::from_micros(100);
@@ -149,13 +153,22 @@ impl Collector {
     fn params(&self, live: f64) -> GcParams {
         let Ownership { host, cell, info, .. } = &*self.ownership;
         let (space, at_rest) = (cell.space(), self.is_at_rest());
-        let recent_bytes = f64::from(self.log.slots_in(space.garbage_grace)) * BLOCK_BYTES as f64;
-        let grace = recent_bytes * f64::from(info.policy.copies()) / live.max(1.0);
-        let allowance = f64::from(space.garbage_allowance);
-        let allowance = if at_rest { allowance.min(ALLOWANCE_AT_REST) } else { allowance + grace };
-        let allowance = if host.nudge() { 0.0 } else { allowance };
-        let (cold_after, most_slots) = (self.rest_after(), cell.settings().max_extent_slots);
-        GcParams { allowance, at_rest, cold_after, most_slots }
+        let allowance = if host.nudge() {
+            0.0
+        } else if at_rest {
+            f64::from(space.garbage_allowance).min(ALLOWANCE_AT_REST)
+        } else {
+            let recent_bytes = f64::from(self.log.slots_in(KEEP_WRITES_FOR)) * BLOCK_BYTES as f64;
+            let most = 1.0 + recent_bytes * f64::from(info.policy.copies()) / live.max(1.0);
+            f64::from(space.garbage_allowance * self.extents.garbage_weight()).min(most)
+        };
+        GcParams {
+            allowance,
+            at_rest,
+            cold_after: self.rest_after(),
+            small_slots: space.small_extent_slots,
+            most_slots: cell.settings().max_extent_slots,
+        }
     }
 
     async fn take_a_step(&self) -> Result<Step, IoError> {
@@ -206,7 +219,7 @@ impl Collector {
         }
         self.log.quiesce();
         let is_urgent =
-            self.is_pressed() || stats.scattered > f64::from(space.garbage_allowance) * stats.live;
+            self.is_pressed() || stats.scattered > f64::from(space.garbage_allowance.min(1.0)) * stats.live;
         Ok(if is_urgent { Step::Done } else { Step::DoneAtLeisure })
     }
 }

@@ -7,18 +7,17 @@ use std::time::Duration;
 use weir_core::ExtentNumber;
 use weir_core::slot::BLOCK_BYTES;
 
+use super::merging;
+
 const BLOCK: f64 = BLOCK_BYTES as f64;
 /// A round costs a checkpoint of a few slots, so less garbage than this is left alone, and never reported.
 const FLOOR_SLOTS: f64 = 16.0;
 /// A round goes on beyond need until it has this much to write, so that its output is a decent extent.
 const WORTHWHILE_SLOTS: u32 = 256;
-const MAX_VICTIMS: usize = 256;
+pub const MAX_VICTIMS: usize = 256;
 const MAX_OUTPUTS: u32 = 8;
-/// Slow writers and full clusters leave small extents. Each costs metadata, and as many seeks to repair as a large
-/// one. They are joined once there are this many that would fit in one.
-const SLIVERS_PER_EXTENT: u32 = 4;
-/// A volume that has this many to join does not wait for its turn.
-const MANY_SLIVERS: usize = 16;
+/// A volume that has this many small extents to merge does not wait for its turn.
+const MANY_SMALL_EXTENTS: usize = 16;
 /// An extent that has lost this share is left to the cleaner, and not encoded.
 const DYING_SHARE: f64 = 0.3;
 /// The least share of garbage that is ever worth moving the rest for.
@@ -79,13 +78,13 @@ impl GcStats {
     /// The slots of the last checkpoint's summary look dead, and another checkpoint would only replace them.
     pub fn of(candidates: &[Candidate], copies: u8, summary_slots: u32) -> Self {
         let floor = (FLOOR_SLOTS + f64::from(summary_slots)) * BLOCK * f64::from(copies);
-        let mut census = GcStats { floor, ..GcStats::default() };
+        let mut stats = GcStats { floor, ..GcStats::default() };
         for extent in candidates {
-            census.live += f64::from(extent.live_slots()) * BLOCK * extent.expansion;
-            *if extent.live_bytes == 0 { &mut census.dead } else { &mut census.scattered } +=
+            stats.live += f64::from(extent.live_slots()) * BLOCK * extent.expansion;
+            *if extent.live_bytes == 0 { &mut stats.dead } else { &mut stats.scattered } +=
                 extent.raw_garbage();
         }
-        census
+        stats
     }
 
     /// What is left over the `allowance` once the dead extents are gone.
@@ -105,52 +104,41 @@ pub struct GcParams {
     /// Nothing is being written, so nothing more will die by waiting.
     pub at_rest: bool,
     pub cold_after: Duration,
+    /// Extents of up to this size are merged.
+    pub small_slots: u32,
     pub most_slots: u32,
 }
 
 /// The victims of one round, best first. Empty if no cleaning is due.
-pub fn choose(candidates: &[Candidate], census: GcStats, terms: GcParams) -> Vec<Candidate> {
+pub fn choose(candidates: &[Candidate], stats: GcStats, params: GcParams) -> Vec<Candidate> {
     let holding = || candidates.iter().copied().filter(|extent| extent.live_bytes > 0);
-    let excess = census.excess(terms.allowance);
+    let excess = stats.excess(params.allowance);
     if excess > 0.0 {
         // Some extent has at least the average share, so this always leaves one.
-        let least = (terms.allowance / (1.0 + terms.allowance) / 2.0).max(LEAST_SHARE);
-        let victims = best_first(holding().filter(|extent| extent.dead_share() >= least), excess, terms);
+        let least = (params.allowance / (1.0 + params.allowance) / 2.0).max(LEAST_SHARE);
+        let victims = best_first(holding().filter(|extent| extent.dead_share() >= least), excess, params);
         return if_worth_a_round(victims);
     }
     let stranded = if_worth_a_round(best_first(
-        holding().filter(|extent| terms.at_rest && extent.is_dying()),
+        holding().filter(|extent| params.at_rest && extent.is_dying()),
         f64::MAX,
-        terms,
+        params,
     ));
-    if stranded.is_empty() { slivers(holding(), terms) } else { stranded }
+    if stranded.is_empty() { merging::choose(holding(), params) } else { stranded }
 }
 
-/// Whether the `chosen` are only a few slivers of a volume that is in use.
-pub fn can_wait(chosen: &[Candidate], census: GcStats, terms: GcParams) -> bool {
-    !terms.at_rest && census.excess(terms.allowance) <= 0.0 && (1..MANY_SLIVERS).contains(&chosen.len())
+/// Whether the `chosen` are only a few small extents of a volume that is in use.
+pub fn can_wait(chosen: &[Candidate], stats: GcStats, params: GcParams) -> bool {
+    !params.at_rest
+        && stats.excess(params.allowance) <= 0.0
+        && (1..MANY_SMALL_EXTENTS).contains(&chosen.len())
 }
 
-/// Small extents that are worth joining. None is over half of the result, so a block is moved again only each
-/// time that its extent could double.
-fn slivers(extents: impl Iterator<Item = Candidate>, terms: GcParams) -> Vec<Candidate> {
-    let is_sliver = |extent: &Candidate| extent.slots <= terms.most_slots / SLIVERS_PER_EXTENT;
-    let mut slivers: Vec<Candidate> =
-        extents.filter(|extent| is_sliver(extent) && extent.age >= terms.cold_after).collect();
-    slivers.sort_by_key(Candidate::live_slots);
-    let (mut slots, mut joined) = (0, 0);
-    for (count, sliver) in (1..=MAX_VICTIMS).zip(&slivers) {
-        if slots + sliver.live_slots() > terms.most_slots {
-            break;
-        }
-        joined = if sliver.live_slots() <= slots { count } else { joined };
-        slots += sliver.live_slots();
-    }
-    slivers.truncate(if joined >= SLIVERS_PER_EXTENT as usize { joined } else { 0 });
-    slivers
-}
-
-fn best_first(eligible: impl Iterator<Item = Candidate>, mut excess: f64, terms: GcParams) -> Vec<Candidate> {
+fn best_first(
+    eligible: impl Iterator<Item = Candidate>,
+    mut excess: f64,
+    params: GcParams,
+) -> Vec<Candidate> {
     let mut ranked: Vec<Candidate> = eligible.collect();
     ranked.sort_by(|a, b| b.merit().total_cmp(&a.merit()));
     let (mut victims, mut slots) = (Vec::new(), 0);
@@ -158,7 +146,7 @@ fn best_first(eligible: impl Iterator<Item = Candidate>, mut excess: f64, terms:
         let has_enough = excess <= 0.0 && slots >= WORTHWHILE_SLOTS;
         // Thin garbage takes several extents of output to pay for one checkpoint.
         let outputs = if is_worth_a_round(&victims) { 1 } else { MAX_OUTPUTS };
-        if has_enough || (slots > 0 && slots + extent.live_slots() > outputs * terms.most_slots) {
+        if has_enough || (slots > 0 && slots + extent.live_slots() > outputs * params.most_slots) {
             break;
         }
         (slots, excess) = (slots + extent.live_slots(), excess - extent.raw_garbage());
@@ -205,8 +193,14 @@ mod tests {
             awaits_encoding: false,
         };
         let candidates: Vec<_> = (0..).zip(extents).map(extent).collect();
-        let terms = GcParams { allowance, at_rest: false, cold_after: Duration::ZERO, most_slots: 256 };
-        choose(&candidates, GcStats::of(&candidates, 3, 0), terms)
+        let params = GcParams {
+            allowance,
+            at_rest: false,
+            cold_after: Duration::ZERO,
+            small_slots: 64,
+            most_slots: 256,
+        };
+        choose(&candidates, GcStats::of(&candidates, 3, 0), params)
             .iter()
             .map(|victim| victim.number.0)
             .collect()
@@ -215,21 +209,6 @@ mod tests {
     #[test]
     fn garbage_within_the_allowance_is_left_to_grow() {
         assert_eq!(chosen(&[(128, 1), (256, 1), (0, 1)], 0.5), []);
-    }
-
-    #[test]
-    fn slivers_are_joined_with_their_like_and_not_with_a_much_larger_extent() {
-        let sliver = |(number, slots): (u64, u32)| Candidate {
-            number: ExtentNumber(number),
-            slots,
-            live_bytes: u64::from(slots) * BLOCK_BYTES as u64,
-            expansion: 3.0,
-            age: Duration::ZERO,
-            awaits_encoding: false,
-        };
-        let terms = GcParams { allowance: 1.0, at_rest: true, cold_after: Duration::ZERO, most_slots: 1024 };
-        let joined = |sizes: &[u32]| slivers((0..).zip(sizes.iter().copied()).map(sliver), terms).len();
-        assert_eq!([joined(&[3, 3, 200, 4]), joined(&[3, 3, 200, 4, 5]), joined(&[300; 8])], [0, 4, 0]);
     }
 
     #[test]

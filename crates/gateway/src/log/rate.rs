@@ -6,9 +6,9 @@ use weir_host::Instant;
 
 /// The rate is an average over about this long.
 const MEMORY: Duration = Duration::from_secs(2);
-/// An extent should last about this long.
+/// An extent should last at least about this long.
 const LIFETIME: Duration = Duration::from_secs(10);
-/// Destination for this long is opened ahead of need, which also rides out a controller's failover.
+/// Room for this long is opened ahead of need, which also rides out a controller's failover.
 const LEAD: Duration = Duration::from_secs(3);
 const MIN_SLOTS: u32 = 64;
 
@@ -16,16 +16,20 @@ const MIN_SLOTS: u32 = 64;
 pub struct WriteRate {
     recent_slots: f32,
     as_of: Instant,
+    /// All that has been written since the volume was last at rest.
+    total_slots: u32,
 }
 
 impl WriteRate {
     pub fn note(&mut self, now: Instant, slots: u32) {
         self.recent_slots = self.decayed(now) + slots as f32;
         self.as_of = now;
+        self.total_slots = self.total_slots.saturating_add(slots);
     }
 
+    /// A slow but steady writer gets ever larger extents, since small ones would have to be merged later.
     pub fn extent_slots(&self, now: Instant, most: u32) -> u32 {
-        self.slots_in(now, LIFETIME).max(MIN_SLOTS).min(most)
+        self.slots_in(now, LIFETIME).max(self.total_slots / 2).max(MIN_SLOTS).min(most)
     }
 
     pub fn wants_more_than(&self, now: Instant, room_slots: u32, most: u32) -> bool {

@@ -107,3 +107,40 @@ fn writes_that_outrun_checkpoints_in_a_tiny_cache_are_all_answered_and_kept() {
     let guest = cluster.attach(&volume, 1);
     one_in_each_leaf().for_each(|blocks| guest.verify(blocks));
 }
+
+#[test]
+fn data_that_a_slow_writer_writes_once_is_not_moved_by_the_cleaner() {
+    const BLOCKS: u32 = 4096;
+    let cluster = Cluster::new(1, Shape { max_extent_slots: 2048, ..Shape::of_mebibytes(&[256; 4]) });
+    let volume = replicated(&cluster, 2, BLOCKS);
+    let guest = cluster.attach(&volume, 0);
+    for first in (0..BLOCKS).step_by(16) {
+        guest.write(first..first + 16);
+        cluster.world.run_for(SECOND / 2);
+    }
+    cluster.world.run_for(30 * SECOND);
+
+    // Only its first few extents are small enough to merge.
+    let counters = cluster.status().counters;
+    assert!(counters.cleaned_bytes < counters.client_written_bytes / 3, "{counters:?}");
+    guest.verify(0..BLOCKS);
+}
+
+#[test]
+fn garbage_leaves_room_to_lose_two_nodes_and_write_on() {
+    const BLOCKS: u32 = 3072;
+    let cluster = Cluster::new(1, Shape::of_mebibytes(&[48, 48, 16, 16, 16, 16, 16, 16]));
+    let volume = replicated(&cluster, 3, BLOCKS);
+    let guest = cluster.attach(&volume, 0);
+    guest.write(0..BLOCKS);
+    for first in (0..BLOCKS).step_by(4).cycle().step_by(331).take(3000) {
+        guest.write(first..first + 4);
+        cluster.world.run_for(30 * MILLISECOND);
+    }
+
+    // What is left after the loss, less the room to rebuild one more node.
+    let room_bytes = 5 * (16 << 20);
+    let raw_bytes = cluster.report_on(&volume).raw_bytes;
+    assert!(raw_bytes < room_bytes, "{raw_bytes}");
+    guest.verify(0..BLOCKS);
+}
