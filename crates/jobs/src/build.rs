@@ -95,7 +95,7 @@ async fn write(shared: &Shared, build: &Build, warmth: &Warmth, row: Units) -> R
             class: build.class,
             heat: warmth.of(target.index.into(), row.piece_slots.clone()),
         };
-        target::put(shared, &build.source.relays, target, put, unit)
+        target::put(shared, target, put, unit)
     });
     try_join_all(puts).await.map(drop)
 }

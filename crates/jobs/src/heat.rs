@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::join_all;
 use weir_core::{Geometry, Heat, Scheme};
 use weir_wire::node::{Build, TakeHeat};
@@ -23,11 +24,9 @@ pub struct Warmth {
 impl Warmth {
     pub async fn take(shared: &Shared, build: &Build, reader: &Reader<'_>) -> Self {
         let ask = async |(node, piece): (usize, usize)| {
-            let address = reader.prompt_address(node)?;
-            let link = shared.peers.link_to(address);
-            let call = link.call(&TakeHeat { piece: build.source.pieces[piece].0 });
-            let answer = shared.host.timeout(LIMIT, call).await;
-            Some((piece, answer.inspect_err(|_| shared.peers.suspect(address)).ok()?.ok()?))
+            let call = TakeHeat { piece: build.source.pieces[piece].0 };
+            let answer = shared.peers.call(reader.prompt_address(node)?, &call, Bytes::new(), LIMIT).await;
+            Some((piece, answer.ok()?.0))
         };
         let mut warmth = Self { scheme: build.scheme, pieces: vec![Vec::new(); build.scheme.data_pieces()] };
         for (piece, warm) in join_all(questions(build).into_iter().map(ask)).await.into_iter().flatten() {

@@ -9,19 +9,15 @@ mod check_parity;
 mod compute;
 mod heat;
 mod peers;
-mod relay;
 mod source;
 mod target;
 mod validate;
 
-use std::cell::Cell;
 use std::rc::Rc;
 
-use bytes::Bytes;
 use weir_core::PieceId;
 use weir_host::Host;
-use weir_wire::node::{Build, CheckParity, JobError, Relay};
-use weir_wire::rpc::Responder;
+use weir_wire::node::{Build, CheckParity, JobError};
 
 use crate::compute::Compute;
 use crate::peers::Peers;
@@ -33,18 +29,12 @@ pub struct Jobs(Rc<Shared>);
 struct Shared {
     host: Host,
     peers: Peers,
-    relayed_calls: Cell<usize>,
     compute: Compute,
 }
 
 impl Jobs {
     pub fn new(host: &Host) -> Self {
-        Self(Rc::new(Shared {
-            host: host.clone(),
-            peers: Peers::new(host),
-            relayed_calls: Cell::new(0),
-            compute: Compute::new(host),
-        }))
+        Self(Rc::new(Shared { host: host.clone(), peers: Peers::new(host), compute: Compute::new(host) }))
     }
 
     /// Returns once every target is durable.
@@ -58,13 +48,5 @@ impl Jobs {
     pub async fn check_parity(&self, check: &CheckParity) -> Result<Vec<PieceId>, JobError> {
         let stripe = validate::check_parity(check)?;
         check_parity::run(&self.0, stripe, &check.source).await
-    }
-
-    /// Passes on a call for a job of another node.
-    pub async fn relay(&self, relay: Relay, payload: Bytes, responder: Responder<Relay>) {
-        match relay::run(&self.0, &relay, payload).await {
-            Some((answer, payload)) => responder.reply_with(Some(answer), payload),
-            None => responder.reply(None),
-        }
     }
 }

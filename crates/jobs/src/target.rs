@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use weir_host::Backoff;
-use weir_wire::node::{JobError, NodeError, PeerCall, Put, Target};
+use weir_wire::node::{JobError, NodeError, Put, Target};
 
 use crate::Shared;
 
@@ -14,17 +14,10 @@ const BACKOFF: Backoff = Backoff { first: Duration::from_millis(20), longest: Du
 const MAX_REFUSALS: u32 = 8;
 
 /// Only a refusal is tried again. After any other failure, nobody knows what the piece holds.
-pub async fn put(
-    shared: &Shared,
-    relays: &[String],
-    target: &Target,
-    put: Put,
-    slots: Bytes,
-) -> Result<(), JobError> {
-    let call = PeerCall::Put(put);
+pub async fn put(shared: &Shared, target: &Target, put: Put, slots: Bytes) -> Result<(), JobError> {
     let mut refusals = 0;
     let why = loop {
-        match shared.peers.call(&target.address, relays, &call, slots.clone(), LIMIT).await {
+        match shared.peers.call(&target.address, &put, slots.clone(), LIMIT).await {
             Ok((Ok(()), _)) => return Ok(()),
             Ok((Err(NodeError::Busy), _)) if refusals < MAX_REFUSALS => {
                 shared.host.sleep(BACKOFF.after(refusals)).await;

@@ -46,10 +46,6 @@ impl Node {
             NodeCall::Warm(_, responder) => responder.reply(()),
             NodeCall::Cool(_, responder) => responder.reply(()),
             NodeCall::TakeHeat(_, responder) => responder.reply(Vec::new()),
-            NodeCall::Ping(_, responder) => responder.reply(()),
-            NodeCall::Relay(relay, responder) => {
-                self.host.spawn(async move { node.jobs.relay(relay, payload, responder).await });
-            }
             NodeCall::Witness(witness, responder) => responder.reply(store.witness(witness.stamp)),
             NodeCall::Inventory(inventory, responder) => responder.reply(store.inventory(inventory)),
             NodeCall::Settle(settle, responder) => self.answer_later(responder, store.settle(settle)),

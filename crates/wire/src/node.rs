@@ -23,8 +23,6 @@ crate::service! {
         110: Warm by Gateway => (),
         111: Cool by Gateway => (),
         112: TakeHeat by Node => Vec<(u32, Heat)>,
-        115: Ping by Node => (),
-        116: Relay by Node => Option<Result<(), NodeError>>,
         120: Inventory by Controller => Result<Holdings, NodeError>,
         121: Settle by Controller => Result<Vec<PieceId>, NodeError>,
         122: Build by Controller => Result<(), JobError>,
@@ -211,26 +209,6 @@ pub struct Cool {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct TakeHeat {
     pub piece: PieceId,
-}
-
-/// Answered at once. A job sends it to find out whether a link works.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Ping;
-
-/// Has the node make a call, with this one's payload, to a third node that the caller cannot reach. The reply is
-/// that node's reply and payload, or nothing if it did not answer.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Relay {
-    pub to: String,
-    pub call: PeerCall,
-}
-
-/// The calls of a job that can be relayed.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum PeerCall {
-    Ping,
-    Read(Read),
-    Put(Put),
 }
 
 /// Asks the node to expose any store that has not come this far.

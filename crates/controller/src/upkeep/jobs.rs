@@ -24,7 +24,7 @@ use crate::membership::Flaw;
 /// Replaced pieces stay for reads under way, and for the owner to take their heat. The longer time applies if
 /// the owner has not confirmed the news.
 const LINGER: (Duration, Duration) = (Duration::from_millis(200), Duration::from_secs(1));
-const MAX_RELAYS: usize = 12;
+const MAX_RELAYS: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct JobId(u64);

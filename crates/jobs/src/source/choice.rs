@@ -20,7 +20,7 @@ pub enum ReadError {
     },
     /// Busy or late: worth asking again, but only if no other will do.
     Slow,
-    /// There is no route to its node, though a job on another node may have one.
+    /// There is no path to its node, though a job on another node may have one.
     Unreachable,
     Gone,
 }

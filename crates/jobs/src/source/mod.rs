@@ -14,7 +14,7 @@ use futures::future::join_all;
 use weir_core::slot;
 use weir_core::{Geometry, Scheme};
 use weir_host::Backoff;
-use weir_wire::node::{Class, JobError, MAX_CALL_SLOTS, NodeError, PeerCall, Read, Source};
+use weir_wire::node::{Class, JobError, MAX_CALL_SLOTS, NodeError, Read, Source};
 
 use self::choice::{Candidate, PieceState, ReadError};
 use crate::Shared;
@@ -55,6 +55,7 @@ impl Run {
 
 impl<'a> Reader<'a> {
     pub fn new(shared: &'a Shared, source: &'a Source, class: Class) -> Self {
+        shared.peers.use_relays(&source.relays);
         let state = |(_, address): &(_, Option<String>)| {
             let mut state = PieceState::new(address.is_some());
             state.failures = address.as_ref().is_some_and(|address| shared.peers.is_avoided(address)).into();
@@ -180,15 +181,20 @@ impl<'a> Reader<'a> {
         let &(piece, Some(ref address)) = &self.source.pieces[candidate.piece] else {
             return Err(ReadError::Gone);
         };
+        let offered = self.source.pieces.iter().filter(|(_, address)| address.is_some()).count();
         let (limit, if_late) = if candidate.failures == 0 {
-            (FIRST_LIMIT, ReadError::Slow)
+            // Giving up on a piece that nothing can replace would only have a busy disk read it twice.
+            (
+                if offered > self.source.scheme.data_pieces() { FIRST_LIMIT } else { LAST_LIMIT },
+                ReadError::Slow,
+            )
         } else {
             host.sleep(BACKOFF.after(candidate.failures)).await;
             (LAST_LIMIT, ReadError::Gone)
         };
         let count = range.end - range.start;
         let read = Read { piece, at: range.start, count, class: self.class, granule: None };
-        match peers.call(address, &self.source.relays, &PeerCall::Read(read), Bytes::new(), limit).await {
+        match peers.call(address, &read, Bytes::new(), limit).await {
             Ok((Ok(()), slots)) if slots.len() as u64 == slot::bytes_of(count) => {
                 match compute.first_damaged(&slots).await {
                     Some(within) => Err(ReadError::Damaged { at: range.start + within }),
@@ -198,9 +204,9 @@ impl<'a> Reader<'a> {
             Ok((Err(NodeError::Damaged { at }), _)) => Err(ReadError::Damaged { at }),
             Ok((Err(NodeError::Short { slots }), _)) => Err(ReadError::Short { slots }),
             Ok((Err(NodeError::Busy), _)) => Err(ReadError::Slow),
-            Err(PeerError::Late) => Err(if_late),
-            Err(PeerError::NoRoute) => Err(ReadError::Unreachable),
-            Err(PeerError::Broken) | Ok(_) => Err(ReadError::Gone),
+            Err(PeerError::Late | PeerError::Broken) => Err(if_late),
+            Err(PeerError::Unreachable) => Err(ReadError::Unreachable),
+            Ok(_) => Err(ReadError::Gone),
         }
     }
 }

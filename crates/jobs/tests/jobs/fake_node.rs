@@ -38,7 +38,6 @@ impl FakeNode {
 
     fn answer(&mut self, call: NodeCall, slots: &[u8]) {
         match call {
-            NodeCall::Ping(_, responder) => responder.reply(()),
             _ if self.hangs => {}
             NodeCall::Read(read, responder) => match self.read(read) {
                 Ok(slots) => responder.reply_with(Ok(()), slots),

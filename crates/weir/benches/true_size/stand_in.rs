@@ -229,8 +229,6 @@ impl StandIn {
             NodeCall::Cool(_, to) => to.reply(()),
             NodeCall::DiskCommand(_, to) => to.reply(Ok(())),
             NodeCall::Limp(_, to) => to.reply(()),
-            NodeCall::Ping(_, to) => to.reply(()),
-            NodeCall::Relay(_, to) => to.reply(None),
         }
     }
 
