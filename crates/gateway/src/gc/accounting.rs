@@ -17,8 +17,8 @@ pub struct Accounting {
     ownership: Rc<Ownership>,
     extents: Rc<Extents>,
     map: Rc<PagedMap>,
-    /// The size of the last checkpoint's summary, which looks like garbage and is not.
-    summary_slots: Cell<u32>,
+    /// The size of the last checkpoint's summary, and how many bytes of it are fragments of partial blocks.
+    summary: Cell<(u32, u64)>,
     reported_garbage: Cell<Garbage>,
     /// These extents have lost so much that the controller should not encode them.
     dying: RefCell<BTreeSet<ExtentNumber>>,
@@ -32,7 +32,7 @@ impl Accounting {
             ownership,
             extents,
             map,
-            summary_slots: Cell::new(0),
+            summary: Cell::default(),
             reported_garbage: Cell::default(),
             dying: RefCell::default(),
             unreported_dying: RefCell::default(),
@@ -40,8 +40,16 @@ impl Accounting {
         }
     }
 
-    pub fn note_summary(&self, slots: u32) {
-        self.summary_slots.set(slots);
+    pub fn note_summary(&self, slots: u32, partial_bytes: u64) {
+        self.summary.set((slots, partial_bytes));
+    }
+
+    /// Returns how much of the last summary another checkpoint would only replace. It looks like garbage, and is not.
+    fn needed_summary_slots(&self) -> u32 {
+        let ((slots, stored_bytes), current_bytes) =
+            (self.summary.get(), self.map.borrow().partial().data_bytes());
+        let stale_bytes = stored_bytes - current_bytes.min(stored_bytes);
+        slots - (stale_bytes / BLOCK_BYTES as u64) as u32
     }
 
     /// Returns the sealed extents and their totals. It also brings up to date what the controller is told.
@@ -59,7 +67,7 @@ impl Accounting {
             awaits_encoding: policy.stripe().is_some() && matches!(entry.scheme, Scheme::Copies(_)),
         }));
         candidates.retain(|extent| self.holds_what_it_should(extent));
-        let stats = GcStats::of(&candidates, policy.copies(), self.summary_slots.get());
+        let stats = GcStats::of(&candidates, policy.copies(), self.needed_summary_slots());
         self.extents.set_garbage(Garbage(stats.reclaimable()));
         let dying: BTreeSet<_> =
             candidates.iter().filter(|extent| extent.is_dying()).map(|extent| extent.number).collect();

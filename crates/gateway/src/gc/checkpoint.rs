@@ -126,13 +126,14 @@ impl Checkpointer {
         let delete = self.map.borrow_mut().unused_extents(&snapshot, deletable);
         let delete = delete.map_err(|broken| ownership.close_as_broken(broken))?;
         let stored_bytes = snapshot.summary.stored_blocks * BLOCK_BYTES as u64;
+        let partial_bytes = snapshot.partial_bytes();
         drop(snapshot);
         let summary = self.append(slots, Heat::COLD).await?;
 
         self.map.check_sound()?;
         // A read that still wants one of these fails, and asks the map again.
         self.extents.remove(&delete);
-        self.accounting.note_summary(summary.len() as u32);
+        self.accounting.note_summary(summary.len() as u32, partial_bytes);
         self.accounting.measure();
         self.serial.update(|serial| serial + 1);
         self.last_at.set(ownership.host.now());
@@ -181,6 +182,6 @@ impl Checkpointer {
 
     async fn append(&self, slots: Bytes, heat: Heat) -> Result<Vec<Location>, IoError> {
         let heat = if heat == Heat::COLD { Vec::new() } else { vec![heat; slots.len() / SLOT_BYTES] };
-        self.log.append(slots, heat, Need::Upkeep, None).await
+        Ok(self.log.append(slots, heat, Need::Upkeep, None).await?)
     }
 }

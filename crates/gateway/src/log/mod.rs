@@ -20,7 +20,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use copy::OpenCopy;
-pub use queue::Need;
+pub use queue::{AppendError, Need};
 use queue::{Entry, Queue, Submission};
 use rate::WriteRate;
 pub use record::{MAX_TRIM_BLOCKS, Record};
@@ -30,7 +30,6 @@ use weir_host::{Host, Instant, Signal};
 pub use writer::{Event, Writer};
 
 use crate::caller::Caller;
-use crate::error::IoError;
 use crate::extents::Location;
 
 /// No more is sent and unacknowledged at once.
@@ -77,7 +76,7 @@ impl Log {
         }
     }
 
-    /// Returns once the records are durable and in the map, whose leaves the caller pins until then. Without
+    /// Returns once the records are durable and in the map. The leaves of a trim must be pinned until then. Without
     /// a `caller` the records are the gateway's own, and their locations are returned.
     pub async fn append(
         &self,
@@ -85,17 +84,22 @@ impl Log {
         heat: Vec<Heat>,
         need: Need,
         caller: Option<Rc<dyn Caller>>,
-    ) -> Result<Vec<Location>, IoError> {
-        if caller.is_some() {
-            self.written_at.set(self.host.now());
-        }
+    ) -> Result<Vec<Location>, AppendError> {
         let submission = Submission::new(caller, slot::count(&slots));
         if !slots.is_empty() {
             let entry = Entry { slots, heat, need, submission: submission.clone(), was_sent: false };
-            self.queue.borrow_mut().as_mut().ok_or(IoError::Closed)?.push(entry);
+            // If the log has closed, the entry is dropped, which fails the submission.
+            if let Some(queue) = self.queue.borrow_mut().as_mut() {
+                queue.push(entry);
+            }
             self.for_writer.raise();
         }
         submission.outcome().await
+    }
+
+    /// Notes that a client is about to append, so that the volume is not at rest.
+    pub fn note_client_write(&self) {
+        self.written_at.set(self.host.now());
     }
 
     pub fn applied(&self) -> Location {

@@ -34,12 +34,25 @@ impl Need {
     }
 }
 
+/// Why some of a submission's records are not known to be in the log. They are its last ones.
+#[derive(Clone, Copy, Debug)]
+pub struct AppendError {
+    pub cause: IoError,
+    pub failed_slots: u32,
+}
+
+impl From<AppendError> for IoError {
+    fn from(error: AppendError) -> Self {
+        error.cause
+    }
+}
+
 /// One call's records, however the log splits them up.
 pub struct Submission {
     /// Its records are dropped if it hangs up before they are sent.
     pub caller: Option<Rc<dyn Caller>>,
     incomplete_slots: Cell<u32>,
-    failure: Cell<Option<IoError>>,
+    failure: Cell<Option<AppendError>>,
     /// Where the slots went. It is kept only for the gateway's own records.
     locations: RefCell<Vec<Location>>,
     completed: Signal,
@@ -52,7 +65,7 @@ impl Submission {
     }
 
     /// Waits until none of its slots is in the log's hands, even if some have failed.
-    pub async fn outcome(&self) -> Result<Vec<Location>, IoError> {
+    pub async fn outcome(&self) -> Result<Vec<Location>, AppendError> {
         self.completed.until(|| self.incomplete_slots.get() == 0).await;
         self.failure.get().map_or_else(|| Ok(self.locations.take()), Err)
     }
@@ -85,7 +98,12 @@ impl Entry {
         match outcome {
             Ok(_) if submission.caller.is_some() => {}
             Ok(first) => submission.locations.borrow_mut().extend((0..count).map(|slot| first.plus(slot))),
-            Err(error) => submission.failure.set(submission.failure.get().or(Some(error))),
+            Err(cause) => {
+                let first = submission.failure.get().unwrap_or(AppendError { cause, failed_slots: 0 });
+                submission
+                    .failure
+                    .set(Some(AppendError { failed_slots: first.failed_slots + count, ..first }));
+            }
         }
         self.slots.clear();
         submission.incomplete_slots.set(submission.incomplete_slots.get() - count);

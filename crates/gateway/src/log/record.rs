@@ -1,22 +1,29 @@
 //! What a slot's tag says. A record's place in the log is its sequence number.
 //!
 //! ```text
-//! 0      1             6               8        12
-//! | kind | first block | further blocks | volume |      little-endian
+//! bit 0      4             40         64       96
+//!     | kind | first block | argument | volume |      little-endian
 //! ```
+//!
+//! A trim's argument is how many further blocks it covers. That of a partial block is the offsets in the block of
+//! its first and its last byte, in 12 bits each.
 
 use std::ops::Range;
 
 use bytes::BytesMut;
 use weir_core::VolumeId;
-use weir_core::slot::{self, TAG_BYTES};
+use weir_core::slot::{self, BLOCK_BYTES, TAG_BYTES};
+
+use crate::blocks::{BLOCK, blocks_of};
 
 pub const MAX_TRIM_BLOCKS: u64 = 1 << 16;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Record {
     Block(u64),
-    /// At least one block, and at most [`MAX_TRIM_BLOCKS`].
+    /// These bytes of the volume, which are a part of one block. They are at the start of the slot.
+    Partial(Range<u64>),
+    /// It covers at least one block, and at most [`MAX_TRIM_BLOCKS`].
     Trim(Range<u64>),
     /// Map pages.
     Pages,
@@ -25,21 +32,30 @@ pub enum Record {
 }
 
 impl Record {
+    /// Returns the record that writes these `bytes` of the volume, which lie within one block.
+    pub fn writing(bytes: Range<u64>) -> Self {
+        let is_whole = bytes.end - bytes.start == BLOCK_BYTES as u64;
+        if is_whole { Record::Block(bytes.start / BLOCK) } else { Record::Partial(bytes) }
+    }
+
     /// Appends a slot that holds this record.
     pub fn push(&self, slots: &mut BytesMut, volume: VolumeId, block: &[u8]) {
-        let (kind, first, further) = match self {
+        let (kind, first, argument) = match self {
             Record::Block(block) => (1, *block, 0),
             Record::Trim(blocks) => (2, blocks.start, blocks.end - blocks.start - 1),
             Record::Pages => (3, 0, 0),
             Record::Summary => (4, 0, 0),
+            Record::Partial(bytes) => {
+                (5, bytes.start / BLOCK, (bytes.start % BLOCK) | ((bytes.end - 1) % BLOCK) << 12)
+            }
         };
         let mut tag = [0; TAG_BYTES];
-        tag[..8].copy_from_slice(&(kind | first << 8 | further << 48).to_le_bytes());
+        tag[..8].copy_from_slice(&(kind | first << 4 | argument << 40).to_le_bytes());
         tag[8..].copy_from_slice(&volume.serial.to_le_bytes());
         slot::push(slots, block, tag);
     }
 
-    /// None if the slot is not a record of this volume.
+    /// Returns none if the slot is not a record of this volume.
     pub fn of(slot: &[u8], volume: VolumeId) -> Option<Record> {
         Self::tagged(slot::tag_of(slot)?, volume)
     }
@@ -47,21 +63,26 @@ impl Record {
     pub fn tagged(tag: &[u8], volume: VolumeId) -> Option<Record> {
         let (word, owner) = tag.split_first_chunk()?;
         let word = u64::from_le_bytes(*word);
-        let first = (word >> 8) % (1 << 40);
-        match word as u8 {
+        let (first, argument) = ((word >> 4) % (1 << 36), word >> 40);
+        match word % 16 {
             _ if owner != volume.serial.to_le_bytes() => None,
             1 => Some(Record::Block(first)),
-            2 => Some(Record::Trim(first..first + (word >> 48) + 1)),
+            2 if argument < MAX_TRIM_BLOCKS => Some(Record::Trim(first..first + argument + 1)),
             3 => Some(Record::Pages),
             4 => Some(Record::Summary),
+            5 => {
+                let (start, last) = (first * BLOCK + argument % BLOCK, first * BLOCK + argument / BLOCK);
+                (start <= last).then_some(Record::Partial(start..last + 1))
+            }
             _ => None,
         }
     }
 
-    /// The blocks whose place in the map it changes.
+    /// Returns the blocks that it changes.
     pub fn blocks(&self) -> Range<u64> {
         match self {
             Record::Block(block) => *block..block + 1,
+            Record::Partial(bytes) => blocks_of(bytes),
             Record::Trim(blocks) => blocks.clone(),
             Record::Pages | Record::Summary => 0..0,
         }
@@ -75,7 +96,9 @@ mod tests {
     #[test]
     fn records_read_back_only_in_their_own_volume() {
         let (ours, theirs) = (VolumeId { serial: 7, ..Default::default() }, VolumeId::default());
-        for record in [Record::Block((1 << 34) - 1), Record::Trim(5..5 + MAX_TRIM_BLOCKS), Record::Pages] {
+        let whole = [Record::Block((1 << 34) - 1), Record::Trim(5..5 + MAX_TRIM_BLOCKS), Record::Pages];
+        let partial = [0..1, 1..BLOCK, (1 << 46) - 1..1 << 46].map(Record::Partial);
+        for record in whole.into_iter().chain(partial) {
             let mut slot = BytesMut::new();
             record.push(&mut slot, ours, b"data");
             assert_eq!((Record::of(&slot, ours), Record::of(&slot, theirs)), (Some(record), None));

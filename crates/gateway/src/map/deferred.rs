@@ -1,4 +1,4 @@
-//! Blocks whose new place is known while their leaf is not in memory.
+//! Blocks whose new place is known while their leaf is not in memory, so that neither a write nor a replay waits for it.
 //!
 //! They are part of the summary, so a checkpoint need not wait for them. Nothing can see past one: its leaf is
 //! [`Missing`](super::Missing) until it is installed, and installing merges it.
@@ -9,14 +9,16 @@ use super::page::FANOUT;
 use super::{BlockMap, Location};
 
 impl BlockMap {
-    /// Like [`Self::set`], but needs no page. Until the leaf is read, both places of the block count as in use.
-    pub fn set_or_defer(&mut self, block: u64, location: Location) {
+    /// Enters a block that has been written whole, and returns where it was if that is known. It needs no page. Until
+    /// the leaf is read, both places of the block count as in use.
+    pub fn set_or_defer(&mut self, block: u64, location: Location) -> Option<Location> {
+        self.summary.partial.forget(&(block..block + 1));
         if self.locate(block).is_ok() {
-            self.set(block, Some(location));
-            return;
+            return self.set(block, Some(location));
         }
         let superseded = self.summary.deferred.insert(block, location);
         self.count_move(superseded, Some(location));
+        superseded
     }
 
     pub fn deferred_blocks(&self) -> usize {

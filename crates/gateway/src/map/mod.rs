@@ -7,6 +7,7 @@
 //! - A page that is not in memory is as its parent's entry has it. Changed pages stay until they are stored.
 //! - A leaf in memory has its index page in memory.
 //! - The leaf of a [deferred] block is missing.
+//! - A block's bytes are those at its location, with any [`partial`] writes since laid over them.
 //! - Usage counts exactly what the tree and the deferred blocks refer to, so an extent with none is not needed by it.
 //!   That is [checked](invariants) at every change, and again before every deletion.
 
@@ -14,6 +15,7 @@ mod deferred;
 mod invariants;
 pub mod page;
 mod paged;
+mod partial;
 mod pins;
 mod summary;
 #[cfg(test)]
@@ -27,6 +29,7 @@ pub use invariants::BrokenInvariant;
 use page::{Entries, FANOUT, StoredPage};
 pub use page::{Malformed, PageKey};
 pub use paged::PagedMap;
+pub use partial::{FRAGMENT_OVERHEAD_BYTES, Overlay, PartialBlocks};
 pub use pins::LeafPin;
 use pins::LeafPins;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -80,6 +83,12 @@ pub struct Change {
     pub encoded: Option<Vec<u8>>,
 }
 
+impl Snapshot {
+    pub fn partial_bytes(&self) -> u64 {
+        self.summary.partial.data_bytes()
+    }
+}
+
 impl Change {
     pub fn stored_bytes(&self) -> u32 {
         self.encoded.as_ref().map_or(0, |bytes| bytes.len() as u32)
@@ -100,6 +109,14 @@ impl BlockMap {
 
     pub fn summary(&self) -> &Summary {
         &self.summary
+    }
+
+    pub fn partial(&self) -> &PartialBlocks {
+        &self.summary.partial
+    }
+
+    pub fn partial_mut(&mut self) -> &mut PartialBlocks {
+        &mut self.summary.partial
     }
 
     pub fn pages_in_memory(&self) -> usize {
@@ -136,7 +153,13 @@ impl BlockMap {
         Ok(self.page(PageKey::Leaf(block / FANOUT))?.and_then(|leaf| leaf[within(block)]))
     }
 
-    /// Returns those of the blocks that are not holes. Their leaves must be pinned and loaded.
+    /// Whether a block has been written, wholly or in part, since it was last trimmed.
+    pub fn is_allocated(&self, block: u64) -> Result<bool, Missing> {
+        let is_partial = || self.partial().first_among(&(block..block + 1)).is_some();
+        self.locate(block).map(|location| location.is_some() || is_partial())
+    }
+
+    /// Returns those of the blocks that have a location. Their leaves must be pinned and loaded.
     pub fn mapped_among(&self, blocks: &Range<u64>) -> Vec<u64> {
         let leaves = leaves_of(blocks).filter(|&leaf| self.page(PageKey::Leaf(leaf)) != Ok(None));
         let candidates = leaves.flat_map(|leaf| leaf * FANOUT..(leaf + 1) * FANOUT);

@@ -9,6 +9,7 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use weir_core::Heat;
 use weir_core::slot::BLOCK_BYTES;
+use weir_host::Signal;
 use weir_wire::node::Class;
 
 use super::{BlockMap, LeafPin, Malformed, Missing, PageKey, leaves_of, page};
@@ -28,6 +29,7 @@ pub struct PagedMap {
     extent_reader: Rc<ExtentReader>,
     map: RefCell<BlockMap>,
     loading: SingleFlight<PageKey>,
+    for_merger: Signal,
     /// Whether pages have been evicted to make room, and so are likely to be read back.
     is_under_pressure: Cell<bool>,
     /// The pages that were read while recovering or leaving. To read one again after its eviction is no progress.
@@ -41,6 +43,7 @@ impl PagedMap {
             extent_reader,
             map: RefCell::default(),
             loading: SingleFlight::default(),
+            for_merger: Signal::default(),
             is_under_pressure: Cell::new(false),
             counted_as_progress: RefCell::default(),
         }
@@ -122,23 +125,26 @@ impl PagedMap {
         self.borrow_mut().install(page, missing.location)
     }
 
-    /// Reads the leaves that deferred blocks are waiting for, and calls `merged` after each round. Until then, the
-    /// blocks that they replaced do not count as garbage.
-    pub async fn merge_deferred(&self, scheduler: &Scheduler, merged: impl Fn()) {
+    /// Has the leaves of deferred blocks read soon, if there are any.
+    pub fn merge_soon(&self) {
+        if self.borrow().deferred_blocks() > 0 {
+            self.for_merger.raise();
+        }
+    }
+
+    /// Waits until there are deferred blocks, and reads their leaves. Only then do the blocks that they replaced count
+    /// as garbage.
+    pub async fn merge_next(&self, scheduler: &Scheduler) {
+        self.for_merger.until(|| self.borrow().deferred_blocks() > 0).await;
         let merge = async |block| {
             let _permit = scheduler.admit(scheduler::Class::MapMerge, 1, Urgency::CanWait).await;
-            // A leaf that is lost fails the requests that need it, and no others.
-            if self.ownership.takes_requests() {
-                let _ = self.locate(block).await;
-            }
+            self.ownership.takes_requests() && self.locate(block).await.is_ok()
         };
-        loop {
-            let waiting = self.borrow().one_deferred_block_per_leaf();
-            stream::iter(waiting).for_each_concurrent(MERGES_AT_ONCE, &merge).await;
-            merged();
-            if self.borrow().deferred_blocks() == 0 {
-                return;
-            }
+        let waiting = self.borrow().one_deferred_block_per_leaf();
+        let merged: Vec<bool> =
+            stream::iter(waiting).map(&merge).buffer_unordered(MERGES_AT_ONCE).collect().await;
+        // A leaf that is lost fails the reads that need it, and no others.
+        if !merged.contains(&true) {
             self.ownership.host.sleep(RETRY_UNREADABLE_AFTER).await;
         }
     }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize, Serializer};
 use weir_core::ExtentNumber;
 use weir_core::slot::BLOCK_BYTES;
 
-use super::{BrokenInvariant, Location, Malformed};
+use super::{BrokenInvariant, Location, Malformed, PartialBlocks};
 use crate::packed::{Row, Table};
 
 /// A number for each key, and zero for those that are not listed. It is stored as a list of pairs, in order.
@@ -101,8 +101,9 @@ pub struct Summary {
     pub usage: Usage,
     /// A deferred block is counted once it is merged.
     pub stored_blocks: u64,
-    /// Newer than what their leaves say.
+    /// These locations are newer than what their leaves say.
     pub(super) deferred: BTreeMap<u64, Location>,
+    pub(super) partial: PartialBlocks,
 }
 
 impl Summary {
@@ -111,18 +112,21 @@ impl Summary {
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
-        let ((directory, usage, stored_blocks), rest) =
-            postcard::take_from_bytes(bytes).map_err(|_| Malformed)?;
+        let (directory, usage, stored_blocks, deferred, partial): (_, _, _, Vec<_>, _) =
+            postcard::from_bytes(bytes).map_err(|_| Malformed)?;
         // An entry that is no location would otherwise read as 256 MiB of zeros.
         let Directory(Numbers(indexes)) = &directory;
         if indexes.rows().any(|row| Location::from_bits(row.get(1)).is_none()) {
             return Err(Malformed);
         }
-        // The first version ends here, but for the zeros that fill its slot.
-        let deferred: Vec<_> =
-            if rest.is_empty() { Vec::new() } else { postcard::from_bytes(rest).map_err(|_| Malformed)? };
         // A tree that is built in one go takes half the memory of one that grows in order.
-        Ok(Self { directory, usage, stored_blocks, deferred: BTreeMap::from_iter(deferred) })
+        Ok(Self {
+            directory,
+            usage,
+            stored_blocks,
+            deferred: BTreeMap::from_iter(deferred),
+            partial: PartialBlocks::restore(partial)?,
+        })
     }
 
     /// The extents must have at least as many live bytes between them as there are in the blocks.
@@ -137,7 +141,7 @@ impl Summary {
         }
     }
 
-    /// Of what grows with the volume.
+    /// Returns the size of what grows with the volume.
     pub fn memory_bytes(&self) -> usize {
         let (Directory(Numbers(directory)), Usage(Numbers(usage))) = (&self.directory, &self.usage);
         directory.memory_bytes() + usage.memory_bytes()
@@ -145,7 +149,7 @@ impl Summary {
 }
 
 /// What the controller keeps for a volume.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Root {
     /// The map holds the effect of every record before this.
     pub replay_from: Location,
@@ -153,22 +157,34 @@ pub struct Root {
     pub summary: Vec<Location>,
 }
 
-/// Of a root, and of all the formats that it leads to.
-#[derive(Serialize, Deserialize)]
-enum Version {
-    First,
-    WithDeferredBlocks,
-}
+/// This is the version of a root, and of all the formats that it leads to. No other is read.
+const VERSION: u8 = 2;
+const MAX_SUMMARY_SLOTS: usize = 1 << 20;
 
 impl Root {
     pub fn encode(&self) -> Vec<u8> {
-        postcard::to_stdvec(&(Version::WithDeferredBlocks, self)).expect("plain data")
+        let runs = self.summary.chunk_by(|one, next| one.extent() == next.extent() && one.plus(1) == *next);
+        let runs: Vec<_> = runs.map(|run| (run[0], run.len() as u32)).collect();
+        postcard::to_stdvec(&(VERSION, self.replay_from, runs)).expect("plain data")
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
         if bytes.is_empty() {
             return Ok(Root { replay_from: Location::ORIGIN, summary: Vec::new() });
         }
-        postcard::from_bytes(bytes).map(|(_, root): (Version, Root)| root).map_err(|_| Malformed)
+        let Ok((VERSION, replay_from, runs)) = postcard::from_bytes::<(u8, _, Vec<(Location, u32)>)>(bytes)
+        else {
+            return Err(Malformed);
+        };
+        let mut summary = Vec::new();
+        for (first, count) in runs {
+            if summary.len() + count as usize > MAX_SUMMARY_SLOTS {
+                return Err(Malformed);
+            }
+            for slot in first.slot()..first.slot() + count {
+                summary.push(Location::checked(first.extent(), slot).ok_or(Malformed)?);
+            }
+        }
+        Ok(Root { replay_from, summary })
     }
 }

@@ -106,7 +106,7 @@ proptest! {
             for (block, is_write) in replayed {
                 let location = is_write.then(|| backed.next_location());
                 match location {
-                    Some(location) => backed.map.set_or_defer(block, location),
+                    Some(location) => drop(backed.map.set_or_defer(block, location)),
                     None => drop(backed.set(block, false)),
                 }
                 model.insert(block, location);
@@ -127,17 +127,46 @@ proptest! {
     }
 }
 
-#[test]
-fn a_root_and_a_summary_of_the_first_format_are_still_read() {
-    let at = Location::new(ExtentNumber(1), 2);
-    let root = Root::decode(&[0, 0x80, 0x80, 0x40, 1, 0x82, 0x80, 0x40]);
-    assert_eq!(root, Ok(Root { replay_from: Location::ORIGIN, summary: vec![at] }));
-    let stored = [1, 3, 0x82, 0x80, 0x40, 1, 1, 9, 7, 0, 0];
-    for bytes in [&stored[..9], &stored] {
-        let map = BlockMap::new(Summary::decode(bytes).unwrap());
-        assert_eq!(map.stored_at(PageKey::Index(3)), Ok(Some(at)));
-        assert_eq!((map.summary().usage.live_bytes(at.extent()), map.summary().stored_blocks), (9, 7));
+proptest! {
+    #[test]
+    fn blocks_that_are_deferred_during_checkpoints_are_found_and_leak_no_usage(
+        rounds in prop::collection::vec(changes(), 1..6),
+    ) {
+        let (mut backed, mut model) = (Backed::default(), BTreeMap::new());
+        for changes in rounds {
+            backed.checkpoint_around(|backed| {
+                for (block, is_write) in changes {
+                    if is_write {
+                        let location = backed.next_location();
+                        backed.map.set_or_defer(block, location);
+                        model.insert(block, location);
+                    } else {
+                        assert_eq!(backed.locate(block), model.get(&block).copied());
+                        backed.forget();
+                    }
+                }
+            });
+        }
+        for (block, location) in model {
+            prop_assert_eq!(backed.locate(block), Some(location));
+            backed.set(block, false);
+        }
+        prop_assert_eq!(backed.checkpoint_around(|_| {}), Summary::default(), "usage has leaked");
+        prop_assert_eq!(backed.map.check(), Ok(()));
     }
+}
+
+#[test]
+fn a_root_and_a_summary_are_read_as_they_were_first_written_and_an_older_root_is_refused() {
+    let at = Location::new(ExtentNumber(1), 2);
+    let root = Root::decode(&[2, 0x80, 0x80, 0x40, 1, 0x82, 0x80, 0x40, 2]);
+    assert_eq!(root, Ok(Root { replay_from: Location::ORIGIN, summary: vec![at, at.plus(1)] }));
+    assert_eq!(Root::decode(&[1, 0x80, 0x80, 0x40, 1, 0x82, 0x80, 0x40, 0]), Err(Malformed));
+    let map =
+        BlockMap::new(Summary::decode(&[1, 3, 0x82, 0x80, 0x40, 1, 1, 9, 7, 0, 1, 5, 2, 8, 8, 0]).unwrap());
+    assert_eq!(map.stored_at(PageKey::Index(3)), Ok(Some(at)));
+    assert_eq!((map.summary().usage.live_bytes(at.extent()), map.summary().stored_blocks), (9, 7));
+    assert_eq!(map.partial().overlay(4..8).lay_over_hole().concat(), [0, 8, 8, 0]);
 }
 
 /// Returns a map that has blocks 0 and 1 in extent 1, but counts one of them in extent 9.

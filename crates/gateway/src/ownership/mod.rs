@@ -187,6 +187,11 @@ impl Ownership {
         self.cell.space().intake[self.info.policy.rank()]
     }
 
+    /// Whether the cell takes new blocks, and is in no hurry to have garbage back.
+    pub fn has_ample_room(&self) -> bool {
+        self.intake() == Intake::Everything && !self.cell.space().pressed
+    }
+
     pub fn max_extent_slots(&self) -> u32 {
         let own = (self.blocks() / EXTENTS_PER_VOLUME).clamp(SMALLEST_EXTENT_LIMIT, MAX_EXTENT_SLOTS.into());
         self.cell.settings().max_extent_slots.min(own as u32)

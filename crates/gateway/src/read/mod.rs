@@ -123,14 +123,16 @@ impl Reader {
             Some(claim) => Box::pin(self.take_early(claim)).await,
             None => None,
         };
-        let parts = match early {
-            Some(blocks) => cut_to(&range, blocks),
-            None => self.read_range(range.clone(), !is_sweep, caller).await?,
-        };
-        let mut counters = self.ownership.cell.counters.borrow_mut();
-        counters.client_reads += 1;
-        counters.client_read_bytes += range.end - range.start;
-        Ok(parts)
+        match early {
+            Some(blocks) => Ok(cut_to(&range, blocks)),
+            None => self.read_range(range.clone(), !is_sweep, caller).await,
+        }
+    }
+
+    /// Makes one attempt to read a block from where it was, which promotes nothing.
+    pub async fn try_read_block(&self, block: u64, location: Location, class: Class) -> Option<Bytes> {
+        let slot = self.extent_reader.fetch(location, 1, ReadOptions::plain(class)).await.ok()?;
+        self.blocks_in(&slot, Run { block, count: 1, location: Some(location) }).ok()?.pop()
     }
 
     pub async fn read_range(

@@ -15,6 +15,8 @@ pub enum Class {
     Metadata,
     /// Reading a leaf of a map, to enter the blocks that have been deferred for it.
     MapMerge,
+    /// Reading the rest of a block that has been written in part, and logging it whole.
+    FillOut,
     /// Filling one extent with the live blocks of others. It holds a few rows of a stripe in memory.
     Cleaning,
     /// Reading from an extent that is being cleaned. The cost is the number of slots.
@@ -54,10 +56,11 @@ pub(super) enum Pacing {
 }
 
 impl Class {
-    pub(super) const ALL: [Class; 6] = [
+    pub(super) const ALL: [Class; 7] = [
         Class::Recovery,
         Class::Metadata,
         Class::MapMerge,
+        Class::FillOut,
         Class::Cleaning,
         Class::CleaningRead,
         Class::Compaction,
@@ -75,6 +78,7 @@ impl Class {
             // This admits one of the largest volumes, with room for others to pass it.
             Class::Metadata => Rule { capacity: 120, longest_wait: Some(Duration::from_secs(10)), ..free },
             Class::MapMerge => Rule { capacity: 64, ..free },
+            Class::FillOut => Rule { capacity: 256, ..free },
             Class::Cleaning => Rule { capacity: 16, ..free },
             // This is 40 MB/s.
             Class::CleaningRead => {

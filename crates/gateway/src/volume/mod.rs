@@ -6,7 +6,9 @@
 mod arrivals;
 mod backpressure;
 mod block_status;
+mod fill_out;
 mod leave;
+mod partial_budget;
 mod range_locks;
 mod recover;
 mod replay;
@@ -14,6 +16,7 @@ mod request;
 mod stats;
 mod tasks;
 mod turns;
+mod unaligned;
 mod write;
 
 use std::cell::{Cell, RefCell};
@@ -24,13 +27,14 @@ use std::time::Duration;
 
 use arrivals::Arrivals;
 use backpressure::Backpressure;
+use partial_budget::PartialBudget;
 use range_locks::RangeLocks;
 pub use request::{Reply, Request};
 use stats::IoStats;
 use tokio::sync::Semaphore;
 use turns::Turns;
 use weir_core::{ExtentNumber, SessionId};
-use weir_host::{Host, Instant};
+use weir_host::{Host, Instant, Signal};
 use weir_wire::control::{Activity, ExtentState, Grant, Origin, Renew};
 
 pub use crate::blocks::Parts;
@@ -58,6 +62,8 @@ pub struct Resources {
     pub scheduler: Rc<Scheduler>,
     pub heat: Rc<RefCell<Sketch>>,
     blocks_ahead: Arc<Semaphore>,
+    /// The memory that the fragments of partial blocks take.
+    partial_bytes: Rc<Cell<u64>>,
 }
 
 impl Resources {
@@ -67,6 +73,7 @@ impl Resources {
             scheduler: Rc::new(Scheduler::new(host)),
             heat: Rc::new(Sketch::new(map_cache_bytes / MAP_BYTES_PER_SKETCH_BYTE).into()),
             blocks_ahead: Arc::new(Semaphore::new(MAX_BLOCKS_AHEAD)),
+            partial_bytes: Rc::default(),
         }
     }
 }
@@ -86,6 +93,9 @@ pub struct Volume {
     backpressure: Backpressure,
     pub turns: Turns,
     locks: Rc<RangeLocks>,
+    partial_budget: PartialBudget,
+    /// This is raised when partial blocks may have become due to be filled out.
+    for_filler: Signal,
     pub stats: IoStats,
     used_at: Cell<Instant>,
 }
@@ -120,7 +130,7 @@ impl Volume {
     }
 
     fn assemble(resources: &Resources, ownership: Rc<Ownership>, grant: &Grant) -> Self {
-        let Resources { host, scheduler, heat, blocks_ahead } = resources;
+        let Resources { host, scheduler, heat, blocks_ahead, partial_bytes } = resources;
         let extents = Rc::new(Extents::new(ownership.clone(), grant));
         let extent_reader = Rc::new(ExtentReader::new(ownership.clone(), extents.clone()));
         let log = Rc::new(Log::new(host));
@@ -155,6 +165,8 @@ impl Volume {
             backpressure: Backpressure::default(),
             turns: Turns::new(ownership.epoch),
             locks: Rc::default(),
+            partial_budget: PartialBudget::new(partial_bytes.clone()),
+            for_filler: Signal::default(),
             stats: IoStats::default(),
             used_at: host.now().into(),
             scheduler: scheduler.clone(),
@@ -174,6 +186,7 @@ impl Volume {
         self.ownership.closed().await;
         self.log.close();
         self.reader.drop_read_ahead();
+        self.partial_budget.charge(0);
     }
 
     /// Has an open extent sealed, at the controller's wish. The cleaner's extents are soon sealed in any case.
@@ -220,6 +233,9 @@ impl Volume {
             self.log.wake_writer();
         }
         self.collector.tick();
+        if self.partial_fullness() > 0.0 {
+            self.for_filler.raise();
+        }
         if self.unused_for() > DORMANT_AFTER && self.map.borrow().pages_in_memory() > 0 {
             if self.map.borrow().changed_pages() > 0 {
                 self.checkpointer.request();

@@ -1,4 +1,4 @@
-//! Keeps other writes away from a range, as from blocks that are being read, patched and written back.
+//! Keeps other writes away from a range, such as a block that is being completed from its present bytes.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -7,24 +7,21 @@ use std::rc::Rc;
 
 use weir_host::Signal;
 
-/// Granted in order of asking. Locks that are not exclusive wait for each other only while one leads.
+/// Locks are granted in the order of asking. Two that overlap exclude each other if either is exclusive.
 #[derive(Default)]
 pub struct RangeLocks {
     asked: RefCell<BTreeMap<u64, Lock>>,
     serial: Cell<u64>,
-    /// How many are exclusive or lead.
-    barring: Cell<usize>,
+    exclusive_locks: Cell<usize>,
     released: Signal,
 }
 
 struct Lock {
     range: Range<u64>,
     is_exclusive: bool,
-    /// Later ones wait for it, as for any that is exclusive.
-    bars_later: bool,
 }
 
-/// A place in the line, and in time the lock. Dropping it gives up either.
+/// A place in the queue, and in time the lock. Dropping it gives up either.
 #[must_use]
 pub struct Place {
     locks: Rc<RangeLocks>,
@@ -38,41 +35,58 @@ pub fn overlap(one: &Range<u64>, other: &Range<u64>) -> bool {
 impl RangeLocks {
     pub fn line_up(self: &Rc<Self>, range: Range<u64>, is_exclusive: bool) -> Place {
         let serial = self.serial.replace(self.serial.get() + 1);
-        self.asked.borrow_mut().insert(serial, Lock { range, is_exclusive, bars_later: is_exclusive });
-        self.barring.update(|locks| locks + usize::from(is_exclusive));
+        self.asked.borrow_mut().insert(serial, Lock { range, is_exclusive });
+        self.exclusive_locks.update(|locks| locks + usize::from(is_exclusive));
         Place { locks: self.clone(), serial }
+    }
+
+    /// Takes an exclusive lock, if that needs no waiting.
+    pub fn try_exclusive(self: &Rc<Self>, range: Range<u64>) -> Option<Place> {
+        let is_free = !self.asked.borrow().values().any(|other| overlap(&other.range, &range));
+        is_free.then(|| self.line_up(range, true))
     }
 
     fn is_clear_for(&self, serial: u64) -> bool {
         let asked = self.asked.borrow();
-        let clash = |earlier: &Lock, later: &Lock| {
-            (earlier.bars_later || later.is_exclusive) && overlap(&earlier.range, &later.range)
-        };
-        self.barring.get() == 0 || !asked.range(..serial).any(|(_, earlier)| clash(earlier, &asked[&serial]))
+        self.exclusive_locks.get() == 0
+            || !asked.range(..serial).any(|(_, earlier)| earlier.excludes(&asked[&serial]))
+    }
+}
+
+impl Lock {
+    fn excludes(&self, other: &Lock) -> bool {
+        (self.is_exclusive || other.is_exclusive) && overlap(&self.range, &other.range)
     }
 }
 
 impl Place {
-    /// While it leads, later locks wait for it. Unlike an exclusive lock, it does not wait for earlier ones.
-    pub fn set_leading(&self, leads: bool) {
-        let mut asked = self.locks.asked.borrow_mut();
-        let lock = asked.get_mut(&self.serial).expect("listed until dropped");
-        let bars_later = leads || lock.is_exclusive;
-        let did = std::mem::replace(&mut lock.bars_later, bars_later);
-        self.locks.barring.update(|locks| locks + usize::from(bars_later) - usize::from(did));
-        self.locks.released.raise();
-    }
-
     pub async fn granted(self) -> Self {
         self.locks.released.until(|| self.locks.is_clear_for(self.serial)).await;
         self
+    }
+
+    /// Makes an exclusive lock a shared one.
+    pub fn downgrade(&self) {
+        let mut asked = self.locks.asked.borrow_mut();
+        let was_exclusive =
+            std::mem::take(&mut asked.get_mut(&self.serial).expect("listed until dropped").is_exclusive);
+        self.locks.exclusive_locks.update(|locks| locks - usize::from(was_exclusive));
+        self.locks.released.raise();
+    }
+
+    /// Whether a later lock is waiting for this one.
+    pub fn is_contended(&self) -> bool {
+        let asked = self.locks.asked.borrow();
+        asked.range(self.serial + 1..).any(|(_, later)| asked[&self.serial].excludes(later))
     }
 }
 
 impl Drop for Place {
     fn drop(&mut self) {
         let lock = self.locks.asked.borrow_mut().remove(&self.serial);
-        self.locks.barring.update(|locks| locks - usize::from(lock.is_some_and(|lock| lock.bars_later)));
+        self.locks
+            .exclusive_locks
+            .update(|locks| locks - usize::from(lock.is_some_and(|lock| lock.is_exclusive)));
         self.locks.released.raise();
     }
 }
@@ -82,13 +96,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_leading_lock_holds_up_only_later_ones_that_overlap_it_and_only_while_it_leads() {
+    fn an_exclusive_lock_holds_up_only_those_that_overlap_it_and_only_until_it_is_downgraded() {
         let locks = Rc::new(RangeLocks::default());
-        let places = [0..9, 0..9, 8..12, 9..12].map(|range| locks.line_up(range, false));
-        let clear = || places.each_ref().map(|place| locks.is_clear_for(place.serial));
-        places[1].set_leading(true);
-        assert_eq!(clear(), [true, true, false, true]);
-        places[1].set_leading(false);
-        assert_eq!(clear(), [true; 4]);
+        let first = locks.try_exclusive(0..9).unwrap();
+        assert!(locks.try_exclusive(8..10).is_none() && !first.is_contended());
+        let later = [8..12, 9..12].map(|range| locks.line_up(range, false));
+        let clear = || later.each_ref().map(|place| locks.is_clear_for(place.serial));
+        assert_eq!((clear(), first.is_contended()), ([false, true], true));
+        first.downgrade();
+        assert_eq!((clear(), first.is_contended()), ([true, true], false));
     }
 }

@@ -10,6 +10,7 @@ use weir_wire::control::{ExtentState, Grant};
 
 use super::replay::{UnderReplicated, read_summary, replay};
 use super::{Volume, tasks};
+use crate::blocks::BLOCK;
 use crate::error::IoError;
 use crate::log::end::checkpointed_slots;
 use crate::log::{Ended, Need, Record, end_extent};
@@ -58,6 +59,7 @@ pub async fn recover_and_serve(volume: Rc<Volume>, grant: Grant) -> Result<(), R
     }
     recovered?;
     ownership.spawn(tasks::collect_garbage(volume.clone()));
+    ownership.spawn(tasks::fill_out_blocks(volume.clone()));
     ownership.spawn(tasks::merge_deferred(volume));
     ownership.enter(Phase::Serving);
     Ok(())
@@ -117,8 +119,11 @@ async fn re_replicate(volume: &Volume, tail: UnderReplicated) -> Result<(), IoEr
     for (at, slot) in tail {
         if let Some(Record::Block(block)) = Record::of(&slot, volume.ownership.info.id) {
             pins.push(volume.map.pin(&(block..block + 1)).await?);
-            if volume.map.borrow().locate(block) == Ok(Some(at)) {
-                slots.extend_from_slice(&slot);
+            let map = volume.map.borrow();
+            if map.locate(block) == Ok(Some(at)) {
+                // A whole block replaces its fragments, so it must have their bytes. Other fragments are in the checkpoint.
+                let data = map.partial().overlay(block * BLOCK..(block + 1) * BLOCK).lay_over_block(&slot);
+                Record::Block(block).push(&mut slots, volume.ownership.info.id, &data.concat());
             }
         }
     }

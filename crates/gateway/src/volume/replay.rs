@@ -1,20 +1,24 @@
 //! Bringing the map up to date from a checkpoint and the log after it.
 //!
 //! Only the tags are fetched. The tails of all the volumes of a dead gateway may be gigabytes, and their clients
-//! are waiting.
+//! are waiting. The exception is the records of partial blocks, which are fetched last, if nothing has replaced them.
 //!
 //! A tail of random writes touches more pages than can be read in a second, so a replayed block waits in the map
 //! for its leaf, which is read when a request needs it, or else in the background.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
 
 use bytes::Bytes;
 use futures::future::try_join;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::Semaphore;
-use weir_core::slot::{BLOCK_BYTES, SLOT_BYTES, TAG_BYTES};
+use weir_core::slot::{self, BLOCK_BYTES, SLOT_BYTES, TAG_BYTES};
 use weir_wire::control::Origin;
 
 use super::Volume;
 use super::recover::RecoveryError;
+use crate::blocks::BLOCK;
 use crate::error::IoError;
 use crate::extents::Location;
 use crate::fetch::ReadOptions;
@@ -28,6 +32,31 @@ const SLOTS_AT_ONCE: usize = 3 * READ_SLOTS as usize;
 const READS_AT_ONCE: usize = 16;
 /// This is several tails' worth. Only a run of owners that each died young gets here, and then replay reads the leaves.
 const MAX_DEFERRED_BLOCKS: usize = 1 << 16;
+
+/// Records of partial blocks that are no further apart than this many slots are fetched with one read.
+const MAX_GAP_SLOTS: u32 = 64;
+
+/// The records of partial blocks that nothing later in the log has replaced so far, by block.
+#[derive(Default)]
+struct LivePartials(BTreeMap<u64, Vec<(Location, Range<u64>)>>);
+
+impl LivePartials {
+    fn note(&mut self, at: Location, record: &Record) {
+        if let Record::Partial(bytes) = record {
+            let of_block = self.0.entry(bytes.start / BLOCK).or_default();
+            of_block.retain(|(_, earlier)| earlier.start < bytes.start || earlier.end > bytes.end);
+            of_block.push((at, bytes.clone()));
+        } else {
+            self.0.extract_if(record.blocks(), |_, _| true).for_each(drop);
+        }
+    }
+
+    fn in_log_order(self) -> Vec<(Location, Range<u64>)> {
+        let mut records: Vec<_> = self.0.into_values().flatten().collect();
+        records.sort_unstable_by_key(|&(at, _)| at);
+        records
+    }
+}
 
 /// Replayed slots that may lack their full count of copies.
 pub type UnderReplicated = Vec<(Location, Bytes)>;
@@ -67,10 +96,14 @@ pub async fn replay(
     let window = Semaphore::new(SLOTS_AT_ONCE);
     let slices = stream::iter(reads).map(|(first, count)| read_slice(volume, &window, first, count, ended));
     let (mut slices, mut under_replicated) = (slices.buffered(READS_AT_ONCE), UnderReplicated::new());
+    let mut partials = LivePartials::default();
     while let Some(mut slice) = slices.try_next().await? {
         for (index, record) in (0..).zip(slice.records) {
+            let at = slice.first.plus(index);
+            partials.note(at, &record);
             match record {
-                Record::Block(block) => volume.map.borrow_mut().set_or_defer(block, slice.first.plus(index)),
+                Record::Block(block) => drop(volume.map.borrow_mut().set_or_defer(block, at)),
+                Record::Partial(_) => {}
                 Record::Trim(blocks) => volume.unmap(&blocks),
                 Record::Pages | Record::Summary => continue,
             }
@@ -78,7 +111,35 @@ pub async fn replay(
         }
         under_replicated.append(&mut slice.under_replicated);
     }
+    replay_partials(volume, &window, &partials.in_log_order()).await?;
     Ok(under_replicated)
+}
+
+async fn replay_partials(
+    volume: &Volume,
+    window: &Semaphore,
+    records: &[(Location, Range<u64>)],
+) -> Result<(), RecoveryError> {
+    let slice_of = |at: Location| (at.extent(), at.slot() / READ_SLOTS);
+    let groups = records.chunk_by(|(one, _), (next, _)| {
+        slice_of(*one) == slice_of(*next) && next.slot() - one.slot() <= MAX_GAP_SLOTS
+    });
+    let reads = stream::iter(groups).map(async |group| {
+        let (first, last) = (group[0].0, group[group.len() - 1].0);
+        let slots = read(volume, window, first, last.slot() - first.slot() + 1, in_turn(first)).await;
+        slots.map(|slots| (group, first, slots))
+    });
+    let mut reads = reads.buffered(READS_AT_ONCE);
+    while let Some((group, first, slots)) = reads.try_next().await? {
+        for (at, bytes) in group {
+            let slot = slot::slice(&slots, at.slot() - first.slot(), 1);
+            if Record::of(&slot, volume.ownership.info.id) != Some(Record::Partial(bytes.clone())) {
+                return Err(RecoveryError::Malformed);
+            }
+            volume.apply_partial(bytes, &slot);
+        }
+    }
+    Ok(())
 }
 
 fn in_turn(first: Location) -> ReadOptions {
@@ -126,8 +187,10 @@ async fn read_slice(
 
     // Under-replicated blocks are about to be looked up anyway, and here their leaves are read side by side.
     let may_defer = volume.map.borrow().deferred_blocks() < MAX_DEFERRED_BLOCKS;
-    let needs_leaves = |&(index, record): &(u32, &Record)| {
-        matches!(record, Record::Trim(_)) || !may_defer || first.slot() + index >= under_replicated_from
+    let needs_leaves = |&(index, record): &(u32, &Record)| match record {
+        Record::Block(_) => !may_defer || first.slot() + index >= under_replicated_from,
+        Record::Trim(_) => true,
+        Record::Partial(_) | Record::Pages | Record::Summary => false,
     };
     let ranges = (0..).zip(&records).filter(needs_leaves).map(|(_, record)| record.blocks());
     let _pins = volume.map.pin_each(ranges).await?;

@@ -106,7 +106,7 @@ impl Volume {
         self.used_at.set(arrived);
         let range = request.range();
         let outcome = match request.operation {
-            Operation::Read => self.reader.read(range, &*caller).await.map(Reply::Data),
+            Operation::Read => self.read(range, &*caller).await.map(Reply::Data),
             Operation::Write => self.write(range, &request.data, &caller).await.map(|()| Reply::Done),
             Operation::Survey => Box::pin(self.block_status(range)).await.map(Reply::Spans),
             Operation::Zero => Box::pin(self.write_zeros(range, &caller)).await.map(|()| Reply::Done),
@@ -119,6 +119,17 @@ impl Volume {
             self.stats.count(request.operation == Operation::Read, bytes, took, was_capped);
         }
         outcome
+    }
+
+    async fn read(&self, range: Range<u64>, caller: &dyn Caller) -> Result<Parts, IoError> {
+        let parts = match self.overlay_for(&range) {
+            None => self.reader.read(range.clone(), caller).await?,
+            Some(overlay) => Box::pin(self.read_overlaid(overlay, caller)).await?,
+        };
+        let mut counters = self.ownership.cell.counters.borrow_mut();
+        counters.client_reads += 1;
+        counters.client_read_bytes += range.end - range.start;
+        Ok(parts)
     }
 
     /// Returns whether it had to wait.

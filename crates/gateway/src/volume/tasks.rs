@@ -37,6 +37,17 @@ pub async fn collect_garbage(volume: Rc<Volume>) -> Result<(), IoError> {
 }
 
 pub async fn merge_deferred(volume: Rc<Volume>) -> Result<(), IoError> {
-    volume.map.merge_deferred(&volume.scheduler, || volume.collector.wake()).await;
-    Ok(())
+    loop {
+        volume.map.merge_next(&volume.scheduler).await;
+        // An open extent wakes the collector when it is sealed.
+        if !volume.log.has_open_extents() {
+            volume.collector.wake();
+        }
+    }
+}
+
+pub async fn fill_out_blocks(volume: Rc<Volume>) -> Result<(), IoError> {
+    loop {
+        volume.fill_out_next().await;
+    }
 }

@@ -1,12 +1,13 @@
 //! Writes, zeros and trims: from bytes to records, and from acknowledged records to the map.
+//!
+//! A write waits for no read, of data or of the map, except to keep what is pending within its bounds.
 
 use std::ops::Range;
 use std::rc::Rc;
 
 use bytes::{Bytes, BytesMut};
 use weir_core::Heat;
-use weir_core::slot::{BLOCK_BYTES, SLOT_BYTES};
-use weir_host::MAX_INLINE_BYTES;
+use weir_core::slot::{self, SLOT_BYTES};
 
 use super::Volume;
 use super::range_locks::Place;
@@ -14,28 +15,23 @@ use crate::blocks::{BLOCK, ZEROS, blocks_of, cut_at_multiples};
 use crate::caller::Caller;
 use crate::error::IoError;
 use crate::extents::Location;
-use crate::log::{MAX_TRIM_BLOCKS, Need, Record};
+use crate::log::{AppendError, MAX_TRIM_BLOCKS, Need, Record};
+
+/// With this many blocks waiting for their leaves, a write waits for its own leaves to be read.
+const MAX_DEFERRED_BLOCKS: usize = 1 << 14;
 
 impl Volume {
     pub(super) async fn write(
-        self: &Rc<Self>,
+        &self,
         range: Range<u64>,
         data: &Bytes,
         caller: &Rc<dyn Caller>,
     ) -> Result<(), IoError> {
-        let blocks = blocks_of(&range);
         if range.start.is_multiple_of(BLOCK) && range.end.is_multiple_of(BLOCK) {
-            let place = self.locks.line_up(blocks.clone(), false);
-            // A large write is turned into slots on another thread. Later ones to its blocks must not overtake it.
-            let leads = data.len() > MAX_INLINE_BYTES;
-            if leads {
-                place.set_leading(true);
-            }
-            let locked = self.wait_for(place, &**caller).await?;
-            self.write_blocks(blocks, data, Need::Overwrite, caller, leads.then_some(&locked)).await?;
+            let _locked = self.lock(blocks_of(&range), false, caller).await?;
+            self.log_write(range, data.clone(), Need::Overwrite, caller).await?;
         } else {
-            let _locked = self.lock(blocks, true, caller).await?;
-            Box::pin(self.patch(range, data, Need::Overwrite, caller)).await?;
+            Box::pin(self.write_unaligned(range, data, caller)).await?;
         }
         let mut counters = self.ownership.cell.counters.borrow_mut();
         counters.client_writes += 1;
@@ -43,7 +39,7 @@ impl Volume {
         Ok(())
     }
 
-    async fn lock(
+    pub(super) async fn lock(
         &self,
         blocks: Range<u64>,
         is_exclusive: bool,
@@ -52,103 +48,131 @@ impl Volume {
         self.wait_for(self.locks.line_up(blocks, is_exclusive), &**caller).await
     }
 
-    /// Fills a write out to whole blocks with what is there now. The caller has locked them.
-    async fn patch(
-        self: &Rc<Self>,
+    /// Logs a record for each block, or part of one, in the range. The caller has locked the blocks. An overwrite is
+    /// treated as new blocks if it turns out to have any.
+    pub(super) async fn log_write(
+        &self,
         range: Range<u64>,
-        data: &[u8],
+        data: Bytes,
         need: Need,
         caller: &Rc<dyn Caller>,
     ) -> Result<(), IoError> {
-        let blocks = blocks_of(&range);
-        let before = self.reader.read_range(blocks.start * BLOCK..range.start, false, &**caller);
-        let after = self.reader.read_range(range.end..blocks.end * BLOCK, false, &**caller);
-        let (before, after) = futures::future::try_join(before, after).await?;
-        self.write_blocks(
-            blocks,
-            &[&before.concat(), data, &after.concat()].concat().into(),
-            need,
-            caller,
-            None,
-        )
-        .await
-    }
-
-    async fn write_blocks(
-        &self,
-        blocks: Range<u64>,
-        data: &Bytes,
-        mut need: Need,
-        caller: &Rc<dyn Caller>,
-        leading: Option<&Place>,
-    ) -> Result<(), IoError> {
-        let _pin = self.map.pin(&blocks).await?;
-        if need == Need::Overwrite && blocks.clone().any(|block| self.map.borrow().locate(block) == Ok(None))
-        {
-            need = Need::NewBlocks;
-        }
-        let volume = self.ownership.info.id;
-        let mut slots = BytesMut::with_capacity(data.len() / BLOCK_BYTES * SLOT_BYTES);
-        let (numbers, data) = (blocks.clone(), data.clone());
+        let (volume, blocks) = (self.ownership.info.id, blocks_of(&range));
+        let mut slots = BytesMut::with_capacity((blocks.end - blocks.start) as usize * SLOT_BYTES);
         let slots = self.ownership.host.pass_over(data.len(), move || {
-            for (block, data) in numbers.zip(data.chunks(BLOCK_BYTES)) {
-                Record::Block(block).push(&mut slots, volume, data);
+            for bytes in cut_at_multiples(range.clone(), BLOCK) {
+                let data = &data[(bytes.start - range.start) as usize..(bytes.end - range.start) as usize];
+                Record::writing(bytes).push(&mut slots, volume, data);
             }
-            slots
+            slots.freeze()
         });
         let slots = slots.await;
-        if let Some(place) = leading {
-            place.set_leading(false);
+        self.log.note_client_write();
+        match if need == Need::Overwrite { self.need_of(&blocks) } else { Some(need) } {
+            Some(need) => Ok(self.append(blocks, slots, need, caller).await?),
+            None => Box::pin(self.append_without_leaves(blocks, slots, caller)).await,
         }
-        let heat = self.reader.heat_of_each(blocks);
-        self.log.append(slots.freeze(), heat, need, Some(caller.clone())).await.map(drop)
+    }
+
+    /// Returns what a write of these blocks asks of the cell's space, unless that depends on a leaf that is missing.
+    fn need_of(&self, blocks: &Range<u64>) -> Option<Need> {
+        let map = self.map.borrow();
+        let has_holes =
+            blocks.clone().try_fold(false, |has, block| Some(has | !map.is_allocated(block).ok()?))?;
+        Some(if has_holes { Need::NewBlocks } else { Need::Overwrite })
+    }
+
+    /// While the cell has room for anything, it does not matter whether the blocks are new. Otherwise, or if the cell
+    /// fills up before they are logged, their leaves are read to find out, since overwrites are not to be refused.
+    async fn append_without_leaves(
+        &self,
+        mut blocks: Range<u64>,
+        mut slots: Bytes,
+        caller: &Rc<dyn Caller>,
+    ) -> Result<(), IoError> {
+        if self.ownership.has_ample_room() && self.map.borrow().deferred_blocks() < MAX_DEFERRED_BLOCKS {
+            match self.append(blocks.clone(), slots.clone(), Need::NewBlocks, caller).await {
+                Err(AppendError { cause: IoError::NoSpace, failed_slots }) => {
+                    blocks.start = blocks.end - u64::from(failed_slots);
+                    slots = slot::slice(&slots, slot::count(&slots) - failed_slots, failed_slots);
+                }
+                outcome => return Ok(outcome?),
+            }
+        }
+        let _pin = self.map.pin(&blocks).await?;
+        let need = self.need_of(&blocks).expect("the leaves are pinned");
+        Ok(self.append(blocks, slots, need, caller).await?)
+    }
+
+    /// Appends one slot for each of the blocks.
+    pub(super) async fn append(
+        &self,
+        blocks: Range<u64>,
+        slots: Bytes,
+        need: Need,
+        caller: &Rc<dyn Caller>,
+    ) -> Result<(), AppendError> {
+        self.log.append(slots, self.reader.heat_of_each(blocks), need, Some(caller.clone())).await.map(drop)
     }
 
     pub(super) async fn write_zeros(
-        self: &Rc<Self>,
+        &self,
         range: Range<u64>,
         caller: &Rc<dyn Caller>,
     ) -> Result<(), IoError> {
         for part in cut_at_multiples(range, ZEROS.len() as u64) {
-            self.write(part.clone(), &Bytes::from_static(&ZEROS[..(part.end - part.start) as usize]), caller)
-                .await?;
+            self.write(part.clone(), &zeros_for(&part), caller).await?;
         }
         Ok(())
     }
 
-    pub(super) async fn trim(
-        self: &Rc<Self>,
-        range: Range<u64>,
-        caller: &Rc<dyn Caller>,
-    ) -> Result<(), IoError> {
+    pub(super) async fn trim(&self, range: Range<u64>, caller: &Rc<dyn Caller>) -> Result<(), IoError> {
         let inner_start = range.start.next_multiple_of(BLOCK).min(range.end);
         let inner_end = (range.end / BLOCK * BLOCK).max(inner_start);
-        for edge in
-            [range.start..inner_start, inner_end..range.end].into_iter().filter(|edge| !edge.is_empty())
-        {
-            let _locked = self.lock(blocks_of(&edge), true, caller).await?;
-            if self.map.locate(edge.start / BLOCK).await?.is_some() {
-                self.patch(edge.clone(), &ZEROS[..(edge.end - edge.start) as usize], Need::Trim, caller)
-                    .await?;
+        for edge in [range.start..inner_start, inner_end..range.end] {
+            if !edge.is_empty() {
+                self.trim_part_of_block(edge, caller).await?;
             }
         }
         for blocks in cut_at_multiples(inner_start / BLOCK..inner_end / BLOCK, MAX_TRIM_BLOCKS) {
-            let _locked = self.lock(blocks.clone(), false, caller).await?;
-            let _pin = self.map.pin(&blocks).await?;
-            // With writes in flight it must be logged anyway: one of them may be from an abandoned connection.
-            if self.map.borrow().mapped_among(&blocks).is_empty() && self.log.is_quiet() {
-                continue;
-            }
-            let mut slot = BytesMut::with_capacity(SLOT_BYTES);
-            Record::Trim(blocks).push(&mut slot, self.ownership.info.id, &[]);
-            self.log.append(slot.freeze(), Vec::new(), Need::Trim, Some(caller.clone())).await?;
-            self.collector.wake();
+            self.trim_blocks(blocks, caller).await?;
         }
         Ok(())
     }
 
-    /// Their leaves must be pinned.
+    /// Writes zeros there, unless the block is a hole. A trim must never allocate one.
+    async fn trim_part_of_block(&self, range: Range<u64>, caller: &Rc<dyn Caller>) -> Result<(), IoError> {
+        let blocks = blocks_of(&range);
+        let _pin = self.map.pin(&blocks).await?;
+        let lock = self.lock(blocks.clone(), true, caller).await?;
+        if self.map.borrow().is_allocated(blocks.start) == Ok(false) {
+            return Ok(());
+        }
+        self.write_exclusively(range.clone(), &zeros_for(&range), Need::Trim, caller, lock).await
+    }
+
+    async fn trim_blocks(&self, blocks: Range<u64>, caller: &Rc<dyn Caller>) -> Result<(), IoError> {
+        let _pin = self.map.pin(&blocks).await?;
+        let _locked = self.lock(blocks.clone(), false, caller).await?;
+        let are_holes = {
+            let map = self.map.borrow();
+            map.mapped_among(&blocks).is_empty() && map.partial().first_among(&blocks).is_none()
+        };
+        // With writes in flight it must be logged anyway: one of them may be from an abandoned connection.
+        if are_holes && self.log.is_quiet() {
+            return Ok(());
+        }
+        let mut slot = BytesMut::with_capacity(SLOT_BYTES);
+        Record::Trim(blocks).push(&mut slot, self.ownership.info.id, &[]);
+        self.log.note_client_write();
+        self.log.append(slot.freeze(), Vec::new(), Need::Trim, Some(caller.clone())).await?;
+        self.collector.wake();
+        Ok(())
+    }
+
+    /// Makes holes of these blocks. Their leaves must be pinned.
     pub(super) fn unmap(&self, blocks: &Range<u64>) {
+        self.map.borrow_mut().partial_mut().forget(blocks);
         let mapped = self.map.borrow().mapped_among(blocks);
         for block in mapped {
             let old = self.map.borrow_mut().set(block, None);
@@ -158,21 +182,32 @@ impl Volume {
         }
     }
 
-    /// Enters acknowledged records in the map. Their leaves are pinned. `heat` may be empty.
+    /// Enters acknowledged records in the map. `heat` may be empty.
     pub(super) fn apply(&self, slots: &[u8], first: Location, heat: &[Heat]) {
         for (index, slot) in slots.chunks(SLOT_BYTES).enumerate() {
             match Record::of(slot, self.ownership.info.id) {
                 Some(Record::Block(block)) => {
-                    let old = self.map.borrow_mut().set(block, Some(first.plus(index as u32)));
+                    let old = self.map.borrow_mut().set_or_defer(block, first.plus(index as u32));
                     if let Some(old) = old.filter(|_| heat.get(index).is_some_and(|&heat| heat > Heat::COLD))
                     {
                         self.extent_reader.cool(old);
                     }
                 }
+                Some(Record::Partial(bytes)) => self.apply_partial(&bytes, slot),
                 Some(Record::Trim(blocks)) => self.unmap(&blocks),
                 Some(Record::Pages | Record::Summary) | None => continue,
             }
             self.checkpointer.note_record();
         }
+        self.map.merge_soon();
     }
+
+    pub(super) fn apply_partial(&self, bytes: &Range<u64>, slot: &[u8]) {
+        let (data, now) = (&slot[..(bytes.end - bytes.start) as usize], self.ownership.host.now());
+        self.map.borrow_mut().partial_mut().write(bytes.start, data, now);
+    }
+}
+
+fn zeros_for(range: &Range<u64>) -> Bytes {
+    Bytes::from_static(&ZEROS[..(range.end - range.start) as usize])
 }

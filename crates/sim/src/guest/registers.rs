@@ -19,6 +19,11 @@ pub fn of_blocks(blocks: Range<u32>) -> Registers {
     blocks.start * REGISTERS_PER_BLOCK..blocks.end * REGISTERS_PER_BLOCK
 }
 
+pub fn of_part(block: u32, part: u32) -> Registers {
+    let register = block * REGISTERS_PER_BLOCK + part;
+    register..register + 1
+}
+
 pub fn offset_of(register: u32) -> u64 {
     u64::from(register / REGISTERS_PER_BLOCK) * BLOCK_BYTES as u64
         + CUTS[(register % REGISTERS_PER_BLOCK) as usize]

@@ -101,6 +101,22 @@ impl Guest<'_> {
         }
     }
 
+    /// Writes one of the three parts of a block, which are cut at odd offsets.
+    #[track_caller]
+    pub fn write_part(&self, block: u32, part: u32) {
+        assert_eq!(self.cluster.wait("a write", self.begin_write_part(block, part)), Outcome::Done);
+    }
+
+    #[track_caller]
+    pub fn trim_part(&self, block: u32, part: u32) {
+        let trim = self.connection.change(Change::Trim, registers::of_part(block, part));
+        assert_eq!(self.cluster.wait("a trim", trim), Outcome::Done);
+    }
+
+    pub fn begin_write_part(&self, block: u32, part: u32) -> impl Future<Output = Outcome> + use<> {
+        self.connection.change(Change::Write, registers::of_part(block, part))
+    }
+
     /// Sends a write, and lets it reach the gateway's socket.
     pub fn leave_write(&self, blocks: Range<u32>) {
         drop(self.begin_write(blocks));

@@ -27,6 +27,7 @@ mod slow_store;
 mod slowness;
 mod takeover;
 mod tiering;
+mod unaligned;
 
 use std::ops::Range;
 use std::rc::Rc;

@@ -1,0 +1,81 @@
+//! Bounding the fragments of partial blocks, which take memory and are stored again with every checkpoint.
+
+use std::cell::Cell;
+use std::ops::Range;
+use std::rc::Rc;
+
+use weir_core::slot::BLOCK_BYTES;
+
+use super::Volume;
+use crate::blocks::{BLOCK, blocks_of};
+use crate::map::FRAGMENT_OVERHEAD_BYTES;
+
+/// A volume may always have this much, whatever the others have and however full the cell is.
+const LEAST_BYTES: u64 = 32 << 10;
+const MOST_BYTES_PER_VOLUME: u64 = 8 << 20;
+const MOST_BYTES_PER_THREAD: u64 = 64 << 20;
+/// Fragments take no more than one part in this many of their volume.
+const VOLUME_BYTES_PER_BYTE: u64 = 64;
+
+/// One volume's share of what all the volumes of a thread may have.
+pub(super) struct PartialBudget {
+    /// What the writes that are in flight may add.
+    reserved_bytes: Cell<u64>,
+    /// What this volume has last added to the total.
+    charged_bytes: Cell<u64>,
+    total_bytes: Rc<Cell<u64>>,
+}
+
+/// Keeps room for a write's fragments until they are in the map.
+pub(super) struct Reservation<'a>(&'a PartialBudget, u64);
+
+impl Drop for Reservation<'_> {
+    fn drop(&mut self) {
+        self.0.reserved_bytes.update(|bytes| bytes - self.1);
+    }
+}
+
+impl PartialBudget {
+    pub fn new(total_bytes: Rc<Cell<u64>>) -> Self {
+        Self { reserved_bytes: Cell::new(0), charged_bytes: Cell::new(0), total_bytes }
+    }
+
+    /// Records what the volume has now, and returns what all volumes have.
+    pub fn charge(&self, bytes: u64) -> u64 {
+        self.total_bytes.update(|total| total - self.charged_bytes.replace(bytes) + bytes);
+        self.total_bytes.get()
+    }
+}
+
+impl Volume {
+    /// Returns none if there is no room for the fragments that a write of `range` would leave.
+    pub(super) fn reserve_partial(&self, range: &Range<u64>) -> Option<Reservation<'_>> {
+        let (budget, blocks) = (&self.partial_budget, blocks_of(range));
+        let whole_blocks = (range.start.div_ceil(BLOCK)..range.end / BLOCK).count() as u64;
+        let fragments = blocks.end - blocks.start - whole_blocks;
+        let bytes = range.end - range.start - whole_blocks * BLOCK + fragments * FRAGMENT_OVERHEAD_BYTES;
+        budget.reserved_bytes.update(|reserved| reserved + bytes);
+        let (reservation, fullness) = (Reservation(budget, bytes), self.partial_fullness());
+        if fullness > super::fill_out::FILL_OUT_ABOVE {
+            self.for_filler.raise();
+        }
+        (fullness <= 1.0 || bytes == 0).then_some(reservation)
+    }
+
+    /// Returns the share that is in use of what this volume may have.
+    pub(super) fn partial_fullness(&self) -> f64 {
+        let (ownership, budget) = (&self.ownership, &self.partial_budget);
+        let own_bytes = self.map.borrow().partial().memory_bytes() + budget.reserved_bytes.get();
+        let total_bytes = budget.charge(if ownership.is_closed() { 0 } else { own_bytes });
+        let share_of = |limit: u64| own_bytes as f64 / limit as f64;
+        if !ownership.has_ample_room() {
+            return share_of(LEAST_BYTES);
+        }
+        // The cell keeps at least half an extent in reserve for a checkpoint.
+        let reserve_bytes = u64::from(ownership.cell.settings().max_extent_slots) * BLOCK_BYTES as u64 / 2;
+        let limit = MOST_BYTES_PER_VOLUME
+            .min(reserve_bytes)
+            .min(ownership.limits.size_bytes() / VOLUME_BYTES_PER_BYTE);
+        share_of(limit).max(total_bytes as f64 / MOST_BYTES_PER_THREAD as f64).min(share_of(LEAST_BYTES))
+    }
+}
