@@ -1,5 +1,7 @@
 use std::rc::Rc;
 
+use futures::future::{join, try_join};
+use weir_nbd::Client;
 use weir_sim::Machine::{Gateway, Node};
 use weir_sim::{Cluster, Guest, Outcome, Shape, Volume};
 
@@ -95,7 +97,7 @@ fn a_tail_that_lacks_a_copy_is_written_again_with_the_parts_that_followed_its_bl
     let guest = cluster.attach(&volume, 0);
     guest.write(0..2);
     // They are sent together, so no copy learns that the first has been acknowledged.
-    let writes = futures::future::join(guest.begin_write(0..1), guest.begin_write_part(0, 1));
+    let writes = join(guest.begin_write(0..1), guest.begin_write_part(0, 1));
     assert_eq!(cluster.wait("two writes", writes), (Outcome::Done, Outcome::Done));
     guest.verify(0..2);
     cluster.process(Gateway(0)).crash();
@@ -116,4 +118,19 @@ fn a_full_cell_takes_writes_to_parts_of_old_blocks_and_trims_give_all_its_room_b
     guest.trim(0..4 * BLOCKS);
     cluster.wait_until("the room to come back", || cluster.report_on(&volume).raw_bytes < 1 << 20);
     guest.verify(0..filled);
+}
+
+#[test]
+fn a_hole_that_has_been_written_in_part_is_reported_as_data() {
+    let cluster = Cluster::new(1, Shape::roomy(4));
+    let volume = replicated(&cluster, 2, BLOCKS);
+    let (host, address) = (cluster.world.host(), Gateway(0).nbd_address());
+    let client = cluster.wait("a handshake", Client::connect(&host, &address, &volume.name)).unwrap();
+    let write = |offset, bytes| client.write(offset, vec![7; bytes].into());
+    cluster.wait("a write", write(0, 4096)).unwrap();
+    // The second meets the first in flight, so only its own byte of block 256 is logged, and that has no leaf.
+    cluster.wait("two writes", try_join(write(255 * 4096, 4096), write(256 * 4096 - 1, 2))).unwrap();
+    let spans = cluster.wait("block status", client.status(0, BLOCKS * 4096)).unwrap();
+    let blocks: Vec<_> = spans.iter().map(|span| (span.bytes / 4096, span.allocated)).collect();
+    assert_eq!(blocks, [(1, true), (254, false), (2, true), (BLOCKS - 257, false)]);
 }
