@@ -33,6 +33,9 @@ const MAX_DOUBLINGS: u32 = 5;
 /// A node that is working through a backlog is waited for this long. Leaving sooner would only send the same
 /// records to another busy node, and leave a small extent behind.
 const LONGEST_WAIT: Duration = Duration::from_millis(700);
+/// While openings are slow, this many more slots are asked for than are queued. A checkpoint goes ahead of queued
+/// writes, and would otherwise leave the last of them waiting for a second opening.
+const ROOM_FOR_A_CHECKPOINT: u32 = 32;
 const LOOK_AGAIN: Duration = Duration::from_millis(10);
 /// However slow the controller is, no more room is opened in advance than for this long.
 const LONGEST_LEAD: Duration = Duration::from_secs(2);
@@ -317,7 +320,7 @@ impl Writer {
         let usable = self.open_extents.iter().filter(|extent| extent.grade >= Grade::Overwrites);
         let coming = usable.map(OpenExtent::room).sum::<u32>() + self.openings.expected_slots();
         let (rate, most) = (self.log.rate.borrow(), self.ownership.max_extent_slots());
-        if coming >= queued + rate.slots_in(now, opening_time.min(LONGEST_LEAD)) {
+        if coming >= queued + ROOM_FOR_A_CHECKPOINT + rate.slots_in(now, opening_time.min(LONGEST_LEAD)) {
             return false;
         }
         let waiting = queued.saturating_sub(coming);
