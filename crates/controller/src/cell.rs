@@ -91,7 +91,7 @@ impl Cell {
         let mut record = records.cell.unwrap_or(CellRecord { id: config.cell, ..CellRecord::default() });
         // A history that the store has lost may have given out the next numbers, to gateways that still use them.
         // A reign's name is random.
-        record.next_session = record.next_session.wrapping_add(stamp.reign.0 % (1 << 32));
+        record.next_session += stamp.reign.0 % (1 << 32);
         let lease_of = |id| Lease::inherited(records.leases.get(&id).copied(), interregnum, now);
         let sessions =
             records.sessions.into_iter().map(|(id, record)| (id, Session::new(record, lease_of(id), now)));

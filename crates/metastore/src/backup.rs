@@ -72,6 +72,8 @@ pub enum Overwrite {
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum RestoreError {
+    #[error("the backup's revision or term is too high to go on from")]
+    Exhausted,
     #[error("the store is not empty")]
     NotEmpty,
     #[error("someone else changed the store during the restore")]
@@ -108,8 +110,10 @@ pub async fn restore(
     overwrite: Overwrite,
     unix_time: Duration,
 ) -> Result<Stamp, RestoreError> {
-    let revision = backup.stamp.revision.saturating_add(MIN_REVISION_LEAP).max(unix_time.as_micros() as u64);
-    let term = Term(backup.term.0.saturating_add(MIN_TERM_LEAP).max(unix_time.as_secs()));
+    let leap =
+        |from: u64, by| from.checked_add(by).filter(|&to| to <= u64::MAX / 2).ok_or(RestoreError::Exhausted);
+    let revision = leap(backup.stamp.revision, MIN_REVISION_LEAP)?.max(unix_time.as_micros() as u64);
+    let term = Term(leap(backup.term.0, MIN_TERM_LEAP)?.max(unix_time.as_secs()));
     let stamp = Stamp { revision, reign: ReignId(host.random()), ..backup.stamp };
 
     let store = Patient::new(host, store);

@@ -88,7 +88,7 @@ impl Cell {
     fn tally_in(&mut self, id: ExtentId, extent: &Extent) {
         self.tally(id.volume, extent, |total, amount| *total += amount);
         let next = &mut self.volumes[id.volume].record.next_extent;
-        next.0 = next.0.max(id.number.0.saturating_add(1));
+        next.0 = next.0.max(id.number.0 + 1);
     }
 
     /// Counts an extent that is in the store already.
@@ -98,7 +98,7 @@ impl Cell {
             self.nodes[piece.node].pieces.insert(piece.id, id);
         }
         self.tally_in(id, &extent);
-        self.extents.all.insert(id, extent);
+        assert!(self.extents.all.insert(id, extent).is_none(), "an extent is taken out before it is changed");
         self.consider_for_encoding(id, self.now);
         self.update_health(id);
     }

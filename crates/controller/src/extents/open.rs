@@ -8,6 +8,7 @@ use weir_wire::control::{Extent, ExtentState, Grade, Intake, Open, Opened, Origi
 
 use super::reserve::Limits;
 use crate::cell::Cell;
+use crate::records::MAX_NUMBER;
 
 /// Extents shrink with the room that is left, down to this. Only those in the last reserve are smaller.
 const MIN_SLOTS: u32 = 16;
@@ -41,7 +42,7 @@ impl Cell {
     pub fn open(&mut self, open: Open) -> Result<Opened, Refusal> {
         self.check_owner(open.volume, open.epoch)?;
         let id = ExtentId { volume: open.volume, number: open.number };
-        let next = open.number.0.checked_add(1).filter(|_| open.slots > 0);
+        let next = open.number.0.checked_add(1).filter(|&next| open.slots > 0 && next <= MAX_NUMBER);
         let next = next.ok_or_else(|| Refusal::Invalid(format!("extent {id} is empty or out of range")))?;
         let policy = self.volumes[id.volume].record.info.policy;
         let garbage_weight = self.room.garbage_shares.weight_of(self.volumes[id.volume].write_history());

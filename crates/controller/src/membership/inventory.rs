@@ -103,6 +103,15 @@ impl Cell {
             return;
         };
         let expected = (node.record.disk, node.record.incarnation);
+        let is_possible =
+            |held: &Holdings| held.pieces.iter().all(|piece| slots_taken(piece) <= MAX_EXTENT_SLOTS);
+        if holdings.as_ref().is_some_and(|held| !is_possible(held)) {
+            tracing::error!(
+                node = node.name(),
+                "refusing an inventory that lists a piece larger than any extent"
+            );
+        }
+        let holdings = holdings.filter(is_possible);
         let Some(holdings) = holdings.filter(|held| believed && (held.disk, held.incarnation) == expected)
         else {
             node.inventory.due = self.now + RETRY;
@@ -137,7 +146,7 @@ impl Cell {
                 Some(holding) if holding.damaged => self.mark_flawed(id, piece, Flaw::Damaged),
                 Some(holding) if holding.slots >= slots => {
                     // The seal was still waiting to be sent when an earlier term ended.
-                    let spare_slots = holding.reserved_slots.max(holding.slots).min(MAX_EXTENT_SLOTS) - slots;
+                    let spare_slots = slots_taken(holding) - slots;
                     if spare_slots > 0 {
                         self.seal_piece(
                             id,
@@ -167,7 +176,7 @@ impl Cell {
             {
                 continue;
             }
-            let bytes = slot::piece_bytes(holding.reserved_slots.max(holding.slots).min(MAX_EXTENT_SLOTS));
+            let bytes = slot::piece_bytes(slots_taken(holding));
             if self.piece_ids.was_issued(piece) {
                 self.doom_on(id, piece, bytes);
                 self.nodes[id].unsettled.delete(piece);
@@ -180,4 +189,8 @@ impl Cell {
         self.ledger.add_loose(id, foreign_bytes);
         self.room.drift(before.abs_diff(foreign_bytes));
     }
+}
+
+fn slots_taken(holding: &Holding) -> u32 {
+    holding.reserved_slots.max(holding.slots)
 }

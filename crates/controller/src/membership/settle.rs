@@ -77,7 +77,8 @@ impl Cell {
     }
 
     pub(super) fn doom_on(&mut self, id: NodeId, piece: PieceId, bytes: u64) {
-        self.nodes[id].unsettled.doomed.insert(piece, bytes);
+        let earlier = self.nodes[id].unsettled.doomed.insert(piece, bytes);
+        assert!(earlier.is_none(), "a piece loses its last reference once");
         self.hold(id, bytes);
     }
 
@@ -103,7 +104,12 @@ impl Cell {
             work.under_way = true;
             work.paced_until = now + PACE;
             let seal = work.seals.iter().take(MAX_BATCH_PIECES).map(|(&piece, &(slots, _))| (piece, slots));
-            let delete = work.deletable.iter().take(MAX_BATCH_PIECES).copied().collect();
+            let delete: Vec<PieceId> = work.deletable.iter().take(MAX_BATCH_PIECES).copied().collect();
+            let is_referred_to = |piece| node.pieces.contains_key(piece) || node.building.contains(piece);
+            assert!(
+                !delete.iter().any(is_referred_to),
+                "a piece is deleted only once no layout or job has it"
+            );
             self.chores.push((id, Chore::Settle(Settlement { seal: seal.collect(), delete })));
         }
     }
@@ -122,6 +128,7 @@ impl Cell {
         }
         for piece in settlement.delete {
             work.deletable.remove(&piece);
+            // It is not there if the node has been lost meanwhile, and its deletions written off.
             bytes += work.doomed.remove(&piece).unwrap_or(0);
         }
         self.give_back(id, bytes);

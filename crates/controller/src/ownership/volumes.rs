@@ -274,6 +274,7 @@ impl Cell {
 
     pub fn set_garbage(&mut self, id: VolumeId, garbage: Garbage) {
         let volume = &mut self.volumes[id];
+        // The owner's figure may be from before extents were encoded or deleted. It only steers cleaning.
         let garbage = Garbage(garbage.0.min(volume.raw_bytes));
         let before = std::mem::replace(&mut volume.record.garbage, garbage);
         self.volumes.garbage_bytes = self.volumes.garbage_bytes - before.0 + garbage.0;

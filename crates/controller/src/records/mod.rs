@@ -23,6 +23,8 @@ use crate::membership::DiskErrors;
 use crate::ownership::Writers;
 
 const VERSION: u8 = 2;
+/// No stored counter is higher, which leaves every term room to count on.
+pub const MAX_NUMBER: u64 = u64::MAX - (1 << 48);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CellRecord {
@@ -106,6 +108,8 @@ pub enum RecordError {
     Malformed(Key),
     #[error("record '{0}' refers to a node, volume or extent that the store does not have")]
     Dangling(Key),
+    #[error("record '{0}' has a counter that is too high to go on from")]
+    Exhausted(Key),
 }
 
 /// The store's contents, decoded. A standby keeps this up to date.
@@ -156,7 +160,7 @@ impl Records {
         Ok(())
     }
 
-    /// Whether nodes are numbered densely, and all that a record refers to exists.
+    /// Whether nodes are numbered densely, all that a record refers to exists, and counters can go on.
     pub fn check(&self) -> Result<(), RecordError> {
         let is_node = |node: NodeId| (node.0 as usize) < self.nodes.len();
         if let Some(&node) = self.nodes.keys().find(|&&node| !is_node(node)) {
@@ -164,6 +168,15 @@ impl Records {
         }
         if let Some(&id) = self.inconsistent.iter().find(|id| !self.extents.contains_key(id)) {
             return Err(RecordError::Dangling(Key::Inconsistent(id)));
+        }
+        let cell = self.cell.iter().map(|cell| (Key::Cell, cell.piece_floor.0.max(cell.next_session)));
+        let issued = self.issued.iter().map(|(&first, end)| (Key::Issued(first), end.0));
+        let epochs = self.volumes.iter().map(|(&id, volume)| (Key::Volume(id), volume.epoch.0));
+        let extents = self.extents.keys().map(|&id| (Key::Extent(id), id.number.0));
+        if let Some((key, _)) =
+            cell.chain(issued).chain(epochs).chain(extents).find(|&(_, number)| number > MAX_NUMBER)
+        {
+            return Err(RecordError::Exhausted(key));
         }
         let dangling = self.extents.iter().find(|(id, extent)| {
             !self.volumes.contains_key(&id.volume) || !extent.layout.nodes().all(is_node)

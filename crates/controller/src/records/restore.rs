@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use weir_core::{ExtentId, ExtentNumber, PieceId};
 
-use super::{Key, RecordError, Records, delete, put};
+use super::{Key, MAX_NUMBER, RecordError, Records, delete, put};
 use crate::ownership::Writers;
 
 const SKIPPED_PIECES: u64 = 1 << 52;
@@ -26,9 +26,10 @@ pub fn restore(backup: &mut BTreeMap<Vec<u8>, Vec<u8>>) -> Result<(), RecordErro
     let Some(mut cell) = records.cell else { return Ok(()) };
 
     let issued = records.issued.values().fold(cell.piece_floor, |highest, &end| highest.max(end));
-    cell.piece_floor = PieceId(issued.0.saturating_add(SKIPPED_PIECES));
-    cell.next_volume = cell.next_volume.saturating_add(SKIPPED_VOLUMES);
-    cell.next_session = cell.next_session.saturating_add(SKIPPED);
+    cell.piece_floor = PieceId(skip(Key::Cell, issued.0, SKIPPED_PIECES)?);
+    cell.next_volume =
+        cell.next_volume.checked_add(SKIPPED_VOLUMES).ok_or(RecordError::Exhausted(Key::Cell))?;
+    cell.next_session = skip(Key::Cell, cell.next_session, SKIPPED)?;
     cell.rolled_back = None;
 
     // No node will object to this store, so their word cannot end the wait for the leases that it forgets.
@@ -39,13 +40,14 @@ pub fn restore(backup: &mut BTreeMap<Vec<u8>, Vec<u8>>) -> Result<(), RecordErro
         let last =
             records.extents.range(..=ExtentId { volume: id, number: ExtentNumber(u64::MAX) }).next_back();
         let last = last.filter(|(extent, _)| extent.volume == id).map(|(extent, _)| extent.number);
-        volume.next_extent.0 = volume.next_extent.max(last.unwrap_or_default()).0.saturating_add(SKIPPED);
-        volume.epoch.0 = volume.epoch.0.saturating_add(SKIPPED);
-        volume.info.revision = volume.info.revision.saturating_add(SKIPPED);
+        let skip = |number| skip(Key::Volume(id), number, SKIPPED);
+        volume.next_extent.0 = skip(volume.next_extent.max(last.unwrap_or_default()).0)?;
+        volume.epoch.0 = skip(volume.epoch.0)?;
+        volume.info.revision = skip(volume.info.revision)?;
         volume.owner = None;
         volume.must_release = None;
         // An attachment in the backup may have been ended since, and must not write again. So all of them end.
-        let revision = volume.writers.attachments.revision.saturating_add(SKIPPED);
+        let revision = skip(volume.writers.attachments.revision)?;
         volume.writers = Writers::default();
         volume.writers.attachments.revision = revision;
         changes.push(put(Key::Volume(id), &volume));
@@ -57,4 +59,9 @@ pub fn restore(backup: &mut BTreeMap<Vec<u8>, Vec<u8>>) -> Result<(), RecordErro
         };
     }
     Ok(())
+}
+
+/// A counter that stood still instead would give out old numbers again.
+fn skip(key: Key, number: u64, by: u64) -> Result<u64, RecordError> {
+    number.checked_add(by).filter(|&skipped| skipped <= MAX_NUMBER).ok_or(RecordError::Exhausted(key))
 }

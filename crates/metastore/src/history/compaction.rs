@@ -33,6 +33,7 @@ pub async fn compact(
     target: Stamp,
 ) -> Result<Manifest, TurnError> {
     let base = old.stamp.revision;
+    assert!(base < target.revision, "the snapshot that is deleted is not the one that is written");
     // Clears what an interrupted run left. And since this step comes after `target`, a store that was rolled
     // back either still has `target` or fails the next step.
     let strays = Transaction::default().delete(snapshot::keys(0..base));
