@@ -48,6 +48,8 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [jury](jury.md): why no rollback lets two gateways serve one volume, after four patches that did not do
 - [metadata-store](metadata-store.md): a log of batches on etcd or a file, and failover
 - [failover](failover.md): a dead gateway's lease across failovers, replacing a starved controller, and where the time after the lease goes
+- [dead-links](dead-links.md): relays that only copy bytes, and a leader that gives way to one that more nodes reach
+- [slow-store](slow-store.md): serving while etcd takes a second for each commit
 - [cells](cells.md): growing past one controller
 - [security](security.md): mutual TLS, and bounds on what a client can hold
 - [monitoring](monitoring.md): metrics and a dashboard that cannot hold up a role

@@ -17,6 +17,24 @@ enough to serve from: the witness may hold slots that were never acknowledged an
 reader has seen them they must not vanish. A successor has to mend every copy that is not written off, or give
 those slots their full count some other way. Acknowledged slots are safe either way.
 
+## A blackout, and one node stays away
+
+After a power cut no copy is a witness, so a successor needed an answer from every copy. In an audit even 3-copy volumes then waited for an
+operator. Now, after 3 s and once the controller misses the node too, **two intact copies** settle the end (`presume_end`). A copy is intact if its node has
+the disks that it had, and knows of no damage. In the simulator such a volume serves 9.6 s after the power returns, of which 6.4 s are the old lease.
+
+The model lets a successor presume at any moment, and a copy lose slots either knowingly or unnoticed. The silent copy may return at any time.
+
+| Rule, or fault | Result |
+|---|---|
+| Two intact copies, with any two failures of which at most one is unnoticed | Nothing breaks |
+| Any two answers, which was our first thought | Two nodes return empty while the third is slow to boot. That is within the policy's tolerance, and loses writes |
+| One intact copy, which 2-copy volumes would need | One unnoticed rollback loses writes. So they still wait, and status names the node |
+| Both intact copies rolled back unnoticed, and the third away | Loses writes. This is the third fault that we accept |
+
+The simulator's storms could deal that last combination, since they never counted an absence as a fault. They now roll back only one failure domain
+between two healings, and wipe the other instead. The model still has two rollbacks whenever every copy answers.
+
 ## The cut, which that model left out
 
 The gateway chose "some other way": it writes the doubtful tail again, takes a checkpoint, and seals the extent short. The
