@@ -2,7 +2,7 @@
 #![no_main]
 
 use libfuzzer_sys::fuzz_target;
-use weir_core::{Heat, PieceId, Scheme, Stripe};
+use weir_core::{Heat, PieceId, Promotion, Scheme, Stripe};
 use weir_fuzz::calls::{Step, model, perform};
 use weir_fuzz::node::{ADDRESS, STAMP, start_alone};
 use weir_wire::node::*;
@@ -13,7 +13,7 @@ fuzz_target!(|steps: Vec<Step>| {
     let disks = world.drives();
     let (node, incarnation) = start_alone(&world, &disks).unwrap();
 
-    let (piece, class, capacity_slots, heat) = (PieceId(1), Class::Client, 8, Heat(100));
+    let (piece, class, capacity_slots, heat) = (PieceId(1), Class::Client, 8, Heat::of_reads(100));
     let stripe = Scheme::Stripe(Stripe::new(2, 1).unwrap());
     let source = |scheme: Scheme| Source {
         scheme,
@@ -43,11 +43,12 @@ fuzz_target!(|steps: Vec<Step>| {
             heat: vec![heat],
         }),
         model(&Put { piece, capacity_slots, at: 0, last: true, class, heat: vec![] }),
-        model(&Read { piece, at: 0, count: 1, class, granule: Some(Granule { heat, first: 0, members: 3 }) }),
+        model(&Read { piece, at: 0, count: 1, class, promotion: Some(Promotion { after: 3, ..Promotion::alone(heat) }) }),
         model(&Fence { piece, incarnation }),
         model(&Mend { piece, capacity_slots, at: 0 }),
         model(&Warm { piece, at: 0, heat }),
-        model(&Cool { slots: vec![(piece, 0)] }),
+        model(&Invalidate { ranges: vec![(piece, 0..1)] }),
+        model(&ListHeat { piece }),
         model(&Settle { stamp: STAMP, seal: vec![(piece, 2)], delete: vec![PieceId(2)] }),
         model(&Inventory { stamp: STAMP }),
         model(&Scrub { after: None, budget_bytes: 100 }),

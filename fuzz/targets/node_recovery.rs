@@ -121,7 +121,7 @@ fuzz_target!(|damages: Vec<Damage>| {
         world.host().sleep(Duration::from_secs(1)).await;
 
         for (piece, at) in PIECES.into_iter().flat_map(|piece| (0..=SLOTS).map(move |at| (piece, at))) {
-            let read = Read { piece, at, count: 1, class: Class::Client, granule: None };
+            let read = Read { piece, at, count: 1, class: Class::Client, promotion: None };
             match link.call_with(&read, Default::default()).await.unwrap() {
                 (Ok(()), slot) => assert!(at < SLOTS && slot == slots(piece, at..at + 1)),
                 (Err(_), _) => assert!(at == SLOTS || !damages.is_empty()),

@@ -10,7 +10,7 @@ pub mod size;
 pub mod slot;
 mod stripe;
 
-pub use heat::Heat;
+pub use heat::{Heat, Promotion};
 pub use identity::{Identity, IdentityError, Role, is_plain_name};
 pub use ids::*;
 pub use labels::{Distance, Labels};

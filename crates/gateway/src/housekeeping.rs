@@ -25,8 +25,12 @@ pub async fn keep_house(gateway: Rc<Gateway>) {
         }
         let cells = gateway.locator.cells();
         let half_life = cells.iter().map(|cell| cell.settings().heat_half_life).min();
-        shared.resources.heat.borrow_mut().age(TICK.div_duration_f64(half_life.unwrap_or(Duration::MAX)));
-        cells.iter().for_each(|cell| cell.nodes.send_cooled());
+        shared
+            .resources
+            .read_counts
+            .borrow_mut()
+            .age(TICK.div_duration_f64(half_life.unwrap_or(Duration::MAX)));
+        cells.iter().for_each(|cell| cell.nodes.send_invalidations());
         let volumes = gateway.routes.owned();
         volumes.iter().for_each(|volume| volume.tick());
         shared.host.note_streams(volumes.iter().filter(|volume| volume.unused_for() < TICK).count());

@@ -46,7 +46,7 @@ pub fn vitals(node: &Node) -> Vitals {
     } else {
         (!store.is_reconciled()).then(|| "it has not caught up with the controller yet".into())
     };
-    Vitals { hindrance, figures: Figures::Node(counters(&store), last.load) }
+    Vitals { hindrance, figures: Figures::Node(counters(&store, &node.cache), last.load) }
 }
 
 /// A new connection now and then shows that the controller still accepts one: its clock may have left the period in
@@ -88,7 +88,11 @@ pub async fn beat_for_ever(node: Rc<Node>) {
             relayed: store.stamps().relayed().collect(),
             welcomed_for: first_welcome.map_or(Duration::ZERO, |(_, at)| reading.at - at),
             counters: reading.counters,
-            load: NodeLoad { undrained_bytes: store.undestaged_bytes(), ..rates },
+            load: NodeLoad {
+                cached_bytes: node.cache.cached_bytes(),
+                undrained_bytes: store.undestaged_bytes(),
+                ..rates
+            },
             damaged: store.damaged(MAX_DAMAGED),
             trouble: store.trouble(),
             disks: disks::report(&store),

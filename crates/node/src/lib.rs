@@ -5,7 +5,10 @@
 //! | `format` | The bytes on the devices. Pure |
 //! | `catalog` | Pieces, their pages, and the journal's room. Pure |
 //! | `store` | The I/O around it: commit, destage, checkpoint, read, recovery, and disks that fail |
+//! | `cache` | Second copies of hot slots on flash, above the store |
+//! | `reads` | Reads, from the cache or the store |
 
+mod cache;
 mod catalog;
 mod config;
 mod disks;
@@ -32,6 +35,7 @@ use weir_jobs::Jobs;
 use weir_wire::rpc;
 use weir_wire::vitals::Monitor;
 
+use crate::cache::FlashCache;
 use crate::heartbeat::LastBeat;
 use crate::jobs::JobQueue;
 
@@ -42,6 +46,7 @@ struct Node {
     config: Config,
     /// Replaced, under a new incarnation, when a disk turns up that it has not read.
     store: RefCell<Rc<Store>>,
+    cache: Rc<FlashCache>,
     jobs: Jobs,
     /// Apart from the other jobs, which get less of the disks and may hold their turns for long.
     repair_queue: JobQueue,
@@ -80,6 +85,7 @@ pub async fn run_monitored(
         host: host.clone(),
         config,
         store,
+        cache: FlashCache::new(&host),
         jobs: Jobs::new(&host),
         repair_queue: JobQueue::new(&host),
         job_queue: JobQueue::new(&host),
@@ -94,6 +100,7 @@ pub async fn run_monitored(
     loop {
         let store = node.store();
         tracing::info!(disk = %store.disk, incarnation = %store.incarnation, "serving");
+        let _cache = host.spawn_scoped(node.cache.clone().follow(store.clone()));
         store.stopped().await;
         let opened: Vec<_> = store.disk_infos().into_iter().filter_map(|disk| disk.device).collect();
         let next = open_store(&host, &opened, node.config.format_foreign).await?;

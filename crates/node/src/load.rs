@@ -7,6 +7,7 @@ use weir_host::Instant;
 use weir_wire::status::{Counters, NodeLoad};
 
 use crate::Node;
+use crate::cache::FlashCache;
 use crate::store::Store;
 
 #[derive(Clone, Copy)]
@@ -18,9 +19,16 @@ pub struct Reading {
     spindle_busy: Duration,
 }
 
-pub fn counters(store: &Store) -> Counters {
+pub fn counters(store: &Store, cache: &FlashCache) -> Counters {
     let (slow_written_bytes, flash_written_bytes) = store.written_bytes();
-    Counters { slow_written_bytes, flash_written_bytes, ..Counters::default() }
+    Counters {
+        slow_written_bytes,
+        flash_written_bytes,
+        flash_hits: cache.hits.get(),
+        flash_misses: cache.misses.get(),
+        promoted_bytes: cache.promoted_bytes.get(),
+        ..Counters::default()
+    }
 }
 
 impl Reading {
@@ -33,7 +41,7 @@ impl Reading {
         };
         Self {
             at: node.host.now(),
-            counters: counters(store),
+            counters: counters(store, &node.cache),
             flash_busy: mean_busy(Tier::Flash),
             spindle_busy: mean_busy(Tier::Slow),
         }

@@ -5,17 +5,21 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use weir_core::slot;
-use weir_wire::node::{NodeCall, Probe, ReadTags};
+use weir_wire::node::{Invalidate, NodeCall, Probe, ReadTags};
 use weir_wire::rpc::{Call, Responder};
 
+use crate::Node;
+use crate::reads::Reader;
 use crate::store::Appender;
-use crate::{Node, reads};
 
 impl Node {
     pub fn handle(self: &Rc<Self>, call: NodeCall, payload: Bytes) {
         let (node, store) = (self.clone(), self.store());
         match call {
             NodeCall::Append(append, responder) => {
+                if append.heat.len() == slot::count(&payload) as usize {
+                    self.cache.note_journaled(append.piece, append.at, append.heat.iter().copied());
+                }
                 store.append(&append, payload, Appender::Append(responder))
             }
             NodeCall::Mend(mend, responder) => store.mend(mend, payload, Appender::Mend(responder)),
@@ -24,7 +28,7 @@ impl Node {
                 self.answer_later(responder, async move { store.probe_reading().await })
             }
             NodeCall::Read(read, responder) => self.host.spawn(async move {
-                match reads::read(&store, read).await {
+                match node.reader().read(read).await {
                     Ok(slots) => responder.reply_with(Ok(()), slots),
                     Err(error) => responder.reply(Err(error)),
                 }
@@ -32,20 +36,34 @@ impl Node {
             NodeCall::ReadTags(ReadTags(read), responder) => {
                 self.answer_later(
                     responder,
-                    async move { Ok(slot::tags_of(&reads::read(&store, read).await?)) },
+                    async move { Ok(slot::tags_of(&node.reader().read(read).await?)) },
                 );
             }
             NodeCall::Gather(gather, responder) => self.host.spawn(async move {
-                match reads::gather(&store, &gather.reads).await {
+                match node.reader().gather(&gather.reads).await {
                     Ok(slots) => responder.reply_with_parts(Ok(()), slots),
                     Err(error) => responder.reply(Err(error)),
                 }
             }),
-            NodeCall::Put(put, responder) => self.answer_later(responder, store.put(put, payload)),
+            NodeCall::Put(mut put, responder) => {
+                let (piece, at, heat) = (put.piece, put.at, std::mem::take(&mut put.heat));
+                let stored = store.put(put, payload.clone());
+                self.answer_later(responder, async move {
+                    stored.await.inspect(|()| drop(node.cache.offer(piece, at, &payload, &heat)))
+                });
+            }
             NodeCall::Fence(fence, responder) => self.answer_later(responder, store.fence(fence)),
-            NodeCall::Warm(_, responder) => responder.reply(()),
-            NodeCall::Cool(_, responder) => responder.reply(()),
-            NodeCall::TakeHeat(_, responder) => responder.reply(Vec::new()),
+            NodeCall::Warm(warm, responder) => {
+                self.cache.warm(warm, &payload);
+                responder.reply(());
+            }
+            NodeCall::Invalidate(Invalidate { ranges }, responder) => {
+                responder.reply(
+                    ranges.into_iter().map(|(piece, slots)| self.cache.invalidate(piece, slots)).collect(),
+                );
+            }
+            NodeCall::ListHeat(list, responder) => responder.reply(self.cache.list_heat(list.piece)),
+            NodeCall::TakeHeat(take, responder) => responder.reply(self.cache.take_heat(take.piece)),
             NodeCall::Witness(witness, responder) => responder.reply(store.witness(witness.stamp)),
             NodeCall::Inventory(inventory, responder) => responder.reply(store.inventory(inventory)),
             NodeCall::Settle(settle, responder) => self.answer_later(responder, store.settle(settle)),
@@ -71,6 +89,10 @@ impl Node {
                 responder.reply(());
             }
         }
+    }
+
+    fn reader(&self) -> Reader<'_> {
+        Reader { host: &self.host, store: self.store(), cache: &self.cache }
     }
 
     fn answer_later<C: Call>(

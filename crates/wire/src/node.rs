@@ -2,11 +2,12 @@
 //!
 //! A slot that a node returns is the slot that it was given, or there is an error. Payloads are whole slots.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use weir_core::slot::Tag;
-use weir_core::{DiskId, Heat, Incarnation, PieceId, Scheme, Stamp};
+use weir_core::{DiskId, Heat, Incarnation, PieceId, Promotion, Scheme, Stamp};
 
 use crate::disk::DiskCommand;
 
@@ -21,8 +22,9 @@ crate::service! {
         106: Gather by Gateway => Result<(), NodeError>,
         107: ReadTags by Gateway => Result<Vec<Tag>, NodeError>,
         110: Warm by Gateway => (),
-        111: Cool by Gateway => (),
+        111: Invalidate by Gateway => Vec<Heat>,
         112: TakeHeat by Node => Vec<(u32, Heat)>,
+        113: ListHeat by Gateway => Vec<(u32, Heat)>,
         120: Inventory by Controller => Result<Holdings, NodeError>,
         121: Settle by Controller => Result<Vec<PieceId>, NodeError>,
         122: Build by Controller => Result<(), JobError>,
@@ -96,7 +98,7 @@ pub struct Append {
     pub acknowledged_slots: u32,
     /// With the append `at` 0: that of [`Opened`](crate::control::Opened). It becomes durable with the slots.
     pub opened: Option<Stamp>,
-    /// One for each slot, or empty. A warm slot keeps its place on flash, outside the promotion budget.
+    /// One for each slot, or empty. Only the copy that will be read gets any, and may keep the slots on flash.
     pub heat: Vec<Heat>,
 }
 
@@ -129,7 +131,7 @@ pub struct Read {
     pub count: u32,
     pub class: Class,
     /// Without one, the read promotes nothing.
-    pub granule: Option<Granule>,
+    pub promotion: Option<Promotion>,
 }
 
 /// The slots are read and checked as for a [`Read`], but only their tags are sent.
@@ -140,15 +142,6 @@ pub struct ReadTags(pub Read);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Gather {
     pub reads: Vec<Read>,
-}
-
-/// The slots that share a read's heat and are promoted with it: its live logical neighbours in this piece.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Granule {
-    pub heat: Heat,
-    pub first: u32,
-    /// Bit `i` stands for slot `first + i`. The slots that are read count too, listed or not.
-    pub members: u32,
 }
 
 /// Stops appends to a copy for good, even if it does not exist yet, and waits for those under way.
@@ -198,14 +191,19 @@ pub struct Warm {
     pub heat: Heat,
 }
 
-/// These slots are dead, and give up their room on flash.
+/// These slots are dead, and give up their room on flash. The reply has the heat of each range's hottest slot.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Cool {
-    pub slots: Vec<(PieceId, u32)>,
+pub struct Invalidate {
+    pub ranges: Vec<(PieceId, Range<u32>)>,
 }
 
-/// Lists the slots of a piece that are on this node's flash, for the piece that will replace it. They become
-/// the first to be evicted.
+/// Lists the slots of a piece that are on this node's flash, in order.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ListHeat {
+    pub piece: PieceId,
+}
+
+/// Like [`ListHeat`], for the piece that will replace this one. The slots become the first to be evicted.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct TakeHeat {
     pub piece: PieceId,

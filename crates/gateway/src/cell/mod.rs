@@ -13,7 +13,7 @@ use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
 pub use latency::LatencyRecorder;
-pub use node::{Appending, Node};
+pub use node::{Appending, HeatListener, Listening, Node};
 pub use nodes::Nodes;
 use weir_core::{Labels, Policy, SessionId, Stamp};
 use weir_host::{Host, Instant, Signal, Task};

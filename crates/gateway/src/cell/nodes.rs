@@ -148,7 +148,7 @@ impl Nodes {
         self.reference.dismiss();
     }
 
-    pub fn send_cooled(&self) {
-        self.known.borrow().values().for_each(|node| node.send_cooled());
+    pub fn send_invalidations(&self) {
+        self.known.borrow().values().for_each(|node| node.send_invalidations());
     }
 }

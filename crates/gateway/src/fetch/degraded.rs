@@ -14,7 +14,7 @@ use super::{ExtentReader, Failure, PieceRead};
 use crate::extents::Location;
 
 /// Of the reads that miss flash under a skewed load, five in six are no hotter.
-const HARDLY_READ: Heat = Heat(2);
+const HARDLY_READ: Heat = Heat::of_reads(2);
 /// After this long, a node that is ejected is not waited for any more in this attempt.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(2);
 
@@ -42,7 +42,10 @@ impl ExtentReader {
     pub(super) fn is_worth_an_immediate_hedge(&self, first: Location, piece_read: &PieceRead) -> bool {
         let has_copies =
             || self.layout_for(first, piece_read).is_ok_and(|layout| layout.scheme().data_pieces() == 1);
-        piece_read.read.granule.is_some_and(|granule| granule.heat <= HARDLY_READ)
+        piece_read
+            .read
+            .promotion
+            .is_some_and(|promotion| promotion.heat <= HARDLY_READ && !promotion.is_repeat)
             && piece_read.read.class == Class::Client
             && has_copies()
             && self.nodes().immediate_hedges.spend(1)
@@ -123,13 +126,13 @@ impl ExtentReader {
         match layout.scheme() {
             Scheme::Copies(_) => {
                 // A hedge must not leave a second copy on flash.
-                let granule = piece_read.read.granule.filter(|_| piece_read.node.is_ejected());
-                peers.iter_mut().for_each(|copy| copy.read.granule = granule);
+                let promotion = piece_read.read.promotion.filter(|_| piece_read.node.is_ejected());
+                peers.iter_mut().for_each(|copy| copy.read.promotion = promotion);
                 Ok(self.run_until_enough(peers, 1).await?.remove(0).1)
             }
             // A reconstruction cache is filled with far more than was asked for.
             Scheme::Stripe(stripe)
-                if piece_read.read.granule.is_some()
+                if piece_read.read.promotion.is_some()
                     && piece_read.node.is_ejected()
                     && !self.nodes().are_overloaded() =>
             {

@@ -5,6 +5,7 @@
 //! [retries](retry).
 
 mod degraded;
+mod heat;
 mod peers;
 mod preferred;
 mod reconstruction_cache;
@@ -25,9 +26,9 @@ use preferred::{PreferredPiece, preferred_piece};
 pub use reconstruction_cache::{HotBlocks, WORTH_A_READ};
 pub use retry::Retry;
 use weir_core::slot::are_intact;
-use weir_core::{ExtentNumber, Geometry, Heat, PieceId};
+use weir_core::{ExtentNumber, Geometry, Heat, PieceId, Promotion};
 use weir_host::Host;
-use weir_wire::node::{Class, Granule, NodeError, Read, ReadTags};
+use weir_wire::node::{Class, NodeError, Read, ReadTags};
 use weir_wire::rpc::{Call, LinkError, Pending};
 
 use crate::cell::{Node, Nodes};
@@ -39,8 +40,6 @@ use crate::single_flight::SingleFlight;
 pub const LATE_AFTER: Duration = Duration::from_millis(30);
 /// Long reads are cut up at multiples of this, which a full row of a stripe is too.
 const SLICE_SLOTS: u32 = Geometry::UNIT_SLOTS;
-/// How far a granule's members may lie to either side of the slot that is read.
-const REACH: u32 = u32::BITS / 2;
 
 /// The later a failure is in this order, the more hope there is for another attempt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -55,12 +54,10 @@ pub enum Failure {
 #[derive(Clone, Copy)]
 pub struct ReadOptions {
     pub class: Class,
-    /// A cold read promotes nothing.
-    pub heat: Heat,
-    /// Where in the volume it is, unless it is cold or no block.
-    pub block: u64,
-    /// Bit [`REACH`] is the first slot that is read.
-    neighbours: u32,
+    /// Its neighbours are slots of the extent, wherever they lie. Without one, the read promotes nothing.
+    promotion: Option<Promotion>,
+    /// Where in the volume it is, if it is a block that may be promoted.
+    block: u64,
     /// Which copy to read, counting on from the nearest. It spreads a long read over them all.
     rotation: u32,
     only_tags: bool,
@@ -68,7 +65,7 @@ pub struct ReadOptions {
 
 impl ReadOptions {
     pub fn plain(class: Class) -> Self {
-        Self { class, heat: Heat::COLD, block: 0, neighbours: 0, rotation: 0, only_tags: false }
+        Self { class, promotion: None, block: 0, rotation: 0, only_tags: false }
     }
 
     pub fn rotated(rotation: u32) -> Self {
@@ -84,13 +81,21 @@ impl ReadOptions {
         Self { only_tags: self.only_tags, ..Self::plain(Class::Repair) }
     }
 
-    pub fn map_page(heat: Heat, class: Class) -> Self {
-        Self { heat, ..Self::plain(class) }
+    pub fn promoting(promotion: Promotion, block: u64) -> Self {
+        Self { promotion: Some(promotion), block, ..Self::plain(Class::Client) }
     }
 
-    pub fn add_neighbour(&mut self, first: Location, other: Location) {
-        let bit = (other.slot() + REACH).checked_sub(first.slot());
-        self.neighbours |= bit.and_then(|bit| 1u32.checked_shl(bit)).unwrap_or(0);
+    pub fn in_class(self, class: Class) -> Self {
+        Self { class, ..self }
+    }
+
+    pub fn map_page(heat: Heat, class: Class) -> Self {
+        Self { promotion: (heat > Heat::COLD).then(|| Promotion::alone(heat)), ..Self::plain(class) }
+    }
+
+    /// Keeps only the neighbours that lie within so many slots before and after the read.
+    fn within(self, before: u32, after: u32) -> Self {
+        Self { promotion: self.promotion.map(|promotion| promotion.within(before, after)), ..self }
     }
 }
 
@@ -207,8 +212,8 @@ impl ExtentReader {
         count: u32,
         options: ReadOptions,
     ) -> Result<Bytes, Failure> {
-        let rest = ReadOptions { neighbours: options.neighbours.checked_shr(cut).unwrap_or(0), ..options };
-        let halves = [self.fetch(first, cut, options), self.fetch(first.plus(cut), count - cut, rest)];
+        let (front, back) = (options.within(u32::MAX, 0), options.within(0, u32::MAX));
+        let halves = [self.fetch(first, cut, front), self.fetch(first.plus(cut), count - cut, back)];
         Ok(try_join_all(halves).await?.concat().into())
     }
 
@@ -222,18 +227,13 @@ impl ExtentReader {
         let extent = self.extents.get(first.extent()).ok_or(Failure::Gone)?;
         let PreferredPiece { index, piece, node, at, in_order } =
             preferred_piece(&extent, first.slot(), options.rotation, self.nodes()).ok_or(Failure::Gone)?;
-        let granule = (options.heat > Heat::COLD).then(|| {
-            let (before, after) =
-                ((first.slot() - in_order.start).min(REACH), (in_order.end - first.slot()).min(REACH));
-            let members =
-                (options.neighbours >> (REACH - before)) & (u32::MAX >> (u32::BITS - before - after));
-            Granule { heat: options.heat, first: at - before, members }
-        });
         let count = count.min(in_order.end - first.slot());
+        let promotion =
+            options.within(first.slot() - in_order.start, in_order.end - first.slot() - count).promotion;
         Ok(PieceRead {
             index,
             node,
-            read: Read { piece, at, count, class: options.class, granule },
+            read: Read { piece, at, count, class: options.class, promotion },
             block: options.block,
             only_tags: options.only_tags,
         })

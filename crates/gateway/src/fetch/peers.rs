@@ -52,7 +52,7 @@ impl ExtentReader {
         lost: usize,
         mut peers: Vec<PieceRead>,
     ) -> Result<Bytes, Failure> {
-        peers.iter_mut().for_each(|peer| peer.read.granule = None);
+        peers.iter_mut().for_each(|peer| peer.read.promotion = None);
         self.decode_from(stripe, &self.run_until_enough(peers, stripe.data()).await?, lost)
     }
 
@@ -66,8 +66,12 @@ impl ExtentReader {
     ) -> Option<Bytes> {
         let slots = spans.iter().map(|span| span.len() as u32).sum();
         let gather = async |PieceRead { index, node, read, .. }: &PieceRead| {
-            let read_of =
-                |span: &Range<u32>| Read { at: span.start, count: span.len() as u32, granule: None, ..*read };
+            let read_of = |span: &Range<u32>| Read {
+                at: span.start,
+                count: span.len() as u32,
+                promotion: None,
+                ..*read
+            };
             let call = Gather { reads: spans.iter().map(read_of).collect() };
             match node.while_responsive(node.call(&call, Bytes::new())).await {
                 Some(Ok((Ok(()), all))) if are_intact(&all, slots) => Ok((*index, all)),

@@ -53,15 +53,4 @@ impl ExtentReader {
             }
         }
     }
-
-    /// Frees the flash that a dead slot may have.
-    pub fn cool(&self, dead: Location) {
-        let preferred = self
-            .extents
-            .get(dead.extent())
-            .and_then(|extent| preferred_piece(&extent, dead.slot(), 0, self.nodes()));
-        if let Some(preferred) = preferred {
-            preferred.node.cool(preferred.piece, preferred.at);
-        }
-    }
 }

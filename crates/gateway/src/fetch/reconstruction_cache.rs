@@ -8,7 +8,7 @@ use std::rc::Weak;
 
 use bytes::Bytes;
 use weir_core::slot::{self, SLOT_BYTES};
-use weir_core::{Heat, NodeId, Stripe};
+use weir_core::{Heat, NodeId, Promotion, Stripe};
 use weir_wire::node::{Class, Read, Warm};
 
 use super::peers::STRETCH_SLOTS;
@@ -16,7 +16,7 @@ use super::{ExtentReader, Failure, PieceRead, ReadOptions};
 use crate::extents::Location;
 
 /// A granule that was read once or twice is not worth a read on speculation.
-pub const WORTH_A_READ: Heat = Heat(3);
+pub const WORTH_A_READ: Heat = Heat::of_reads(3);
 const MAX_NEIGHBOURS: usize = 15;
 
 /// Slots of the piece that is being decoded.
@@ -85,13 +85,9 @@ impl ExtentReader {
     }
 }
 
-/// Returns the span from the first to the last slot that it reads, or would have promoted with them.
+/// Returns the span from the first to the last slot that it reads, or of the rest of their granules.
 fn span_of(piece_read: &PieceRead) -> Span {
-    let Read { at, count, granule, .. } = piece_read.read;
-    let mut span = at..at + count;
-    if let Some(granule) = granule.filter(|granule| granule.members != 0) {
-        span.start = span.start.min(granule.first + granule.members.trailing_zeros());
-        span.end = span.end.max(granule.first + u32::BITS - granule.members.leading_zeros());
-    }
-    (span, granule.map_or(Heat::COLD, |granule| granule.heat))
+    let Read { at, count, promotion, .. } = piece_read.read;
+    let Promotion { heat, granule_reach: (before, after), .. } = promotion.unwrap_or_default();
+    (at - u32::from(before)..at + count + u32::from(after), heat)
 }

@@ -52,6 +52,7 @@ struct Survivor {
     block: u64,
     from: Location,
     slot: Bytes,
+    heat: Heat,
 }
 
 /// Why a round ended early.
@@ -83,7 +84,10 @@ struct Round<'a> {
     age: Duration,
     batch: Vec<Survivor>,
     output: Option<Output>,
-    moves: Vec<Move>,
+    /// Each with whether the block may be on flash.
+    moves: Vec<(Move, bool)>,
+    /// The victim that is being read, and the heat of its slots.
+    heat: Option<(ExtentNumber, Vec<Heat>)>,
 }
 
 enum Filled {
@@ -145,6 +149,7 @@ impl Cleaner {
             batch: Vec::new(),
             output: None,
             moves: Vec::new(),
+            heat: None,
         };
         let copied = round.copy(victims).await;
         if let Some(output) = &round.output {
@@ -237,18 +242,29 @@ impl Round<'_> {
         let blocks = records
             .iter()
             .filter_map(|(record, _)| record.as_ref().filter(|r| matches!(r, Record::Block(_))));
+        if self.heat.as_ref().is_none_or(|(extent, _)| *extent != first.extent()) {
+            self.heat = Some((first.extent(), cleaner.extent_reader.heat_of_extent(first.extent()).await));
+        }
         let _pins = cleaner.map.pin_each(blocks.map(Record::blocks)).await?;
         for (from, (record, slot)) in (0..).map(|index| first.plus(index)).zip(records) {
             match record {
                 Some(Record::Block(block)) if cleaner.map.borrow().locate(block) == Ok(Some(from)) => {
+                    let heat = self.heat_of(block, from);
                     // Copied, so that a few survivors do not keep whole slices in memory.
-                    self.batch.push(Survivor { block, from, slot: Bytes::copy_from_slice(slot) });
+                    self.batch.push(Survivor { block, from, slot: Bytes::copy_from_slice(slot), heat });
                 }
                 Some(Record::Pages) => self.evacuate_pages(from, &slot[..BLOCK_BYTES]).await?,
                 _ => {}
             }
         }
         Ok(())
+    }
+
+    /// A block keeps its place on flash, and gets one if the rest of its granule is being read.
+    fn heat_of(&self, block: u64, at: Location) -> Heat {
+        let on_flash = self.heat.as_ref().and_then(|(_, heat)| heat.get(at.slot() as usize).copied());
+        let read = Some(self.cleaner.reader.heat_of(block)).filter(|&heat| heat > Heat::UNREAD);
+        on_flash.max(read).unwrap_or(Heat::COLD)
     }
 
     /// Map pages are not moved. The next checkpoint stores them again.
@@ -285,10 +301,9 @@ impl Round<'_> {
         // If the extent is smaller than we wished, it is the last victims that are left unfinished.
         batch.truncate(output.room() as usize);
         batch.sort_unstable_by_key(|survivor| survivor.block);
-        for Survivor { block, from, slot } in batch {
-            let heat = cleaner.reader.heat_of(block);
+        for Survivor { block, from, slot, heat } in batch {
             let to = output.push(&slot, heat).await.map_err(|_| Stop::Failed)?;
-            self.moves.push(Move { block, from, to });
+            self.moves.push((Move { block, from, to }, heat > Heat::COLD));
         }
         Ok(())
     }
@@ -301,11 +316,12 @@ impl Round<'_> {
             if nth > 0 {
                 cleaner.checkpointer.checkpoint_if_due().await?;
             }
-            let _pins = cleaner.map.pin_each(moves.iter().map(|moved| moved.block..moved.block + 1)).await?;
-            for &moved in moves {
+            let _pins =
+                cleaner.map.pin_each(moves.iter().map(|(moved, _)| moved.block..moved.block + 1)).await?;
+            for &(moved, may_be_on_flash) in moves {
                 let adopted = cleaner.map.borrow_mut().adopt(moved);
-                if cleaner.reader.heat_of(moved.block) > Heat::COLD {
-                    cleaner.extent_reader.cool(if adopted { moved.from } else { moved.to });
+                if may_be_on_flash {
+                    cleaner.extent_reader.invalidate(if adopted { moved.from } else { moved.to }, None);
                 }
             }
         }

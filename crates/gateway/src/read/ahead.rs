@@ -9,11 +9,11 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use tokio::sync::OwnedSemaphorePermit;
+use weir_cache::volume::{Claim, Stride, Sweeps};
 use weir_core::slot::BLOCK_BYTES;
 use weir_host::Signal;
 
-use super::sweeps::{Claim, Stride, Sweeps};
-use super::{Reader, Run};
+use super::{Caching, Reader, Run};
 use crate::blocks::{Parts, ZEROS};
 use crate::extents::Location;
 
@@ -32,6 +32,7 @@ pub struct Window {
 
 struct Early {
     from: Option<Location>,
+    /// It is empty once it has been handed out.
     data: Bytes,
 }
 
@@ -68,7 +69,7 @@ impl Reader {
         let mut runs = self.runs_of(blocks).await.ok()?;
         runs.truncate(stride.most_runs);
         let stored: Vec<Run> = runs.iter().copied().filter(|run| run.location.is_some()).collect();
-        let mut parts = self.read_runs(&stored, false).await.ok()?.into_iter();
+        let mut parts = self.read_runs(&stored, Caching::Ignore).await.ok()?.into_iter();
         for run in runs {
             early.extend((0..run.count).map(|nth| match run.location {
                 Some(first) => {
@@ -89,11 +90,13 @@ impl Reader {
             let within =
                 (share.start - window.first_block) as usize..(share.end - window.first_block) as usize;
             parts.reserve(within.len());
-            for (block, early) in share.zip(blocks.as_mut()?.get_mut(within)?) {
-                if map.locate(block) != Ok(early.from) {
+            for (block, early) in share.clone().zip(blocks.as_mut()?.get_mut(within)?) {
+                if map.locate(block) != Ok(early.from) || early.data.is_empty() {
                     return None;
                 }
-                parts.push(std::mem::take(&mut early.data));
+                // A reader that is not aligned begins its next request in the last block of this one.
+                let is_last = block + 1 == share.end;
+                parts.push(if is_last { early.data.clone() } else { std::mem::take(&mut early.data) });
             }
         }
         Some(parts)

@@ -14,7 +14,7 @@ use weir_core::slot::{self, BLOCK_BYTES, SLOT_BYTES};
 use weir_core::{Geometry, VolumeId};
 use weir_wire::node::Gather;
 
-use super::{Reader, Run};
+use super::{Caching, Reader, Run};
 use crate::blocks::Parts;
 use crate::cell::Node;
 use crate::extents::Location;
@@ -49,12 +49,12 @@ impl Reader {
     pub(super) async fn read_together(
         &self,
         runs: &[Run],
-        may_promote: bool,
+        caching: Caching,
     ) -> Result<Parts, (Location, Failure)> {
-        let (batches, loners) = self.sort_by_node(runs, may_promote);
+        let (batches, loners) = self.sort_by_node(runs, caching);
         let together = batches.into_iter().map(|batch| self.read_batch(batch).boxed_local());
         let alone = loners.into_iter().map(|(nth, run)| {
-            self.read_run(run, may_promote).map(move |read| Ok(vec![(nth, read?)])).boxed_local()
+            self.read_run(run, caching).map(move |read| Ok(vec![(nth, read?)])).boxed_local()
         });
         let mut numbered: Numbered =
             stream::iter(together.chain(alone)).buffer_unordered(CALLS_AT_ONCE).try_concat().await?;
@@ -63,12 +63,12 @@ impl Reader {
     }
 
     /// Also returns the runs that no healthy node is to be asked for.
-    fn sort_by_node(&self, runs: &[Run], may_promote: bool) -> (Vec<Batch>, Vec<(usize, Run)>) {
+    fn sort_by_node(&self, runs: &[Run], caching: Caching) -> (Vec<Batch>, Vec<(usize, Run)>) {
         let (mut batches, mut loners) = (Vec::<Batch>::new(), Vec::new());
         let (mut runs, mut rest) = (runs.iter().copied(), None);
         for nth in 0.. {
             let Some(run) = rest.take().or_else(|| runs.next()) else { break };
-            let Some(share) = self.share_of(nth, run, may_promote) else {
+            let Some(share) = self.share_of(nth, run, caching) else {
                 loners.push((nth, run));
                 continue;
             };
@@ -86,9 +86,9 @@ impl Reader {
     }
 
     /// As much of the start of a run as is in one piece.
-    fn share_of(&self, nth: usize, run: Run, may_promote: bool) -> Option<Share> {
+    fn share_of(&self, nth: usize, run: Run, caching: Caching) -> Option<Share> {
         let first = run.location?;
-        let want = self.options_for(run.block, first, may_promote);
+        let want = self.options_for(&run, first, caching);
         let piece_read = self
             .extent_reader
             .piece_read(first, run.count, want)

@@ -1,15 +1,14 @@
 //! Reading blocks: from a range of bytes to runs of slots, which are [fetched](crate::fetch) and checked.
 //!
-//! A read of many runs is [gathered](gather) into one call for each node. A sequential reader is [noticed](sweeps) and
-//! [read ahead of](ahead).
+//! A read of many runs is [gathered](gather) into one call for each node. A sequential reader is [read ahead of](ahead).
+//! Other reads carry [hints] for the flash caches of the nodes.
 
 mod ahead;
 mod gather;
-mod heat;
+mod hints;
 mod rewarm;
-mod sweeps;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::ops::Range;
 use std::rc::{Rc, Weak};
 use std::sync::Arc;
@@ -17,13 +16,13 @@ use std::sync::Arc;
 pub use ahead::MAX_BLOCKS_AHEAD;
 use ahead::ReadAhead;
 use bytes::Bytes;
-use heat::GRANULE_BLOCKS;
-pub use heat::Sketch;
+pub use hints::Caching;
 pub use rewarm::rewarm;
 use smallvec::SmallVec;
 use tokio::sync::Semaphore;
-use weir_core::Heat;
+use weir_cache::volume::{Locality, ReadCounts};
 use weir_core::slot::{BLOCK_BYTES, SLOT_BYTES};
+
 use weir_wire::node::Class;
 
 use crate::blocks::{BLOCK, Parts, ZEROS, blocks_of};
@@ -32,7 +31,7 @@ use crate::error::IoError;
 use crate::extents::Location;
 use crate::fetch::{ExtentReader, Failure, ReadOptions, Retry};
 use crate::log::Record;
-use crate::map::{PageKey, PagedMap, page};
+use crate::map::PagedMap;
 use crate::ownership::Ownership;
 
 /// Runs are no longer than this, so that a run of holes is one slice of [`ZEROS`].
@@ -74,7 +73,10 @@ pub struct Reader {
     map: Rc<PagedMap>,
     extent_reader: Rc<ExtentReader>,
     read_ahead: ReadAhead,
-    heat: Rc<RefCell<Sketch>>,
+    locality: RefCell<Locality>,
+    read_counts: Rc<RefCell<ReadCounts>>,
+    /// The reads under way that keep rewritten blocks on flash.
+    carrying_reads: Cell<u32>,
     /// This bounds what is read ahead, for all volumes together.
     blocks_ahead: Arc<Semaphore>,
 }
@@ -84,22 +86,22 @@ impl Reader {
         ownership: Rc<Ownership>,
         map: Rc<PagedMap>,
         extent_reader: Rc<ExtentReader>,
-        heat: Rc<RefCell<Sketch>>,
+        read_counts: Rc<RefCell<ReadCounts>>,
         blocks_ahead: Arc<Semaphore>,
     ) -> Rc<Self> {
         Rc::new_cyclic(|reader: &Weak<Self>| {
             extent_reader.take_hints_from(reader.clone());
-            Self { ownership, map, extent_reader, read_ahead: ReadAhead::default(), heat, blocks_ahead }
+            Self {
+                ownership,
+                map,
+                extent_reader,
+                read_ahead: ReadAhead::default(),
+                locality: RefCell::default(),
+                read_counts,
+                carrying_reads: Cell::new(0),
+                blocks_ahead,
+            }
         })
-    }
-
-    pub fn heat_of(&self, block: u64) -> Heat {
-        self.heat.borrow().of(self.ownership.info.id, block)
-    }
-
-    /// Returns one heat for each block, or nothing if all are cold.
-    pub fn heat_of_each(&self, blocks: Range<u64>) -> Vec<Heat> {
-        self.heat.borrow().of_each(self.ownership.info.id, blocks)
     }
 
     /// Drops what was read ahead for readers that have stopped.
@@ -115,17 +117,14 @@ impl Reader {
         let blocks = blocks_of(&range);
         // A sweep says nothing about what will be read again, so it must not push other data off flash.
         let sweep = self.follow_sweeps(&blocks);
-        let is_sweep = sweep.is_some();
-        if !is_sweep {
-            self.heat.borrow_mut().count_read(self.ownership.info.id, &blocks);
-        }
+        let caching = if sweep.is_some() { Caching::Ignore } else { self.count_read(&blocks) };
         let early = match sweep.filter(|claim| !claim.is_empty()) {
             Some(claim) => Box::pin(self.take_early(claim)).await,
             None => None,
         };
         match early {
             Some(blocks) => Ok(cut_to(&range, blocks)),
-            None => self.read_range(range.clone(), !is_sweep, caller).await,
+            None => self.read_range(range.clone(), caching, caller).await,
         }
     }
 
@@ -138,7 +137,7 @@ impl Reader {
     pub async fn read_range(
         &self,
         range: Range<u64>,
-        may_promote: bool,
+        caching: Caching,
         caller: &dyn Caller,
     ) -> Result<Parts, IoError> {
         if range.is_empty() {
@@ -148,7 +147,7 @@ impl Reader {
         loop {
             // The map is asked afresh: the blocks may have been cleaned or rewritten, and their extent deleted.
             let runs = self.runs_of(blocks.clone()).await?;
-            match self.read_runs(&runs, may_promote).await {
+            match self.read_runs(&runs, caching).await {
                 Ok(parts) => return Ok(cut_to(&range, parts)),
                 Err((at, failure)) => Box::pin(retry.after(&self.extent_reader, at, failure)).await?,
             }
@@ -156,11 +155,11 @@ impl Reader {
         }
     }
 
-    async fn read_runs(&self, runs: &[Run], may_promote: bool) -> Result<Parts, (Location, Failure)> {
+    async fn read_runs(&self, runs: &[Run], caching: Caching) -> Result<Parts, (Location, Failure)> {
         if let [only] = *runs {
-            return self.read_run(only, may_promote).await;
+            return self.read_run(only, caching).await;
         }
-        Box::pin(self.read_together(runs, may_promote)).await
+        Box::pin(self.read_together(runs, caching)).await
     }
 
     async fn runs_of(&self, blocks: Range<u64>) -> Result<SmallVec<[Run; 2]>, IoError> {
@@ -180,11 +179,11 @@ impl Reader {
         Ok(runs)
     }
 
-    async fn read_run(&self, run: Run, may_promote: bool) -> Result<Parts, (Location, Failure)> {
+    async fn read_run(&self, run: Run, caching: Caching) -> Result<Parts, (Location, Failure)> {
         let Some(first) = run.location else {
             return Ok(Parts::from_iter([Bytes::from_static(&ZEROS[..run.count as usize * BLOCK_BYTES])]));
         };
-        let want = self.options_for(run.block, first, may_promote);
+        let want = self.options_for(&run, first, caching);
         let fetched = self.extent_reader.fetch(first, run.count, want).await;
         fetched.and_then(|slots| self.blocks_in(&slots, run)).map_err(|failure| (first, failure))
     }
@@ -199,23 +198,5 @@ impl Reader {
             Ok(slots.slice_ref(&slot[..BLOCK_BYTES]))
         };
         run.blocks().zip(slots.chunks(SLOT_BYTES)).map(block_in).collect()
-    }
-
-    /// Names the block's neighbours that one seek would also bring in.
-    fn options_for(&self, block: u64, at: Location, may_promote: bool) -> ReadOptions {
-        let mut want = ReadOptions::plain(Class::Client);
-        if !may_promote {
-            return want;
-        }
-        want.block = block;
-        want.heat = self.heat.borrow().of(self.ownership.info.id, block);
-        if let Ok(Some(leaf)) = self.map.borrow().page(PageKey::Leaf(block / page::FANOUT)) {
-            let first = (block % page::FANOUT / GRANULE_BLOCKS * GRANULE_BLOCKS) as usize;
-            let granule = leaf[first..first + GRANULE_BLOCKS as usize].iter().flatten();
-            granule
-                .filter(|other| other.extent() == at.extent())
-                .for_each(|other| want.add_neighbour(at, *other));
-        }
-        want
     }
 }

@@ -5,11 +5,10 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
+use weir_cache::volume::GRANULE_BLOCKS;
 use weir_core::{Heat, NodeId};
-use weir_wire::node::Class;
 
-use super::Reader;
-use super::heat::GRANULE_BLOCKS;
+use super::{Caching, Reader, Run};
 use crate::extents::Location;
 use crate::fetch::{HotBlocks, ReadOptions, WORTH_A_READ};
 use crate::map::{PageKey, page};
@@ -41,14 +40,8 @@ pub async fn rewarm(readers: Vec<Rc<Reader>>, fallen: Vec<NodeId>) {
     }
     hot.sort_by_key(|&(heat, ..)| Reverse(heat));
     let read = async |(_, reader, block): (Heat, &Rc<Reader>, u64)| {
-        if reader.ownership.cell.nodes.are_overloaded() {
-            return;
-        }
-        let found = reader.map.borrow().locate(block);
-        if let (Ok(Some(at)), false) = (found, reader.ownership.is_closed()) {
-            let mut want = reader.options_for(block, at, true);
-            want.class = Class::Warming;
-            let _ = reader.extent_reader.fetch(at, 1, want).await;
+        if !reader.ownership.cell.nodes.are_overloaded() {
+            reader.warm(block..block + 1).await;
         }
     };
     stream::iter(hot).for_each_concurrent(READS_AT_ONCE, read).await;
@@ -57,7 +50,9 @@ pub async fn rewarm(readers: Vec<Rc<Reader>>, fallen: Vec<NodeId>) {
 impl HotBlocks for Reader {
     fn near(&self, block: u64, node: NodeId) -> Vec<(Location, ReadOptions)> {
         let hot = self.hot_blocks_on(&[node], block / page::FANOUT).into_iter();
-        hot.map(|(_, block, at)| (at, self.options_for(block, at, true))).collect()
+        let options =
+            |block, at| self.options_for(&Run { block, count: 1, location: Some(at) }, at, Caching::Repeat);
+        hot.map(|(_, block, at)| (at, options(block, at))).collect()
     }
 }
 
@@ -70,7 +65,7 @@ impl Reader {
             .step_by(GRANULE_BLOCKS as usize)
             .zip(entries.chunks(GRANULE_BLOCKS as usize))
         {
-            let heat = self.heat.borrow().of(self.ownership.info.id, first);
+            let heat = self.heat_of(first);
             let mut last_extent = None;
             for (block, at) in (first..)
                 .zip(granule)

@@ -33,6 +33,7 @@ pub use request::{Reply, Request};
 use stats::IoStats;
 use tokio::sync::Semaphore;
 use turns::Turns;
+use weir_cache::volume::ReadCounts;
 use weir_core::{ExtentNumber, SessionId};
 use weir_host::{Host, Instant, Signal};
 use weir_wire::control::{Activity, ExtentState, Grant, Origin, Renew};
@@ -48,19 +49,19 @@ use crate::log::Log;
 use crate::map::PagedMap;
 pub use crate::ownership::VolumeLimits;
 use crate::ownership::{Ownership, Phase};
-use crate::read::{MAX_BLOCKS_AHEAD, Reader, Sketch};
+use crate::read::{MAX_BLOCKS_AHEAD, Reader};
 use crate::scheduler::Scheduler;
 
 /// A volume that nobody has used for this long gives back the memory of its map.
 const DORMANT_AFTER: Duration = Duration::from_secs(60);
-/// The heat sketch is sized like the map cache, since both grow with the working set.
-const MAP_BYTES_PER_SKETCH_BYTE: u64 = 16;
+/// The table of read counts is sized like the map cache, since both grow with the working set.
+const MAP_BYTES_PER_READ_COUNT_BYTE: u64 = 16;
 
 /// What the volumes of one thread share.
 pub struct Resources {
     host: Host,
     pub scheduler: Rc<Scheduler>,
-    pub heat: Rc<RefCell<Sketch>>,
+    pub read_counts: Rc<RefCell<ReadCounts>>,
     blocks_ahead: Arc<Semaphore>,
     /// The memory that the fragments of partial blocks take.
     partial_bytes: Rc<Cell<u64>>,
@@ -71,7 +72,7 @@ impl Resources {
         Self {
             host: host.clone(),
             scheduler: Rc::new(Scheduler::new(host)),
-            heat: Rc::new(Sketch::new(map_cache_bytes / MAP_BYTES_PER_SKETCH_BYTE).into()),
+            read_counts: Rc::new(ReadCounts::new(map_cache_bytes / MAP_BYTES_PER_READ_COUNT_BYTE).into()),
             blocks_ahead: Arc::new(Semaphore::new(MAX_BLOCKS_AHEAD)),
             partial_bytes: Rc::default(),
         }
@@ -130,7 +131,7 @@ impl Volume {
     }
 
     fn assemble(resources: &Resources, ownership: Rc<Ownership>, grant: &Grant) -> Self {
-        let Resources { host, scheduler, heat, blocks_ahead, partial_bytes } = resources;
+        let Resources { host, scheduler, read_counts, blocks_ahead, partial_bytes } = resources;
         let extents = Rc::new(Extents::new(ownership.clone(), grant));
         let extent_reader = Rc::new(ExtentReader::new(ownership.clone(), extents.clone()));
         let log = Rc::new(Log::new(host));
@@ -139,7 +140,7 @@ impl Volume {
             ownership.clone(),
             map.clone(),
             extent_reader.clone(),
-            heat.clone(),
+            read_counts.clone(),
             blocks_ahead.clone(),
         );
         let accounting = Rc::new(Accounting::new(ownership.clone(), extents.clone(), map.clone()));

@@ -20,6 +20,7 @@ use crate::caller::Caller;
 use crate::error::IoError;
 use crate::log::Need;
 use crate::map::Overlay;
+use crate::read::Caching;
 
 /// Returns the bytes of its first block before `range`, and those of its last block after it.
 fn gaps_around(range: &Range<u64>) -> [Range<u64>; 2] {
@@ -84,7 +85,7 @@ impl Volume {
 
     async fn read_gap(&self, gap: Range<u64>, caller: &dyn Caller) -> Result<Vec<u8>, IoError> {
         let overlay = self.map.borrow().partial().overlay(gap);
-        let underneath = self.reader.read_range(overlay.uncovered(), false, caller).await?;
+        let underneath = self.reader.read_range(overlay.uncovered(), Caching::Ignore, caller).await?;
         Ok(overlay.lay_over(underneath).concat())
     }
 

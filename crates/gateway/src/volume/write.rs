@@ -112,7 +112,13 @@ impl Volume {
         need: Need,
         caller: &Rc<dyn Caller>,
     ) -> Result<(), AppendError> {
-        self.log.append(slots, self.reader.heat_of_each(blocks), need, Some(caller.clone())).await.map(drop)
+        let heat_of = |(block, slot)| match Record::of(slot, self.ownership.info.id) {
+            Some(Record::Block(_)) => self.reader.heat_of(block),
+            // A part of a block is served from memory, so its slot is never read.
+            _ => Heat::COLD,
+        };
+        let heat = blocks.zip(slots.chunks(SLOT_BYTES)).map(heat_of).collect();
+        self.log.append(slots, heat, need, Some(caller.clone())).await.map(drop)
     }
 
     pub(super) async fn write_zeros(
@@ -176,9 +182,7 @@ impl Volume {
         let mapped = self.map.borrow().mapped_among(blocks);
         for block in mapped {
             let old = self.map.borrow_mut().set(block, None);
-            if let Some(old) = old.filter(|_| self.reader.heat_of(block) > Heat::COLD) {
-                self.extent_reader.cool(old);
-            }
+            old.inspect(|&old| self.reader.invalidate(block, old, false));
         }
     }
 
@@ -188,10 +192,8 @@ impl Volume {
             match Record::of(slot, self.ownership.info.id) {
                 Some(Record::Block(block)) => {
                     let old = self.map.borrow_mut().set_or_defer(block, first.plus(index as u32));
-                    if let Some(old) = old.filter(|_| heat.get(index).is_some_and(|&heat| heat > Heat::COLD))
-                    {
-                        self.extent_reader.cool(old);
-                    }
+                    // Records that are replayed come without heat. Their old versions were invalidated long ago.
+                    old.filter(|_| !heat.is_empty()).inspect(|&old| self.reader.invalidate(block, old, true));
                 }
                 Some(Record::Partial(bytes)) => self.apply_partial(&bytes, slot),
                 Some(Record::Trim(blocks)) => self.unmap(&blocks),

@@ -193,7 +193,7 @@ impl<'a> Reader<'a> {
             (LAST_LIMIT, ReadError::Gone)
         };
         let count = range.end - range.start;
-        let read = Read { piece, at: range.start, count, class: self.class, granule: None };
+        let read = Read { piece, at: range.start, count, class: self.class, promotion: None };
         match peers.call(address, &read, Bytes::new(), limit).await {
             Ok((Ok(()), slots)) if slots.len() as u64 == slot::bytes_of(count) => {
                 match compute.first_damaged(&slots).await {

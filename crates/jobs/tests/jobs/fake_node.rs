@@ -51,8 +51,8 @@ impl FakeNode {
         }
     }
 
-    fn read(&mut self, Read { piece, at, count, granule, .. }: Read) -> Result<Bytes, NodeError> {
-        assert!((1..=MAX_CALL_SLOTS).contains(&count) && granule.is_none());
+    fn read(&mut self, Read { piece, at, count, promotion, .. }: Read) -> Result<Bytes, NodeError> {
+        assert!((1..=MAX_CALL_SLOTS).contains(&count) && promotion.is_none());
         self.reads += 1;
         self.refusals.pop().map_or(Ok(()), Err)?;
         let whole = self.pieces.get(&piece).ok_or(NodeError::Absent)?;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use weir_core::{Heat, Incarnation, PieceId, Stamp, StoreId, slot};
+use weir_core::{Heat, Incarnation, PieceId, Promotion, Stamp, StoreId, slot};
 use weir_wire::node::*;
 
 use crate::rig::*;
@@ -180,12 +180,22 @@ fn numbers_out_of_range_get_errors() {
     let rig = Rig::small(1);
     rig.put(1, 8).unwrap();
     let (piece, max) = (PieceId(1), u32::MAX);
-    let read = |at, count| Read { piece, at, count, class: Class::Client, granule: None };
+    let read = |at, count| Read { piece, at, count, class: Class::Client, promotion: None };
     assert_eq!([read(max, 1), read(0, max)].map(|read| rig.call(&read)), [Err(NodeError::Invalid); 2]);
     assert_eq!(rig.append(2, max, 0..1), Err(NodeError::Invalid));
     assert_eq!(rig.call(&Mend { piece, capacity_slots: max, at: max }), Err(NodeError::Invalid));
-    rig.read_with(1, 0..1, Some(Granule { heat: Heat::HOTTEST, first: max, members: max })).unwrap();
-    rig.call(&Cool { slots: vec![(piece, max)] });
+    rig.read_with(
+        1,
+        0..1,
+        Some(Promotion {
+            before: max,
+            after: !0,
+            granule_reach: (255, 255),
+            ..Promotion::alone(Heat::HOTTEST)
+        }),
+    )
+    .unwrap();
+    rig.call(&Invalidate { ranges: vec![(piece, max - 1..max), (piece, max..max), (piece, 0..max)] });
     assert_eq!(rig.settle(&[(1, max)], &[]), [1]);
     assert!(!rig.fence(1, Incarnation(0)).unwrap().witness);
 }

@@ -8,8 +8,8 @@ use futures::future::LocalBoxFuture;
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
-use weir_core::{Heat, PieceId};
-use weir_wire::node::{Class, Granule, NodeError, Read};
+use weir_core::{Heat, PieceId, Promotion};
+use weir_wire::node::{Class, NodeError, Read};
 use weir_wire::rpc::{Call, Pending};
 use weir_world::{DiskFaults, Drive};
 
@@ -91,7 +91,12 @@ impl History {
                 let piece = self.pieces.get_mut(&id)?;
                 let indices = piece.sent..piece.capacity.min(piece.sent + 1 + size * size / 400);
                 piece.sent = indices.end;
-                let append = self.rig.send_append(id, piece.capacity, indices.clone(), Heat(size as u8 % 3));
+                let append = self.rig.send_append(
+                    id,
+                    piece.capacity,
+                    indices.clone(),
+                    [Heat::COLD, Heat::UNREAD, Heat::of_reads(1)][size as usize % 3],
+                );
                 self.expect(append, Confirmed::Length(id, indices.end));
             }
             10 => {
@@ -116,8 +121,13 @@ impl History {
         let id = self.pick(|piece| piece.promised > 0)?;
         let at = self.rng.random_range(0..self.pieces[&id].promised);
         let count = (1 + size % 9).min(self.pieces[&id].promised - at);
-        let granule = Some(Granule { heat: Heat(size as u8), first: at / 8 * 8, members: self.rng.random() });
-        let read = Read { piece: PieceId(id), at, count, class: Class::Client, granule };
+        let promotion = Some(Promotion {
+            before: self.rng.random(),
+            after: self.rng.random(),
+            granule_reach: (4, 4),
+            ..Promotion::alone(Heat::of_reads(size as u8))
+        });
+        let read = Read { piece: PieceId(id), at, count, class: Class::Client, promotion };
         let check = move |reply| {
             match reply {
                 Ok((Ok(()), got)) => assert!(got == slots(id, at..at + count), "piece {id} is wrong at {at}"),

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use weir_core::{Heat, PieceId};
+use weir_core::{Heat, PieceId, Promotion};
 use weir_wire::node::*;
 
 use crate::rig::*;
@@ -16,7 +16,11 @@ fn gather(rig: &Rig, wanted: &[(u64, Range<u32>)], heat: Option<Heat>) -> Result
         at: indices.start,
         count: indices.len() as u32,
         class: Class::Client,
-        granule: heat.map(|heat| Granule { heat, first: indices.start, members: 0b111 }),
+        promotion: heat.map(|heat| Promotion {
+            after: 0b11,
+            granule_reach: (0, 2),
+            ..Promotion::alone(heat)
+        }),
     };
     let (call, started) = (Gather { reads: wanted.iter().map(read).collect() }, rig.world.elapsed());
     let (outcome, got) = rig.world.block_on(rig.link.call_with(&call, Bytes::new())).unwrap();
@@ -32,21 +36,20 @@ fn slots_come_in_the_order_asked_from_wherever_they_are() {
     rig.put(1, 200).unwrap();
     rig.put(2, 20).unwrap();
     rig.append(3, 64, 0..10).unwrap();
-    rig.read_with(1, 12..14, Some(Granule { heat: Heat(5), first: 12, members: 0 })).unwrap();
+    rig.read_with(1, 12..14, Some(Promotion::alone(Heat::of_reads(5)))).unwrap();
     let wanted = [(1, 150..152), (3, 7..9), (1, 13..20), (2, 0..20), (1, 12..13), (1, 5..15), (3, 0..1)];
-    for heat in [None, Some(Heat(5)), None] {
+    for heat in [None, Some(Heat::of_reads(5)), None] {
         gather(&rig, &wanted, heat).unwrap();
     }
 }
 
 #[test]
-#[ignore = "there is no cache yet"]
 fn misses_that_lie_close_share_one_seek_and_are_promoted_with_their_granules() {
     let rig = Rig::new(1, config(16, 2048, true));
     rig.put(1, 128).unwrap();
     let every_eighth = |skipped| Vec::from_iter((skipped..128).step_by(8).map(|at| (1, at..at + 1)));
     // A seek takes 2 to 14 ms, and there are sixteen reads.
-    assert!(gather(&rig, &every_eighth(0), Some(Heat(5))).unwrap() < Duration::from_millis(20));
+    assert!(gather(&rig, &every_eighth(0), Some(Heat::of_reads(5))).unwrap() < Duration::from_millis(20));
     rig.world.run_for(SECOND / 10);
     assert!(gather(&rig, &every_eighth(2), None).unwrap() < Duration::from_millis(2));
     assert_eq!(rig.next_heartbeat().counters.promoted_bytes, weir_core::slot::bytes_of(48));
@@ -56,7 +59,7 @@ fn misses_that_lie_close_share_one_seek_and_are_promoted_with_their_granules() {
 fn damage_fails_a_call_only_if_no_place_has_a_slot_that_it_wants() {
     let rig = Rig::small(1);
     rig.put(1, 20).unwrap();
-    gather(&rig, &[(1, 10..11)], Some(Heat(5))).unwrap();
+    gather(&rig, &[(1, 10..11)], Some(Heat::of_reads(5))).unwrap();
     rig.world.run_for(SECOND / 10);
     rig.flip("slow", 1, 2);
     gather(&rig, &[(1, 0..2), (1, 3..5), (1, 10..11)], None).unwrap();
@@ -81,7 +84,7 @@ fn separate_reads_that_wait_for_a_spindle_share_seeks_and_are_charged_for_the_ga
     rig.put(1, 400).unwrap();
     let started = rig.world.elapsed();
     let send = |at| {
-        let read = Read { piece: PieceId(1), at, count: 2, class: Class::Client, granule: None };
+        let read = Read { piece: PieceId(1), at, count: 2, class: Class::Client, promotion: None };
         (at, rig.link.call_with(&read, Bytes::new()))
     };
     for (at, answer) in (0..40).rev().map(|nth| send(nth * 10)).collect::<Vec<_>>() {

@@ -3,6 +3,7 @@
 mod calls;
 mod crashes;
 mod damage;
+mod flash;
 mod formats;
 mod gather;
 mod rig;

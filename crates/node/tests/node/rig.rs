@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
-use weir_core::{Heat, Incarnation, PieceId, ReignId, Stamp, StoreId, slot};
+use weir_core::{Heat, Incarnation, PieceId, Promotion, ReignId, Stamp, StoreId, slot};
 use weir_device::{LocalDisks, StandInModel};
 use weir_node::Config;
 use weir_wire::control::{ControlCall, Heartbeat, Settings, Welcome};
@@ -174,15 +174,15 @@ impl Rig {
         self.wait(self.link.call_with(&mend, slots(piece, indices)))
     }
 
-    /// Panics on a wrong answer. Without heat, it promotes nothing.
+    /// Panics on a wrong answer.
     pub fn read_with(
         &self,
         piece: u64,
         indices: Range<u32>,
-        granule: Option<Granule>,
+        promotion: Option<Promotion>,
     ) -> Result<(), NodeError> {
         let (at, count) = (indices.start, indices.len() as u32);
-        let read = Read { piece: PieceId(piece), at, count, class: Class::Client, granule };
+        let read = Read { piece: PieceId(piece), at, count, class: Class::Client, promotion };
         let (outcome, got) = self.world.block_on(self.link.call_with(&read, Bytes::new())).unwrap();
         outcome
             .map(|()| assert!(got == slots(piece, indices.clone()), "piece {piece} is wrong in {indices:?}"))

@@ -1,7 +1,7 @@
 //! Repair keeps its share of a node that has more of any other work than it can do.
 
 use futures::FutureExt;
-use weir_core::{Heat, PieceId, Scheme};
+use weir_core::{Heat, PieceId, Promotion, Scheme};
 use weir_device::LocalDisks;
 use weir_wire::node::*;
 
@@ -19,7 +19,7 @@ fn holding_a_piece() -> Rig {
 }
 
 fn read(at: u32, count: u32, class: Class) -> Read {
-    Read { piece: PieceId(1), at, count, class, granule: None }
+    Read { piece: PieceId(1), at, count, class, promotion: None }
 }
 
 fn assert_repairs_at_once(rig: &Rig) {
@@ -39,8 +39,8 @@ fn assert_repairs_at_once(rig: &Rig) {
 fn a_repair_does_not_wait_for_a_promotion_that_is_queued_behind_other_clients() {
     let rig = holding_a_piece();
     let _backlog: Vec<_> = (0..1000).map(|_| rig.link.call(&read(500, 1, Class::Client))).collect();
-    let granule = Some(Granule { heat: Heat(5), first: 0, members: !0 });
-    let _promoting = rig.link.call(&Read { granule, ..read(0, 1, Class::Client) });
+    let promotion = Some(Promotion { after: u32::MAX.into(), ..Promotion::alone(Heat::of_reads(5)) });
+    let _promoting = rig.link.call(&Read { promotion, ..read(0, 1, Class::Client) });
     assert_repairs_at_once(&rig);
 }
 

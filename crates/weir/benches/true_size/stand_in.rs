@@ -226,7 +226,8 @@ impl StandIn {
             NodeCall::Witness(_, to) => to.reply(Ok(())),
             NodeCall::Probe(_, to) => to.reply(Ok(())),
             NodeCall::Warm(_, to) => to.reply(()),
-            NodeCall::Cool(_, to) => to.reply(()),
+            NodeCall::Invalidate(_, to) => to.reply(Vec::new()),
+            NodeCall::ListHeat(_, to) => to.reply(Vec::new()),
             NodeCall::DiskCommand(_, to) => to.reply(Ok(())),
             NodeCall::Limp(_, to) => to.reply(()),
         }

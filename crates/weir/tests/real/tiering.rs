@@ -11,12 +11,13 @@ use crate::support::{Cluster, eventually, items, node, pattern, spec};
 const NODES: [&str; 4] = ["n0", "n1", "n2", "n3"];
 
 /// Node i has machine i and rack i. Gateway i shares that machine, and gateway 4 + i only that rack.
+/// Gateway 8 is near none.
 fn labelled() -> Cluster {
     let on = |i| format!("machine = \"m{i}\"\nrack = \"r{i}\"\n");
     let nodes = (0..4).map(|i| format!("[[nodes]]\ncapacity = \"256MiB\"\nflash = \"32MiB\"\n{}", on(i)));
     let beside = (0..4).map(|i| format!("[[gateways]]\n{}", on(i)));
     let nearby = (0..4).map(|i| format!("[[gateways]]\nmachine = \"host{i}\"\nrack = \"r{i}\"\n"));
-    let tables: String = nodes.chain(beside).chain(nearby).collect();
+    let tables: String = nodes.chain(beside).chain(nearby).chain(["[[gateways]]\n".into()]).collect();
     Cluster::start(&spec(&format!("encode_after = \"1s\"\n{tables}"), &[]))
 }
 
@@ -36,30 +37,34 @@ fn a_hot_block_is_on_the_flash_nearest_its_reader_and_follows_when_the_reader_mo
     // A volume of 1 MiB would have it in four slivers, which the cleaner joins, on other nodes, whenever it rests.
     cluster.run("volume create hot --size 64MiB --copies 3 --stripe none");
     let written =
-        cluster.attach("g0", "hot", async |client| client.write(0, pattern("hot", 0..1 << 20).into()).await);
+        cluster.attach("g8", "hot", async |client| client.write(0, pattern("hot", 0..1 << 16).into()).await);
     written.unwrap();
     let status = cluster.await_status("the journals are on the slow tier", |status| {
         let written = status["counters"]["slow_written_bytes"].as_u64().unwrap();
-        written >= 3 << 20 && NODES.iter().all(|name| node(status, name)["load"]["undrained_bytes"] == 0)
+        written >= 3 << 16 && NODES.iter().all(|name| node(status, name)["load"]["undrained_bytes"] == 0)
     });
-    assert_eq!(caching(&status), BTreeSet::new());
 
     // The log's first extent has the first block.
     let extents = cluster.json("extents");
     let index_of = |name: &Value| NODES.iter().position(|node| name == node).unwrap();
     let holders: Vec<_> = items(&extents[0]["nodes"]).iter().map(index_of).collect();
 
+    // What was written is kept by the copy that its writer would read, which is the first if none is near.
+    let mut expected = BTreeSet::from([NODES[holders[0]]]);
+    if has_gone_around(&cluster, "g8", NODES[holders[0]]) {
+        expected.extend(holders.iter().map(|&holder| NODES[holder]));
+    }
+    assert!(caching(&status).is_subset(&expected), "{:?}", caching(&status));
+
     // The last two copies, because the first is the one that a reader without labels would choose.
-    let (mut owner, mut expected) = ("g0".to_owned(), BTreeSet::new());
+    let mut owner = "g8".to_owned();
     for (holder, reader) in [(holders[2], holders[2]), (holders[1], 4 + holders[1])] {
         let reader = format!("g{reader}");
         if reader != owner {
             cluster.signal(&owner, Signal::TERM);
             eventually("the old reader has gone", || !cluster.is_alive(&owner));
-            // Any gateway may adopt the volume meanwhile, and only a write would take it from there.
-            cluster
-                .attach(&reader, "hot", async |client| client.write(32 << 20, vec![1; 4096].into()).await)
-                .unwrap();
+            // Any gateway may adopt the volume meanwhile, and only a change would take it from there.
+            cluster.attach(&reader, "hot", async |client| client.trim(32 << 20, 4096).await).unwrap();
         }
         let status = cluster.await_status("the nearest copy is promoted", |status| {
             read_again_and_again(&cluster, &reader);

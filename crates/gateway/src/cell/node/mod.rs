@@ -2,6 +2,7 @@
 //! or append to it. The gateway's own judgement is its [`health`].
 
 pub(super) mod health;
+mod invalidations;
 mod probing;
 mod silence;
 
@@ -11,10 +12,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use health::Health;
-use weir_core::{Distance, Incarnation, Labels, NodeId, PieceId, slot};
+use invalidations::DeadRange;
+pub use invalidations::{HeatListener, Listening};
+use weir_core::{Distance, Incarnation, Labels, NodeId, slot};
 use weir_host::{Host, Instant, Signal};
 use weir_wire::control::NodeView;
-use weir_wire::node::{Append, Cool, JournalRoom};
+use weir_wire::node::{Append, JournalRoom};
 use weir_wire::rpc::{Call, Link, Pending, Relays};
 use weir_wire::status::NodeState;
 
@@ -26,7 +29,6 @@ use super::rtt::RttEstimator;
 const ABOVE_WATERMARK_FOR: Duration = Duration::from_millis(200);
 /// A lagging node's window is full while it owes this gateway answers for this many slots.
 const LAGGING_WINDOW_SLOTS: u32 = 256;
-const MAX_COOLED_SLOTS: usize = 64;
 
 struct Links {
     urgent: Link,
@@ -53,7 +55,7 @@ pub struct Node {
     ejections: Rc<Signal>,
     rtt: Rc<RttEstimator>,
     reference: Rc<ReferenceProbe>,
-    cooled: RefCell<Vec<(PieceId, u32)>>,
+    dead_ranges: RefCell<Vec<DeadRange>>,
 }
 
 /// An append, which counts against its node's window until it is dropped.
@@ -99,7 +101,7 @@ impl Node {
             ejections,
             rtt,
             reference,
-            cooled: RefCell::default(),
+            dead_ranges: RefCell::default(),
         }
     }
 
@@ -239,20 +241,5 @@ impl Node {
 
     pub fn call_in_bulk<C: Call>(&self, call: &C, payload: Bytes) -> Pending<C> {
         self.links.borrow().bulk.call_with(call, payload)
-    }
-
-    /// Tells the node, soon, that a slot which may be on its flash is dead.
-    pub fn cool(&self, piece: PieceId, at: u32) {
-        self.cooled.borrow_mut().push((piece, at));
-        if self.cooled.borrow().len() >= MAX_COOLED_SLOTS {
-            self.send_cooled();
-        }
-    }
-
-    pub(super) fn send_cooled(&self) {
-        let slots = self.cooled.take();
-        if !slots.is_empty() && !self.is_ejected() {
-            drop(self.call(&Cool { slots }, Bytes::new()));
-        }
     }
 }

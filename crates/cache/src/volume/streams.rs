@@ -67,7 +67,7 @@ impl<W: Clone> Sweeps<W> {
         now: Instant,
         read_ahead: impl FnOnce(Range<u64>, Stride) -> Option<W>,
     ) -> Option<Claim<W>> {
-        let Some(found) = self.streams.iter().position(|stream| stream.blocks.end == blocks.start) else {
+        let Some(found) = self.streams.iter().position(|stream| stream.is_continued_by(blocks)) else {
             if self.streams.len() == MAX_STREAMS {
                 // Random reads come and go in one place, and leave the sweeps among them alone.
                 let victim = self.streams.iter().position(|stream| stream.requests == 1).unwrap_or(0);
@@ -78,12 +78,13 @@ impl<W: Clone> Sweeps<W> {
         };
         self.streams[found..].rotate_left(1);
         let stream = self.streams.last_mut().expect("one was found");
+        let next_start = blocks.end - (stream.blocks.end - blocks.start);
         stream.continue_to(blocks.end, now);
         if stream.requests < SWEEP_REQUESTS || blocks.end - stream.blocks.start < SWEEP_BLOCKS {
             return None;
         }
-        let claim = stream.claim(blocks);
-        if let Some(next) = stream.window_due_after(blocks) {
+        let claim = stream.claim(blocks, next_start);
+        if let Some(next) = stream.window_due_after(blocks, next_start) {
             stream.windows.extend(read_ahead(next.clone(), stream.stride).map(|window| (next, window)));
         }
         Some(claim)
@@ -102,6 +103,11 @@ impl<W: Clone> Stream<W> {
         Self { blocks, requests: 1, continued_at: now, lap, stride: Stride::SLOW, windows: Vec::new() }
     }
 
+    /// On a disk whose partitions are not aligned, each request begins in the block in which the last one ended.
+    fn is_continued_by(&self, blocks: &Range<u64>) -> bool {
+        blocks.contains(&self.blocks.end) && self.blocks.end - blocks.start <= 1
+    }
+
     fn continue_to(&mut self, end: u64, now: Instant) {
         (self.blocks.end, self.requests, self.continued_at) = (end, self.requests.saturating_add(1), now);
         if end - self.lap.1 >= LAP_BLOCKS {
@@ -111,19 +117,20 @@ impl<W: Clone> Stream<W> {
         }
     }
 
-    fn claim(&mut self, blocks: &Range<u64>) -> Claim<W> {
+    /// The next read is expected to begin at `next_start`.
+    fn claim(&mut self, blocks: &Range<u64>, next_start: u64) -> Claim<W> {
         let share = |(held, window): &(Range<u64>, W)| {
             let share = held.start.max(blocks.start)..held.end.min(blocks.end);
             (!share.is_empty()).then(|| (share, window.clone()))
         };
         let claim: Claim<W> = self.windows.iter().filter_map(share).collect();
-        self.windows.retain(|(held, _)| held.end > blocks.end);
+        self.windows.retain(|(held, _)| held.end > next_start);
         let claimed: u64 = claim.iter().map(|(share, _)| share.end - share.start).sum();
         if claimed == blocks.end - blocks.start { claim } else { Claim::new() }
     }
 
-    fn window_due_after(&self, blocks: &Range<u64>) -> Option<Range<u64>> {
-        let from = self.windows.last().map_or(blocks.end, |(held, _)| held.end);
+    fn window_due_after(&self, blocks: &Range<u64>, next_start: u64) -> Option<Range<u64>> {
+        let from = self.windows.last().map_or(next_start, |(held, _)| held.end);
         let needs_help = blocks.end - blocks.start < self.stride.blocks / 2;
         (needs_help && from < blocks.end + self.stride.blocks * self.stride.windows)
             .then(|| from..from + self.stride.blocks)
@@ -161,6 +168,16 @@ mod tests {
         let (windows, served) = sweep(17, Duration::from_millis(1));
         assert!(windows.is_sorted_by(|one, next| one.end == next.start));
         assert_eq!((windows[0].start, served), (8 * 17, 192));
+    }
+
+    #[test]
+    fn a_sweep_whose_requests_share_their_first_and_last_blocks_is_read_ahead_of() {
+        let mut sweeps = Sweeps::default();
+        let mut is_served = |step: &u64| {
+            let claim = sweeps.follow(&(step * 16..step * 16 + 17), Instant(0), |_, _| Some(()));
+            claim.is_some_and(|claim| !claim.is_empty())
+        };
+        assert_eq!((0..200).filter(|step| is_served(step)).count(), 192);
     }
 
     #[test]

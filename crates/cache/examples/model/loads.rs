@@ -1,0 +1,87 @@
+//! Synthetic loads. Each is counted only after it has warmed the cache.
+
+use std::time::Duration;
+
+use rand::distr::weighted::WeightedIndex;
+use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
+use rand_distr::Zipf;
+use weir_cache::volume::GRANULE_BLOCKS;
+
+use crate::{Load, Request};
+
+const BLOCKS_PER_MIB: u64 = 256;
+
+pub fn named(name: &str) -> Option<Load> {
+    let mut rng = SmallRng::seed_from_u64(1);
+    let (name, skew) =
+        name.split_once('@').map_or(Some((name, 1.4)), |(name, skew)| Some((name, skew.parse().ok()?)))?;
+    if name == "main-job" {
+        return Some(main_job(skew, &mut rng));
+    }
+    // The rest use ten volumes of 128 MiB, a working set of 346 MiB in scattered granules, and 266 MiB of flash.
+    let (volumes, volume_blocks, set) = (10, 128 * BLOCKS_PER_MIB, 346 * BLOCKS_PER_MIB / GRANULE_BLOCKS);
+    let mut granules: Vec<_> = (0..volumes * volume_blocks / GRANULE_BLOCKS).collect();
+    granules.shuffle(&mut rng);
+    let at = |block: u64, count, is_write| {
+        let first = block % volume_blocks;
+        Request { volume: (block / volume_blocks % volumes) as u32, is_write, blocks: first..first + count }
+    };
+    let read = |rank: u64| at(granules[rank as usize % granules.len()] * GRANULE_BLOCKS, 4, false);
+    let zipf = Zipf::new(set as f64, 0.99).expect("it is valid");
+    let mut next: Box<dyn FnMut(u64) -> Request> = match name {
+        "flat" => Box::new(|_| read(rng.random_range(0..set))),
+        "loop" => Box::new(|nth| read(nth % set)),
+        // The hot set is replaced three times over while it is counted.
+        "drift" => Box::new(|nth| read(rng.sample(zipf) as u64 + set * 40 - nth * set / 50_000)),
+        // Every fourth request belongs to a sweep of all the data, in requests of 64 KiB.
+        "sweeps" | "backup" => Box::new(|nth| match nth % 4 {
+            0 => at(nth * 4, 16, name == "backup"),
+            _ => read(rng.sample(zipf) as u64),
+        }),
+        _ => return None,
+    };
+    Some(Load {
+        volumes: volumes as u32,
+        volume_blocks,
+        flash_blocks: 266 * BLOCKS_PER_MIB,
+        gap: Duration::from_micros(400),
+        first_counted: 150_000,
+        requests: (0..300_000).map(&mut next).collect(),
+    })
+}
+
+/// A quarter of the main job: 750 volumes of 8 MiB, 70% reads, and a working set of 1.3 times flash. A fifth of the
+/// writes go where the reads go, and the rest to a set that is never read.
+fn main_job(skew: f64, rng: &mut SmallRng) -> Load {
+    const VOLUMES: u32 = 750;
+    const GRANULES: u64 = 256;
+    let (read_set, write_set) = (71, 38);
+    let layout = |_| {
+        let mut granules: Vec<_> = (0..GRANULES).collect();
+        granules.shuffle(rng);
+        granules
+    };
+    let layouts: Vec<_> = (0..VOLUMES).map(layout).collect();
+    // No volume has more than about 4% of the requests.
+    let volumes = WeightedIndex::new((1..=VOLUMES).map(|rank| f64::from(rank).powf(-1.3).min(0.062)));
+    let volumes = volumes.expect("the weights are positive");
+    let reads = Zipf::new(f64::from(read_set), skew).expect("the skew is valid");
+    let writes = Zipf::new(f64::from(write_set), 1.0).expect("it is valid");
+    let request = |_| {
+        let (volume, is_write) = (rng.sample(&volumes), rng.random_bool(0.3));
+        let rank =
+            if is_write && rng.random_bool(0.8) { 128.0 + rng.sample(writes) } else { rng.sample(reads) };
+        let block = layouts[volume][rank as usize] * GRANULE_BLOCKS + rng.random_range(0..GRANULE_BLOCKS);
+        Request { volume: volume as u32, is_write, blocks: block..block + 1 }
+    };
+    Load {
+        volumes: VOLUMES,
+        volume_blocks: GRANULES * GRANULE_BLOCKS,
+        flash_blocks: 1280 * BLOCKS_PER_MIB,
+        gap: Duration::from_secs(1) / 75_000,
+        first_counted: 3_600_000,
+        requests: (0..6_000_000).map(request).collect(),
+    }
+}

@@ -1,0 +1,58 @@
+//! The runs in one stretch of one piece, packed and in order.
+
+use std::ops::Range;
+
+use super::chunked::Chunked;
+use crate::run::{Key, Packed, Run, WINDOW_SLOTS};
+
+pub struct Window {
+    /// Its piece and its first slot.
+    key: Key,
+    runs: Chunked<Packed>,
+}
+
+impl Window {
+    pub fn key_for((piece, index): Key) -> Key {
+        (piece, index - index % WINDOW_SLOTS)
+    }
+
+    pub fn new(key: Key) -> Self {
+        Self { key, runs: Chunked::default() }
+    }
+
+    pub fn len(&self) -> usize {
+        self.runs.len()
+    }
+
+    pub fn get(&self, nth: usize) -> Run {
+        self.runs[nth].unpack(self.key)
+    }
+
+    /// The positions of the runs that have any of `slots`.
+    pub fn overlapping(&self, slots: &Range<u32>) -> Range<usize> {
+        let from = self.first_ending_after(slots.start);
+        let overlaps = |&nth: &usize| self.key.1 + self.runs[nth].offset() < slots.end;
+        from..from + (from..self.runs.len()).take_while(overlaps).count()
+    }
+
+    pub fn set(&mut self, nth: usize, run: Run) {
+        self.runs[nth] = Packed::new(run);
+    }
+
+    pub fn insert(&mut self, run: Run) {
+        self.runs.insert(self.first_ending_after(run.first), Packed::new(run));
+    }
+
+    /// The run must lie after all the others.
+    pub fn push(&mut self, run: Run) {
+        self.runs.insert(self.runs.len(), Packed::new(run));
+    }
+
+    pub fn remove(&mut self, positions: Range<usize>) {
+        self.runs.remove(positions);
+    }
+
+    pub fn first_ending_after(&self, index: u32) -> usize {
+        self.runs.partition_point(|run| self.key.1 + run.offset() + run.slots() <= index)
+    }
+}

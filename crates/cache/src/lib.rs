@@ -1,0 +1,28 @@
+//! What is kept on flash. This crate decides, and does no I/O.
+//!
+//! | Module | Holds |
+//! |---|---|
+//! | `cache` | A node's [`Cache`]: what it admits, and what it evicts for that |
+//! | `priority` | The one number that combines how often and how lately a run was read |
+//! | `probes` | The measurement of whether newcomers are read more than what they would evict |
+//! | `index`, `run`, `saved` | Where each cached slot is, in memory and in the pages that survive a restart |
+//! | `volume` | A gateway's side: recent reads, how much to prefetch, and sequential streams |
+//!
+//! `examples/model` runs all of it on traces and on synthetic loads, beside other policies.
+
+mod cache;
+mod index;
+mod priority;
+mod probes;
+mod promotion;
+mod run;
+mod saved;
+#[cfg(test)]
+mod tests;
+mod victims;
+pub mod volume;
+
+pub use cache::{Cache, Reserved};
+pub use index::Runs;
+pub use run::{MAX_RUN_SLOTS, Run};
+pub use saved::{SAVED_PAGE_BYTES, SavedPosition};

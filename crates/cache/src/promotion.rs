@@ -1,0 +1,40 @@
+//! Turns a gateway's [`Promotion`] into ranges of slots.
+
+use std::ops::Range;
+
+use smallvec::SmallVec;
+use weir_core::Promotion;
+
+pub type Ranges = SmallVec<[Range<u32>; 4]>;
+
+/// The slots that a read would bring to flash, in order.
+pub struct Wanted {
+    /// Those that are read, and the rest of their granules.
+    pub granules: Ranges,
+    pub prefetched: Ranges,
+}
+
+impl Wanted {
+    /// Leaves out any neighbours that are not among the `available` slots.
+    pub fn new(read: &Range<u32>, promotion: &Promotion, available: &Range<u32>) -> Self {
+        let before = (0..u32::BITS).rev().filter(|bit| promotion.before >> bit & 1 == 1);
+        let after =
+            (0..u128::BITS - promotion.after.leading_zeros()).filter(|bit| promotion.after >> bit & 1 == 1);
+        let slots = (before.filter_map(|bit| read.start.checked_sub(bit + 1)))
+            .chain(read.clone())
+            .chain(after.map(|bit| read.end + bit));
+        let (reach_before, reach_after) = promotion.granule_reach;
+        let granules = read.start.saturating_sub(reach_before.into())..read.end + u32::from(reach_after);
+
+        let mut wanted = Self { granules: Ranges::new(), prefetched: Ranges::new() };
+        for index in slots.filter(|index| available.contains(index)) {
+            let ranges =
+                if granules.contains(&index) { &mut wanted.granules } else { &mut wanted.prefetched };
+            match ranges.last_mut() {
+                Some(range) if range.end == index => range.end += 1,
+                _ => ranges.push(index..index + 1),
+            }
+        }
+        wanted
+    }
+}

@@ -1,0 +1,272 @@
+use std::collections::BTreeMap;
+
+use rand::distr::Distribution;
+use rand::distr::weighted::WeightedIndex;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use weir_core::{Heat, PieceId, Promotion, VolumeId};
+use weir_host::Instant;
+
+use crate::index::Index;
+use crate::priority::Priority;
+use crate::run::{Key, Origin, WINDOW_SLOTS};
+use crate::volume::{Locality, ReadCounts};
+use crate::{Cache, Reserved, Run, SAVED_PAGE_BYTES, SavedPosition};
+
+const GRANULE: u32 = 8;
+const PIECE: PieceId = PieceId(1);
+
+fn cache(granules: u32) -> Cache {
+    Cache::new(granules * GRANULE, SmallRng::seed_from_u64(1))
+}
+
+fn fill(cache: &mut Cache, reserved: Reserved) -> bool {
+    reserved.iter().for_each(|&run| cache.filled(run, true));
+    !reserved.is_empty()
+}
+
+fn offer(cache: &mut Cache, piece: PieceId, granule: u32, heat: Heat) -> bool {
+    let reserved = cache.offer(piece, granule * GRANULE, &[heat; GRANULE as usize]);
+    fill(cache, reserved)
+}
+
+fn full_of(heat: Heat, granules: u32) -> Cache {
+    let mut cache = cache(granules);
+    (0..granules).for_each(|granule| assert!(offer(&mut cache, PIECE, granule, heat)));
+    cache
+}
+
+/// Reads a granule through a gateway that remembers nothing. Returns whether it hit, and whether it was promoted.
+fn read(cache: &mut Cache, piece: PieceId, granule: u32) -> (bool, bool) {
+    let (slots, promotion) =
+        (granule * GRANULE..(granule + 1) * GRANULE, Promotion::alone(Heat::of_reads(1)));
+    if !cache.read(piece, slots.clone(), &promotion).is_empty() {
+        return (true, false);
+    }
+    let reserved = cache.promote(piece, slots, &promotion, 0..u32::MAX);
+    (false, fill(cache, reserved))
+}
+
+/// The hit ratio and the promotions for each read, once a cache of 1,000 granules is warm.
+fn replay(mut step: impl FnMut(&mut Cache, u32) -> u32) -> (f32, f32) {
+    const READS: u32 = 30_000;
+    let (mut cache, mut hits, mut promotions) = (cache(1000), 0, 0);
+    for nth in 0..2 * READS {
+        let granule = step(&mut cache, nth);
+        let (is_hit, is_promoted) = read(&mut cache, PIECE, granule);
+        hits += u32::from(is_hit && nth >= READS);
+        promotions += u32::from(is_promoted && nth >= READS);
+    }
+    (hits as f32 / READS as f32, promotions as f32 / READS as f32)
+}
+
+fn zipf() -> WeightedIndex<f64> {
+    WeightedIndex::new((1..=1300).map(|rank| f64::from(rank).powf(-0.99))).unwrap()
+}
+
+#[test]
+fn a_flat_load_or_a_loop_that_is_larger_than_flash_does_not_churn() {
+    let mut rng = SmallRng::seed_from_u64(2);
+    for (hit_ratio, promotions) in [replay(|_, _| rng.random_range(0..1300)), replay(|_, nth| nth % 1300)] {
+        assert!(hit_ratio > 0.75 && promotions < 0.04, "{hit_ratio}, {promotions}");
+    }
+}
+
+#[test]
+fn a_skewed_load_finds_its_way_to_flash() {
+    let (mut rng, zipf) = (SmallRng::seed_from_u64(2), zipf());
+    let (hit_ratio, promotions) = replay(|_, _| zipf.sample(&mut rng) as u32);
+    assert!(hit_ratio > 0.945 && promotions < 0.01, "{hit_ratio}, {promotions}");
+}
+
+#[test]
+fn a_guest_that_returns_to_what_it_has_just_read_finds_it_on_flash_even_after_a_flat_load() {
+    let mut rng = SmallRng::seed_from_u64(2);
+    // Each new granule is read twice, 200 reads apart.
+    let twice = |nth: u32| 2000 + nth / 2 - nth % 2 * 100;
+    let (hit_ratio, _) = replay(|_, nth| if nth < 20_000 { rng.random_range(0..1300) } else { twice(nth) });
+    assert!(hit_ratio > 0.49, "{hit_ratio}");
+}
+
+#[test]
+fn writes_are_kept_if_they_are_read_back() {
+    let (hit_ratio, _) = replay(|cache, nth| {
+        offer(cache, PIECE, nth + 200, Heat::UNREAD);
+        nth
+    });
+    assert!(hit_ratio > 0.95, "{hit_ratio}");
+}
+
+#[test]
+fn writes_that_nobody_reads_do_not_push_out_what_is_being_read() {
+    let (mut rng, zipf, mut kept) = (SmallRng::seed_from_u64(2), zipf(), 0);
+    let (hit_ratio, _) = replay(|cache, nth| {
+        kept += u32::from(offer(cache, PieceId(2), nth, Heat::UNREAD));
+        zipf.sample(&mut rng) as u32
+    });
+    assert!(hit_ratio > 0.945 && kept < 3000, "{hit_ratio}, {kept}");
+}
+
+#[test]
+fn carried_heat_only_needs_to_be_higher_than_the_victims() {
+    let mut cache = full_of(Heat::of_reads(5), 100);
+    assert!(!offer(&mut cache, PieceId(2), 0, Heat::of_reads(5)));
+    assert!(offer(&mut cache, PieceId(2), 0, Heat::of_reads(6)));
+}
+
+#[test]
+fn slots_that_are_demoted_serve_on_and_go_first() {
+    let mut cache = full_of(Heat::of_reads(9), 100);
+    cache.forget(PIECE, 0..GRANULE);
+    offer(&mut cache, PieceId(2), 0, Heat::of_reads(12));
+    assert_eq!(
+        cache.list_heat(PieceId(2)),
+        Vec::from_iter((0..GRANULE).map(|index| (index, Heat::of_reads(12))))
+    );
+    cache.demote(PieceId(2));
+    assert_eq!(cache.find(PieceId(2), 0..1).len(), 1);
+    assert!(offer(&mut cache, PieceId(3), 0, Heat::of_reads(1)));
+    assert_eq!(cache.find(PieceId(2), 0..1).len(), 0);
+}
+
+#[test]
+fn a_dead_slot_gives_up_its_room_and_its_neighbours_keep_theirs() {
+    let mut cache = full_of(Heat::of_reads(5), 1);
+    assert_eq!(cache.forget(PIECE, 3..4), Heat::of_reads(5));
+    let found: Vec<_> =
+        cache.find(PIECE, 0..GRANULE).iter().map(|run| (run.indices(), run.address)).collect();
+    assert_eq!((found, cache.cached_slots()), (vec![(0..3, 0), (4..8, 4)], GRANULE - 1));
+}
+
+#[test]
+fn a_run_that_was_forgotten_while_it_was_filling_is_not_written_over_its_successor() {
+    let mut cache = cache(1);
+    let first = cache.offer(PIECE, 0, &[Heat::HOTTEST; 8])[0];
+    cache.forget(PIECE, 0..4);
+    let second = cache.offer(PIECE, 20, &[Heat::HOTTEST; 4])[0];
+    assert_eq!((second.address, &cache.still_reserved(first)[..]), (0, &[first.within(4..8)][..]));
+    cache.filled(first, true);
+    assert!(cache.find(PIECE, 20..24)[0].is_filling && !cache.find(PIECE, 4..8)[0].is_filling);
+}
+
+#[test]
+fn short_runs_stop_at_the_memory_of_the_index_though_flash_is_free() {
+    let mut cache = Cache::with_index_of(100, 8000, SmallRng::seed_from_u64(1));
+    for granule in 0..1000 {
+        let heat = [1, 1, 1, 0, 1, 0, 1, 0].map(|is_hot| if is_hot == 1 { Heat::UNREAD } else { Heat::COLD });
+        let reserved = cache.offer(PIECE, granule * GRANULE, &heat);
+        fill(&mut cache, reserved);
+        cache.forget(PIECE, granule * GRANULE + 1..granule * GRANULE + 2);
+        assert!(cache.find(PIECE, 0..u32::MAX).len() <= 100);
+    }
+    assert!(cache.cached_slots() > 50);
+}
+
+fn save(cache: &Cache) -> Vec<Vec<u8>> {
+    let (mut pages, mut next) = (Vec::new(), Some(SavedPosition::default()));
+    while let Some(position) = next {
+        let mut page = vec![0xff; SAVED_PAGE_BYTES];
+        next = cache.save_page(position, 7, &mut page);
+        pages.push(page);
+    }
+    pages
+}
+
+fn restore<'a>(granules: u32, salt: u32, pages: impl IntoIterator<Item = &'a Vec<u8>>) -> Cache {
+    let mut cache = cache(granules);
+    cache.begin_restoring();
+    let restore = |position, page: &Vec<u8>| cache.restore_page(position, salt, page, |_| u32::MAX);
+    pages.into_iter().try_fold(SavedPosition::default(), restore);
+    cache.end_restoring();
+    cache
+}
+
+fn churn(cache: &mut Cache, rng: &mut SmallRng, granules: u32) {
+    for _ in 0..granules {
+        offer(cache, PieceId(rng.random_range(0..40)), rng.random_range(0..20_000), Heat::UNREAD);
+    }
+}
+
+#[test]
+fn a_saved_index_comes_back_as_it_was_unless_it_is_foreign() {
+    let mut cache = cache(5000);
+    churn(&mut cache, &mut SmallRng::seed_from_u64(3), 8000);
+    let (pages, everything) =
+        (save(&cache), |cache: &Cache| Vec::from_iter(cache.index.runs_from(Key::default())));
+    assert!((2..=Cache::saved_pages(5000 * GRANULE) as usize).contains(&pages.len()));
+    assert_eq!(everything(&restore(5000, 7, &pages)), everything(&cache));
+    assert_eq!(restore(5000, 8, &pages).cached_slots(), 0);
+}
+
+#[test]
+fn a_pass_that_was_cut_short_restores_most_runs_and_gives_no_address_twice() {
+    let (mut cache, mut rng) = (cache(5000), SmallRng::seed_from_u64(3));
+    churn(&mut cache, &mut rng, 8000);
+    let older = save(&cache);
+    churn(&mut cache, &mut rng, 500);
+    let newer = save(&cache);
+    let mut restored = restore(5000, 7, newer[..5].iter().chain(&older[5..]));
+    let runs = Vec::from_iter(restored.index.runs_from(Key::default()));
+    assert!(runs.len() > 4500 && runs.is_sorted_by(|one, next| (one.piece, one.end()) <= next.key()));
+    assert_eq!(restored.cached_slots(), runs.iter().map(|run| run.slots).sum());
+    churn(&mut restored, &mut rng, 8000);
+}
+
+#[test]
+fn prefetching_grows_while_a_volume_reads_neighbours_and_stops_when_it_does_not() {
+    let (mut locality, mut counts, mut rng) =
+        (Locality::default(), ReadCounts::new(1 << 16), SmallRng::seed_from_u64(1));
+    let mut prefetch_after_runs_of = |granules: u64| {
+        for _ in 0..600 {
+            let first = rng.random_range(0..1 << 30);
+            for granule in first..first + granules {
+                locality.count_read(
+                    &mut counts,
+                    VolumeId::default(),
+                    &(granule * 8..granule * 8 + 8),
+                    Instant(0),
+                );
+            }
+        }
+        locality.prefetch().after
+    };
+    assert_eq!([1, 3, 9, 40, 1].map(&mut prefetch_after_runs_of), [0, 16, 64, 128, 0]);
+}
+
+#[test]
+fn the_index_agrees_with_a_map_of_single_slots_and_draws_fairly() {
+    const SLOTS: u32 = 700;
+    let (mut index, mut rng) = (Index::new(SLOTS, u32::MAX), SmallRng::seed_from_u64(1));
+    let mut model = BTreeMap::<Key, Run>::new();
+    let singles = |run: Run| run.indices().map(move |index| run.within(index..index + 1));
+    for _ in 0..30_000 {
+        let (piece, first) = (PieceId(rng.random_range(0..7)), WINDOW_SLOTS - 100 + rng.random_range(0..200));
+        let (slots, priority) = (first..first + rng.random_range(1..20), Priority(rng.random_range(0..1024)));
+        match rng.random_range(0..6) {
+            0 => {
+                index.remove(piece, slots.clone());
+                model.retain(|&(other, index), _| other != piece || !slots.contains(&index));
+            }
+            1 => {
+                let runs = index.update(piece, slots, |run| run.priority = priority);
+                model.extend(runs.into_iter().flat_map(singles).map(|slot| (slot.key(), slot)));
+            }
+            _ => {
+                let slots = slots.take_while(|&slot| !model.contains_key(&(piece, slot))).count() as u32;
+                if slots > 0 && index.free_slots() > 0 {
+                    let (is_filling, origin) = (rng.random(), Origin::ALL[rng.random_range(0..3)]);
+                    let like = Run { piece, first, address: 0, slots, is_filling, origin, priority };
+                    model.extend(singles(index.place(like)).map(|slot| (slot.key(), slot)));
+                }
+            }
+        }
+        let expected = model.range((piece, 0)..(piece, u32::MAX)).map(|(_, &slot)| slot);
+        assert!(index.overlapping(piece, 0..u32::MAX).into_iter().flat_map(singles).eq(expected));
+        assert_eq!(index.free_slots() as usize, SLOTS as usize - model.len());
+    }
+
+    let (mut drawn, runs) = (BTreeMap::<Key, u32>::new(), index.runs_from(Key::default()).count());
+    (0..runs * 1000)
+        .for_each(|_| *drawn.entry(index.draw::<1>(&mut rng).unwrap()[0].key()).or_default() += 1);
+    assert!(drawn.len() == runs && drawn.values().all(|times| (850..1150).contains(times)), "{drawn:?}");
+}

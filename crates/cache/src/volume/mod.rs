@@ -1,0 +1,15 @@
+//! A gateway's side of caching. Only a gateway knows which slots hold neighbouring blocks, and that a new slot holds
+//! the same block as an old one, so it tells the nodes. All of this is advice, and none of it survives a restart.
+
+mod locality;
+mod neighbours;
+mod read_counts;
+mod streams;
+
+pub use locality::{Locality, Prefetch};
+pub use neighbours::promotion_for;
+pub use read_counts::ReadCounts;
+pub use streams::{Claim, Stride, Sweeps};
+
+/// 32 KiB. Reads are counted by the granule, and a miss promotes at least its granule, since a seek costs the same.
+pub const GRANULE_BLOCKS: u64 = crate::MAX_RUN_SLOTS as u64;

@@ -1,0 +1,56 @@
+//! What the nodes have on flash of a volume's extents.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use weir_core::{ExtentNumber, Geometry, Heat, Scheme};
+use weir_wire::node::ListHeat;
+
+use super::ExtentReader;
+use super::preferred::preferred_piece;
+use crate::cell::Listening;
+use crate::extents::Location;
+
+/// Heat only saves time, so it is not waited for long.
+const HEAT_AWAITED: Duration = Duration::from_millis(100);
+
+impl ExtentReader {
+    /// Frees the flash that a dead slot may have.
+    pub fn invalidate(&self, dead: Location, listening: Listening) {
+        let extent = self.extents.get(dead.extent());
+        if let Some(preferred) =
+            extent.and_then(|extent| preferred_piece(&extent, dead.slot(), 0, self.nodes()))
+        {
+            preferred.node.invalidate(preferred.piece, preferred.at, listening);
+        }
+    }
+
+    /// The heat of each slot of an extent, by the word of the nodes that it is read from. It may be empty.
+    pub async fn heat_of_extent(&self, number: ExtentNumber) -> Vec<Heat> {
+        let Some(extent) = self.extents.get(number) else { return Vec::new() };
+        let places = match extent.layout.scheme() {
+            Scheme::Copies(_) => {
+                preferred_piece(&extent, 0, 0, self.nodes()).map_or(0..0, |copy| copy.index..copy.index + 1)
+            }
+            Scheme::Stripe(stripe) => 0..stripe.data(),
+        };
+        let ask = async |place: usize| {
+            let piece = extent.layout.pieces()[place];
+            let node = Some(self.nodes().get(piece.node)).filter(|node| !node.is_ejected())?;
+            let reply = node.call_in_bulk(&ListHeat { piece: piece.id }, Bytes::new());
+            Some((place, self.host().timeout(HEAT_AWAITED, reply).await.ok()?.ok()?.0))
+        };
+        let mut heat = vec![Heat::COLD; extent.slots as usize];
+        for (place, listed) in join_all(places.map(ask)).await.into_iter().flatten() {
+            for (at, listed) in listed {
+                let slot = match extent.layout.scheme() {
+                    Scheme::Copies(_) => Some(at),
+                    Scheme::Stripe(stripe) => Geometry::new(stripe, extent.slots).extent_slot(place, at),
+                };
+                slot.and_then(|slot| heat.get_mut(slot as usize)).into_iter().for_each(|heat| *heat = listed);
+            }
+        }
+        heat
+    }
+}

@@ -1,0 +1,98 @@
+//! What a volume's reads tell the nodes' flash caches. The decisions are in [`weir_cache::volume`].
+
+use std::ops::Range;
+use std::rc::Rc;
+
+use weir_cache::volume::promotion_for;
+use weir_core::{Heat, Promotion};
+use weir_wire::node::Class;
+
+use super::{Reader, Run};
+use crate::cell::HeatListener;
+use crate::extents::Location;
+use crate::fetch::ReadOptions;
+use crate::map::{PageKey, page};
+
+/// Beyond this many for a volume, rewritten blocks are left for their next reader to promote.
+const MAX_CARRYING_READS: u32 = 32;
+
+/// What a read means for flash.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Caching {
+    /// It says nothing about what will be read again, so it neither promotes nor counts.
+    Ignore,
+    Count,
+    /// It promotes, but its granule has just been counted.
+    Repeat,
+}
+
+impl Reader {
+    /// The heat with which a block is written. It is at least [`Heat::UNREAD`].
+    pub fn heat_of(&self, block: u64) -> Heat {
+        self.read_counts.borrow().heat_of(self.ownership.info.id, block)
+    }
+
+    pub(super) fn count_read(&self, blocks: &Range<u64>) -> Caching {
+        let (counts, now) = (&mut self.read_counts.borrow_mut(), self.ownership.cell.latency.last_reading());
+        let is_counted = self.locality.borrow_mut().count_read(counts, self.ownership.info.id, blocks, now);
+        if is_counted { Caching::Count } else { Caching::Repeat }
+    }
+
+    /// How to read a `run` that begins `at` a slot. It names the neighbours that one seek would also bring in.
+    pub(super) fn options_for(&self, run: &Run, at: Location, caching: Caching) -> ReadOptions {
+        if caching == Caching::Ignore {
+            return ReadOptions::plain(Class::Client);
+        }
+        let (map, leaf_number) = (self.map.borrow(), run.block / page::FANOUT);
+        let leaf = map.page(PageKey::Leaf(leaf_number)).ok().flatten();
+        let slot_of = |block: u64| {
+            let location = match leaf.filter(|_| block / page::FANOUT == leaf_number) {
+                Some(leaf) => leaf[(block % page::FANOUT) as usize],
+                None if block < self.ownership.blocks() => map.locate(block).ok().flatten(),
+                None => None,
+            };
+            location.filter(|other| other.extent() == at.extent()).map(Location::slot)
+        };
+        let heat = self.heat_of(run.block).max(Heat::of_reads(1));
+        let alone = Promotion { is_repeat: caching == Caching::Repeat, ..Promotion::alone(heat) };
+        let promotion =
+            promotion_for(alone, run.blocks(), at.slot(), self.locality.borrow().prefetch(), slot_of);
+        ReadOptions::promoting(promotion, run.block)
+    }
+
+    /// Frees the flash that a block's old version may have. If it is `rewritten`, the new version takes its place.
+    pub fn invalidate(self: &Rc<Self>, block: u64, old: Location, is_rewritten: bool) {
+        // If this gateway knows the block to be hot, it has said so with the write.
+        let may_be_hot = is_rewritten && self.heat_of(block) == Heat::UNREAD;
+        let listener = may_be_hot.then(|| (Rc::downgrade(self) as _, block));
+        self.extent_reader.invalidate(old, listener);
+    }
+
+    /// Has the node that serves these blocks keep them on flash. It waits behind all other work.
+    pub(super) async fn warm(&self, blocks: Range<u64>) {
+        let found = self.map.borrow().locate(blocks.start);
+        if let (Ok(Some(at)), false) = (found, self.ownership.is_closed()) {
+            let follows =
+                |&(block, nth): &(u64, u32)| self.map.borrow().locate(block) == Ok(Some(at.plus(nth)));
+            let count = blocks.clone().zip(0..).take_while(follows).count() as u32;
+            let run = Run { block: blocks.start, count, location: Some(at) };
+            let options = self.options_for(&run, at, Caching::Repeat).in_class(Class::Warming);
+            let _ = self.extent_reader.fetch(at, count, options).await;
+        }
+    }
+}
+
+/// The nodes remember far more than a gateway can, and they go on remembering when a volume moves to another
+/// gateway. So a block that seemed cold when it was rewritten may turn out to have been read.
+impl HeatListener for Reader {
+    fn was_read(self: Rc<Self>, blocks: Range<u64>, heat: Heat) {
+        self.read_counts.borrow_mut().raise(self.ownership.info.id, blocks.start, heat);
+        if self.carrying_reads.get() < MAX_CARRYING_READS {
+            self.carrying_reads.update(|reads| reads + 1);
+            self.ownership.host.clone().spawn(async move {
+                self.warm(blocks).await;
+                self.carrying_reads.update(|reads| reads - 1);
+            });
+        }
+    }
+}

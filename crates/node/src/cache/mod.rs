@@ -1,0 +1,162 @@
+//! The flash cache: the I/O around [`weir_cache::Cache`], which makes the decisions.
+//!
+//! It lies above the store, and holds only second copies of slots, so losing any of it costs time and nothing else.
+//! Each flash device has a `shard` of its own, with its own index, and a piece is cached in one of them.
+
+mod journaled;
+mod layout;
+mod saving;
+mod shard;
+mod writing;
+
+use std::cell::{Cell, RefCell};
+use std::ops::Range;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use journaled::JournaledHeat;
+pub use shard::Shard;
+use weir_cache::Reserved;
+use weir_core::slot::{self, MAX_EXTENT_SLOTS, bytes_of};
+use weir_core::{Heat, PieceId};
+use weir_host::{Host, Task};
+use weir_wire::node::{MAX_CALL_SLOTS, Warm};
+
+use crate::store::{Observer, Store};
+
+/// How often the heat of appends that the store refused is dropped.
+const TIDY_EVERY: Duration = Duration::from_secs(30);
+
+pub struct FlashCache {
+    host: Host,
+    shards: RefCell<Vec<(Rc<Shard>, Task)>>,
+    journaled: RefCell<JournaledHeat>,
+    pub hits: Cell<u64>,
+    pub misses: Cell<u64>,
+    /// What reads have brought to flash. Slots that keep their place when they are rewritten or moved do not count.
+    pub promoted_bytes: Cell<u64>,
+}
+
+impl FlashCache {
+    pub fn new(host: &Host) -> Rc<Self> {
+        Rc::new(Self {
+            host: host.clone(),
+            shards: RefCell::default(),
+            journaled: RefCell::default(),
+            hits: Cell::new(0),
+            misses: Cell::new(0),
+            promoted_bytes: Cell::new(0),
+        })
+    }
+
+    /// Keeps a shard on each healthy flash device of the store, for as long as it runs.
+    pub async fn follow(self: Rc<Self>, store: Rc<Store>) {
+        store.observe(Rc::downgrade(&self) as _);
+        self.shards.take();
+        loop {
+            self.update_shards(&store);
+            let has_changed = || {
+                let (regions, shards) = (store.cache_regions(), self.shards.borrow());
+                regions.len() != shards.len()
+                    || !regions.iter().all(|region| shards.iter().any(|(shard, _)| shard.is_on(region)))
+            };
+            let _ = self.host.timeout(TIDY_EVERY, store.disks_changed.until(has_changed)).await;
+            self.journaled.borrow_mut().retain(|piece| store.destaged_slots(piece).is_some());
+        }
+    }
+
+    fn update_shards(&self, store: &Rc<Store>) {
+        let (regions, mut shards) = (store.cache_regions(), self.shards.borrow_mut());
+        shards.retain(|(shard, _)| regions.iter().any(|region| shard.is_on(region)));
+        for region in regions {
+            if !shards.iter().any(|(shard, _)| shard.is_on(&region)) {
+                let shard = Shard::new(&self.host, region);
+                shards.push((shard.clone(), self.host.spawn_scoped(shard.run(store.clone()))));
+            }
+        }
+    }
+
+    /// Each shard gets pieces in proportion to its size, and a shard that comes or goes moves no others.
+    pub fn shard_for(&self, piece: PieceId) -> Option<Rc<Shard>> {
+        let shards = self.shards.borrow();
+        if let [(only, _)] = &shards[..] {
+            return Some(only.clone());
+        }
+        let claims = shards.iter().map(|(shard, _)| (shard.claim_to(piece), shard));
+        claims.max_by(|one, other| one.0.total_cmp(&other.0)).map(|(_, shard)| shard.clone())
+    }
+
+    pub fn cached_bytes(&self) -> u64 {
+        self.shards.borrow().iter().map(|(shard, _)| bytes_of(shard.cache.borrow().cached_slots())).sum()
+    }
+
+    pub fn count_promotion(&self, reserved: &Reserved) {
+        self.promoted_bytes
+            .update(|bytes| bytes + reserved.iter().map(|run| bytes_of(run.slots)).sum::<u64>());
+    }
+
+    /// Remembers the heat of slots that are in the journal, or are about to be, until they leave it.
+    pub fn note_journaled(&self, piece: PieceId, first: u32, heat: impl ExactSizeIterator<Item = Heat>) {
+        self.journaled.borrow_mut().raise(piece, first, heat);
+    }
+
+    /// Keeps those of `slots` that deserve it. There is a `heat` for each, or none at all. Returns what it kept.
+    pub fn offer(&self, piece: PieceId, first: u32, slots: &Bytes, heat: &[Heat]) -> Reserved {
+        let shard = self.shard_for(piece).filter(|_| heat.len() == slot::count(slots) as usize);
+        let Some(shard) = shard else { return Reserved::new() };
+        let reserved = shard.cache.borrow_mut().offer(piece, first, heat);
+        shard.fill(&reserved, first, Some(slots));
+        reserved
+    }
+
+    /// Keeps slots of a piece that is on another node.
+    pub fn warm(&self, Warm { piece, at, heat }: Warm, slots: &Bytes) {
+        let count = slot::count(slots);
+        if at <= MAX_EXTENT_SLOTS && count <= MAX_CALL_SLOTS && slot::are_intact(slots, count) {
+            self.count_promotion(&self.offer(piece, at, slots, &vec![heat; count as usize]));
+        }
+    }
+
+    /// Gives up the room of dead slots. Returns the heat of the hottest.
+    pub fn invalidate(&self, piece: PieceId, slots: Range<u32>) -> Heat {
+        if slots.is_empty() {
+            return Heat::COLD;
+        }
+        let journaled = self.journaled.borrow_mut().clear(piece, slots.clone());
+        self.shards
+            .borrow()
+            .iter()
+            .map(|(shard, _)| shard.forget(piece, slots.clone()))
+            .fold(journaled, Heat::max)
+    }
+
+    /// Lists the slots of a piece that have a claim to flash, in order.
+    pub fn list_heat(&self, piece: PieceId) -> Vec<(u32, Heat)> {
+        let mut listed =
+            self.shard_for(piece).map_or(Vec::new(), |shard| shard.cache.borrow().list_heat(piece));
+        listed.extend(self.journaled.borrow().of(piece));
+        listed.sort_unstable();
+        listed.dedup_by_key(|(index, _)| *index);
+        listed
+    }
+
+    /// Like [`FlashCache::list_heat`], and makes the slots the first to be evicted.
+    pub fn take_heat(&self, piece: PieceId) -> Vec<(u32, Heat)> {
+        let listed = self.list_heat(piece);
+        self.shard_for(piece).inspect(|shard| shard.cache.borrow_mut().demote(piece));
+        listed
+    }
+}
+
+impl Observer for FlashCache {
+    fn destaged(self: Rc<Self>, piece: PieceId, first: u32, slots: &Bytes) {
+        let heat = self.journaled.borrow_mut().take(piece, first..first + slot::count(slots));
+        self.offer(piece, first, slots, &heat);
+    }
+
+    fn deleted(self: Rc<Self>, piece: PieceId) {
+        self.journaled.borrow_mut().remove(piece);
+        self.invalidate(piece, 0..u32::MAX);
+    }
+}

@@ -1,0 +1,74 @@
+//! Keeps a shard's index on flash, and reads it back after a restart. The node serves meanwhile.
+//!
+//! The index is saved over and over at a gentle rate, so a crash is no different from an orderly stop. A small
+//! cache loses its last second of promotions, and one of 2.4 TB its last few minutes.
+
+use std::time::Duration;
+
+use weir_cache::{SAVED_PAGE_BYTES, SavedPosition};
+use weir_host::device::aligned_buffer;
+use weir_wire::node::Class;
+
+use super::Shard;
+use crate::store::Store;
+
+/// These come to 2 MiB/s at most, which is less than a tenth of a large flash device's size in a day.
+const PAGES_PER_WRITE: u32 = 32;
+const BETWEEN_WRITES: Duration = Duration::from_micros(62_500);
+const BETWEEN_PASSES: Duration = Duration::from_millis(500);
+/// Taking in this many holds up the node's other work for about a millisecond.
+const PAGES_PER_READ: u32 = 128;
+
+impl Shard {
+    pub(super) async fn save_for_ever(&self) {
+        loop {
+            self.filled.until(|| self.is_unsaved.take()).await;
+            self.host.sleep(BETWEEN_PASSES).await;
+            self.save_index().await;
+        }
+    }
+
+    async fn save_index(&self) {
+        let mut next = Some(SavedPosition::default());
+        for first in (0..self.layout.saved_pages).step_by(PAGES_PER_WRITE as usize) {
+            let bytes = PAGES_PER_WRITE.min(self.layout.saved_pages - first) as usize * SAVED_PAGE_BYTES;
+            let mut pages = aligned_buffer(bytes);
+            while let Some(position) = next.filter(|_| pages.len() < bytes) {
+                let start = pages.len();
+                pages.resize(start + SAVED_PAGE_BYTES, 0);
+                next = self.cache.borrow().save_page(position, self.layout.salt(), &mut pages[start..]);
+            }
+            let write = self.region.device.write(
+                Class::Warming,
+                self.layout.page_offset(first),
+                vec![pages.freeze()],
+            );
+            if write.await.is_err() || next.is_none() {
+                return;
+            }
+            self.host.sleep(BETWEEN_WRITES).await;
+        }
+    }
+
+    pub(super) async fn restore_index(&self, store: &Store) {
+        let _ended_at_last_page = self.restore_pages(store).await;
+        let mut cache = self.cache.borrow_mut();
+        cache.end_restoring();
+        tracing::info!(slots = cache.cached_slots(), "restored the flash cache's index");
+    }
+
+    async fn restore_pages(&self, store: &Store) -> Option<()> {
+        let (mut position, length_of) =
+            (SavedPosition::default(), |piece| store.destaged_slots(piece).unwrap_or(0));
+        for first in (0..self.layout.saved_pages).step_by(PAGES_PER_READ as usize) {
+            let bytes = PAGES_PER_READ.min(self.layout.saved_pages - first) as usize * SAVED_PAGE_BYTES;
+            let pages =
+                self.region.device.read(Class::Drain, self.layout.page_offset(first), bytes).await.ok()?;
+            for page in pages.chunks(SAVED_PAGE_BYTES) {
+                position =
+                    self.cache.borrow_mut().restore_page(position, self.layout.salt(), page, length_of)?;
+            }
+        }
+        Some(())
+    }
+}

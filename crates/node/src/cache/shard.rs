@@ -1,0 +1,127 @@
+//! The part of the cache that is on one flash device.
+
+use std::cell::{Cell, RefCell};
+use std::ops::Range;
+use std::rc::Rc;
+
+use bytes::{Bytes, BytesMut};
+use futures::future::{join, join_all};
+use smallvec::SmallVec;
+use weir_cache::{Cache, Run};
+use weir_core::slot::{self, bytes_of};
+use weir_core::{Heat, PieceId};
+use weir_host::{Host, Signal};
+use weir_wire::node::Class;
+
+use super::layout::Layout;
+use crate::store::{CacheRegion, Store};
+
+/// This bounds the memory of reads under way.
+const MAX_READING_SLOTS: u32 = 32 << 10;
+
+pub struct Shard {
+    pub(super) host: Host,
+    pub(super) region: CacheRegion,
+    pub(super) layout: Layout,
+    pub cache: RefCell<Cache>,
+    /// Reserved runs whose slots have arrived, and wait to be written.
+    pub(super) unwritten: RefCell<Vec<(Run, Bytes)>>,
+    pub(super) more_unwritten: Signal,
+    /// Raised when runs have been written or given up.
+    pub filled: Signal,
+    /// Whether runs have been written since the index was last saved.
+    pub(super) is_unsaved: Cell<bool>,
+    reading_slots: Cell<u32>,
+}
+
+impl Shard {
+    pub(super) fn new(host: &Host, region: CacheRegion) -> Rc<Self> {
+        let layout = Layout::new(&region.bytes, region.identity);
+        let mut cache = Cache::new(layout.slots, host.rng());
+        cache.begin_restoring();
+        Rc::new(Self {
+            host: host.clone(),
+            region,
+            layout,
+            cache: RefCell::new(cache),
+            unwritten: RefCell::default(),
+            more_unwritten: Signal::default(),
+            filled: Signal::default(),
+            is_unsaved: Cell::new(false),
+            reading_slots: Cell::new(0),
+        })
+    }
+
+    pub(super) async fn run(self: Rc<Self>, store: Rc<Store>) {
+        self.restore_index(&store).await;
+        join(self.write_for_ever(), self.save_for_ever()).await;
+    }
+
+    pub(super) fn is_on(&self, region: &CacheRegion) -> bool {
+        (self.region.identity, &self.region.bytes) == (region.identity, &region.bytes)
+    }
+
+    /// A piece is cached in the shard with the highest claim. This is weighted rendezvous hashing.
+    pub(super) fn claim_to(&self, piece: PieceId) -> f64 {
+        let uniform = ((self.layout.hash_of(piece) >> 32) as f64 + 0.5) / (1u64 << 32) as f64;
+        f64::from(self.layout.slots) / -uniform.ln()
+    }
+
+    pub(super) fn forget(&self, piece: PieceId, slots: Range<u32>) -> Heat {
+        self.cache.borrow_mut().forget(piece, slots)
+    }
+
+    pub fn is_overloaded(&self) -> bool {
+        self.reading_slots.get() >= MAX_READING_SLOTS
+    }
+
+    /// Reads consecutive runs of one piece. If they cannot be read, or are not what the index says, it forgets them.
+    pub async fn read(&self, runs: &[Run], class: Class) -> Option<Bytes> {
+        let (first, last) = (runs.first()?, runs.last()?);
+        let count = last.end() - first.first;
+        self.reading_slots.update(|slots| slots + count);
+        let masked = self.read_masked(runs, class).await;
+        self.reading_slots.update(|slots| slots - count);
+        let slots = masked.map(|mut slots| {
+            self.layout.toggle_mask(first.piece, first.first, &mut slots);
+            slots.freeze()
+        });
+        let check = move || slots.filter(|slots| slot::first_damaged(slots).is_none());
+        let slots = self.host.pass_over(bytes_of(count) as usize, check).await;
+        if slots.is_none() {
+            runs.iter().for_each(|run| self.cache.borrow_mut().forget_stale(*run));
+        }
+        slots
+    }
+
+    async fn read_masked(&self, runs: &[Run], class: Class) -> Option<BytesMut> {
+        let read = |runs: &[Run]| {
+            let bytes = bytes_of(runs.iter().map(|run| run.slots).sum());
+            self.region.device.read(class, self.layout.slot_offset(runs[0].address), bytes as usize)
+        };
+        let adjacent: SmallVec<[_; 2]> =
+            runs.chunk_by(|one, next| one.address + one.slots == next.address).collect();
+        if let [all] = adjacent[..] {
+            return read(all).await.ok();
+        }
+        let parts = Box::pin(join_all(adjacent.into_iter().map(read))).await;
+        let parts = parts.into_iter().collect::<Result<Vec<_>, _>>().ok()?;
+        let mut all = BytesMut::with_capacity(parts.iter().map(BytesMut::len).sum());
+        parts.iter().for_each(|part| all.extend_from_slice(part));
+        Some(all)
+    }
+
+    /// Has `reserved` runs written from plain `slots`, which start at index `first`. Without slots, it gives them up.
+    pub fn fill(&self, reserved: &[Run], first: u32, slots: Option<&Bytes>) {
+        if reserved.is_empty() {
+            return;
+        }
+        let Some(slots) = slots else {
+            reserved.iter().for_each(|&run| self.cache.borrow_mut().filled(run, false));
+            return self.filled.raise();
+        };
+        let with_slots = |&run: &Run| (run, slot::slice(slots, run.first - first, run.slots));
+        self.unwritten.borrow_mut().extend(reserved.iter().map(with_slots));
+        self.more_unwritten.raise();
+    }
+}

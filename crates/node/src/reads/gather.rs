@@ -1,0 +1,91 @@
+//! Several reads in one call. Misses that lie close together in a piece share one access to the spindle.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use futures::future::{join, join_all};
+use weir_core::PieceId;
+use weir_core::slot::{self, MAX_EXTENT_SLOTS};
+use weir_wire::node::{MAX_CALL_SLOTS, NodeError, Read};
+
+use super::{Plan, Reader};
+
+/// A spindle passes over this many in a twentieth of the time of a seek. They have to be copied too.
+const MAX_GAP_SLOTS: u32 = 16;
+/// Where a call wants little else, copying is no concern. This takes over a third of the time of a seek.
+const MAX_SPARSE_GAP_SLOTS: u32 = 128;
+const SPARSE_READS: usize = 16;
+
+/// One read from the store, and the plans that it serves, each with its place in the call.
+struct Pass<'a> {
+    piece: PieceId,
+    slots: Range<u32>,
+    plans: Vec<(usize, &'a Plan)>,
+}
+
+impl Reader<'_> {
+    /// Returns the slots of each read.
+    pub async fn gather(&self, reads: &[Read]) -> Result<Vec<Bytes>, NodeError> {
+        let class = reads.first().ok_or(NodeError::Invalid)?.class;
+        let is_valid = |read: &Read| read.count > 0 && read.at <= MAX_EXTENT_SLOTS && read.class == class;
+        let slots = reads.iter().map(|read| read.count).fold(0, u32::saturating_add);
+        if slots > MAX_CALL_SLOTS || !reads.iter().all(is_valid) {
+            return Err(NodeError::Invalid);
+        }
+        // Every read is looked up before any is promoted, so that none waits for another's promotion.
+        let found = join_all(reads.iter().map(|read| self.look_up(read))).await;
+        let plans: Vec<_> = reads.iter().zip(found).map(|(&read, found)| self.plan(read, found)).collect();
+
+        let (hits, misses): (Vec<_>, Vec<_>) =
+            plans.iter().enumerate().partition(|(_, plan)| plan.stored.is_empty());
+        let from_cache =
+            hits.into_iter().map(async |(nth, plan)| (nth, self.answer(plan, Ok(Bytes::new())).await));
+        let max_gap = if reads.len() <= SPARSE_READS { MAX_SPARSE_GAP_SLOTS } else { MAX_GAP_SLOTS };
+        let from_store = passes_for(misses, max_gap).into_iter().map(|pass| self.carry_out(pass));
+        let (mut answers, from_store) = join(join_all(from_cache), join_all(from_store)).await;
+        answers.extend(from_store.into_iter().flatten());
+        answers.sort_unstable_by_key(|&(nth, _)| nth);
+        answers.into_iter().map(|(_, answer)| answer).collect()
+    }
+
+    async fn carry_out(
+        &self,
+        Pass { piece, slots, plans }: Pass<'_>,
+    ) -> Vec<(usize, Result<Bytes, NodeError>)> {
+        let class = plans[0].1.read.class;
+        let all = self.store.read(piece, slots.clone(), class).await;
+        let answer = async |&(nth, plan): &(usize, &Plan)| {
+            let fetched = match &all {
+                Ok(all) => Ok(slot::slice(all, plan.fetched.start - slots.start, plan.fetched.len() as u32)),
+                Err(error) if plan.fetched == slots => Err(*error),
+                // The trouble may be in a gap, or with another read.
+                Err(_) => self.store.read(piece, plan.fetched.clone(), class).await,
+            };
+            self.promote(plan, fetched.as_ref().ok());
+            (nth, self.answer(plan, fetched).await)
+        };
+        join_all(plans.iter().map(answer)).await
+    }
+}
+
+fn passes_for(mut plans: Vec<(usize, &Plan)>, max_gap: u32) -> Vec<Pass<'_>> {
+    plans.sort_unstable_by_key(|(_, plan)| (plan.read.piece, plan.fetched.start));
+    let mut passes = Vec::<Pass>::new();
+    for (nth, plan) in plans {
+        let (piece, slots) = (plan.read.piece, plan.fetched.clone());
+        match passes.last_mut() {
+            // Slots in the journal cost no seek, so nothing is gained by reading the gap before them.
+            Some(pass)
+                if pass.piece == piece
+                    && plan.is_miss
+                    && slots.start <= pass.slots.end + max_gap
+                    && slots.end - pass.slots.start <= MAX_CALL_SLOTS =>
+            {
+                pass.slots.end = pass.slots.end.max(slots.end);
+                pass.plans.push((nth, plan));
+            }
+            _ => passes.push(Pass { piece, slots, plans: vec![(nth, plan)] }),
+        }
+    }
+    passes
+}

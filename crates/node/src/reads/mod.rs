@@ -1,0 +1,186 @@
+//! Answers reads: from the flash cache if it has the slots, and otherwise from the store, promoting on the way.
+//!
+//! Reads take no locks. A cached slot that is evicted while it is being read fails its checksum, and the read goes to
+//! the store instead.
+
+mod gather;
+
+use std::ops::Range;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use weir_cache::{Reserved, Runs};
+use weir_core::slot::{self, MAX_EXTENT_SLOTS};
+use weir_host::Host;
+use weir_wire::node::{Class, MAX_CALL_SLOTS, NodeError, Read};
+
+use crate::cache::{FlashCache, Shard};
+use crate::store::Store;
+
+/// How long a client waits for slots that another read is promoting. That is longer than a client's read takes, but
+/// the other may be a warming read, which waits behind all clients.
+const FILL_AWAITED: Duration = Duration::from_millis(40);
+/// This many slots are a whole number of 512-byte sectors, so a read that starts at a multiple of it continues the
+/// one before without a seek.
+const SLOTS_PER_WHOLE_SECTORS: u32 = 32;
+
+pub struct Reader<'a> {
+    pub host: &'a Host,
+    pub store: Rc<Store>,
+    pub cache: &'a FlashCache,
+}
+
+#[derive(Default)]
+struct Found {
+    shard: Option<Rc<Shard>>,
+    runs: Runs,
+    /// It waited for another read's promotion, so it counts as a miss.
+    has_waited: bool,
+}
+
+/// Where one read's slots come from: the first few from the cache, and the rest from the store. The seek is what
+/// costs, so once the store is needed, whatever the cache has further on is ignored.
+struct Plan {
+    read: Read,
+    shard: Option<Rc<Shard>>,
+    cached: Runs,
+    stored: Range<u32>,
+    is_miss: bool,
+    /// What the store is asked for, which is `stored` and whatever is promoted with it.
+    fetched: Range<u32>,
+    /// Filled from `fetched`.
+    promoted: Reserved,
+    /// Filled from a second read, which continues the first so that the client need not wait for it.
+    prefetched: Reserved,
+}
+
+fn slots_of(read: &Read) -> Range<u32> {
+    read.at..read.at + read.count
+}
+
+impl Reader<'_> {
+    pub async fn read(&self, read: Read) -> Result<Bytes, NodeError> {
+        if read.count > MAX_CALL_SLOTS || read.at > MAX_EXTENT_SLOTS {
+            return Err(NodeError::Invalid);
+        }
+        let plan = self.plan(read, self.look_up(&read).await);
+        let fetched = if plan.stored.is_empty() && read.count > 0 {
+            Ok(Bytes::new())
+        } else {
+            let fetched = Box::pin(self.store.read(read.piece, plan.fetched.clone(), read.class)).await;
+            self.promote(&plan, fetched.as_ref().ok());
+            fetched
+        };
+        self.answer(&plan, fetched).await
+    }
+
+    /// Finds what the cache has of a read's slots, and tells it of the read.
+    async fn look_up(&self, read: &Read) -> Found {
+        let Some(shard) = self.cache.shard_for(read.piece) else { return Found::default() };
+        let find = || shard.cache.borrow().find(read.piece, slots_of(read));
+        let runs = match read.promotion.as_ref().filter(|_| read.class == Class::Client) {
+            Some(promotion) => shard.cache.borrow_mut().read(read.piece, slots_of(read), promotion),
+            None => find(),
+        };
+        let is_filling = |runs: &Runs| runs.iter().any(|run| run.is_filling);
+        // Background work does not wait, because the other read may be at the back of the clients' queue.
+        let has_waited = read.class == Class::Client && is_filling(&runs);
+        if has_waited {
+            let _ =
+                Box::pin(self.host.timeout(FILL_AWAITED, shard.filled.until(|| !is_filling(&find())))).await;
+        }
+        let runs = if has_waited { find() } else { runs };
+        Found { shard: Some(shard), runs, has_waited }
+    }
+
+    /// The plan must be passed to [`Reader::promote`], unless it has nothing `stored`.
+    fn plan(&self, read: Read, Found { shard, runs, has_waited }: Found) -> Plan {
+        let (mut stored, mut cached) = (slots_of(&read), Runs::new());
+        for run in runs {
+            if run.is_filling || run.first > stored.start {
+                break;
+            }
+            cached.push(run.within(stored.clone()));
+            stored.start = run.end().min(stored.end);
+        }
+        let (fetched, promoted, prefetched) = (stored.clone(), Reserved::new(), Reserved::new());
+        let mut plan =
+            Plan { read, shard, cached, stored, is_miss: has_waited, fetched, promoted, prefetched };
+        if !plan.stored.is_empty() {
+            self.plan_promotion(&mut plan);
+        }
+        plan
+    }
+
+    fn plan_promotion(&self, plan: &mut Plan) {
+        let Plan { read, stored, .. } = plan;
+        let Some(destaged) = self.store.destaged_slots(read.piece) else { return };
+        let needs_spindle = stored.start < destaged;
+        plan.is_miss |= needs_spindle;
+        let promotion = read.promotion.filter(|_| matches!(read.class, Class::Client | Class::Warming));
+        let (Some(promotion), Some(shard)) = (promotion, &plan.shard) else { return };
+        let journaled = stored.start.max(destaged)..stored.end;
+        self.cache.note_journaled(read.piece, journaled.start, journaled.map(|_| promotion.heat));
+        if !needs_spindle {
+            return;
+        }
+        let mut cache = shard.cache.borrow_mut();
+        let reserved = match read.class {
+            Class::Client => cache.promote(read.piece, slots_of(read), &promotion, 0..destaged),
+            _ => cache.rewarm(read.piece, slots_of(read), &promotion, 0..destaged),
+        };
+        self.cache.count_promotion(&reserved);
+        let needed_end = reserved
+            .iter()
+            .filter(|run| !run.is_prefetched())
+            .fold(stored.end, |end, run| end.max(run.end()));
+        let start = reserved.first().map_or(stored.start, |run| run.first.min(stored.start));
+        let end = reserved.last().map_or(needed_end, |run| run.end().max(needed_end));
+        plan.fetched = start..end.min(needed_end.next_multiple_of(SLOTS_PER_WHOLE_SECTORS));
+        for run in reserved {
+            let (now, later) = (run.within(plan.fetched.clone()), run.within(plan.fetched.end..u32::MAX));
+            plan.promoted.extend(Some(now).filter(|run| run.slots > 0));
+            plan.prefetched.extend(Some(later).filter(|run| run.slots > 0));
+        }
+    }
+
+    /// Fills the runs that the plan has reserved, given its `fetched` slots.
+    fn promote(&self, plan: &Plan, fetched: Option<&Bytes>) {
+        let Some(shard) = plan.shard.clone() else { return };
+        shard.fill(&plan.promoted, plan.fetched.start, fetched);
+        let Some(last) = plan.prefetched.last() else { return };
+        let (rest, prefetched) = (plan.fetched.end..last.end(), plan.prefetched.clone());
+        let (store, Read { piece, class, .. }, has_failed) =
+            (self.store.clone(), plan.read, fetched.is_none());
+        self.host.spawn(async move {
+            let slots = if has_failed { None } else { store.read(piece, rest.clone(), class).await.ok() };
+            shard.fill(&prefetched, rest.start, slots.as_ref());
+        });
+    }
+
+    /// Puts the answer together, given the plan's `fetched` slots.
+    async fn answer(&self, plan: &Plan, fetched: Result<Bytes, NodeError>) -> Result<Bytes, NodeError> {
+        let Plan { read, stored, .. } = plan;
+        let read_alone = |slots| Box::pin(self.store.read(read.piece, slots, read.class));
+        let from_store = match fetched {
+            Ok(fetched) => slot::slice(&fetched, stored.start - plan.fetched.start, stored.len() as u32),
+            Err(error) if plan.fetched == *stored => return Err(error),
+            // The trouble may be with a neighbour that was only to be promoted.
+            Err(_) => read_alone(stored.clone()).await?,
+        };
+        let (slots, is_miss) = match plan.shard.as_ref().filter(|_| !plan.cached.is_empty()) {
+            None => (from_store, plan.is_miss),
+            Some(shard) if shard.is_overloaded() && !read.class.is_repair() => return Err(NodeError::Busy),
+            Some(shard) => match shard.read(&plan.cached, read.class).await {
+                Some(from_cache) if from_store.is_empty() => (from_cache, plan.is_miss),
+                Some(from_cache) => ([from_cache, from_store].concat().into(), plan.is_miss),
+                None => (read_alone(slots_of(read)).await?, true),
+            },
+        };
+        if read.class == Class::Client {
+            if is_miss { &self.cache.misses } else { &self.cache.hits }.update(|count| count + 1);
+        }
+        Ok(slots)
+    }
+}
