@@ -7,7 +7,7 @@ use crate::support::{items, succeed};
 
 #[test]
 fn a_leader_whose_clock_is_set_before_its_certificates_gives_way() {
-    let cluster = secured("metadata = \"etcd\"\ncontrollers = 3");
+    let cluster = secured("metadata = \"etcd\"");
     let clock_of = |controller: &str| cluster.path(&format!("{controller}.clock"));
     for controller in ["c0", "c1", "c2"] {
         fs::write(clock_of(controller), "+0").unwrap();
