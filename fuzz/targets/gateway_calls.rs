@@ -34,6 +34,7 @@ fuzz_target!(|steps: Vec<Step>| {
         cluster: weir_gateway::Cluster::Controllers(vec![CONTROLLER.into()]),
         labels: Default::default(),
         map_cache_bytes: 64 << 10,
+        threads: Default::default(),
     };
     let gateway = world.start("gateway");
     let serving = weir_gateway::run(gateway.host(), config, pending());

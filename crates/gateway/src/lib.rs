@@ -1,10 +1,15 @@
 //! The gateway: it speaks NBD, and owns the volumes that are attached through it. It keeps nothing durable.
 //!
+//! The main thread shakes hands with clients and keeps the leases. Volumes are served by further threads, the shards,
+//! and each client's connection is handed to the shard that has its volume.
+//!
 //! | Folder | Holds |
 //! |---|---|
 //! | `front` | Protocols, which turn what clients send into requests on a session |
 //! | `discovery` | Finding cells, and keeping a session in each |
-//! | `route` | Sessions, each volume's owner, and which connection may write |
+//! | `dispatch` | Which shard has each volume, how many shards there are, and moving volumes between them |
+//! | `shard` | One thread that serves volumes |
+//! | `route` | Sessions; finding or becoming each volume's owner; which connection may write |
 //! | `volume` | One owned volume, which puts the parts below together: recovery, requests and writes |
 //! | `gc` | Cleaning and checkpoints |
 //! | `read` | Reading blocks, and reading ahead |
@@ -21,13 +26,14 @@
 mod blocks;
 mod caller;
 mod cell;
+mod config;
 mod discovery;
+mod dispatch;
 mod error;
 mod extents;
 mod fetch;
 mod front;
 mod gc;
-mod housekeeping;
 mod log;
 mod map;
 mod ownership;
@@ -35,69 +41,32 @@ mod packed;
 mod read;
 mod route;
 mod scheduler;
+mod shard;
 mod single_flight;
 mod volume;
 mod wait_queue;
 mod wakeup;
 
 use std::io;
-use std::net::SocketAddr;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
+pub use config::{BadThreads, Cluster, Config, Threads};
 pub use extents::Location;
-use futures::future::join_all;
 pub use log::{Record, end as log_end};
 pub use map::{BlockMap, Root, Summary, page as map_page};
-use weir_core::Labels;
 use weir_host::Host;
 use weir_wire::latency::Latencies;
 use weir_wire::status::Counters;
 use weir_wire::vitals::{Figures, Monitor, Vitals};
 
 use crate::discovery::CellLocator;
+use crate::dispatch::Dispatcher;
 use crate::front::Front;
-use crate::route::Routes;
-use crate::volume::Resources;
 
 /// How long a gateway that is told to stop spends on handing its volumes back.
-const FAREWELL: Duration = Duration::from_millis(1800);
-
-#[derive(Clone, Debug)]
-pub struct Config {
-    pub name: String,
-    /// TCP addresses and Unix socket paths for clients.
-    pub nbd: Vec<String>,
-    /// For other gateways.
-    pub listen: String,
-    pub advertise: String,
-    pub cluster: Cluster,
-    pub labels: Labels,
-    /// For the pages of all block maps together.
-    pub map_cache_bytes: u64,
-}
-
-impl Config {
-    /// The address that the URIs of attachments name: the first for TCP, or else a Unix socket. A gateway that listens
-    /// on all interfaces is reached under the name that it advertises.
-    fn client_address(&self) -> String {
-        let tcp = self.nbd.iter().find(|address| !address.contains('/'));
-        let address = tcp.or(self.nbd.first()).cloned().unwrap_or_default();
-        match (address.parse::<SocketAddr>(), self.advertise.rsplit_once(':')) {
-            (Ok(any), Some((host, _))) if any.ip().is_unspecified() => format!("{host}:{}", any.port()),
-            _ => address,
-        }
-    }
-}
-
-/// The addresses through which a gateway finds everything else.
-#[derive(Clone, Debug)]
-pub enum Cluster {
-    /// Of the only cell.
-    Controllers(Vec<String>),
-    /// Of several cells.
-    Directory(Vec<String>),
-}
+const SHUTDOWN_GRACE: Duration = Duration::from_millis(1800);
 
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
@@ -105,31 +74,8 @@ pub enum StartError {
     Listen { address: String, source: io::Error },
     #[error("a gateway needs the address of a controller or a directory")]
     NoController,
-}
-
-/// What all of a gateway's volumes share.
-struct Shared {
-    host: Host,
-    config: Config,
-    resources: Resources,
-}
-
-struct Gateway {
-    shared: Rc<Shared>,
-    locator: CellLocator,
-    routes: Routes,
-}
-
-impl Gateway {
-    /// One cell that is down must not take a gateway away from the volumes of all the others.
-    fn vitals(&self) -> Vitals {
-        let cells = self.locator.cells();
-        let has_lease = cells.iter().any(|cell| cell.leased_session().is_some());
-        let counted = cells.iter().fold(Counters::default(), |sum, cell| sum.plus(*cell.counters.borrow()));
-        let timed = cells.iter().fold(Latencies::default(), |sum, cell| sum.plus(&cell.latency.latencies()));
-        let hindrance = (!has_lease).then(|| "it has no lease from a controller".into());
-        Vitals { hindrance, figures: Figures::Gateway(counted, Box::new(timed)) }
-    }
+    #[error("cannot start a thread: {0}")]
+    Thread(io::Error),
 }
 
 /// Serves until `shutdown`, and then hands its volumes back so that nobody has to wait out its lease.
@@ -153,30 +99,36 @@ pub async fn run_monitored(
     let peers = listen(&config.listen)?;
     let clients = config.nbd.iter().map(listen).collect::<Result<Vec<_>, _>>()?;
 
-    let shared = Rc::new(Shared {
-        host: host.clone(),
-        resources: Resources::new(&host, config.map_cache_bytes),
-        config,
-    });
-    let locator = CellLocator::new(&host, &shared.config.cluster);
-    let gateway = Rc::new(Gateway { shared, locator, routes: Routes::default() });
-    let front = Rc::new(Front::new(gateway.clone()));
+    let config = Arc::new(config);
+    let dispatcher = Dispatcher::start(&host, config.clone()).map_err(StartError::Thread)?;
+    let locator = Rc::new(CellLocator::new(&host, config, dispatcher.clone()));
+    let front = Rc::new(Front::new(&host, locator.clone()));
+    let monitored = locator.clone();
+    monitor.attach(move || vitals(&monitored));
 
-    let monitored = gateway.clone();
-    monitor.attach(move || monitored.vitals());
-
-    let discoverer = gateway.clone();
-    let _discovery = host.spawn_scoped(async move { discoverer.locator.discover(&discoverer).await });
-    let _housekeeping = host.spawn_scoped(housekeeping::keep_house(gateway.clone()));
-    let _peers = host.spawn_scoped(route::serve_peers(gateway.clone(), peers));
+    let _discovery = host.spawn_scoped(locator.clone().run());
+    let _peers = host.spawn_scoped(dispatch::serve_peers(dispatcher.clone(), peers));
+    let balancing = host.spawn_scoped(dispatch::keep_balanced(dispatcher.clone()));
     let accepting: Vec<_> = clients
         .into_iter()
         .map(|listener| host.spawn_scoped(front::nbd::serve(front.clone(), listener)))
         .collect();
     shutdown.await;
 
-    drop(accepting);
-    let _ = host.timeout(FAREWELL, join_all(gateway.routes.all().iter().map(|route| route.leave()))).await;
-    gateway.locator.leave();
+    drop((accepting, balancing));
+    let _ = host.timeout(SHUTDOWN_GRACE, dispatcher.leave()).await;
+    locator.leave();
+    dispatcher.stop().await;
     Ok(())
+}
+
+/// One cell that is down must not take a gateway away from the volumes of all the others.
+fn vitals(locator: &CellLocator) -> Vitals {
+    let (cells, mut counted, mut timed) = (locator.cells(), Counters::default(), Latencies::default());
+    for (counters, latencies) in cells.iter().map(|cell| cell.shared.totals()) {
+        (counted, timed) = (counted.plus(counters), timed.plus(&latencies));
+    }
+    let has_lease = cells.iter().any(|cell| cell.has_lease());
+    let hindrance = (!has_lease).then(|| "it has no lease from a controller".into());
+    Vitals { hindrance, figures: Figures::Gateway(counted, Box::new(timed)) }
 }

@@ -29,8 +29,7 @@ fn imports(path: &Path) -> Vec<String> {
 fn each_folder_imports_only_those_below_it() {
     let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("src");
     let floors = floors(&source);
-    let volume = floors.iter().position(|floor| floor == "volume").unwrap();
-    for (level, floor) in floors.iter().enumerate().skip(volume) {
+    for (level, floor) in floors.iter().enumerate() {
         for import in imports(&source.join(floor)) {
             let file = source.join(format!("{import}.rs"));
             let is_allowed = match floors.iter().position(|floor| *floor == import) {

@@ -25,7 +25,17 @@ pub struct Inbox {
 
 impl Inbox {
     pub fn new(stream: Rc<dyn Stream>) -> Self {
-        Self { stream, buffer: BytesMut::new(), follows_large_message: false }
+        Self::with_buffer(stream, BytesMut::new())
+    }
+
+    /// Goes on where another inbox of the same stream left off.
+    pub fn with_buffer(stream: Rc<dyn Stream>, buffer: BytesMut) -> Self {
+        Self { stream, buffer, follows_large_message: false }
+    }
+
+    /// Lets go of the stream, and returns what has been read from it and not consumed.
+    pub fn into_buffer(self) -> BytesMut {
+        self.buffer
     }
 
     /// Waits until the buffer has at least `bytes`, which the caller has bounded. Safe to cancel.

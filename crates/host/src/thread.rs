@@ -3,11 +3,12 @@
 //! Threads do not share their state. One thread sends another a closure, which runs there with that thread's state.
 
 use std::io;
+use std::pin::pin;
 use std::rc::Rc;
 
 use futures::StreamExt;
 use futures::channel::{mpsc, oneshot};
-use futures::future::LocalBoxFuture;
+use futures::future::{Either, LocalBoxFuture, select};
 
 use crate::Host;
 
@@ -33,17 +34,22 @@ impl Host {
         name: &str,
         make: impl FnOnce(&Host) -> Rc<T> + Send + 'static,
     ) -> io::Result<Remote<T>> {
-        let (jobs, mut queue) = mpsc::unbounded::<Job<T>>();
-        let main = move |host: Host| -> LocalBoxFuture<'static, ()> {
-            Box::pin(async move {
-                let state = make(&host);
-                while let Some(job) = queue.next().await {
-                    job(&host, &state);
-                }
-            })
-        };
-        self.spawn_thread(name, Box::new(main))?;
+        let (jobs, queue) = mpsc::unbounded();
+        self.spawn_thread(name, Box::new(move |host| Box::pin(run_jobs(make(&host), host, queue))))?;
         Ok(Remote(jobs))
+    }
+
+    /// Returns a handle through which other threads can reach `state`, which stays on this one.
+    pub fn share<T: 'static>(&self, state: Rc<T>) -> Remote<T> {
+        let (jobs, queue) = mpsc::unbounded();
+        self.spawn(run_jobs(state, self.clone(), queue));
+        Remote(jobs)
+    }
+}
+
+async fn run_jobs<T>(state: Rc<T>, host: Host, mut queue: mpsc::UnboundedReceiver<Job<T>>) {
+    while let Some(job) = queue.next().await {
+        job(&host, &state);
     }
 }
 
@@ -66,6 +72,22 @@ impl<T: 'static> Remote<T> {
             host.spawn(async move { drop(done.send(work.await)) });
         }));
         async move { result.await.map_err(|_| ThreadEnded) }
+    }
+
+    /// Like [`Self::call`], but the task is stopped if the result is no longer awaited.
+    pub async fn call_scoped<F>(
+        &self,
+        job: impl FnOnce(Rc<T>) -> F + Send + 'static,
+    ) -> Result<F::Output, ThreadEnded>
+    where
+        F: Future<Output: Send> + 'static,
+    {
+        let (_is_awaited, abandoned) = oneshot::channel::<()>();
+        let result = self.call(async move |state| match select(pin!(job(state)), abandoned).await {
+            Either::Left((result, _)) => Some(result),
+            Either::Right(_) => None,
+        });
+        result.await?.ok_or(ThreadEnded)
     }
 
     /// Ends the thread and its tasks, once it has started the jobs that were sent before.

@@ -152,7 +152,8 @@ fn random_conditions(rng: &mut SmallRng) -> Conditions {
         // The lease's margin is a fifteenth of it, and two clocks can drift apart.
         max_drift_ppm: rng.one_of([200, 20_000]),
         retransmissions_back_off: rng.random(),
-        ..Conditions::default()
+        cores: rng.one_of([4, 8]),
+        poll_cost: micros(rng.one_of([0, 500])),
     }
 }
 

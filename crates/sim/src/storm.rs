@@ -30,6 +30,8 @@ pub enum Fault {
     Stop,
     PowerLoss,
     Pause,
+    /// One thread of a gateway is kept off the processor, while its others run.
+    ThreadStall,
     Isolation,
     Partition,
     OneWayPartition,
@@ -63,7 +65,7 @@ pub enum Fault {
 }
 
 impl Fault {
-    pub const ALL: [Fault; 26] = {
+    pub const ALL: [Fault; 27] = {
         use Fault::*;
         [
             Crash,
@@ -76,6 +78,7 @@ impl Fault {
             Limp,
             PowerLoss,
             Pause,
+            ThreadStall,
             Isolation,
             Partition,
             OneWayPartition,
@@ -262,6 +265,11 @@ impl<'a> Storm<'a> {
                     _ => process.pause(),
                 }
                 Remedy::Revive(victim)
+            }
+            Fault::ThreadStall => {
+                let gateway =
+                    self.cluster.process(Machine::Gateway(self.rng.random_range(0..shape.gateways)));
+                return gateway.stall_a_thread(self.rng.duration_up_to(Duration::from_secs(8)));
             }
             Fault::Stop => {
                 let gateway = self.rng.random_range(0..shape.gateways);

@@ -168,6 +168,24 @@ pub struct Renew {
     pub shut_outs: Vec<ShutOuts>,
 }
 
+impl Renew {
+    /// Returns a renewal that reports nothing.
+    pub fn empty(session: SessionId, cursor: Option<Cursor>) -> Self {
+        Self {
+            session,
+            seen: None,
+            cursor,
+            counters: Counters::default(),
+            latencies: Box::default(),
+            garbage: Vec::new(),
+            dying: Vec::new(),
+            waits: Vec::new(),
+            activity: Vec::new(),
+            shut_outs: Vec::new(),
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Activity {
     pub volume: VolumeId,

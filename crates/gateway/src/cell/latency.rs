@@ -36,7 +36,8 @@ impl LatencyRecorder {
         }
     }
 
-    pub fn latencies(&self) -> Latencies {
-        self.latencies.borrow().clone()
+    /// Returns what has been recorded since the last call.
+    pub(super) fn take(&self) -> Latencies {
+        self.latencies.take()
     }
 }

@@ -1,59 +1,49 @@
-//! The client of one cell: this gateway's lease, each node's health, and what it has heard of the cell's space.
+//! One thread's client of one cell: its copy of the gateway's lease, each node's health, and what it has heard of the
+//! cell's space.
 //!
 //! It is at the bottom of the gateway, and knows nothing of volumes.
 
+mod controllers;
 mod hedge_budget;
 mod latency;
+mod lease;
 mod node;
 mod nodes;
 mod reference_probe;
 mod rtt;
+mod shared;
 
 use std::cell::{Cell, RefCell};
+use std::sync::Arc;
 use std::time::Duration;
 
+pub use controllers::ControllerProxy;
 pub use latency::LatencyRecorder;
+pub use lease::Lease;
 pub use node::{Appending, HeatListener, Listening, Node};
 pub use nodes::Nodes;
+pub use shared::SharedCell;
 use weir_core::{Labels, Policy, SessionId, Stamp};
-use weir_host::{Host, Instant, Signal, Task};
-use weir_wire::Controllers;
-use weir_wire::control::{Intake, LeaseTerms, Settings, Space};
+use weir_host::{Host, Signal};
+use weir_wire::control::{Intake, LEASE, PULSE, Settings, Space};
 use weir_wire::status::Counters;
 
 pub struct CellClient {
+    pub shared: Arc<SharedCell>,
     pub latency: LatencyRecorder,
-    pub controllers: Controllers,
+    pub controllers: ControllerProxy,
     pub nodes: Nodes,
-    /// These count the requests to the volumes of this cell.
+    /// These count the requests to this thread's volumes, since they were last added to the gateway's totals.
     pub counters: RefCell<Counters>,
-    pub membership: Membership,
     lease: Cell<Option<Lease>>,
     /// Raised when the lease is renewed, and when a volume that depends on it closes.
     pub lease_changed: Signal,
-    seen: Cell<Option<Stamp>>,
     settings: Cell<Settings>,
     space: Cell<Space>,
 }
 
-/// Whether this gateway keeps a session in the cell, and who needs it to.
-#[derive(Default)]
-pub struct Membership {
-    pub is_joined: Cell<bool>,
-    pub duties: RefCell<Option<Task>>,
-    pub guards: Cell<usize>,
-    pub last_guard_dropped: Cell<Instant>,
-}
-
-#[derive(Clone, Copy)]
-struct Lease {
-    session: SessionId,
-    /// The first is for volumes with 2 copies, and the second for those with 3.
-    until: [Instant; 2],
-}
-
 impl CellClient {
-    pub fn new(host: &Host, controllers: &[String], here: Labels) -> Self {
+    pub fn new(host: &Host, shared: Arc<SharedCell>, here: Labels) -> Self {
         // No volume is claimed before the first renewal replaces these.
         let settings =
             Settings { encode_after: Duration::MAX, heat_half_life: Duration::MAX, max_extent_slots: 0 };
@@ -65,30 +55,31 @@ impl CellClient {
         };
         Self {
             latency: LatencyRecorder::new(host),
-            controllers: Controllers::new(host, controllers),
+            controllers: shared.controllers.clone(),
             nodes: Nodes::new(host, here),
             counters: RefCell::default(),
-            membership: Membership::default(),
             lease: Cell::new(None),
             lease_changed: Signal::default(),
-            seen: Cell::new(None),
             settings: settings.into(),
             space: space.into(),
+            shared,
         }
     }
 
     /// Returns the session whose lease holds at this instant, at least for some volumes.
     pub fn leased_session(&self) -> Option<SessionId> {
         let now = self.latency.read_clock();
-        self.lease
-            .get()
-            .filter(|lease| lease.until.iter().any(|&until| now < until))
-            .map(|lease| lease.session)
+        self.lease.get().filter(|lease| lease.holds_at(now)).map(|lease| lease.session)
     }
 
     pub fn may_serve(&self, session: SessionId, policy: Policy) -> bool {
-        let holds = |lease: Lease| self.latency.read_clock() < lease.until[policy.rank()];
+        let holds = |lease: Lease| lease.holds_for(policy, self.latency.read_clock());
         self.lease.get().is_some_and(|lease| lease.session == session && holds(lease))
+    }
+
+    /// Whether renewals are being answered promptly, which shows that other calls to the controller would be.
+    pub fn is_controller_prompt(&self) -> bool {
+        self.lease.get().is_some_and(|lease| lease.holds_at(self.latency.read_clock() + (LEASE - 3 * PULSE)))
     }
 
     /// Returns the session that has not ended as far as we know, though its lease may have run out.
@@ -96,44 +87,22 @@ impl CellClient {
         self.lease.get().map(|lease| lease.session)
     }
 
-    /// Takes the answer to a renewal that was `sent_at` that time.
-    pub fn extend_lease(&self, session: SessionId, sent_at: Instant, terms: LeaseTerms) {
-        let held = self.lease.get().filter(|held| held.session == session);
-        let (now, mut until) = (self.latency.read_clock(), held.map_or([sent_at; 2], |held| held.until));
-        for (until, revives) in until.iter_mut().zip(terms.revives) {
-            if revives || now < *until {
-                *until = (sent_at + terms.lasts).max(*until);
-            }
-        }
-        self.lease.set(Some(Lease { session, until }));
+    pub fn set_lease(&self, lease: Option<Lease>) {
+        self.lease.set(lease);
         self.lease_changed.raise();
     }
 
-    pub fn end_lease(&self) {
-        self.lease.set(None);
-    }
-
-    pub fn is_joined(&self) -> bool {
-        self.membership.is_joined.get()
-    }
-
-    /// Stops renewing the lease, because the gateway is stopping.
-    pub fn stop_duties(&self) {
-        self.membership.duties.take();
+    pub fn add_to_totals(&self) {
+        self.shared.add(self.counters.take(), &self.latency.take());
     }
 
     pub fn seen(&self) -> Option<Stamp> {
-        self.seen.get()
+        self.shared.seen()
     }
 
-    /// Takes the stamp of an answer. One that an earlier answer brought is kept if it is newer, or if it came
-    /// after the question was asked and so has not been put to this reign.
+    /// See [`SharedCell::see`].
     pub fn see(&self, stamp: Stamp, asked_with: Option<Stamp>) {
-        let is_superseded =
-            |seen: Stamp| stamp.follows(seen) && (stamp.reign == seen.reign || Some(seen) == asked_with);
-        if self.seen().is_none_or(is_superseded) {
-            self.seen.set(Some(stamp));
-        }
+        self.shared.see(stamp, asked_with);
     }
 
     pub fn settings(&self) -> Settings {

@@ -10,10 +10,11 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::pin::pin;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use futures::future::{Either, join_all, select};
+use futures::future::{Either, join, join_all, select};
 use futures::stream::FuturesUnordered;
 use weir_core::{CellId, checksum};
 use weir_host::Host;
@@ -23,20 +24,25 @@ use weir_wire::control::{ListNames, ListNamesOf, LookedUp, Lookup, WantsGateway}
 use weir_wire::directory::FindCell;
 
 use super::SessionGuard;
-use crate::cell::CellClient;
-use crate::{Cluster, Gateway};
+use super::membership::Membership;
+use crate::config::{Cluster, Config};
+use crate::dispatch::Dispatcher;
 
 /// A directory that has not answered by then may be down, and the cells are asked as well.
 const DIRECTORY_WITHIN: Duration = Duration::from_millis(500);
 const VISIT_EVERY: Duration = Duration::from_secs(1);
+/// A connection is closed when it has not been used between two sweeps.
+const BETWEEN_SWEEPS: Duration = Duration::from_secs(60);
 const MAX_REMEMBERED: usize = 65_536;
 
 pub struct CellLocator {
     host: Host,
+    pub config: Arc<Config>,
+    pub dispatcher: Rc<Dispatcher>,
     directory: Option<Controllers>,
     /// Each cell's controllers. Empty until the directory has told us.
     addresses: RefCell<Vec<Vec<String>>>,
-    cells: RefCell<BTreeMap<CellId, Rc<CellClient>>>,
+    cells: RefCell<BTreeMap<CellId, Rc<Membership>>>,
     /// Where each name was last found.
     remembered: RefCell<BTreeMap<String, CellId>>,
 }
@@ -47,17 +53,25 @@ pub struct Found {
 }
 
 impl CellLocator {
-    pub fn new(host: &Host, cluster: &Cluster) -> Self {
-        let (directory, addresses) = match cluster {
+    pub fn new(host: &Host, config: Arc<Config>, dispatcher: Rc<Dispatcher>) -> Self {
+        let (directory, addresses) = match &config.cluster {
             Cluster::Controllers(controllers) => (None, vec![controllers.clone()]),
             Cluster::Directory(directory) => (Some(Controllers::new(host, directory)), Vec::new()),
         };
         let (cells, remembered) = Default::default();
-        Self { host: host.clone(), directory, addresses: addresses.into(), cells, remembered }
+        Self {
+            host: host.clone(),
+            config,
+            dispatcher,
+            directory,
+            addresses: addresses.into(),
+            cells,
+            remembered,
+        }
     }
 
     /// Those that we are in, or have been.
-    pub fn cells(&self) -> Vec<Rc<CellClient>> {
+    pub fn cells(&self) -> Vec<Rc<Membership>> {
         self.cells.borrow().values().cloned().collect()
     }
 
@@ -67,20 +81,24 @@ impl CellLocator {
         self.cells.take().values().for_each(|cell| cell.stop_duties());
     }
 
-    pub fn close_idle_links(&self) {
-        self.directory.iter().for_each(Controllers::close_idle_links);
-        for cell in self.cells() {
-            cell.controllers.close_idle_links();
-            cell.nodes.close_idle_links();
+    pub async fn run(self: Rc<Self>) {
+        join(self.discover(), self.keep_closing_idle_links()).await;
+    }
+
+    async fn keep_closing_idle_links(&self) {
+        loop {
+            self.host.sleep(BETWEEN_SWEEPS).await;
+            self.directory.iter().for_each(Controllers::close_idle_links);
+            self.cells().iter().for_each(|cell| cell.controllers.close_idle_links());
         }
     }
 
-    fn join(&self, gateway: &Rc<Gateway>, id: CellId) -> Option<SessionGuard> {
+    fn join(self: &Rc<Self>, id: CellId) -> Option<SessionGuard> {
         let addresses = self.addresses.borrow();
         let controllers = addresses.get(usize::from(id.0))?;
-        let new = || Rc::new(CellClient::new(&self.host, controllers, gateway.shared.config.labels.clone()));
+        let new = || Rc::new(Membership::new(&self.host, self.dispatcher.clone(), id, controllers));
         let cell = self.cells.borrow_mut().entry(id).or_insert_with(new).clone();
-        Some(SessionGuard::begin(gateway, cell))
+        Some(SessionGuard::begin(self, cell))
     }
 
     /// Connections that last only as long as they are held.
@@ -108,10 +126,10 @@ impl CellLocator {
     }
 
     /// Joins the cells that no client has led us to, as far as they need us.
-    pub async fn discover(&self, gateway: &Rc<Gateway>) {
+    async fn discover(self: &Rc<Self>) {
         self.learn_of(1).await;
-        let home = checksum(gateway.shared.config.name.as_bytes()) as usize % self.addresses.borrow().len();
-        self.join(gateway, CellId(home as u16));
+        let home = checksum(self.config.name.as_bytes()) as usize % self.addresses.borrow().len();
+        self.join(CellId(home as u16));
         while self.directory.is_some() {
             // Each gateway starts elsewhere, so that between them they come by every cell often.
             let mut round = self.connect_to_all();
@@ -121,7 +139,7 @@ impl CellLocator {
                 self.host.sleep(VISIT_EVERY).await;
                 let is_joined = self.cells.borrow().get(&id).is_some_and(|cell| cell.is_joined());
                 if !is_joined && matches!(controllers.try_each(&question, VISIT_EVERY).await, Ok(true)) {
-                    self.join(gateway, id);
+                    self.join(id);
                 }
             }
         }
@@ -144,9 +162,9 @@ impl CellLocator {
     }
 
     /// Waits for as long as the volume's cell is down, or while nobody can say that there is no such volume.
-    pub async fn find(&self, gateway: &Rc<Gateway>, name: &str) -> Option<Found> {
+    pub async fn find(self: &Rc<Self>, name: &str) -> Option<Found> {
         let look_in = async |id| {
-            let guard = self.join(gateway, id)?;
+            let guard = self.join(id)?;
             let volume = guard.cell.controllers.call(&Lookup { name: name.into() }).await?;
             Some(Found { guard, volume })
         };

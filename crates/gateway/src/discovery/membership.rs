@@ -1,38 +1,102 @@
 //! Being in a cell for as long as there is a reason to.
 //!
-//! To leave is to give back every volume and let the session run out, so it ends as any session may. The [`CellClient`]
-//! guards, with the newest stamp that we have seen: a store that is rolled back in our absence is still refused.
+//! To leave is to give back every volume and let the session run out, so it ends as any session may. The [`Membership`]
+//! stays, with the newest stamp that we have seen: a store that is rolled back in our absence is still refused.
 
+use std::cell::{Cell, RefCell};
 use std::pin::pin;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join, join_all, select};
+use futures::future::select;
+use weir_core::{CellId, SessionId};
+use weir_host::{Host, Instant, Task};
+use weir_wire::Controllers;
 use weir_wire::control::WantsGateway;
 
-use super::keep_lease;
-use super::renewal::end_session;
-use crate::Gateway;
-use crate::cell::CellClient;
-use crate::read::rewarm;
+use super::CellLocator;
+use super::renewal::keep_lease;
+use crate::cell::{ControllerProxy, Lease, SharedCell};
+use crate::dispatch::Dispatcher;
+use crate::shard::{CellState, Shard};
 
 /// Longer than a guest takes to restart.
 const LINGER: Duration = Duration::from_secs(120);
 const LOOK_EVERY: Duration = Duration::from_secs(10);
 const ANSWER_WITHIN: Duration = Duration::from_secs(1);
 
+/// The gateway's one session in a cell, and who needs it.
+pub struct Membership {
+    pub(super) host: Host,
+    pub(super) dispatcher: Rc<Dispatcher>,
+    pub shared: Arc<SharedCell>,
+    pub(super) controllers: Rc<Controllers>,
+    state: RefCell<CellState>,
+    is_joined: Cell<bool>,
+    duties: RefCell<Option<Task>>,
+    guards: Cell<usize>,
+    last_guard_dropped: Cell<Instant>,
+}
+
+impl Membership {
+    pub(super) fn new(host: &Host, dispatcher: Rc<Dispatcher>, id: CellId, addresses: &[String]) -> Self {
+        let controllers = Rc::new(Controllers::new(host, addresses));
+        let shared = Arc::new(SharedCell::new(id, ControllerProxy(host.share(controllers.clone()))));
+        let state = CellState { shared: shared.clone(), lease: None, terms: None, nodes: None };
+        dispatcher.update_cell(&state);
+        Self {
+            host: host.clone(),
+            dispatcher,
+            shared,
+            controllers,
+            state: state.into(),
+            is_joined: Cell::default(),
+            duties: RefCell::default(),
+            guards: Cell::default(),
+            last_guard_dropped: Cell::default(),
+        }
+    }
+
+    /// Changes the gateway's standing in the cell, and tells every shard.
+    pub(super) fn update(&self, change: impl FnOnce(&mut CellState)) {
+        change(&mut self.state.borrow_mut());
+        self.dispatcher.update_cell(&self.state.borrow());
+    }
+
+    fn lease(&self) -> Option<Lease> {
+        self.state.borrow().lease
+    }
+
+    /// Returns the session that has not ended as far as we know, though its lease may have run out.
+    pub(super) fn session(&self) -> Option<SessionId> {
+        self.lease().map(|lease| lease.session)
+    }
+
+    pub fn has_lease(&self) -> bool {
+        self.lease().is_some_and(|lease| lease.holds_at(self.host.now()))
+    }
+
+    pub(super) fn is_joined(&self) -> bool {
+        self.is_joined.get()
+    }
+
+    /// Stops renewing the lease, because the gateway is stopping.
+    pub(super) fn stop_duties(&self) {
+        self.duties.take();
+    }
+}
+
 /// The gateway is in the cell for as long as this is held, and for a while after.
 pub struct SessionGuard {
-    pub cell: Rc<CellClient>,
+    pub cell: Rc<Membership>,
 }
 
 impl SessionGuard {
-    pub(super) fn begin(gateway: &Rc<Gateway>, cell: Rc<CellClient>) -> Self {
-        let membership = &cell.membership;
-        membership.guards.update(|guards| guards + 1);
-        if !membership.is_joined.replace(true) {
-            let duties = gateway.shared.host.spawn_scoped(run_session(gateway.clone(), cell.clone()));
-            membership.duties.replace(Some(duties));
+    pub(super) fn begin(locator: &Rc<CellLocator>, cell: Rc<Membership>) -> Self {
+        cell.guards.update(|guards| guards + 1);
+        if !cell.is_joined.replace(true) {
+            cell.duties.replace(Some(cell.host.spawn_scoped(run_session(locator.clone(), cell.clone()))));
         }
         Self { cell }
     }
@@ -40,46 +104,39 @@ impl SessionGuard {
 
 impl Drop for SessionGuard {
     fn drop(&mut self) {
-        self.cell.membership.guards.update(|guards| guards - 1);
-        self.cell.membership.last_guard_dropped.set(self.cell.latency.read_clock());
+        self.cell.guards.update(|guards| guards - 1);
+        self.cell.last_guard_dropped.set(self.cell.host.now());
     }
 }
 
-async fn run_session(gateway: Rc<Gateway>, cell: Rc<CellClient>) {
-    let duties = join(keep_lease(gateway.clone(), cell.clone()), keep_warm(gateway.clone(), cell.clone()));
-    select(pin!(duties), pin!(close_when_idle(&gateway, &cell))).await;
+async fn run_session(locator: Rc<CellLocator>, cell: Rc<Membership>) {
+    select(pin!(keep_lease(&locator.config, &cell)), pin!(close_when_idle(&locator, &cell))).await;
     tracing::info!("leaving a cell in which this gateway has nothing to do");
-    end_session(&gateway, &cell);
-    cell.nodes.dismiss();
-    cell.membership.is_joined.set(false);
+    cell.update(|state| (state.lease, state.nodes) = (None, None));
+    cell.is_joined.set(false);
 }
 
-/// Brings the hot blocks of each node that goes down back to flash elsewhere.
-async fn keep_warm(gateway: Rc<Gateway>, cell: Rc<CellClient>) {
-    loop {
-        let down = cell.nodes.next_newly_down().await;
-        if !down.is_empty() {
-            let readers = gateway.routes.owned_within(&cell).into_iter().map(|volume| volume.reader.clone());
-            gateway.shared.host.spawn(rewarm(readers.collect(), down));
-        }
-    }
-}
-
-/// Returns at an instant when we own nothing in the cell, and nobody here wants anything of it.
-async fn close_when_idle(gateway: &Gateway, cell: &Rc<CellClient>) {
-    let host = &gateway.shared.host;
+/// Returns when the shards have given back all that they owned in the cell, and nobody here wants anything of it.
+async fn close_when_idle(locator: &CellLocator, cell: &Rc<Membership>) {
+    let (host, id) = (&cell.host, cell.shared.id);
+    let is_needless = async |linger| {
+        let is_idle = async move |shard: Rc<Shard>| shard.has_been_idle_in(id, linger);
+        is_unwanted(locator, cell, linger)
+            && !cell.dispatcher.call_all(is_idle).await.contains(&false)
+            && is_unwanted(locator, cell, linger)
+    };
     loop {
         host.sleep(LOOK_EVERY).await;
-        let linger =
-            if is_needless(gateway, cell, Duration::ZERO) && host.nudge() { Duration::ZERO } else { LINGER };
-        if !is_needless(gateway, cell, linger) {
+        let linger = if is_needless(Duration::ZERO).await && host.nudge() { Duration::ZERO } else { LINGER };
+        if !is_needless(linger).await {
             continue;
         }
         let is_wanted =
             cell.controllers.try_each(&WantsGateway { besides: cell.session() }, ANSWER_WITHIN).await;
-        if matches!(is_wanted, Ok(false)) && is_needless(gateway, cell, linger) {
-            join_all(gateway.routes.within(cell).iter().map(|route| route.give_back())).await;
-            if is_needless(gateway, cell, linger) && gateway.routes.owned_within(cell).is_empty() {
+        if matches!(is_wanted, Ok(false)) && is_needless(linger).await {
+            let own_nothing =
+                cell.dispatcher.call_all(async move |shard| shard.give_back_all(id).await).await;
+            if !own_nothing.contains(&false) && is_needless(linger).await {
                 return;
             }
         }
@@ -87,11 +144,9 @@ async fn close_when_idle(gateway: &Gateway, cell: &Rc<CellClient>) {
 }
 
 /// A gateway that is in no cell would be missing from status, and count as unhealthy.
-fn is_needless(gateway: &Gateway, cell: &Rc<CellClient>, linger: Duration) -> bool {
-    let is_alternative =
-        |other: &Rc<CellClient>| !Rc::ptr_eq(other, cell) && other.leased_session().is_some();
-    cell.membership.guards.get() == 0
-        && gateway.shared.host.now() - cell.membership.last_guard_dropped.get() >= linger
-        && gateway.locator.cells().iter().any(is_alternative)
-        && gateway.routes.owned_within(cell).iter().all(|volume| volume.has_been_idle_for(linger))
+fn is_unwanted(locator: &CellLocator, cell: &Rc<Membership>, linger: Duration) -> bool {
+    cell.guards.get() == 0
+        && cell.host.now() - cell.last_guard_dropped.get() >= linger
+        && locator.cells().iter().any(|other| !Rc::ptr_eq(other, cell) && other.has_lease())
+        && !cell.dispatcher.is_moving_volumes()
 }

@@ -1,97 +1,75 @@
-//! Keeping the lease. Each renewal also carries our report to the controller, and its news to us.
+//! Keeping the lease. Each renewal also carries the shards' reports to the controller, and its news to them.
 
 use std::rc::Rc;
 use std::time::Duration;
 
 use weir_core::SessionId;
-use weir_host::{Host, Instant};
-use weir_wire::control::{Cursor, Join, LEASE, News, PULSE, Refusal, Renew, Renewal, ReportClients};
+use weir_host::Instant;
+use weir_wire::control::{Cursor, Join, LEASE, News, PULSE, Refusal, Renew, ReportClients};
 use weir_wire::rpc::Pending;
 
-use crate::Gateway;
-use crate::cell::CellClient;
+use super::membership::Membership;
+use crate::cell::Lease;
+use crate::config::Config;
 
 /// Beyond the time for which a controller may hold a renewal.
 const ANSWER_WITHIN: Duration = Duration::from_millis(700);
 const RETRY: Duration = Duration::from_millis(30);
 const RETRY_WHEN_REFUSED: Duration = Duration::from_secs(1);
-const MAX_WAITS_REPORTED: usize = 8;
 const REPORT_ACTIVITY_AFTER: Duration = Duration::from_secs(1);
 
-pub async fn keep_lease(gateway: Rc<Gateway>, cell: Rc<CellClient>) {
-    let config = &gateway.shared.config;
+pub async fn keep_lease(config: &Config, cell: &Rc<Membership>) {
     loop {
         let join = Join {
             name: config.name.clone(),
             address: config.advertise.clone(),
             client_address: config.client_address(),
-            seen: cell.seen(),
+            seen: cell.shared.seen(),
         };
         match cell.controllers.call(&join).await {
             Ok(session) => {
-                renew_until_ended(&gateway, &cell, session).await;
+                renew_until_ended(cell, session).await;
                 tracing::warn!(%session, "the session has ended, and with it the ownership of the cell's volumes");
-                end_session(&gateway, &cell);
+                cell.update(|state| state.lease = None);
             }
-            Err(refusal) => wait_after(&gateway, refusal).await,
+            Err(refusal) => wait_after(cell, refusal).await,
         }
     }
 }
 
-/// Closes every volume that this gateway owns in the cell.
-pub(super) fn end_session(gateway: &Gateway, cell: &Rc<CellClient>) {
-    cell.end_lease();
-    gateway.routes.within(cell).iter().for_each(|route| route.depose());
-}
-
-async fn renew_until_ended(gateway: &Rc<Gateway>, cell: &Rc<CellClient>, session: SessionId) {
-    let host = &gateway.shared.host;
-    let counted_before = *cell.counters.borrow();
-    let timed_before = cell.latency.latencies();
+async fn renew_until_ended(cell: &Rc<Membership>, session: SessionId) {
+    let host = &cell.host;
+    let (counted_before, timed_before) = cell.shared.totals();
     let (mut cursor, mut report_all) = (None::<Cursor>, true);
     let mut metered_since = host.now();
     loop {
-        let counters = cell.counters.borrow().since(counted_before);
-        let latencies = Box::new(cell.latency.latencies().since(&timed_before));
-        let (garbage, dying, waits, activity) = Default::default();
-        let mut renew = Renew {
-            session,
-            seen: cell.seen(),
-            cursor,
-            counters,
-            latencies,
-            garbage,
-            dying,
-            waits,
-            activity,
-            shut_outs: gateway.routes.shut_outs_within(cell, host.now()),
-        };
-        gateway.routes.owned_within(cell).iter().for_each(|volume| volume.report(&mut renew, report_all));
-        renew.waits.extend(cell.nodes.dead_link_warning());
-        renew.waits.truncate(MAX_WAITS_REPORTED);
-        let metered = host.now() - metered_since;
-        if metered >= REPORT_ACTIVITY_AFTER {
-            renew.activity.extend(
-                gateway.routes.owned_within(cell).iter().filter_map(|volume| volume.activity(metered)),
-            );
-            metered_since += metered;
-        }
+        let metered = Some(host.now() - metered_since).filter(|&metered| metered >= REPORT_ACTIVITY_AFTER);
+        metered_since += metered.unwrap_or_default();
+        let mut renew = Renew::empty(session, cursor);
+        cell.dispatcher.report(cell.shared.id, &mut renew, report_all, metered).await;
+        let (counted, timed) = cell.shared.totals();
+        (renew.counters, *renew.latencies) = (counted.since(counted_before), timed.since(&timed_before));
+        renew.seen = cell.shared.seen();
 
         // The controller's count starts when this arrives, which is later.
         let sent_at = host.now();
         report_all = true;
-        let later =
-            |pending| host.spawn(take_late_lease(host.clone(), cell.clone(), session, sent_at, pending));
+        let later = |pending| host.spawn(take_late_lease(cell.clone(), session, sent_at, pending));
         match cell.controllers.try_once_or_later(&renew, PULSE + ANSWER_WITHIN, later).await {
             Ok(Ok(renewal)) => {
                 report_all = cursor.is_none_or(|old| old.term != renewal.cursor.term);
                 cursor = Some(renewal.cursor);
-                cell.extend_lease(session, sent_at, renewal.lease);
-                cell.see(renewal.stamp, renew.seen);
-                take_in(gateway, cell, session, renewal);
+                cell.shared.see(renewal.stamp, renew.seen);
+                cell.update(|state| {
+                    state.lease =
+                        Some(Lease::renewed(state.lease, session, sent_at, renewal.lease, host.now()));
+                    state.terms = Some((renewal.settings, renewal.space));
+                    state.nodes = renewal.nodes.map(Into::into).or(state.nodes.take());
+                });
+                renewal.news.into_iter().for_each(|news| pass_on(cell, session, news));
             }
             Ok(Err(Refusal::SessionEnded)) => return,
-            Ok(Err(refusal)) => wait_after(gateway, refusal).await,
+            Ok(Err(refusal)) => wait_after(cell, refusal).await,
             Err(_) => host.sleep(RETRY).await,
         }
     }
@@ -99,58 +77,43 @@ async fn renew_until_ended(gateway: &Rc<Gateway>, cell: &Rc<CellClient>, session
 
 /// A starved controller may answer every renewal late. The news is sent again, but the lease would be missed.
 async fn take_late_lease(
-    host: Host,
-    cell: Rc<CellClient>,
+    cell: Rc<Membership>,
     session: SessionId,
     sent_at: Instant,
     pending: Pending<Renew>,
 ) {
+    let host = &cell.host;
     if let Ok(Ok((Ok(Ok(renewal)), _))) = host.timeout(sent_at + LEASE - host.now(), pending).await
         && cell.session() == Some(session)
     {
-        cell.extend_lease(session, sent_at, renewal.lease);
+        cell.update(|state| {
+            state.lease = Some(Lease::renewed(state.lease, session, sent_at, renewal.lease, host.now()));
+        });
     }
 }
 
-async fn wait_after(gateway: &Gateway, refusal: Refusal) {
+async fn wait_after(cell: &Membership, refusal: Refusal) {
     tracing::warn!(%refusal, "no lease");
-    gateway.shared.host.sleep(RETRY_WHEN_REFUSED).await;
+    cell.host.sleep(RETRY_WHEN_REFUSED).await;
 }
 
-fn take_in(gateway: &Rc<Gateway>, cell: &Rc<CellClient>, session: SessionId, renewal: Renewal) {
-    let (routes, host) = (&gateway.routes, &gateway.shared.host);
-    cell.set_settings(renewal.settings);
-    cell.hear_of(renewal.space);
-    if let Some(views) = renewal.nodes {
-        cell.nodes.update(views);
-    }
-    for news in renewal.news {
-        match news {
-            News::Moved(id, extent) => {
-                routes.owner_of(id).into_iter().for_each(|volume| volume.extents.update(&extent))
-            }
-            News::Close(extent) => {
-                if let Some(volume) = routes.owner_of(extent.volume) {
-                    host.spawn(async move { volume.close_extent(extent.number).await });
-                } else if let Some(route) = routes.get(extent.volume) {
-                    // Only an owner is told, so a late claim of ours may have been granted. We will be told again.
-                    host.spawn(async move { route.adopt().await });
-                }
-            }
-            News::HandOver(id, epoch) => {
-                host.spawn(crate::route::hand_over(gateway.clone(), cell.clone(), id, epoch))
-            }
-            News::Adopt(info) => {
-                let route = routes.to(gateway, cell, info);
-                host.spawn(async move { route.adopt().await });
-            }
-            News::Altered(info) => drop(routes.to(gateway, cell, info)),
-            News::ListClients(poll, volumes) => {
-                let clients = routes.open_clients_of(&volumes);
-                let (report, cell) = (ReportClients { session, poll, clients }, cell.clone());
-                host.spawn(async move { drop(cell.controllers.try_each(&report, ANSWER_WITHIN).await) });
-            }
-            News::Deleted(id) => routes.remove(id),
+fn pass_on(cell: &Rc<Membership>, session: SessionId, news: News) {
+    let volume = match news {
+        News::Moved(volume, _) | News::HandOver(volume, _) | News::Deleted(volume) => volume,
+        News::Adopt(ref info) | News::Altered(ref info) => info.id,
+        News::Close(extent) => extent.volume,
+        News::ListClients(poll, volumes) => {
+            let asked = cell.clone();
+            return cell.host.spawn(async move {
+                let clients = asked.dispatcher.open_clients_of(&volumes).await;
+                drop(
+                    asked
+                        .controllers
+                        .try_each(&ReportClients { session, poll, clients }, ANSWER_WITHIN)
+                        .await,
+                );
+            });
         }
-    }
+    };
+    cell.dispatcher.tell(cell.shared.id, volume, news);
 }

@@ -4,8 +4,9 @@
 //! can pin by sending half a write, or by never reading.
 
 use std::cell::Cell;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
-use weir_host::Signal;
+use weir_host::{SharedSignal, Signal};
 
 const MAX_REQUESTS_PER_CONNECTION: u32 = 128;
 const MAX_BYTES_PER_CONNECTION: u64 = 64 << 20;
@@ -20,7 +21,7 @@ const MAX_BYTES_WITH_THE_MODEST: u64 = 512 << 20;
 /// A connection may always have this much, so that busy ones cannot shut out a quiet one.
 const ASSURED_BYTES: u64 = 64 << 10;
 
-/// Of one connection, of one principal, or of all.
+/// What one connection has in flight.
 #[derive(Default)]
 pub struct Budget {
     requests: Cell<u32>,
@@ -40,18 +41,6 @@ impl Budget {
             || (self.requests.get() < MAX_REQUESTS_PER_CONNECTION && self.bytes.get() + bytes <= most_bytes)
     }
 
-    /// Whether the gateway has room for more from `connection`, which is `principal`'s.
-    pub fn admits_from(&self, principal: &Budget, connection: &Budget, bytes: u64) -> bool {
-        !self.is_short_for(principal)
-            || connection.bytes.get() + bytes <= ASSURED_BYTES
-            || (principal.bytes.get() < MODEST_BYTES && self.bytes.get() < MAX_BYTES_WITH_THE_MODEST)
-    }
-
-    /// Whether the gateway, or `principal`'s share of it, is full.
-    pub fn is_short_for(&self, principal: &Budget) -> bool {
-        self.bytes.get() >= MAX_BYTES || principal.bytes.get() >= MAX_BYTES_PER_PRINCIPAL
-    }
-
     pub fn take(&self, bytes: u64) {
         self.requests.set(self.requests.get() + 1);
         self.bytes.set(self.bytes.get() + bytes);
@@ -60,6 +49,37 @@ impl Budget {
     pub fn give_back(&self, bytes: u64) {
         self.requests.set(self.requests.get() - 1);
         self.bytes.set(self.bytes.get() - bytes);
+        self.eased.raise();
+    }
+}
+
+/// What one principal has in flight, or the whole gateway, on all threads together.
+#[derive(Default)]
+pub struct SharedBudget {
+    bytes: AtomicU64,
+    pub eased: SharedSignal,
+}
+
+impl SharedBudget {
+    /// Whether the gateway has room for more from `connection`, which is `principal`'s.
+    pub fn admits_from(&self, principal: &SharedBudget, connection: &Budget, bytes: u64) -> bool {
+        connection.bytes.get() + bytes <= ASSURED_BYTES
+            || !self.is_short_for(principal)
+            || (principal.bytes.load(SeqCst) < MODEST_BYTES
+                && self.bytes.load(SeqCst) < MAX_BYTES_WITH_THE_MODEST)
+    }
+
+    /// Whether the gateway, or `principal`'s share of it, is full.
+    pub fn is_short_for(&self, principal: &SharedBudget) -> bool {
+        self.bytes.load(SeqCst) >= MAX_BYTES || principal.bytes.load(SeqCst) >= MAX_BYTES_PER_PRINCIPAL
+    }
+
+    pub fn take(&self, bytes: u64) {
+        self.bytes.fetch_add(bytes, SeqCst);
+    }
+
+    pub fn give_back(&self, bytes: u64) {
+        self.bytes.fetch_sub(bytes, SeqCst);
         self.eased.raise();
     }
 }

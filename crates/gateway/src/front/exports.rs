@@ -3,7 +3,7 @@
 //! A tenant sees its own volumes, and an operator sees all. Without TLS, anybody sees all.
 
 use weir_core::{Identity, Role};
-use weir_host::{NoSeat, Seat};
+use weir_host::{Instant, NoSeat, Seat};
 use weir_wire::control::{LookedUp, VolumeInfo};
 use weir_wire::writers::{ConnectionId, WriteRefusal, parse_export_name};
 
@@ -19,6 +19,8 @@ pub struct Export {
     /// The volume is attached, and the client has opened it by its plain name.
     pub is_read_only: bool,
     pub quota: Seat<Principal, Quota>,
+    /// The client is told afterwards, so it has sent no request before this time.
+    pub opened_at: Instant,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -35,7 +37,7 @@ pub enum OpenError {
 }
 
 pub async fn list(front: &Front, client: Option<&Identity>) -> Result<Vec<String>, OpenError> {
-    let locator = &front.gateway.locator;
+    let locator = &front.locator;
     let Some(tenant) = tenant_of(client)? else { return Ok(locator.names().await) };
     let quota = front.quotas.admit(Principal::Tenant(tenant.into()))?;
     let _lookup = quota.lookups.acquire().await;
@@ -43,23 +45,23 @@ pub async fn list(front: &Front, client: Option<&Identity>) -> Result<Vec<String
 }
 
 pub async fn open(front: &Front, client: Option<&Identity>, export: &str) -> Result<Export, OpenError> {
-    let gateway = &front.gateway;
+    let locator = &front.locator;
     let tenant = tenant_of(client)?;
     let (name, attachment) = parse_export_name(export).ok_or(OpenError::Unknown)?;
     let (found, quota) = if let Some(tenant) = tenant {
         let quota = front.quotas.admit(Principal::Tenant(tenant.into()))?;
         let lookup = quota.lookups.acquire().await;
-        let found = gateway.locator.find(gateway, name).await;
+        let found = locator.find(name).await;
         drop(lookup);
         let own = found.filter(|found| found.volume.info.tenant.as_deref() == Some(tenant));
         (own.ok_or(OpenError::Unknown)?, quota)
     } else {
-        let found = gateway.locator.find(gateway, name).await.ok_or(OpenError::Unknown)?;
+        let found = locator.find(name).await.ok_or(OpenError::Unknown)?;
         let quota = front.quotas.admit(Principal::Volume(found.volume.info.id))?;
         (found, quota)
     };
     let Found { guard, volume: LookedUp { info, ticket, attachments } } = found;
-    let is_read_only = match attachments.check(attachment, &gateway.shared.config.name) {
+    let is_read_only = match attachments.check(attachment, &locator.config.name) {
         Ok(()) => false,
         Err(_) if attachment.is_none() => true,
         Err(reason) => {
@@ -67,7 +69,14 @@ pub async fn open(front: &Front, client: Option<&Identity>, export: &str) -> Res
             return Err(OpenError::Attachment(reason));
         }
     };
-    Ok(Export { guard, info, connection: ConnectionId { ticket, attachment }, is_read_only, quota })
+    Ok(Export {
+        guard,
+        info,
+        connection: ConnectionId { ticket, attachment },
+        is_read_only,
+        quota,
+        opened_at: front.host.now(),
+    })
 }
 
 /// Returns None for a client that may see everything.

@@ -4,37 +4,36 @@
 //! much memory their requests may hold.
 
 mod budget;
-mod busy_poll;
 mod exports;
 pub mod nbd;
 mod quota;
 
 use std::rc::Rc;
+use std::sync::Arc;
 
-use budget::Budget;
-use busy_poll::BusyPoll;
+use budget::SharedBudget;
 use quota::Quotas;
-use weir_host::Lobby;
+use weir_host::{Host, Lobby};
 
-use crate::Gateway;
+use crate::discovery::CellLocator;
 
-/// What all client connections share.
+/// What the main thread needs to admit clients. Their requests are then served on the shards.
 pub struct Front {
-    gateway: Rc<Gateway>,
-    budget: Budget,
+    host: Host,
+    locator: Rc<CellLocator>,
+    budget: Arc<SharedBudget>,
     quotas: Quotas,
     handshakes: Lobby,
-    busy_poll: BusyPoll,
 }
 
 impl Front {
-    pub fn new(gateway: Rc<Gateway>) -> Self {
+    pub fn new(host: &Host, locator: Rc<CellLocator>) -> Self {
         Self {
-            gateway,
-            budget: Budget::default(),
+            host: host.clone(),
+            locator,
+            budget: Arc::default(),
             quotas: Quotas::default(),
             handshakes: Lobby::default(),
-            busy_poll: BusyPoll::default(),
         }
     }
 }

@@ -1,12 +1,13 @@
 //! The share of the gateway that all connections of one tenant, or of one volume, have together.
 
 use std::rc::Rc;
+use std::sync::Arc;
 
 use tokio::sync::Semaphore;
 use weir_core::VolumeId;
 use weir_host::{NoSeat, Seat, Seats};
 
-use super::Budget;
+use super::budget::SharedBudget;
 
 const MAX_CONNECTIONS: usize = 16_384;
 const MAX_CONNECTIONS_PER_PRINCIPAL: usize = 1024;
@@ -22,13 +23,13 @@ pub enum Principal {
 }
 
 pub struct Quota {
-    pub budget: Budget,
+    pub budget: Arc<SharedBudget>,
     pub lookups: Semaphore,
 }
 
 impl Default for Quota {
     fn default() -> Self {
-        Self { budget: Budget::default(), lookups: Semaphore::new(MAX_LOOKUPS_PER_TENANT) }
+        Self { budget: Arc::default(), lookups: Semaphore::new(MAX_LOOKUPS_PER_TENANT) }
     }
 }
 

@@ -159,7 +159,10 @@ impl Ownership {
     }
 
     /// Waits as long as it takes for a controller to answer, unless the volume closes.
-    pub async fn ask<C: Call<Reply = Answer<T>>, T>(&self, call: &C) -> Result<T, IoError> {
+    pub async fn ask<C: Call<Reply = Answer<T>> + Clone + Send, T: Send + 'static>(
+        &self,
+        call: &C,
+    ) -> Result<T, IoError> {
         match select(pin!(self.closed()), pin!(self.cell.controllers.call(call))).await {
             Either::Left(_) => Err(IoError::Closed),
             Either::Right((reply, _)) => Ok(reply),
@@ -167,7 +170,7 @@ impl Ownership {
     }
 
     /// Asks for a change that is conditional on the epoch. A refusal closes the volume.
-    pub async fn change<C: Call<Reply = Answer<Result<T, Refusal>>>, T>(
+    pub async fn change<C: Call<Reply = Answer<Result<T, Refusal>>> + Clone + Send, T: Send + 'static>(
         &self,
         call: &C,
     ) -> Result<T, IoError> {

@@ -1,10 +1,16 @@
 //! What a protocol must tell about the client at the other end of a session.
 
+use std::rc::Rc;
+
 use futures::future::LocalBoxFuture;
 use weir_host::Instant;
 use weir_wire::forward::Mark;
 
+use super::Route;
 use crate::volume::Caller;
+
+/// Serves a client that has been taken off one thread, given its volume's route on another.
+pub type Resume = Box<dyn FnOnce(Rc<Route>) + Send>;
 
 /// On a volume that is not shared, a right answer depends on none of these methods. On a shared volume, the last three
 /// keep an abandoned write from landing late (`docs/abandoned-writes.md`). A transport that learns of a hang-up at
@@ -18,6 +24,15 @@ pub trait Client: Caller {
 
     /// Whether the connection has been ended. Unlike [`Caller::has_hung_up`], this is cheap enough for every write.
     fn is_disconnected(&self) -> bool;
+
+    /// Stops taking the client's requests, or goes on again.
+    fn set_paused(&self, is_paused: bool);
+
+    /// Waits until a paused client has been sent the answers to all the requests that were taken.
+    fn drained(&self) -> LocalBoxFuture<'_, ()>;
+
+    /// Takes a drained client off this thread, unless it has gone. Here it counts as disconnected from then on.
+    fn detach(&self) -> LocalBoxFuture<'_, Option<Resume>>;
 
     /// Returns the mark for a request that has just arrived, given the latest that this gateway has heard of.
     fn mark_request(&self, _now: Instant, latest: Mark) -> Mark {

@@ -6,15 +6,10 @@ use std::rc::Rc;
 use bytes::{BufMut, Bytes, BytesMut};
 use weir_core::{Epoch, VolumeId, checksum};
 use weir_host::Host;
-use weir_host::net::Listener;
-use weir_wire::forward::{
-    Forward, ForwardError, Forwarded, GatewayCall, Mark, Operation, Rival, Withdraw, Writer,
-};
-use weir_wire::rpc::{self, Link, LinkError};
+use weir_wire::forward::{Forward, ForwardError, Forwarded, Mark, Operation, Rival, Withdraw, Writer};
+use weir_wire::rpc::{Link, LinkError};
 
-use super::Route;
-use super::remote_clients::RemoteClients;
-use crate::Gateway;
+use super::{Route, Routes};
 use crate::volume::{Caller, IoError, Parts, Reply, Request, Volume};
 
 /// Why there is no answer.
@@ -76,54 +71,44 @@ pub async fn owner_answers(link: &Link, volume: VolumeId, epoch: Epoch, writer: 
     matches!(answer, Ok((Ok(_) | Err(ForwardError::Unreadable), _)))
 }
 
-pub async fn serve_peers(gateway: Rc<Gateway>, listener: Box<dyn Listener>) {
-    let host = gateway.shared.host.clone();
-    let clients = Rc::new(RemoteClients::default());
-    let handle = move |call, payload| match call {
-        GatewayCall::Forward(call, responder) => {
-            let owner = gateway.clone();
-            let caller = clients.caller(call.volume, call.writer.ticket, responder.replier());
-            gateway.shared.host.spawn(async move {
-                match answer(&owner, call, payload, caller).await {
-                    Ok((forwarded, payload)) => responder.reply_with(Ok(forwarded), payload),
-                    Err(error) => responder.reply(Err(error)),
-                }
-            });
+impl Routes {
+    pub async fn answer_forwarded(
+        self: Rc<Self>,
+        call: Forward,
+        payload: Bytes,
+        caller: Rc<dyn Caller>,
+    ) -> Result<(Forwarded, Bytes), ForwardError> {
+        let route = self.get(call.volume).ok_or(ForwardError::NotOwner)?;
+        let _under_way = route.forwarded.try_read().map_err(|_| ForwardError::NotOwner)?;
+        match route.owned().filter(|volume| volume.epoch == call.epoch && volume.takes_requests()) {
+            Some(volume) => answer(&route, volume, call, payload, caller).await,
+            None => {
+                let route = route.clone();
+                self.host.spawn(async move { route.catch_up_with(call.epoch).await });
+                Err(ForwardError::NotOwner)
+            }
         }
-        GatewayCall::Withdraw(Withdraw { volume, ticket }, responder) => {
-            clients.withdraw(volume, ticket);
-            responder.reply(());
-        }
-    };
-    rpc::serve(host, listener, handle).await;
-}
-
-fn owned(gateway: &Gateway, id: VolumeId, epoch: Epoch) -> Result<(Rc<Route>, Rc<Volume>), ForwardError> {
-    let route = gateway.routes.get(id).ok_or(ForwardError::NotOwner)?;
-    let Some(volume) = route.owned().filter(|volume| volume.epoch == epoch && volume.takes_requests()) else {
-        gateway.shared.host.spawn(async move { route.catch_up_with(epoch).await });
-        return Err(ForwardError::NotOwner);
-    };
-    Ok((route, volume))
+    }
 }
 
 async fn answer(
-    gateway: &Gateway,
+    route: &Rc<Route>,
+    volume: Rc<Volume>,
     call: Forward,
     payload: Bytes,
     caller: Rc<dyn Caller>,
 ) -> Result<(Forwarded, Bytes), ForwardError> {
     let Forward { operation, offset, bytes, .. } = call;
-    let (route, volume) = owned(gateway, call.volume, call.epoch)?;
     if !volume.info.shared && !route.has_clients() {
         // The reader has moved, so its volume follows it, and its hot set after that.
-        let hand_over = async move { route.hand_over(call.epoch).await };
+        let leaving = route.clone();
+        let hand_over = async move { leaving.hand_over(call.epoch).await };
         if !volume.is_recovering() {
             hand_over.await;
             return Err(ForwardError::NotOwner);
         }
         // Unless the recovery is stuck, it is answered first. The volume may be promised to a writer.
-        gateway.shared.host.spawn(hand_over);
+        route.host.spawn(hand_over);
     }
     let is_within =
         bytes > 0 && offset.checked_add(bytes.into()).is_some_and(|end| end <= volume.limits.size_bytes());
@@ -139,6 +124,7 @@ async fn answer(
     let data = verified(payload, if operation == Operation::Write { bytes } else { 0 });
     let data = data.filter(|_| is_within && is_allowed).ok_or(ForwardError::Invalid)?;
     let request = Request { operation, offset, bytes, data };
+    route.count_work(&request);
     let outcome = volume.execute(&request, call.writer, caller).await;
     let (spans, payload) = match outcome.map_err(ForwardError::TurnedBack)? {
         Ok(Reply::Done) => Default::default(),

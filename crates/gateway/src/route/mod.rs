@@ -4,35 +4,36 @@
 //! owner: this gateway, or one that requests are forwarded to. A connection's first write is cleared with the
 //! controller, which moves the ownership here, or says why that connection may not write.
 
+mod busy_poll;
 mod client;
 mod forwarding;
 mod permit;
-mod remote_clients;
 mod routes;
 mod session;
 mod shut_outs;
+mod transfer;
 
 use std::cell::{Cell, RefCell};
 use std::pin::pin;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-pub use client::Client;
-pub use forwarding::serve_peers;
+use busy_poll::BusyPoll;
+pub use client::{Client, Resume};
 use permit::WritePermit;
-pub use routes::{Routes, hand_over};
+pub use routes::Routes;
 pub use session::{LEAST_CLIENT_TIMEOUT, Session};
 use shut_outs::ShutOutLog;
+pub use transfer::Transfer;
 use weir_core::{Epoch, SessionId, Ticket};
 use weir_host::{Host, Instant};
 use weir_wire::control::{Claim, Claimed, Release, VolumeInfo};
-use weir_wire::forward::Mark;
+use weir_wire::forward::{Mark, Operation};
 use weir_wire::rpc::Link;
 use weir_wire::writers::{ConnectionId, OpenClient, ShutOuts, WriteRefusal};
 
-use crate::Gateway;
 use crate::cell::CellClient;
-use crate::volume::{IoError, Volume, VolumeLimits};
+use crate::volume::{IoError, Request, Volume, VolumeLimits};
 
 /// After the controller has said to wait, it is not asked again sooner, however many requests are waiting.
 const BETWEEN_CLAIMS: Duration = Duration::from_millis(20);
@@ -40,9 +41,10 @@ const BETWEEN_CLAIMS: Duration = Duration::from_millis(20);
 const OWNER_TRUSTED_FOR: Duration = Duration::from_secs(1);
 /// While an owner elsewhere is silent, the controller is asked this often whether it still is the owner.
 const BETWEEN_INQUIRIES: Duration = Duration::from_millis(200);
+const BYTES_AS_COSTLY_AS_A_REQUEST: u32 = 32 << 10;
 
 enum ClaimError {
-    /// The volume has been deleted, or the gateway is stopping.
+    /// The volume has been deleted or has moved to another thread, or the gateway is stopping.
     Closed,
     Refused(WriteRefusal),
 }
@@ -55,7 +57,9 @@ enum Owner {
 }
 
 pub struct Route {
-    gateway: Weak<Gateway>,
+    routes: Weak<Routes>,
+    pub host: Host,
+    pub busy_poll: Rc<BusyPoll>,
     pub cell: Rc<CellClient>,
     info: VolumeInfo,
     pub limits: Rc<VolumeLimits>,
@@ -71,13 +75,19 @@ pub struct Route {
     clients: RefCell<Vec<Rc<dyn Client>>>,
     permit: RefCell<Option<Rc<WritePermit>>>,
     shut_outs: RefCell<ShutOutLog>,
+    /// Each request that another gateway has forwarded holds this for reading.
+    forwarded: tokio::sync::RwLock<()>,
+    /// See [`Self::count_work`].
+    work: Cell<u64>,
     is_shut: Cell<bool>,
 }
 
 impl Route {
-    pub fn new(gateway: &Rc<Gateway>, cell: Rc<CellClient>, info: VolumeInfo) -> Self {
+    fn new(routes: &Rc<Routes>, cell: Rc<CellClient>, info: VolumeInfo) -> Self {
         Self {
-            gateway: Rc::downgrade(gateway),
+            routes: Rc::downgrade(routes),
+            host: routes.host.clone(),
+            busy_poll: routes.busy_poll.clone(),
             cell,
             info,
             limits: Rc::default(),
@@ -91,12 +101,24 @@ impl Route {
             clients: RefCell::default(),
             permit: RefCell::default(),
             shut_outs: RefCell::default(),
+            forwarded: tokio::sync::RwLock::default(),
+            work: Cell::default(),
             is_shut: Cell::default(),
         }
     }
 
-    fn gateway(&self) -> Result<Rc<Gateway>, IoError> {
-        self.gateway.upgrade().filter(|_| !self.is_shut.get()).ok_or(IoError::Closed)
+    /// Fails once the route has been shut.
+    fn routes(&self) -> Result<Rc<Routes>, IoError> {
+        self.routes.upgrade().filter(|_| !self.is_shut.get()).ok_or(IoError::Closed)
+    }
+
+    /// Adds a rough measure of the processor time that a request takes, by which volumes are shared among threads.
+    fn count_work(&self, request: &Request) {
+        let moved_bytes = match request.operation {
+            Operation::Read | Operation::Write | Operation::Zero => request.bytes,
+            Operation::Trim | Operation::Survey => 0,
+        };
+        self.work.update(|work| work + 1 + u64::from(moved_bytes / BYTES_AS_COSTLY_AS_A_REQUEST));
     }
 
     pub fn owned(&self) -> Option<Rc<Volume>> {
@@ -132,7 +154,7 @@ impl Route {
         epoch: Epoch,
         answer: impl Future<Output = T>,
     ) -> Result<Option<T>, IoError> {
-        let (host, mut answer) = (self.gateway()?.shared.host.clone(), pin!(answer));
+        let (host, mut answer) = (self.routes()?.host.clone(), pin!(answer));
         loop {
             let times_heard = link.times_heard();
             match host.timeout(BETWEEN_INQUIRIES, &mut answer).await {
@@ -146,7 +168,7 @@ impl Route {
 
     /// In a task of its own, since a grant must not be dropped with the request that led to it.
     fn inquire(&self, host: &Host) -> Result<(), IoError> {
-        if let Some(route) = self.gateway()?.routes.get(self.info.id)
+        if let Some(route) = self.routes()?.get(self.info.id)
             && host.now() >= self.inquire_again_at.get()
         {
             self.inquire_again_at.set(host.now() + BETWEEN_INQUIRIES / 2);
@@ -235,7 +257,7 @@ impl Route {
     }
 
     fn may_ask_for(&self, client: &dyn Client) -> Result<bool, IoError> {
-        Ok(self.gateway()?.shared.host.now() >= self.ask_again_at.get() && !client.has_hung_up())
+        Ok(self.routes()?.host.now() >= self.ask_again_at.get() && !client.has_hung_up())
     }
 
     async fn claim_for_request(&self, writer: Option<ConnectionId>) -> Result<Option<SessionId>, ClaimError> {
@@ -249,11 +271,10 @@ impl Route {
     /// Returns our session if the controller has named an owner, and None if it must be asked again. The caller holds
     /// the lock for claims.
     async fn claim(&self, writer: Option<ConnectionId>) -> Result<Option<SessionId>, ClaimError> {
-        let gateway = self.gateway().map_err(|_| ClaimError::Closed)?;
+        let routes = self.routes().map_err(|_| ClaimError::Closed)?;
         let cell = &self.cell;
         // The answer lists the volume's extents, unless we have them already.
-        let _permit = gateway
-            .shared
+        let _permit = routes
             .resources
             .scheduler
             .admit_metadata(if self.owned().is_some() { 0 } else { self.info.size_bytes })
@@ -262,7 +283,7 @@ impl Route {
         let held = self.owned().map(|volume| volume.epoch);
         let claim = Claim { session, volume: self.info.id, held, writer, seen: cell.seen() };
         let claimed = cell.controllers.call(&claim).await;
-        self.gateway().map_err(|_| ClaimError::Closed)?;
+        self.routes().map_err(|_| ClaimError::Closed)?;
         if let Ok(Claimed::Granted(grant)) = &claimed {
             cell.see(grant.stamp, claim.seen);
         }
@@ -272,14 +293,12 @@ impl Route {
             Ok(Claimed::Kept) => return Ok(Some(session)),
             Ok(Claimed::Refused(reason)) => return Err(ClaimError::Refused(reason)),
             Ok(Claimed::NoSuchVolume) => {
-                gateway.routes.remove(self.info.id);
+                routes.remove(self.info.id);
                 return Err(ClaimError::Closed);
             }
-            Ok(Claimed::Elsewhere { address, epoch }) => {
-                Owner::Elsewhere(gateway.routes.peer(&gateway, cell, address), epoch)
-            }
+            Ok(Claimed::Elsewhere { address, epoch }) => Owner::Elsewhere(routes.peer(cell, address), epoch),
             Ok(Claimed::Granted(grant)) => Owner::Here(Volume::open(
-                &gateway.shared.resources,
+                &routes.resources,
                 cell.clone(),
                 self.limits.clone(),
                 session,

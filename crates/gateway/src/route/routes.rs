@@ -1,33 +1,44 @@
-//! The gateway's routes, one for each volume that it has had to do with.
+//! A thread's routes, one for each volume that it has had to do with.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use weir_core::{Epoch, VolumeId};
-use weir_host::Instant;
+use weir_host::Host;
 use weir_wire::control::{Release, VolumeInfo};
 use weir_wire::rpc::Link;
-use weir_wire::writers::{OpenClient, ShutOuts};
 
 use super::Route;
-use crate::Gateway;
+use super::busy_poll::BusyPoll;
 use crate::cell::CellClient;
-use crate::volume::Volume;
+use crate::volume::{Resources, Volume};
 
-#[derive(Default)]
 pub struct Routes {
+    pub host: Host,
+    pub resources: Resources,
+    pub(super) busy_poll: Rc<BusyPoll>,
     routes: RefCell<BTreeMap<VolumeId, Rc<Route>>>,
     /// To other gateways, by address.
     peers: RefCell<BTreeMap<String, Rc<Link>>>,
 }
 
 impl Routes {
+    pub fn new(host: &Host, resources: Resources) -> Self {
+        Self {
+            host: host.clone(),
+            resources,
+            busy_poll: Rc::default(),
+            routes: RefCell::default(),
+            peers: RefCell::default(),
+        }
+    }
+
     /// The route also learns from `info`, if that is newer than what it knows.
-    pub fn to(&self, gateway: &Rc<Gateway>, cell: &Rc<CellClient>, info: VolumeInfo) -> Rc<Route> {
+    pub fn to(self: &Rc<Self>, cell: &Rc<CellClient>, info: VolumeInfo) -> Rc<Route> {
         let mut routes = self.routes.borrow_mut();
         let route =
-            routes.entry(info.id).or_insert_with(|| Rc::new(Route::new(gateway, cell.clone(), info.clone())));
+            routes.entry(info.id).or_insert_with(|| Rc::new(Route::new(self, cell.clone(), info.clone())));
         route.limits.learn(&info);
         route.clone()
     }
@@ -52,22 +63,17 @@ impl Routes {
         self.within(cell).iter().filter_map(|route| route.owned()).collect()
     }
 
-    pub fn shut_outs_within(&self, cell: &Rc<CellClient>, now: Instant) -> Vec<ShutOuts> {
-        let mut reports: Vec<_> = self.within(cell).iter().filter_map(|route| route.shut_outs(now)).collect();
-        reports.sort_by_key(|report| report.last_age);
-        reports.truncate(ShutOuts::MAX_REPORTED);
-        reports
-    }
-
-    pub fn open_clients_of(&self, volumes: &[VolumeId]) -> Vec<OpenClient> {
-        volumes.iter().filter_map(|&id| self.get(id)).flat_map(|route| route.open_clients()).collect()
+    /// Returns the volumes that have had requests since the last call, each with a measure of their cost.
+    pub fn take_work(&self) -> Vec<(VolumeId, u64)> {
+        let routes = self.routes.borrow();
+        routes.iter().map(|(&id, route)| (id, route.work.take())).filter(|&(_, work)| work > 0).collect()
     }
 
     pub fn owner_of(&self, id: VolumeId) -> Option<Rc<Volume>> {
         self.get(id)?.owned()
     }
 
-    /// The volume has been deleted.
+    /// The volume has been deleted, or has moved to another thread.
     pub fn remove(&self, id: VolumeId) {
         let route = self.routes.borrow_mut().remove(&id);
         route.inspect(|route| route.shut());
@@ -79,17 +85,25 @@ impl Routes {
         peers.values().for_each(|link| link.close_if_idle());
     }
 
-    pub(super) fn peer(&self, gateway: &Gateway, cell: &CellClient, address: String) -> Rc<Link> {
-        let connect = |address: &String| {
-            Rc::new(Link::new(&gateway.shared.host, address).with_relays(cell.nodes.relays()))
-        };
+    pub(super) fn peer(&self, cell: &CellClient, address: String) -> Rc<Link> {
+        let connect =
+            |address: &String| Rc::new(Link::new(&self.host, address).with_relays(cell.nodes.relays()));
         self.peers.borrow_mut().entry(address).or_insert_with_key(connect).clone()
     }
-}
 
-pub async fn hand_over(gateway: Rc<Gateway>, cell: Rc<CellClient>, volume: VolumeId, epoch: Epoch) {
-    match gateway.routes.get(volume) {
-        Some(route) => route.hand_over(epoch).await,
-        None => cell.controllers.call(&Release { volume, epoch }).await,
+    /// Gives up `epoch`. If this thread has no route for the volume, then no other has, and nobody is serving it.
+    pub fn hand_over(
+        &self,
+        cell: Rc<CellClient>,
+        volume: VolumeId,
+        epoch: Epoch,
+    ) -> impl Future<Output = ()> + use<> {
+        let route = self.get(volume);
+        async move {
+            match route {
+                Some(route) => route.hand_over(epoch).await,
+                None => cell.controllers.call(&Release { volume, epoch }).await,
+            }
+        }
     }
 }

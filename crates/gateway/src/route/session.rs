@@ -41,16 +41,18 @@ impl From<IoError> for Undone {
 }
 
 impl Session {
-    /// On a shared volume, this waits until the requests that older clients have sent so far are ahead of ours. One of
-    /// them may be a connection that our client has given up.
-    pub async fn open(host: &Host, route: Rc<Route>, id: ConnectionId, client: Rc<dyn Client>) -> Self {
+    /// The route lists the client at once. On a shared volume, the session is ready only when the requests that older
+    /// clients have sent so far are ahead of ours. One of them may be a connection that our client has given up.
+    pub fn open(route: Rc<Route>, id: ConnectionId, client: Rc<dyn Client>) -> impl Future<Output = Self> {
         let older = if route.info.shared { route.clients.borrow().clone() } else { Vec::new() };
         route.clients.borrow_mut().push(client.clone());
-        let session = Self { host: host.clone(), route, id, client };
-        for older in older {
-            older.backlog_submitted().await;
+        let session = Self { host: route.host.clone(), route, id, client };
+        async move {
+            for older in older {
+                older.backlog_submitted().await;
+            }
+            session
         }
-        session
     }
 
     pub fn route(&self) -> &Route {
@@ -60,6 +62,7 @@ impl Session {
     /// After [`IoError::Closed`] or [`IoError::Cancelled`] the client must be disconnected, and not be sent an error. It then connects and sends
     /// the request again, and its guest notices nothing.
     pub async fn execute(&self, request: &Request, arrived: Instant) -> Result<Reply, IoError> {
+        self.route.count_work(request);
         if request.operation.writes() && !self.route.info.shared {
             return self.write_exclusively(request).await;
         }

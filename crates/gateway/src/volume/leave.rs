@@ -7,6 +7,8 @@
 
 use std::time::Duration;
 
+use futures::channel::oneshot;
+
 use super::Volume;
 use crate::error::IoError;
 use crate::ownership::Phase;
@@ -15,8 +17,22 @@ use crate::ownership::Phase;
 const RECOVERY_STUCK_AFTER: Duration = Duration::from_secs(3);
 /// This much is spent on work that the next owner can do without.
 const SAVE_WITHIN: Duration = Duration::from_secs(1);
+/// A checkpoint that takes longer shows that the cell is too slow just now for a volume to leave unnoticed.
+const PREPARE_WITHIN: Duration = Duration::from_millis(250);
 
 impl Volume {
+    /// Saves what it can while it still serves, so that leaving is quick. Returns whether it is likely to be.
+    pub async fn prepare_to_leave(&self) -> bool {
+        if self.ownership.phase() != Phase::Serving || !self.checkpointer.has_unsaved_records() {
+            return self.ownership.phase() == Phase::Serving;
+        }
+        let (host, checkpointer, (done, saved)) =
+            (&self.ownership.host, self.checkpointer.clone(), oneshot::channel());
+        // It is a task of its own, since a checkpoint must not be dropped halfway unless the volume closes.
+        self.ownership.spawn(async move { checkpointer.checkpoint().await.map(|()| _ = done.send(())) });
+        matches!(host.timeout(PREPARE_WITHIN, saved).await, Ok(Ok(())))
+    }
+
     /// Closes, after leaving as little as it can for the next owner to recover.
     pub async fn leave(&self) {
         let recovered = self.ownership.recovery_ended();

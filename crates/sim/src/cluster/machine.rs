@@ -129,6 +129,7 @@ impl Cluster {
             },
             labels: on_machine(&self.shape, number),
             map_cache_bytes: self.shape.map_cache_bytes,
+            threads: self.shape.gateway_threads.clone(),
         };
         let (stop, stopped) = oneshot::channel();
         self.stop_buttons.borrow_mut().insert(number, stop);

@@ -6,6 +6,7 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 use weir_core::size::MIB;
 use weir_device::{DeviceConfig, LocalDisks, StandInModel};
+use weir_gateway::Threads;
 
 use crate::Machine;
 use crate::chance::Chance;
@@ -23,6 +24,7 @@ pub struct Shape {
     pub spindles: u32,
     pub throttle: bool,
     pub gateways: usize,
+    pub gateway_threads: Threads,
     pub map_cache_bytes: u64,
     /// Of each cell. A cluster of several has as many directory processes.
     pub controllers: usize,
@@ -46,6 +48,7 @@ impl Shape {
             spindles: 1,
             throttle: true,
             gateways: 2,
+            gateway_threads: Threads::default(),
             map_cache_bytes: MIB,
             controllers: 1,
             cells: 1,
@@ -85,6 +88,7 @@ impl Shape {
             spindles: rng.one_of([1, 1, 2]),
             throttle: rng.random_bool(0.7),
             gateways: rng.random_range(1..=3),
+            gateway_threads: rng.one_of(["1", "2", "3", "1-3", "auto"]).parse().expect("these are valid"),
             map_cache_bytes: rng.one_of([4096, MIB]),
             controllers: rng.one_of([1, 3]),
             cells: 1,

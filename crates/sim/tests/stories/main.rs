@@ -26,6 +26,7 @@ mod sharing;
 mod slow_store;
 mod slowness;
 mod takeover;
+mod threads;
 mod tiering;
 mod unaligned;
 

@@ -3,7 +3,7 @@
 use anyhow::Result;
 use weir_core::Role;
 use weir_core::size::Size;
-use weir_gateway::{Cluster, Config};
+use weir_gateway::{Cluster, Config, Threads};
 use weir_host::Host;
 use weir_observe::Dashboard;
 
@@ -29,6 +29,10 @@ pub struct Gateway {
     /// Memory for the block maps of all volumes together. Petabytes need more, for their lists of extents
     #[arg(long, default_value = "256MiB", value_name = "SIZE")]
     map_cache: Size,
+    /// Threads that serve volumes: a number, or a range within which the load decides. `auto` is from one to half
+    /// of the machine's cores, and 16 at most
+    #[arg(long, default_value = "auto", env = "WEIR_GATEWAY_THREADS", value_name = "N|MIN-MAX")]
+    threads: Threads,
 }
 
 impl Gateway {
@@ -47,6 +51,7 @@ impl Gateway {
                 false => Cluster::Directory(self.directory),
             },
             map_cache_bytes: self.map_cache.0,
+            threads: self.threads,
         };
         weir_gateway::run_monitored(host, config, signals::stop_request()?, monitor).await?;
         tracing::info!("stopped");

@@ -15,7 +15,7 @@ pub use connect::Relays;
 pub use link::{Link, LinkError, Pending};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-pub use server::{Replier, Responder, Service, serve};
+pub use server::{Presence, Replier, Responder, Service, serve};
 pub use weir_core::Role;
 
 pub trait Call: Serialize + DeserializeOwned + 'static {

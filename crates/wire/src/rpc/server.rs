@@ -2,6 +2,8 @@
 
 use std::marker::PhantomData;
 use std::rc::{Rc, Weak};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -20,8 +22,8 @@ const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 const REJECTION_LINGER: Duration = Duration::from_secs(1);
 const HANDSHAKE_WITHIN: Duration = Duration::from_secs(10);
 const MAX_CONNECTIONS: usize = 16_384;
-/// A role needs one or two. An operator's scripts may run many commands at once.
-const MAX_CONNECTIONS_PER_CALLER: usize = 64;
+/// A gateway needs two for each of up to 64 threads, and as many again while it replaces broken ones.
+const MAX_CONNECTIONS_PER_CALLER: usize = 256;
 /// Above any call to a node, so that those never wait for a turn.
 const LARGE_FRAME_BYTES: usize = 5 << 20;
 const LARGE_FRAMES_PER_CALLER: usize = 4;
@@ -62,6 +64,17 @@ struct Line {
     caller: Option<Identity>,
     stream: Option<Weak<dyn Stream>>,
     is_relayed: bool,
+    presence: Presence,
+}
+
+/// Tells any thread whether a caller's connection has ended.
+#[derive(Clone, Default)]
+pub struct Presence(Arc<AtomicBool>);
+
+impl Presence {
+    pub fn is_gone(&self) -> bool {
+        self.0.load(Ordering::SeqCst)
+    }
 }
 
 /// How a connection goes on once it carries no more calls.
@@ -112,6 +125,10 @@ impl<C: Call> Responder<C> {
 
     pub fn caller_is_gone(&self) -> bool {
         self.0.caller_is_gone()
+    }
+
+    pub fn caller_presence(&self) -> Presence {
+        self.0.line.presence.clone()
     }
 
     /// Also sees a hang-up that has arrived behind calls which have yet to be read. It costs a system call.
@@ -191,6 +208,7 @@ impl<F> Server<F> {
             caller: stream.peer().cloned(),
             stream: Some(Rc::downgrade(stream)),
             is_relayed,
+            presence: Presence::default(),
         });
         let (pumped, writing) = (line.clone(), stream.clone());
         let _writer = self.host.spawn_scoped(async move {
@@ -214,6 +232,7 @@ impl<F> Server<F> {
             let _ = self.host.timeout(REJECTION_LINGER, line.outbox.drained_to(0)).await;
         }
         line.outbox.close();
+        line.presence.0.store(true, Ordering::SeqCst);
         None
     }
 

@@ -28,6 +28,11 @@ pub struct Backlog {
 }
 
 impl Backlog {
+    /// For a connection that has come from another thread, and so has not been read for a while.
+    pub fn after_move(is_fenced: bool) -> Self {
+        Self { submitted_bytes: Some(0).into(), is_fenced: is_fenced.into(), changed: Signal::default() }
+    }
+
     /// Whether a newer connection has stopped waiting for the backlog, so that no write in it may land.
     pub fn is_fenced(&self) -> bool {
         self.is_fenced.get()

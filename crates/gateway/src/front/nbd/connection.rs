@@ -1,74 +1,86 @@
 //! The state of one NBD connection, and what its session may ask about the client.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use futures::future::LocalBoxFuture;
 use weir_host::net::Stream;
-use weir_host::{Host, Instant, Seat};
-use weir_nbd::{Dialect, Replies};
+use weir_host::{Host, Instant};
+use weir_nbd::Replies;
 use weir_wire::forward::Mark;
 
 use super::backlog::Backlog;
 use super::liveness::LivenessCheck;
-use crate::front::quota::{Principal, Quota};
-use crate::front::{Budget, Front};
-use crate::route::Client;
+use super::transfer::{Admission, Origin, Pause};
+use crate::front::budget::Budget;
+use crate::route::{Client, Resume, Route};
 use crate::volume::Caller;
 
 pub struct Connection {
-    pub front: Rc<Front>,
-    pub stream: Rc<dyn Stream>,
+    host: Host,
+    /// It is taken out when the connection moves to another thread.
+    pub stream: RefCell<Option<Rc<dyn Stream>>>,
+    pub admission: Admission,
     pub replies: Replies,
     pub budget: Budget,
-    pub quota: Seat<Principal, Quota>,
     pub backlog: Backlog,
-    liveness: LivenessCheck,
+    pub liveness: LivenessCheck,
+    pub pause: Pause,
     /// What it sent before is then still wanted, even if it has closed its end.
     pub has_said_goodbye: Cell<bool>,
 }
 
 impl Connection {
-    /// `latest` is the volume's mark as the handshake ends, which is before the client can have sent a request.
-    pub fn new(
-        front: Rc<Front>,
-        stream: Rc<dyn Stream>,
-        dialect: Dialect,
-        quota: Seat<Principal, Quota>,
-        latest: Mark,
-    ) -> Self {
+    pub fn new(route: &Route, stream: Rc<dyn Stream>, admission: Admission, origin: Origin) -> Self {
+        let (liveness, backlog) = match origin {
+            Origin::Handshake(at) => {
+                (LivenessCheck::new(at, route.host.now(), route.mark()), Backlog::default())
+            }
+            Origin::Shard { liveness, is_fenced } => (liveness, Backlog::after_move(is_fenced)),
+        };
         Self {
-            liveness: LivenessCheck::new(front.gateway.shared.host.now(), latest),
-            front,
-            stream,
-            replies: Replies::new(dialect),
+            host: route.host.clone(),
+            stream: Some(stream).into(),
+            replies: Replies::new(admission.dialect),
+            admission,
             budget: Budget::default(),
-            quota,
-            backlog: Backlog::default(),
+            backlog,
+            liveness,
+            pause: Pause::default(),
             has_said_goodbye: Cell::new(false),
         }
     }
 
     pub fn host(&self) -> &Host {
-        &self.front.gateway.shared.host
+        &self.host
+    }
+
+    /// Returns None once the connection has moved away.
+    pub fn with_stream<T>(&self, look: impl FnOnce(&dyn Stream) -> T) -> Option<T> {
+        self.stream.borrow().as_deref().map(look)
     }
 
     /// How many bytes of our replies the client's end has acknowledged.
     pub fn received_bytes(&self) -> u64 {
-        self.replies.outbox.received(&*self.stream)
+        self.with_stream(|stream| self.replies.outbox.received(stream)).unwrap_or(0)
+    }
+
+    pub fn peer_has_closed(&self) -> bool {
+        self.with_stream(|stream| stream.peer_has_closed()).unwrap_or(true)
     }
 }
 
 impl Caller for Connection {
     fn has_hung_up(&self) -> bool {
-        self.is_disconnected() || (!self.has_said_goodbye.get() && self.stream.peer_has_closed())
+        self.is_disconnected() || (!self.has_said_goodbye.get() && self.peer_has_closed())
     }
 }
 
 impl Client for Connection {
     fn name(&self) -> String {
-        let place = self.stream.origin().filter(|address| !address.is_loopback());
-        match (self.stream.peer(), place) {
+        let (peer, origin) =
+            self.with_stream(|stream| (stream.peer().cloned(), stream.origin())).unwrap_or_default();
+        match (peer, origin.filter(|address| !address.is_loopback())) {
             (Some(identity), Some(address)) => format!("{identity} from {address}"),
             (Some(identity), None) => identity.to_string(),
             (None, Some(address)) => format!("a client from {address}"),
@@ -78,13 +90,27 @@ impl Client for Connection {
 
     fn disconnect(&self) {
         self.replies.outbox.close();
-        self.stream.close();
+        self.with_stream(|stream| stream.close());
+        self.pause.changed.raise();
         self.budget.eased.raise();
         self.backlog.changed.raise();
     }
 
     fn is_disconnected(&self) -> bool {
         self.replies.outbox.is_closed()
+    }
+
+    fn set_paused(&self, is_paused: bool) {
+        self.pause.is_wanted.set(is_paused);
+        self.pause.changed.raise();
+    }
+
+    fn drained(&self) -> LocalBoxFuture<'_, ()> {
+        Box::pin(self.until_drained())
+    }
+
+    fn detach(&self) -> LocalBoxFuture<'_, Option<Resume>> {
+        Box::pin(self.take_off_thread())
     }
 
     fn mark_request(&self, now: Instant, latest: Mark) -> Mark {

@@ -44,8 +44,26 @@ impl AckProof {
 }
 
 impl LivenessCheck {
-    pub fn new(now: Instant, latest: Mark) -> Self {
-        Self { last_request_at: now.into(), awaited: None.into(), confirmed_mark: latest.into() }
+    /// For a client that has sent no request before `opened_at`. If the connection has been slow to reach its thread,
+    /// the client may have given up on a request since, and the `latest` mark cannot count as confirmed.
+    pub fn new(opened_at: Instant, now: Instant, latest: Mark) -> Self {
+        let confirmed_mark = if now - opened_at < LEAST_CLIENT_TIMEOUT { latest } else { Mark::default() };
+        Self {
+            last_request_at: opened_at.into(),
+            awaited: None.into(),
+            confirmed_mark: confirmed_mark.into(),
+        }
+    }
+
+    /// Returns the check for the same client on another thread, where the bytes of replies are counted from zero.
+    pub fn carried_over(&self) -> Self {
+        let awaited =
+            self.awaited.get().map(|proof| AckProof { beyond_bytes: 0, is_requested: false, ..proof });
+        Self {
+            last_request_at: self.last_request_at.clone(),
+            awaited: awaited.into(),
+            confirmed_mark: self.confirmed_mark.clone(),
+        }
     }
 
     pub fn mark_request(&self, connection: &Connection, now: Instant, latest: Mark) -> Mark {
@@ -66,7 +84,7 @@ impl LivenessCheck {
     pub async fn confirm(&self, connection: &Connection, latest: Mark) {
         let (host, mut polls) = (connection.host(), 0);
         while let Some(proof) = self.awaited.get() {
-            if connection.is_disconnected() || connection.stream.peer_has_closed() {
+            if connection.is_disconnected() || connection.peer_has_closed() {
                 return;
             }
             // The proof is requested only at the end of the wait, and what was received before does not count.

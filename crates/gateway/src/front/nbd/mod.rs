@@ -1,17 +1,21 @@
-//! NBD: accepting clients, and their handshakes. `requests` serves a connection from then on.
+//! NBD: accepting clients, and their handshakes. `requests` serves a connection from then on, on its volume's shard.
 
 mod backlog;
 mod connection;
 mod liveness;
 mod requests;
 mod reservation;
+mod transfer;
 
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
+use futures::channel::oneshot;
+use transfer::{Admission, Origin, Transfer};
 use weir_core::Identity;
 use weir_host::net::{Listener, Stream};
-use weir_nbd::{Catalog, ExportInfo, Unavailable};
+use weir_nbd::{Catalog, ExportInfo, Negotiated, Unavailable};
 
 use super::Front;
 use super::exports::{self, Export, OpenError};
@@ -21,7 +25,7 @@ const HANDSHAKE_WITHIN: Duration = Duration::from_secs(60);
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
 pub async fn serve(front: Rc<Front>, listener: Box<dyn Listener>) {
-    let host = &front.gateway.shared.host;
+    let host = &front.host;
     loop {
         match listener.accept().await {
             Ok(stream) => host.spawn(serve_client(front.clone(), stream)),
@@ -34,14 +38,34 @@ pub async fn serve(front: Rc<Front>, listener: Box<dyn Listener>) {
 }
 
 async fn serve_client(front: Rc<Front>, stream: Rc<dyn Stream>) {
-    let host = &front.gateway.shared.host;
+    let host = &front.host;
     let origin = stream.origin();
     let handshake = host.timeout(HANDSHAKE_WITHIN, weir_nbd::negotiate(stream, host.tls(), &*front));
     match front.handshakes.hold(origin, Box::pin(handshake)).await {
-        Some(Ok(Ok(negotiated))) => requests::serve(&front, negotiated).await,
+        Some(Ok(Ok(negotiated))) => hand_off(&front, negotiated).await,
         Some(Ok(Err(error))) => tracing::debug!(%error, "a handshake ended without an export"),
         Some(Err(_)) | None => tracing::debug!("a client did not finish its handshake"),
     }
+}
+
+/// Hands the connection to its volume's shard, and holds its export until it has ended.
+async fn hand_off(front: &Front, Negotiated { export, stream, inbox, dialect }: Negotiated<Export>) {
+    let (unread, (is_open, ended)) = (inbox.into_buffer(), oneshot::channel());
+    let stream = match stream.detach() {
+        Ok(stream) => stream,
+        Err(error) => return tracing::warn!(%error, "dropping a client that cannot be handed to its thread"),
+    };
+    let admission = Admission {
+        id: export.connection,
+        dialect,
+        principal_budget: export.quota.budget.clone(),
+        gateway_budget: front.budget.clone(),
+        _is_open: Arc::new(is_open),
+    };
+    let transfer = Transfer { stream, unread, admission, origin: Origin::Handshake(export.opened_at) };
+    let (cell, info) = (export.guard.cell.shared.id, export.info.clone());
+    front.locator.dispatcher.with_route(cell, info, move |route| requests::start(route, transfer));
+    let _ = ended.await;
 }
 
 impl Catalog for Front {

@@ -1,21 +1,21 @@
 //! A connection after its handshake: reading its requests, and a task that answers each.
 
+use std::convert::Infallible;
 use std::future::poll_fn;
 use std::io;
 use std::pin::pin;
 use std::rc::Rc;
 use std::task::Poll;
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use weir_host::Inbox;
-use weir_nbd::{Command, Dialect, Errno, Negotiated, Parsed, REQUEST_HEADER_BYTES};
+use weir_nbd::{Command, Errno, Parsed, REQUEST_HEADER_BYTES};
 use weir_wire::forward::Operation;
 
 use super::connection::Connection;
 use super::reservation::Reservation;
-use crate::front::Front;
-use crate::front::exports::Export;
-use crate::route::{Client, Session};
+use super::transfer::Transfer;
+use crate::route::{Client, Route, Session};
 use crate::volume::{IoError, Reply, Request};
 
 /// A write that is no larger is read before there is room for it, since the inbox reads that far ahead anyway.
@@ -23,52 +23,80 @@ const UNRESERVED_WRITE_BYTES: usize = REQUEST_HEADER_BYTES + (64 << 10);
 /// The longest reply to a request for block status.
 const STATUS_BYTES: u64 = 32 << 10;
 
-pub async fn serve(front: &Rc<Front>, Negotiated { export, stream, inbox, dialect }: Negotiated<Export>) {
-    let (gateway, host) = (&front.gateway, &front.gateway.shared.host);
-    let Export { guard, info, connection: id, quota, .. } = export;
-    let route = gateway.routes.to(gateway, &guard.cell, info);
-    let connection = Rc::new(Connection::new(front.clone(), stream, dialect, quota, route.mark()));
-    let sender = connection.clone();
-    host.spawn(async move {
-        let _ = sender.replies.outbox.pump(&*sender.stream).await;
-        sender.disconnect();
-    });
-
-    let session = Rc::new(Box::pin(Session::open(host, route, id, connection.clone())).await);
-    match take_requests(&connection, &session, dialect, inbox).await {
-        Ok(()) => {
-            let budget = &connection.budget;
-            budget.eased.until(|| budget.is_idle() || connection.is_disconnected()).await;
-            connection.replies.outbox.drained_to(0).await;
-        }
-        Err(error) if error.kind() == io::ErrorKind::InvalidData => {
-            tracing::warn!(%error, "dropping a client")
-        }
-        Err(_) => {}
-    }
-    connection.disconnect();
+/// Why no more requests are being taken.
+enum Stop {
+    Goodbye,
+    Paused,
+    Failed(io::Error),
 }
 
-/// Returns `Ok` when the client says goodbye.
+impl From<io::Error> for Stop {
+    fn from(error: io::Error) -> Self {
+        Self::Failed(error)
+    }
+}
+
+/// Begins to serve a connection on the thread of its route.
+pub fn start(route: Rc<Route>, Transfer { stream, unread, admission, origin }: Transfer) {
+    let stream = match stream.attach() {
+        Ok(stream) => stream,
+        Err(error) => return tracing::warn!(%error, "dropping a client that its thread cannot take"),
+    };
+    let (host, connection) =
+        (route.host.clone(), Rc::new(Connection::new(&route, stream.clone(), admission, origin)));
+    let sender = connection.clone();
+    host.spawn(async move {
+        let _ = sender.replies.outbox.pump(&*stream).await;
+        drop(stream);
+        sender.disconnect();
+    });
+    let opening = Box::pin(Session::open(route, connection.admission.id, connection.clone()));
+    host.spawn(async move {
+        serve(&connection, &Rc::new(opening.await), unread).await;
+        connection.disconnect();
+    });
+}
+
+async fn serve(connection: &Rc<Connection>, session: &Rc<Session>, unread: BytesMut) {
+    let mut unread = Some(unread);
+    let stream = || connection.stream.borrow().clone();
+    while let Some((stream, buffer)) = stream().zip(unread.take()) {
+        let mut inbox = Inbox::with_buffer(stream, buffer);
+        let Err(stop) = take_requests(connection, session, &mut inbox).await;
+        match stop {
+            Stop::Paused => unread = connection.wait_out_pause(inbox.into_buffer()).await,
+            Stop::Goodbye => {
+                connection.has_said_goodbye.set(true);
+                let budget = &connection.budget;
+                budget.eased.until(|| budget.is_idle() || connection.is_disconnected()).await;
+                connection.replies.outbox.drained_to(0).await;
+            }
+            Stop::Failed(error) if error.kind() == io::ErrorKind::InvalidData => {
+                tracing::warn!(%error, "dropping a client")
+            }
+            Stop::Failed(_) => {}
+        }
+    }
+}
+
 async fn take_requests(
     connection: &Rc<Connection>,
     session: &Rc<Session>,
-    dialect: Dialect,
-    mut inbox: Inbox,
-) -> io::Result<()> {
+    inbox: &mut Inbox,
+) -> Result<Infallible, Stop> {
     let host = connection.host();
     let reserve = |bytes| Reservation::wait_for(connection, &session.route().limits, bytes);
     // The room for a large write is reserved before its data is read.
     let mut reserved = None;
     while !connection.is_disconnected() {
-        let parsed = dialect.parse(&mut inbox.buffer);
+        let parsed = connection.admission.dialect.parse(&mut inbox.buffer);
         match parsed.map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))? {
             Parsed::NeedsBytes(bytes) if bytes <= UNRESERVED_WRITE_BYTES => {
-                fill(connection, &mut inbox, bytes).await?
+                fill(connection, inbox, bytes).await?
             }
             Parsed::NeedsBytes(bytes) => {
                 let reservation = reserve((bytes - REQUEST_HEADER_BYTES) as u64).await;
-                reservation.unless_stalled(fill(connection, &mut inbox, bytes)).await.transpose()?;
+                reservation.unless_stalled(fill(connection, inbox, bytes)).await.transpose()?;
                 reserved = Some(reservation);
             }
             Parsed::Request(request) => {
@@ -98,26 +126,28 @@ async fn take_requests(
                 connection.replies.error(request.cookie, errno, why);
                 host.spawn(reservation.hold_until_sent());
             }
-            Parsed::Disconnect => {
-                connection.has_said_goodbye.set(true);
-                return Ok(());
-            }
+            Parsed::Disconnect => return Err(Stop::Goodbye),
         }
     }
-    Err(io::ErrorKind::ConnectionAborted.into())
+    Err(Stop::Failed(io::ErrorKind::ConnectionAborted.into()))
 }
 
-async fn fill(connection: &Connection, inbox: &mut Inbox, bytes: usize) -> io::Result<()> {
+async fn fill(connection: &Connection, inbox: &mut Inbox, bytes: usize) -> Result<(), Stop> {
     let is_between_requests = inbox.buffer.is_empty();
     let mut fill = pin!(inbox.fill(bytes));
     poll_fn(|cx| {
-        let filled = fill.as_mut().poll(cx);
-        match filled {
-            Poll::Pending if connection.stream.is_behind() => connection.backlog.note_held_back(),
-            Poll::Pending => connection.backlog.note_nothing_to_read(is_between_requests),
-            Poll::Ready(_) => {}
+        if connection.pause.is_wanted.get() {
+            return Poll::Ready(Err(Stop::Paused));
         }
-        filled
+        let filled = fill.as_mut().poll(cx);
+        if filled.is_pending() {
+            connection.pause.changed.register(cx);
+            match connection.with_stream(|stream| stream.is_behind()) {
+                Some(false) => connection.backlog.note_nothing_to_read(is_between_requests),
+                Some(true) | None => connection.backlog.note_held_back(),
+            }
+        }
+        filled.map_err(Stop::Failed)
     })
     .await
 }
@@ -135,7 +165,7 @@ async fn answer(connection: &Connection, session: &Session, request: weir_nbd::R
         Command::Zero { keep_allocated: true } => (Operation::Zero, Bytes::new()),
         Command::Status { .. } => (Operation::Survey, Bytes::new()),
     };
-    let (latency, busy_poll) = (&session.route().cell.latency, &connection.front.busy_poll);
+    let (latency, busy_poll) = (&session.route().cell.latency, &session.route().busy_poll);
     let started = latency.read_clock();
     busy_poll.note_request(connection.host(), started);
     let outcome = session.execute(&Request { operation, offset, bytes, data }, started).await;

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use super::connection::Connection;
-use crate::front::Budget;
+use crate::front::budget::SharedBudget;
 use crate::route::Client;
 use crate::volume::{Caller, VolumeLimits};
 
@@ -22,7 +22,7 @@ pub struct Reservation {
 
 impl Reservation {
     pub async fn wait_for(connection: &Rc<Connection>, limits: &VolumeLimits, bytes: u64) -> Self {
-        let (own, principal, all) = (&connection.budget, &connection.quota.budget, &connection.front.budget);
+        let (own, [principal, all]) = (&connection.budget, shared_budgets(connection));
         let has_own_room = || own.admits(bytes, limits.is_capped()) || connection.is_disconnected();
         let gateway_has_room = || all.admits_from(principal, own, bytes) || connection.is_disconnected();
         if !(has_own_room() && gateway_has_room()) {
@@ -37,9 +37,10 @@ impl Reservation {
                 connection.disconnect();
             }
         }
-        let reservation = Self { connection: connection.clone(), bytes };
-        reservation.budgets().into_iter().for_each(|budget| budget.take(bytes));
-        reservation
+        own.take(bytes);
+        principal.take(bytes);
+        all.take(bytes);
+        Self { connection: connection.clone(), bytes }
     }
 
     /// Keeps the room until the reply, which has been queued, has left.
@@ -58,7 +59,8 @@ impl Reservation {
             if let Ok(done) = connection.host().timeout(TIMEOUT_WHEN_SHORT, &mut progress).await {
                 return Some(done);
             }
-            if connection.front.budget.is_short_for(&connection.quota.budget) {
+            let [principal, all] = shared_budgets(connection);
+            if all.is_short_for(principal) {
                 tracing::warn!(
                     client = connection.name(),
                     "dropping a client that has stalled while memory is short"
@@ -68,14 +70,16 @@ impl Reservation {
             }
         }
     }
+}
 
-    fn budgets(&self) -> [&Budget; 3] {
-        [&self.connection.budget, &self.connection.quota.budget, &self.connection.front.budget]
-    }
+/// The principal's comes first. Those who wait for either listen to the gateway's.
+fn shared_budgets(connection: &Connection) -> [&SharedBudget; 2] {
+    [&connection.admission.principal_budget, &connection.admission.gateway_budget]
 }
 
 impl Drop for Reservation {
     fn drop(&mut self) {
-        self.budgets().into_iter().for_each(|budget| budget.give_back(self.bytes));
+        self.connection.budget.give_back(self.bytes);
+        shared_budgets(&self.connection).into_iter().for_each(|budget| budget.give_back(self.bytes));
     }
 }

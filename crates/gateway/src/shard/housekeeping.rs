@@ -1,11 +1,11 @@
-//! The one slow clock of a gateway, so that an idle volume needs no timer of its own.
+//! The one slow clock of a shard, so that an idle volume needs no timer of its own.
 
 use std::cmp::Reverse;
 use std::rc::Rc;
 use std::time::Duration;
 
-use crate::Gateway;
-use crate::map::PAGE_MEMORY_BYTES;
+use super::Shard;
+use super::map_cache::Usage;
 use crate::scheduler::Class;
 use crate::volume::Volume;
 
@@ -15,38 +15,35 @@ const CHANGED_PAGES_PER_STORED: usize = 4;
 /// A connection is closed when it has not been used between two sweeps.
 const TICKS_PER_SWEEP: u64 = 240;
 
-pub async fn keep_house(gateway: Rc<Gateway>) {
-    let (shared, mut hand) = (&gateway.shared, 0);
+pub async fn keep_house(shard: Rc<Shard>) {
+    let (host, routes, mut hand) = (&shard.host, &shard.routes, 0);
     for tick in 1.. {
-        shared.host.sleep(TICK).await;
+        host.sleep(TICK).await;
+        let cells = shard.all_cells();
         if tick % TICKS_PER_SWEEP == 0 {
-            gateway.locator.close_idle_links();
-            gateway.routes.close_idle_links();
+            cells.iter().for_each(|cell| cell.nodes.close_idle_links());
+            routes.close_idle_links();
         }
-        let cells = gateway.locator.cells();
+        shard.add_to_totals();
         let half_life = cells.iter().map(|cell| cell.settings().heat_half_life).min();
-        shared
+        routes
             .resources
             .read_counts
             .borrow_mut()
             .age(TICK.div_duration_f64(half_life.unwrap_or(Duration::MAX)));
         cells.iter().for_each(|cell| cell.nodes.send_invalidations());
-        let volumes = gateway.routes.owned();
+        let volumes = routes.owned();
         volumes.iter().for_each(|volume| volume.tick());
-        shared.host.note_streams(volumes.iter().filter(|volume| volume.unused_for() < TICK).count());
-        let most_pages = room_for_pages(&volumes, shared.config.map_cache_bytes) / PAGE_MEMORY_BYTES;
+        host.note_streams(volumes.iter().filter(|volume| volume.unused_for() < TICK).count());
+
+        let resident_bytes = volumes.iter().map(|volume| volume.resident_bytes()).sum();
+        let most_pages =
+            shard.map_cache.most_pages(Usage { resident_bytes, pages: pages_of(&volumes) as u64 });
         shrink_maps(&volumes, most_pages, &mut hand);
         // What is left over is changed pages, which only checkpoints can make evictable.
         let is_backlogged = pages_of(&volumes) as u64 > most_pages + most_pages / 2;
-        shared.resources.scheduler.set_backlogged(Class::Metadata, is_backlogged);
+        routes.resources.scheduler.set_backlogged(Class::Metadata, is_backlogged);
     }
-}
-
-/// What the volumes keep for every extent comes out of the cache. With too few pages, writes would do little but
-/// checkpoint.
-fn room_for_pages(volumes: &[Rc<Volume>], cache_bytes: u64) -> u64 {
-    let resident_bytes: u64 = volumes.iter().map(|volume| volume.resident_bytes()).sum();
-    cache_bytes - resident_bytes.min(cache_bytes / 2)
 }
 
 fn pages_of(volumes: &[Rc<Volume>]) -> usize {

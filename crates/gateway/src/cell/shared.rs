@@ -1,0 +1,50 @@
+//! What all threads of the gateway know of a cell in common. No request waits for these locks.
+
+use std::sync::Mutex;
+
+use weir_core::{CellId, Stamp};
+use weir_wire::latency::Latencies;
+use weir_wire::status::Counters;
+
+use super::ControllerProxy;
+
+const UNPOISONED: &str = "nothing that holds the lock panics";
+
+pub struct SharedCell {
+    pub id: CellId,
+    pub(super) controllers: ControllerProxy,
+    seen: Mutex<Option<Stamp>>,
+    totals: Mutex<(Counters, Latencies)>,
+}
+
+impl SharedCell {
+    pub fn new(id: CellId, controllers: ControllerProxy) -> Self {
+        Self { id, controllers, seen: Mutex::default(), totals: Mutex::default() }
+    }
+
+    /// Returns the newest stamp that any thread has seen.
+    pub fn seen(&self) -> Option<Stamp> {
+        *self.seen.lock().expect(UNPOISONED)
+    }
+
+    /// Takes the stamp of an answer. One that an earlier answer brought is kept if it is newer, or if it came
+    /// after the question was asked and so has not been put to this reign.
+    pub fn see(&self, stamp: Stamp, asked_with: Option<Stamp>) {
+        let is_superseded =
+            |seen: Stamp| stamp.follows(seen) && (stamp.reign == seen.reign || Some(seen) == asked_with);
+        let mut seen = self.seen.lock().expect(UNPOISONED);
+        if seen.is_none_or(is_superseded) {
+            *seen = Some(stamp);
+        }
+    }
+
+    /// Returns what the threads have counted and timed since the gateway started, as far as they have added it.
+    pub fn totals(&self) -> (Counters, Latencies) {
+        self.totals.lock().expect(UNPOISONED).clone()
+    }
+
+    pub(super) fn add(&self, counters: Counters, latencies: &Latencies) {
+        let (counted, timed) = &mut *self.totals.lock().expect(UNPOISONED);
+        (*counted, *timed) = (counted.plus(counters), timed.plus(latencies));
+    }
+}

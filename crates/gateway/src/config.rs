@@ -1,0 +1,82 @@
+//! What a gateway is told when it starts.
+
+use std::net::SocketAddr;
+use std::ops::RangeInclusive;
+use std::str::FromStr;
+
+use weir_core::Labels;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub name: String,
+    /// TCP addresses and Unix socket paths for clients.
+    pub nbd: Vec<String>,
+    /// For other gateways.
+    pub listen: String,
+    pub advertise: String,
+    pub cluster: Cluster,
+    pub labels: Labels,
+    /// For the pages of all block maps together.
+    pub map_cache_bytes: u64,
+    pub threads: Threads,
+}
+
+impl Config {
+    /// The address that the URIs of attachments name: the first for TCP, or else a Unix socket. A gateway that listens
+    /// on all interfaces is reached under the name that it advertises.
+    pub(crate) fn client_address(&self) -> String {
+        let tcp = self.nbd.iter().find(|address| !address.contains('/'));
+        let address = tcp.or(self.nbd.first()).cloned().unwrap_or_default();
+        match (address.parse::<SocketAddr>(), self.advertise.rsplit_once(':')) {
+            (Ok(any), Some((host, _))) if any.ip().is_unspecified() => format!("{host}:{}", any.port()),
+            _ => address,
+        }
+    }
+}
+
+/// The addresses through which a gateway finds everything else.
+#[derive(Clone, Debug)]
+pub enum Cluster {
+    /// Of the only cell.
+    Controllers(Vec<String>),
+    /// Of several cells.
+    Directory(Vec<String>),
+}
+
+/// How many threads serve volumes. Within its range, the number follows the load.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Threads(Option<RangeInclusive<usize>>);
+
+#[derive(Debug, thiserror::Error)]
+#[error("give `auto`, a number of threads from 1 to {}, or a range such as 2-8", Threads::MAX)]
+pub struct BadThreads;
+
+impl Threads {
+    /// Each thread has its own connections to the nodes, which allow a caller only so many.
+    const MAX: usize = 64;
+    /// These can fill a network of 100 Gbit/s with small requests.
+    const MAX_BY_DEFAULT: usize = 16;
+
+    pub fn between(least: usize, most: usize) -> Result<Self, BadThreads> {
+        (1 <= least && least <= most && most <= Self::MAX)
+            .then_some(Self(Some(least..=most)))
+            .ok_or(BadThreads)
+    }
+
+    /// By default, half of the machine is left to its guests.
+    pub(crate) fn range(&self, cores: usize) -> RangeInclusive<usize> {
+        self.0.clone().unwrap_or(1..=(cores / 2).clamp(1, Self::MAX_BY_DEFAULT))
+    }
+}
+
+impl FromStr for Threads {
+    type Err = BadThreads;
+
+    fn from_str(text: &str) -> Result<Self, BadThreads> {
+        if text == "auto" {
+            return Ok(Self::default());
+        }
+        let (least, most) = text.split_once('-').unwrap_or((text, text));
+        Self::between(least.parse().map_err(|_| BadThreads)?, most.parse().map_err(|_| BadThreads)?)
+    }
+}

@@ -1,0 +1,39 @@
+//! Taking the requests that other gateways forward, and passing each to its volume's shard.
+
+use std::rc::Rc;
+
+use weir_host::net::Listener;
+use weir_wire::forward::{ForwardError, GatewayCall, Withdraw};
+use weir_wire::rpc;
+
+use super::Dispatcher;
+use super::remote_clients::RemoteClients;
+use crate::shard::Shard;
+
+pub async fn serve_peers(dispatcher: Rc<Dispatcher>, listener: Box<dyn Listener>) {
+    let (host, clients) = (dispatcher.host.clone(), Rc::new(RemoteClients::default()));
+    let handle = move |call, payload| match call {
+        GatewayCall::Forward(call, responder) => {
+            let client = clients.get(call.volume, call.writer.ticket);
+            let caller = client.caller(responder.caller_presence());
+            let is_known = dispatcher.placements.borrow().contains_key(&call.volume);
+            let answer = dispatcher.call(call.volume, move |shard: Rc<Shard>| {
+                shard.routes.clone().answer_forwarded(call, payload, Rc::new(caller))
+            });
+            dispatcher.host.spawn(async move {
+                match answer.await {
+                    Some(Ok((forwarded, payload))) => responder.reply_with(Ok(forwarded), payload),
+                    Some(Err(error)) => responder.reply(Err(error)),
+                    None if is_known => responder.reply(Err(ForwardError::Interrupted)),
+                    None => responder.reply(Err(ForwardError::NotOwner)),
+                }
+                drop(client);
+            });
+        }
+        GatewayCall::Withdraw(Withdraw { volume, ticket }, responder) => {
+            clients.withdraw(volume, ticket);
+            responder.reply(());
+        }
+    };
+    rpc::serve(host, listener, handle).await;
+}

@@ -1,0 +1,64 @@
+//! The connections at other gateways whose requests are under way here.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::{Rc, Weak};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use weir_core::{Ticket, VolumeId};
+use weir_wire::rpc::Presence;
+
+use crate::volume::Caller;
+
+type Key = (VolumeId, Ticket);
+
+#[derive(Default)]
+pub struct RemoteClients(RefCell<BTreeMap<Key, Weak<RemoteClient>>>);
+
+/// It is listed for as long as it has a request here.
+pub struct RemoteClient {
+    all: Rc<RemoteClients>,
+    key: Key,
+    has_withdrawn: Arc<AtomicBool>,
+}
+
+/// Those who wait for one request, as a shard sees them: a client, and the gateway that has its connection.
+pub struct RemoteCaller {
+    has_withdrawn: Arc<AtomicBool>,
+    gateway: Presence,
+}
+
+impl RemoteClients {
+    pub fn get(self: &Rc<Self>, volume: VolumeId, ticket: Ticket) -> Rc<RemoteClient> {
+        let (key, mut clients) = ((volume, ticket), self.0.borrow_mut());
+        clients.get(&key).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let client = Rc::new(RemoteClient { all: self.clone(), key, has_withdrawn: Arc::default() });
+            clients.insert(key, Rc::downgrade(&client));
+            client
+        })
+    }
+
+    pub fn withdraw(&self, volume: VolumeId, ticket: Ticket) {
+        let client = self.0.borrow().get(&(volume, ticket)).and_then(Weak::upgrade);
+        client.inspect(|client| client.has_withdrawn.store(true, Ordering::SeqCst));
+    }
+}
+
+impl RemoteClient {
+    pub fn caller(&self, gateway: Presence) -> RemoteCaller {
+        RemoteCaller { has_withdrawn: self.has_withdrawn.clone(), gateway }
+    }
+}
+
+impl Drop for RemoteClient {
+    fn drop(&mut self) {
+        self.all.0.borrow_mut().remove(&self.key);
+    }
+}
+
+impl Caller for RemoteCaller {
+    fn has_hung_up(&self) -> bool {
+        self.has_withdrawn.load(Ordering::SeqCst) || self.gateway.is_gone()
+    }
+}

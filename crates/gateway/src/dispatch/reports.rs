@@ -1,0 +1,85 @@
+//! Gathering what the shards have to tell the controller, and passing on what it tells them.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use weir_core::{CellId, VolumeId};
+use weir_wire::control::{News, Renew};
+use weir_wire::writers::{OpenClient, ShutOuts};
+
+use super::Dispatcher;
+
+const MAX_WAITS_REPORTED: usize = 8;
+
+impl Dispatcher {
+    /// Fills in the lists of a renewal, which come empty. See [`Shard::report`](crate::shard::Shard::report).
+    ///
+    /// It waits for every shard. So the lease runs out if one of them hangs, and another gateway can take its volumes.
+    pub async fn report(&self, cell: CellId, renew: &mut Renew, everything: bool, metered: Option<Duration>) {
+        let mut blank = renew.clone();
+        let parts = self.call_all(async move |shard| {
+            shard.report(cell, &mut blank, everything, metered);
+            blank
+        });
+        for part in parts.await {
+            let Renew {
+                garbage,
+                dying,
+                waits,
+                activity,
+                shut_outs,
+                session: _,
+                seen: _,
+                cursor: _,
+                counters: _,
+                latencies: _,
+            } = part;
+            renew.garbage.extend(garbage);
+            renew.dying.extend(dying);
+            renew.activity.extend(activity);
+            renew.shut_outs.extend(shut_outs);
+            // Several shards may complain of the same dead link.
+            for wait in waits {
+                if renew.waits.len() < MAX_WAITS_REPORTED && !renew.waits.contains(&wait) {
+                    renew.waits.push(wait);
+                }
+            }
+        }
+        renew.shut_outs.sort_by_key(|report| report.last_age);
+        renew.shut_outs.truncate(ShutOuts::MAX_REPORTED);
+    }
+
+    pub async fn open_clients_of(&self, volumes: &[VolumeId]) -> Vec<OpenClient> {
+        let ask =
+            |&id: &VolumeId| self.call(id, async move |shard| Some(shard.routes.get(id)?.open_clients()));
+        join_all(volumes.iter().map(ask)).await.into_iter().flatten().flatten().flatten().collect()
+    }
+
+    /// Passes news of one volume to its shard.
+    pub fn tell(self: &Rc<Self>, cell: CellId, volume: VolumeId, news: News) {
+        if matches!(news, News::HandOver(..) | News::Adopt(_) | News::Altered(_)) {
+            self.place(volume);
+        }
+        let is_deleted = matches!(news, News::Deleted(_));
+        self.send(volume, move |shard| shard.hear(cell, news));
+        if is_deleted {
+            self.host.spawn(self.clone().forget(volume));
+        }
+    }
+
+    /// Removes a volume from the table, once its shard has no route for it and has been sent nothing that may make one.
+    async fn forget(self: Rc<Self>, volume: VolumeId) {
+        let jobs_sent = || self.placements.borrow().get(&volume).map(|placement| placement.jobs_sent);
+        let is_gone = self.call(volume, async move |shard| shard.routes.get(volume).is_none());
+        let sent_before = jobs_sent();
+        if is_gone.await == Some(true) && jobs_sent() == sent_before {
+            let mut placements = self.placements.borrow_mut();
+            if placements.get(&volume).is_some_and(|placement| placement.deferred.is_none())
+                && let Some(placement) = placements.remove(&volume)
+            {
+                self.count_volumes(placement.shard, -1);
+            }
+        }
+    }
+}

@@ -1,0 +1,89 @@
+//! A connection on its way to a thread: from the main thread after its handshake, or from one shard to another.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::sync::Arc;
+
+use bytes::BytesMut;
+use futures::channel::oneshot;
+use weir_host::net::Detached;
+use weir_host::{Instant, Signal};
+use weir_nbd::Dialect;
+use weir_wire::writers::ConnectionId;
+
+use super::connection::Connection;
+use super::liveness::LivenessCheck;
+use crate::front::budget::SharedBudget;
+use crate::route::{Client, Resume};
+
+/// What was settled in the handshake. It holds for the connection on every thread.
+#[derive(Clone)]
+pub struct Admission {
+    pub id: ConnectionId,
+    pub dialect: Dialect,
+    pub principal_budget: Arc<SharedBudget>,
+    pub gateway_budget: Arc<SharedBudget>,
+    /// The main thread counts the connection, and stays in its cell, until every copy of this has been dropped.
+    pub _is_open: Arc<oneshot::Sender<()>>,
+}
+
+pub struct Transfer {
+    pub stream: Detached,
+    /// What has been read from the stream, and is not yet a whole request that has been taken.
+    pub unread: BytesMut,
+    pub admission: Admission,
+    pub origin: Origin,
+}
+
+pub enum Origin {
+    /// The client cannot have sent a request before that time.
+    Handshake(Instant),
+    Shard {
+        liveness: LivenessCheck,
+        is_fenced: bool,
+    },
+}
+
+/// Between the task that reads a connection and a route that wants to move it.
+#[derive(Default)]
+pub struct Pause {
+    pub is_wanted: Cell<bool>,
+    /// While the reader has stopped, this holds what it has read ahead.
+    pub unread: RefCell<Option<BytesMut>>,
+    pub changed: Signal,
+}
+
+impl Connection {
+    /// Stops the reader until the pause is over, and then gives it back its buffer, unless the connection has left.
+    pub async fn wait_out_pause(&self, unread: BytesMut) -> Option<BytesMut> {
+        self.backlog.note_held_back();
+        self.pause.unread.replace(Some(unread));
+        self.pause.changed.raise();
+        self.pause.changed.until(|| !self.pause.is_wanted.get() || self.is_disconnected()).await;
+        self.pause.unread.take()
+    }
+
+    pub(super) async fn until_drained(&self) {
+        self.pause.changed.until(|| self.pause.unread.borrow().is_some() || self.is_disconnected()).await;
+        self.budget.eased.until(|| self.budget.is_idle()).await;
+        self.replies.outbox.drained_to(0).await;
+    }
+
+    pub(super) async fn take_off_thread(&self) -> Option<Resume> {
+        let unread = self.pause.unread.take().filter(|_| !self.is_disconnected())?;
+        let stream = self.stream.take()?;
+        // With no stream to close, this only ends the tasks that read and write it.
+        self.disconnect();
+        self.pause.changed.until(|| Rc::strong_count(&stream) == 1).await;
+        let transfer = Transfer {
+            stream: stream.detach().ok()?,
+            unread,
+            admission: self.admission.clone(),
+            origin: Origin::Shard {
+                liveness: self.liveness.carried_over(),
+                is_fenced: self.backlog.is_fenced(),
+            },
+        };
+        Some(Box::new(move |route| super::requests::start(route, transfer)))
+    }
+}

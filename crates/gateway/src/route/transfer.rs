@@ -1,0 +1,95 @@
+//! Moving a volume and its clients to another thread of this gateway.
+//!
+//! The clients stop taking requests, and are answered what they have asked. Then the volume is closed as for a
+//! hand-over, but not released. The other thread claims it again under the same session, which gives it a new epoch, and
+//! serves the same connections under the same tickets. The clients notice only a pause.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use weir_core::{CellId, SessionId, VolumeId};
+use weir_wire::control::VolumeInfo;
+
+use super::client::Resume;
+use super::shut_outs::ShutOutLog;
+use super::{Owner, Route, Routes};
+use crate::cell::CellClient;
+
+/// The volume's clients are held up for no longer than this by a move that then does not happen.
+const DRAIN_WITHIN: Duration = Duration::from_millis(100);
+
+/// A route on its way between threads.
+pub struct Transfer {
+    pub cell: CellId,
+    info: VolumeInfo,
+    session: Option<SessionId>,
+    was_owned: bool,
+    /// The oldest comes first.
+    clients: Vec<Resume>,
+    shut_outs: ShutOutLog,
+}
+
+/// The move would have held the volume's clients up for too long, so all is as it was.
+pub struct Busy;
+
+impl Routes {
+    /// Removes the volume's route, if it has one. Nothing else may be sent to this thread for the volume meanwhile.
+    pub async fn give_up(&self, id: VolumeId) -> Result<Option<Transfer>, Busy> {
+        let Some(route) = self.get(id) else { return Ok(None) };
+        let transfer = route.give_up(self).await?;
+        self.remove(id);
+        Ok(Some(transfer))
+    }
+
+    pub fn take_over(self: &Rc<Self>, cell: &Rc<CellClient>, transfer: Transfer) {
+        let route = self.to(cell, transfer.info);
+        route.shut_outs.replace(transfer.shut_outs);
+        // If the session has ended meanwhile, the clients are disconnected, as they would have been on either thread.
+        if cell.session() == transfer.session {
+            transfer.clients.into_iter().for_each(|resume| resume(route.clone()));
+            if transfer.was_owned {
+                self.host.spawn(async move { route.adopt().await });
+            }
+        }
+    }
+}
+
+impl Route {
+    async fn give_up(&self, routes: &Routes) -> Result<Transfer, Busy> {
+        if !self.cell.is_controller_prompt() {
+            return Err(Busy);
+        }
+        if let Some(volume) = self.owned()
+            && !volume.prepare_to_leave().await
+        {
+            return Err(Busy);
+        }
+        let (session, clients) = (self.cell.session(), self.clients.borrow().clone());
+        clients.iter().for_each(|client| client.set_paused(true));
+        let drained = async {
+            join_all(clients.iter().map(|client| client.drained())).await;
+            (self.forwarded.write().await, self.claiming.lock().await)
+        };
+        let Ok(_exclusive) = routes.host.timeout(DRAIN_WITHIN, drained).await else {
+            clients.iter().for_each(|client| client.set_paused(false));
+            return Err(Busy);
+        };
+
+        self.is_shut.set(true);
+        self.revoke_permit();
+        let was_owned = matches!(*self.owner.borrow(), Owner::Here(_));
+        if let Some(volume) = self.owned() {
+            volume.leave().await;
+        }
+        let clients = join_all(clients.iter().map(|client| client.detach())).await;
+        Ok(Transfer {
+            cell: self.cell.shared.id,
+            info: self.info.clone(),
+            session,
+            was_owned,
+            clients: clients.into_iter().flatten().collect(),
+            shut_outs: self.shut_outs.take(),
+        })
+    }
+}

@@ -1,0 +1,110 @@
+//! A shard's client of each cell, which follows what the main thread hears from the controller.
+
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use weir_core::CellId;
+use weir_host::Task;
+use weir_wire::control::{NodeView, Renew, Settings, Space};
+
+use super::Shard;
+use crate::cell::{CellClient, Lease, SharedCell};
+use crate::read::rewarm;
+use crate::route::Routes;
+
+/// The gateway's standing in a cell. Every shard is sent each new one, in order.
+#[derive(Clone)]
+pub struct CellState {
+    pub shared: Arc<SharedCell>,
+    /// None once the session has ended.
+    pub lease: Option<Lease>,
+    pub terms: Option<(Settings, Space)>,
+    /// None while the gateway is not in the cell.
+    pub nodes: Option<Arc<[NodeView]>>,
+}
+
+pub(super) struct KnownCell {
+    client: Rc<CellClient>,
+    nodes: Option<Arc<[NodeView]>>,
+    _rewarming: Task,
+}
+
+impl Shard {
+    /// The main thread tells every shard of a cell before it mentions any of the cell's volumes.
+    pub fn cell(&self, id: CellId) -> Rc<CellClient> {
+        self.cells.borrow()[&id].client.clone()
+    }
+
+    pub(super) fn all_cells(&self) -> Vec<Rc<CellClient>> {
+        self.cells.borrow().values().map(|cell| cell.client.clone()).collect()
+    }
+
+    pub fn update_cell(&self, CellState { shared, lease, terms, nodes }: CellState) {
+        let mut cells = self.cells.borrow_mut();
+        let known = cells.entry(shared.id).or_insert_with(|| {
+            let client = Rc::new(CellClient::new(&self.host, shared, self.labels.clone()));
+            let _rewarming = self.host.spawn_scoped(keep_warm(self.routes.clone(), client.clone()));
+            KnownCell { client, nodes: None, _rewarming }
+        });
+        let cell = &known.client;
+        let has_ended = cell.session().is_some_and(|old| lease.is_none_or(|new| new.session != old));
+        cell.set_lease(lease);
+        if has_ended {
+            self.routes.within(cell).iter().for_each(|route| route.depose());
+        }
+        if let Some((settings, space)) = terms {
+            cell.set_settings(settings);
+            cell.hear_of(space);
+        }
+        match (std::mem::replace(&mut known.nodes, nodes.clone()), nodes) {
+            (Some(old), Some(new)) if Arc::ptr_eq(&old, &new) => {}
+            (_, Some(new)) => cell.nodes.update(new.to_vec()),
+            (Some(_), None) => cell.nodes.dismiss(),
+            (None, None) => {}
+        }
+    }
+
+    /// Adds what this shard's volumes have to say to a renewal: what has changed, or `everything`. They report their
+    /// activity if it has been `metered` for some time.
+    pub fn report(&self, cell: CellId, renew: &mut Renew, everything: bool, metered: Option<Duration>) {
+        let cell = self.cell(cell);
+        cell.add_to_totals();
+        for volume in self.routes.owned_within(&cell) {
+            volume.report(renew, everything);
+            renew.activity.extend(metered.and_then(|metered| volume.activity(metered)));
+        }
+        renew.waits.extend(cell.nodes.dead_link_warning());
+        renew
+            .shut_outs
+            .extend(self.routes.within(&cell).iter().filter_map(|route| route.shut_outs(self.host.now())));
+    }
+
+    pub fn add_to_totals(&self) {
+        self.all_cells().iter().for_each(|cell| cell.add_to_totals());
+    }
+
+    /// Whether nobody has used any volume that this shard owns in the cell for that long.
+    pub fn has_been_idle_in(&self, cell: CellId, period: Duration) -> bool {
+        self.routes.owned_within(&self.cell(cell)).iter().all(|volume| volume.has_been_idle_for(period))
+    }
+
+    /// Releases every volume that this shard owns in the cell, and returns whether it owns none afterwards.
+    pub async fn give_back_all(&self, cell: CellId) -> bool {
+        let cell = self.cell(cell);
+        join_all(self.routes.within(&cell).iter().map(|route| route.give_back())).await;
+        self.routes.owned_within(&cell).is_empty()
+    }
+}
+
+/// Brings the hot blocks of each node that goes down back to flash elsewhere.
+async fn keep_warm(routes: Rc<Routes>, cell: Rc<CellClient>) {
+    loop {
+        let down = cell.nodes.next_newly_down().await;
+        if !down.is_empty() {
+            let readers = routes.owned_within(&cell).into_iter().map(|volume| volume.reader.clone());
+            routes.host.spawn(rewarm(readers.collect(), down));
+        }
+    }
+}

@@ -1,0 +1,80 @@
+//! One of the threads that serve volumes.
+//!
+//! A shard has its own routes, volumes and connections to nodes, and takes no lock for a request. The gateway's main
+//! thread keeps the one session in each cell, and tells every shard of the lease.
+
+mod cells;
+mod housekeeping;
+mod map_cache;
+mod news;
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+pub use cells::CellState;
+use cells::KnownCell;
+use futures::future::join_all;
+pub use map_cache::MapCache;
+use map_cache::MapCacheShare;
+use weir_core::{CellId, Labels, VolumeId};
+use weir_host::{Host, Instant};
+
+use crate::config::Config;
+use crate::route::{Routes, Transfer};
+use crate::volume::Resources;
+
+pub struct Shard {
+    host: Host,
+    labels: Labels,
+    pub routes: Rc<Routes>,
+    cells: RefCell<BTreeMap<CellId, KnownCell>>,
+    map_cache: MapCacheShare,
+    /// When the load was last measured, and the thread's processor time then.
+    measured: Cell<(Instant, Duration)>,
+}
+
+/// How busy a shard has been, in shares of one core.
+#[derive(Clone, Debug, Default)]
+pub struct Load {
+    pub busy: f32,
+    /// The volumes that have been used, each with its part of `busy` as estimated from its requests.
+    pub volumes: Vec<(VolumeId, f32)>,
+}
+
+impl Shard {
+    pub fn start(host: &Host, config: &Config, map_cache: &MapCache) -> Rc<Self> {
+        let shard = Rc::new(Self {
+            host: host.clone(),
+            labels: config.labels.clone(),
+            routes: Rc::new(Routes::new(host, Resources::new(host, config.map_cache_bytes))),
+            cells: RefCell::default(),
+            map_cache: map_cache.share(),
+            measured: Cell::new((host.now(), host.busy_time())),
+        });
+        host.spawn(housekeeping::keep_house(shard.clone()));
+        shard
+    }
+
+    /// Returns the load since the last call.
+    pub fn take_load(&self) -> Load {
+        let (now, busy_time) = (self.host.now(), self.host.busy_time());
+        let (since, busy_before) = self.measured.replace((now, busy_time));
+        let busy = (busy_time - busy_before).div_duration_f32((now - since).max(Duration::from_millis(1)));
+        let work = self.routes.take_work();
+        let all_work: u64 = work.iter().map(|&(_, work)| work).sum();
+        let share = |(volume, work): (VolumeId, u64)| (volume, busy * work as f32 / all_work as f32);
+        Load { busy, volumes: work.into_iter().map(share).collect() }
+    }
+
+    /// Takes over a volume, with its clients, that another shard has given up.
+    pub fn take_over(&self, transfer: Transfer) {
+        self.routes.take_over(&self.cell(transfer.cell), transfer);
+    }
+
+    /// Disconnects every client and hands every volume back, because the gateway is stopping.
+    pub async fn leave(&self) {
+        join_all(self.routes.all().iter().map(|route| route.leave())).await;
+    }
+}

@@ -1,0 +1,33 @@
+//! Acting on what the controller says about one of the shard's volumes.
+
+use weir_core::CellId;
+use weir_wire::control::News;
+
+use super::Shard;
+
+impl Shard {
+    pub fn hear(&self, cell: CellId, news: News) {
+        let (host, routes, cell) = (&self.host, &self.routes, self.cell(cell));
+        match news {
+            News::Moved(id, extent) => {
+                routes.owner_of(id).into_iter().for_each(|volume| volume.extents.update(&extent))
+            }
+            News::Close(extent) => {
+                if let Some(volume) = routes.owner_of(extent.volume) {
+                    host.spawn(async move { volume.close_extent(extent.number).await });
+                } else if let Some(route) = routes.get(extent.volume) {
+                    // Only an owner is told, so a late claim of ours may have been granted. We will be told again.
+                    host.spawn(async move { route.adopt().await });
+                }
+            }
+            News::HandOver(id, epoch) => host.spawn(routes.hand_over(cell, id, epoch)),
+            News::Adopt(info) => {
+                let route = routes.to(&cell, info);
+                host.spawn(async move { route.adopt().await });
+            }
+            News::Altered(info) => drop(routes.to(&cell, info)),
+            News::Deleted(id) => routes.remove(id),
+            News::ListClients(..) => unreachable!("the main thread gathers the list from every shard"),
+        }
+    }
+}

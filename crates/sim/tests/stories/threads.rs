@@ -1,0 +1,117 @@
+//! A gateway's volumes are spread over threads, and move between them while their clients stay connected.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use rand::Rng;
+use weir_core::Policy;
+use weir_gateway::Threads;
+use weir_sim::{Cluster, Guest, Machine, Outcome, Shape, Volume};
+
+use crate::{MILLISECOND, SECOND};
+
+const BLOCKS: u32 = 64;
+
+fn cluster_with(threads: Threads) -> Cluster {
+    Cluster::new(1, Shape { gateway_threads: threads, throttle: false, ..Shape::roomy(5) })
+}
+
+fn volumes(cluster: &Cluster, count: usize, shared: bool) -> Vec<Rc<Volume>> {
+    let create =
+        |nth| cluster.create_volume(&format!("v{nth}"), BLOCKS, Policy::new(3, None).unwrap(), shared);
+    (0..count).map(create).collect()
+}
+
+/// The gateway's main thread is not counted.
+fn shards(cluster: &Cluster) -> usize {
+    cluster.process(Machine::Gateway(0)).threads() - 1
+}
+
+/// Has each guest make about 100 requests a second. Returns the longest that one took. A broken connection fails it.
+fn load(cluster: &Cluster, guests: &[Guest<'_>], time: Duration) -> Duration {
+    let host = cluster.world.host();
+    let end = host.now() + time;
+    let lane = async |guest: &Guest<'_>| {
+        let (mut rng, mut longest) = (host.rng(), Duration::ZERO);
+        while host.now() < end {
+            host.sleep(rng.random_range(0..40) * MILLISECOND).await;
+            let (block, began) = (rng.random_range(0..BLOCKS), host.now());
+            let outcome = match rng.random() {
+                true => guest.begin_write(block..block + 1).await,
+                false => guest.begin_read(block..block + 1).await,
+            };
+            assert_eq!(outcome, Outcome::Done);
+            longest = longest.max(host.now() - began);
+        }
+        longest
+    };
+    cluster.world.block_on(join_all(guests.iter().chain(guests).map(lane))).into_iter().max().unwrap()
+}
+
+#[test]
+fn threads_come_and_go_with_the_load_and_no_client_is_disconnected_or_kept_waiting() {
+    let cluster = cluster_with(Threads::default());
+    let guests: Vec<_> = volumes(&cluster, 6, false).iter().map(|volume| cluster.attach(volume, 0)).collect();
+    load(&cluster, &guests, SECOND);
+    assert_eq!(shards(&cluster), 1);
+
+    cluster.world.adjust(|conditions| conditions.poll_cost = MILLISECOND);
+    assert!(load(&cluster, &guests, 5 * SECOND) < 100 * MILLISECOND);
+    assert_eq!(shards(&cluster), 4, "half of the machine's cores");
+
+    cluster.world.adjust(|conditions| conditions.poll_cost = Duration::ZERO);
+    assert!(load(&cluster, &guests[..2], 25 * SECOND) < 100 * MILLISECOND);
+    assert_eq!(shards(&cluster), 1);
+    guests.iter().for_each(|guest| guest.verify(0..BLOCKS));
+}
+
+#[test]
+fn a_shared_volume_that_keeps_moving_serves_its_own_clients_and_another_gateways() {
+    let cluster = cluster_with(Threads::between(1, 3).unwrap());
+    let volume = &volumes(&cluster, 1, true)[0];
+    let guests = [0, 0, 1].map(|gateway| cluster.attach(volume, gateway));
+    guests[0].write(0..BLOCKS);
+    cluster.world.adjust(|conditions| conditions.nudge_rate = 0.5);
+    load(&cluster, &guests, 20 * SECOND);
+    guests[2].verify(0..BLOCKS);
+}
+
+#[test]
+fn status_counts_one_gateway_and_every_write_whichever_thread_took_it() {
+    let cluster = cluster_with(Threads::between(1, 3).unwrap());
+    let guests: Vec<_> = volumes(&cluster, 3, false).iter().map(|volume| cluster.attach(volume, 0)).collect();
+    cluster.world.adjust(|conditions| conditions.nudge_rate = 0.5);
+    for _ in 0..40 {
+        guests.iter().for_each(|guest| guest.write(0..1));
+        cluster.world.run_for(300 * MILLISECOND);
+    }
+    cluster.world.run_for(2 * SECOND);
+    let status = cluster.status();
+    assert_eq!((status.counters.client_writes, status.gateways.len()), (120, cluster.shape.gateways));
+}
+
+#[test]
+fn a_gateway_that_is_stopped_hands_back_the_volumes_of_every_thread() {
+    let cluster = cluster_with(Threads::between(3, 3).unwrap());
+    let volumes = volumes(&cluster, 3, false);
+    volumes.iter().for_each(|volume| cluster.attach(volume, 0).write(0..BLOCKS));
+    cluster.stop_gateway(0);
+    let began = cluster.world.elapsed();
+    volumes.iter().for_each(|volume| cluster.attach(volume, 1).write(0..1));
+    assert!(cluster.world.elapsed() - began < SECOND, "a lease was waited out");
+}
+
+#[test]
+fn a_gateway_with_a_thread_that_hangs_loses_its_volumes_to_another() {
+    let cluster = cluster_with(Threads::between(2, 2).unwrap());
+    let volumes = volumes(&cluster, 2, false);
+    let guests: Vec<_> = volumes.iter().map(|volume| cluster.attach(volume, 0)).collect();
+    guests.iter().for_each(|guest| guest.write(0..BLOCKS));
+    cluster.process(Machine::Gateway(0)).stall_a_thread(30 * SECOND);
+    let began = cluster.world.elapsed();
+    volumes.iter().for_each(|volume| cluster.attach(volume, 1).write(0..BLOCKS));
+    assert!(cluster.world.elapsed() - began < 10 * SECOND);
+    // The first gateway must not answer these from what it knew.
+    cluster.world.block_on(join_all(guests.iter().map(|guest| guest.begin_read(0..4))));
+}
