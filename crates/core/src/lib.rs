@@ -9,6 +9,7 @@ mod policy;
 pub mod size;
 pub mod slot;
 mod stripe;
+mod urgency;
 
 pub use heat::{Heat, Promotion};
 pub use identity::{Identity, IdentityError, Role, is_plain_name};
@@ -17,6 +18,7 @@ pub use labels::{Distance, Labels};
 pub use layout::{Layout, LayoutError, Piece};
 pub use policy::{Policy, PolicyError, Scheme};
 pub use stripe::{Codec, Geometry, PieceRun, Row, Stripe};
+pub use urgency::Urgency;
 
 /// The checksum of everything that Weir stores or sends: CRC-32C.
 pub fn checksum(bytes: &[u8]) -> u32 {

@@ -32,7 +32,7 @@ pub use cells::{AssignError, Candidate, assign_cells};
 pub use ledger::{Ledger, NodeSpec, Nodes, Standing};
 pub use plan::{Plan, SchemePlan};
 pub use rebalance::{Movable, Shift};
-pub use repair::{Damage, LostPiece, Rebuild, RepairModel, RepairPlan, Survivor, Urgency};
+pub use repair::{Damage, LostPiece, Rebuild, RepairModel, RepairPlan, Survivor};
 pub use reserves::{Reserves, less_block_maps};
 pub use shares::Share;
 pub use space::Breakdown;

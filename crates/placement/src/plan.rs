@@ -4,12 +4,10 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use weir_core::size::{Size, usable_bytes, usual_spindles};
-use weir_core::{NodeId, Policy, Scheme};
+use weir_core::{NodeId, Policy, Scheme, Urgency};
 
 use crate::bound::water_level;
-use crate::{
-    Breakdown, Ledger, LostPiece, NodeSpec, Rebuild, RepairModel, Standing, Survivor, Urgency, bound_bytes,
-};
+use crate::{Breakdown, Ledger, LostPiece, NodeSpec, Rebuild, RepairModel, Standing, Survivor, bound_bytes};
 
 /// The maps are keyed by scheme: `2`, `3`, `4+1` and `4+2`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

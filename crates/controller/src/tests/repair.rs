@@ -1,6 +1,6 @@
 use weir_core::{ExtentId, NodeId};
 use weir_wire::control::{News, Purpose};
-use weir_wire::node::Build;
+use weir_wire::node::{Build, Class};
 
 use super::rig::*;
 
@@ -240,4 +240,46 @@ fn a_new_controller_counts_as_degraded_what_lies_on_nodes_that_it_has_not_checke
     }
     rig.run(bound_seconds as f64 - 5.0);
     rig.assert_at_rest();
+}
+
+#[test]
+fn a_large_node_that_returns_empty_is_rebuilt_by_the_whole_cell() {
+    let mut rig = Rig::new(&[8192; 8]);
+    let (_, owned) = rig.attach(copies(2));
+    rig.write(owned, 6000);
+    rig.hold_builds = true;
+    rig.wipe(0);
+    rig.run(1.0);
+    assert!((1..8).all(|node| rig.builds.iter().any(|(worker, ..)| *worker == NodeId(node))));
+    rig.hold_builds = false;
+    rig.run(2.0);
+    rig.assert_at_rest();
+}
+
+#[test]
+fn repair_that_has_no_redundancy_left_gets_the_larger_share_of_the_disks() {
+    for (count, class) in [(2, Class::UrgentRepair), (3, Class::Repair)] {
+        let mut rig = Rig::new(&[64; 5]);
+        let (_, owned) = rig.attach(copies(count));
+        rig.write(owned, 20);
+        rig.hold_builds = true;
+        rig.kill(0);
+        rig.run(6.0);
+        assert!(!rig.builds.is_empty() && rig.builds.iter().all(|(.., build)| build.class == class));
+    }
+}
+
+#[test]
+fn the_bound_is_withdrawn_while_a_piece_has_nowhere_to_go_and_stated_again_once_it_has() {
+    let mut rig = Rig::new(&[64; 4]);
+    let (_, owned) = rig.attach(copies(3));
+    rig.write(owned, 20);
+    (0..2).for_each(|node| rig.kill(node));
+    rig.run(8.0);
+    assert!(rig.cell.status().no_bound_reason.unwrap().contains("no node with room"));
+    rig.hold_builds = true;
+    rig.add_node(64);
+    rig.run(2.0);
+    let status = rig.cell.status();
+    assert!(status.degraded_bytes > 0 && status.no_bound_reason.is_none(), "{status:?}");
 }

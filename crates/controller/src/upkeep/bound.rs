@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use weir_core::{ExtentId, NodeId, Piece, slot};
-use weir_placement::{LostPiece, Nodes, Rebuild, RepairModel, Survivor, Urgency};
+use weir_core::{ExtentId, NodeId, Piece, Urgency, slot};
+use weir_placement::{LostPiece, Nodes, Rebuild, RepairModel, Survivor};
 use weir_wire::control::Extent;
 use weir_wire::status::{NO_BOUND_SECONDS, NodeState};
 

@@ -10,9 +10,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use weir_core::{ExtentId, Layout, NodeId, Piece, SessionId, slot};
+use weir_core::{ExtentId, Layout, NodeId, Piece, SessionId, Urgency, slot};
 use weir_host::Instant;
-use weir_placement::Urgency;
 use weir_wire::control::{Extent, News};
 use weir_wire::node::{Build, Class, JobError, Source, Target};
 

@@ -7,8 +7,8 @@
 
 use std::time::Duration;
 
+use weir_core::Urgency;
 use weir_host::Instant;
-use weir_placement::Urgency;
 use weir_wire::latency::{Histogram, Latencies};
 
 use crate::cell::TICK;

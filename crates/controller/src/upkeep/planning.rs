@@ -1,8 +1,10 @@
-//! Where the new pieces of wounded extents will go.
+//! Where the new pieces of the extents that await repair will go.
 
+use std::cell::LazyCell;
 use std::mem::take;
 use std::time::Duration;
 
+use weir_core::size::GIB;
 use weir_core::{ExtentId, NodeId, Piece};
 use weir_placement::{Damage, Nodes};
 
@@ -13,6 +15,8 @@ use crate::extents::piece_bytes;
 /// Planning all of a 48 TB node in one step would keep the controller silent for so long that it would be replaced.
 const MAX_PLANNED_AT_ONCE: usize = 32_768;
 const BETWEEN_PLANS: Duration = Duration::from_millis(500);
+/// One spindle writes this much in about half a minute while clients keep it busy.
+const MAX_REBUILT_IN_PLACE_BYTES: u64 = GIB;
 
 impl Cell {
     /// Finds homes for all pieces that lack one, together: one at a time could strand some on a full cluster.
@@ -36,7 +40,10 @@ impl Cell {
         if ids.is_empty() {
             return ids;
         }
-        let needs: Vec<(Moves, Vec<Piece>)> = ids.iter().map(|&id| self.plan_in_place(id)).collect();
+        // Rebuilding an emptied node elsewhere takes as much room as its loss would. That must not stop writes.
+        let may_spread = LazyCell::new(|| self.ledger.keeps_headroom_after_largest_loss());
+        let needs: Vec<(Moves, Vec<Piece>)> =
+            ids.iter().map(|&id| self.plan_in_place(id, || *may_spread)).collect();
         let damage = ids.iter().zip(&needs).map(|(id, (moves, unplaced))| {
             let extent = &self.extents.all[id];
             let staying = extent.layout.pieces().iter().filter(|piece| !unplaced.contains(piece));
@@ -99,9 +106,15 @@ impl Cell {
         }
     }
 
+    /// Whether a node lacks so many pieces of this size, as after it was wiped, that the whole cell should write them.
+    fn has_lost_much(&self, id: NodeId, piece_bytes: u64) -> bool {
+        let node = &self.nodes[id];
+        node.flaws.len() as u64 * piece_bytes > MAX_REBUILT_IN_PLACE_BYTES * node.spindles() as u64
+    }
+
     /// A bad piece on a member is rebuilt where it is, which no admission can object to. Returns the moves so
     /// far, and the pieces that still need a home.
-    fn plan_in_place(&self, id: ExtentId) -> (Moves, Vec<Piece>) {
+    fn plan_in_place(&self, id: ExtentId, may_spread: impl Fn() -> bool) -> (Moves, Vec<Piece>) {
         let (extent, repair) = (&self.extents.all[&id], &self.repairs.pending[&id]);
         let (mut moves, mut unplaced) = (repair.moves.clone(), Vec::new());
         for &piece in extent.layout.pieces() {
@@ -111,6 +124,7 @@ impl Cell {
             if self.must_leave_its_node(extent, piece)
                 || repair.avoided.contains(&piece.node)
                 || self.prefers_another_node(piece)
+                || (self.has_lost_much(piece.node, piece_bytes(extent)) && may_spread())
             {
                 unplaced.push(piece);
             } else {

@@ -10,9 +10,9 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use weir_core::{ExtentId, Layout, NodeId, Piece, Scheme};
+use weir_core::{ExtentId, Layout, NodeId, Piece, Scheme, Urgency};
 use weir_host::Backoff;
-use weir_placement::{RepairModel, Urgency};
+use weir_placement::RepairModel;
 use weir_wire::control::News;
 use weir_wire::status::NodeState;
 

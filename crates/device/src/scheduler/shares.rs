@@ -7,6 +7,7 @@
 
 use std::time::Duration;
 
+use weir_core::Urgency;
 use weir_wire::node::Class;
 
 pub const CLASSES: [Class; 7] = [
@@ -102,9 +103,9 @@ impl Shares {
         let wanted = |class| match class {
             Class::Client => 0.0,
             Class::Drain => 0.1 + 0.25 * ((self.journal_fill - 0.5) / 0.4).clamp(0.0, 1.0),
-            Class::UrgentRepair => 0.45,
+            Class::UrgentRepair => Urgency::Urgent.share() as f32,
             Class::Repair if is_active(Class::UrgentRepair) => 0.0,
-            Class::Repair => 0.3,
+            Class::Repair => Urgency::Normal.share() as f32,
             Class::Upkeep => 0.15,
             Class::Warming | Class::Scrub => 0.02,
         };

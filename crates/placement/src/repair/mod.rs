@@ -6,7 +6,7 @@ mod time;
 
 use weir_core::NodeId;
 
-pub use time::{LostPiece, Rebuild, RepairModel, Survivor, Urgency};
+pub use time::{LostPiece, Rebuild, RepairModel, Survivor};
 
 use crate::{Ledger, Nodes};
 

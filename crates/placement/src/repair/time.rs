@@ -8,41 +8,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use weir_core::size::MIB;
-use weir_core::{NodeId, Scheme};
+use weir_core::{NodeId, Scheme, Urgency};
 
-/// No schedule keeps every spindle busy, so the promise counts on only this part of repair's share.
+/// No schedule keeps every spindle busy, so the promise counts on only this part of repair's share. It is
+/// less than [`Urgency::floor`].
 const PROMISED_PART_OF_SHARE: f64 = 2.0 / 3.0;
-/// However much clients feel it, jobs are started fast enough to use this part of repair's share.
-const FLOOR_PART_OF_SHARE: f64 = 0.75;
 /// The last job may have to share a spindle with this many others.
 const RIVALS_OF_THE_LAST_JOB: f64 = 3.0;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Urgency {
-    /// One more loss would lose the data.
-    Urgent,
-    Normal,
-}
-
-impl Urgency {
-    /// `redundancy` is the number of further pieces that the extent could lose.
-    pub fn of(redundancy: isize) -> Self {
-        if redundancy > 0 { Urgency::Normal } else { Urgency::Urgent }
-    }
-
-    /// The part of a spindle's time that a node's scheduler guarantees to repair, however busy clients keep it.
-    pub fn share(self) -> f64 {
-        match self {
-            Urgency::Urgent => 0.45,
-            Urgency::Normal => 0.3,
-        }
-    }
-
-    /// The part of all spindles' time below which repair is never paced.
-    pub fn floor(self) -> f64 {
-        self.share() * FLOOR_PART_OF_SHARE
-    }
-}
 
 /// What the hardware is assumed to be capable of.
 #[derive(Clone, Copy, Debug, PartialEq)]

@@ -25,6 +25,7 @@ mod rollbacks;
 mod sharing;
 mod slow_store;
 mod slowness;
+mod stalls;
 mod takeover;
 mod threads;
 mod tiering;
