@@ -36,6 +36,9 @@ const LONGEST_WAIT: Duration = Duration::from_millis(700);
 /// While openings are slow, this many more slots are asked for than are queued. A checkpoint goes ahead of queued
 /// writes, and would otherwise leave the last of them waiting for a second opening.
 const ROOM_FOR_A_CHECKPOINT: u32 = 32;
+/// The copies that owe an answer are probed after this part of the timeout. The probe has the whole timeout, so a
+/// write waits for a frozen node for the two together.
+const PROBED_AFTER: f32 = 0.4;
 const LOOK_AGAIN: Duration = Duration::from_millis(10);
 /// However slow the controller is, no more room is opened in advance than for this long.
 const LONGEST_LEAD: Duration = Duration::from_secs(2);
@@ -344,7 +347,7 @@ impl Writer {
         };
         let (host, doubled) = (&self.ownership.host, 1 << self.failures.min(MAX_DOUBLINGS));
         let since = oldest.sent_at.max(self.progressed_at);
-        let late_at = since + self.ownership.cell.nodes.append_timeout() * doubled;
+        let late_at = since + self.ownership.cell.nodes.append_timeout().mul_f32(PROBED_AFTER) * doubled;
         // A timer that was set for an earlier append is left alone: looking again costs less than moving it.
         self.timer.get_or_insert_with(|| (late_at, host.sleep_until(late_at)));
         let Some((rang_for, _)) = self.timer.take_if(|(_, timer)| timer.poll_unpin(cx).is_ready()) else {
