@@ -1,37 +1,145 @@
-//! Opens the node's disks, and reports on them.
+//! Opens the node's disks, carries out an operator's commands for them, and reports on them.
 
-use weir_device::{Device, DeviceConfig};
-use weir_host::Host;
+use std::cell::{Cell, RefCell};
+use std::io;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use rustc_hash::FxHashMap;
+use weir_device::{Device, DeviceConfig, Tier};
 use weir_host::device::Devices;
-use weir_wire::disk::{DiskReport, Disks};
+use weir_host::{Host, Instant};
+use weir_wire::disk::{self, DiskAction, DiskCommand, DiskReport, DiskState};
 
 use crate::StartError;
-use crate::store::{DiskInfo, Store};
+use crate::store::{DiskError, DiskInfo, Store};
 
 const MAX_EVACUATING: usize = 4096;
+const BUSY_WINDOW: Duration = Duration::from_secs(2);
 
-/// A node starts without the disks that cannot be opened, unless that is all of them.
-pub async fn open_all(
-    host: &Host,
-    devices: &dyn Devices,
-    configs: &[DeviceConfig],
-) -> Result<Vec<Device>, StartError> {
-    let (mut opened, mut complaint) = (Vec::new(), "a node needs disks".to_owned());
-    for config in configs {
-        match Device::open(host, devices, config.clone()).await {
-            Ok(device) => opened.push(device),
-            Err(error) => {
-                complaint = format!("cannot open {}: {error}", config.path);
-                tracing::error!("{complaint}");
+pub struct Disks {
+    host: Host,
+    devices: Rc<dyn Devices>,
+    configs: Vec<DeviceConfig>,
+    added_latency: Cell<Duration>,
+    /// Commands take turns, so that a repeat finds the first one done.
+    turn: tokio::sync::Mutex<()>,
+    /// By [`Device::opening`].
+    usage: RefCell<FxHashMap<u64, Usage>>,
+}
+
+/// How busy a device was in the window that ended `at`.
+#[derive(Clone, Copy)]
+struct Usage {
+    at: Instant,
+    busy: Duration,
+    share: f32,
+}
+
+impl Disks {
+    pub fn new(host: &Host, devices: Rc<dyn Devices>, configs: Vec<DeviceConfig>) -> Self {
+        let (added_latency, turn, usage) = Default::default();
+        Self { host: host.clone(), devices, configs, added_latency, turn, usage }
+    }
+
+    /// A node starts without the disks that cannot be opened, unless that is all of them.
+    pub async fn open_all(&self) -> Result<Vec<Device>, StartError> {
+        let (mut opened, mut complaint) = (Vec::new(), "a node needs disks".to_owned());
+        let outcomes = join_all(self.configs.iter().map(|config| self.open(config.clone()))).await;
+        for (config, outcome) in self.configs.iter().zip(outcomes) {
+            match outcome {
+                Ok(device) => opened.push(device),
+                Err(error) => {
+                    complaint = format!("cannot open {}: {error}", config.path);
+                    tracing::error!("{complaint}");
+                }
+            }
+        }
+        if opened.is_empty() { Err(StartError::Config(complaint)) } else { Ok(opened) }
+    }
+
+    /// Looks for the disks that the store remembers and lacks: those that were added while the node ran, and those that
+    /// have been plugged in since it started. A blank disk at such a path takes the old one's place.
+    pub async fn look_for_missing(&self, store: &Rc<Store>) {
+        let _turn = self.turn.lock().await;
+        for disk in store.disk_infos().into_iter().filter(|disk| disk.state == DiskState::Missing) {
+            if let Err(why) = self.add(store, &disk.path, disk.tier, None, false).await {
+                tracing::debug!(disk = disk.path, why, "a disk is still missing");
             }
         }
     }
-    if opened.is_empty() { Err(StartError::Config(complaint)) } else { Ok(opened) }
-}
 
-pub fn report(store: &Store) -> Disks {
-    let report = |DiskInfo { path, identity, tier, device, state, size_bytes, used_bytes }| {
-        let (stats, errors) = device.map(|device| (device.stats(), device.errors())).unwrap_or_default();
+    pub async fn command(
+        &self,
+        store: &Rc<Store>,
+        DiskCommand { path, action }: DiskCommand,
+    ) -> Result<(), String> {
+        let _turn = self.turn.lock().await;
+        tracing::info!(disk = path, ?action, "an operator's command");
+        let known: Vec<_> = store.disk_infos().into_iter().filter(|disk| disk.path == path).collect();
+        let outcome =
+            match action {
+                DiskAction::Add { tier, .. }
+                    if let Some(disk) = known.iter().find(|disk| !disk.state.is_lost()) =>
+                {
+                    if disk.tier == tier { Ok(()) } else { Err(DiskError::OtherTier { path }) }
+                }
+                DiskAction::Add { tier, file_bytes, overwrite } => {
+                    // The path may still lead to the device that failed, which can be open only once.
+                    known.iter().flat_map(|disk| &disk.device).for_each(Device::close);
+                    return self.add(store, &path, tier, file_bytes, overwrite).await;
+                }
+                DiskAction::Drain => store.set_draining(&path, true).await,
+                DiskAction::Resume => store.set_draining(&path, false).await,
+                DiskAction::Remove if known.is_empty() => Ok(()),
+                DiskAction::Remove => store.remove_disk(&path).await,
+                DiskAction::InjectFailure => {
+                    let device = known.iter().find_map(|disk| disk.device.as_ref());
+                    let device = device.ok_or(DiskError::Unknown { path });
+                    device.map(|device| device.injected_faults().fails_every_request.set(true))
+                }
+            };
+        outcome.map_err(|error| error.to_string())
+    }
+
+    pub fn add_latency(&self, store: &Store, latency: Duration) {
+        self.added_latency.set(latency);
+        for device in store.disk_infos().into_iter().filter_map(|disk| disk.device) {
+            device.injected_faults().added_latency.set(latency);
+        }
+    }
+
+    /// The disks are in the natural order of their paths, in which `sdz` comes before `sdaa`.
+    pub fn report(&self, store: &Store) -> disk::Disks {
+        let earlier = self.usage.take();
+        let mut each: Vec<_> =
+            store.disk_infos().into_iter().map(|disk| self.report_on(disk, &earlier)).collect();
+        each.sort_by(|a, b| (a.tier, a.path.len(), &a.path).cmp(&(b.tier, b.path.len(), &b.path)));
+        let has_spindle = each.iter().any(|disk| disk.tier == Tier::Slow && disk.state == DiskState::Active);
+        disk::Disks {
+            each,
+            evacuating: store.pieces_on_draining(MAX_EVACUATING),
+            refuses_new_data: !store.takes_appends() || !has_spindle,
+            inventory_version: store.inventory_version(),
+        }
+    }
+
+    fn report_on(&self, disk: DiskInfo, earlier: &FxHashMap<u64, Usage>) -> DiskReport {
+        let DiskInfo { path, identity, tier, device, state, size_bytes, used_bytes } = disk;
+        let (opening, stats, errors) =
+            device.map(|device| (device.opening(), device.stats(), device.errors())).unwrap_or_default();
+        let (at, busy) = (self.host.now(), stats.busy);
+        let usage = match earlier.get(&opening) {
+            Some(&last) if at - last.at < BUSY_WINDOW => last,
+            // A long request is counted when it completes, so a window can be given more than its own length.
+            Some(last) => {
+                Usage { at, busy, share: (busy - last.busy).div_duration_f32(at - last.at).min(1.0) }
+            }
+            None => Usage { at, busy, share: 0.0 },
+        };
+        self.usage.borrow_mut().insert(opening, usage);
+        let (read_bytes, written_bytes, busy_share) = (stats.read_bytes, stats.written_bytes, usage.share);
         DiskReport {
             path,
             identity,
@@ -39,17 +147,35 @@ pub fn report(store: &Store) -> Disks {
             state,
             size_bytes,
             used_bytes,
-            opening: store.incarnation.0,
+            opening,
             errors,
-            read_bytes: stats.read_bytes,
-            written_bytes: stats.written_bytes,
-            busy_share: 0.0,
+            read_bytes,
+            written_bytes,
+            busy_share,
         }
-    };
-    Disks {
-        each: store.disk_infos().into_iter().map(report).collect(),
-        evacuating: store.pieces_on_draining(MAX_EVACUATING),
-        lacks_journal: !store.takes_appends(),
-        inventory_version: store.inventory_version(),
+    }
+
+    /// A disk that is added is a stand-in if the others of its tier are.
+    async fn add(
+        &self,
+        store: &Rc<Store>,
+        path: &str,
+        tier: Tier,
+        file_bytes: Option<u64>,
+        overwrite: bool,
+    ) -> Result<(), String> {
+        let stand_in =
+            self.configs.iter().find(|config| config.tier == tier).and_then(|config| config.stand_in);
+        let file_bytes =
+            file_bytes.or_else(|| self.configs.iter().find(|config| config.path == path)?.file_bytes);
+        let opened = self.open(DeviceConfig { path: path.into(), tier, file_bytes, stand_in }).await;
+        let device = opened.map_err(|error| format!("cannot open {path}: {error}"))?;
+        store.add_disk(device, overwrite).await.map_err(|error| error.to_string())
+    }
+
+    async fn open(&self, config: DeviceConfig) -> io::Result<Device> {
+        let device = Device::open(&self.host, &*self.devices, config).await?;
+        device.injected_faults().added_latency.set(self.added_latency.get());
+        Ok(device)
     }
 }

@@ -15,7 +15,7 @@ use weir_wire::vitals::{Figures, Vitals};
 
 use crate::load::{Reading, counters};
 use crate::store::{Capacity, Store};
-use crate::{Config, Node, disks};
+use crate::{Config, Node};
 
 /// A controller that takes longer is passed over for the next.
 const ANSWER_LIMIT: Duration = Duration::from_millis(500);
@@ -80,6 +80,7 @@ pub async fn beat_for_ever(node: Rc<Node>) {
             (rates, earlier) = (reading.rates_since(&earlier), reading);
         }
         first_welcome.take_if(|(incarnation, _)| *incarnation != store.incarnation);
+        let reported = (store.inventory_version(), store.takes_appends());
         let heartbeat = Heartbeat {
             profile: profile(config, &store),
             disk: store.disk,
@@ -95,7 +96,7 @@ pub async fn beat_for_ever(node: Rc<Node>) {
             },
             damaged: store.damaged(MAX_DAMAGED),
             trouble: store.trouble(),
-            disks: disks::report(&store),
+            disks: node.disks.report(&store),
         };
 
         node.last_beat.borrow_mut().load = heartbeat.load;
@@ -125,10 +126,7 @@ pub async fn beat_for_ever(node: Rc<Node>) {
         setbacks = if is_settled && store.is_reconciled() { 0 } else { (setbacks + 1).min(EAGER_BEATS) };
         let pause = if (1..EAGER_BEATS).contains(&setbacks) { EAGER_PULSE } else { PULSE };
         // A disk that has failed is reported at once.
-        let has_news = || {
-            (store.inventory_version(), !store.takes_appends())
-                != (heartbeat.disks.inventory_version, heartbeat.disks.lacks_journal)
-        };
+        let has_news = || (store.inventory_version(), store.takes_appends()) != reported;
         select(pin!(host.sleep_until(reading.at + pause)), pin!(store.disks_changed.until(has_news))).await;
     }
 }

@@ -36,14 +36,17 @@ use weir_wire::rpc;
 use weir_wire::vitals::Monitor;
 
 use crate::cache::FlashCache;
+use crate::disks::Disks;
 use crate::heartbeat::LastBeat;
 use crate::jobs::JobQueue;
 
 const OPEN_PAUSE: Duration = Duration::from_secs(1);
+const MISSING_DISK_PAUSE: Duration = Duration::from_secs(5);
 
 struct Node {
     host: Host,
     config: Config,
+    disks: Disks,
     /// Replaced, under a new incarnation, when a disk turns up that it has not read.
     store: RefCell<Rc<Store>>,
     cache: Rc<FlashCache>,
@@ -77,15 +80,21 @@ pub async fn run_monitored(
     let listener = host
         .listen(&config.listen)
         .map_err(|error| StartError::Listen { address: config.listen.clone(), error })?;
-    let opened = disks::open_all(&host, &*devices, &config.disks).await?;
-    let store = RefCell::new(open_store(&host, &opened, config.format_foreign).await?);
-    drop(opened);
+    let disks = Disks::new(&host, devices, config.disks.clone());
+    let mut store = open_store(&host, &disks.open_all().await?, config.format_foreign).await?;
+    // Before the controller hears of the node, or it would begin to rebuild what is on the disks that are found.
+    disks.look_for_missing(&store).await;
+    while store.is_stopped() {
+        store = reopen_store(&host, &store, config.format_foreign).await?;
+        disks.look_for_missing(&store).await;
+    }
 
     let node = Rc::new(Node {
         host: host.clone(),
         config,
-        store,
         cache: FlashCache::new(&host),
+        disks,
+        store: RefCell::new(store),
         jobs: Jobs::new(&host),
         repair_queue: JobQueue::new(&host),
         job_queue: JobQueue::new(&host),
@@ -101,12 +110,20 @@ pub async fn run_monitored(
         let store = node.store();
         tracing::info!(disk = %store.disk, incarnation = %store.incarnation, "serving");
         let _cache = host.spawn_scoped(node.cache.clone().follow(store.clone()));
-        store.stopped().await;
-        let opened: Vec<_> = store.disk_infos().into_iter().filter_map(|disk| disk.device).collect();
-        let next = open_store(&host, &opened, node.config.format_foreign).await?;
-        next.inherit_stamps(&store);
-        node.store.replace(next);
+        while host.timeout(MISSING_DISK_PAUSE, store.stopped()).await.is_err() {
+            node.disks.look_for_missing(&store).await;
+        }
+        node.store.replace(reopen_store(&host, &store, node.config.format_foreign).await?);
     }
+}
+
+/// Opens another store in the place of one that has stopped, on the same devices and on those that have turned up.
+async fn reopen_store(host: &Host, store: &Store, format_foreign: bool) -> Result<Rc<Store>, DiskError> {
+    store.stopped().await;
+    let opened: Vec<_> = store.disk_infos().into_iter().filter_map(|disk| disk.device).collect();
+    let next = open_store(host, &opened, format_foreign).await?;
+    next.inherit_stamps(store);
+    Ok(next)
 }
 
 /// Waits while the devices cannot be read.

@@ -79,13 +79,11 @@ impl Node {
                     node.job_queue.run(responder, node.jobs.check_parity(&check)).await
                 });
             }
-            NodeCall::DiskCommand(_, responder) => {
-                responder.reply(Err("this node has no single disks".into()))
+            NodeCall::DiskCommand(command, responder) => {
+                self.answer_later(responder, async move { node.disks.command(&store, command).await });
             }
             NodeCall::Limp(limp, responder) => {
-                for device in store.disk_infos().into_iter().filter_map(|disk| disk.device) {
-                    device.injected_faults().added_latency.set(limp.added_latency);
-                }
+                self.disks.add_latency(&store, limp.added_latency);
                 responder.reply(());
             }
         }

@@ -14,6 +14,7 @@ use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use weir_wire::admin::{ListExtents, StartScrub, ThrottleNode};
 use weir_wire::control::{LEASE, LEASE_MARGIN};
+use weir_wire::disk::DiskAction;
 use weir_world::{DiskFaults, Drive, DrivesImage};
 
 use crate::chance::Chance;
@@ -57,6 +58,12 @@ pub enum Fault {
     StoreSlow,
     DiskFull,
     FailingDisk,
+    /// One disk dies or drops off its bus, and a new one is put in its place while the node runs.
+    DeadDisk,
+    /// One disk completes nothing for a while.
+    HungDisk,
+    /// No fault. It is called off, perhaps halfway.
+    DiskDrain,
     FlippedBits,
     Wipe,
     Rollback,
@@ -65,7 +72,7 @@ pub enum Fault {
 }
 
 impl Fault {
-    pub const ALL: [Fault; 27] = {
+    pub const ALL: [Fault; 30] = {
         use Fault::*;
         [
             Crash,
@@ -91,6 +98,9 @@ impl Fault {
             StoreSlow,
             DiskFull,
             FailingDisk,
+            DeadDisk,
+            HungDisk,
+            DiskDrain,
             FlippedBits,
             Wipe,
             Rollback,
@@ -105,6 +115,8 @@ enum Remedy {
     HealNetwork,
     HealStore,
     HealDisks(usize),
+    ReplaceDisk(usize, String),
+    ResumeDisk(usize, String),
 }
 
 pub struct Storm<'a> {
@@ -367,10 +379,38 @@ impl<'a> Storm<'a> {
                 }
                 Remedy::HealDisks(node)
             }
+            Fault::DeadDisk => {
+                let node = self.expendable_node();
+                let (path, drive) = self.any_drive(node);
+                if self.rng.random() {
+                    drive.fail()
+                } else {
+                    drive.unplug()
+                }
+                Remedy::ReplaceDisk(node, path)
+            }
+            Fault::HungDisk => {
+                let node = self.any_node();
+                self.any_drive(node).1.hang();
+                Remedy::HealDisks(node)
+            }
+            Fault::DiskDrain => {
+                let node = self.any_node();
+                let (path, _) = self.any_drive(node);
+                self.cluster.try_command_disk(node, &path, DiskAction::Drain);
+                Remedy::ResumeDisk(node, path)
+            }
             Fault::FailingDisk | Fault::FlippedBits | Fault::Wipe | Fault::Rollback => self.harm(fault),
             Fault::Blackout => return self.black_out(),
         };
         self.prescribe(remedy);
+    }
+
+    fn any_drive(&mut self, node: usize) -> (String, Drive) {
+        let drives = self.cluster.disks[node].all();
+        let (path, drive) = drives.choose(&mut self.rng).expect("a node has drives").clone();
+        tracing::info!("choosing {path} of n{node}");
+        (path, drive)
     }
 
     /// A node's flash, all of its spindles, or one of them.
@@ -464,6 +504,10 @@ impl<'a> Storm<'a> {
                     self.volumes.iter().for_each(|volume| volume.note_healing());
                 }
                 Remedy::HealStore => store.set_faults(|faults| *faults = Default::default()),
+                Remedy::ReplaceDisk(node, path) => self.cluster.try_replace_disk(node, &path),
+                Remedy::ResumeDisk(node, path) => {
+                    self.cluster.try_command_disk(node, &path, DiskAction::Resume)
+                }
                 Remedy::HealDisks(node) => self.cluster.heal_disks(node),
             }
         }

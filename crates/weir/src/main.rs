@@ -157,7 +157,9 @@ async fn run(host: Host, cli: Cli) -> Result<()> {
             action.run(&host, &target()?.directory()?, output).await
         }
         Command::Node { action: Some(NodeAction::Any(action)), .. } => action.run(&client()?, output).await,
-        Command::Node { role, .. } => role.context("a node needs --dir")?.run(host, output).await,
+        Command::Node { role, .. } => {
+            role.context("a node needs --controllers and disks")?.run(host, output).await
+        }
         Command::Disk(command) => command.run(&client()?, output).await,
         Command::Gateway(role) => role.run(host, output).await,
         Command::Controller(role) => role.run(host, output).await,

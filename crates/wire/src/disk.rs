@@ -59,8 +59,8 @@ pub struct Disks {
     pub each: Vec<DiskReport>,
     /// Pieces on draining disks, as many as fit. The controller moves them.
     pub evacuating: Vec<PieceId>,
-    /// The node has no working flash, so it can take no appends.
-    pub lacks_journal: bool,
+    /// The node has no flash in service, or no spindle.
+    pub refuses_new_data: bool,
     /// Changes, within an incarnation, whenever pieces have gone or come back with a disk.
     pub inventory_version: u64,
 }

@@ -26,7 +26,7 @@ pub struct NodeDisks {
     /// From the last heartbeat.
     pub reports: Vec<DiskReport>,
     pub evacuating: FxHashSet<PieceId>,
-    pub lacks_journal: bool,
+    pub refuses_new_data: bool,
     inventory_version: u64,
     errors_are_unsaved: bool,
     next_save: Instant,
@@ -92,8 +92,8 @@ impl Cell {
         let mut extents: Vec<_> = changed.filter_map(|piece| node.pieces.get(piece).copied()).collect();
         extents.sort_unstable();
         node.disks.evacuating = evacuating;
-        let journal_has_changed =
-            std::mem::replace(&mut node.disks.lacks_journal, disks.lacks_journal) != disks.lacks_journal;
+        let refusal_has_changed = std::mem::replace(&mut node.disks.refuses_new_data, disks.refuses_new_data)
+            != disks.refuses_new_data;
         let pieces_have_changed =
             std::mem::replace(&mut node.disks.inventory_version, disks.inventory_version)
                 != disks.inventory_version;
@@ -106,7 +106,7 @@ impl Cell {
             self.save_node(id);
         }
         self.update_health_and_retry(extents);
-        if journal_has_changed || pieces_have_changed {
+        if refusal_has_changed || pieces_have_changed {
             self.abandon_jobs_of(id);
             self.node_has_changed(id);
         }

@@ -116,7 +116,7 @@ impl Node {
     }
 
     pub fn takes_pieces(&self) -> bool {
-        self.is_up() && !self.stands_aside() && !self.disks.lacks_journal
+        self.is_up() && !self.stands_aside() && !self.disks.refuses_new_data
     }
 
     pub fn answers(&self, now: Instant) -> bool {
@@ -169,7 +169,7 @@ impl Nodes {
             state: node.state,
             incarnation: node.record.incarnation,
             forgotten: node.record.forgotten,
-            stands_aside: node.stands_aside() || node.disks.lacks_journal,
+            stands_aside: node.stands_aside() || node.disks.refuses_new_data,
         };
         self.iter().map(view).collect()
     }

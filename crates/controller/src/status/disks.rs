@@ -15,7 +15,7 @@ impl Cell {
         let mut ailing: Vec<_> = members
             .flat_map(|(_, node)| node.disk_reports().into_iter().map(move |disk| (node, disk)))
             .filter_map(|(node, disk)| {
-                Some((!disk.state.is_lost(), warning(node.name(), &disk, node.disks.lacks_journal)?))
+                Some((!disk.state.is_lost(), warning(node.name(), &disk, node.disks.refuses_new_data)?))
             })
             .collect();
         ailing.sort_by_key(|(is_working, _)| *is_working);
@@ -25,9 +25,9 @@ impl Cell {
     }
 }
 
-fn warning(node: &str, disk: &DiskReport, lacks_journal: bool) -> Option<String> {
+fn warning(node: &str, disk: &DiskReport, refuses_new_data: bool) -> Option<String> {
     let path = &disk.path;
-    let effect = if disk.tier == Tier::Flash && lacks_journal {
+    let effect = if disk.tier == Tier::Flash && refuses_new_data {
         format!("{node} serves what is on its slow disks, but takes no new data")
     } else {
         "What it held is rebuilt elsewhere".into()

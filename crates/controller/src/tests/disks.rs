@@ -86,7 +86,7 @@ fn a_disk_that_a_full_cell_needs_cannot_be_drained() {
 fn a_node_without_flash_is_given_no_extents() {
     let mut rig = Rig::new(&[256; 5]);
     let (_, owned) = rig.attach(copies(3));
-    rig.nodes[0].beat.disks.lacks_journal = true;
+    rig.nodes[0].beat.disks.refuses_new_data = true;
     rig.hear(0);
     rig.write(owned, 30);
     assert!(rig.nodes[0].pieces.is_empty());

@@ -96,7 +96,10 @@ impl BlockDevice for RealDevice {
 
     fn read(&self, offset: u64, bytes: usize, into: BytesMut) -> Completion<BytesMut> {
         assert!(into.is_empty() && into.capacity() >= bytes, "the buffer has no room for the read");
-        self.start(Request::Read { offset, bytes, into }, Request::into_buffer)
+        self.start(
+            Request::Read { offset, bytes, into, is_file: self.device.backing != Backing::Block },
+            Request::into_buffer,
+        )
     }
 
     fn write(&self, offset: u64, mut parts: Vec<Bytes>, durability: Durability) -> Completion<()> {

@@ -18,6 +18,8 @@ pub enum Request {
         offset: u64,
         bytes: usize,
         into: BytesMut,
+        /// A file that has been cut short reads as zeros beyond its end. A block device that has shrunk is broken.
+        is_file: bool,
     },
     /// `offset` and `parts` describe what is left. No part is empty.
     Write {
@@ -52,7 +54,7 @@ impl Request {
 
     pub fn next_call(&mut self) -> Call {
         match self {
-            Self::Read { offset, bytes, into } => {
+            Self::Read { offset, bytes, into, .. } => {
                 let filled = into.len();
                 let room = &mut into.spare_capacity_mut()[..*bytes - filled];
                 let room = libc::iovec { iov_base: room.as_mut_ptr().cast(), iov_len: room.len() };
@@ -85,8 +87,8 @@ impl Request {
             result => result?,
         };
         match self {
-            // A file that has been cut short reads as zeros beyond its end.
-            Self::Read { bytes, into, .. } if done_bytes == 0 => into.resize(*bytes, 0),
+            Self::Read { bytes, into, is_file: true, .. } if done_bytes == 0 => into.resize(*bytes, 0),
+            Self::Read { .. } if done_bytes == 0 => return Err(io::Error::other("the device has shrunk")),
             // SAFETY: the caller promises that these bytes, at the start of the spare capacity, are initialised.
             Self::Read { into, .. } => unsafe { into.set_len(into.len() + done_bytes) },
             Self::Write { parts, .. } if done_bytes == 0 && !parts.is_empty() => {

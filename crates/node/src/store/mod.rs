@@ -117,6 +117,10 @@ impl Store {
         self.change_stamps(|stamps| stamps.witness(stamp))
     }
 
+    pub fn is_stopped(&self) -> bool {
+        self.phase.get() == Phase::Stopped
+    }
+
     pub fn is_reconciled(&self) -> bool {
         self.phase.get() == Phase::Reconciled
     }

@@ -34,6 +34,7 @@ impl Cluster {
             tracing::info!("resuming {name}");
             let _forgotten = self.ask(&ResumeNode { name });
         }
+        self.resume_disks();
     }
 
     #[track_caller]

@@ -1,5 +1,6 @@
 //! A running cluster, and what can be done to its machines.
 
+mod disks;
 mod fleet;
 mod machine;
 mod operator;

@@ -7,6 +7,7 @@ mod capacity;
 mod cells;
 mod cleaning;
 mod dead_links;
+mod disks;
 mod encoding;
 mod failover;
 mod giving_way;

@@ -1,12 +1,15 @@
 //! `weir node`. Everything that it has acknowledged is on disk, so any signal may simply end it.
 
+use std::collections::BTreeSet;
 use std::fs::{File, TryLockError};
+use std::num::NonZeroU64;
 use std::path::{Path, PathBuf};
+use std::str::FromStr;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Error, Result, bail, ensure};
 use weir_core::Role;
 use weir_core::size::{Size, usual_spindles};
-use weir_device::{LocalDisks, StandInModel};
+use weir_device::{DeviceConfig, LocalDisks, StandInModel, Tier};
 use weir_host::Host;
 use weir_linux::IoEngine;
 use weir_node::Config;
@@ -17,7 +20,7 @@ use crate::files;
 use crate::terminal::Output;
 
 #[derive(clap::Args)]
-#[group(id = "role", args = ["dir"])]
+#[group(id = "role", args = ["controllers"])]
 pub struct Node {
     #[command(flatten)]
     common: CommonFlags,
@@ -26,64 +29,119 @@ pub struct Node {
     controllers: Vec<String>,
     #[command(flatten)]
     place: LabelFlags,
-    /// Holds slow/ and flash/, and in them all that the node stores
+
+    /// Each spindle: a block device, a file or a mount point. With =SIZE, a file that is missing is created
+    #[arg(
+        long,
+        required_unless_present = "dir",
+        requires = "flash_disk",
+        value_delimiter = ',',
+        value_name = "PATH[=SIZE],..."
+    )]
+    slow_disk: Vec<DiskFlag>,
+    /// Each flash device, likewise
+    #[arg(long, value_delimiter = ',', value_name = "PATH[=SIZE],...")]
+    flash_disk: Vec<DiskFlag>,
+    /// Erase those of the disks that hold something else. Without it, only blank ones are formatted
     #[arg(long)]
-    dir: PathBuf,
+    overwrite: bool,
+    /// Use a pool of threads for the disks, even if the kernel allows io_uring
+    #[arg(long, env = "WEIR_NO_IO_URING")]
+    no_io_uring: bool,
+
+    /// In place of disks: keep everything in files, in slow/ and flash/ under this directory
+    #[arg(long, help_heading = STAND_INS, requires_all = ["capacity", "flash"], conflicts_with_all = ["slow_disk", "flash_disk"])]
+    dir: Option<PathBuf>,
     /// The cap of slow/
-    #[arg(long, value_name = "SIZE")]
-    capacity: Size,
+    #[arg(long, help_heading = STAND_INS, requires = "dir", value_name = "SIZE")]
+    capacity: Option<Size>,
     /// The cap of flash/
-    #[arg(long, value_name = "SIZE")]
-    flash: Size,
-    /// How many disks the slow tier has [default: one for each 4TB]
-    #[arg(long)]
+    #[arg(long, help_heading = STAND_INS, requires = "dir", value_name = "SIZE")]
+    flash: Option<Size>,
+    /// How many files slow/ has [default: one for each 4TB]
+    #[arg(long, help_heading = STAND_INS, requires = "dir")]
     spindles: Option<u32>,
-    /// Requests a second that the flash can take
-    #[arg(long, default_value_t = 80_000)]
-    flash_iops: u64,
-    /// Bytes a second that the flash can take
-    #[arg(long, default_value = "500MB", value_name = "SIZE")]
-    flash_bandwidth: Size,
-    /// Make the directories as slow as the disks that they stand in for
-    #[arg(long)]
+    /// Make the disks as slow as the spindles and the flash that they stand in for
+    #[arg(long, help_heading = STAND_INS)]
     throttle: bool,
+    /// Requests a second that throttled flash can take
+    #[arg(long, help_heading = STAND_INS, default_value = "80000")]
+    flash_iops: NonZeroU64,
+    /// Bytes a second that throttled flash can take
+    #[arg(long, help_heading = STAND_INS, default_value = "500MB", value_name = "SIZE")]
+    flash_bandwidth: Size,
+}
+
+const STAND_INS: &str = "Stand-in disks";
+
+#[derive(Clone)]
+struct DiskFlag {
+    path: String,
+    file_bytes: Option<u64>,
+}
+
+impl FromStr for DiskFlag {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let (path, size) = text.rsplit_once('=').map_or((text, None), |(path, size)| (path, Some(size)));
+        let file_bytes = size.map(str::parse::<Size>).transpose()?.map(|size| size.0);
+        Ok(Self { path: std::path::absolute(path)?.display().to_string(), file_bytes })
+    }
 }
 
 impl Node {
     pub async fn run(self, host: Host, output: Output) -> Result<()> {
         self.common.check_exposure(&host, Role::Node, &[])?;
+        let disks = self.disks()?;
         super::begin("node", &self.common, output)?;
         let monitor = self.common.observed(&host, "node", Dashboard::None)?;
-        let directory = std::path::absolute(&self.dir)?;
-        let _claim = claim(&directory)?;
-        let disks = LocalDisks {
-            capacity_bytes: self.capacity.0,
-            spindles: self.spindles.unwrap_or(usual_spindles(self.capacity.0)),
-            flash_bytes: self.flash.0,
-        };
-        weir_node::check_disks(disks.capacity_bytes, disks.flash_bytes, disks.spindles)?;
-        ensure!(
-            self.flash_iops > 0 && self.flash_bandwidth.0 > 0,
-            "flash needs a request rate and a bandwidth above zero"
-        );
-        let flash_model =
-            StandInModel::Flash { iops: self.flash_iops, bytes_per_second: self.flash_bandwidth.0 };
+        let _claim = self.dir.as_deref().map(claim).transpose()?;
         let config = Config {
             advertise: self.common.advertised()?,
             name: self.common.name,
             listen: self.common.listen,
             labels: self.place.labels(),
             controllers: self.controllers,
-            disks: disks.files_in(&format!("{}/", directory.display()), self.throttle.then_some(flash_model)),
-            format_foreign: true,
+            disks,
+            // The files in its own directory are the node's, however they have been damaged.
+            format_foreign: self.overwrite || self.dir.is_some(),
         };
-        match weir_node::run_monitored(host, config, weir_linux::devices(IoEngine::Auto), monitor).await? {}
+        let devices =
+            weir_linux::devices(if self.no_io_uring { IoEngine::ThreadPool } else { IoEngine::Auto });
+        match weir_node::run_monitored(host, config, devices, monitor).await? {}
+    }
+
+    fn disks(&self) -> Result<Vec<DeviceConfig>> {
+        ensure!(self.flash_bandwidth.0 > 0, "flash needs a bandwidth above zero");
+        let flash_model =
+            StandInModel::Flash { iops: self.flash_iops.get(), bytes_per_second: self.flash_bandwidth.0 };
+        if let (Some(directory), Some(Size(capacity_bytes)), Some(Size(flash_bytes))) =
+            (&self.dir, self.capacity, self.flash)
+        {
+            let spindles = self.spindles.unwrap_or(usual_spindles(capacity_bytes));
+            weir_node::check_disks(capacity_bytes, flash_bytes, spindles)?;
+            let directory = format!("{}/", std::path::absolute(directory)?.display());
+            let disks = LocalDisks { capacity_bytes, spindles, flash_bytes };
+            return Ok(disks.files_in(&directory, self.throttle.then_some(flash_model)));
+        }
+        let (mut disks, mut paths) = (Vec::new(), BTreeSet::new());
+        for (flags, tier, model) in [
+            (&self.slow_disk, Tier::Slow, StandInModel::Spindle),
+            (&self.flash_disk, Tier::Flash, flash_model),
+        ] {
+            for DiskFlag { path, file_bytes } in flags.iter().cloned() {
+                ensure!(paths.insert(path.clone()), "{path} is given twice");
+                disks.push(DeviceConfig { path, tier, file_bytes, stand_in: self.throttle.then_some(model) });
+            }
+        }
+        Ok(disks)
     }
 }
 
-/// Two nodes on one directory would overwrite each other's pieces.
+/// Two nodes on one directory would each take some of its files.
 fn claim(directory: &Path) -> Result<File> {
-    files::create_directory(directory)?;
+    files::create_directory(&std::path::absolute(directory)?)?;
     let handle = File::open(directory).with_context(|| format!("cannot open {}", directory.display()))?;
     match handle.try_lock() {
         Err(TryLockError::WouldBlock) => bail!("another node is using {}", directory.display()),

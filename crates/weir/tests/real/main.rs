@@ -6,6 +6,7 @@ mod cells;
 mod changes;
 mod clients;
 mod commands;
+mod deployed;
 mod faults;
 mod fleet;
 mod guest;

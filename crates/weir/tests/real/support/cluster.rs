@@ -18,6 +18,8 @@ pub fn spec(settings: &str, node_mib: &[u64]) -> String {
 /// Stopped and removed when dropped. A failing test first prints the ends of the logs.
 pub struct Cluster {
     home: TempDir,
+    /// The controllers of a cluster that the test has started by hand.
+    remote: Option<String>,
 }
 
 impl Cluster {
@@ -30,7 +32,7 @@ impl Cluster {
 
     /// Only writes `spec.toml`.
     pub fn unstarted(spec: &str) -> Self {
-        let cluster = Self { home: TempDir::with_prefix("weir-test-").unwrap() };
+        let cluster = Self { home: TempDir::with_prefix("weir-test-").unwrap(), remote: None };
         fs::write(cluster.path("spec.toml"), spec).unwrap();
         cluster
     }
@@ -40,10 +42,20 @@ impl Cluster {
         self.home.path().join(name)
     }
 
+    /// From now on, commands go to these controllers, with the operator's credentials.
+    pub fn aim_at(&mut self, controllers: &str) {
+        self.remote = Some(controllers.into());
+    }
+
     /// `weir` with the words of `line`, aimed at this cluster.
     pub fn command(&self, line: &str) -> Command {
         let mut command = weir();
         command.env("WEIR_CLUSTER", self.path("cluster")).args(line.split_whitespace());
+        if let Some(controllers) = &self.remote {
+            command
+                .env("WEIR_CLUSTER", controllers)
+                .env("WEIR_CREDENTIALS", self.path("cluster/tls/operator"));
+        }
         command
     }
 

@@ -62,9 +62,13 @@ impl Cluster {
 
 /// The host, with the credentials in `directory`.
 pub fn holding(host: &Host, directory: &Path) -> Host {
+    weir_tls::secure(host, credentials_in(directory)).unwrap()
+}
+
+pub fn credentials_in(directory: &Path) -> Credentials {
     let read = |file| fs::read_to_string(directory.join(file)).unwrap();
     let [authorities, certificate, key] = ["ca-cert.pem", "client-cert.pem", "client-key.pem"].map(read);
-    weir_tls::secure(host, Credentials { authorities, revocations: None, certificate, key }).unwrap()
+    Credentials { authorities, revocations: None, certificate, key }
 }
 
 /// No two words are alike, in one volume or in two.

@@ -31,7 +31,9 @@ impl<'a> Load<'a> {
         let line = format!("bench {VOLUMES} {SHAPE} {bench_flags}");
         let parser = weir_bench::Args::augment_args(clap::Command::new("bench"));
         let matches = parser.try_get_matches_from(line.split_whitespace()).unwrap();
-        let args = weir_bench::Args::from_arg_matches(&matches).unwrap();
+        let mut args = weir_bench::Args::from_arg_matches(&matches).unwrap();
+        let operator = cluster.path("cluster/tls/operator");
+        args.credentials = operator.exists().then(|| super::data::credentials_in(&operator));
 
         let stop = Arc::new(AtomicBool::new(false));
         let stopped = stop.clone();

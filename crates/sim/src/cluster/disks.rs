@@ -1,0 +1,59 @@
+//! What an operator does to single disks while their node runs.
+
+use weir_wire::admin::CommandDisk;
+use weir_wire::disk::{DiskAction, DiskCommand, DiskReport, DiskState, Tier};
+
+use super::{Cluster, Machine};
+
+fn command(node: usize, path: &str, action: DiskAction) -> CommandDisk {
+    tracing::info!("{action:?} for {path} of n{node}");
+    CommandDisk { node: Machine::Node(node).to_string(), command: DiskCommand { path: path.into(), action } }
+}
+
+fn addition_of(path: &str) -> DiskAction {
+    let tier = if path.starts_with("flash") { Tier::Flash } else { Tier::Slow };
+    DiskAction::Add { tier, file_bytes: None, overwrite: false }
+}
+
+impl Cluster {
+    pub fn command_disk(&self, node: usize, path: &str, action: DiskAction) -> Result<(), String> {
+        self.ask_cell(self.shape.cell_of(node), &command(node, path, action))
+    }
+
+    /// It may be refused, or reach no controller.
+    pub(crate) fn try_command_disk(&self, node: usize, path: &str, action: DiskAction) {
+        self.try_ask(&command(node, path, action));
+    }
+
+    pub fn disks_of(&self, node: usize) -> Vec<DiskReport> {
+        let name = Machine::Node(node).to_string();
+        self.status().nodes.into_iter().filter(|node| node.name == name).flat_map(|node| node.disks).collect()
+    }
+
+    /// Plugs in a new, empty drive, in the place of any that has its path, and tells the node of it.
+    pub fn add_disk(&self, node: usize, path: &str, size_bytes: u64) -> Result<(), String> {
+        self.disks[node].insert(path, size_bytes);
+        self.command_disk(node, path, addition_of(path))
+    }
+
+    /// As [`Cluster::add_disk`], at a time when the node may be down, or may not have missed the old drive yet.
+    pub(crate) fn try_replace_disk(&self, node: usize, path: &str) {
+        let old = self.disks[node].get(path).expect("only a drive that exists is replaced");
+        self.disks[node].insert(path, old.size_bytes());
+        self.try_command_disk(node, path, addition_of(path));
+    }
+
+    /// Ends the drains of disks, and tells nodes of drives that have been replaced without their knowledge.
+    pub(crate) fn resume_disks(&self) {
+        for node in self.status().nodes {
+            for DiskReport { path, state, .. } in node.disks {
+                let action = match state {
+                    DiskState::Active => continue,
+                    DiskState::Draining => DiskAction::Resume,
+                    DiskState::Failed(_) | DiskState::Missing => addition_of(&path),
+                };
+                let _perhaps_away = self.command_disk(Machine::number_in(&node.name), &path, action);
+            }
+        }
+    }
+}

@@ -1,0 +1,150 @@
+use std::rc::Rc;
+
+use weir_core::size::MIB;
+use weir_sim::Machine::Node;
+use weir_sim::{Cluster, Shape, Volume};
+use weir_wire::disk::{DiskAction, DiskReport, DiskState};
+use weir_wire::status::{NodeReport, NodeState};
+
+use crate::{MILLISECOND, SECOND, longest_wait, replicated};
+
+const BLOCKS: u32 = 2048;
+const SPINDLE: &str = "slow/spindle-1";
+const FLASH: &str = "flash/journal";
+
+/// No node is ever lost by waiting, so whatever is repaired is repaired because of its disk.
+fn filled(seed: u64) -> (Cluster, Rc<Volume>) {
+    let shape = Shape { spindles: 3, rebuild_after: 3600 * SECOND, ..Shape::of_mebibytes(&[48; 5]) };
+    let cluster = Cluster::new(seed, shape);
+    let volume = replicated(&cluster, 3, BLOCKS);
+    cluster.attach(&volume, 0).fill(BLOCKS);
+    cluster.world.run_for(60 * SECOND);
+    (cluster, volume)
+}
+
+fn first_node(cluster: &Cluster) -> NodeReport {
+    cluster.status().nodes.into_iter().find(|node| node.name == "n0").unwrap()
+}
+
+fn disk(cluster: &Cluster, path: &str) -> DiskReport {
+    cluster.disks_of(0).into_iter().find(|disk| disk.path == path).unwrap()
+}
+
+fn verify_without_two_others(cluster: &Cluster, volume: &Rc<Volume>) {
+    cluster.settle();
+    [1, 2].into_iter().for_each(|node| cluster.process(Node(node)).crash());
+    cluster.read_back(volume, 0);
+}
+
+#[test]
+fn a_dead_spindle_costs_only_its_pieces_and_is_replaced_while_its_node_runs() {
+    for seed in 0..4 {
+        let (cluster, volume) = filled(seed);
+        let (before, held_bytes) = (first_node(&cluster), disk(&cluster, SPINDLE).used_bytes);
+        let guest = cluster.attach(&volume, 0);
+        cluster.disks[0].get(SPINDLE).unwrap().fail();
+        assert!(longest_wait(&cluster, &guest, 0..BLOCKS, 5 * SECOND) < 500 * MILLISECOND);
+        cluster.wait_until("the repair", || {
+            disk(&cluster, SPINDLE).state.is_lost() && cluster.status().degraded_bytes == 0
+        });
+
+        let (status, during) = (cluster.status(), first_node(&cluster));
+        assert_eq!((during.state, during.incarnation), (NodeState::Up, before.incarnation));
+        assert_eq!(during.capacity_bytes, 32 * MIB);
+        assert!((1..=held_bytes / (64 << 10)).contains(&status.counters.pieces_rebuilt));
+        assert!(disk(&cluster, SPINDLE).errors.sum() > 0);
+
+        cluster.add_disk(0, SPINDLE, 64 * MIB).unwrap();
+        cluster.wait_until("the new disk to count", || first_node(&cluster).capacity_bytes == 96 * MIB);
+        assert_eq!(
+            (first_node(&cluster).incarnation, disk(&cluster, SPINDLE).errors.sum()),
+            (before.incarnation, 0)
+        );
+        verify_without_two_others(&cluster, &volume);
+    }
+}
+
+#[test]
+fn a_node_whose_flash_has_died_serves_its_spindles_and_takes_writes_again_with_new_flash() {
+    for seed in 0..4 {
+        let (cluster, volume) = filled(seed);
+        let (before, guest) = (first_node(&cluster), cluster.attach(&volume, 0));
+        guest.write(0..16);
+        cluster.command_disk(0, FLASH, DiskAction::InjectFailure).unwrap();
+        assert!(longest_wait(&cluster, &guest, 0..BLOCKS, 12 * SECOND) < 500 * MILLISECOND);
+        cluster.settle();
+        assert!(disk(&cluster, FLASH).state.is_lost());
+        assert!(cluster.status().counters.pieces_rebuilt < 8, "what was on the spindles is not rebuilt");
+
+        cluster.add_disk(0, FLASH, 2 * MIB).unwrap();
+        longest_wait(&cluster, &guest, 0..BLOCKS, 10 * SECOND);
+        assert!(disk(&cluster, FLASH).written_bytes > 100_000);
+        assert_eq!(first_node(&cluster).incarnation, before.incarnation);
+        verify_without_two_others(&cluster, &volume);
+    }
+}
+
+#[test]
+fn a_disk_is_drained_and_removed_with_no_dip_in_redundancy() {
+    for path in [SPINDLE, FLASH] {
+        let (cluster, volume) = filled(1);
+        cluster.attach(&volume, 0).write(0..16);
+        assert!(cluster.command_disk(0, path, DiskAction::Remove).unwrap_err().contains("drain it first"));
+        cluster.command_disk(0, path, DiskAction::Drain).unwrap();
+        cluster.wait_until("the disk to be empty", || {
+            assert_eq!(cluster.status().degraded_bytes, 0);
+            matches!(disk(&cluster, path), DiskReport { state: DiskState::Draining, used_bytes: 0, .. })
+        });
+        cluster.command_disk(0, path, DiskAction::Remove).unwrap();
+        cluster.disks[0].get(path).unwrap().unplug();
+        cluster.restart(Node(0));
+        verify_without_two_others(&cluster, &volume);
+    }
+}
+
+#[test]
+fn a_disk_that_was_added_or_is_plugged_in_late_is_found_after_a_restart() {
+    let (cluster, volume) = filled(1);
+    cluster.add_disk(0, "slow/added", 200 * MIB).unwrap();
+    cluster.attach(&volume, 0).fill(BLOCKS);
+    cluster.world.run_for(60 * SECOND);
+    assert!(disk(&cluster, "slow/added").used_bytes > 0);
+    cluster.restart(Node(0));
+    cluster.settle();
+    assert_eq!(
+        (first_node(&cluster).capacity_bytes, cluster.status().counters.pieces_rebuilt),
+        (248 * MIB, 0)
+    );
+
+    let late = cluster.disks[0].get(SPINDLE).unwrap();
+    late.unplug();
+    cluster.restart(Node(0));
+    cluster.wait_until("the disk to be missed", || disk(&cluster, SPINDLE).state == DiskState::Missing);
+    late.revive();
+    cluster.wait_until("the disk to be found", || disk(&cluster, SPINDLE).state == DiskState::Active);
+    verify_without_two_others(&cluster, &volume);
+}
+
+#[test]
+fn a_disk_that_hangs_is_given_up_and_holds_up_no_client() {
+    let (cluster, volume) = filled(1);
+    let guest = cluster.attach(&volume, 0);
+    cluster.disks[0].get(SPINDLE).unwrap().hang();
+    assert!(longest_wait(&cluster, &guest, 0..BLOCKS, 50 * SECOND) < SECOND);
+    assert!(disk(&cluster, SPINDLE).state.is_lost());
+    verify_without_two_others(&cluster, &volume);
+}
+
+#[test]
+fn a_disk_that_has_corrupted_pieces_is_remembered_after_they_are_mended() {
+    let (cluster, _) = filled(1);
+    (0..20).for_each(|_| cluster.disks[0].get(SPINDLE).unwrap().flip_random_bit());
+    cluster.settle_and_scrub();
+    cluster.world.run_for(11 * SECOND);
+    let errors = disk(&cluster, SPINDLE).errors;
+    assert!(errors.checksum > 0);
+    cluster.black_out();
+    cluster.heal();
+    cluster.settle();
+    assert!(disk(&cluster, SPINDLE).errors.checksum >= errors.checksum);
+}

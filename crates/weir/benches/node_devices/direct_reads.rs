@@ -1,0 +1,113 @@
+//! Random reads of 4 KiB that all go to the disk, by fio and through the node, in turn and at the same depth.
+
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::rc::Rc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use futures::future::try_join_all;
+use weir_core::size::Size;
+use weir_host::Host;
+use weir_wire::node::Class;
+use weir_wire::rpc::Link;
+
+use crate::rig::{Rig, read_anywhere};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Where to make the node's files
+    #[arg(long, default_value = "/var/tmp")]
+    under: PathBuf,
+    #[arg(long, default_value = "2GiB")]
+    data: Size,
+    /// Reads in flight, over all connections
+    #[arg(long, value_delimiter = ',', default_value = "16,64,256")]
+    depths: Vec<usize>,
+    /// Each has a thread of its own here
+    #[arg(long, default_value_t = 4)]
+    connections: usize,
+    #[arg(long, default_value_t = 5)]
+    seconds: u64,
+    /// More flags for the node
+    #[arg(last = true)]
+    node_flags: Vec<String>,
+}
+
+impl Args {
+    pub async fn run(mut self, host: &Host) -> Result<()> {
+        self.node_flags.retain(|flag| flag != "--bench");
+        let scratch = tempfile::tempdir_in(&self.under)?;
+        let (slow, flash) = (scratch.path().join("slow"), scratch.path().join("flash"));
+        let size_bytes = self.data.0 + self.data.0 / 8 + (16 << 20);
+        let mut rig =
+            Rig::start(host, &format!("{}={size_bytes}", slow.display()), &flash, &self.node_flags).await?;
+        rig.fill(host, self.data.0).await?;
+        // fio gets a file of its own, because it would read the holes of the node's without going to the disk.
+        run_fio(&["--rw=write", "--bs=1M", &format!("--size={}", self.data.0)], &slow.with_extension("fio"))?;
+
+        println!("depth   fio op/s  node op/s  ratio  processor/op  cores");
+        for &depth in &self.depths {
+            let fio_rate = self.fio_rate(&slow.with_extension("fio"), depth)?;
+            let (before, began) = (rig.processor_time()?, host.now());
+            let reads = self.read_through_node(host, &rig, depth).await? as f64;
+            let (spent, elapsed) =
+                ((rig.processor_time()? - before).as_secs_f64(), (host.now() - began).as_secs_f64());
+            let (rate, micros) = (reads / elapsed, 1e6 * spent / reads);
+            println!(
+                "{depth:5} {fio_rate:10.0} {rate:10.0} {:6.2} {micros:10.1} µs {:6.2}",
+                rate / fio_rate,
+                spent / elapsed
+            );
+        }
+        Ok(())
+    }
+
+    async fn read_through_node(&self, host: &Host, rig: &Rig, depth: usize) -> Result<u64> {
+        let (each, time, pieces) = (depth / self.connections, Duration::from_secs(self.seconds), rig.pieces);
+        let connections = (0..self.connections).map(async |_| {
+            let address = rig.address.clone();
+            let thread =
+                host.start_thread("reader", move |host| Rc::new((host.clone(), Link::new(host, &address))))?;
+            let reading = thread.call(move |state| async move {
+                let (host, link) = &*state;
+                let end = host.now() + time;
+                let readers = (0..each).map(async |_| {
+                    let (mut rng, mut reads) = (host.rng(), 0);
+                    while host.now() < end {
+                        read_anywhere(link, pieces, 1, Class::Client, &mut rng).await?;
+                        reads += 1;
+                    }
+                    anyhow::Ok(reads)
+                });
+                anyhow::Ok(try_join_all(readers).await?.into_iter().sum::<u64>())
+            });
+            reading.await?
+        });
+        Ok(try_join_all(connections).await?.into_iter().sum())
+    }
+
+    /// The better of one job and of as many as the node has connections.
+    fn fio_rate(&self, file: &Path, depth: usize) -> Result<f64> {
+        let rate_with = |jobs: usize| {
+            let shape = [
+                format!("--numjobs={jobs}"),
+                format!("--iodepth={}", depth / jobs),
+                format!("--runtime={}", self.seconds),
+            ];
+            let fixed = ["--rw=randread", "--bs=4k", "--time_based", "--norandommap", "--group_reporting"];
+            let report = run_fio(&[&fixed[..], &shape.each_ref().map(String::as_str)].concat(), file)?;
+            report["jobs"][0]["read"]["iops"].as_f64().context("fio reported no rate")
+        };
+        Ok(rate_with(1)?.max(rate_with(self.connections)?))
+    }
+}
+
+fn run_fio(flags: &[&str], file: &Path) -> Result<serde_json::Value> {
+    let mut fio = Command::new("fio");
+    fio.args(["--name=job", "--direct=1", "--ioengine=io_uring", "--output-format=json", "--filename"])
+        .arg(file);
+    let output = fio.args(flags).output().context("cannot run fio")?;
+    ensure!(output.status.success(), "fio: {}", String::from_utf8_lossy(&output.stderr));
+    Ok(serde_json::from_slice(&output.stdout)?)
+}

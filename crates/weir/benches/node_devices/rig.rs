@@ -1,0 +1,136 @@
+//! A node's process, a controller that only welcomes it, and the pieces that it is given.
+
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use bytes::{Bytes, BytesMut};
+use futures::{StreamExt, TryStreamExt, stream};
+use rand::Rng;
+use weir_core::slot::{self, BLOCK_BYTES, SLOT_BYTES};
+use weir_core::{PieceId, ReignId, Stamp, StoreId};
+use weir_host::{Host, Task};
+use weir_wire::control::{ControlCall, Settings, Welcome};
+use weir_wire::node::{Class, MAX_CALL_SLOTS, Put, Read};
+use weir_wire::rpc::{self, Link};
+
+pub const PIECE_SLOTS: u32 = MAX_CALL_SLOTS;
+const PUTS_AT_ONCE: usize = 4;
+
+/// Killed when dropped.
+pub struct Process(pub Child);
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}
+
+pub struct Rig {
+    pub address: String,
+    pub pieces: u64,
+    node: Process,
+    _controller: Task,
+}
+
+impl Rig {
+    /// `slow` and `flash` are as `weir node` takes them.
+    pub async fn start(host: &Host, slow: &str, flash: &Path, more_flags: &[String]) -> Result<Self> {
+        let [a, b, ..] = host.random().to_le_bytes();
+        let [address, controller] = [7100, 7000].map(|port| format!("127.77.{a}.{b}:{port}"));
+        let welcome = |call, _| {
+            let settings = Settings {
+                encode_after: Duration::from_secs(3600),
+                heat_half_life: Duration::from_secs(60),
+                max_extent_slots: PIECE_SLOTS,
+            };
+            let stamp = Stamp { store: StoreId(1), revision: 1, reign: ReignId(1) };
+            if let ControlCall::Heartbeat(_, responder) = call {
+                responder.reply(Ok(Ok(Welcome { stamp, settings, reconciled: true })));
+            }
+        };
+        let serving = host.spawn_scoped(rpc::serve(host.clone(), host.listen(&controller)?, welcome));
+        let node = Command::new(env!("CARGO_BIN_EXE_weir"))
+            .args([
+                "node",
+                "--name",
+                "n0",
+                "--listen",
+                &address,
+                "--controllers",
+                &controller,
+                "--slow-disk",
+                slow,
+            ])
+            .arg(format!("--flash-disk={}=64MiB", flash.display()))
+            .args(more_flags)
+            .stdout(Stdio::null())
+            .spawn()?;
+        host.sleep(Duration::from_secs(3)).await;
+        Ok(Self { address, pieces: 0, node: Process(node), _controller: serving })
+    }
+
+    pub async fn fill(&mut self, host: &Host, bytes: u64) -> Result<()> {
+        self.pieces = bytes / slot::bytes_of(PIECE_SLOTS);
+        let link = Link::new(host, &self.address);
+        let puts =
+            stream::iter(0..self.pieces).map(|piece| put(&link, piece, Class::Upkeep, slots_of(piece)));
+        puts.buffer_unordered(PUTS_AT_ONCE).try_collect().await
+    }
+
+    /// Of all the node's threads, in user space and in the kernel.
+    pub fn processor_time(&self) -> Result<Duration> {
+        let stat = std::fs::read_to_string(format!("/proc/{}/stat", self.node.0.id()))?;
+        let fields = stat.rsplit_once(')').context("the node has no name")?.1.split_whitespace();
+        let ticks: u64 = fields.skip(11).take(2).map(str::parse::<u64>).sum::<Result<_, _>>()?;
+        Ok(Duration::from_millis(10 * ticks))
+    }
+}
+
+/// Every block starts with its own address.
+pub fn slots_of(piece: u64) -> Bytes {
+    let (mut slots, mut block) =
+        (BytesMut::with_capacity(PIECE_SLOTS as usize * SLOT_BYTES), [0; BLOCK_BYTES]);
+    for (byte, index) in block.iter_mut().zip(0..) {
+        *byte = ((index as u64 * 2_654_435_761) >> 7) as u8;
+    }
+    for at in 0..PIECE_SLOTS {
+        block[..8].copy_from_slice(&address_of(piece, at));
+        slot::push(&mut slots, &block, [7; slot::TAG_BYTES]);
+    }
+    slots.freeze()
+}
+
+fn address_of(piece: u64, at: u32) -> [u8; 8] {
+    (piece << 32 | u64::from(at)).to_le_bytes()
+}
+
+pub async fn put(link: &Link, piece: u64, class: Class, slots: Bytes) -> Result<()> {
+    let put = Put {
+        piece: PieceId(piece),
+        capacity_slots: PIECE_SLOTS,
+        at: 0,
+        last: true,
+        class,
+        heat: Vec::new(),
+    };
+    Ok(link.call_with(&put, slots).await.map_err(|error| anyhow!("{error}"))?.0?)
+}
+
+/// Reads `count` slots from a random place, and checks that the first is the one that was asked for.
+pub async fn read_anywhere(
+    link: &Link,
+    pieces: u64,
+    count: u32,
+    class: Class,
+    rng: &mut impl Rng,
+) -> Result<()> {
+    let (piece, at) = (rng.random_range(0..pieces), rng.random_range(0..=PIECE_SLOTS - count));
+    let read = Read { piece: PieceId(piece), at, count, class, granule: None };
+    let (reply, slots) = link.call_with(&read, Bytes::new()).await.map_err(|error| anyhow!("{error}"))?;
+    reply?;
+    ensure!(slots.starts_with(&address_of(piece, at)), "slot {at} of piece {piece} is wrong");
+    Ok(())
+}

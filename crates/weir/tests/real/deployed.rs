@@ -1,0 +1,247 @@
+//! A cluster as `docs/deploying.md` builds it, on loop devices.
+//!
+//! Every process runs the command line of its unit in `deploy/systemd`, with the guide's own settings. Each machine is a
+//! loopback address and a directory. What needs a machine of its own is left out: users, udev and systemd itself.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::process::{Child, Command};
+
+use serde_json::{Value, json};
+use weir_core::size::MIB;
+
+use crate::support::{Cluster, Load, items, node, refuse, succeed};
+
+const GUIDE: &str = include_str!("../../../../docs/deploying.md");
+/// "Five will do for 3 copies alone."
+const STORAGE: [&str; 5] = ["s1", "s2", "s3", "s4", "s5"];
+const CONTROLLERS: usize = 3;
+
+/// Detaches itself once this and every other holder have closed it, so a test that is killed leaves none behind.
+struct LoopDevice {
+    path: String,
+    backing: File,
+    _held: File,
+}
+
+impl LoopDevice {
+    fn attach(cluster: &Cluster, mib: u64, sector_bytes: u32) -> Self {
+        let (backing, file) = tempfile::NamedTempFile::new_in(cluster.path("")).unwrap().keep().unwrap();
+        backing.set_len(mib * MIB).unwrap();
+        let attached =
+            losetup().args(["--find", "--show", &format!("--sector-size={sector_bytes}")]).arg(file).output();
+        let path = match attached {
+            Ok(output) if output.status.success() => {
+                String::from_utf8(output.stdout).unwrap().trim().to_owned()
+            }
+            other => panic!("this test attaches loop devices, which takes root and losetup: {other:?}"),
+        };
+        let held = File::open(&path).unwrap();
+        succeed(losetup().args(["--detach", &path]));
+        Self { path, backing, _held: held }
+    }
+
+    /// The kernel then fails every request, as it does for a disk that has dropped off its bus.
+    fn kill(&self) {
+        self.backing.set_len(0).unwrap();
+        succeed(losetup().args(["--set-capacity", &self.path]));
+    }
+}
+
+fn losetup() -> Command {
+    let mut command = Command::new("losetup");
+    command.env("PATH", "/usr/sbin:/sbin:/usr/bin");
+    command
+}
+
+struct Site {
+    /// By machine and role.
+    running: BTreeMap<(&'static str, &'static str), Child>,
+    /// Each machine's two slow disks, and its flash.
+    disks: BTreeMap<&'static str, [LoopDevice; 3]>,
+    network: String,
+    cluster: Cluster,
+}
+
+impl Site {
+    fn build() -> Self {
+        let [b, a, ..] = std::process::id().to_le_bytes();
+        let (running, disks) = Default::default();
+        let mut site = Self {
+            running,
+            disks,
+            network: format!("127.{}.{b}", 1 + a % 254),
+            cluster: Cluster::unstarted(""),
+        };
+        site.cluster.run(&format!("ca create {}", site.cluster.path("ca").display()));
+        site.issue("operator ada", site.cluster.path("cluster/tls/operator"));
+        for (index, machine) in STORAGE.into_iter().enumerate() {
+            let sizes = [(96, 512), (48 + 16 * index as u64, 4096), (16, 512)];
+            site.disks
+                .insert(machine, sizes.map(|(mib, sector)| LoopDevice::attach(&site.cluster, mib, sector)));
+            let roles = ["etcd", "node"].into_iter().chain((index < CONTROLLERS).then_some("controller"));
+            roles.for_each(|role| site.install(machine, role));
+        }
+        site.install("h1", "gateway");
+
+        let gateway = json!([{ "name": "g0", "nbd": format!("{}:10809", site.address("h1")) }]);
+        fs::write(site.cluster.path("cluster/processes.json"), gateway.to_string()).unwrap();
+        site.cluster.aim_at(&site.settings("s1")["CONTROLLERS"]);
+        site.cluster.await_status("all have joined", |status| {
+            items(&status["nodes"]).iter().filter(|node| node["state"] == "up").count() == STORAGE.len()
+                && !items(&status["gateways"]).is_empty()
+        });
+        site
+    }
+
+    fn address(&self, machine: &str) -> String {
+        format!(
+            "{}.{}",
+            self.network,
+            STORAGE.iter().position(|&name| name == machine).map_or(100, |index| index + 1)
+        )
+    }
+
+    fn issue(&self, what: &str, out: PathBuf) {
+        self.cluster.run(&format!(
+            "ca issue {what} --ca {} --out {}",
+            self.cluster.path("ca").display(),
+            out.display()
+        ));
+    }
+
+    fn install(&mut self, machine: &'static str, role: &'static str) {
+        let (address, out) =
+            (self.address(machine), self.cluster.path(&format!("{machine}/etc/weir/{role}")));
+        // etcd checks where its peers call from, and on loopback that is always the same address.
+        let host =
+            if matches!(role, "etcd" | "gateway") { format!("--host {address} --host 127.0.0.1") } else { String::new() };
+        self.issue(&format!("{role} {address} {host}"), out);
+        self.start(machine, role);
+    }
+
+    /// The guide's `cluster.env` and `machine.env`.
+    fn settings(&self, machine: &str) -> BTreeMap<String, String> {
+        let is_name = |name: &str| {
+            !name.is_empty() && name.bytes().all(|byte| byte.is_ascii_uppercase() || byte == b'_')
+        };
+        let assignments =
+            GUIDE.lines().filter_map(|line| line.split_once('=')).filter(|(name, _)| is_name(name));
+        let on_loopback = |text: &str| {
+            STORAGE
+                .iter()
+                .fold(text.trim_matches('"').to_owned(), |text, name| text.replace(name, &self.address(name)))
+        };
+        let mut settings: BTreeMap<_, _> =
+            assignments.map(|(name, value)| (name.to_owned(), on_loopback(value))).collect();
+        settings.extend([("MACHINE".into(), self.address(machine)), ("RACK".into(), "r1".into())]);
+        if let Some([first, second, flash]) = self.disks.get(machine) {
+            for (name, value) in [
+                ("SLOW_DISKS", format!("{},{}", first.path, second.path)),
+                ("FLASH_DISKS", flash.path.clone()),
+            ] {
+                settings.insert(name.into(), value).expect("the guide sets it");
+            }
+        }
+        settings
+    }
+
+    fn start(&mut self, machine: &'static str, role: &'static str) {
+        let unit = format!("{}/../../deploy/systemd/weir-{role}.service", env!("CARGO_MANIFEST_DIR"));
+        let unit = fs::read_to_string(unit).unwrap().replace("\\\n", " ");
+        let (root, address) = (self.cluster.path(machine).display().to_string(), self.address(machine));
+        let line = unit.lines().find_map(|line| line.strip_prefix("ExecStart=")).unwrap();
+        let line = line
+            .replace(" /etc/", &format!(" {root}/etc/"))
+            .replace(" /var/", &format!(" {root}/var/"))
+            .replace("/usr/local/bin/weir", env!("CARGO_BIN_EXE_weir"))
+            .replace("0.0.0.0", &address)
+            .replace("127.0.0.1", &address);
+        fs::create_dir_all(self.cluster.path("cluster/logs")).unwrap();
+        let log = File::create(self.cluster.path(&format!("cluster/logs/{machine}-{role}.log"))).unwrap();
+        let mut shell = Command::new("sh");
+        shell.arg("-uc").arg(format!("exec {line}")).env_clear().envs(self.settings(machine));
+        self.running
+            .insert((machine, role), shell.stdout(log.try_clone().unwrap()).stderr(log).spawn().unwrap());
+    }
+
+    fn kill(&mut self, machine: &'static str, role: &'static str) {
+        let mut child = self.running.remove(&(machine, role)).unwrap();
+        child.kill().unwrap();
+        child.wait().unwrap();
+    }
+}
+
+impl Drop for Site {
+    fn drop(&mut self) {
+        self.running
+            .keys()
+            .copied()
+            .collect::<Vec<_>>()
+            .into_iter()
+            .for_each(|(machine, role)| self.kill(machine, role));
+    }
+}
+
+fn disk<'a>(status: &'a Value, name: &str, device: &LoopDevice) -> &'a Value {
+    let found = items(&node(status, name)["disks"]).iter().find(|disk| disk["path"] == *device.path);
+    found.unwrap_or(&Value::Null)
+}
+
+#[test]
+fn a_cluster_on_block_devices_has_a_disk_fail_and_replaced_under_load() {
+    let mut site = Site::build();
+    let (cluster, s1) = (&site.cluster, site.address("s1"));
+    cluster.store("resting", 32, "--copies 3 --stripe none");
+    let load = Load::start(cluster, "--copies 3 --stripe none", "");
+    let dying = &site.disks["s1"][0];
+    let before = cluster.await_status("the disk holds pieces", |status| {
+        disk(status, &s1, dying)["used_bytes"].as_u64() > Some(4 * MIB)
+    });
+    assert_eq!(node(&before, &s1)["capacity_bytes"], (96 + 48) * MIB, "the node sizes its disks itself");
+
+    dying.kill();
+    cluster.await_status("the disk has failed, and what it held has been rebuilt", |status| {
+        disk(status, &s1, dying)["state"]["failed"].is_string()
+            && status["counters"]["pieces_rebuilt"] != 0
+            && status["degraded_bytes"] == 0
+    });
+    let during = cluster.json("status");
+    assert_eq!(node(&during, &s1)["capacity_bytes"], 48 * MIB);
+    assert_eq!(
+        node(&during, &s1)["incarnation"],
+        node(&before, &s1)["incarnation"],
+        "the node has stayed up"
+    );
+    assert!(cluster.run("status").contains(&format!("Disk {} of {s1} has failed", dying.path)));
+
+    let new = LoopDevice::attach(cluster, 128, 512);
+    new.backing.write_all_at(b"somebody's file system", 1024).unwrap();
+    assert!(
+        refuse(&mut cluster.command(&format!("disk add {s1} {}", new.path))).contains("holds something else")
+    );
+    cluster.run(&format!("disk remove {s1} {}", dying.path));
+    cluster.run(&format!("disk add {s1} {} --overwrite", new.path));
+    let other = &site.disks["s1"][1];
+    cluster.run(&format!("disk drain {s1} {} --wait", other.path));
+    cluster.run(&format!("disk resume {s1} {}", other.path));
+    cluster.await_status("the new disk is used", |status| {
+        disk(status, &s1, &new)["used_bytes"].as_u64() > Some(0)
+    });
+    load.finish();
+
+    // Its flags still name the dead disk, and not the new one.
+    site.kill("s1", "node");
+    site.start("s1", "node");
+    site.cluster.await_status("the node is back with its new disk", |status| {
+        let node = node(status, &s1);
+        node["incarnation"] != crate::support::node(&before, &s1)["incarnation"]
+            && (&node["state"], &node["capacity_bytes"]) == (&json!("up"), &json!((128 + 48) * MIB))
+            && status["degraded_bytes"] == 0
+    });
+    site.kill("s2", "node");
+    site.kill("s3", "node");
+    site.cluster.verify("g0", "resting");
+}
