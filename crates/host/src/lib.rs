@@ -6,7 +6,6 @@
 mod alarms;
 mod backoff;
 pub mod device;
-pub mod disk;
 mod inbox;
 mod lobby;
 pub mod net;

@@ -3,7 +3,6 @@
 mod clock;
 mod courier;
 mod device;
-mod disk;
 mod event_loop;
 mod loan;
 mod mailbox;
@@ -31,7 +30,6 @@ use rand::{RngCore, SeedableRng};
 use weir_host::{AlarmId, Host, Instant, Platform, ThreadMain};
 
 pub use crate::device::{IoEngine, devices};
-pub use crate::disk::directory;
 use crate::event_loop::EventLoop;
 
 /// Runs `main` and the tasks that it spawns on this thread, until `main` returns.

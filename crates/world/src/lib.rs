@@ -4,24 +4,23 @@
 //! ```
 //! use std::time::Duration;
 //!
+//! use weir_host::device::Durability;
 //! use weir_world::World;
 //!
 //! let world = World::new(7);
-//! let (disk, node) = (world.disk(), world.start("node"));
-//! let file = node.mount(&disk).open("journal").unwrap();
-//! world.block_on(file.commit(vec![(0, vec!["kept".into()])])).unwrap();
+//! let (drives, node) = (world.drives(), world.start("node"));
+//! let device = world.block_on(node.attach(&drives).open("sda", Some(1 << 20))).unwrap();
+//! world.block_on(device.write(0, vec![vec![7; 4096].into()], Durability::OnCompletion)).unwrap();
 //! node.lose_power();
 //! world.run_for(Duration::from_secs(3600));
 //!
-//! let file = world.start("node").mount(&disk).open("journal").unwrap();
-//! assert_eq!(world.block_on(file.read(0, 4)).unwrap(), "kept");
+//! assert_eq!(drives.get("sda").unwrap().read(0, 2), [7, 7]);
 //! ```
 //!
 //! Set `WEIR_LOG=debug` to see what the processes log, in virtual time.
 
 mod clock;
 mod conditions;
-mod disk;
 mod drive;
 mod kernel;
 mod net;
@@ -35,8 +34,7 @@ use std::time::Duration;
 
 pub use clock::Clock;
 pub use conditions::{Conditions, Latency};
-pub use disk::{Disk, DiskFaults, DiskImage};
-pub use drive::{Drive, DriveImage, Drives, DrivesImage};
+pub use drive::{DiskFaults, Drive, DriveImage, Drives, DrivesImage};
 pub use process::Process;
 use weir_host::{Host, Instant};
 
@@ -76,11 +74,6 @@ impl World {
 
     pub fn start_with_clock(&self, name: &str, clock: Clock) -> Process {
         Process::start(&self.kernel, &self.net, name, clock)
-    }
-
-    /// A new, empty disk. It outlives the processes that mount it.
-    pub fn disk(&self) -> Disk {
-        Disk::new(self.kernel.clone())
     }
 
     /// The block devices of one machine, none so far. They outlive the processes that open them.

@@ -8,13 +8,12 @@ use std::time::Duration;
 
 use futures::future::LocalBoxFuture;
 use weir_host::device::Devices;
-use weir_host::disk::Directory;
 use weir_host::net::{Listener, Network, Stream};
 use weir_host::{AlarmId, Host, Instant, Platform, ThreadMain};
 
 use crate::kernel::{Group, Kernel, Life};
 use crate::net::Net;
-use crate::{Clock, Disk, Drives};
+use crate::{Clock, Drives};
 
 /// A handle to a process. The process runs on when it is dropped. To restart one, start another of its name.
 #[derive(Clone)]
@@ -25,7 +24,6 @@ struct Simulated {
     net: Rc<Net>,
     group: Rc<Group>,
     clock: Clock,
-    disks: RefCell<Vec<Disk>>,
     drives: RefCell<Vec<Drives>>,
     /// Those besides the first.
     threads: RefCell<Vec<Rc<Group>>>,
@@ -46,7 +44,6 @@ impl Process {
             net: net.clone(),
             group,
             clock,
-            disks: RefCell::default(),
             drives: RefCell::default(),
             threads: RefCell::default(),
         }))
@@ -62,11 +59,6 @@ impl Process {
 
     pub fn spawn(&self, task: impl Future<Output = ()> + 'static) {
         self.0.kernel.spawn(&self.0.group, Box::pin(task));
-    }
-
-    pub fn mount(&self, disk: &Disk) -> Rc<dyn Directory> {
-        self.0.disks.borrow_mut().push(disk.clone());
-        disk.mounted_by(self.0.group.clone())
     }
 
     /// Lets this process open the drives, which then lose power when it does.
@@ -101,7 +93,7 @@ impl Process {
         kernel.stall(&thread, time);
     }
 
-    /// As `SIGKILL`: peers hear of it, and unsynced writes stay in the page cache.
+    /// As `SIGKILL`: peers hear of it, and unsynced writes stay in the drives' caches.
     pub fn crash(&self) {
         self.become_if_alive(Life::Crashed);
     }
@@ -111,7 +103,6 @@ impl Process {
     pub fn lose_power(&self) {
         self.0.net.power_off(self.name());
         self.become_if_alive(Life::LostPower);
-        self.0.disks.borrow().iter().for_each(Disk::lose_power);
         self.0.drives.borrow().iter().for_each(Drives::lose_power);
     }
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join;
+use weir_host::device::Durability;
 use weir_host::net::Stream;
 use weir_host::{Inbox, Outbox};
 use weir_world::{Clock, DiskFaults, Process, World};
@@ -120,40 +121,52 @@ fn a_paused_process_misses_its_alarm_and_a_fast_clock_rings_early() {
 }
 
 #[test]
-fn a_power_loss_keeps_what_was_synced_and_loses_keeps_or_tears_the_rest() {
+fn a_power_loss_keeps_what_was_durable_and_loses_keeps_tears_or_garbles_the_rest() {
     let mut outcomes = BTreeSet::new();
-    for seed in 0..100 {
+    for seed in 0..200 {
         let world = World::new(seed);
-        let (disk, node) = (world.disk(), world.start("node"));
-        let file = node.mount(&disk).open("f").unwrap();
-        world.block_on(file.commit(vec![(0, vec![vec![1; 8192].into()])])).unwrap();
-        world.block_on(file.write(4096, vec![vec![2; 4096].into()])).unwrap();
+        let (drives, node) = (world.drives(), world.start("node"));
+        let device = world.block_on(node.attach(&drives).open("sda", Some(1 << 20))).unwrap();
+        let write = |offset, bytes: Vec<u8>, when| {
+            world.block_on(device.write(offset, vec![bytes.into()], when)).unwrap()
+        };
+        write(0, vec![1; 3 * 4096], Durability::AtNextSync);
+        world.block_on(device.sync()).unwrap();
+        write(8192, vec![2; 4096], Durability::AtNextSync);
+        write(4096, vec![3; 4096], Durability::OnCompletion);
         node.lose_power();
-        let file = world.start("node").mount(&disk).open("f").unwrap();
-        let data = world.block_on(file.read(0, 8192)).unwrap();
-        assert!(data[..4096] == [1; 4096]);
-        assert!(data.chunks(512).all(|sector| sector == [1; 512] || sector == [2; 512]));
-        outcomes.insert((data[4096..].contains(&1), data[4096..].contains(&2)));
+
+        let data = drives.get("sda").unwrap().read(0, 3 * 4096);
+        assert!(data[..4096] == [1; 4096] && data[4096..8192] == [3; 4096]);
+        let sectors = || data[8192..].chunks(512);
+        let [old, new] = [1, 2].map(|byte| sectors().filter(|sector| *sector == [byte; 512]).count());
+        outcomes.insert((old > 0, new > 0, old + new < sectors().count()));
     }
-    assert_eq!(outcomes.len(), 3);
+    let (lost, kept, torn) = ((true, false, false), (false, true, false), (true, true, false));
+    assert!([lost, kept, torn].iter().all(|outcome| outcomes.contains(outcome)));
+    assert!(outcomes.iter().any(|&(.., is_garbled)| is_garbled));
 }
 
 #[test]
-fn a_full_disk_takes_writes_again_after_a_discard_and_an_image_brings_back_the_past() {
+fn a_full_drive_takes_writes_again_after_a_discard_and_an_image_brings_back_the_past() {
     let world = World::new(1);
-    let (disk, node) = (world.disk(), world.start("node"));
-    disk.set_faults(DiskFaults { capacity_bytes: Some(8192), ..DiskFaults::default() });
-    let file = node.mount(&disk).open("f").unwrap();
-    world.block_on(file.write(1 << 40, vec![vec![1; 8192].into()])).unwrap();
-    let image = disk.image();
-    let error = world.block_on(file.write(0, vec!["more".into()])).unwrap_err();
-    assert_eq!(error.kind(), std::io::ErrorKind::StorageFull);
-    world.block_on(file.discard(1 << 40, 4097)).unwrap();
-    world.block_on(file.write(0, vec!["more".into()])).unwrap();
-    assert_eq!(world.block_on(file.read((1 << 40) + 4095, 3)).unwrap(), [0, 0, 1][..]);
-    assert_eq!(disk.find(b"more"), [("f".to_owned(), 0)]);
-    disk.restore(&image);
-    assert_eq!(disk.find(b"more"), []);
+    let (drives, node) = (world.drives(), world.start("node"));
+    let drive = drives.insert("sda", 1 << 41);
+    drive.set_faults(DiskFaults { capacity_bytes: Some(8192), ..DiskFaults::default() });
+    let device = world.block_on(node.attach(&drives).open("sda", None)).unwrap();
+    let write = |offset, bytes: Vec<u8>| {
+        world.block_on(device.write(offset, vec![bytes.into()], Durability::AtNextSync))
+    };
+    let more = || [&b"more"[..], &[0; 4092]].concat();
+    write(1 << 40, vec![1; 8192]).unwrap();
+    let image = drive.image();
+    assert_eq!(write(0, more()).unwrap_err().kind(), std::io::ErrorKind::StorageFull);
+    world.block_on(device.discard(1 << 40, 4096)).unwrap();
+    write(0, more()).unwrap();
+    assert_eq!(drive.read((1 << 40) + 4095, 2), [0, 1]);
+    assert_eq!(drive.find(b"more"), [0]);
+    drive.restore(&image);
+    assert!(drive.find(b"more").is_empty());
 }
 
 #[test]

@@ -130,7 +130,8 @@ fn a_disk_that_hangs_is_given_up_and_holds_up_no_client() {
     let (cluster, volume) = filled(1);
     let guest = cluster.attach(&volume, 0);
     cluster.disks[0].get(SPINDLE).unwrap().hang();
-    assert!(longest_wait(&cluster, &guest, 0..BLOCKS, 50 * SECOND) < SECOND);
+    let longest = longest_wait(&cluster, &guest, 0..BLOCKS, 50 * SECOND);
+    assert!(longest < SECOND, "{longest:?}");
     assert!(disk(&cluster, SPINDLE).state.is_lost());
     verify_without_two_others(&cluster, &volume);
 }

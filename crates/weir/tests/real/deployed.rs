@@ -116,8 +116,11 @@ impl Site {
         let (address, out) =
             (self.address(machine), self.cluster.path(&format!("{machine}/etc/weir/{role}")));
         // etcd checks where its peers call from, and on loopback that is always the same address.
-        let host =
-            if matches!(role, "etcd" | "gateway") { format!("--host {address} --host 127.0.0.1") } else { String::new() };
+        let host = if matches!(role, "etcd" | "gateway") {
+            format!("--host {address} --host 127.0.0.1")
+        } else {
+            String::new()
+        };
         self.issue(&format!("{role} {address} {host}"), out);
         self.start(machine, role);
     }

@@ -1,6 +1,6 @@
-//! One sparse file: what a reader sees, what is durable, and the changes that lie between the two.
+//! What one drive holds: what a reader sees, what is durable, and the changes that lie between the two.
 //!
-//! Pages are shared and copied on write, so a sync or a copy of a file moves no data.
+//! Pages are shared and copied on write, so a sync or an image moves no data.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -127,7 +127,7 @@ impl Contents {
                 let mut torn = self.durable.get(&number).map_or(ZEROS, |old| **old);
                 let new = page.as_deref().unwrap_or(&ZEROS);
                 for (old, new) in torn.chunks_mut(SECTOR_BYTES).zip(new.chunks(SECTOR_BYTES)) {
-                    if garbage_rate > 0.0 && kernel.chance(garbage_rate) {
+                    if kernel.chance(garbage_rate) {
                         SmallRng::seed_from_u64(kernel.pick(0..=u64::MAX)).fill_bytes(old);
                     } else if kernel.chance(keep_rate) {
                         old.copy_from_slice(new);

@@ -1,6 +1,6 @@
 //! Block devices, which outlive processes, and what can go wrong with them.
 
-pub(crate) mod contents;
+mod contents;
 mod open;
 
 use std::cell::{Cell, RefCell};
@@ -10,7 +10,6 @@ use std::rc::Rc;
 use weir_host::device::Devices;
 
 use self::contents::{Contents, PAGE_BYTES, Pages};
-use crate::DiskFaults;
 use crate::kernel::{Group, Kernel};
 
 /// The drives of one machine, by path.
@@ -39,6 +38,17 @@ enum Presence {
     Failed,
     Missing,
     Hung,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct DiskFaults {
+    pub read_failure_rate: f64,
+    /// A write that fails may have written a part.
+    pub write_failure_rate: f64,
+    /// What a failed sync did not save can still be read, but no later sync saves it.
+    pub sync_failure_rate: f64,
+    /// The drive is a sparse file, and its file system is full once it takes this much.
+    pub capacity_bytes: Option<u64>,
 }
 
 /// A copy of what one drive holds.
