@@ -17,9 +17,11 @@ use crate::extents::Location;
 const HARDLY_READ: Heat = Heat::of_reads(2);
 /// After this long, a node that is ejected is not waited for any more in this attempt.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(2);
+const STUCK_AFTER: Duration = Duration::from_millis(400);
 
 impl ExtentReader {
-    /// Goes on with a read that is under way and late. It is hedged if the budget allows, or once its node is unresponsive.
+    /// Goes on with a read that is under way and late. It is hedged if the budget allows, or else once its node is
+    /// unresponsive or the read is stuck.
     pub async fn read_late(
         &self,
         first: Location,
@@ -31,10 +33,19 @@ impl ExtentReader {
             if piece_read.read.class == Class::Client && self.nodes().hedges.spend(cost) {
                 piece_read.node.suspect();
             } else {
-                piece_read.node.found_unresponsive().await;
+                select(pin!(piece_read.node.found_unresponsive()), pin!(self.until_stuck())).await;
             }
         };
         self.read_hedged(first, piece_read, direct, is_time).await
+    }
+
+    /// One disk can hang while its node answers every probe. Unless many nodes are slow, which more reads would only
+    /// make worse, a read that has waited this long is taken to be on such a disk.
+    async fn until_stuck(&self) {
+        self.host().sleep(STUCK_AFTER).await;
+        while self.nodes().are_overloaded() {
+            self.host().sleep(STUCK_AFTER).await;
+        }
     }
 
     /// Whether to ask a second copy at once. A granule that is hardly ever read is probably not on flash, and the
