@@ -27,7 +27,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 pub use config::{Config, StartError, check_disks};
-pub use store::{CacheRegion, DiskError, Observer, Store};
+pub use store::DiskError;
 use weir_device::Device;
 use weir_host::Host;
 use weir_host::device::Devices;
@@ -39,6 +39,7 @@ use crate::cache::FlashCache;
 use crate::disks::Disks;
 use crate::heartbeat::LastBeat;
 use crate::jobs::JobQueue;
+use crate::store::Store;
 
 const OPEN_PAUSE: Duration = Duration::from_secs(1);
 const MISSING_DISK_PAUSE: Duration = Duration::from_secs(5);

@@ -8,7 +8,7 @@ mod rig;
 mod shares;
 
 use anyhow::Result;
-use clap::Parser;
+use clap::{CommandFactory, Parser};
 
 #[derive(Parser)]
 struct Cli {
@@ -30,6 +30,6 @@ fn main() -> Result<()> {
     weir_linux::run(async |host| match benchmark {
         Some(Benchmark::DirectReads(args)) => args.run(&host).await,
         Some(Benchmark::Shares(args)) => args.run(&host).await,
-        None => Ok(println!("Name a benchmark: see --help.")),
+        None => Ok(Cli::command().print_help()?),
     })?
 }
