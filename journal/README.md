@@ -13,6 +13,8 @@ One entry for each key decision: the problem, the options with their numbers, an
 
 - [log-or-in-place](log-or-in-place.md): why a volume is a log of sealed extents
 - [block-map](block-map.md): a map too large for memory, kept in the volume's own log
+- [gateway-floors](gateway-floors.md): a volume as parts that own their state, and counts that are checked before a deletion
+- [unaligned-writes](unaligned-writes.md): logging a part of a block, and filling it out later
 - [large-volumes](large-volumes.md): taking over without reading the map, and what grows in a gateway's memory
 - [cleaning](cleaning.md): getting back the space of overwritten blocks
 - [garbage-allowance](garbage-allowance.md): how much garbage a cell can afford, and which volumes get it

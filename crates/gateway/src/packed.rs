@@ -41,7 +41,7 @@ pub struct Row<'a, const COLUMNS: usize> {
 }
 
 impl<const COLUMNS: usize> Table<COLUMNS> {
-    /// None unless the keys rise.
+    /// Returns none unless the keys rise.
     pub fn of(rows: impl IntoIterator<Item = [u64; COLUMNS]>) -> Option<Self> {
         let (mut rows, mut chunks, mut last_key) = (rows.into_iter().peekable(), Vec::new(), None);
         while rows.peek().is_some() {
@@ -83,7 +83,7 @@ impl<const COLUMNS: usize> Table<COLUMNS> {
         }
     }
 
-    /// The keys are in order, and need not be there.
+    /// The keys must be in order, and need not be there.
     pub fn remove(&mut self, keys: &[u64]) {
         for &key in keys {
             if self.get(key).is_some() {
@@ -134,7 +134,7 @@ impl<const COLUMNS: usize> Chunk<COLUMNS> {
         (0..self.rows).map(|index| Row { chunk: self, index })
     }
 
-    /// Where the key is, or else where it belongs.
+    /// Returns where the key is, or else where it belongs.
     fn find(&self, key: u64) -> Result<usize, usize> {
         let (mut from, mut to) = (0, self.rows);
         while from < to {
@@ -176,7 +176,7 @@ impl<const COLUMNS: usize> Row<'_, COLUMNS> {
     }
 }
 
-/// A mask.
+/// Returns a mask of that many bits.
 fn lowest(bits: u32) -> u64 {
     u64::MAX.unbounded_shr(u64::BITS - bits)
 }

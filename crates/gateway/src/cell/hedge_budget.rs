@@ -18,7 +18,7 @@ impl HedgeBudget {
         self.saved.set((self.saved.get() + self.per_read).min(MOST_SAVED));
     }
 
-    /// Returns whether there was enough.
+    /// Takes these requests from the budget if it has enough, and returns whether it had.
     pub fn spend(&self, requests: usize) -> bool {
         let left = self.saved.get() - requests as f32;
         if left >= 0.0 {

@@ -36,7 +36,7 @@ pub struct CellClient {
     /// These count the requests to this thread's volumes, since they were last added to the gateway's totals.
     pub counters: RefCell<Counters>,
     lease: Cell<Option<Lease>>,
-    /// Raised when the lease is renewed, and when a volume that depends on it closes.
+    /// This is raised when the lease is renewed, and when a volume that depends on it closes.
     pub lease_changed: Signal,
     settings: Cell<Settings>,
     space: Cell<Space>,

@@ -34,7 +34,7 @@ pub struct Nodes {
     possible_relays: Rc<RefCell<Vec<String>>>,
     rtt: Rc<RttEstimator>,
     reference: Rc<ReferenceProbe>,
-    /// Raised when a node may have been ejected.
+    /// This is raised when a node may have been ejected.
     ejections: Rc<Signal>,
     pub hedges: HedgeBudget,
     pub immediate_hedges: HedgeBudget,
@@ -74,7 +74,7 @@ impl Nodes {
         self.ejections.raise();
     }
 
-    /// For going around a dead link to a node or to another gateway.
+    /// Returns the relays with which to go around a dead link to a node or to another gateway.
     pub fn relays(&self) -> Relays {
         let (host, possible) = (self.host.clone(), self.possible_relays.clone());
         Relays::new(Role::Node, move || {
@@ -82,7 +82,7 @@ impl Nodes {
         })
     }
 
-    /// A warning for status, if some nodes can be reached only through others.
+    /// Returns a warning for status, if some nodes can be reached only through others.
     pub fn dead_link_warning(&self) -> Option<String> {
         let known = self.known.borrow();
         let mut names: Vec<String> =
@@ -142,7 +142,7 @@ impl Nodes {
         self.known.borrow().values().for_each(|node| node.close_idle_links());
     }
 
-    /// We have left the cell. If we come back, we get to know them afresh.
+    /// Forgets all nodes, because we have left the cell. If we come back, we get to know them afresh.
     pub fn dismiss(&self) {
         self.known.take().values().for_each(|node| node.dismiss());
         self.reference.dismiss();

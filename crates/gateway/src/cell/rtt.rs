@@ -12,7 +12,7 @@ const LONGEST_TIMEOUT: Duration = Duration::from_millis(400);
 pub(super) struct RttEstimator(Cell<(f32, f32)>);
 
 impl RttEstimator {
-    /// Once in a few hundred appends, so that one hiccup does not make us slow to notice a failure.
+    /// The averages span a few hundred appends, so that one hiccup does not make us slow to notice a failure.
     const GAIN: f32 = 1.0 / 256.0;
 
     pub fn note_append(&self, took: Duration) {
@@ -21,7 +21,7 @@ impl RttEstimator {
         self.0.set((mean + Self::GAIN * error, deviation + Self::GAIN * (error.abs() - deviation)));
     }
 
-    /// It stretches when everything is slow, so that an overload is not taken for a failure.
+    /// The timeout stretches when everything is slow, so that an overload is not taken for a failure.
     pub fn timeout(&self) -> Duration {
         let (mean, deviation) = self.0.get();
         Duration::from_secs_f32(2.0 * mean + 8.0 * deviation).clamp(SHORTEST_TIMEOUT, LONGEST_TIMEOUT)

@@ -81,11 +81,9 @@ impl Accounting {
     fn holds_what_it_should(&self, extent: &Candidate) -> bool {
         let is_long_enough = extent.live_bytes <= u64::from(extent.slots) * BLOCK_BYTES as u64;
         if !is_long_enough && !self.has_reported_short_extent.replace(true) {
-            let Ownership { host, info, .. } = &*self.ownership;
-            let (volume, extent) = (&info.name, extent.number);
-            host.report_bug(&format!(
-                "the map of volume {volume} refers to more of extent {extent} than there is"
-            ));
+            let number = extent.number;
+            self.ownership
+                .report_bug(format_args!("the block map refers to more of extent {number} than there is"));
         }
         is_long_enough
     }

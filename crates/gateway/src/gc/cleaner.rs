@@ -57,7 +57,7 @@ struct Survivor {
 
 /// Why a round ended early.
 enum Stop {
-    /// No room, or a node did not do its part. It is worth trying again later.
+    /// There was no room, or a node did not do its part. It is worth trying again later.
     Failed,
     Closed,
 }
@@ -84,7 +84,7 @@ struct Round<'a> {
     age: Duration,
     batch: Vec<Survivor>,
     output: Option<Output>,
-    /// Each with whether the block may be on flash.
+    /// Each comes with whether the block may be on flash.
     moves: Vec<(Move, bool)>,
     /// The victim that is being read, and the heat of its slots.
     heat: Option<(ExtentNumber, Vec<Heat>)>,
@@ -250,7 +250,7 @@ impl Round<'_> {
             match record {
                 Some(Record::Block(block)) if cleaner.map.borrow().locate(block) == Ok(Some(from)) => {
                     let heat = self.heat_of(block, from);
-                    // Copied, so that a few survivors do not keep whole slices in memory.
+                    // The slot is copied, so that a few survivors do not keep whole slices in memory.
                     self.batch.push(Survivor { block, from, slot: Bytes::copy_from_slice(slot), heat });
                 }
                 Some(Record::Pages) => self.evacuate_pages(from, &slot[..BLOCK_BYTES]).await?,

@@ -10,12 +10,12 @@ use crate::cell::{Node, Nodes};
 pub struct OpenCopy {
     pub piece: PieceId,
     pub node: Rc<Node>,
-    /// The node's, when the extent was opened. No other takes appends, or can vouch for the copy's length.
+    /// This is the node's incarnation when the extent was opened. No other takes appends, or can confirm the copy's length.
     pub incarnation: Incarnation,
 }
 
 impl OpenCopy {
-    /// In layout order. A sealed extent has none.
+    /// Returns the copies in layout order. A sealed extent has none.
     pub fn all_of(extent: &Extent, nodes: &Nodes) -> impl Iterator<Item = Self> {
         let incarnations = match &extent.state {
             ExtentState::Open { incarnations, .. } => &incarnations[..],

@@ -24,7 +24,7 @@ impl Answer {
     }
 }
 
-/// Takes one answer for each copy. None means that they do not settle it yet.
+/// Takes one answer for each copy. Returns none if they do not decide it yet.
 pub fn find_end(answers: &[Answer]) -> Option<u32> {
     let copies = || answers.iter().filter_map(Answer::fenced);
     // What the shortest witness lacks was never acknowledged, and now that it is fenced never will be.
@@ -33,7 +33,7 @@ pub fn find_end(answers: &[Answer]) -> Option<u32> {
     shortest_witness.or_else(|| (!answers.contains(&Answer::Silent)).then(longest))
 }
 
-/// For when [`find_end`] has waited in vain for a silent copy. Each of two intact copies has every acknowledged slot,
+/// Decides the end when [`find_end`] has waited in vain for a silent copy. Each of two intact copies has every acknowledged slot,
 /// unless it has been rolled back unnoticed. For both to be, while the third is away, is one fault more than three
 /// copies promise to survive.
 pub fn presume_end(answers: &[Answer]) -> Option<u32> {
@@ -41,7 +41,7 @@ pub fn presume_end(answers: &[Answer]) -> Option<u32> {
     copies().map(|copy| copy.slots).max().filter(|_| copies().filter(|copy| copy.intact).count() >= 2)
 }
 
-/// How much of an extent the last checkpoint may refer to, for blocks or for its own pages. That much must not be
+/// Returns how much of an extent the last checkpoint may refer to, for blocks or for its own pages. That much must not be
 /// cut off, whatever the copies say. It is everything up to the summary, which is written last.
 pub fn checkpointed_slots(extent: ExtentNumber, summary: &[Location]) -> u32 {
     summary.last().map_or(0, |last| match extent.cmp(&last.extent()) {

@@ -32,7 +32,7 @@ pub use writer::{Event, Writer};
 use crate::caller::Caller;
 use crate::extents::Location;
 
-/// No more is sent and unacknowledged at once.
+/// No more slots than this are sent and unacknowledged at once.
 pub const WINDOW_SLOTS: u32 = 4096;
 
 /// The log as the rest of a volume sees it. The [`Writer`] has the open extents.

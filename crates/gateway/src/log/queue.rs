@@ -64,7 +64,7 @@ impl Submission {
         Rc::new(Self { caller, incomplete_slots: Cell::new(slots), failure, locations, completed })
     }
 
-    /// Waits until none of its slots is in the log's hands, even if some have failed.
+    /// Waits until none of its slots is queued or in flight, even if some have failed.
     pub async fn outcome(&self) -> Result<Vec<Location>, AppendError> {
         self.completed.until(|| self.incomplete_slots.get() == 0).await;
         self.failure.get().map_or_else(|| Ok(self.locations.take()), Err)
@@ -172,7 +172,7 @@ impl Queue {
         self.upkeep.is_empty() && self.trims.is_empty() && self.writes.is_empty()
     }
 
-    /// Whether the next write can go on only with the controller's leave.
+    /// Whether the next write can go on only with the controller's permission.
     pub fn is_held_up(&self, grade: Option<Grade>, intake: Intake) -> bool {
         let has_grant = grade == Some(Grade::NewBlocks) && intake != Intake::Nothing;
         !has_grant && self.writes.front().is_some_and(|write| write.need.is_ruled_out_by(intake))

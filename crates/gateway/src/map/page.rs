@@ -12,21 +12,21 @@ use weir_core::slot::BLOCK_BYTES;
 
 use super::Location;
 
-/// Few enough that the worst page fits in a slot.
+/// A page has few enough entries that the worst page fits in a slot.
 pub const FANOUT: u64 = 256;
 
 pub type Entries = [Option<Location>; FANOUT as usize];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum PageKey {
-    /// Locates blocks.
+    /// A leaf locates blocks.
     Leaf(u64),
-    /// Locates leaves.
+    /// An index page locates leaves.
     Index(u64),
 }
 
 impl PageKey {
-    /// All that lie under the page.
+    /// Returns all the blocks that lie under the page.
     pub(super) fn blocks(self) -> Range<u64> {
         let (number, each) = match self {
             PageKey::Leaf(leaf) => (leaf, FANOUT),
@@ -54,7 +54,7 @@ struct Run {
 #[error("a stored part of the block map is malformed")]
 pub struct Malformed;
 
-/// None for a page with nothing in it, which is not stored.
+/// Returns none for a page with nothing in it, which is not stored.
 pub fn encode(key: PageKey, entries: &Entries) -> Option<Vec<u8>> {
     let mut runs: Vec<Run> = Vec::new();
     let mut last: Option<(usize, Location)> = None;

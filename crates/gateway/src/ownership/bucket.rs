@@ -14,7 +14,7 @@ pub struct Bucket {
 }
 
 impl Bucket {
-    /// How long until it has any tokens.
+    /// Returns how long it is until it has any tokens.
     pub fn pause(self, now: Instant) -> Duration {
         (self.full_at - now).saturating_sub(BURST)
     }

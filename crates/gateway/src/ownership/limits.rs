@@ -1,6 +1,6 @@
 //! What an operator may change about a volume while it is in use: its size and its caps.
 //!
-//! Lookups, attachments and news all bring them, in any order, so the highest revision wins.
+//! Lookups, grants and news all bring them, in any order, so the highest revision wins.
 
 use std::cell::Cell;
 use std::time::Duration;

@@ -142,11 +142,17 @@ impl Ownership {
         self.cell.lease_changed.raise();
     }
 
+    /// Logs and counts a broken invariant.
+    pub fn report_bug(&self, what: impl Display) {
+        self.cell.counters.borrow_mut().broken_invariants += 1;
+        self.host.report_bug(&format!("volume {}: {what}", self.info.name));
+    }
+
     /// Closes the volume because an invariant is broken, so that nothing is answered, stored or deleted on the
     /// strength of what is in memory. The next request recovers it from its last checkpoint and its log.
     pub fn close_as_broken(&self, what: impl Display) -> IoError {
         if !self.is_closed() {
-            self.host.report_bug(&format!("closing volume {}: {what}", self.info.name));
+            self.report_bug(format_args!("{what}, so it is being closed"));
             self.close();
         }
         IoError::Closed

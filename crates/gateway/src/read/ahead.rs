@@ -17,27 +17,27 @@ use super::{Caching, Reader, Run};
 use crate::blocks::{Parts, ZEROS};
 use crate::extents::Location;
 
-/// For all of a gateway's volumes together: 256 MiB.
+/// This is 256 MiB, for all the volumes that share the budget.
 pub const MAX_BLOCKS_AHEAD: usize = 1 << 16;
 
 pub type ReadAhead = RefCell<Sweeps<Rc<Window>>>;
 
 pub struct Window {
     first_block: u64,
-    /// None until the read has ended. It may have only the first few blocks, or none.
-    blocks: RefCell<Option<Vec<Early>>>,
+    /// This is none until the read has ended. It may have only the first few blocks, or none.
+    blocks: RefCell<Option<Vec<Prefetched>>>,
     ended: Signal,
     _room: OwnedSemaphorePermit,
 }
 
-struct Early {
+struct Prefetched {
     from: Option<Location>,
     /// It is empty once it has been handed out.
     data: Bytes,
 }
 
 impl Reader {
-    /// None unless the read is part of a sweep.
+    /// Returns none unless the read is part of a sweep.
     pub(super) fn follow_sweeps(self: &Rc<Self>, blocks: &Range<u64>) -> Option<Claim<Rc<Window>>> {
         let open = |ahead: Range<u64>, stride| {
             self.open_window(ahead.start..ahead.end.min(self.ownership.blocks()), stride)
@@ -56,7 +56,7 @@ impl Reader {
         });
         let (reader, filled) = (self.clone(), window.clone());
         self.ownership.host.spawn(async move {
-            let read = reader.read_early(blocks, stride).await;
+            let read = reader.prefetch(blocks, stride).await;
             filled.blocks.replace(Some(read.unwrap_or_default()));
             filled.ended.raise();
         });
@@ -64,25 +64,26 @@ impl Reader {
     }
 
     /// Trouble is left for the client's own read to meet again.
-    async fn read_early(&self, blocks: Range<u64>, stride: Stride) -> Option<Vec<Early>> {
-        let mut early = Vec::with_capacity((blocks.end - blocks.start) as usize);
+    async fn prefetch(&self, blocks: Range<u64>, stride: Stride) -> Option<Vec<Prefetched>> {
+        let mut prefetched = Vec::with_capacity((blocks.end - blocks.start) as usize);
         let mut runs = self.runs_of(blocks).await.ok()?;
         runs.truncate(stride.most_runs);
         let stored: Vec<Run> = runs.iter().copied().filter(|run| run.location.is_some()).collect();
         let mut parts = self.read_runs(&stored, Caching::Ignore).await.ok()?.into_iter();
         for run in runs {
-            early.extend((0..run.count).map(|nth| match run.location {
-                Some(first) => {
-                    Early { from: Some(first.plus(nth)), data: parts.next().expect("a part for each slot") }
-                }
-                None => Early { from: None, data: Bytes::from_static(&ZEROS[..BLOCK_BYTES]) },
+            prefetched.extend((0..run.count).map(|nth| match run.location {
+                Some(first) => Prefetched {
+                    from: Some(first.plus(nth)),
+                    data: parts.next().expect("a part for each slot"),
+                },
+                None => Prefetched { from: None, data: Bytes::from_static(&ZEROS[..BLOCK_BYTES]) },
             }));
         }
-        Some(early)
+        Some(prefetched)
     }
 
-    /// None if any of the blocks was not read after all, or has been rewritten or moved since.
-    pub(super) async fn take_early(&self, claim: Claim<Rc<Window>>) -> Option<Parts> {
+    /// Returns none if any of the blocks was not read after all, or has been rewritten or moved since.
+    pub(super) async fn take_prefetched(&self, claim: Claim<Rc<Window>>) -> Option<Parts> {
         let mut parts = Parts::new();
         for (share, window) in claim {
             window.ended.until(|| window.blocks.borrow().is_some()).await;
@@ -90,13 +91,17 @@ impl Reader {
             let within =
                 (share.start - window.first_block) as usize..(share.end - window.first_block) as usize;
             parts.reserve(within.len());
-            for (block, early) in share.clone().zip(blocks.as_mut()?.get_mut(within)?) {
-                if map.locate(block) != Ok(early.from) || early.data.is_empty() {
+            for (block, prefetched) in share.clone().zip(blocks.as_mut()?.get_mut(within)?) {
+                if map.locate(block) != Ok(prefetched.from) || prefetched.data.is_empty() {
                     return None;
                 }
                 // A reader that is not aligned begins its next request in the last block of this one.
                 let is_last = block + 1 == share.end;
-                parts.push(if is_last { early.data.clone() } else { std::mem::take(&mut early.data) });
+                parts.push(if is_last {
+                    prefetched.data.clone()
+                } else {
+                    std::mem::take(&mut prefetched.data)
+                });
             }
         }
         Some(parts)

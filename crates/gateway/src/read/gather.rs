@@ -26,7 +26,7 @@ const MAX_BATCH_SLOTS: u32 = Geometry::UNIT_SLOTS;
 const CALLS_AT_ONCE: usize = 64;
 
 /// A run that lies in one piece.
-struct Share {
+struct RunRead {
     /// Its place in the reply to the client.
     nth: usize,
     run: Run,
@@ -38,7 +38,7 @@ struct Share {
 struct Batch {
     node: Rc<Node>,
     slots: u32,
-    shares: Vec<Share>,
+    run_reads: Vec<RunRead>,
 }
 
 type Answer = Shared<LocalBoxFuture<'static, Option<Bytes>>>;
@@ -51,9 +51,9 @@ impl Reader {
         runs: &[Run],
         caching: Caching,
     ) -> Result<Parts, (Location, Failure)> {
-        let (batches, loners) = self.sort_by_node(runs, caching);
+        let (batches, unbatched) = self.sort_by_node(runs, caching);
         let together = batches.into_iter().map(|batch| self.read_batch(batch).boxed_local());
-        let alone = loners.into_iter().map(|(nth, run)| {
+        let alone = unbatched.into_iter().map(|(nth, run)| {
             self.read_run(run, caching).map(move |read| Ok(vec![(nth, read?)])).boxed_local()
         });
         let mut numbered: Numbered =
@@ -64,29 +64,29 @@ impl Reader {
 
     /// Also returns the runs that no healthy node is to be asked for.
     fn sort_by_node(&self, runs: &[Run], caching: Caching) -> (Vec<Batch>, Vec<(usize, Run)>) {
-        let (mut batches, mut loners) = (Vec::<Batch>::new(), Vec::new());
+        let (mut batches, mut unbatched) = (Vec::<Batch>::new(), Vec::new());
         let (mut runs, mut rest) = (runs.iter().copied(), None);
         for nth in 0.. {
             let Some(run) = rest.take().or_else(|| runs.next()) else { break };
-            let Some(share) = self.share_of(nth, run, caching) else {
-                loners.push((nth, run));
+            let Some(run_read) = self.plan_run_read(nth, run, caching) else {
+                unbatched.push((nth, run));
                 continue;
             };
-            let (node, slots) = (&share.piece_read.node, share.run.count);
+            let (node, slots) = (&run_read.piece_read.node, run_read.run.count);
             rest = run.after(slots);
             match batches.iter_mut().rfind(|batch| batch.node.id == node.id) {
                 Some(batch) if batch.slots + slots <= MAX_BATCH_SLOTS => {
                     batch.slots += slots;
-                    batch.shares.push(share);
+                    batch.run_reads.push(run_read);
                 }
-                _ => batches.push(Batch { node: node.clone(), slots, shares: vec![share] }),
+                _ => batches.push(Batch { node: node.clone(), slots, run_reads: vec![run_read] }),
             }
         }
-        (batches, loners)
+        (batches, unbatched)
     }
 
-    /// As much of the start of a run as is in one piece.
-    fn share_of(&self, nth: usize, run: Run, caching: Caching) -> Option<Share> {
+    /// Plans a read of as much of the start of a run as is in one piece.
+    fn plan_run_read(&self, nth: usize, run: Run, caching: Caching) -> Option<RunRead> {
         let first = run.location?;
         let want = self.options_for(&run, first, caching);
         let piece_read = self
@@ -94,17 +94,17 @@ impl Reader {
             .piece_read(first, run.count, want)
             .ok()
             .filter(|piece_read| !piece_read.node.is_ejected())?;
-        Some(Share { nth, run: Run { count: piece_read.read.count, ..run }, first, want, piece_read })
+        Some(RunRead { nth, run: Run { count: piece_read.read.count, ..run }, first, want, piece_read })
     }
 
     async fn read_batch(
         &self,
-        Batch { node, slots, shares }: Batch,
+        Batch { node, slots, run_reads }: Batch,
     ) -> Result<Numbered, (Location, Failure)> {
-        shares.iter().for_each(|_| self.ownership.cell.nodes.note_read());
-        let call = Gather { reads: shares.iter().map(|share| share.piece_read.read).collect() };
+        run_reads.iter().for_each(|_| self.ownership.cell.nodes.note_read());
+        let call = Gather { reads: run_reads.iter().map(|run_read| run_read.piece_read.read).collect() };
         let (reply, host) = (node.call(&call, Bytes::new()), self.ownership.host.clone());
-        let wanted: Vec<_> = shares.iter().map(|share| share.run.blocks()).collect();
+        let wanted: Vec<_> = run_reads.iter().map(|run_read| run_read.run.blocks()).collect();
         let volume = self.ownership.info.id;
         let checked = async move {
             let Ok((Ok(()), all)) = reply.await else { return None };
@@ -113,30 +113,36 @@ impl Reader {
         let answer: Answer = checked.boxed_local().shared();
         if let Ok(Some(all)) = self.ownership.host.timeout(LATE_AFTER, answer.clone()).await {
             let mut blocks = (0..all.len()).step_by(SLOT_BYTES).map(|at| all.slice(at..at + BLOCK_BYTES));
-            let place = |share: &Share| (share.nth, blocks.by_ref().take(share.run.count as usize).collect());
-            return Ok(shares.iter().map(place).collect());
+            let place = |run_read: &RunRead| {
+                (run_read.nth, blocks.by_ref().take(run_read.run.count as usize).collect())
+            };
+            return Ok(run_reads.iter().map(place).collect());
         }
-        let starts = shares.iter().scan(0, |end, share| Some(std::mem::replace(end, *end + share.run.count)));
-        let salvage = async |(share, start): (&Share, u32)| {
-            let slots = self.salvage(share, start, &answer).await;
-            let blocks = slots.and_then(|slots| self.blocks_in(&slots, share.run));
-            blocks.map(|blocks| (share.nth, blocks)).map_err(|failure| (share.first, failure))
+        let starts =
+            run_reads.iter().scan(0, |end, run_read| Some(std::mem::replace(end, *end + run_read.run.count)));
+        let retry_run = async |(run_read, start): (&RunRead, u32)| {
+            let slots = self.retry_run(run_read, start, &answer).await;
+            let blocks = slots.and_then(|slots| self.blocks_in(&slots, run_read.run));
+            blocks.map(|blocks| (run_read.nth, blocks)).map_err(|failure| (run_read.first, failure))
         };
-        try_join_all(shares.iter().zip(starts).map(salvage)).await
+        try_join_all(run_reads.iter().zip(starts).map(retry_run)).await
     }
 
     /// While the call is only late it is not made again, which would add to the load of a busy disk.
-    async fn salvage(&self, share: &Share, start: u32, answer: &Answer) -> Result<Bytes, Failure> {
+    async fn retry_run(&self, run_read: &RunRead, start: u32, answer: &Answer) -> Result<Bytes, Failure> {
         if answer.peek().is_none() {
-            let direct =
-                pin!(answer.clone().map(|all| Ok(share.cut_from(&all.ok_or(Failure::OutOfReach)?, start))));
-            if let Ok(slots) = self.extent_reader.read_late(share.first, &share.piece_read, direct).await {
+            let direct = pin!(
+                answer.clone().map(|all| Ok(run_read.cut_from(&all.ok_or(Failure::OutOfReach)?, start)))
+            );
+            if let Ok(slots) =
+                self.extent_reader.read_late(run_read.first, &run_read.piece_read, direct).await
+            {
                 return Ok(slots);
             }
         }
         match answer.peek() {
-            Some(Some(all)) => Ok(share.cut_from(all, start)),
-            _ => self.extent_reader.fetch(share.first, share.run.count, share.want).await,
+            Some(Some(all)) => Ok(run_read.cut_from(all, start)),
+            _ => self.extent_reader.fetch(run_read.first, run_read.run.count, run_read.want).await,
         }
     }
 }
@@ -150,7 +156,7 @@ fn are_blocks(all: &[u8], count: u32, volume: VolumeId, wanted: Vec<Range<u64>>)
         && all.chunks(SLOT_BYTES).zip(wanted.into_iter().flatten()).all(is_block)
 }
 
-impl Share {
+impl RunRead {
     fn cut_from(&self, all: &Bytes, start: u32) -> Bytes {
         slot::slice(all, start, self.run.count)
     }

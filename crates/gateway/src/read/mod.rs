@@ -118,11 +118,11 @@ impl Reader {
         // A sweep says nothing about what will be read again, so it must not push other data off flash.
         let sweep = self.follow_sweeps(&blocks);
         let caching = if sweep.is_some() { Caching::Ignore } else { self.count_read(&blocks) };
-        let early = match sweep.filter(|claim| !claim.is_empty()) {
-            Some(claim) => Box::pin(self.take_early(claim)).await,
+        let prefetched = match sweep.filter(|claim| !claim.is_empty()) {
+            Some(claim) => Box::pin(self.take_prefetched(claim)).await,
             None => None,
         };
-        match early {
+        match prefetched {
             Some(blocks) => Ok(cut_to(&range, blocks)),
             None => self.read_range(range.clone(), caching, caller).await,
         }

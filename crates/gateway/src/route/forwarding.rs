@@ -10,7 +10,7 @@ use weir_wire::forward::{Forward, ForwardError, Forwarded, Mark, Operation, Riva
 use weir_wire::rpc::{Link, LinkError};
 
 use super::{Route, Routes};
-use crate::volume::{Caller, IoError, Parts, Reply, Request, Volume};
+use crate::volume::{Caller, ExecuteError, IoError, Parts, Reply, Request, Volume};
 
 /// Why there is no answer.
 pub enum Undelivered {
@@ -80,7 +80,10 @@ impl Routes {
     ) -> Result<(Forwarded, Bytes), ForwardError> {
         let route = self.get(call.volume).ok_or(ForwardError::NotOwner)?;
         let _under_way = route.forwarded.try_read().map_err(|_| ForwardError::NotOwner)?;
-        match route.owned().filter(|volume| volume.epoch == call.epoch && volume.takes_requests()) {
+        match route
+            .owned()
+            .filter(|volume| volume.ownership.epoch == call.epoch && volume.ownership.takes_requests())
+        {
             Some(volume) => answer(&route, volume, call, payload, caller).await,
             None => {
                 let route = route.clone();
@@ -99,19 +102,19 @@ async fn answer(
     caller: Rc<dyn Caller>,
 ) -> Result<(Forwarded, Bytes), ForwardError> {
     let Forward { operation, offset, bytes, .. } = call;
-    if !volume.info.shared && !route.has_clients() {
+    if !volume.ownership.info.shared && !route.has_clients() {
         // The reader has moved, so its volume follows it, and its hot set after that.
         let leaving = route.clone();
         let hand_over = async move { leaving.hand_over(call.epoch).await };
-        if !volume.is_recovering() {
+        if !volume.ownership.is_recovering() {
             hand_over.await;
             return Err(ForwardError::NotOwner);
         }
         // Unless the recovery is stuck, it is answered first. The volume may be promised to a writer.
         route.host.spawn(hand_over);
     }
-    let is_within =
-        bytes > 0 && offset.checked_add(bytes.into()).is_some_and(|end| end <= volume.limits.size_bytes());
+    let is_within = bytes > 0
+        && offset.checked_add(bytes.into()).is_some_and(|end| end <= volume.ownership.limits.size_bytes());
     if !is_within {
         // It may have grown without our hearing. A report has the controller say so, and the caller tries again.
         volume.stats.touch();
@@ -119,20 +122,21 @@ async fn answer(
     let is_allowed = match operation {
         Operation::Read => bytes <= weir_nbd::MAX_PAYLOAD_BYTES,
         Operation::Survey => true,
-        Operation::Write | Operation::Trim | Operation::Zero => volume.info.shared,
+        Operation::Write | Operation::Trim | Operation::Zero => volume.ownership.info.shared,
     };
     let data = verified(payload, if operation == Operation::Write { bytes } else { 0 });
     let data = data.filter(|_| is_within && is_allowed).ok_or(ForwardError::Invalid)?;
     let request = Request { operation, offset, bytes, data };
     route.count_work(&request);
     let outcome = volume.execute(&request, call.writer, caller).await;
-    let (spans, payload) = match outcome.map_err(ForwardError::TurnedBack)? {
+    let (spans, payload) = match outcome {
         Ok(Reply::Done) => Default::default(),
         Ok(Reply::Data(parts)) => (Vec::new(), with_checksum(&parts)),
         Ok(Reply::Spans(spans)) => (spans, Bytes::new()),
-        Err(IoError::Closed | IoError::Cancelled) => return Err(ForwardError::Interrupted),
-        Err(IoError::NoSpace) => return Err(ForwardError::NoSpace),
-        Err(IoError::Unreadable) => return Err(ForwardError::Unreadable),
+        Err(ExecuteError::Conflict(rival)) => return Err(ForwardError::TurnedBack(rival)),
+        Err(ExecuteError::Io(IoError::Closed | IoError::Cancelled)) => return Err(ForwardError::Interrupted),
+        Err(ExecuteError::Io(IoError::NoSpace)) => return Err(ForwardError::NoSpace),
+        Err(ExecuteError::Io(IoError::Unreadable)) => return Err(ForwardError::Unreadable),
     };
     Ok((Forwarded { mark: volume.turns.mark(), spans }, payload))
 }

@@ -123,7 +123,7 @@ impl Route {
 
     pub fn owned(&self) -> Option<Rc<Volume>> {
         match &*self.owner.borrow() {
-            Owner::Here(volume) if !volume.is_closed() => Some(volume.clone()),
+            Owner::Here(volume) if !volume.ownership.is_closed() => Some(volume.clone()),
             _ => None,
         }
     }
@@ -179,7 +179,7 @@ impl Route {
 
     fn owners_epoch(&self) -> Option<Epoch> {
         match &*self.owner.borrow() {
-            Owner::Here(volume) => Some(volume.epoch),
+            Owner::Here(volume) => Some(volume.ownership.epoch),
             Owner::Elsewhere(_, epoch) => Some(*epoch),
             Owner::Unknown => None,
         }
@@ -205,7 +205,7 @@ impl Route {
 
     fn usable_owner(&self) -> Owner {
         match &*self.owner.borrow() {
-            Owner::Here(volume) if !volume.takes_requests() => Owner::Unknown,
+            Owner::Here(volume) if !volume.ownership.takes_requests() => Owner::Unknown,
             usable => usable.clone(),
         }
     }
@@ -213,7 +213,7 @@ impl Route {
     fn permit_of(&self, ticket: Ticket) -> Option<(Rc<Volume>, Rc<WritePermit>)> {
         let Owner::Here(volume) = self.usable_owner() else { return None };
         let permit = self.permit.borrow().clone()?;
-        (permit.ticket == ticket && permit.epoch == volume.epoch).then_some((volume, permit))
+        (permit.ticket == ticket && permit.epoch == volume.ownership.epoch).then_some((volume, permit))
     }
 
     fn revoke_permit(&self) {
@@ -249,7 +249,7 @@ impl Route {
             self.revoke_permit();
             let volume = self.owned().filter(|_| !client.has_hung_up());
             let issue = |volume: Rc<Volume>| {
-                Rc::new(WritePermit::new(id.ticket, volume.epoch, lease, client.clone()))
+                Rc::new(WritePermit::new(id.ticket, volume.ownership.epoch, lease, client.clone()))
             };
             self.permit.replace(volume.map(issue));
         }
@@ -280,7 +280,7 @@ impl Route {
             .admit_metadata(if self.owned().is_some() { 0 } else { self.info.size_bytes })
             .await;
         let session = cell.lease_changed.until_some(|| cell.leased_session()).await;
-        let held = self.owned().map(|volume| volume.epoch);
+        let held = self.owned().map(|volume| volume.ownership.epoch);
         let claim = Claim { session, volume: self.info.id, held, writer, seen: cell.seen() };
         let claimed = cell.controllers.call(&claim).await;
         self.routes().map_err(|_| ClaimError::Closed)?;
@@ -306,7 +306,7 @@ impl Route {
             )),
         };
         if let Owner::Here(old) = self.owner.replace(owner) {
-            old.close();
+            old.ownership.close();
         }
         Ok(Some(session))
     }
@@ -324,7 +324,7 @@ impl Route {
     /// granted since we last asked, even after a hand-over. Or the volume has closed to be attached afresh, and its own
     /// clients have left. Nobody would serve it until we claimed it again.
     async fn catch_up_with(&self, epoch: Epoch) {
-        let has_closed = matches!(&*self.owner.borrow(), Owner::Here(volume) if volume.is_closed());
+        let has_closed = matches!(&*self.owner.borrow(), Owner::Here(volume) if volume.ownership.is_closed());
         let known = self.owners_epoch();
         let is_behind = known < Some(epoch) || (known == Some(epoch) && has_closed);
         if is_behind
@@ -342,7 +342,7 @@ impl Route {
         match self.owned() {
             // However many asked while the volume was leaving, one release answers them all.
             _ if self.released.get() == Some(epoch) && released_before != Some(epoch) => return,
-            Some(volume) if volume.epoch > epoch => return,
+            Some(volume) if volume.ownership.epoch > epoch => return,
             Some(volume) => {
                 self.revoke_permit();
                 volume.leave().await;
@@ -357,7 +357,7 @@ impl Route {
     /// Gives up the epoch that we hold, if any.
     pub async fn give_back(&self) {
         if let Some(volume) = self.owned() {
-            self.hand_over(volume.epoch).await;
+            self.hand_over(volume.ownership.epoch).await;
         }
     }
 
@@ -367,14 +367,14 @@ impl Route {
         self.disconnect_clients();
         if let Some(volume) = self.owned() {
             volume.leave_in_haste().await;
-            self.hand_over(volume.epoch).await;
+            self.hand_over(volume.ownership.epoch).await;
         }
     }
 
     /// The session has ended. What our clients had queued may have been overtaken elsewhere.
     pub fn depose(&self) {
         if let Owner::Here(volume) = self.owner.replace(Owner::Unknown) {
-            volume.close();
+            volume.ownership.close();
         }
         self.disconnect_clients();
     }

@@ -13,7 +13,7 @@ use weir_wire::writers::{ConnectionId, WriteRefusal};
 use super::forwarding::{self, Undelivered};
 use super::permit::WritePermit;
 use super::{ClaimError, Client, Owner, Route};
-use crate::volume::{IoError, Reply, Request, Volume};
+use crate::volume::{ExecuteError, IoError, Reply, Request, Volume};
 
 const BACKOFF: Backoff = Backoff { first: Duration::from_millis(2), longest: Duration::from_millis(200) };
 /// No client is expected to give up on a request sooner than this.
@@ -149,9 +149,10 @@ impl Session {
             };
             match owner {
                 Owner::Here(volume) => match volume.execute(request, writer, self.client.clone()).await {
-                    Ok(Err(IoError::Closed)) if !writes => {}
-                    Ok(outcome) => return Ok(outcome?),
-                    Err(rival) => return Err(Undone::TurnedBack(rival)),
+                    Ok(reply) => return Ok(reply),
+                    Err(ExecuteError::Io(IoError::Closed)) if !writes => {}
+                    Err(ExecuteError::Io(error)) => return Err(error.into()),
+                    Err(ExecuteError::Conflict(rival)) => return Err(Undone::TurnedBack(rival)),
                 },
                 // An idle link may be dead without knowing it, and a write lost in it costs the client its
                 // connection. So the link is tried first.

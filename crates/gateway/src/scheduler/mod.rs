@@ -24,7 +24,7 @@ pub enum Urgency {
 pub struct Scheduler {
     host: Host,
     queues: [Queue; Class::ALL.len()],
-    /// Raised when clients that are held back may be able to go on.
+    /// This is raised when clients that are held back may be able to go on.
     pub eased: Signal,
 }
 

@@ -102,7 +102,9 @@ impl Volume {
         Record::Block(block).push(&mut slot, self.ownership.info.id, &data);
         // Even if the block was a hole, its room was granted when its first fragment was written.
         let gives_way: Rc<dyn Caller> = Rc::new(GivesWay(lock));
-        self.append(blocks, slot.freeze(), Need::Overwrite, &gives_way).await.ok()
+        self.append(blocks, slot.freeze(), Need::Overwrite, &gives_way).await.ok()?;
+        self.ownership.cell.counters.borrow_mut().filled_out_blocks += 1;
+        Some(())
     }
 
     /// Makes only one attempt, so that a block which is out of reach holds up no others.

@@ -20,7 +20,6 @@ mod unaligned;
 mod write;
 
 use std::cell::{Cell, RefCell};
-use std::ops::Deref;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -29,7 +28,7 @@ use arrivals::Arrivals;
 use backpressure::Backpressure;
 use partial_budget::PartialBudget;
 use range_locks::RangeLocks;
-pub use request::{Reply, Request};
+pub use request::{ExecuteError, Reply, Request};
 use stats::IoStats;
 use tokio::sync::Semaphore;
 use turns::Turns;
@@ -99,14 +98,6 @@ pub struct Volume {
     for_filler: Signal,
     pub stats: IoStats,
     used_at: Cell<Instant>,
-}
-
-impl Deref for Volume {
-    type Target = Ownership;
-
-    fn deref(&self) -> &Ownership {
-        &self.ownership
-    }
 }
 
 impl Volume {

@@ -14,7 +14,7 @@ use crate::blocks::BLOCK;
 use crate::error::IoError;
 use crate::log::end::checkpointed_slots;
 use crate::log::{Ended, Need, Record, end_extent};
-use crate::map::{BlockMap, Malformed, Root};
+use crate::map::{BlockMap, BrokenInvariant, Malformed, Root};
 use crate::ownership::{Ownership, Phase};
 use crate::scheduler::Class;
 
@@ -30,6 +30,9 @@ pub enum RecoveryError {
     /// The operator must run the version of Weir that wrote it.
     #[error("its log or checkpoint is intact, but not in a format that this version reads")]
     Malformed,
+    /// The operator must report a bug. Nothing of the volume is changed or deleted meanwhile.
+    #[error("{0}")]
+    Broken(BrokenInvariant),
     /// Nobody need do anything. The next request starts another recovery.
     #[error("its recovery was broken off")]
     Interrupted,
@@ -50,7 +53,9 @@ impl From<Malformed> for RecoveryError {
 pub async fn recover_and_serve(volume: Rc<Volume>, grant: Grant) -> Result<(), RecoveryError> {
     let ownership = volume.ownership.clone();
     let recovered = volume.scheduler.run_first(Class::Recovery, recover(&volume, grant)).await;
-    if let Err(error @ (RecoveryError::Lost | RecoveryError::Malformed)) = &recovered {
+    if let Err(error @ (RecoveryError::Lost | RecoveryError::Malformed | RecoveryError::Broken(_))) =
+        &recovered
+    {
         // Another recovery would find the same, so it is right to wait.
         for _ in 0..TIMES_REPORTED {
             ownership.report_wait(format!("cannot be attached: {error}"));
@@ -84,7 +89,8 @@ async fn recover(volume: &Rc<Volume>, mut grant: Grant) -> Result<(), RecoveryEr
         *volume.map.borrow_mut() = BlockMap::new(summary);
     }
     let under_replicated = replay(volume, replay_from, &ended).await?;
-    volume.map.check_sound()?;
+    let soundness = volume.map.borrow().check();
+    soundness.inspect_err(|broken| ownership.report_bug(broken)).map_err(RecoveryError::Broken)?;
     let replay = lap();
 
     volume.log.skip_to(extents.next_number());

@@ -38,27 +38,33 @@ pub enum Reply {
     Spans(Vec<Span>),
 }
 
+pub enum ExecuteError {
+    /// Nothing was done, because another connection has written the same bytes. The sender must make sure that its
+    /// client is still there, and then send the write again.
+    Conflict(Rival),
+    Io(IoError),
+}
+
+impl From<IoError> for ExecuteError {
+    fn from(error: IoError) -> Self {
+        Self::Io(error)
+    }
+}
+
 impl Volume {
-    /// The outer error means that nothing was done.
+    /// Carries out a request, once it is its turn if it writes to a shared volume.
     pub async fn execute(
         self: &Rc<Self>,
         request: &Request,
         writer: Writer,
         caller: Rc<dyn Caller>,
-    ) -> Result<Result<Reply, IoError>, Rival> {
-        let _turn = match self.ownership.info.shared && request.operation.writes() {
-            true => {
-                match self
-                    .wait_for(self.turns.line_up(&self.ownership.host, request.range(), writer)?, &*caller)
-                    .await
-                {
-                    Ok(turn) => Some(turn),
-                    Err(error) => return Ok(Err(error)),
-                }
-            }
-            false => None,
-        };
-        Ok(self.carry_out(request, caller).await)
+    ) -> Result<Reply, ExecuteError> {
+        let mut _turn = None;
+        if self.ownership.info.shared && request.operation.writes() {
+            let place = self.turns.line_up(&self.ownership.host, request.range(), writer);
+            _turn = Some(self.wait_for(place.map_err(ExecuteError::Conflict)?, &*caller).await?);
+        }
+        Ok(self.carry_out(request, caller).await?)
     }
 
     pub(super) async fn wait_for(&self, place: Place, caller: &dyn Caller) -> Result<Place, IoError> {

@@ -37,7 +37,7 @@ impl IoStats {
         self.0.borrow_mut().get_or_insert_default();
     }
 
-    /// None if the volume has been idle.
+    /// Returns none if the volume has been idle.
     pub fn take(&self, elapsed: Duration) -> Option<Usage> {
         let window = self.0.take()?;
         let requests = window.reads.latencies.count() + window.writes.latencies.count();

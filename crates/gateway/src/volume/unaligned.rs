@@ -62,6 +62,7 @@ impl Volume {
         let mut edges = gaps_around(&range).map(|gap| self.known_bytes(gap).unwrap_or_default());
         let reservation = self.reserve_partial(&extended(&edges));
         if reservation.is_none() {
+            self.ownership.cell.counters.borrow_mut().read_modify_writes += 1;
             let [before, after] = gaps_around(&range).map(|gap| self.read_gap(gap, &**caller));
             edges = try_join(before, after).await?.into();
         }

@@ -15,13 +15,24 @@ use self::sheet::Sheet;
 use crate::Subject;
 
 /// Each counter, the role that counts it, and what it means.
-const COUNTERS: [(&str, &str, &str); 14] = [
+const COUNTERS: [(&str, &str, &str); 17] = [
     ("client_reads", "gateway", "Reads of volumes."),
     ("client_writes", "gateway", "Writes to volumes."),
     ("client_read_bytes", "gateway", "Bytes read from volumes."),
     ("client_written_bytes", "gateway", "Bytes written to volumes."),
     ("cleaned_bytes", "gateway", "Live bytes that cleaning has moved."),
     ("decoded_reads", "gateway", "Reads that were decoded from other pieces of a stripe."),
+    ("filled_out_blocks", "gateway", "Partly written blocks that were completed in the background."),
+    (
+        "read_modify_writes",
+        "gateway",
+        "Unaligned writes that waited for a read, because too many were pending.",
+    ),
+    (
+        "broken_invariants",
+        "gateway",
+        "Times that a block map was found to be wrong. Any is a bug or faulty memory.",
+    ),
     ("slow_written_bytes", "node", "Bytes written to the slow tier."),
     ("flash_written_bytes", "node", "Bytes written to flash."),
     ("promoted_bytes", "node", "Bytes promoted to flash."),

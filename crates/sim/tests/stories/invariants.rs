@@ -48,8 +48,9 @@ fn a_map_that_counts_too_little_closes_its_own_volume_and_deletes_nothing() {
     cluster.wait("a write", second.write(0, vec![8; BLOCK_BYTES].into())).unwrap();
     cluster.world.run_for(30 * SECOND);
 
-    assert!(cluster.world.reported_bugs()[0].contains("closing volume broken"));
+    assert!(cluster.world.reported_bugs()[0].starts_with("volume broken:"));
     assert!(cluster.extents().iter().any(|extent| extent.id.volume == volume && extent.id.number.0 == 1));
+    assert!(cluster.status().counters.broken_invariants > 0);
     neighbour.write(16..32);
     neighbour.verify(0..32);
 }

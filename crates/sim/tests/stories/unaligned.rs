@@ -32,6 +32,9 @@ fn a_write_needs_neither_the_old_block_nor_its_leaf() {
     cluster.world.run_for(10 * SECOND);
     cluster.heal();
     guest.verify(0..64);
+    cluster.wait_until("the blocks to be filled out", || cluster.status().counters.filled_out_blocks == 2);
+    assert_eq!(cluster.status().counters.read_modify_writes, 0);
+    guest.verify(0..64);
 }
 
 #[test]

@@ -180,7 +180,7 @@ impl Node {
         self.health().avoided_since().is_some() || now < self.above_watermark_until.get()
     }
 
-    /// More appends would only lengthen its queue, until it refused some and they were all sent again.
+    /// Whether more appends would only lengthen its queue, until it refused some and they were all sent again.
     pub fn is_window_full(&self, now: Instant) -> bool {
         self.unanswered_slots.get() >= LAGGING_WINDOW_SLOTS && self.is_lagging(now)
     }
