@@ -1,0 +1,220 @@
+//! A disk fails alone, and is added, drained and replaced while its node runs.
+
+use weir_core::PieceId;
+use weir_device::{DeviceConfig, Tier};
+use weir_wire::disk::{DiskAction, DiskCommand, DiskState};
+use weir_wire::node::{Fenced, NodeError};
+use weir_world::{DiskFaults, Drive};
+
+use crate::rig::*;
+
+const SPINDLE: &str = "slow/spindle-1";
+const FLASH: &str = "flash/journal";
+const OTHER_FLASH: &str = "flash/other";
+
+fn command(rig: &Rig, path: &str, action: DiskAction) -> Result<(), String> {
+    rig.call(&DiskCommand { path: path.into(), action })
+}
+
+fn add(rig: &Rig, path: &str, tier: Tier, size_bytes: u64) {
+    rig.drives.insert(path, size_bytes);
+    command(rig, path, DiskAction::Add { tier, file_bytes: None, overwrite: false }).unwrap();
+}
+
+fn state_of(rig: &Rig, path: &str) -> DiskState {
+    rig.next_heartbeat().disks.each.into_iter().find(|disk| disk.path == path).unwrap().state
+}
+
+/// The pieces that are listed with all of their ten slots, each of which must be readable.
+fn whole_pieces(rig: &Rig) -> Vec<u64> {
+    let whole = rig.holdings().into_iter().filter(|&(_, slots, _)| slots == 10).map(|(piece, ..)| piece);
+    whole.inspect(|&piece| rig.read(piece, 0..10).unwrap()).collect()
+}
+
+fn with_nine_pieces(rig: Rig) -> Rig {
+    (0..9).for_each(|piece| rig.put(piece, 10).unwrap());
+    rig
+}
+
+fn with_two_flash_devices() -> Rig {
+    let mut config = config(16, 2048, false);
+    config.disks.push(DeviceConfig { path: OTHER_FLASH.into(), tier: Tier::Flash, file_bytes: Some(1 << 20), stand_in: None });
+    Rig::new(1, config)
+}
+
+#[test]
+fn a_dead_spindle_costs_only_its_pieces_and_its_room_and_both_come_back_with_it() {
+    let rig = with_nine_pieces(Rig::small(1));
+    let before = rig.next_heartbeat();
+    rig.drives(SPINDLE)[0].fail();
+    assert_eq!((0..9).filter(|&piece| rig.read(piece, 0..10) == Err(NodeError::DiskFailed)).count(), 3);
+    rig.world.run_for(SECOND / 10);
+    let after = rig.controller.last_heartbeat.borrow().clone().unwrap();
+    assert_eq!((after.incarnation, after.trouble, after.profile.spindles), (before.incarnation, None, 2));
+    assert!(after.profile.usable_bytes <= before.profile.usable_bytes / 3 * 2 + 4096);
+    assert_ne!(after.disks.inventory_version, before.disks.inventory_version);
+    assert_eq!(whole_pieces(&rig).len(), 6);
+    (10..16).for_each(|piece| rig.append(piece, 10, 0..10).unwrap());
+
+    rig.drives(SPINDLE)[0].revive();
+    rig.world.run_for(2 * SECOND);
+    assert_eq!((rig.next_heartbeat().profile, whole_pieces(&rig).len()), (before.profile, 15));
+}
+
+#[test]
+fn a_copy_on_a_missing_disk_is_out_of_reach_and_not_short_until_the_disk_is_given_up() {
+    for path in [SPINDLE, FLASH] {
+        let mut rig = Rig::small(1);
+        let opened = rig.incarnation();
+        (0..3).for_each(|piece| rig.append(piece, 20, 0..10).unwrap());
+        let fences = |rig: &Rig| [0, 1, 2].map(|piece| rig.fence(piece, opened).map(|it| (it.slots, it.intact)));
+        rig.process.lose_power();
+        rig.drives(path)[0].unplug();
+        for _ in 0..2 {
+            rig.restart();
+            assert_eq!(state_of(&rig, path), DiskState::Missing);
+            let answers = fences(&rig);
+            assert!(answers.iter().all(|it| [Ok((10, true)), Err(NodeError::DiskFailed)].contains(it)), "{answers:?}");
+            assert!(answers.iter().any(Result::is_err));
+            rig.world.run_for(20 * SECOND);
+        }
+        rig.drives(path)[0].revive();
+        rig.restart();
+        assert_eq!(fences(&rig), [Ok((10, true)); 3]);
+        assert_eq!(whole_pieces(&rig), [0, 1, 2]);
+
+        rig.process.crash();
+        rig.drives(path)[0].unplug();
+        rig.restart();
+        command(&rig, path, DiskAction::Remove).unwrap();
+        assert!(fences(&rig).iter().all(|it| matches!(it, Ok((_, false)))), "{:?}", fences(&rig));
+    }
+}
+
+#[test]
+fn an_open_copy_that_went_with_a_replaced_spindle_is_no_witness() {
+    let rig = Rig::small(1);
+    (0..3).for_each(|piece| rig.append(piece, 20, 0..10).unwrap());
+    rig.drives(SPINDLE)[0].fail();
+    rig.world.run_for(6 * SECOND);
+    add(&rig, SPINDLE, Tier::Slow, 8 << 20);
+    let mut answers = [0, 1, 2].map(|piece| rig.fence(piece, rig.incarnation()).map(|it| (it.slots, it.witness)).unwrap());
+    answers.sort_unstable();
+    assert_eq!(answers, [(0, false), (10, true), (10, true)]);
+}
+
+#[test]
+fn dead_flash_costs_only_what_had_not_left_it_and_the_node_goes_on_storing_whole_pieces() {
+    let mut rig = with_nine_pieces(Rig::small(1));
+    rig.append(9, 10, 0..10).unwrap();
+    rig.world.run_for(SECOND);
+    rig.append(20, 20, 0..10).unwrap();
+    rig.flash().fail();
+    assert_eq!(rig.append(20, 20, 10..11), Err(NodeError::DiskFailed));
+    let heartbeat = rig.next_heartbeat();
+    assert_eq!((heartbeat.trouble, heartbeat.disks.lacks_journal), (None, true));
+    assert_eq!(rig.fence(20, rig.incarnation()), Err(NodeError::DiskFailed));
+
+    rig.put(10, 10).unwrap();
+    rig.settle(&[], &[0]);
+    rig.process.lose_power();
+    rig.restart();
+    assert_eq!(whole_pieces(&rig), Vec::from_iter(1..=10));
+
+    add(&rig, FLASH, Tier::Flash, 1 << 20);
+    assert!(matches!(rig.fence(20, heartbeat.incarnation), Ok(Fenced { slots: 0, intact: false, .. })));
+    rig.append(11, 20, 0..10).unwrap();
+    rig.process.lose_power();
+    rig.restart();
+    assert_eq!(whole_pieces(&rig), Vec::from_iter(1..=11));
+}
+
+#[test]
+fn emptied_flash_keeps_the_node_its_identity_its_stamps_and_the_pieces_on_its_spindles() {
+    let mut rig = with_nine_pieces(Rig::small(1));
+    rig.world.run_for(4 * SECOND);
+    let before = rig.next_heartbeat();
+    rig.process.lose_power();
+    rig.flash().wipe();
+    rig.restart();
+    let after = rig.controller.last_heartbeat.borrow().clone().unwrap();
+    assert_eq!((after.disk, after.seen), (before.disk, before.seen));
+    assert_eq!(whole_pieces(&rig).len(), 9);
+}
+
+#[test]
+fn the_journal_moves_to_other_flash_when_its_own_dies() {
+    let mut rig = with_two_flash_devices();
+    rig.append(1, 20, 0..10).unwrap();
+    rig.drives(FLASH)[0].fail();
+    assert_eq!(rig.append(1, 20, 10..11), Err(NodeError::DiskFailed));
+    rig.world.run_for(12 * SECOND);
+    assert_eq!(rig.next_heartbeat().damaged, [PieceId(1)]);
+    assert!(!rig.fence(1, rig.incarnation()).unwrap().witness);
+    rig.append(2, 20, 0..10).unwrap();
+    rig.process.lose_power();
+    rig.drives(FLASH)[0].revive();
+    rig.restart();
+    assert_eq!(whole_pieces(&rig), [2]);
+}
+
+#[test]
+fn flash_that_is_drained_hands_the_journal_over_and_loses_nothing() {
+    let mut rig = with_two_flash_devices();
+    let opened = rig.incarnation();
+    rig.append(1, 20, 0..10).unwrap();
+    assert!(command(&rig, FLASH, DiskAction::Remove).is_err());
+    command(&rig, FLASH, DiskAction::Drain).unwrap();
+    rig.world.run_for(SECOND);
+    command(&rig, FLASH, DiskAction::Remove).unwrap();
+    rig.drives(FLASH)[0].unplug();
+    rig.append(2, 20, 0..10).unwrap();
+    rig.process.lose_power();
+    rig.restart();
+    assert_eq!(whole_pieces(&rig), [1, 2]);
+    assert!(rig.fence(1, opened).unwrap().intact);
+}
+
+#[test]
+fn a_spindle_that_is_draining_or_cannot_be_written_gets_no_pieces_and_asks_for_its_own_to_be_moved() {
+    for is_drained in [true, false] {
+        let mut rig = with_nine_pieces(Rig::small(1));
+        if is_drained {
+            command(&rig, SPINDLE, DiskAction::Drain).unwrap();
+        } else {
+            rig.set_faults(SPINDLE, DiskFaults { write_failure_rate: 1.0, ..DiskFaults::default() });
+        }
+        rig.restart();
+        (9..15).for_each(|piece| rig.put(piece, 10).unwrap());
+        let evacuating: Vec<_> = rig.next_heartbeat().disks.evacuating.iter().map(|piece| piece.0).collect();
+        assert_eq!((evacuating.len(), whole_pieces(&rig).len()), (3, 15));
+        assert!(!is_drained || command(&rig, SPINDLE, DiskAction::Remove).is_err());
+        rig.settle(&[], &evacuating);
+        command(&rig, SPINDLE, DiskAction::Remove).unwrap();
+        assert_eq!(whole_pieces(&rig).len(), 12);
+    }
+}
+
+#[test]
+fn spindles_of_unequal_size_fill_together() {
+    let rig = Rig::small(1);
+    add(&rig, "slow/large", Tier::Slow, 16 << 20);
+    (0..100).for_each(|piece| rig.put(piece, 40).unwrap());
+    for disk in rig.next_heartbeat().disks.each.iter().filter(|disk| disk.tier == Tier::Slow) {
+        assert!((0.45..0.58).contains(&(disk.used_bytes as f64 / disk.size_bytes as f64)), "{disk:?}");
+    }
+}
+
+#[test]
+fn a_disk_that_could_not_be_read_at_the_start_is_taken_back_once_it_can() {
+    for path in [SPINDLE, FLASH] {
+        let mut rig = with_nine_pieces(Rig::small(1));
+        rig.process.crash();
+        rig.drives(path).iter().for_each(Drive::fail);
+        rig.restart();
+        assert!(state_of(&rig, path).is_lost() && whole_pieces(&rig).len() < 9);
+        rig.drives(path).iter().for_each(Drive::revive);
+        rig.world.run_for(3 * SECOND);
+        assert_eq!((state_of(&rig, path), whole_pieces(&rig).len()), (DiskState::Active, 9));
+    }
+}

@@ -1,0 +1,102 @@
+//! What the journal costs the devices, and what it spares them.
+
+use futures::FutureExt;
+use rand::distr::Distribution;
+use rand::distr::weighted::WeightedIndex;
+use weir_core::{Heat, slot};
+use weir_device::LocalDisks;
+
+use crate::rig::*;
+
+const PIECE_SLOTS: u32 = 256;
+
+/// Appends single slots to many pieces at uneven rates, and returns how busy the spindles were.
+fn trickle(disks: LocalDisks, streams: usize, per_second: u32, seconds: u32) -> f32 {
+    let rig = Rig::new(1, config_of(disks, true));
+    let rates = WeightedIndex::new((1..=streams).map(|rank| (rank as f64).powf(-1.3).min(0.002))).unwrap();
+    let (mut rng, mut written, mut calls, mut most_waiting) = (rig.world.host().rng(), vec![0; streams], Vec::new(), 0);
+    for _ in 0..seconds * per_second {
+        let stream = rates.sample(&mut rng);
+        let (piece, at) = (stream * 1000 + (written[stream] / PIECE_SLOTS) as usize, written[stream] % PIECE_SLOTS);
+        written[stream] += 1;
+        calls.push(rig.send_append(piece as u64, PIECE_SLOTS, at..at + 1, Heat::COLD));
+        rig.world.run_for(SECOND / per_second);
+        calls.retain_mut(|call| call.now_or_never().inspect(|reply| assert!(matches!(reply, Ok((Ok(_), _))))).is_none());
+        most_waiting = most_waiting.max(calls.len());
+    }
+    let heartbeat = rig.controller.last_heartbeat.borrow().clone().unwrap();
+    let amplification = heartbeat.counters.flash_written_bytes as f32 / slot::bytes_of(seconds * per_second) as f32;
+    println!("{:?}\nflash wrote {amplification:.2} times the slots, and {most_waiting} appends waited at most", heartbeat.load);
+    assert!(most_waiting < per_second as usize / 100, "appends have waited 10 ms for the journal");
+    heartbeat.load.spindle_busy_share
+}
+
+#[test]
+fn hundreds_of_trickling_pieces_leave_the_spindles_mostly_to_readers() {
+    let disks = LocalDisks { capacity_bytes: 2918 << 20, spindles: 12, flash_bytes: 154 << 20 };
+    assert!(trickle(disks, 270, 8000, 8) < 0.33);
+}
+
+#[test]
+fn a_small_journal_takes_appends_to_more_pieces_than_it_has_slots() {
+    let mut rig = Rig::new(1, config(64, 512, false));
+    for at in 0..5 {
+        (0..300).for_each(|piece| rig.append(piece, 8, at..at + 1).unwrap());
+    }
+    rig.process.lose_power();
+    rig.restart();
+    (0..300).for_each(|piece| rig.read(piece, 0..5).unwrap());
+}
+
+#[test]
+fn a_lone_append_costs_flash_two_pages_and_the_spindles_nothing() {
+    let rig = Rig::small(1);
+    rig.append(1, 20, 0..1).unwrap();
+    let before = rig.next_heartbeat().counters;
+    (1..5).for_each(|at| rig.append(1, 20, at..at + 1).unwrap());
+    let cost = rig.next_heartbeat().counters.since(before);
+    assert_eq!((cost.flash_written_bytes, cost.slow_written_bytes), (4 * 8192, 0));
+}
+
+#[test]
+fn in_a_large_journal_what_is_deleted_soon_never_reaches_a_spindle() {
+    let mut rig = Rig::new(1, config(256, 100 << 20, false));
+    for piece in 0..20 {
+        rig.append(piece, PIECE_SLOTS, 0..PIECE_SLOTS).unwrap();
+        rig.settle(&[(piece, PIECE_SLOTS)], &[]);
+    }
+    rig.world.run_for(5 * SECOND);
+    rig.settle(&[], &(1..20).collect::<Vec<_>>());
+    assert!(rig.next_heartbeat().counters.slow_written_bytes < slot::bytes_of(PIECE_SLOTS));
+    rig.process.lose_power();
+    rig.restart();
+    rig.world.run_for(60 * SECOND);
+    assert_eq!(rig.next_heartbeat().load.undrained_bytes, 0);
+    rig.read(0, 0..PIECE_SLOTS).unwrap();
+}
+
+/// The second destage of a piece writes again the page in which the first ended.
+#[test]
+fn a_page_that_is_torn_while_it_is_written_again_loses_no_slot() {
+    for seed in 0..60 {
+        let mut rig = Rig::small(seed);
+        rig.append(1, 20, 0..3).unwrap();
+        rig.world.run_for(15 * SECOND);
+        rig.append(1, 20, 3..6).unwrap();
+        let _seal = rig.send_settle(&[(1, 6)], &[]);
+        let spindle = rig.drives("slow").into_iter().find(|it| !it.find(needle(1, 0).as_bytes()).is_empty()).unwrap();
+        let shared_page = loop {
+            rig.world.run_for(SECOND / 50_000);
+            if let Some(offset) = spindle.find(needle(1, 3).as_bytes()).pop() {
+                break offset - offset % 4096;
+            }
+        };
+        rig.process.lose_power();
+        spindle.overwrite(shared_page, &[0xee; 4096]);
+        for _ in 0..2 {
+            rig.restart();
+            rig.read(1, 0..6).unwrap();
+            rig.world.run_for(15 * SECOND);
+        }
+    }
+}
