@@ -27,7 +27,8 @@ use weir_wire::rpc::Link;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const DISKS: LocalDisks = LocalDisks { capacity_bytes: 45_600_000_000_000, spindles: 12, flash_bytes: 2_400_000_000_000 };
+const DISKS: LocalDisks =
+    LocalDisks { capacity_bytes: 45_600_000_000_000, spindles: 12, flash_bytes: 2_400_000_000_000 };
 const FLASH: StandInModel = StandInModel::Flash { iops: 160_000, bytes_per_second: 1_000_000_000 };
 /// Each set of pieces gets a million slots, and the journal has room for six million.
 const PIECES_IN_SET: u64 = 4000;
@@ -71,7 +72,12 @@ fn fill(directory: &str, piece_slots: u32) -> anyhow::Result<()> {
     })?
 }
 
-async fn start(host: &Host, directory: &str, devices: Rc<dyn Devices>, flash: Option<StandInModel>) -> anyhow::Result<Link> {
+async fn start(
+    host: &Host,
+    directory: &str,
+    devices: Rc<dyn Devices>,
+    flash: Option<StandInModel>,
+) -> anyhow::Result<Link> {
     let address = format!("{directory}{}", std::process::id());
     let config = Config {
         name: "n0".into(),
@@ -114,7 +120,8 @@ async fn fill_journal(link: &Link, drops_data: &Cell<bool>) -> anyhow::Result<()
     for number in 1..=SETS {
         if number > LIVE_SETS {
             let stamp = Stamp { store: StoreId(1), revision: 1, reign: ReignId(1) };
-            let settle = Settle { stamp, seal: Vec::new(), delete: set(number - LIVE_SETS).map(PieceId).collect() };
+            let settle =
+                Settle { stamp, seal: Vec::new(), delete: set(number - LIVE_SETS).map(PieceId).collect() };
             link.call(&settle).await.map_err(|broken| anyhow!("{broken}"))??;
         }
         for at in 0..SLOTS_IN_PIECE {
@@ -122,11 +129,21 @@ async fn fill_journal(link: &Link, drops_data: &Cell<bool>) -> anyhow::Result<()
             mend_each(link, set(number), 256, at, &one_slot).await?;
         }
     }
-    println!("wrote {} slots, peak memory {}", SETS * PIECES_IN_SET * u64::from(SLOTS_IN_PIECE), memory("VmHWM:")?);
+    println!(
+        "wrote {} slots, peak memory {}",
+        SETS * PIECES_IN_SET * u64::from(SLOTS_IN_PIECE),
+        memory("VmHWM:")?
+    );
     Ok(())
 }
 
-async fn mend_each(link: &Link, pieces: Range<u64>, capacity_slots: u32, at: u32, slots: &Bytes) -> anyhow::Result<()> {
+async fn mend_each(
+    link: &Link,
+    pieces: Range<u64>,
+    capacity_slots: u32,
+    at: u32,
+    slots: &Bytes,
+) -> anyhow::Result<()> {
     let mend = |piece| link.call_with(&Mend { piece: PieceId(piece), capacity_slots, at }, slots.clone());
     let replies = try_join_all(pieces.map(mend)).await.map_err(|broken| anyhow!("{broken}"))?;
     Ok(replies.into_iter().try_for_each(|(outcome, _)| outcome)?)

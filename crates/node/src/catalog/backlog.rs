@@ -20,8 +20,10 @@ use crate::format::{Address, DeviceId};
 const HIGH_FILL: f32 = 0.72;
 const LOW_FILL: f32 = 0.6;
 /// Above this fill, however it came about, each spindle should have a few pieces to destage.
-const TIGHT_FILL: f32 = 0.82;
+const TIGHT_FILL: f32 = 0.9;
 const FEW_PIECES: usize = 4;
+/// A piece is destaged along with another on its spindle if it is worth this much of what that one is.
+const COMPANION_PERCENT: u128 = 50;
 /// A piece with this many slots in the journal gains little by waiting for more.
 const READY_SLOTS: usize = 256;
 /// A journal keeps this many slots for bursts and for slow pieces. Half of any more room is used to delay destaging,
@@ -189,13 +191,22 @@ impl Backlog {
         }
         let worth = |tail: &Tail| tail.addresses.len() as u128 * (now - tail.since).as_nanos().max(1);
         let unscheduled = self.tails.iter().filter(|(_, tail)| tail.scheduled.is_none());
-        let mut ranked: Vec<_> = unscheduled.map(|(&piece, tail)| (Reverse(worth(tail)), piece)).collect();
+        let mut ranked: Vec<_> =
+            unscheduled.map(|(&piece, tail)| (Reverse(worth(tail)), piece, tail.spindle)).collect();
         ranked.sort_unstable();
-        for (_, piece) in ranked {
+        // Each round on a spindle ends with a sync, which costs a seek too. So the pieces that come next on the same
+        // spindle are taken along.
+        for &(Reverse(leader_worth), leader, spindle) in &ranked {
             if !is_above(self, LOW_FILL) && !wants_more(self, 2 * FEW_PIECES) {
                 break;
+            } else if self.tails[&leader].scheduled.is_none() {
+                let close = ranked
+                    .iter()
+                    .take_while(|(Reverse(worth), ..)| *worth * 100 >= leader_worth * COMPANION_PERCENT);
+                close
+                    .filter(|(.., other)| *other == spindle)
+                    .for_each(|&(_, piece, _)| self.schedule(piece, space));
             }
-            self.schedule(piece, space);
         }
     }
 

@@ -12,7 +12,7 @@ use super::{Catalog, EncodedFrame, State, Vacated};
 use crate::format::{Address, DeviceId, SegmentContents};
 
 /// Above this fill, destaging is falling behind.
-const CROWDED_FILL: f32 = 0.88;
+const CROWDED_FILL: f32 = 0.92;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct JournalSlot {

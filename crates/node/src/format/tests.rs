@@ -27,7 +27,8 @@ fn batch(generation: u64, is_snapshot: bool, piece: u64) -> TableBatch {
 }
 
 fn area(batches: &[Option<TableBatch>]) -> TableArea {
-    let frame = |batch: &Option<_>| batch.as_ref().map_or(vec![0xee; PAGE_BYTES].into(), |it| FRAMES.encode(it));
+    let frame =
+        |batch: &Option<_>| batch.as_ref().map_or(vec![0xee; PAGE_BYTES].into(), |it| FRAMES.encode(it));
     let (bytes, mut area) = (batches.iter().map(frame).collect::<Vec<_>>().concat(), TableArea::default());
     assert_eq!(area.scan(FRAMES, &bytes, bytes.len()), None);
     area
@@ -41,7 +42,8 @@ fn pieces_in(table: &Table) -> Vec<u64> {
 fn a_label_has_these_bytes_and_survives_the_loss_of_a_page() {
     let label = Label { node: DiskId(1), device: DeviceId(2), tier: Tier::Flash, size_bytes: 3 };
     let mut bytes = label.encode().to_vec();
-    let fields = [b"WEIRNODE".as_slice(), &4u32.to_le_bytes(), &[1u64, 2, 3, 1].map(u64::to_le_bytes).concat()];
+    let fields =
+        [b"WEIRNODE".as_slice(), &4u32.to_le_bytes(), &[1u64, 2, 3, 1].map(u64::to_le_bytes).concat()];
     assert_eq!(bytes[..44], fields.concat());
     assert_eq!(bytes[508..512], checksum(&bytes[..508]).to_le_bytes());
     bytes[..PAGE_BYTES + 1].fill(0xee);
@@ -52,11 +54,11 @@ fn a_label_has_these_bytes_and_survives_the_loss_of_a_page() {
 #[test]
 fn a_frame_of_a_table_has_these_bytes() {
     let header = [
-        [2, 1, 9].as_slice(),             // generation, snapshot, covered sequence
-        &[0, 0, 0, 0, 0, 0],              // no stamps
-        &[0, 1],                          // no membership, one change
+        [2, 1, 9].as_slice(),              // generation, snapshot, covered sequence
+        &[0, 0, 0, 0, 0, 0],               // no stamps
+        &[0, 1],                           // no membership, one change
         &[0, 9, 3, 0x80, 2, 100, 1, 0, 1], // a record
-        &[1, 5, 0x81, 2],                 // its span
+        &[1, 5, 0x81, 2],                  // its span
     ]
     .concat();
     let mut prefix = vec![1, 2, 3, 4, 5, 6, 7, 8];
@@ -69,8 +71,12 @@ fn a_frame_of_a_table_has_these_bytes() {
 
 #[test]
 fn a_frame_of_the_journal_has_these_bytes() {
-    let (changes, runs) = (vec![(DeviceId(7), Change::Delete(PieceId(8)))], vec![Run { piece: PieceId(9), first: 4, slots: 1 }]);
-    let header = JournalHeader { sequence: 6, first_unconfirmed: 5, changes, runs, ..JournalHeader::default() };
+    let (changes, runs) = (
+        vec![(DeviceId(7), Change::Delete(PieceId(8)))],
+        vec![Run { piece: PieceId(9), first: 4, slots: 1 }],
+    );
+    let header =
+        JournalHeader { sequence: 6, first_unconfirmed: 5, changes, runs, ..JournalHeader::default() };
     let start = FRAMES.encode_start(&header, 1);
     assert_eq!(start[48..65], [6, 5, 0, 0, 0, 0, 0, 0, 0, 1, 7, 1, 8, 1, 9, 4, 1]);
     assert_eq!(start.len(), 96);
@@ -91,7 +97,8 @@ fn no_single_damaged_byte_costs_a_frame_and_no_other_device_accepts_it() {
 fn a_table_is_its_newest_generation_with_the_one_before_in_place_of_a_lost_snapshot() {
     let older = || area(&[Some(batch(2, true, 1)), None, Some(batch(2, false, 2))]);
     let left_over = Some(batch(1, false, 99));
-    let whole = Table::of([older(), area(&[Some(batch(3, true, 3)), Some(batch(3, false, 4)), left_over.clone()])]);
+    let whole =
+        Table::of([older(), area(&[Some(batch(3, true, 3)), Some(batch(3, false, 4)), left_over.clone()])]);
     assert_eq!((pieces_in(&whole), whole.area, whole.generation), (vec![3, 4], 1, 3));
     let damaged = Table::of([older(), area(&[None, Some(batch(3, false, 4)), left_over.clone()])]);
     assert_eq!((pieces_in(&damaged), damaged.area, damaged.generation), (vec![1, 2, 4], 0, 3));
@@ -106,14 +113,19 @@ fn a_salted_slot_passes_only_as_that_slot_of_that_piece_on_that_node() {
     let plain = bytes.clone();
     Salt(DiskId(1)).toggle(PieceId(2), 3, &mut bytes);
     let passes = |node, piece, index| Salt(DiskId(node)).is_intact(PieceId(piece), index, &bytes);
-    assert_eq!([passes(1, 2, 3), passes(4, 2, 3), passes(1, 4, 3), passes(1, 2, 4)], [true, false, false, false]);
+    assert_eq!(
+        [passes(1, 2, 3), passes(4, 2, 3), passes(1, 4, 3), passes(1, 2, 4)],
+        [true, false, false, false]
+    );
     let mask = |at: usize| bytes[at] ^ plain[at];
     assert_eq!(u32::from_le_bytes([4108, 4109, 4110, 4111].map(mask)), 0xe314_28f3);
 }
 
 #[test]
 fn every_part_fits_its_device_and_the_overhead_is_small_at_any_size() {
-    for size_bytes in [512 * KIB, MIB + 1, 13 * MIB, 243 * MIB, 3 * GIB, 4_000_000_000_000, 30_000_000_000_000] {
+    for size_bytes in
+        [512 * KIB, MIB + 1, 13 * MIB, 243 * MIB, 3 * GIB, 4_000_000_000_000, 30_000_000_000_000]
+    {
         let spindle = SpindleGeometry::of(size_bytes).unwrap();
         assert!(spindle.page_offset(spindle.data_pages) <= size_bytes);
         assert!(spindle.page_offset(0) <= 400 * KIB + size_bytes / 300, "{size_bytes}: {spindle:?}");

@@ -38,7 +38,12 @@ fn with_nine_pieces(rig: Rig) -> Rig {
 
 fn with_two_flash_devices() -> Rig {
     let mut config = config(16, 2048, false);
-    config.disks.push(DeviceConfig { path: OTHER_FLASH.into(), tier: Tier::Flash, file_bytes: Some(1 << 20), stand_in: None });
+    config.disks.push(DeviceConfig {
+        path: OTHER_FLASH.into(),
+        tier: Tier::Flash,
+        file_bytes: Some(1 << 20),
+        stand_in: None,
+    });
     Rig::new(1, config)
 }
 
@@ -67,14 +72,18 @@ fn a_copy_on_a_missing_disk_is_out_of_reach_and_not_short_until_the_disk_is_give
         let mut rig = Rig::small(1);
         let opened = rig.incarnation();
         (0..3).for_each(|piece| rig.append(piece, 20, 0..10).unwrap());
-        let fences = |rig: &Rig| [0, 1, 2].map(|piece| rig.fence(piece, opened).map(|it| (it.slots, it.intact)));
+        let fences =
+            |rig: &Rig| [0, 1, 2].map(|piece| rig.fence(piece, opened).map(|it| (it.slots, it.intact)));
         rig.process.lose_power();
         rig.drives(path)[0].unplug();
         for _ in 0..2 {
             rig.restart();
             assert_eq!(state_of(&rig, path), DiskState::Missing);
             let answers = fences(&rig);
-            assert!(answers.iter().all(|it| [Ok((10, true)), Err(NodeError::DiskFailed)].contains(it)), "{answers:?}");
+            assert!(
+                answers.iter().all(|it| [Ok((10, true)), Err(NodeError::DiskFailed)].contains(it)),
+                "{answers:?}"
+            );
             assert!(answers.iter().any(Result::is_err));
             rig.world.run_for(20 * SECOND);
         }
@@ -98,7 +107,8 @@ fn an_open_copy_that_went_with_a_replaced_spindle_is_no_witness() {
     rig.drives(SPINDLE)[0].fail();
     rig.world.run_for(6 * SECOND);
     add(&rig, SPINDLE, Tier::Slow, 8 << 20);
-    let mut answers = [0, 1, 2].map(|piece| rig.fence(piece, rig.incarnation()).map(|it| (it.slots, it.witness)).unwrap());
+    let mut answers =
+        [0, 1, 2].map(|piece| rig.fence(piece, rig.incarnation()).map(|it| (it.slots, it.witness)).unwrap());
     answers.sort_unstable();
     assert_eq!(answers, [(0, false), (10, true), (10, true)]);
 }

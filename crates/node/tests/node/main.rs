@@ -3,8 +3,10 @@
 mod calls;
 mod crashes;
 mod damage;
+mod disks;
 mod flash;
 mod formats;
 mod gather;
+mod journal;
 mod rig;
 mod swamped;
