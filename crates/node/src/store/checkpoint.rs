@@ -126,7 +126,7 @@ impl Store {
 
     fn next_table_batch(&self, spindle: DeviceId, cursor: &TableCursor) -> TableBatch {
         // A journal that is missing may hold records that this table lacks. They still count if it comes back.
-        let lacks_journal = self.journal().is_some_and(|journal| !journal.is_loaded());
+        let lacks_journal = self.lacks_journal();
         let (mut catalog, membership) = (self.catalog.borrow_mut(), self.membership.borrow());
         let pieces = catalog.unsaved.begin_checkpoint(spindle);
         TableBatch {

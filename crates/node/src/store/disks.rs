@@ -220,6 +220,11 @@ impl Store {
         self.disk_with(self.membership.borrow().journal?)
     }
 
+    /// Whether the journal was out of reach at the start, so that the catalog does not know what it holds.
+    pub(super) fn lacks_journal(&self) -> bool {
+        self.journal().is_some_and(|journal| !journal.is_loaded())
+    }
+
     pub(super) fn start_disk(self: &Rc<Self>, disk: &Rc<Disk>) {
         let mut tasks = vec![self.host.spawn_scoped(self.clone().watch(disk.clone()))];
         if disk.tier == Tier::Slow && disk.is_loaded() {
@@ -251,6 +256,7 @@ impl Store {
                 catalog.close_where(|piece| piece.spindle == disk.id);
             }
         }
+        catalog.space.set_allocates_from_end(self.lacks_journal());
         if !self.takes_appends() {
             catalog.close_where(|_| true);
         }
@@ -291,8 +297,7 @@ impl Store {
         let _no_commit = self.commits.lock.lock().await;
         self.refuse_staged();
         let (spare, mut vacated) = (self.spare_flash(), Vacated::default());
-        let is_loss =
-            self.catalog.borrow().backlog.slots() > 0 || self.journal().is_some_and(|it| !it.is_loaded());
+        let is_loss = self.catalog.borrow().backlog.slots() > 0 || self.lacks_journal();
         if is_loss {
             tracing::warn!("the journal is given up, with the slots that had not been destaged");
             self.note_loss();

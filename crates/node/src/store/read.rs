@@ -102,7 +102,7 @@ impl Store {
         let catalog = self.catalog.borrow();
         let Some(piece) = catalog.piece(id) else { return Err(self.explain_absence()) };
         if slots.end > piece.length {
-            let may_be_longer = self.journal().is_some_and(|journal| !journal.is_loaded());
+            let may_be_longer = self.lacks_journal();
             return Err(if may_be_longer {
                 NodeError::DiskFailed
             } else {
