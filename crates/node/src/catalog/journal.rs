@@ -162,10 +162,10 @@ impl Catalog {
         self.mark_damaged(id, length);
         self.fence(id);
         let piece = self.pieces.get_mut(&id).expect("only a piece that is here loses its tail");
-        if piece.state == State::Sealed {
-            self.cut(id, length, vacated);
-        } else {
+        if piece.state != State::Sealed {
             (piece.length, piece.accepted) = (length, length);
+        } else if !self.is_frozen(&self.pieces[&id]) {
+            self.cut(id, length, vacated);
         }
     }
 

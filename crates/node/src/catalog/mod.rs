@@ -85,7 +85,7 @@ impl Catalog {
     /// How much of a piece, from its start, lies on devices that can be relied on.
     pub fn available_slots(&self, piece: &Piece) -> u32 {
         match self.space.access(piece.spindle) {
-            Access::Unreadable => 0,
+            Access::Unloaded | Access::Unreadable => 0,
             _ if self.journal_is_in_doubt => piece.destaged,
             _ => piece.length,
         }
@@ -183,8 +183,8 @@ impl Catalog {
     pub fn seal(&mut self, id: PieceId, slots: u32, vacated: &mut Vacated) -> bool {
         self.fence(id);
         let Some(piece) = self.pieces.get(&id).filter(|piece| piece.has_record()) else { return false };
-        if piece.length < slots && self.journal_is_in_doubt {
-            // The rest may come back with the journal.
+        // What is missing may come back with its device.
+        if self.is_frozen(piece) || piece.length < slots && self.journal_is_in_doubt {
             return false;
         }
         if piece.state != State::Sealed || slots < piece.length {
@@ -229,7 +229,7 @@ impl Catalog {
     /// Believes it only of a slot that the piece still has. Any other has merely lost its place.
     pub fn mark_damaged(&mut self, id: PieceId, index: u32) -> bool {
         let has_slot = self.pieces.get(&id).is_some_and(|piece| index < piece.length);
-        if has_slot && self.damaged.insert(id) {
+        if has_slot && !self.is_frozen(&self.pieces[&id]) && self.damaged.insert(id) {
             tracing::warn!(piece = %id, index, "a slot is damaged");
             self.record(id);
         }
@@ -281,6 +281,10 @@ impl Catalog {
         Ok(piece)
     }
 
+    fn is_frozen(&self, piece: &Piece) -> bool {
+        self.space.access(piece.spindle) == Access::Unloaded
+    }
+
     /// Seals a piece at a length that it has.
     fn cut(&mut self, id: PieceId, length: u32, vacated: &mut Vacated) {
         let piece = self.pieces.get_mut(&id).expect("only a piece that is here is cut");
@@ -299,6 +303,7 @@ impl Catalog {
     /// Has a piece's record saved again.
     fn record(&mut self, id: PieceId) {
         let piece = self.pieces.get_mut(&id).expect("only a piece that is here is recorded");
+        assert_ne!(self.space.access(piece.spindle), Access::Unloaded, "the record of piece {id} is frozen");
         piece.version = piece.version.wrapping_add(1);
         self.unsaved.note(id, piece.spindle);
     }

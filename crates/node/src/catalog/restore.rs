@@ -14,7 +14,7 @@ use weir_host::Instant;
 
 use super::backlog::Backlog;
 use super::piece::{pages_for, shares_page};
-use super::space::MAX_SPANS;
+use super::space::{Access, MAX_SPANS};
 use super::{Catalog, JournalSlot, Piece, Segments, State, Vacated};
 use crate::format::{Address, Change, DeviceId, LoggedChange, PlacedRun, Record, SpindleGeometry, Table};
 
@@ -127,10 +127,16 @@ impl Catalog {
     fn restore_spindle(&mut self, spindle: SpindleState, changes: Vec<LoggedChange>) {
         let id = spindle.id;
         self.space.add_spindle(id, spindle.geometry);
+        let is_loaded = spindle.table.is_some();
+        if is_loaded {
+            self.space.set_access(id, Access::ReadOnly);
+        }
         let mut saved = records_in(spindle.table.unwrap_or_default());
         let mut newer = Vec::new();
         for LoggedChange { sequence, change, .. } in changes {
-            self.unsaved.note(change.piece(), id);
+            if is_loaded || matches!(change, Change::Delete(_)) {
+                self.unsaved.note(change.piece(), id);
+            }
             let older = saved.remove(&change.piece()).map(|(_, record)| record);
             if let Change::Set(record) = change {
                 newer.push((sequence, record, older));
@@ -150,7 +156,9 @@ impl Catalog {
             let is_newest = older.as_ref().is_none_or(|older| older.version <= record.version);
             let is_restored = is_newest && self.restore_record(id, &record)
                 || older.is_some_and(|older| self.restore_record(id, &older));
-            if !is_restored && record.destaged_slots == 0 && record.capacity_slots <= MAX_EXTENT_SLOTS {
+            if is_restored {
+                self.unsaved.note(record.piece, id);
+            } else if is_loaded && record.destaged_slots == 0 && record.capacity_slots <= MAX_EXTENT_SLOTS {
                 displaced.push(record);
             }
         }

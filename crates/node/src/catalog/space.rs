@@ -10,6 +10,9 @@ pub const MAX_SPANS: usize = 1024;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Access {
+    /// Its table has not been read. The journal's records of its pieces may be out of date, so they are kept as they
+    /// are: a new version could win over the true one when the spindle is back.
+    Unloaded,
     Unreadable,
     ReadOnly,
     /// Its pieces can still be written, but it gets no new ones.
@@ -42,7 +45,7 @@ impl Space {
                 free,
                 data_pages,
                 spare_spans,
-                access: Access::Unreadable,
+                access: Access::Unloaded,
                 allocates_from_end: false,
                 credit: 0,
             },
@@ -54,7 +57,7 @@ impl Space {
     }
 
     pub fn access(&self, id: DeviceId) -> Access {
-        self.0.get(&id).map_or(Access::Unreadable, |spindle| spindle.access)
+        self.0.get(&id).map_or(Access::Unloaded, |spindle| spindle.access)
     }
 
     pub fn set_access(&mut self, id: DeviceId, access: Access) {

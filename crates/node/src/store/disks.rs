@@ -248,9 +248,10 @@ impl Store {
                 (true, _) if disk.is_draining.get() => Access::Draining,
                 (true, _) => Access::Full,
                 (false, true) => Access::ReadOnly,
-                (false, false) => Access::Unreadable,
+                (false, false) if disk.is_loaded() => Access::Unreadable,
+                (false, false) => Access::Unloaded,
             };
-            inventory_changed |= (catalog.space.access(disk.id) == Access::Unreadable) == disk.is_readable();
+            inventory_changed |= (catalog.space.access(disk.id) <= Access::Unreadable) == disk.is_readable();
             catalog.space.set_access(disk.id, access);
             if access <= Access::ReadOnly {
                 catalog.close_where(|piece| piece.spindle == disk.id);
