@@ -10,7 +10,7 @@ use weir_wire::node::Class;
 use weir_world::{DiskFaults, Drive, World};
 
 const SIZE: usize = 16 << 20;
-const CLASSES: [Class; 3] = [Class::Client, Class::Drain, Class::Repair];
+const CLASSES: [Class; 3] = [Class::Client, Class::Destage, Class::Repair];
 
 fn open(world: &World, tier: Tier, stand_in: Option<StandInModel>) -> (Device, Drive) {
     let (drives, process) = (world.drives(), world.start("node"));
@@ -93,7 +93,7 @@ fn a_device_that_hangs_fails_its_requests_and_is_not_used_again_while_one_could_
     let world = World::new(1);
     let (device, drive) = open(&world, Tier::Slow, None);
     drive.hang();
-    assert!(world.block_on(device.write(Class::Drain, 0, page())).is_err());
+    assert!(world.block_on(device.write(Class::Destage, 0, page())).is_err());
     assert!((30..=40).contains(&world.elapsed().as_secs()));
     assert!(world.try_block_on(Duration::from_secs(100), device.retry()).is_none());
 

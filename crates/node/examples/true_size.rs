@@ -1,7 +1,7 @@
 //! Measures the restart of a 48 TB node with 2.4 TB of flash, on stand-in disks, after a crash at its busiest.
 //!
 //! Its spindles are nearly full of pieces of one size. Every segment of its journal has been written, one slot at a time,
-//! and three million slots wait there. So that this fits on a small disk, pages that hold little but a
+//! and two million slots wait there, which is as many as it lets wait. So that this fits on a small disk, pages that hold little but a
 //! guest's data are not really written, except in the journal's last segments. Recovery does not read the others.
 //!
 //! `cargo run --release -p weir-node --example true_size -- PIECE_MIB`
@@ -31,10 +31,10 @@ const DISKS: LocalDisks =
     LocalDisks { capacity_bytes: 45_600_000_000_000, spindles: 12, flash_bytes: 2_400_000_000_000 };
 const FLASH: StandInModel = StandInModel::Flash { iops: 160_000, bytes_per_second: 1_000_000_000 };
 /// Each set of pieces gets a million slots, and the journal has room for six million.
-const PIECES_IN_SET: u64 = 4000;
-const SLOTS_IN_PIECE: u32 = 250;
+const PIECES_IN_SET: u64 = 500;
+const SLOTS_IN_PIECE: u32 = 2000;
 const SETS: u64 = 7;
-const LIVE_SETS: u64 = 3;
+const LIVE_SETS: u64 = 2;
 const FILLER: u8 = 0xaa;
 
 fn main() -> anyhow::Result<()> {
@@ -125,8 +125,8 @@ async fn fill_journal(link: &Link, drops_data: &Cell<bool>) -> anyhow::Result<()
             link.call(&settle).await.map_err(|broken| anyhow!("{broken}"))??;
         }
         for at in 0..SLOTS_IN_PIECE {
-            drops_data.set(number < SETS || at + 4 < SLOTS_IN_PIECE);
-            mend_each(link, set(number), 256, at, &one_slot).await?;
+            drops_data.set(number < SETS || at + 32 < SLOTS_IN_PIECE);
+            mend_each(link, set(number), SLOTS_IN_PIECE, at, &one_slot).await?;
         }
     }
     println!(

@@ -91,7 +91,7 @@ pub async fn beat_for_ever(node: Rc<Node>) {
             counters: reading.counters,
             load: NodeLoad {
                 cached_bytes: node.cache.cached_bytes(),
-                undrained_bytes: store.undestaged_bytes(),
+                undestaged_bytes: store.undestaged_bytes(),
                 ..rates
             },
             damaged: store.damaged(MAX_DAMAGED),

@@ -67,7 +67,7 @@ pub enum NodeError {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Class {
     Client,
-    Drain,
+    Destage,
     /// Rebuilding data that has no redundancy left.
     UrgentRepair,
     Repair,

@@ -186,7 +186,7 @@ pub struct NodeLoad {
     /// Promoted data on flash now.
     pub cached_bytes: u64,
     /// Data in the journal that has not reached the slow tier.
-    pub undrained_bytes: u64,
+    pub undestaged_bytes: u64,
 }
 
 macro_rules! counters {

@@ -12,7 +12,7 @@ use weir_wire::node::Class;
 
 pub const CLASSES: [Class; 7] = [
     Class::Client,
-    Class::Drain,
+    Class::Destage,
     Class::UrgentRepair,
     Class::Repair,
     Class::Upkeep,
@@ -102,7 +102,7 @@ impl Shares {
     pub fn shares(&self, is_active: impl Fn(Class) -> bool) -> [f32; CLASSES.len()] {
         let wanted = |class| match class {
             Class::Client => 0.0,
-            Class::Drain => 0.1 + 0.25 * ((self.journal_fill - 0.5) / 0.4).clamp(0.0, 1.0),
+            Class::Destage => 0.1 + 0.25 * ((self.journal_fill - 0.5) / 0.4).clamp(0.0, 1.0),
             Class::UrgentRepair => Urgency::Urgent.share() as f32,
             Class::Repair if is_active(Class::UrgentRepair) => 0.0,
             Class::Repair => Urgency::Normal.share() as f32,

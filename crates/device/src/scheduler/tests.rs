@@ -175,7 +175,7 @@ fn nearby_reads_share_a_seek_but_writes_only_if_they_are_adjacent() {
     assert_eq!(bench.finish(), [vec![1, 4, 3], vec![2], vec![5]]);
 
     for (name, offset) in [(1, 0), (2, 3 * 4096), (3, 4096)] {
-        bench.push(Op::Write, Class::Drain, offset, 4096, name);
+        bench.push(Op::Write, Class::Destage, offset, 4096, name);
     }
     assert_eq!(bench.finish(), [vec![1, 3], vec![2]]);
 }
@@ -195,7 +195,7 @@ fn a_sync_serves_all_who_asked_before_it_began_and_nobody_else() {
     bench.push(Op::Sync, Class::Scrub, 0, 0, 1);
     bench.push(Op::Sync, Class::Client, 0, 0, 2);
     bench.issue();
-    bench.push(Op::Sync, Class::Drain, 0, 0, 3);
+    bench.push(Op::Sync, Class::Destage, 0, 0, 3);
     bench.push(Op::Sync, Class::Client, 0, 0, 4);
     bench.issue();
     assert_eq!(bench.at_device.len(), 1);

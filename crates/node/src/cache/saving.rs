@@ -63,7 +63,7 @@ impl Shard {
         for first in (0..self.layout.saved_pages).step_by(PAGES_PER_READ as usize) {
             let bytes = PAGES_PER_READ.min(self.layout.saved_pages - first) as usize * SAVED_PAGE_BYTES;
             let pages =
-                self.region.device.read(Class::Drain, self.layout.page_offset(first), bytes).await.ok()?;
+                self.region.device.read(Class::Destage, self.layout.page_offset(first), bytes).await.ok()?;
             for page in pages.chunks(SAVED_PAGE_BYTES) {
                 position =
                     self.cache.borrow_mut().restore_page(position, self.layout.salt(), page, length_of)?;

@@ -66,7 +66,7 @@ impl Shard {
             self.layout.toggle_mask(run.piece, run.first, &mut buffer[from..]);
         }
         buffer.extend_from_slice(&after);
-        self.region.device.write(Class::Drain, pages.start, vec![buffer.freeze()]).await
+        self.region.device.write(Class::Destage, pages.start, vec![buffer.freeze()]).await
     }
 
     /// These `bytes` of the slot at `address`, or as many zeros if nothing is kept there.
@@ -76,6 +76,6 @@ impl Shard {
         if count == 0 || address.is_none_or(|address| self.cache.borrow().is_free(address)) {
             return Ok(Bytes::from_static(&ZEROS[..count]));
         }
-        Ok(self.region.device.read(Class::Drain, bytes.start, count).await?.freeze())
+        Ok(self.region.device.read(Class::Destage, bytes.start, count).await?.freeze())
     }
 }

@@ -42,7 +42,7 @@ impl Store {
         loop {
             disk.work.until(|| disk.checkpoint_is_due.take()).await;
             // The device remembers a failure, and the next checkpoint takes the same records.
-            let _ = self.checkpoint(&disk, Class::Drain).await;
+            let _ = self.checkpoint(&disk, Class::Destage).await;
         }
     }
 

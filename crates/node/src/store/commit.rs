@@ -406,7 +406,7 @@ impl Store {
             self.host.spawn(async move {
                 if let Ok(device) = journal.permit().and_then(|permit| journal.for_writing(permit)) {
                     let _ = device
-                        .write_durably(Class::Drain, geometry.segment_offset(segment), vec![summary])
+                        .write_durably(Class::Destage, geometry.segment_offset(segment), vec![summary])
                         .await;
                 }
             });

@@ -80,13 +80,13 @@ impl Store {
             let journal = self.journal().ok_or_else(|| io::Error::other("the journal has been given up"))?;
             journal
                 .for_reading()?
-                .read(Class::Drain, start, place(&slots[slots.len() - 1]) + SLOT_BYTES)
+                .read(Class::Destage, start, place(&slots[slots.len() - 1]) + SLOT_BYTES)
                 .await
         };
         let Ok(mut bytes) = read.await else {
             // If a sector is bad, the piece is rebuilt elsewhere and deleted here, which frees the segment too.
             for slot in slots {
-                let _ = self.verify(slot.piece, slot.index..slot.index + 1, Class::Drain).await;
+                let _ = self.verify(slot.piece, slot.index..slot.index + 1, Class::Destage).await;
             }
             return Vec::new();
         };

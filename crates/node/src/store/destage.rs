@@ -168,7 +168,7 @@ impl Store {
             PageWrite::new(step.piece, piece.ok_or(NodeError::Closed)?, step.slots.clone(), LastPage::Pad)
         };
         let written =
-            self.write_pages((disk, permit), write, slot_before, fetched.slots.clone(), Class::Drain).await;
+            self.write_pages((disk, permit), write, slot_before, fetched.slots.clone(), Class::Destage).await;
         written.map(|()| fetched).map_err(|_| NodeError::DiskFailed)
     }
 
@@ -198,10 +198,10 @@ impl Store {
 
     /// Slots that are damaged are written as they are, and go on failing their checksums.
     async fn fetch_to_destage(&self, piece: PieceId, slots: Range<u32>) -> Result<Fetched, NodeError> {
-        match self.fetch(piece, slots.clone(), Class::Drain.into()).await {
+        match self.fetch(piece, slots.clone(), Class::Destage.into()).await {
             Err(NodeError::DiskFailed) => {
-                self.verify(piece, slots.clone(), Class::Drain).await?;
-                self.fetch(piece, slots, Class::Drain.into()).await
+                self.verify(piece, slots.clone(), Class::Destage).await?;
+                self.fetch(piece, slots, Class::Destage.into()).await
             }
             outcome => outcome,
         }
@@ -249,5 +249,5 @@ fn slots_to_destage(piece: &Piece) -> Range<u32> {
 
 async fn sync(disk: &Disk, permit: Option<WritePermit>) -> io::Result<()> {
     let permit = permit.ok_or_else(|| io::Error::other("nothing was written"))?;
-    disk.for_writing(permit)?.sync(Class::Drain).await
+    disk.for_writing(permit)?.sync(Class::Destage).await
 }

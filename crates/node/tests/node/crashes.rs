@@ -216,7 +216,7 @@ impl History {
     fn check_that_no_space_has_leaked(&self) {
         self.rig.settle(&[], &self.pieces.keys().copied().collect::<Vec<_>>());
         self.rig.world.run_for(SECOND);
-        assert_eq!(self.rig.next_heartbeat().load.undrained_bytes, 0);
+        assert_eq!(self.rig.next_heartbeat().load.undestaged_bytes, 0);
         self.rig.assert_is_empty();
     }
 }

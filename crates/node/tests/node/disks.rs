@@ -122,7 +122,7 @@ fn dead_flash_costs_only_what_had_not_left_it_and_the_node_goes_on_storing_whole
     rig.flash().fail();
     assert_eq!(rig.append(20, 20, 10..11), Err(NodeError::DiskFailed));
     let heartbeat = rig.next_heartbeat();
-    assert_eq!((heartbeat.trouble, heartbeat.disks.lacks_journal), (None, true));
+    assert_eq!((heartbeat.trouble, heartbeat.disks.refuses_new_data), (None, true));
     assert_eq!(rig.fence(20, rig.incarnation()), Err(NodeError::DiskFailed));
 
     rig.put(10, 10).unwrap();

@@ -83,7 +83,7 @@ fn a_slot_that_is_written_warm_or_read_hot_stays_on_flash_unless_it_is_invalidat
     assert_eq!(rig.call(&Invalidate { ranges }), [Heat::of_reads(9), Heat::COLD]);
     rig.settle(&[(1, 7)], &[]);
     rig.world.run_for(30 * SECOND);
-    assert_eq!(rig.next_heartbeat().load.undrained_bytes, 0);
+    assert_eq!(rig.next_heartbeat().load.undestaged_bytes, 0);
     let listed = rig.call(&ListHeat { piece: PieceId(1) });
     assert_eq!(listed, [(0, Heat::of_reads(9)), (4, HOT), (6, Heat::UNREAD)]);
     assert!(is_on_flash(&rig, 1, 4..5) && is_on_flash(&rig, 1, 6..7));

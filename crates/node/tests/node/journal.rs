@@ -80,7 +80,7 @@ fn in_a_large_journal_what_is_deleted_soon_never_reaches_a_spindle() {
     rig.process.lose_power();
     rig.restart();
     rig.world.run_for(60 * SECOND);
-    assert_eq!(rig.next_heartbeat().load.undrained_bytes, 0);
+    assert_eq!(rig.next_heartbeat().load.undestaged_bytes, 0);
     rig.read(0, 0..PIECE_SLOTS).unwrap();
 }
 

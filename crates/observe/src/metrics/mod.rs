@@ -96,9 +96,9 @@ fn node_load(sheet: &mut Sheet, load: &NodeLoad) {
     );
     sheet.gauge("node_cached_bytes", "Promoted data on flash.", load.cached_bytes as f64);
     sheet.gauge(
-        "node_undrained_bytes",
+        "node_undestaged_bytes",
         "Data in the journal that has not reached the slow tier.",
-        load.undrained_bytes as f64,
+        load.undestaged_bytes as f64,
     );
 }
 

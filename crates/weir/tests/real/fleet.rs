@@ -86,7 +86,7 @@ fn a_scrub_finds_rot_and_has_it_mended() {
     };
     cluster.await_status("n0's journal is on its slow tier", |status| {
         let written = status["counters"]["slow_written_bytes"].as_u64().unwrap();
-        written >= 32 << 20 && node(status, "n0")["load"]["undrained_bytes"] == 0
+        written >= 32 << 20 && node(status, "n0")["load"]["undestaged_bytes"] == 0
     });
     assert!(rot() > 0);
 

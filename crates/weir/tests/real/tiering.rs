@@ -41,7 +41,7 @@ fn a_hot_block_is_on_the_flash_nearest_its_reader_and_follows_when_the_reader_mo
     written.unwrap();
     let status = cluster.await_status("the journals are on the slow tier", |status| {
         let written = status["counters"]["slow_written_bytes"].as_u64().unwrap();
-        written >= 3 << 16 && NODES.iter().all(|name| node(status, name)["load"]["undrained_bytes"] == 0)
+        written >= 3 << 16 && NODES.iter().all(|name| node(status, name)["load"]["undestaged_bytes"] == 0)
     });
 
     // The log's first extent has the first block.
