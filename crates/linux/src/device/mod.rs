@@ -4,79 +4,90 @@
 //! threads if it does not, so the loop never waits for a disk. A file in memory (tmpfs) has no disk to wait for, and
 //! its small requests are done on the spot.
 
+mod io_threads;
 mod open;
 mod request;
 mod ring;
 #[cfg(test)]
 mod tests;
 
-use std::cell::OnceCell;
+use std::cell::Cell;
 use std::io;
 use std::rc::Rc;
 use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
 use futures::TryFutureExt;
-use weir_host::MAX_INLINE_BYTES;
 use weir_host::device::{BlockDevice, Completion, Devices, Durability, aligned_buffer, is_aligned};
+use weir_host::{Host, MAX_INLINE_BYTES};
 
+use self::io_threads::IoThreads;
 use self::open::{Backing, OpenDevice};
 use self::request::Request;
 use self::ring::Ring;
 
 /// How requests reach the kernel.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum IoEngine {
-    /// io_uring if the kernel allows it, and otherwise the pool.
-    #[default]
-    Auto,
+    /// The pool is used all the same if the kernel does not allow io_uring.
+    Uring {
+        /// How many more threads may submit requests when the loop is short of processor time.
+        io_threads: usize,
+    },
     ThreadPool,
 }
 
 /// This machine's devices, for the loop of the calling thread.
-pub fn devices(engine: IoEngine) -> Rc<dyn Devices> {
-    Rc::new(RealDevices { engine, ring: OnceCell::new() })
+pub fn devices(host: &Host, engine: IoEngine) -> Rc<dyn Devices> {
+    let rings = match engine {
+        IoEngine::Uring { io_threads } => Ring::start()
+            .inspect_err(|error| tracing::warn!(%error, "cannot use io_uring; using a pool of threads"))
+            .ok()
+            .map(|own| Rc::new(Rings { own, others: IoThreads::new(host, io_threads) })),
+        IoEngine::ThreadPool => None,
+    };
+    Rc::new(RealDevices { rings, opened: Cell::new(0) })
+}
+
+struct Rings {
+    own: Rc<Ring>,
+    others: IoThreads,
 }
 
 struct RealDevices {
-    engine: IoEngine,
-    ring: OnceCell<Option<Rc<Ring>>>,
-}
-
-impl RealDevices {
-    fn ring(&self) -> Option<Rc<Ring>> {
-        let start = || {
-            let ring = (self.engine == IoEngine::Auto).then(Ring::start)?;
-            ring.inspect_err(|error| tracing::warn!(%error, "cannot use io_uring; using a thread pool")).ok()
-        };
-        self.ring.get_or_init(start).clone()
-    }
+    rings: Option<Rc<Rings>>,
+    opened: Cell<usize>,
 }
 
 impl Devices for RealDevices {
     fn open(&self, path: &str, file_bytes: Option<u64>) -> Completion<Rc<dyn BlockDevice>> {
-        let (path, ring) = (path.to_owned(), self.ring());
+        let (path, rings, nth) =
+            (path.to_owned(), self.rings.clone(), self.opened.replace(self.opened.get() + 1));
         let opening = in_pool(move || open::open(path.as_ref(), file_bytes));
-        Box::pin(opening.map_ok(|device| Rc::new(RealDevice { device: Arc::new(device), ring }) as _))
+        Box::pin(
+            opening.map_ok(move |device| Rc::new(RealDevice { device: Arc::new(device), rings, nth }) as _),
+        )
     }
 }
 
 struct RealDevice {
     device: Arc<OpenDevice>,
-    ring: Option<Rc<Ring>>,
+    rings: Option<Rc<Rings>>,
+    nth: usize,
 }
 
 impl RealDevice {
     /// Starts the request, whether or not the future is ever polled.
     fn start<T: 'static>(&self, request: Request, outcome: fn(Request) -> T) -> Completion<T> {
         let device = &self.device;
-        match (&self.ring, device.backing) {
-            (_, Backing::Memory) if request.remaining_bytes() <= MAX_INLINE_BYTES => {
+        match (&self.rings, device.backing) {
+            (_, Backing::Memory) if request.remaining_bytes() < MAX_INLINE_BYTES => {
                 Box::pin(std::future::ready(request.perform(&device.file).map(outcome)))
             }
-            (Some(ring), Backing::Block | Backing::File) => {
-                Box::pin(ring.push(device.clone(), request).map_ok(outcome))
-            }
+            (Some(rings), Backing::Block | Backing::File) => match rings.others.thread_for(self.nth) {
+                Some(thread) => Box::pin(thread.push(device.clone(), request).map_ok(outcome)),
+                None => Box::pin(rings.own.push(device.clone(), request).map_ok(outcome)),
+            },
             _ => {
                 let device = device.clone();
                 Box::pin(in_pool(move || request.perform(&device.file)).map_ok(outcome))

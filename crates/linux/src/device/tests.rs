@@ -12,9 +12,9 @@ const SIZE: u64 = 64 << 20;
 
 fn with_each_engine(test: impl AsyncFn(Rc<dyn Devices>, &Path)) {
     for root in [std::env::temp_dir(), "/dev/shm".into()] {
-        for engine in [IoEngine::Auto, IoEngine::ThreadPool] {
+        for engine in [IoEngine::Uring { io_threads: 1 }, IoEngine::ThreadPool] {
             let scratch = tempfile::tempdir_in(&root).unwrap();
-            crate::run(async |_| test(devices(engine), scratch.path()).await).unwrap();
+            crate::run(async |host| test(devices(&host, engine), scratch.path()).await).unwrap();
         }
     }
 }
@@ -64,6 +64,28 @@ fn more_requests_than_the_ring_holds_all_complete_even_if_their_futures_are_drop
 }
 
 #[test]
+fn requests_that_are_handed_to_another_thread_get_their_own_bytes() {
+    let scratch = tempfile::tempdir().unwrap();
+    let test = async |host: Host| {
+        let device = Arc::new(open::open(&scratch.path().join("disk"), Some(SIZE)).unwrap());
+        let threads = IoThreads::new(&host, 1);
+        let round_trips = (0..1000).map(async |number| {
+            let (thread, offset) = (threads.started(0).unwrap(), number * PAGE_BYTES as u64);
+            let parts = [page(number as u8)].into();
+            thread
+                .push(device.clone(), Request::Write { offset, parts, durability: Durability::AtNextSync })
+                .await?;
+            let read =
+                Request::Read { offset, bytes: PAGE_BYTES, into: aligned_buffer(PAGE_BYTES), is_file: true };
+            assert_eq!(thread.push(device.clone(), read).await?.into_buffer(), page(number as u8));
+            io::Result::Ok(())
+        });
+        try_join_all(round_trips).await.unwrap();
+    };
+    crate::run(test).unwrap();
+}
+
+#[test]
 fn a_file_takes_space_only_as_it_is_written_and_is_sized_by_its_length() {
     with_each_engine(async |devices, scratch| {
         let device = create(&*devices, scratch).await.unwrap();
@@ -81,8 +103,8 @@ fn a_file_takes_space_only_as_it_is_written_and_is_sized_by_its_length() {
 #[test]
 fn a_device_that_is_in_use_or_missing_is_refused() {
     let scratch = tempfile::tempdir().unwrap();
-    let test = async |_| {
-        let devices = devices(IoEngine::Auto);
+    let test = async |host| {
+        let devices = devices(&host, IoEngine::ThreadPool);
         let _first = create(&*devices, scratch.path()).await.unwrap();
         let kind = |outcome: io::Result<_>| outcome.err().map(|error| error.kind());
         assert_eq!(kind(create(&*devices, scratch.path()).await), Some(io::ErrorKind::ResourceBusy));

@@ -48,6 +48,9 @@ pub struct Node {
     /// Use a pool of threads for the disks, even if the kernel allows io_uring
     #[arg(long, env = "WEIR_NO_IO_URING")]
     no_io_uring: bool,
+    /// The most threads that submit disk requests when the node's own is short of time [default: half the cores, up to 4]
+    #[arg(long, env = "WEIR_IO_THREADS", value_name = "N")]
+    io_threads: Option<usize>,
 
     /// In place of disks: keep everything in files, in slow/ and flash/ under this directory
     #[arg(long, help_heading = STAND_INS, requires_all = ["capacity", "flash"], conflicts_with_all = ["slow_disk", "flash_disk"])]
@@ -72,6 +75,8 @@ pub struct Node {
     flash_bandwidth: Size,
 }
 
+const CORES_PER_IO_THREAD: usize = 2;
+const USUAL_MAX_IO_THREADS: usize = 4;
 const STAND_INS: &str = "Stand-in disks";
 
 #[derive(Clone)]
@@ -107,8 +112,10 @@ impl Node {
             // The files in its own directory are the node's, however they have been damaged.
             format_foreign: self.overwrite || self.dir.is_some(),
         };
-        let devices =
-            weir_linux::devices(if self.no_io_uring { IoEngine::ThreadPool } else { IoEngine::Auto });
+        let io_threads =
+            self.io_threads.unwrap_or((host.cores() / CORES_PER_IO_THREAD).min(USUAL_MAX_IO_THREADS));
+        let engine = if self.no_io_uring { IoEngine::ThreadPool } else { IoEngine::Uring { io_threads } };
+        let devices = weir_linux::devices(&host, engine);
         match weir_node::run_monitored(host, config, devices, monitor).await? {}
     }
 
