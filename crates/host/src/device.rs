@@ -7,7 +7,7 @@
 use std::io;
 use std::rc::Rc;
 
-use bytes::{Buf, Bytes, BytesMut};
+use bytes::{Bytes, BytesMut};
 use futures::future::LocalBoxFuture;
 
 /// The unit of writes and discards, and the alignment of buffers. No supported device has a larger sector.
@@ -59,9 +59,8 @@ pub enum Durability {
 pub fn aligned_buffer(bytes: usize) -> BytesMut {
     let mut buffer = BytesMut::with_capacity(bytes + PAGE_BYTES - 1);
     let padding = buffer.as_ptr().addr().wrapping_neg() % PAGE_BYTES;
-    buffer.resize(padding, 0);
-    buffer.advance(padding);
-    buffer
+    // Splitting the spare capacity does not touch the padding.
+    buffer.split_off(padding)
 }
 
 /// Whether `part` starts and ends on a page boundary in memory.

@@ -14,7 +14,7 @@ const READ_AHEAD_BYTES: usize = 64 << 10;
 /// What is read ahead of a message is copied once its length is known. From this size up, that costs more than a
 /// system call. So after such a message, only about a header is read ahead.
 const LARGE_MESSAGE_BYTES: usize = 24 << 10;
-const GLIMPSE_BYTES: usize = 256;
+const HEADER_AHEAD_BYTES: usize = 256;
 
 pub struct Inbox {
     stream: Rc<dyn Stream>,
@@ -55,7 +55,7 @@ impl Inbox {
         let missing = bytes.saturating_sub(self.buffer.len());
         let is_large = bytes >= LARGE_MESSAGE_BYTES;
         let follows_large = std::mem::replace(&mut self.follows_large_message, is_large);
-        let ahead = if is_large || follows_large { GLIMPSE_BYTES } else { READ_AHEAD_BYTES };
+        let ahead = if is_large || follows_large { HEADER_AHEAD_BYTES } else { READ_AHEAD_BYTES };
         let wanted = if self.buffer.capacity() >= bytes { missing } else { missing + ahead };
         let (stream, buffer) = (&self.stream, &mut self.buffer);
         let read = |cx: &mut Context<'_>| match is_large {

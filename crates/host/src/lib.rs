@@ -5,12 +5,12 @@
 
 mod alarms;
 mod backoff;
+mod connection_quota;
 pub mod device;
+mod handshake_limiter;
 mod inbox;
-mod lobby;
 pub mod net;
 mod outbox;
-mod seats;
 mod signal;
 mod thread;
 mod time;
@@ -24,14 +24,14 @@ use std::time::Duration;
 
 pub use alarms::{AlarmId, Alarms};
 pub use backoff::Backoff;
+pub use connection_quota::{ConnectionPermit, ConnectionQuota, QuotaExceeded};
 use futures::FutureExt;
 use futures::future::{AbortHandle, LocalBoxFuture, abortable};
+pub use handshake_limiter::HandshakeLimiter;
 pub use inbox::Inbox;
-pub use lobby::Lobby;
 pub use outbox::Outbox;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
-pub use seats::{NoSeat, Seat, Seats};
 pub use signal::{SharedSignal, Signal};
 pub use thread::{Remote, ThreadEnded, ThreadMain};
 pub use time::{Instant, Sleep, TimedOut};
@@ -55,12 +55,12 @@ pub trait Platform: net::Network {
     /// The processor time that this thread has used.
     fn busy_time(&self) -> Duration;
 
-    /// Says how many independent streams of requests the role has been serving. For a crowd, the platform may
+    /// Says how many independent streams of requests the role has been serving. If they are many, the platform may
     /// add a fraction of a millisecond to each request to spend less processor time on all.
     fn note_streams(&self, _streams: usize) {}
 
-    /// Whether a crowd is leaving this thread little time to spare, so that work which can wait should.
-    fn is_stretched(&self) -> bool {
+    /// Whether many streams are leaving this thread little time to spare, so that work which can wait should.
+    fn is_saturated(&self) -> bool {
         false
     }
 
@@ -121,7 +121,7 @@ impl Host {
     }
 
     /// Does `work`, which copies or checks `bytes`: at once if they are few, and otherwise on another thread.
-    pub async fn pass_over<T: Send + 'static>(
+    pub async fn offload_if_large<T: Send + 'static>(
         &self,
         bytes: usize,
         work: impl FnOnce() -> T + Send + 'static,

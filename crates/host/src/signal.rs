@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 #[derive(Default)]
 pub struct Signal(RefCell<SmallVec<[Waker; 1]>>);
 
-/// Repeats are looked for only among this many recent waiters, so that a crowd is not quadratic.
+/// Repeats are looked for only among this many recent waiters, so that many waiters do not take quadratic time.
 const RECENT_WAITERS: usize = 8;
 
 impl Signal {

@@ -50,7 +50,7 @@ impl Clock {
     }
 
     /// Arming resets its count, so it need not be read.
-    pub fn bell(&self) -> &OwnedFd {
+    pub fn doorbell(&self) -> &OwnedFd {
         &self.timer
     }
 
@@ -66,7 +66,7 @@ impl Clock {
         self.alarms.borrow().earliest()
     }
 
-    /// Sees to it that the bell rings by the next alarm. False if one is due already.
+    /// Sees to it that the doorbell rings by the next alarm. False if one is due already.
     pub fn prepare_to_wait(&self) -> bool {
         let Some(next) = self.earliest() else { return true };
         let now = now();

@@ -1,4 +1,4 @@
-//! The loop: run the tasks that are ready, perhaps nap, look at sockets, mail and alarms, and begin again.
+//! The loop: run the tasks that are ready, perhaps pause, look at sockets, mail and alarms, and begin again.
 
 use std::cell::{Cell, RefCell};
 use std::io;
@@ -11,18 +11,18 @@ use std::time::Duration;
 use futures::future::LocalBoxFuture;
 use weir_host::Instant;
 
+use crate::affinity::Affinity;
 use crate::clock::{self, Clock};
+use crate::coalescing::Coalescer;
 use crate::mailbox::Mailbox;
-use crate::nap::Napper;
 use crate::poller::Poller;
-use crate::shelter::Shelter;
 use crate::tasks::Tasks;
 use crate::wake;
 
 /// Tasks that keep each other ready are interrupted after this long, for a look at the sockets.
 const LONGEST_TURN: Duration = Duration::from_micros(500);
 const POLLS_PER_CLOCK_READING: u32 = 16;
-/// By default Linux lets a sleep run 50 µs over, which is much of a nap.
+/// By default Linux lets a sleep run 50 µs over, which is much of a pause.
 const TIMER_SLACK_NANOS: u64 = 1000;
 
 thread_local!(static CURRENT: RefCell<Weak<EventLoop>> = const { RefCell::new(Weak::new()) });
@@ -32,7 +32,7 @@ pub struct EventLoop {
     mailbox: Mailbox,
     pub poller: Rc<Poller>,
     pub clock: Clock,
-    pub napper: RefCell<Napper>,
+    pub coalescer: RefCell<Coalescer>,
     /// An answer is expected by then, so the loop polls for it and does not sleep.
     pub awake_until: Cell<Instant>,
 }
@@ -41,11 +41,11 @@ impl EventLoop {
     /// Makes it the loop of the calling thread.
     pub fn new() -> io::Result<Rc<Self>> {
         let (mailbox, clock) = (Mailbox::new()?, Clock::new()?);
-        let poller = Rc::new(Poller::new([mailbox.bell(), clock.bell()])?);
-        let (tasks, napper, awake_until) = Default::default();
+        let poller = Rc::new(Poller::new([mailbox.doorbell(), clock.doorbell()])?);
+        let (tasks, coalescer, awake_until) = Default::default();
         rustix::thread::set_current_timer_slack(NonZero::new(TIMER_SLACK_NANOS))?;
         wake::adopt(mailbox.owner);
-        let events = Rc::new(Self { tasks, mailbox, poller, clock, napper, awake_until });
+        let events = Rc::new(Self { tasks, mailbox, poller, clock, coalescer, awake_until });
         CURRENT.set(Rc::downgrade(&events));
         Ok(events)
     }
@@ -68,7 +68,7 @@ impl EventLoop {
     fn turn_until<T>(&self, main: impl Future<Output = T>) -> T {
         let (mut main, main_id) = (pin!(main), self.tasks.reserve());
         wake::make_ready(main_id);
-        let (mut began, mut shelter) = (clock::now(), Shelter::default());
+        let (mut began, mut affinity) = (clock::now(), Affinity::default());
         loop {
             for (task, polls) in std::iter::from_fn(wake::next_ready).zip(1..) {
                 let waker = wake::waker(self.mailbox.owner, task);
@@ -82,8 +82,8 @@ impl EventLoop {
                     break;
                 }
             }
-            if self.napper.borrow().has_crowd() {
-                shelter.review(began);
+            if self.coalescer.borrow().has_many_streams() {
+                affinity.review(began);
             }
             began = self.find_work(began);
         }
@@ -94,13 +94,14 @@ impl EventLoop {
         let now = clock::now();
         let is_idle =
             !wake::any_ready() && !self.poller.has_yielded_readers() && now >= self.awake_until.get();
-        let nap = self.napper.borrow_mut().end_turn(began, now, self.clock.earliest());
-        if let Some(nap) = nap.filter(|_| is_idle) {
-            clock::sleep(nap);
+        let pause = self.coalescer.borrow_mut().end_turn(began, now, self.clock.earliest());
+        if let Some(pause) = pause.filter(|_| is_idle) {
+            clock::sleep(pause);
+            self.coalescer.borrow_mut().note_overrun(clock::now() - (now + pause));
         }
         let may_wait = is_idle && self.clock.prepare_to_wait() && self.mailbox.prepare_to_wait();
         let messages = self.poller.look(may_wait);
-        self.napper.borrow_mut().note_messages(messages);
+        self.coalescer.borrow_mut().note_messages(messages);
         self.mailbox.collect(wake::make_ready);
         // Last, so that after a pause an answer that has come is seen before its timeout.
         self.clock.ring_due()

@@ -1,18 +1,17 @@
 //! The real host: an event loop on each thread, with timers as fine as flash needs.
 
+mod affinity;
+mod auxiliary;
+mod bulk_receive;
+mod bulk_send;
 mod clock;
-mod courier;
+mod coalescing;
 mod device;
 mod event_loop;
-mod loan;
+mod local_transport;
 mod mailbox;
-mod nap;
 mod poller;
-mod porter;
-mod ration;
-mod shelter;
-mod shortcut;
-mod sidecar;
+mod read_budget;
 mod socket;
 mod tasks;
 mod thread;
@@ -31,11 +30,12 @@ use weir_host::{AlarmId, Host, Instant, Platform, ThreadMain};
 
 pub use crate::device::{IoEngine, devices};
 use crate::event_loop::EventLoop;
+pub use crate::local_transport::use_tcp_only;
 
 /// Runs `main` and the tasks that it spawns on this thread, until `main` returns.
 pub fn run<T>(main: impl AsyncFnOnce(Host) -> T) -> io::Result<T> {
     let events = EventLoop::new()?;
-    sidecar::alongside(|| run_on(events, main))
+    auxiliary::with_runtime(|| run_on(events, main))
 }
 
 fn run_on<T>(events: Rc<EventLoop>, main: impl AsyncFnOnce(Host) -> T) -> T {
@@ -62,11 +62,11 @@ impl Platform for Linux {
     }
 
     fn note_streams(&self, streams: usize) {
-        self.events.napper.borrow_mut().streams = streams;
+        self.events.coalescer.borrow_mut().streams = streams;
     }
 
-    fn is_stretched(&self) -> bool {
-        self.events.napper.borrow().is_stretched
+    fn is_saturated(&self) -> bool {
+        self.events.coalescer.borrow().is_saturated
     }
 
     fn stay_awake_until(&self, until: Instant) {

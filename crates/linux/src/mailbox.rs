@@ -25,15 +25,15 @@ pub struct Mailbox {
 
 struct Slot {
     mail: Mutex<Mail>,
-    bell: OwnedFd,
+    doorbell: OwnedFd,
 }
 
 #[derive(Default)]
 struct Mail {
     /// Bounded by what the loop has asked of other threads.
     woken: Vec<TaskId>,
-    /// A loop that is working or napping will look by itself.
-    wants_bell: bool,
+    /// A loop that is working or pausing will look by itself.
+    wants_doorbell: bool,
 }
 
 /// Does nothing if that loop has ended.
@@ -41,10 +41,10 @@ pub fn post(to: LoopId, task: TaskId) {
     let Some(slot) = MAILBOXES.read().expect(UNPOISONED).get(&to).cloned() else { return };
     let mut mail = slot.mail();
     mail.woken.push(task);
-    if std::mem::take(&mut mail.wants_bell) {
+    if std::mem::take(&mut mail.wants_doorbell) {
         drop(mail);
         // Each write is an edge for the poller, so the count is never read. It would take ages to overflow.
-        let _ = rustix::io::write(&slot.bell, &1u64.to_ne_bytes());
+        let _ = rustix::io::write(&slot.doorbell, &1u64.to_ne_bytes());
     }
 }
 
@@ -57,27 +57,29 @@ impl Slot {
 impl Mailbox {
     pub fn new() -> io::Result<Self> {
         static NEXT: AtomicU32 = AtomicU32::new(0);
-        let bell = eventfd(0, EventfdFlags::NONBLOCK | EventfdFlags::CLOEXEC)?;
-        let (owner, slot) =
-            (LoopId(NEXT.fetch_add(1, Ordering::Relaxed)), Arc::new(Slot { mail: Mutex::default(), bell }));
+        let doorbell = eventfd(0, EventfdFlags::NONBLOCK | EventfdFlags::CLOEXEC)?;
+        let (owner, slot) = (
+            LoopId(NEXT.fetch_add(1, Ordering::Relaxed)),
+            Arc::new(Slot { mail: Mutex::default(), doorbell }),
+        );
         MAILBOXES.write().expect(UNPOISONED).insert(owner, slot.clone());
         Ok(Self { owner, slot })
     }
 
-    pub fn bell(&self) -> &OwnedFd {
-        &self.slot.bell
+    pub fn doorbell(&self) -> &OwnedFd {
+        &self.slot.doorbell
     }
 
-    /// Asks for the bell to be rung at the next post. False if there is mail already.
+    /// Asks for the doorbell to be rung at the next post. False if there is mail already.
     pub fn prepare_to_wait(&self) -> bool {
         let mut mail = self.slot.mail();
-        mail.wants_bell = mail.woken.is_empty();
-        mail.wants_bell
+        mail.wants_doorbell = mail.woken.is_empty();
+        mail.wants_doorbell
     }
 
     pub fn collect(&self, wake: impl FnMut(TaskId)) {
         let mut mail = self.slot.mail();
-        mail.wants_bell = false;
+        mail.wants_doorbell = false;
         mail.woken.drain(..).for_each(wake);
     }
 }

@@ -17,7 +17,7 @@ const MAX_EVENTS: usize = 1024;
 const INPUT: EventFlags = EventFlags::IN.union(EventFlags::RDHUP).union(EventFlags::ET);
 const BROKEN: EventFlags = EventFlags::HUP.union(EventFlags::ERR);
 /// The key of whatever only ends a wait.
-const BELL: u64 = u64::MAX;
+const DOORBELL: u64 = u64::MAX;
 
 pub struct Poller {
     epoll: OwnedFd,
@@ -38,10 +38,10 @@ struct Readiness {
 }
 
 impl Poller {
-    pub fn new(bells: [&OwnedFd; 2]) -> io::Result<Self> {
+    pub fn new(doorbells: [&OwnedFd; 2]) -> io::Result<Self> {
         let epoll = epoll::create(CreateFlags::CLOEXEC)?;
-        for bell in bells {
-            epoll::add(&epoll, bell, EventData::new_u64(BELL), INPUT)?;
+        for doorbell in doorbells {
+            epoll::add(&epoll, doorbell, EventData::new_u64(DOORBELL), INPUT)?;
         }
         let (sockets, yielded) = Default::default();
         Ok(Self { epoll, events: Vec::with_capacity(MAX_EVENTS).into(), sockets, yielded })

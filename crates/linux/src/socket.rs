@@ -12,23 +12,21 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
-use futures::FutureExt;
 use futures::future::{Either, LocalBoxFuture, select};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::{Errno, retry_on_intr};
 use rustix::ioctl::{Getter, Opcode, ioctl};
 use rustix::net::{AddressFamily, RecvFlags, SendAncillaryBuffer, SendFlags, Shutdown, sockopt};
 use tokio::net::{TcpListener, TcpStream, UnixListener, UnixStream};
-use tokio::sync::oneshot;
 use weir_host::MAX_INLINE_BYTES;
 use weir_host::net::{Detached, Listener, Network, Stream, slices_of, sole_owner};
 
+use crate::bulk_receive::BulkReceive;
+use crate::bulk_send::BulkSend;
 use crate::event_loop::EventLoop;
-use crate::loan::Loan;
 use crate::poller::Watched;
-use crate::porter::Porter;
-use crate::ration::{RATION_BYTES, Ration};
-use crate::{Linux, courier, shortcut};
+use crate::read_budget::{READ_BUDGET_BYTES, ReadBudget};
+use crate::{Linux, local_transport};
 
 /// Thousands of VMs may connect at once, after a restart.
 const BACKLOG: i32 = 4096;
@@ -36,7 +34,7 @@ const BACKLOG: i32 = 4096;
 const KEEPALIVE: Duration = Duration::from_secs(30);
 
 const UNIX_BUFFER_BYTES: usize = 2 << 20;
-const LANDING_BYTES: usize = 64 << 10;
+const BOUNCE_BUFFER_BYTES: usize = 64 << 10;
 
 impl Network for Linux {
     fn connect(&self, address: &str) -> LocalBoxFuture<'static, io::Result<Rc<dyn Stream>>> {
@@ -44,8 +42,8 @@ impl Network for Linux {
         Box::pin(async move {
             if address.contains('/') {
                 Socket::unix(&events, UnixStream::connect(address).await?)
-            } else if let Some(shortcut) = shortcut::connect(&address).await {
-                Socket::unix(&events, shortcut)
+            } else if let Some(local) = local_transport::connect(&address).await {
+                Socket::unix(&events, local)
             } else {
                 Socket::tcp(&events, TcpStream::connect(address).await?)
             }
@@ -56,13 +54,16 @@ impl Network for Linux {
         let events = self.events.clone();
         if address.contains('/') {
             remove_abandoned_socket(address)?;
-            return Ok(Box::new(Listening { events, door: Door::Unix(UnixListener::bind(address)?) }));
+            return Ok(Box::new(Listening {
+                events,
+                listeners: Listeners::Unix(UnixListener::bind(address)?),
+            }));
         }
         let listener = std::net::TcpListener::bind(address)?;
         rustix::net::listen(&listener, BACKLOG)?;
         listener.set_nonblocking(true)?;
-        let shortcut = shortcut::listen(listener.local_addr()?)?;
-        Ok(Box::new(Listening { events, door: Door::Tcp(TcpListener::from_std(listener)?, shortcut) }))
+        let local = local_transport::listen(listener.local_addr()?)?;
+        Ok(Box::new(Listening { events, listeners: Listeners::Tcp(TcpListener::from_std(listener)?, local) }))
     }
 }
 
@@ -76,10 +77,10 @@ fn remove_abandoned_socket(path: &str) -> io::Result<()> {
 
 struct Listening {
     events: Rc<EventLoop>,
-    door: Door,
+    listeners: Listeners,
 }
 
-enum Door {
+enum Listeners {
     Tcp(TcpListener, Option<UnixListener>),
     Unix(UnixListener),
 }
@@ -88,15 +89,15 @@ impl Listener for Listening {
     fn accept(&self) -> LocalBoxFuture<'_, io::Result<Rc<dyn Stream>>> {
         let events = &self.events;
         Box::pin(async move {
-            match &self.door {
-                Door::Tcp(listener, None) => Socket::tcp(events, listener.accept().await?.0),
-                Door::Tcp(listener, Some(shortcut)) => {
-                    match select(pin!(listener.accept()), pin!(shortcut.accept())).await {
+            match &self.listeners {
+                Listeners::Tcp(listener, None) => Socket::tcp(events, listener.accept().await?.0),
+                Listeners::Tcp(listener, Some(local)) => {
+                    match select(pin!(listener.accept()), pin!(local.accept())).await {
                         Either::Left((accepted, _)) => Socket::tcp(events, accepted?.0),
                         Either::Right((accepted, _)) => Socket::unix(events, accepted?.0),
                     }
                 }
-                Door::Unix(listener) => Socket::unix(events, listener.accept().await?.0),
+                Listeners::Unix(listener) => Socket::unix(events, listener.accept().await?.0),
             }
         })
     }
@@ -105,13 +106,11 @@ impl Listener for Listening {
 pub type Sent = Result<usize, Errno>;
 
 struct Socket {
-    events: Rc<EventLoop>,
     watched: Watched,
-    with_courier: RefCell<Option<oneshot::Receiver<Sent>>>,
-    porter: Porter,
+    bulk_send: BulkSend,
     is_tcp: bool,
-    loan: Loan,
-    reads: Ration,
+    bulk_receive: BulkReceive,
+    reads: ReadBudget,
 }
 
 impl Socket {
@@ -133,21 +132,19 @@ impl Socket {
     }
 
     fn adopt(events: &Rc<EventLoop>, fd: OwnedFd) -> io::Result<Rc<dyn Stream>> {
-        let (with_courier, porter, loan, reads) = Default::default();
+        let (bulk_send, bulk_receive, reads) = Default::default();
         Ok(Rc::new(Self {
-            events: events.clone(),
             is_tcp: sockopt::socket_domain(&fd)? != AddressFamily::UNIX,
             watched: events.poller.watch(fd.into())?,
-            with_courier,
-            porter,
-            loan,
+            bulk_send,
+            bulk_receive,
             reads,
         }))
     }
 
     /// TCP puts a receive to sleep while a send is under way, even on a socket that does not block.
     fn is_held(&self) -> bool {
-        self.is_tcp && self.porter.is_engaged()
+        self.is_tcp && self.bulk_send.is_engaged()
     }
 
     /// Repeats `attempt` whenever there may be room, until it has found some.
@@ -174,14 +171,14 @@ fn receive(
     wanted_bytes: usize,
     most_bytes: usize,
 ) -> Result<(usize, usize), Errno> {
-    thread_local!(static LANDING: RefCell<Vec<u8>> = RefCell::new(vec![0; LANDING_BYTES]));
+    thread_local!(static BOUNCE_BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; BOUNCE_BUFFER_BYTES]));
     if into.capacity() == 0 {
         // Most of what arrives is small. Copying it from a buffer that is always in the processor's cache costs
         // less than making room for the most that could come.
-        return LANDING.with_borrow_mut(|landing| {
-            let room = wanted_bytes.min(LANDING_BYTES);
-            let (received, _) = rustix::net::recv(fd, &mut landing[..room], RecvFlags::empty())?;
-            *into = BytesMut::from(&landing[..received]);
+        return BOUNCE_BUFFER.with_borrow_mut(|bounce| {
+            let room = wanted_bytes.min(BOUNCE_BUFFER_BYTES);
+            let (received, _) = rustix::net::recv(fd, &mut bounce[..room], RecvFlags::empty())?;
+            *into = BytesMut::from(&bounce[..received]);
             Ok((received, room))
         });
     }
@@ -213,19 +210,23 @@ impl Stream for Socket {
         wanted_bytes: usize,
     ) -> Poll<io::Result<usize>> {
         loop {
-            if let Some(received) = ready!(self.loan.poll_return(cx, &self.watched, into)) {
+            if let Some(received) = ready!(self.bulk_receive.poll_finish(cx, &self.watched, into)) {
                 return Poll::Ready(received);
             }
             ready!(self.watched.poll_input(cx));
             if self.is_held() {
-                self.porter.between_helpings(self.loan.lend(&self.watched, into, wanted_bytes.max(1)));
+                self.bulk_send.between_chunks(self.bulk_receive.begin(
+                    &self.watched,
+                    into,
+                    wanted_bytes.max(1),
+                ));
                 continue;
             }
             if self.reads.has_run_out() {
                 self.watched.yield_to_others(cx);
                 return Poll::Pending;
             }
-            match receive(&self.watched.fd, into, wanted_bytes.max(1), RATION_BYTES) {
+            match receive(&self.watched.fd, into, wanted_bytes.max(1), READ_BUDGET_BYTES) {
                 Ok((received, room)) => {
                     if received < room {
                         // The socket is empty. Asking again just to hear so would double the system calls.
@@ -250,15 +251,15 @@ impl Stream for Socket {
         let much_has_arrived = || {
             rustix::io::ioctl_fionread(&self.watched.fd).is_ok_and(|bytes| bytes > MAX_INLINE_BYTES as u64)
         };
-        let is_free = !self.loan.is_out() && !self.is_held();
+        let is_free = !self.bulk_receive.is_under_way() && !self.is_held();
         if missing_bytes > MAX_INLINE_BYTES && is_free && much_has_arrived() {
-            tokio::task::spawn_blocking(self.loan.lend(&self.watched, into, missing_bytes));
+            tokio::task::spawn_blocking(self.bulk_receive.begin(&self.watched, into, missing_bytes));
         }
         self.poll_read(cx, into, missing_bytes)
     }
 
     fn is_behind(&self) -> bool {
-        self.loan.is_out() || self.watched.has_input()
+        self.bulk_receive.is_under_way() || self.watched.has_input()
     }
 
     fn poll_write(&self, cx: &mut Context<'_>, parts: &[IoSlice<'_>]) -> Poll<io::Result<usize>> {
@@ -266,25 +267,10 @@ impl Stream for Socket {
     }
 
     fn poll_write_shared(&self, cx: &mut Context<'_>, parts: &[Bytes]) -> Poll<io::Result<usize>> {
-        let mut with_courier = self.with_courier.borrow_mut();
-        if with_courier.is_none() {
-            if self.porter.is_engaged() || parts.iter().map(Bytes::len).sum::<usize>() > MAX_INLINE_BYTES {
-                return self.poll_send(cx, |cx| self.porter.poll_send(cx, &self.watched.fd, parts));
-            } else if !self.events.napper.borrow().is_stretched {
-                return self.poll_write(cx, &slices_of(parts));
-            }
+        if self.bulk_send.is_engaged() || parts.iter().map(Bytes::len).sum::<usize>() > MAX_INLINE_BYTES {
+            return self.poll_send(cx, |cx| self.bulk_send.poll_send(cx, &self.watched.fd, parts));
         }
-        self.poll_send(cx, |cx| {
-            let sending = with_courier.get_or_insert_with(|| {
-                let (fd, parts) = (self.watched.fd.clone(), parts.to_vec());
-                let (done, sent) = oneshot::channel();
-                courier::run(move || _ = done.send(send(&fd, &slices_of(&parts))));
-                sent
-            });
-            let sent = ready!(sending.poll_unpin(cx));
-            *with_courier = None;
-            Poll::Ready(sent.unwrap_or(Err(Errno::CANCELED)))
-        })
+        self.poll_write(cx, &slices_of(parts))
     }
 
     fn peer_has_closed(&self) -> bool {
@@ -309,12 +295,11 @@ impl Stream for Socket {
 
     fn detach(self: Rc<Self>) -> io::Result<Detached> {
         // A send or receive that another thread has under way goes along, and its result is taken afterwards.
-        let Self { watched, with_courier, porter, is_tcp, loan, reads, .. } = sole_owner(self)?;
+        let Self { watched, bulk_send, is_tcp, bulk_receive, reads } = sole_owner(self)?;
         let fd = watched.fd.clone();
         Ok(Detached::new(move || {
-            let events = EventLoop::current()?;
-            let watched = events.poller.watch(fd)?;
-            Ok(Rc::new(Self { events, watched, with_courier, porter, is_tcp, loan, reads }))
+            let watched = EventLoop::current()?.poller.watch(fd)?;
+            Ok(Rc::new(Self { watched, bulk_send, is_tcp, bulk_receive, reads }))
         }))
     }
 

@@ -76,8 +76,8 @@ impl Platform for Secured {
         self.plain.note_streams(streams);
     }
 
-    fn is_stretched(&self) -> bool {
-        self.plain.is_stretched()
+    fn is_saturated(&self) -> bool {
+        self.plain.is_saturated()
     }
 
     fn stay_awake_until(&self, until: Instant) {

@@ -22,8 +22,26 @@ use crate::revocation::Peer;
 
 /// Taken from the stream below at a time, and encrypted ahead of it.
 const BATCH_BYTES: usize = 128 << 10;
+/// The session may have taken about this much of the records that follow the one that it has decrypted.
+const MAX_READ_AHEAD_BYTES: usize = 4 << 10;
 /// Several times what a handshake needs. It is all that a stranger can make us hold.
 const MAX_HANDSHAKE_BYTES: usize = 16 << 10;
+
+thread_local! {
+    /// Records are decrypted as soon as they arrive, so the streams of a thread can take turns with one buffer, which
+    /// stays in the processor's cache.
+    static SPARE_BUFFER: Cell<BytesMut> = Cell::default();
+}
+
+/// An idle stream holds no buffer.
+fn release_if_empty(records: &mut BytesMut) {
+    if records.is_empty() {
+        let mut buffer = std::mem::take(records);
+        if buffer.try_reclaim(BATCH_BYTES) {
+            SPARE_BUFFER.set(buffer);
+        }
+    }
+}
 
 pub const PEER_IS_REVOKED: &str = "the peer's certificate has been revoked";
 
@@ -98,11 +116,12 @@ impl TlsStream {
 impl<P> TlsStream<P> {
     fn poll_receive(&self, cx: &mut Context<'_>, wanted_bytes: usize) -> Poll<io::Result<usize>> {
         let mut records = self.records.borrow_mut();
-        let received = self.below.poll_read(cx, &mut records, wanted_bytes);
-        if records.is_empty() {
-            // An idle stream holds no buffer.
-            *records = BytesMut::new();
+        if wanted_bytes == BATCH_BYTES && records.capacity() == 0 {
+            *records = SPARE_BUFFER.take();
+            records.reserve(BATCH_BYTES);
         }
+        let received = self.below.poll_read(cx, &mut records, wanted_bytes);
+        release_if_empty(&mut records);
         received
     }
 
@@ -111,6 +130,7 @@ impl<P> TlsStream<P> {
         let (mut session, mut records) = (self.session.borrow_mut(), self.records.borrow_mut());
         let taken = session.read_tls(&mut &records[..])?;
         records.advance(taken);
+        release_if_empty(&mut records);
         if let Err(error) = session.process_new_packets() {
             drop(session);
             self.send_last_words();
@@ -156,7 +176,12 @@ impl Stream for TlsStream {
                 Ok([]) => return Poll::Ready(Ok(read)),
                 Ok(plain) => {
                     if read == 0 {
-                        into.reserve(wanted_bytes.max(1));
+                        // A new buffer is made for what has arrived, and not for the most that could come.
+                        let arrived_bytes = plain.len() + self.records.borrow().len() + MAX_READ_AHEAD_BYTES;
+                        let is_new = into.capacity() == 0;
+                        into.reserve(
+                            if is_new { wanted_bytes.min(arrived_bytes) } else { wanted_bytes }.max(1),
+                        );
                     }
                     // Growing the buffer would copy all that is in it, so the rest waits for the next call.
                     let fits = plain.len().min(into.capacity() - into.len());

@@ -1,21 +1,50 @@
 //! Where memory comes from, and when it goes back.
+//!
+//! Memory that is returned must be faulted in again, which on a VM costs several microseconds a page. So a process
+//! keeps its free memory for a minute while it is working, and returns it all as soon as it falls idle.
 
 use std::time::Duration;
 
-const BETWEEN_PURGES: Duration = Duration::from_secs(2);
+use libmimalloc_sys::{mi_collect, mi_option_set, mi_option_t};
+use rustix::time::{ClockId, clock_gettime};
+
+const BETWEEN_LOOKS: Duration = Duration::from_secs(2);
+/// A process is idle if it has used less processor time than this between two looks.
+const IDLE_BELOW: Duration = Duration::from_millis(40);
+const KEPT_WHILE_BUSY: Duration = Duration::from_secs(60);
+/// This is `mi_option_purge_delay`, in milliseconds, which the bindings do not name.
+const PURGE_DELAY: mi_option_t = 15;
 
 /// Built without transparent huge pages, which would count 2 MiB for each arena that an idle node has touched.
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// mimalloc returns memory that has been free for a second, but looks for it only when more is freed. So a process that
-/// falls idle would keep what its last burst took.
+/// It must be called before any other thread is started.
 pub fn keep_returning_free_memory() {
+    // SAFETY: options may be set while there is only one thread.
+    unsafe { mi_option_set(PURGE_DELAY, KEPT_WHILE_BUSY.as_millis() as _) };
     let purge = || loop {
-        std::thread::sleep(BETWEEN_PURGES);
+        let before = processor_time();
+        std::thread::sleep(BETWEEN_LOOKS);
         // SAFETY: any thread may call it at any time. This one has next to no heap of its own to go through.
-        unsafe { libmimalloc_sys::mi_collect(false) };
+        unsafe { mi_collect(processor_time() - before < IDLE_BELOW) };
     };
     // Without the thread, the memory is only kept for longer.
     let _ = std::thread::Builder::new().name("purger".into()).spawn(purge);
+}
+
+fn processor_time() -> Duration {
+    let time = clock_gettime(ClockId::ProcessCPUTime);
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_option_is_still_the_one_whose_default_is_a_second() {
+        // SAFETY: it only reads the option.
+        assert_eq!(unsafe { libmimalloc_sys::mi_option_get(PURGE_DELAY) }, 1000);
+    }
 }

@@ -42,6 +42,10 @@ struct Cli {
     /// Print JSON instead of text. A role writes its log as JSON
     #[arg(long, global = true, display_order = 101)]
     json: bool,
+    /// Use TCP between processes on one machine too, to measure what separate machines would do. Set it in the
+    /// environment of `weir up` for a whole local cluster
+    #[arg(long, global = true, env = "WEIR_TCP_ONLY", hide_short_help = true, value_parser = clap::builder::FalseyValueParser::new())]
+    tcp_only: bool,
 
     #[command(subcommand)]
     command: Command,
@@ -120,6 +124,9 @@ fn main() -> ExitCode {
             return ExitCode::from(2);
         }
     };
+    if cli.tcp_only {
+        weir_linux::use_tcp_only();
+    }
     let json = cli.json;
     match weir_linux::run(async |host| run(host, cli).await).map_err(Into::into).flatten() {
         Ok(()) => ExitCode::SUCCESS,

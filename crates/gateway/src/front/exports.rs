@@ -3,7 +3,7 @@
 //! A tenant sees its own volumes, and an operator sees all. Without TLS, anybody sees all.
 
 use weir_core::{Identity, Role};
-use weir_host::{Instant, NoSeat, Seat};
+use weir_host::{ConnectionPermit, Instant, QuotaExceeded};
 use weir_wire::control::{LookedUp, VolumeInfo};
 use weir_wire::writers::{ConnectionId, WriteRefusal, parse_export_name};
 
@@ -18,7 +18,7 @@ pub struct Export {
     pub connection: ConnectionId,
     /// The volume is attached, and the client has opened it by its plain name.
     pub is_read_only: bool,
-    pub quota: Seat<Principal, Quota>,
+    pub quota: ConnectionPermit<Principal, Quota>,
     /// The client is told afterwards, so it has sent no request before this time.
     pub opened_at: Instant,
 }
@@ -31,7 +31,7 @@ pub enum OpenError {
     #[error("{0} may not use volumes")]
     WrongRole(Identity),
     #[error(transparent)]
-    TooManyConnections(#[from] NoSeat),
+    TooManyConnections(#[from] QuotaExceeded),
     #[error("this URI cannot be used here: {0}")]
     Attachment(WriteRefusal),
 }

@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use budget::SharedBudget;
 use quota::Quotas;
-use weir_host::{Host, Lobby};
+use weir_host::{HandshakeLimiter, Host};
 
 use crate::discovery::CellLocator;
 
@@ -23,7 +23,7 @@ pub struct Front {
     locator: Rc<CellLocator>,
     budget: Arc<SharedBudget>,
     quotas: Quotas,
-    handshakes: Lobby,
+    handshakes: HandshakeLimiter,
 }
 
 impl Front {
@@ -33,7 +33,7 @@ impl Front {
             locator,
             budget: Arc::default(),
             quotas: Quotas::default(),
-            handshakes: Lobby::default(),
+            handshakes: HandshakeLimiter::default(),
         }
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use tokio::sync::Semaphore;
 use weir_core::VolumeId;
-use weir_host::{NoSeat, Seat, Seats};
+use weir_host::{ConnectionPermit, ConnectionQuota, QuotaExceeded};
 
 use super::budget::SharedBudget;
 
@@ -33,17 +33,17 @@ impl Default for Quota {
     }
 }
 
-pub struct Quotas(Rc<Seats<Principal, Quota>>);
+pub struct Quotas(Rc<ConnectionQuota<Principal, Quota>>);
 
 impl Default for Quotas {
     fn default() -> Self {
-        Self(Seats::new(MAX_CONNECTIONS))
+        Self(ConnectionQuota::new(MAX_CONNECTIONS))
     }
 }
 
 impl Quotas {
     /// Counts one connection until the result is dropped.
-    pub fn admit(&self, principal: Principal) -> Result<Seat<Principal, Quota>, NoSeat> {
+    pub fn admit(&self, principal: Principal) -> Result<ConnectionPermit<Principal, Quota>, QuotaExceeded> {
         self.0.take(principal, MAX_CONNECTIONS_PER_PRINCIPAL)
     }
 }

@@ -108,7 +108,8 @@ impl Reader {
         let volume = self.ownership.info.id;
         let checked = async move {
             let Ok((Ok(()), all)) = reply.await else { return None };
-            host.pass_over(all.len(), move || are_blocks(&all, slots, volume, wanted).then_some(all)).await
+            host.offload_if_large(all.len(), move || are_blocks(&all, slots, volume, wanted).then_some(all))
+                .await
         };
         let answer: Answer = checked.boxed_local().shared();
         if let Ok(Some(all)) = self.ownership.host.timeout(LATE_AFTER, answer.clone()).await {

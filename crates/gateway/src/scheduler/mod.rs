@@ -84,7 +84,7 @@ impl Scheduler {
         let (host, queue, rule) = (&self.host, self.queue(class), class.rule());
         if urgency == Urgency::CanWait {
             let now = host.now();
-            let start = queue.pacer.borrow_mut().book(now, cost, host.is_stretched());
+            let start = queue.pacer.borrow_mut().book(now, cost, host.is_saturated());
             if start > now {
                 host.sleep_until(start).await;
             }

@@ -59,7 +59,7 @@ impl Volume {
     ) -> Result<(), IoError> {
         let (volume, blocks) = (self.ownership.info.id, blocks_of(&range));
         let mut slots = BytesMut::with_capacity((blocks.end - blocks.start) as usize * SLOT_BYTES);
-        let slots = self.ownership.host.pass_over(data.len(), move || {
+        let slots = self.ownership.host.offload_if_large(data.len(), move || {
             for bytes in cut_at_multiples(range.clone(), BLOCK) {
                 let data = &data[(bytes.start - range.start) as usize..(bytes.end - range.start) as usize];
                 Record::writing(bytes).push(&mut slots, volume, data);

@@ -87,7 +87,7 @@ impl Shard {
             slots.freeze()
         });
         let check = move || slots.filter(|slots| slot::first_damaged(slots).is_none());
-        let slots = self.host.pass_over(bytes_of(count) as usize, check).await;
+        let slots = self.host.offload_if_large(bytes_of(count) as usize, check).await;
         if slots.is_none() {
             runs.iter().for_each(|run| self.cache.borrow_mut().forget_stale(*run));
         }

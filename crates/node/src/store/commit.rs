@@ -235,7 +235,7 @@ impl Store {
         let (frames, salt) = (Frames(journal.id), self.salt());
         let encoded = self
             .host
-            .pass_over(batch.slots() as usize * SLOT_BYTES, move || batch.encode(frames, salt))
+            .offload_if_large(batch.slots() as usize * SLOT_BYTES, move || batch.encode(frames, salt))
             .await;
         encoded.last().inspect(|frame| self.commits.last_sequence.set(frame.header.sequence));
 

@@ -73,7 +73,7 @@ impl Store {
     ) -> io::Result<()> {
         let (salt, places) = (self.salt(), write.places.clone());
         let mut pages =
-            self.host.pass_over(slots.len(), move || write.encode(salt, &slot_before, &slots)).await;
+            self.host.offload_if_large(slots.len(), move || write.encode(salt, &slot_before, &slots)).await;
         let (device, geometry) =
             (disk.for_writing(permit)?, disk.spindle_geometry().expect("pieces lie on spindles"));
         let write = |place: Range<u64>| {

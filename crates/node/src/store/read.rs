@@ -83,7 +83,8 @@ impl Store {
             self.salt().toggle(piece, wanted.start, &mut slots);
             let slots = slots.freeze();
             let checked = slots.clone();
-            let Some(nth) = self.host.pass_over(slots.len(), move || slot::first_damaged(&checked)).await
+            let Some(nth) =
+                self.host.offload_if_large(slots.len(), move || slot::first_damaged(&checked)).await
             else {
                 return Ok(Fetched { slots, damaged: None });
             };

@@ -14,7 +14,7 @@ use bytes::{Buf, BufMut, Bytes, BytesMut};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use weir_core::checksum;
-use weir_host::{Inbox, NoSeat, Outbox};
+use weir_host::{Inbox, Outbox, QuotaExceeded};
 
 use super::Forbidden;
 
@@ -57,7 +57,7 @@ pub enum FrameError {
     #[error(transparent)]
     Forbidden(#[from] Forbidden),
     #[error(transparent)]
-    NoSeat(#[from] NoSeat),
+    QuotaExceeded(#[from] QuotaExceeded),
     #[error("a frame of {0} bytes took too long to arrive")]
     Stalled(usize),
     #[error("the relay cannot reach that server")]

@@ -11,7 +11,7 @@ use futures::future::Either;
 use tokio::sync::Semaphore;
 use weir_core::{Identity, Role};
 use weir_host::net::{Listener, Stream};
-use weir_host::{Host, Inbox, Lobby, Outbox, Seat, Seats};
+use weir_host::{ConnectionPermit, ConnectionQuota, HandshakeLimiter, Host, Inbox, Outbox};
 
 use super::frame::{self, Frame, FrameError, Head, Kind, Parsed};
 use super::{Call, Forbidden, relay};
@@ -79,8 +79,8 @@ impl Presence {
 
 /// How a connection goes on once it carries no more calls.
 enum Tunnel {
-    /// This server is the relay. The caller keeps its seat meanwhile.
-    To(Rc<dyn Stream>, Seat<Option<Identity>, LargeFrames>),
+    /// This server is the relay. The caller keeps its permit meanwhile.
+    To(Rc<dyn Stream>, ConnectionPermit<Option<Identity>, LargeFrames>),
     /// The peer is a relay, and its caller's connection follows.
     FromRelay,
 }
@@ -153,8 +153,9 @@ impl<C: Call> Responder<C> {
 /// Serves for ever. `handle` gets each call with its payload, in order for each connection. It must not
 /// block: it replies, queues the call, or spawns a task.
 pub async fn serve<S: Service>(host: Host, listener: Box<dyn Listener>, handle: impl Fn(S, Bytes) + 'static) {
-    let seats = Seats::new(MAX_CONNECTIONS);
-    let server = Rc::new(Server { host: host.clone(), handle, lobby: Lobby::default(), seats });
+    let quota = ConnectionQuota::new(MAX_CONNECTIONS);
+    let server =
+        Rc::new(Server { host: host.clone(), handle, handshakes: HandshakeLimiter::default(), quota });
     loop {
         match listener.accept().await {
             Ok(stream) => host.spawn(server.clone().serve_connection(stream)),
@@ -169,9 +170,9 @@ pub async fn serve<S: Service>(host: Host, listener: Box<dyn Listener>, handle: 
 struct Server<F> {
     host: Host,
     handle: F,
-    lobby: Lobby,
+    handshakes: HandshakeLimiter,
     /// Without TLS, all callers count as one.
-    seats: Rc<Seats<Option<Identity>, LargeFrames>>,
+    quota: Rc<ConnectionQuota<Option<Identity>, LargeFrames>>,
 }
 
 /// One caller's turns at sending a large frame, which pins its memory until the last byte comes.
@@ -190,7 +191,7 @@ impl<F> Server<F> {
     {
         let Some(stream) = self.identify(stream).await else { return };
         match self.serve_calls(&stream, false).await {
-            Some(Tunnel::To(onward, _seat)) => relay::splice(&*stream, &*onward).await,
+            Some(Tunnel::To(onward, _permit)) => relay::splice(&*stream, &*onward).await,
             Some(Tunnel::FromRelay) => {
                 let Some(stream) = self.identify(stream).await else { return };
                 Box::pin(self.serve_calls(&stream, true)).await;
@@ -239,7 +240,11 @@ impl<F> Server<F> {
     async fn identify(&self, stream: Rc<dyn Stream>) -> Option<Rc<dyn Stream>> {
         let Some(tls) = self.host.tls() else { return Some(stream) };
         let origin = stream.origin();
-        self.lobby.hold(origin, self.host.timeout(HANDSHAKE_WITHIN, tls.answer(stream))).await?.ok()?.ok()
+        self.handshakes
+            .hold(origin, self.host.timeout(HANDSHAKE_WITHIN, tls.answer(stream)))
+            .await?
+            .ok()?
+            .ok()
     }
 
     async fn take_calls<S: Service>(&self, mut inbox: Inbox, line: &Rc<Line>) -> Result<Tunnel, FrameError>
@@ -252,16 +257,16 @@ impl<F> Server<F> {
             return Err(Forbidden::Stranger(stranger.clone()).into());
         }
         let most = if line.caller.is_some() { MAX_CONNECTIONS_PER_CALLER } else { MAX_CONNECTIONS };
-        let seat = self.seats.take(line.caller.clone(), most)?;
+        let permit = self.quota.take(line.caller.clone(), most)?;
         let mut has_called = false;
         loop {
             line.outbox.drained_to(MAX_UNREAD_BYTES).await;
-            let Frame { head, message, payload } = self.receive(&mut inbox, &seat).await?;
+            let Frame { head, message, payload } = self.receive(&mut inbox, &permit).await?;
             let may_be_tunnel = !has_called && !line.is_relayed && inbox.buffer.is_empty();
             match head.kind {
                 Kind::Relay if may_be_tunnel => {
                     let onward = Box::pin(relay::connect_onward(&self.host, frame::decode(&message)?));
-                    return Ok(Tunnel::To(onward.await?, seat));
+                    return Ok(Tunnel::To(onward.await?, permit));
                 }
                 Kind::Relayed if may_be_tunnel && is_relay => return Ok(Tunnel::FromRelay),
                 Kind::Call => {

@@ -1,6 +1,6 @@
 //! A bound on unfinished handshakes, which anybody can start.
 //!
-//! Refusing newcomers when the lobby is full would let silent connections lock everyone out. So the newcomer
+//! Refusing newcomers at the bound would let silent connections lock everyone out. So the newcomer
 //! gets in, and the address with the most handshakes loses its oldest.
 
 use std::cell::{Cell, RefCell};
@@ -15,29 +15,29 @@ const MAX_HANDSHAKES: usize = 4096;
 type Origin = Option<IpAddr>;
 
 #[derive(Default)]
-pub struct Lobby {
+pub struct HandshakeLimiter {
     arrivals: Cell<u64>,
     count: Cell<usize>,
     waiting: RefCell<BTreeMap<Origin, BTreeMap<u64, AbortHandle>>>,
 }
 
-impl Lobby {
-    /// Runs a handshake to its end, unless it has to make way for another.
+impl HandshakeLimiter {
+    /// Runs a handshake to its end, unless it is evicted for another.
     pub async fn hold<T>(&self, origin: Origin, handshake: impl Future<Output = T>) -> Option<T> {
         if self.count.get() >= MAX_HANDSHAKES {
-            self.make_way();
+            self.evict_one();
         }
         let (handshake, handle) = abortable(handshake);
         let arrival = self.arrivals.replace(self.arrivals.get() + 1);
         self.waiting.borrow_mut().entry(origin).or_default().insert(arrival, handle);
         self.count.update(|count| count + 1);
-        let _place = Place { lobby: self, origin, arrival };
+        let _entry = Entry { limiter: self, origin, arrival };
         handshake.await.ok()
     }
 
-    fn make_way(&self) {
-        let oldest = |(&origin, crowd): (&Origin, &BTreeMap<u64, _>)| {
-            Some((crowd.len(), std::cmp::Reverse(*crowd.first_key_value()?.0), origin))
+    fn evict_one(&self) {
+        let oldest = |(&origin, theirs): (&Origin, &BTreeMap<u64, _>)| {
+            Some((theirs.len(), std::cmp::Reverse(*theirs.first_key_value()?.0), origin))
         };
         let chosen = self.waiting.borrow().iter().filter_map(oldest).max();
         if let Some(handle) = chosen.and_then(|(_, arrival, origin)| self.remove(origin, arrival.0)) {
@@ -47,9 +47,9 @@ impl Lobby {
 
     fn remove(&self, origin: Origin, arrival: u64) -> Option<AbortHandle> {
         let mut waiting = self.waiting.borrow_mut();
-        let crowd = waiting.get_mut(&origin)?;
-        let handle = crowd.remove(&arrival)?;
-        if crowd.is_empty() {
+        let theirs = waiting.get_mut(&origin)?;
+        let handle = theirs.remove(&arrival)?;
+        if theirs.is_empty() {
             waiting.remove(&origin);
         }
         self.count.update(|count| count - 1);
@@ -57,15 +57,15 @@ impl Lobby {
     }
 }
 
-struct Place<'a> {
-    lobby: &'a Lobby,
+struct Entry<'a> {
+    limiter: &'a HandshakeLimiter,
     origin: Origin,
     arrival: u64,
 }
 
-impl Drop for Place<'_> {
+impl Drop for Entry<'_> {
     fn drop(&mut self) {
-        self.lobby.remove(self.origin, self.arrival);
+        self.limiter.remove(self.origin, self.arrival);
     }
 }
 
@@ -78,9 +78,9 @@ mod tests {
 
     #[test]
     fn a_flood_from_one_address_displaces_only_its_own_handshakes() {
-        let lobby = Lobby::default();
+        let handshakes = HandshakeLimiter::default();
         let enter = |host: u8| {
-            let mut handshake = Box::pin(lobby.hold(Some([10, 0, 0, host].into()), pending::<()>()));
+            let mut handshake = Box::pin(handshakes.hold(Some([10, 0, 0, host].into()), pending::<()>()));
             assert_eq!(handshake.as_mut().now_or_never(), None);
             handshake
         };

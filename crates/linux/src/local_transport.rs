@@ -5,18 +5,26 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use tokio::net::{UnixListener, UnixStream};
 
+static IS_DISABLED: AtomicBool = AtomicBool::new(false);
+
+/// From now on this process uses TCP on loopback too, as it would between machines. That is for measurements.
+pub fn use_tcp_only() {
+    IS_DISABLED.store(true, Ordering::Relaxed);
+}
+
 fn name(address: SocketAddr) -> Option<String> {
-    address.ip().is_loopback().then(|| format!("\0weir/{address}"))
+    (address.ip().is_loopback() && !IS_DISABLED.load(Ordering::Relaxed)).then(|| format!("\0weir/{address}"))
 }
 
 pub fn listen(address: SocketAddr) -> io::Result<Option<UnixListener>> {
     name(address).map(UnixListener::bind).transpose()
 }
 
-/// None if there is no shortcut to `address`.
+/// Returns None if `address` has no Unix socket beside it.
 pub async fn connect(address: &str) -> Option<UnixStream> {
     UnixStream::connect(name(address.parse().ok()?)?).await.ok()
 }

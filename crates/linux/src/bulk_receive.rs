@@ -14,17 +14,17 @@ use crate::socket::receive_into_room;
 
 /// The free end of a reader's buffer, while another thread receives into it.
 #[derive(Default)]
-pub struct Loan(RefCell<Option<oneshot::Receiver<Returned>>>);
+pub struct BulkReceive(RefCell<Option<oneshot::Receiver<Returned>>>);
 
 type Returned = (BytesMut, Result<(usize, usize), Errno>);
 
-impl Loan {
-    pub fn is_out(&self) -> bool {
+impl BulkReceive {
+    pub fn is_under_way(&self) -> bool {
         self.0.borrow().is_some()
     }
 
-    /// Returns the errand that receives what has arrived, into at least `room_bytes`. It does not wait for more.
-    pub fn lend(&self, socket: &Watched, into: &mut BytesMut, room_bytes: usize) -> impl FnOnce() + use<> {
+    /// Returns the job that receives what has arrived, into at least `room_bytes`. It does not wait for more.
+    pub fn begin(&self, socket: &Watched, into: &mut BytesMut, room_bytes: usize) -> impl FnOnce() + use<> {
         // Now, so that what arrives after the other thread has looked is not forgotten.
         socket.note_drained();
         into.reserve(room_bytes);
@@ -37,17 +37,17 @@ impl Loan {
         }
     }
 
-    /// Waits for the room, and appends what was received. None if there was no loan, or nothing came of it.
-    pub fn poll_return(
+    /// Waits for the room, and appends what was received. Returns None if no receive was under way, or nothing came of it.
+    pub fn poll_finish(
         &self,
         cx: &mut Context<'_>,
         socket: &Watched,
         into: &mut BytesMut,
     ) -> Poll<Option<io::Result<usize>>> {
-        let mut loan = self.0.borrow_mut();
-        let Some(receiving) = &mut *loan else { return Poll::Ready(None) };
+        let mut under_way = self.0.borrow_mut();
+        let Some(receiving) = &mut *under_way else { return Poll::Ready(None) };
         let returned = ready!(receiving.poll_unpin(cx));
-        *loan = None;
+        *under_way = None;
         let (room, received) = returned.map_err(io::Error::other)?;
         into.unsplit(room);
         if received.map_or_else(|error| error != Errno::AGAIN, |(bytes, room)| bytes == room) {

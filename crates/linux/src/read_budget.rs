@@ -1,21 +1,21 @@
 //! Keeps one bulk transfer from holding the thread.
 //!
 //! While the peer keeps up, a socket never blocks, and copying a few MiB through the kernel takes milliseconds.
-//! So a socket receives a ration of bytes, and then lets the others be looked at.
+//! So a socket may receive only so many bytes before the other sockets are looked at.
 
 use std::cell::Cell;
 
-pub const RATION_BYTES: usize = 1 << 20;
+pub const READ_BUDGET_BYTES: usize = 1 << 20;
 
 #[derive(Default)]
-pub struct Ration {
+pub struct ReadBudget {
     used_bytes: Cell<usize>,
 }
 
-impl Ration {
-    /// If so, the next ration begins.
+impl ReadBudget {
+    /// If the budget is spent, this also renews it.
     pub fn has_run_out(&self) -> bool {
-        let has_run_out = self.used_bytes.get() >= RATION_BYTES;
+        let has_run_out = self.used_bytes.get() >= READ_BUDGET_BYTES;
         if has_run_out {
             self.used_bytes.set(0);
         }

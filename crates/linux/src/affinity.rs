@@ -11,20 +11,20 @@ use weir_host::Instant;
 
 const BETWEEN_REVIEWS: Duration = Duration::from_secs(1);
 /// A disk that takes a quarter of a core raises about 7,000.
-const BESET_ABOVE_PER_SECOND: f32 = 2000.0;
+const BUSY_ABOVE_PER_SECOND: f32 = 2000.0;
 /// At most one core in this many is given up.
-const CORES_PER_SHUNNED: usize = 8;
+const CORES_PER_AVOIDED: usize = 8;
 
-/// Of one thread.
+/// Each thread has its own.
 #[derive(Default)]
-pub struct Shelter {
+pub struct Affinity {
     reviewed_at: Instant,
-    /// By core.
+    /// The count for each core, as last read.
     interrupts: Vec<u32>,
-    shunned: Vec<usize>,
+    avoided: Vec<usize>,
 }
 
-impl Shelter {
+impl Affinity {
     /// Whatever fails, the thread stays where it may run.
     pub fn review(&mut self, now: Instant) {
         let elapsed = now - self.reviewed_at;
@@ -36,12 +36,12 @@ impl Shelter {
         else {
             return;
         };
-        self.shunned.iter().for_each(|&core| cores.set(core));
+        self.avoided.iter().for_each(|&core| cores.set(core));
         let before = std::mem::replace(&mut self.interrupts, disk_interrupts(&table));
-        let shunned = beset(&before, &self.interrupts, elapsed, &cores);
-        shunned.iter().for_each(|&core| cores.unset(core));
-        if shunned != self.shunned && sched_setaffinity(None, &cores).is_ok() {
-            self.shunned = shunned;
+        let avoided = interrupted(&before, &self.interrupts, elapsed, &cores);
+        avoided.iter().for_each(|&core| cores.unset(core));
+        if avoided != self.avoided && sched_setaffinity(None, &cores).is_ok() {
+            self.avoided = avoided;
         }
     }
 }
@@ -51,13 +51,18 @@ fn disk_interrupts(table: &str) -> Vec<u32> {
     counts.split_whitespace().map_while(|count| count.parse().ok()).take(CpuSet::MAX_CPU).collect()
 }
 
-fn beset(before: &[u32], after: &[u32], elapsed: Duration, cores: &CpuSet) -> Vec<usize> {
-    let least = (elapsed.as_secs_f32() * BESET_ABOVE_PER_SECOND) as u32;
+fn interrupted(before: &[u32], after: &[u32], elapsed: Duration, cores: &CpuSet) -> Vec<usize> {
+    let least = (elapsed.as_secs_f32() * BUSY_ABOVE_PER_SECOND) as u32;
     let counts = before.iter().zip(after).map(|(before, after)| after.wrapping_sub(*before));
-    let mut beset: Vec<_> =
+    let mut interrupted: Vec<_> =
         counts.zip(0..).filter(|&(count, core)| count > least && cores.is_set(core)).collect();
-    beset.sort_unstable();
-    beset.into_iter().rev().take(cores.count() as usize / CORES_PER_SHUNNED).map(|(_, core)| core).collect()
+    interrupted.sort_unstable();
+    interrupted
+        .into_iter()
+        .rev()
+        .take(cores.count() as usize / CORES_PER_AVOIDED)
+        .map(|(_, core)| core)
+        .collect()
 }
 
 #[cfg(test)]
@@ -65,13 +70,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_the_cores_that_a_disk_keeps_interrupting_are_shunned_and_never_many() {
+    fn only_the_cores_that_a_disk_keeps_interrupting_are_avoided_and_never_many() {
         let among = |count, after: &str| {
             let mut cores = CpuSet::new();
             (0..count).for_each(|core| cores.set(core));
             let read =
                 |counts| disk_interrupts(&format!("  CPU0 CPU1 CPU2\n NET_RX: 1 2 3\n  BLOCK: {counts}\n"));
-            beset(&read("100 100 100"), &read(after), Duration::from_secs(1), &cores)
+            interrupted(&read("100 100 100"), &read(after), Duration::from_secs(1), &cores)
         };
         assert_eq!(among(8, "900 100 1500"), []);
         assert_eq!(among(8, "9000 100 20000"), [2]);

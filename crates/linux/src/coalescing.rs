@@ -1,0 +1,151 @@
+//! Wake-up coalescing, which is interrupt moderation for an event loop. `journal/wake-ups.md` has the figures.
+//!
+//! Waking a thread costs more than handling a request does. So a loop that is woken often pauses between its turns.
+//! Nobody has to wake it during a pause, and afterwards it takes several messages and timers at once. The time that a
+//! turn took counts towards the pause, so a loop that is busy anyway is not delayed.
+//!
+//! The pauses are short while the machine has cores to spare, and grow when threads have to wait for one. A few clients
+//! that each wait for their answers would only be slowed down, so the loop pauses only if it serves many streams.
+
+use std::time::Duration;
+
+use weir_host::Instant;
+
+/// These bound the time from the start of one turn to the start of the next.
+const SHORTEST_PERIOD: Duration = Duration::from_micros(120);
+const LONGEST_PERIOD: Duration = Duration::from_micros(400);
+/// The period grows by this many times the average by which pauses overrun.
+const PERIOD_PER_OVERRUN: u32 = 2;
+/// Sleeping for less than this costs more than it saves.
+const SHORTEST_PAUSE: Duration = Duration::from_micros(30);
+const MANY_STREAMS: usize = 32;
+const BETWEEN_DECISIONS: Duration = Duration::from_millis(10);
+/// A loop becomes saturated when it works more than the first share of its time, and recovers below the second.
+const SATURATED_ABOVE: f32 = 0.8;
+const RECOVERED_BELOW: f32 = 0.65;
+/// With messages further apart than this, a long turn was spent waiting for a core and not working.
+const SATURATED_GAP: Duration = Duration::from_micros(60);
+
+pub struct Coalescer {
+    /// How many independent streams of requests the thread is serving.
+    pub streams: usize,
+    /// Whether the loop is working nearly all the time.
+    pub is_saturated: bool,
+    period: Duration,
+    /// A moving average of how late pauses end, which is mostly the wait for a core.
+    overrun: Duration,
+    /// Whether a pause is likely to gather a message.
+    expects_messages: bool,
+    /// The last three are counted since the last decision.
+    decided_at: Instant,
+    worked: Duration,
+    messages: u32,
+}
+
+impl Default for Coalescer {
+    fn default() -> Self {
+        Self {
+            streams: 0,
+            is_saturated: false,
+            period: SHORTEST_PERIOD,
+            overrun: Duration::ZERO,
+            expects_messages: false,
+            decided_at: Instant::default(),
+            worked: Duration::ZERO,
+            messages: 0,
+        }
+    }
+}
+
+impl Coalescer {
+    pub fn has_many_streams(&self) -> bool {
+        self.streams >= MANY_STREAMS
+    }
+
+    pub fn note_messages(&mut self, messages: usize) {
+        self.messages += messages as u32;
+    }
+
+    pub fn note_overrun(&mut self, overrun: Duration) {
+        self.overrun = (self.overrun * 31 + overrun.min(LONGEST_PERIOD)) / 32;
+    }
+
+    /// Returns how long to pause if there is nothing to do, given the next `alarm`.
+    pub fn end_turn(&mut self, began: Instant, now: Instant, alarm: Option<Instant>) -> Option<Duration> {
+        self.worked += now - began;
+        if now - self.decided_at >= BETWEEN_DECISIONS {
+            self.decide(now);
+        }
+        let until = began + self.period;
+        // A pause that ends with nothing to do is one wake-up more, not fewer.
+        let ends_in_work = self.expects_messages || alarm.is_some_and(|alarm| alarm <= until);
+        Some(until - now).filter(|&pause| self.has_many_streams() && ends_in_work && pause >= SHORTEST_PAUSE)
+    }
+
+    fn decide(&mut self, now: Instant) {
+        let elapsed = now - std::mem::replace(&mut self.decided_at, now);
+        let gap = elapsed / std::mem::take(&mut self.messages).max(1);
+        let load = std::mem::take(&mut self.worked).div_duration_f32(elapsed);
+        self.period = (SHORTEST_PERIOD + self.overrun * PERIOD_PER_OVERRUN).min(LONGEST_PERIOD);
+        self.expects_messages = gap < self.period / 2;
+        let limit = if self.is_saturated { RECOVERED_BELOW } else { SATURATED_ABOVE };
+        self.is_saturated = self.has_many_streams() && gap < SATURATED_GAP && load > limit;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const OFTEN: Duration = Duration::from_micros(50);
+    const SELDOM: Duration = Duration::from_millis(2);
+    const WORK: Duration = Duration::from_micros(20);
+
+    /// Runs many turns that each take one message and `work`, and leave an alarm for a while after their start.
+    /// Returns the pause after the last.
+    fn run(coalescer: &mut Coalescer, gap: Duration, work: Duration, alarm_in: Duration) -> Option<Duration> {
+        let turn = |began: Instant| {
+            coalescer.note_messages(1);
+            coalescer.end_turn(began, began + work, Some(began + alarm_in))
+        };
+        (0..1000).map(|nth| Instant(0) + gap * nth).map(turn).fold(None, |_, last| last)
+    }
+
+    fn serving(streams: usize) -> Coalescer {
+        Coalescer { streams, ..Coalescer::default() }
+    }
+
+    #[test]
+    fn a_loop_pauses_for_many_busy_streams_but_not_for_a_few_or_for_a_trickle() {
+        let pause_for = |streams, gap| run(&mut serving(streams), gap, WORK, SELDOM);
+        assert_eq!(
+            [pause_for(500, OFTEN), pause_for(8, OFTEN), pause_for(500, SELDOM)],
+            [Some(SHORTEST_PERIOD - WORK), None, None]
+        );
+    }
+
+    #[test]
+    fn a_trickle_from_many_streams_is_left_waiting_for_an_alarm_that_is_near() {
+        assert_eq!(run(&mut serving(500), SELDOM, WORK, SHORTEST_PERIOD / 2), Some(SHORTEST_PERIOD - WORK));
+    }
+
+    #[test]
+    fn pauses_grow_to_their_limit_while_cores_are_short() {
+        let mut coalescer = serving(500);
+        (0..200).for_each(|_| coalescer.note_overrun(SELDOM));
+        assert_eq!(run(&mut coalescer, OFTEN, WORK, SELDOM), Some(LONGEST_PERIOD - WORK));
+    }
+
+    #[test]
+    fn a_loop_is_saturated_only_by_many_streams_that_leave_it_little_time() {
+        let is_saturated = |streams, work| {
+            let mut coalescer = serving(streams);
+            run(&mut coalescer, OFTEN, work, SELDOM);
+            coalescer.is_saturated
+        };
+        assert_eq!(
+            [is_saturated(500, OFTEN), is_saturated(500, WORK), is_saturated(8, OFTEN)],
+            [true, false, false]
+        );
+    }
+}
