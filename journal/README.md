@@ -41,6 +41,8 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [when-data-is-cold](when-data-is-cold.md): when copies become a stripe
 - [codec](codec.md): the choice of a Reed-Solomon library
 - [repair](repair.md): planning a rebuild so that no piece is stranded
+- [repair-dead-links](repair-dead-links.md): repair that goes around a dead link, and a bound that is kept or withdrawn
+- [repair-pace](repair-pace.md): pacing repair by what clients feel, and a bound of under six hours
 - [jobs](jobs.md): which piece a job reads, and how it keeps out of clients' way
 - [rebalancing](rebalancing.md): moving only what frees stranded space
 

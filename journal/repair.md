@@ -37,6 +37,8 @@ to rest with the store, the ledger and the disks in agreement. The tests run 100
 
 ## Pacing by the processors
 
+This has since been [replaced](repair-pace.md).
+
 With one job for every two spindles, half of the main job on one machine had 92,000 slow reads in the two seconds of the rebuild, and about 600 a second
 otherwise. The pieces there are small, so 1.3 s was enough to rebuild them all, on cores that clients needed.
 

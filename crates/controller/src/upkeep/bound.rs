@@ -14,17 +14,17 @@ use crate::extents::{is_open, piece_bytes, slots};
 use crate::membership::Node;
 use crate::ownership::LONGEST_LEASE;
 
-/// A heartbeat's delay in showing a second failure of the same moment, planning, and one round of retries.
+/// This allows for a heartbeat's delay in showing a second failure of the same moment, planning, and one round of retries.
 const SLACK: Duration = Duration::from_secs(5);
 /// What an open extent waits for if its owner has died: the lease, and then offering the volume, fencing and sealing.
 pub(super) const SEALING: Duration = LONGEST_LEASE.saturating_add(Duration::from_secs(5));
 /// A longer bound stands for work that nobody is left to do.
 const LONGEST_BOUND: Duration = Duration::from_secs(NO_BOUND_SECONDS - 1);
-/// More wounds than this are sampled.
+/// If more extents than this are degraded, the bound is worked out from a sample.
 const MAX_SAMPLED_EXTENTS: usize = 8192;
 
 pub struct Forecast {
-    /// In the extents that are not known to have their full redundancy.
+    /// The bytes in the extents that are not known to have their full redundancy.
     pub degraded_bytes: u64,
     /// When they will have it at the latest, or why that cannot be said.
     pub bound: Result<Duration, String>,
@@ -32,7 +32,7 @@ pub struct Forecast {
     pub estimate: Option<Duration>,
 }
 
-/// The extents in doubt, of which one in `step` is weighed.
+/// The extents in doubt, of which one in `step` is in the sample.
 #[derive(Default)]
 struct SuspectExtents<'a> {
     degraded_bytes: u64,
@@ -74,14 +74,14 @@ impl Cell {
 
     fn degraded_extents(&self) -> SuspectExtents<'_> {
         let Repairs { pending, open, degraded_bytes, .. } = &self.repairs;
-        // A sample of all wounds could miss the few degraded ones among those of a drain.
+        // A sample of all pending repairs could miss the few degraded ones among those of a drain.
         let degraded = pending.iter().filter(|(_, repair)| repair.degraded_bytes > 0);
         let step = degraded.clone().count().div_ceil(MAX_SAMPLED_EXTENTS).max(1);
         let sample = degraded.step_by(step).map(|(id, _)| (*id, &self.extents.all[id])).collect();
         SuspectExtents { degraded_bytes: *degraded_bytes, has_open: !open.is_empty(), step, sample }
     }
 
-    /// An unchecked node may have died with the last controller. It causes no wounds, which would start repairs.
+    /// An unchecked node may have died with the last controller. Its extents count as degraded, but are not repaired.
     fn suspects_of_a_new_term(&self) -> SuspectExtents<'_> {
         let step = self.extents.all.len().div_ceil(MAX_SAMPLED_EXTENTS).max(1);
         let mut extents = SuspectExtents { step, ..SuspectExtents::default() };

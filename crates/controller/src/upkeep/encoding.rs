@@ -28,7 +28,7 @@ const RETRY_AFTER_BAD_SOURCE: Duration = Duration::from_secs(10);
 
 /// Why an extent whose turn has come is not being encoded.
 enum Unstarted {
-    /// For any stripe, or for another job.
+    /// There is no room for any stripe, or no node is free for another job.
     NoRoom,
     /// Room is tight, and this extent's copies leave more of it than its stripe would.
     NoGain,
@@ -36,7 +36,7 @@ enum Unstarted {
 
 #[derive(Default)]
 struct Queue {
-    /// By when each extent was sealed.
+    /// The extents are in the order in which they were sealed.
     waiting: BTreeSet<(Instant, ExtentId)>,
     /// The raw bytes that encoding all of them would free.
     gain_bytes: u64,
@@ -47,7 +47,7 @@ struct Queue {
 pub struct Encoding {
     queues: BTreeMap<Policy, Queue>,
     sealed_at: FxHashMap<ExtentId, Instant>,
-    /// Extents whose turn came while they were wounded.
+    /// Extents whose turn came while they awaited repair.
     set_aside: FxHashSet<ExtentId>,
     /// Until when, and the place in its queue that each then takes.
     backing_off: BTreeSet<(Instant, ExtentId, Instant)>,
@@ -55,7 +55,7 @@ pub struct Encoding {
     pub pointless: BTreeMap<Policy, NoGain>,
     /// Raw bytes of the stripes that are being built.
     pub building_bytes: u64,
-    /// Of the jobs that have ended, the last one failed.
+    /// Whether the last job that ended had failed.
     pub(super) is_failing: bool,
 }
 
@@ -125,7 +125,7 @@ impl Cell {
         }
     }
 
-    /// The extent's wound has closed without a repair.
+    /// Call this when the extent has become whole again without a repair.
     pub(super) fn resume_encoding(&mut self, id: ExtentId) {
         if self.encoding.set_aside.remove(&id) {
             self.consider_for_encoding(id, Instant::default());

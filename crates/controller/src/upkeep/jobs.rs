@@ -31,7 +31,7 @@ pub struct JobId(u64);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Kind {
     Repair,
-    /// Of an extent that is whole, as in a drain. It has been promised no time, so it uses nothing of repair's.
+    /// A move of a piece whose extent is whole, as in a drain. It has been promised no time, so it uses nothing of repair's.
     Move,
     Encode,
 }
@@ -39,7 +39,7 @@ pub enum Kind {
 struct Job {
     kind: Kind,
     extent: ExtentId,
-    /// Of the layout that it read from.
+    /// The version of the layout that it read from.
     version: u32,
     worker: NodeId,
     /// The layout to switch to, and the pieces of it that are being built.
@@ -56,7 +56,7 @@ pub(super) enum Blame {
     Sources,
     /// It may do better next time.
     Target(NodeId),
-    /// It has tried every route to a source, so only another node could do better.
+    /// It has tried every path to a source, so only another node could do better.
     IsolatedWorker(NodeId),
 }
 
@@ -129,7 +129,7 @@ impl Cell {
         }
     }
 
-    /// The addresses of a few nodes from all over the cell. Each job gets others, so a retry has new routes to try.
+    /// The addresses of a few nodes from all over the cell. Each job gets others, so a retry has new paths to try.
     fn relays(&self) -> Vec<String> {
         let up = || self.nodes.iter().filter(|(_, node)| node.is_up());
         let step = up().count().div_ceil(MAX_RELAYS).max(1);
@@ -257,6 +257,10 @@ impl Cell {
         let new = Extent { version: old.version + 1, layout: job.layout, ..old.clone() };
         let replaced = old.layout.pieces().iter().filter(|piece| !new.layout.pieces().contains(piece));
         let pieces: Vec<Piece> = replaced.copied().collect();
+        assert!(
+            job.kind == Kind::Encode || pieces.len() == job.new_pieces.len(),
+            "a repair of extent {id} would delete a piece that it has not replaced"
+        );
         pieces.iter().for_each(|&piece| self.doom(piece, piece_bytes(&old)));
         job.new_pieces.iter().for_each(|piece| self.nodes[piece.node].inventory.note_final(piece.id));
         match job.kind {

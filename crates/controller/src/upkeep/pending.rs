@@ -22,7 +22,7 @@ use crate::extents::{is_open, piece_bytes, slots};
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Move {
     pub piece: Piece,
-    /// The piece's own node, if only the piece is bad.
+    /// This is the piece's own node if only the piece is bad.
     pub to: NodeId,
 }
 
@@ -30,7 +30,7 @@ pub type Moves = SmallVec<[Move; 2]>;
 
 #[derive(Default)]
 pub struct PendingRepair {
-    /// Zero while all pieces are good, as in a drain.
+    /// This is zero while all pieces are good, as in a drain.
     pub degraded_bytes: u64,
     /// How many more good pieces it could lose. Negative if it may be unreadable already.
     pub redundancy: i8,
@@ -39,7 +39,7 @@ pub struct PendingRepair {
     pub not_before: Instant,
     /// The targets on which it has failed too often. A plan uses them only if there are no others.
     pub avoided: Nodes,
-    /// Its one move is only to relieve a full node, and is given up at the first trouble.
+    /// Whether its one move is only for rebalancing, and so is given up at the first trouble.
     pub(super) is_optional: bool,
 }
 
@@ -51,8 +51,8 @@ pub(super) struct Failure {
     pub description: String,
 }
 
-/// The least goes first. A whole extent of two copies has no more to spare than a degraded one of three, but only
-/// the second has been promised a time.
+/// The lowest rank is repaired first. A whole extent of two copies has no more redundancy than a degraded one of
+/// three, but only the second has been promised a time.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Rank {
     pub is_whole: bool,
@@ -70,16 +70,16 @@ pub struct Repairs {
     pub pending: FxHashMap<ExtentId, PendingRepair>,
     pub degraded_bytes: u64,
     pub repaired_bytes: u64,
-    /// The wounds that must wait for their owner's seal, and since when.
+    /// The extents that must wait for their owner's seal, and since when.
     pub open: BTreeMap<ExtentId, Instant>,
     pub(super) failing: BTreeMap<ExtentId, Failure>,
     pub(super) deadline: Deadline,
-    /// The wounds with fewer good pieces than it takes to read them.
+    /// The extents with fewer good pieces than it takes to read them.
     pub critical: BTreeSet<ExtentId>,
-    /// The wounds for which the last plan found too few homes.
+    /// The extents for which the last plan found too few targets.
     pub unplaceable: BTreeSet<ExtentId>,
     pub(super) unplanned: BTreeSet<ExtentId>,
-    /// For each target, most endangered first. Entries may be out of date, and are checked when they come up.
+    /// Each target's queue, with the most endangered first. Entries may be out of date, and are checked when they come up.
     pub(super) ready: BTreeMap<NodeId, BTreeSet<(Rank, ExtentId)>>,
     pub(super) backing_off: BTreeSet<(Instant, ExtentId)>,
     /// Until when only extents with no redundancy left are repaired.
@@ -163,7 +163,7 @@ impl Cell {
         }
     }
 
-    /// Brings an extent's wound, or its lack of one, up to date with its pieces.
+    /// Adds, updates or removes an extent's pending repair, according to the state of its pieces.
     pub fn update_health(&mut self, id: ExtentId) {
         let extent = &self.extents.all[&id];
         let (scheme, pieces) = (extent.layout.scheme(), extent.layout.pieces());
@@ -224,7 +224,7 @@ impl Cell {
             }
             return;
         }
-        // All of it goes, since another move may be into the domain of a piece that now stays.
+        // The whole plan is dropped, since another move may be into the domain of a piece that now stays.
         if plan_is_outdated {
             self.set_moves(id, Moves::new());
         } else if has_become_repair {
@@ -257,7 +257,7 @@ impl Cell {
     /// Moves the extent in the ledger. A job on it is abandoned: it was for another plan, or an encoding, and
     /// repair comes first.
     pub(super) fn set_moves(&mut self, id: ExtentId, moves: Moves) {
-        let repair = self.repairs.pending.get_mut(&id).expect("only a wound has moves");
+        let repair = self.repairs.pending.get_mut(&id).expect("only a pending repair has moves");
         if repair.moves == moves {
             return;
         }

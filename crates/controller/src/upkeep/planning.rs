@@ -19,7 +19,7 @@ const BETWEEN_PLANS: Duration = Duration::from_millis(500);
 const MAX_REBUILT_IN_PLACE_BYTES: u64 = GIB;
 
 impl Cell {
-    /// Finds homes for all pieces that lack one, together: one at a time could strand some on a full cluster.
+    /// Finds targets for all pieces that lack one, together: one at a time could leave some without on a full cluster.
     pub fn plan_repairs(&mut self) {
         if self.repairs.unplanned.is_empty() || self.now < self.repairs.next_plan {
             return;

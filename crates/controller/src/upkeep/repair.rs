@@ -30,13 +30,13 @@ const SPINDLES_PER_MOVE: usize = 2;
 const BACKOFF: Backoff = Backoff { first: Duration::from_millis(100), longest: Duration::from_secs(5) };
 /// After this many failures that were a target's fault, the piece is planned anew.
 const FAILURES_PER_TARGET: u32 = 3;
-/// How often stranded pieces are planned again, and owners are reminded of open extents.
+/// How often pieces without a target are planned again, and owners are reminded of open extents.
 const REVIEW_EVERY: Duration = Duration::from_secs(1);
 
 /// It is probably the network when this many nodes, and more than this share of them, vanish together.
 const MASS_FAILURE_NODES: usize = 3;
 const MASS_FAILURE_SHARE: f64 = 0.25;
-/// In multiples of `rebuild_after`, from when they vanished.
+/// Repair is held off for this many times `rebuild_after`, counted from when they vanished.
 const HELD_OFF_FOR: u32 = 6;
 
 /// What a running repair has been counted as.

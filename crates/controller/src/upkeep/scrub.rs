@@ -1,7 +1,7 @@
 //! Looking for rot: nodes verify their pieces' checksums, and stripes are checked for parity that disagrees.
 //!
-//! A background scrub goes round for ever at a pace that covers everything in [`BACKGROUND_PERIOD`]. Each term starts it at a
-//! random place, so frequent failovers leave no part out. A pass is asked for, and runs at full speed.
+//! A background scrub goes round for ever at a pace that covers everything in [`BACKGROUND_PERIOD`]. Each term
+//! starts it at a random place, so frequent failovers leave no part out. A pass is asked for, and runs at full speed.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -32,7 +32,7 @@ const MAX_ABSENCE: Duration = Duration::from_secs(10);
 /// Bounds the search for the next stripe.
 const MAX_EXTENTS_PER_STEP: usize = 4096;
 
-/// One node's way through its pieces.
+/// How far a scrub has come through one node's pieces.
 #[derive(Default)]
 struct Cursor {
     after: Option<PieceId>,
@@ -53,7 +53,7 @@ struct Pass {
     number: u64,
     /// Pieces from here on are newer than the pass, which would otherwise chase them for ever.
     horizon: PieceId,
-    /// Of the nodes that have not finished.
+    /// There is one for each node that has not finished.
     cursors: BTreeMap<NodeId, Cursor>,
     /// The last extent looked at for parity. None once all have been.
     parity_after: Option<Option<ExtentId>>,

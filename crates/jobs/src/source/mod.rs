@@ -161,7 +161,7 @@ impl<'a> Reader<'a> {
         }
     }
 
-    /// Takes up an candidate, and remembers how that went.
+    /// Reads from a candidate, and remembers how that went.
     async fn read(&self, candidate: &Candidate, at: u32) -> Option<Run> {
         let asked = at..candidate.reach;
         let outcome = self.ask(candidate, &asked).await;

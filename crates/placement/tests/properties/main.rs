@@ -2,6 +2,7 @@
 
 mod admission;
 mod fill;
+mod fleet;
 mod model;
 mod rebalance;
 mod repair;
