@@ -65,7 +65,7 @@ fn questions(build: &Build) -> Vec<(usize, usize)> {
     match old {
         _ if old != build.scheme => (0..old.width()).map(|piece| (piece, piece)).collect(),
         Scheme::Copies(_) => replaced.map(|piece| (piece, piece)).collect(),
-        // Any sibling's flash may be state in for a data piece that is out of reach.
+        // Any sibling's flash may be standing in for a data piece that is out of reach.
         Scheme::Stripe(stripe) => replaced
             .filter(|&piece| piece < stripe.data())
             .flat_map(|piece| (0..stripe.width()).map(move |node| (node, piece)))
