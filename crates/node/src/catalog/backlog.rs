@@ -46,8 +46,8 @@ struct Tail {
 
 #[derive(Default)]
 pub struct Backlog {
-    /// How many slots the journal takes.
-    limit: u32,
+    /// How many slots the journal is sure to take.
+    nominal_slots: u32,
     tails: FxHashMap<PieceId, Tail>,
     slots: u32,
     scheduled_slots: u32,
@@ -58,8 +58,8 @@ pub struct Backlog {
 }
 
 impl Backlog {
-    pub fn new(limit: u32) -> Self {
-        Self { limit, ..Self::default() }
+    pub fn new(nominal_slots: u32) -> Self {
+        Self { nominal_slots, ..Self::default() }
     }
 
     pub fn pieces(&self) -> usize {
@@ -153,7 +153,7 @@ impl Backlog {
     }
 
     pub fn max_age(&self) -> Duration {
-        MAX_AGE * (self.limit / ESSENTIAL_SLOTS).max(1)
+        MAX_AGE * (self.nominal_slots / ESSENTIAL_SLOTS).max(1)
     }
 
     pub fn schedule_older_than(&mut self, age: Duration, space: &Space, now: Instant) {
@@ -166,7 +166,7 @@ impl Backlog {
     /// Schedules what the journal's `fill` calls for, and returns all that has been scheduled since the last call.
     /// Each piece stays scheduled until [`Backlog::pop_destaged`] or [`Backlog::unschedule`].
     pub fn take_due(&mut self, fill: f32, space: &Space, now: Instant) -> Vec<(DeviceId, PieceId)> {
-        let delayed_slots = self.limit.saturating_sub(ESSENTIAL_SLOTS) / 2;
+        let delayed_slots = self.nominal_slots.saturating_sub(ESSENTIAL_SLOTS) / 2;
         while (delayed_slots == 0 || self.slots > self.scheduled_slots + delayed_slots)
             && let Some(piece) = self.ready.pop_front()
         {
@@ -184,7 +184,7 @@ impl Backlog {
             fill > TIGHT_FILL && backlog.scheduled_pieces < space.writable_spindles() * pieces_per_spindle
         };
         let is_above = |backlog: &Self, mark: f32| {
-            backlog.slots > backlog.scheduled_slots + (backlog.limit as f32 * mark) as u32
+            backlog.slots > backlog.scheduled_slots + (backlog.nominal_slots as f32 * mark) as u32
         };
         if !is_above(self, HIGH_FILL) && !wants_more(self, FEW_PIECES) {
             return;

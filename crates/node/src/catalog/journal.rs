@@ -27,7 +27,9 @@ impl Catalog {
     }
 
     pub fn journal_room(&self) -> JournalRoom {
-        if self.journal_fill() > CROWDED_FILL { JournalRoom::Crowded } else { JournalRoom::Ample }
+        let is_crowded =
+            |segments: &Segments| segments.fill() > CROWDED_FILL && segments.is_short_of_segments();
+        if self.segments.as_ref().is_some_and(is_crowded) { JournalRoom::Crowded } else { JournalRoom::Ample }
     }
 
     /// Notes that a frame is durable, but nothing yet about its slots. Returns the segment that it has closed.
@@ -144,7 +146,7 @@ impl Catalog {
         for id in short.map(|(id, _)| id).collect::<Vec<_>>() {
             self.lose_tail(id, self.pieces[&id].destaged, vacated);
         }
-        self.backlog = Backlog::new(segments.as_ref().map_or(0, Segments::limit));
+        self.backlog = Backlog::new(segments.as_ref().map_or(0, Segments::nominal_slots));
         self.segments = segments;
         self.unsaved.released.clear();
         self.log_all_needed_records();

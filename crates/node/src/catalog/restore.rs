@@ -109,7 +109,7 @@ impl Restore {
     /// instead, and keeps the slots beyond. While the journal's device `is_missing`, no slot is given up.
     pub fn finish(self, segments: Option<Segments>, is_missing: bool, now: Instant) -> Catalog {
         let (mut catalog, mut vacated) = (self.catalog, Vacated::default());
-        catalog.backlog = Backlog::new(segments.as_ref().map_or(0, Segments::limit));
+        catalog.backlog = Backlog::new(segments.as_ref().map_or(0, Segments::nominal_slots));
         catalog.segments = segments;
         if !is_missing {
             for (id, (first, addresses)) in self.tails {
@@ -170,7 +170,7 @@ impl Catalog {
         let is_valid = record.capacity_slots <= MAX_EXTENT_SLOTS
             && record.destaged_slots <= record.capacity_slots
             && record.spans.len() <= MAX_SPANS
-            && pages == pages_for(record.capacity_slots).into();
+            && pages == u64::from(pages_for(record.capacity_slots));
         if !is_valid || self.pieces.contains_key(&record.piece) || !self.space.claim(spindle, &record.spans) {
             return false;
         }

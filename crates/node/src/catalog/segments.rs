@@ -85,17 +85,12 @@ impl Segments {
         ((self.geometry.segment_bytes - self.geometry.summary_bytes) / SLOT_BYTES) as u32
     }
 
-    /// How many live slots appends may bring the journal to. Even with the [`Segments::rewrite_slots`] on top, some
-    /// segment is then worth compacting whenever appends lack a free one.
-    pub fn limit(&self) -> u32 {
+    /// How many live slots the journal is sure to take however they are scattered, because some segment is then worth
+    /// compacting whenever appends lack a free one. It takes more of slots that arrive and leave in long runs.
+    pub fn nominal_slots(&self) -> u32 {
         let closed = self.geometry.segments - RESERVE_FROM_APPENDS as u32 - 1;
-        let sure = closed * (self.segment_slots() - MOVE_OVERHEAD_SLOTS) / 9 * 8;
-        sure.min((u64::from(self.geometry.segments * self.segment_slots()) * MAX_USE_PERCENT / 100) as u32)
-    }
-
-    /// How many copies of destaged slots the journal may hold at a time.
-    pub fn rewrite_slots(&self) -> u32 {
-        self.limit() / 8
+        let all = u64::from(self.geometry.segments * self.segment_slots());
+        (closed * self.most_worth_moving()).min((all * MAX_USE_PERCENT / 100) as u32)
     }
 
     /// The journal cannot be relied on to hold many more changed records than this.
@@ -103,13 +98,13 @@ impl Segments {
         self.geometry.journal_bytes() as usize / 16 / RECORD_BYTES
     }
 
+    /// The live slots as a share of the nominal ones. It can exceed 1.
     pub fn fill(&self) -> f32 {
-        self.live_slots as f32 / self.limit() as f32
+        self.live_slots as f32 / self.nominal_slots() as f32
     }
 
-    /// How many slots may be appended now.
-    pub fn room_for_appends(&self) -> u32 {
-        if self.free.len() > RESERVE_FROM_APPENDS { self.limit().saturating_sub(self.live_slots) } else { 0 }
+    pub fn has_room_for_appends(&self) -> bool {
+        self.free.len() > RESERVE_FROM_APPENDS
     }
 
     /// Makes `segment` the head, and returns the one before.
@@ -191,7 +186,7 @@ impl Segments {
     /// The emptiest segments that are worth compacting: enough to gain a segment or two, if there is room to move
     /// their slots to and they have no more than `max_slots`.
     pub fn choose_victims(&self, max_slots: u32) -> Vec<u32> {
-        let worthwhile = 1..=self.segment_slots() - MOVE_OVERHEAD_SLOTS;
+        let worthwhile = 1..=self.most_worth_moving();
         let candidates =
             (0..).zip(&self.all).filter(|(_, it)| it.is_closed && worthwhile.contains(&it.live_slots));
         let mut ranked: Vec<(u32, u32)> = candidates.map(|(number, it)| (it.live_slots, number)).collect();
@@ -206,6 +201,11 @@ impl Segments {
             (moved, gained) = (moved + live_slots, gained + self.segment_slots() - live_slots);
         }
         victims
+    }
+
+    /// A segment with more live slots than this is left alone until some of them have been destaged.
+    fn most_worth_moving(&self) -> u32 {
+        self.segment_slots() - MOVE_OVERHEAD_SLOTS.max(self.segment_slots() / 6)
     }
 
     pub fn runs_in(&self, segment: u32) -> &[Run] {

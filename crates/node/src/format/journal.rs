@@ -101,7 +101,7 @@ impl SegmentContents {
                 let slots: u64 = header.runs.iter().map(|run| u64::from(run.slots)).sum();
                 let is_in_range = |run: &Run| run.first <= MAX_EXTENT_SLOTS && run.slots <= MAX_EXTENT_SLOTS;
                 header.sequence > contents.last_sequence
-                    && slots == prefix.slots.into()
+                    && slots == u64::from(prefix.slots)
                     && header.runs.iter().all(is_in_range)
             });
             let Some((header, prefix)) = found else {

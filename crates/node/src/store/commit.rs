@@ -43,7 +43,8 @@ pub struct Commits {
     staged_slots: Cell<u32>,
     /// Slots that compaction has read. Those that the next commit has no room for are dropped.
     moves: RefCell<Vec<(JournalSlot, Bytes)>>,
-    rewrites: RefCell<VecDeque<RewriteCopy>>,
+    /// So are these, and their destages are tried again.
+    rewrites: RefCell<Vec<RewriteCopy>>,
     is_asked: Cell<bool>,
     /// Whether the next commit's records will free a segment.
     frees_segments: Cell<bool>,
@@ -113,8 +114,8 @@ impl Commits {
     }
 
     pub fn stage_rewrite_copy(&self, copy: RewriteCopy) {
-        self.rewrites.borrow_mut().push_back(copy);
-        self.work.raise();
+        self.rewrites.borrow_mut().push(copy);
+        self.ask();
     }
 
     pub fn ask(&self) {
@@ -221,9 +222,7 @@ impl Store {
     fn has_slots_to_log(&self) -> bool {
         let (commits, catalog) = (&self.commits, self.catalog.borrow());
         let Some(segments) = &catalog.segments else { return false };
-        let has_slots = !commits.appends.borrow().is_empty() && segments.room_for_appends() > 0
-            || !commits.rewrites.borrow().is_empty() && segments.free().len() > RESERVE_FOR_COMPACTION;
-        has_slots && self.journal_is_writable()
+        !commits.appends.borrow().is_empty() && segments.has_room_for_appends() && self.journal_is_writable()
     }
 
     /// Returns whether the stamps and all records are durable.
@@ -266,7 +265,8 @@ impl Store {
     /// Returns None if the room that is left must be kept for compaction.
     fn next_batch(&self) -> Option<(Batch, Contents)> {
         let (commits, mut catalog) = (&self.commits, self.catalog.borrow_mut());
-        let (segments, moves) = (catalog.segments.as_ref()?, commits.moves.take());
+        let (moves, rewrites) = (commits.moves.take(), commits.rewrites.take());
+        let segments = catalog.segments.as_ref()?;
         if !commits.frees_segments.take()
             && moves.is_empty()
             && segments.free().len() < RESERVE_FOR_COMPACTION
@@ -279,7 +279,7 @@ impl Store {
         let header =
             JournalHeader { sequence, first_unconfirmed, stamps: self.stamps.get(), ..Default::default() };
         let (mut batch, mut contents) = (Batch::new(segments, header), Contents::default());
-        let room = segments.room_for_appends().min(MAX_BATCH_SLOTS);
+        let room = if segments.has_room_for_appends() { MAX_BATCH_SLOTS } else { 0 };
 
         self.add_records(&mut catalog, &mut batch, &mut contents);
         for (JournalSlot { address, piece, index }, slot) in moves {
@@ -290,11 +290,10 @@ impl Store {
         }
         // The other slots depend on records: that their piece exists, or that it is being rewritten.
         if contents.has_all_records {
-            let mut fits = |it: &mut RewriteCopy| {
-                batch.push_slots(it.piece, it.index, &it.slot, RESERVE_FOR_COMPACTION) == 1
-            };
-            while let Some(copy) = commits.rewrites.borrow_mut().pop_front_if(&mut fits) {
-                contents.rewrites.push(copy.done);
+            for RewriteCopy { piece, index, slot, done } in rewrites {
+                if batch.push_slots(piece, index, &slot, RESERVE_FOR_COMPACTION) == 1 {
+                    contents.rewrites.push(done);
+                }
             }
             self.add_appends(&catalog, room, &mut batch, &mut contents);
         }
@@ -427,7 +426,7 @@ impl Store {
         let (disks, fill) = (self.disks.borrow(), segments.fill());
         let dirty_records: usize = disks.iter().map(|disk| catalog.unsaved.dirty_records(disk.id)).sum();
         for disk in disks.iter() {
-            disk.device.iter().for_each(|device| device.set_journal_fill(fill));
+            disk.device.iter().for_each(|device| device.set_journal_fill(fill.min(1.0)));
             if dirty_records > segments.max_records() {
                 disk.ask_for_checkpoint();
             }

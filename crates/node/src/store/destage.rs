@@ -9,14 +9,12 @@
 use std::io;
 use std::ops::Range;
 use std::rc::Rc;
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{join, join_all};
 use futures::{StreamExt, stream};
-use rustc_hash::FxHashMap;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio::sync::oneshot;
 use weir_core::PieceId;
 use weir_core::slot;
 use weir_wire::node::{Class, NodeError};
@@ -27,7 +25,7 @@ use super::disk::{Disk, WritePermit};
 use super::pages::{LastPage, PageWrite};
 use super::read::Fetched;
 use super::writing::Writing;
-use crate::catalog::{Piece, Segments, shares_page};
+use crate::catalog::{Piece, shares_page};
 
 /// A round's slots stay in the journal until its sync ends, so it is kept short. But a sync costs a seek.
 const MAX_ROUND_PIECES: usize = 12;
@@ -40,31 +38,10 @@ const UNSYNCED_ROUNDS: usize = 3;
 /// Any other piece's last slot is read back from its spindle.
 const MAX_KEPT_SLOTS: usize = 1024;
 
-/// What it takes to write again the pages that two destages share.
-pub struct Rewrites {
-    /// The last destaged slot of pieces that have more to come, with its index.
-    last_slots: FxHashMap<PieceId, (u32, Bytes)>,
-    /// One for each copy that the journal has room for.
-    permits: Arc<Semaphore>,
-}
-
-impl Rewrites {
-    pub fn for_journal(segments: Option<&Segments>) -> Self {
-        let permits = Arc::new(Semaphore::new(segments.map_or(0, Segments::rewrite_slots) as usize));
-        Self { last_slots: FxHashMap::default(), permits }
-    }
-
-    pub fn forget(&mut self, piece: PieceId) {
-        self.last_slots.remove(&piece);
-    }
-}
-
 /// One piece's part of a round.
 struct Step {
     piece: PieceId,
     slots: Range<u32>,
-    /// Held if the step has to put a copy into the journal.
-    rewrite_permit: Option<OwnedSemaphorePermit>,
     _writing: Writing,
 }
 
@@ -91,7 +68,9 @@ impl Store {
 
     pub(super) async fn destage_for_ever(self: Rc<Self>, disk: Rc<Disk>) {
         let write_round = async |()| {
-            let (round, permit) = (self.wait_for_round(&disk).await, disk.permit());
+            let round =
+                disk.work.until_some(|| Some(self.next_round(&disk)).filter(|round| !round.is_empty())).await;
+            let permit = disk.permit();
             let write = async |step: Step| {
                 let written = match &permit {
                     Ok(permit) => self.write_step(&disk, *permit, &step).await,
@@ -120,40 +99,18 @@ impl Store {
         stream::unfold((), write_round).for_each_concurrent(UNSYNCED_ROUNDS, finish_round).await;
     }
 
-    async fn wait_for_round(&self, disk: &Disk) -> Vec<Step> {
-        loop {
-            disk.work.until(|| !disk.destage_queue.borrow().is_empty()).await;
-            let round = self.next_round(disk);
-            if !round.is_empty() {
-                return round;
-            } else if !disk.destage_queue.borrow().is_empty() {
-                // Other rounds hold all the permits, and each of those ends with a commit or gives up soon.
-                let permits = self.rewrites.borrow().permits.clone();
-                let _ = self.host.timeout(Duration::from_secs(1), permits.acquire()).await;
-            }
-        }
-    }
-
     fn next_round(&self, disk: &Disk) -> Vec<Step> {
         let (catalog, mut queue) = (self.catalog.borrow(), disk.destage_queue.borrow_mut());
         let (mut round, mut round_slots) = (Vec::new(), 0);
         while round.len() < MAX_ROUND_PIECES
             && round_slots < MAX_ROUND_SLOTS
-            && let Some(&id) = queue.front()
+            && let Some(id) = queue.pop_front()
         {
-            if let Some((piece, tail)) = catalog.piece(id).zip(catalog.backlog.range_of(id)) {
-                let mut rewrite_permit = None;
-                if shares_page(piece.destaged) && tail.start == piece.destaged {
-                    let Ok(permit) = self.rewrites.borrow().permits.clone().try_acquire_owned() else {
-                        break;
-                    };
-                    rewrite_permit = Some(permit);
-                }
+            if let Some(piece) = catalog.piece(id).filter(|_| catalog.backlog.range_of(id).is_some()) {
                 let slots = slots_to_destage(piece);
                 round_slots += slots.len() as u32;
-                round.push(Step { piece: id, slots, rewrite_permit, _writing: self.writes.begin(id) });
+                round.push(Step { piece: id, slots, _writing: self.writes.begin(id) });
             }
-            queue.pop_front();
         }
         round
     }
@@ -178,12 +135,12 @@ impl Store {
             return Ok(Bytes::new());
         }
         let (piece, index) = (step.piece, step.slots.start - 1);
-        let kept = self.rewrites.borrow_mut().last_slots.remove(&piece).filter(|(kept, _)| *kept == index);
+        let kept = self.last_destaged_slots.borrow().get(&piece).cloned().filter(|(kept, _)| *kept == index);
         let slot = match kept {
             Some((_, slot)) => slot,
             None => self.fetch_to_destage(piece, index..index + 1).await?.slots,
         };
-        if step.rewrite_permit.is_some() {
+        if self.catalog.borrow().backlog.address(piece, index).is_none() {
             if !self.journal_is_writable() {
                 return Err(NodeError::DiskFailed);
             } else if !self.catalog.borrow_mut().begin_rewrite(piece, index) {
@@ -191,7 +148,7 @@ impl Store {
             }
             let (done, copied) = oneshot::channel();
             self.commits.stage_rewrite_copy(RewriteCopy { piece, index, slot: slot.clone(), done });
-            copied.await.map_err(|_| NodeError::DiskFailed)?;
+            copied.await.map_err(|_| NodeError::Busy)?;
         }
         Ok(slot)
     }
@@ -224,7 +181,8 @@ impl Store {
         let kept_slots = catalog.destaged(id, slots.clone(), self.host.now());
         let has_more = catalog.piece(id).is_some_and(|piece| slots.end < piece.capacity);
         drop(catalog);
-        let last_slots = &mut self.rewrites.borrow_mut().last_slots;
+        let mut last_slots = self.last_destaged_slots.borrow_mut();
+        last_slots.remove(&id);
         if has_more && kept_slots > 0 && shares_page(slots.end) && last_slots.len() < MAX_KEPT_SLOTS {
             let last = slot::slice(&fetched.slots, slots.end - 1 - slots.start, 1);
             last_slots.insert(id, (slots.end - 1, Bytes::copy_from_slice(&last)));

@@ -305,7 +305,6 @@ impl Store {
         }
         let segments =
             spare.as_ref().and_then(|disk| disk.flash_geometry()).map(|it| Segments::new(it, |_| false));
-        self.rewrites.replace(super::Rewrites::for_journal(segments.as_ref()));
         self.catalog.borrow_mut().replace_journal(segments, &mut vacated);
         self.membership.borrow_mut().journal = spare.map(|disk| disk.id);
         self.unconfirmed_slots.take();

@@ -38,7 +38,6 @@ use weir_wire::control::{Heartbeat, Welcome};
 use weir_wire::node::{Class, MAX_CALL_SLOTS, NodeError};
 
 use self::commit::Commits;
-use self::destage::Rewrites;
 use self::disk::Disk;
 use self::put::PutProgress;
 use self::writing::Writes;
@@ -72,7 +71,8 @@ pub struct Store {
     commits: Commits,
     /// The slots of the last commit before this start. They could be read, but that commit may have failed.
     unconfirmed_slots: RefCell<Vec<JournalSlot>>,
-    rewrites: RefCell<Rewrites>,
+    /// For pieces with more to come, the last slot that was destaged, with its index. The next destage needs it.
+    last_destaged_slots: RefCell<FxHashMap<PieceId, (u32, Bytes)>>,
     writes: Rc<Writes>,
     puts: RefCell<FxHashMap<PieceId, PutProgress>>,
     pending_reads: Pending,

@@ -38,7 +38,7 @@ impl Store {
     /// Drops what is kept in memory for a piece that has gone.
     pub(super) fn forget_piece(&self, piece: PieceId) {
         self.puts.borrow_mut().remove(&piece);
-        self.rewrites.borrow_mut().forget(piece);
+        self.last_destaged_slots.borrow_mut().remove(&piece);
         self.observer().into_iter().for_each(|observer| observer.deleted(piece));
     }
 
@@ -53,7 +53,7 @@ impl Store {
                 lacking.push(id);
             }
             if catalog.backlog.range_of(id).is_none() {
-                self.rewrites.borrow_mut().forget(id);
+                self.last_destaged_slots.borrow_mut().remove(&id);
             }
         }
         for id in settle.delete {

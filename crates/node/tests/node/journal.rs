@@ -1,6 +1,9 @@
 //! What the journal costs the devices, and what it spares them.
 
+use std::collections::VecDeque;
+
 use futures::FutureExt;
+use rand::Rng;
 use rand::distr::Distribution;
 use rand::distr::weighted::WeightedIndex;
 use weir_core::{Heat, slot};
@@ -54,6 +57,26 @@ fn a_small_journal_takes_appends_to_more_pieces_than_it_has_slots() {
     rig.process.lose_power();
     rig.restart();
     (0..300).for_each(|piece| rig.read(piece, 0..5).unwrap());
+}
+
+#[test]
+fn a_journal_that_is_kept_full_never_stops() {
+    for seed in 0..60 {
+        let rig = Rig::new(seed, config(256, [512, 4 << 10, 13 << 10][seed as usize % 3], seed % 2 == 0));
+        let (mut rng, mut calls) = (rig.world.host().rng(), VecDeque::new());
+        let (mut written, most_slots) =
+            (vec![0; rng.random_range(1..200)], [1, 3, 30][rng.random_range(0..3)]);
+        for _ in 0..600 {
+            let piece = rng.random_range(0..written.len());
+            let indices = written[piece]..PIECE_SLOTS.min(written[piece] + rng.random_range(1..=most_slots));
+            written[piece] = indices.end;
+            calls.push_back(rig.send_append(piece as u64, PIECE_SLOTS, indices, Heat::COLD));
+            if calls.len() > 50 {
+                let reply = rig.world.try_block_on(2 * SECOND, calls.pop_front().unwrap());
+                assert!(matches!(reply, Some(Ok((Ok(_), _)))), "seed {seed}: {reply:?}");
+            }
+        }
+    }
 }
 
 #[test]

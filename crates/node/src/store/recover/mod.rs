@@ -28,7 +28,6 @@ use weir_wire::node::Class;
 
 use super::checkpoint::TableCursor;
 use super::commit::Commits;
-use super::destage::Rewrites;
 use super::{Phase, Store};
 use crate::catalog::{JournalSlot, Restore, Segments, SpindleState};
 use crate::format::{Frames, Salt};
@@ -87,7 +86,7 @@ impl Store {
             disks_changed: Default::default(),
             disks: RefCell::new(disks.into_iter().map(Rc::new).collect()),
             membership: RefCell::new(membership),
-            rewrites: RefCell::new(Rewrites::for_journal(segments.as_ref())),
+            last_destaged_slots: Default::default(),
             catalog: RefCell::new(restore.finish(segments, lacks_journal, host.now())),
             commits: Commits::after_recovery(last_sequence, journal.first_unconfirmed),
             unconfirmed_slots: RefCell::new(unconfirmed_slots),
