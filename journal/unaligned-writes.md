@@ -55,4 +55,4 @@ The simulator's workloads cut blocks at odd bytes already. 4,000 new seeds were 
 | `unsaved-fragments` | Seed 1, and a story |
 | `unlocked-fill-out` | Seed 4 |
 | `blind-fill-out` | Seed 11, and a story |
-| `bare-tail` | A story |
+| `bare-tail` | Only a story. It passed 400 seeds, which seldom end a log short of a copy just after a block and a part of it |

@@ -1,12 +1,12 @@
 //! Blocks whose new place is known while their leaf is not in memory, so that neither a write nor a replay waits for it.
 //!
-//! They are part of the summary, so a checkpoint need not wait for them. Nothing can see past one: its leaf is
-//! [`Missing`](super::Missing) until it is installed, and installing merges it.
+//! They are part of the summary, so a checkpoint need not wait for them. No change can pass one by: its leaf is
+//! [`Missing`] until it is installed, and installing merges it.
 
 use std::ops::Range;
 
 use super::page::FANOUT;
-use super::{BlockMap, Location};
+use super::{BlockMap, Location, Missing};
 
 impl BlockMap {
     /// Enters a block that has been written whole, and returns where it was if that is known. It needs no page. Until
@@ -19,6 +19,12 @@ impl BlockMap {
         let superseded = self.summary.deferred.insert(block, location);
         self.count_move(superseded, Some(location));
         superseded
+    }
+
+    /// Like [`Self::locate`], but a deferred block is found without its leaf.
+    pub fn locate_for_read(&self, block: u64) -> Result<Option<Location>, Missing> {
+        self.locate(block)
+            .or_else(|missing| self.summary.deferred.get(&block).map(|&at| Some(at)).ok_or(missing))
     }
 
     pub fn deferred_blocks(&self) -> usize {

@@ -165,7 +165,11 @@ impl Reader {
     async fn runs_of(&self, blocks: Range<u64>) -> Result<SmallVec<[Run; 2]>, IoError> {
         let mut runs: SmallVec<[Run; 2]> = SmallVec::new();
         for block in blocks {
-            let location = self.map.locate(block).await?;
+            let found = self.map.borrow().locate_for_read(block);
+            let location = match found {
+                Ok(location) => location,
+                Err(_) => Box::pin(self.map.locate(block)).await?,
+            };
             match runs.last_mut() {
                 Some(run)
                     if run.count < MAX_RUN_BLOCKS

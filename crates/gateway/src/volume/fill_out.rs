@@ -9,6 +9,7 @@ use std::time::Duration;
 use bytes::{Bytes, BytesMut};
 use futures::{StreamExt, stream};
 use weir_core::slot::SLOT_BYTES;
+use weir_host::Backoff;
 use weir_wire::control::Intake;
 use weir_wire::node;
 
@@ -29,8 +30,9 @@ const OLD_AFTER: Duration = Duration::from_secs(60);
 const IDLE_AFTER: Duration = Duration::from_secs(3);
 const BLOCKS_PER_ROUND: usize = 128;
 const BLOCKS_AT_ONCE: usize = 32;
-/// This is the pause after a round in which no block could be filled out.
-const AFTER_A_FAILURE: Duration = Duration::from_millis(250);
+/// This is the pause after rounds in which no block could be filled out.
+const BACKOFF: Backoff = Backoff { first: Duration::from_millis(100), longest: Duration::from_secs(5) };
+const REFRESH_WITHIN: Duration = Duration::from_millis(250);
 
 /// A block's record gives way to any write or trim that comes before it is sent. On a full cell it may wait long.
 struct GivesWay(Place);
@@ -42,8 +44,20 @@ impl Caller for GivesWay {
 }
 
 impl Volume {
-    /// Waits until some blocks are due, and tries once to fill them out.
-    pub(super) async fn fill_out_next(&self) {
+    pub(super) async fn keep_filling_out(&self) -> ! {
+        let mut failures = 0;
+        loop {
+            if self.fill_out_next().await {
+                failures = 0;
+            } else {
+                self.ownership.host.sleep(BACKOFF.after(failures)).await;
+                failures += 1;
+            }
+        }
+    }
+
+    /// Waits until some blocks are due, and tries once to fill them out. Returns whether any was.
+    async fn fill_out_next(&self) -> bool {
         let host = &self.ownership.host;
         let due = self.for_filler.until_some(|| Some(self.due_blocks()).filter(|due| !due.is_empty())).await;
         let fill_out = async |block| {
@@ -55,9 +69,7 @@ impl Volume {
         };
         let done: Vec<bool> =
             stream::iter(due).map(&fill_out).buffer_unordered(BLOCKS_AT_ONCE).collect().await;
-        if !done.contains(&true) {
-            host.sleep(AFTER_A_FAILURE).await;
-        }
+        done.contains(&true)
     }
 
     fn due_blocks(&self) -> Vec<u64> {
@@ -113,7 +125,7 @@ impl Volume {
         let read = self.reader.try_read_block(block, location, class).await;
         if read.is_none() {
             let _ =
-                self.ownership.host.timeout(AFTER_A_FAILURE, self.extents.refresh(location.extent())).await;
+                self.ownership.host.timeout(REFRESH_WITHIN, self.extents.refresh(location.extent())).await;
         }
         read
     }

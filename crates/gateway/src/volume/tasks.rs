@@ -47,7 +47,5 @@ pub async fn merge_deferred(volume: Rc<Volume>) -> Result<(), IoError> {
 }
 
 pub async fn fill_out_blocks(volume: Rc<Volume>) -> Result<(), IoError> {
-    loop {
-        volume.fill_out_next().await;
-    }
+    volume.keep_filling_out().await
 }

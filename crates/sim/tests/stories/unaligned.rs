@@ -29,6 +29,7 @@ fn a_write_needs_neither_the_old_block_nor_its_leaf() {
     guest.write_part(3, 1);
     guest.write(5..7);
     guest.write_part(5, 2);
+    guest.verify(5..7);
     cluster.world.run_for(10 * SECOND);
     cluster.heal();
     guest.verify(0..64);

@@ -34,7 +34,10 @@ impl Fragmented {
         let directory: BTreeMap<u64, _> = indexes.map(|index| (index, volume.locate(2, index))).collect();
         let live_bytes = u64::from(STARTS[3]) * BLOCK_BYTES as u64;
         let usage: BTreeMap<_, _> = (1..volume.last().0).map(|number| (number, live_bytes)).collect();
-        volume.summary = postcard::to_stdvec(&(directory, usage, 1_u64 << volume.bits)).expect("plain data");
+        let (deferred_blocks, fragments) = (0_u8, 0_u8);
+        volume.summary =
+            postcard::to_stdvec(&(directory, usage, 1_u64 << volume.bits, deferred_blocks, fragments))
+                .expect("plain data");
         volume
     }
 
