@@ -48,6 +48,7 @@ fuzz_target!(|steps: Vec<Step>| {
         model(&Mend { piece, capacity_slots, at: 0 }),
         model(&Warm { piece, at: 0, heat }),
         model(&Invalidate { ranges: vec![(piece, 0..1)] }),
+        model(&Prefetch { piece, first: 0, after: 3 }),
         model(&ListHeat { piece }),
         model(&Settle { stamp: STAMP, seal: vec![(piece, 2)], delete: vec![PieceId(2)] }),
         model(&Inventory { stamp: STAMP }),

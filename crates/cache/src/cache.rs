@@ -142,6 +142,13 @@ impl Cache {
         )
     }
 
+    /// Decides which to prefetch of the slot `first` and those `after` it, which are given as in a [`Promotion`].
+    pub fn prefetch(&mut self, piece: PieceId, first: u32, after: u128, available: Range<u32>) -> Reserved {
+        let neighbours = Promotion { after, granule_reach: (0, u8::MAX), ..Promotion::default() };
+        let wanted = Wanted::new(&(first..first + 1), &neighbours, &available).granules;
+        self.admit(piece, &wanted, Newcomer::Unread(Origin::Prefetched))
+    }
+
     /// Decides which newly written slots to keep. There is a `heat` for each, from index `first` on.
     pub fn offer(&mut self, piece: PieceId, first: u32, heat: &[Heat]) -> Reserved {
         let (mut reserved, mut next) = (Reserved::new(), first);

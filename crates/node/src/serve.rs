@@ -62,6 +62,9 @@ impl Node {
                     ranges.into_iter().map(|(piece, slots)| self.cache.invalidate(piece, slots)).collect(),
                 );
             }
+            NodeCall::Prefetch(prefetch, responder) => {
+                self.answer_later(responder, async move { node.reader().prefetch(prefetch).await });
+            }
             NodeCall::ListHeat(list, responder) => responder.reply(self.cache.list_heat(list.piece)),
             NodeCall::TakeHeat(take, responder) => responder.reply(self.cache.take_heat(take.piece)),
             NodeCall::Witness(witness, responder) => responder.reply(store.witness(witness.stamp)),

@@ -25,6 +25,7 @@ crate::service! {
         111: Invalidate by Gateway => Vec<Heat>,
         112: TakeHeat by Node => Vec<(u32, Heat)>,
         113: ListHeat by Gateway => Vec<(u32, Heat)>,
+        114: Prefetch by Gateway => (),
         120: Inventory by Controller => Result<Holdings, NodeError>,
         121: Settle by Controller => Result<Vec<PieceId>, NodeError>,
         122: Build by Controller => Result<(), JobError>,
@@ -189,6 +190,15 @@ pub struct Warm {
     pub piece: PieceId,
     pub at: u32,
     pub heat: Heat,
+}
+
+/// A reader is likely to want these slots next. The node may bring them to flash.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Prefetch {
+    pub piece: PieceId,
+    pub first: u32,
+    /// Bit `i` stands for the slot `i + 1` after the first.
+    pub after: u128,
 }
 
 /// These slots are dead, and give up their room on flash. The reply has the heat of each range's hottest slot.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
-use weir_cache::volume::{Locality, ReadCounts, Sweeps, promotion_for};
+use weir_cache::volume::{Counted, Locality, ReadCounts, Sweeps, prefetches_for, promotion_for};
 use weir_cache::{Cache, Reserved};
 use weir_core::{Heat, PieceId, Promotion, VolumeId};
 use weir_host::Instant;
@@ -16,7 +16,7 @@ use weir_host::Instant;
 use crate::{Load, Request, Score};
 
 const NODES_TB: [u64; 10] = [48, 48, 32, 24, 24, 16, 16, 12, 8, 8];
-const EXTENT_SLOTS: u32 = 1024;
+const EXTENT_SLOTS: u32 = 256;
 const DATA_PIECES: u32 = 4;
 const UNIT_SLOTS: u32 = EXTENT_SLOTS / DATA_PIECES;
 const ENCODE_AFTER: Duration = Duration::from_secs(10);
@@ -221,12 +221,38 @@ impl Cluster {
                 .map_or(Vec::new(), |ahead| self.fetch(volume, ahead, None)),
             Some(_) => self.fetch(volume, blocks.clone(), None),
             None => {
-                let is_counted =
-                    state.locality.count_read(&mut self.counts, id_of(volume), &blocks, self.now);
-                self.fetch(volume, blocks.clone(), Some(!is_counted))
+                let counted = state.locality.count_read(&mut self.counts, id_of(volume), &blocks, self.now);
+                let accesses = self.fetch(volume, blocks.clone(), Some(counted == Counted::Repeat));
+                if counted == Counted::First {
+                    self.prefetch_elsewhere(volume, &blocks);
+                }
+                accesses
             }
         };
         self.score.count_read(blocks.end - blocks.start, &accesses);
+    }
+
+    fn prefetch_elsewhere(&mut self, volume: u32, blocks: &Range<u64>) {
+        let Some(stretch) = self.volumes[volume as usize].locality.claim_stretch(blocks, self.now) else {
+            return;
+        };
+        let place_of = |block: u64| {
+            let location = (*self.volumes[volume as usize].map.get(block as usize)?)?;
+            let (piece, node, at) = self.place_of(location);
+            Some(((piece, node, self.destaged_slots(location.extent)), at))
+        };
+        let (read, _) = place_of(blocks.end - 1).expect("the volume was filled");
+        for found in prefetches_for(stretch, read, place_of) {
+            let (piece, node, destaged) = found.piece;
+            let reserved = self.nodes[node].cache.prefetch(piece, found.first, found.after, 0..destaged);
+            self.fill(node, reserved);
+        }
+    }
+
+    /// How many slots of each of an extent's pieces have left the journal.
+    fn destaged_slots(&self, extent: usize) -> u32 {
+        let Extent { slots, journaled, pieces } = &self.extents[extent];
+        if pieces.len() == 1 { slots - journaled.len() as u32 } else { UNIT_SLOTS }
     }
 
     /// Returns the size of each access to a spindle. Unless it is known whether the read `is_repeat`, nothing is promoted.
@@ -251,8 +277,7 @@ impl Cluster {
                 promotion_for(bare, run, at, state.locality.prefetch(), slot_of)
             });
 
-            let Extent { slots: length, journaled, pieces } = &self.extents[first.extent];
-            let destaged = if pieces.len() == 1 { length - journaled.len() as u32 } else { UNIT_SLOTS };
+            let destaged = self.destaged_slots(first.extent);
             let cache = &mut self.nodes[node].cache;
             let found = match &promotion {
                 Some(promotion) => cache.read(piece, slots.clone(), promotion),

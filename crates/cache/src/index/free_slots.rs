@@ -19,28 +19,40 @@ pub struct FreeSlots {
     /// From the level just above the words to the root.
     levels: Vec<Vec<Lengths>>,
     total: u32,
+    size: u32,
+    /// Where the last slots that were taken end.
+    last_end: u32,
 }
 
 impl FreeSlots {
     pub fn new(slots: u32) -> Self {
         let mut words = vec![0; (slots / WORD) as usize + 1];
         words[(slots / WORD) as usize] = !0 << (slots % WORD);
-        Self { levels: levels_above(&words), words, total: slots }
+        Self { levels: levels_above(&words), words, total: slots, size: slots, last_end: 0 }
     }
 
     pub fn total(&self) -> u32 {
         self.total
     }
 
-    pub fn contains(&self, slot: u32) -> bool {
-        self.words.get((slot / WORD) as usize).is_some_and(|used| used >> (slot % WORD) & 1 == 0)
+    /// Whether these slots are all free, and lie in one word.
+    pub fn are_free(&self, first: u32, count: u32) -> bool {
+        let used = self.words.get((first / WORD) as usize).filter(|_| first % WORD + count <= WORD);
+        used.is_some_and(|used| used & bits(first % WORD, count) == 0)
     }
 
     /// Takes `slots` from the shortest hole that has them, or else all of the longest. Among equals it is the
     /// first, so a sparse file stays small.
+    ///
+    /// While a quarter of the cache is free, it takes them from where it left off or from the longest hole, so that
+    /// slots which arrive together are written together.
     pub fn take(&mut self, slots: u32) -> Option<Range<u32>> {
+        let (is_ample, next) = (self.total > self.size / 4, self.last_end);
+        if is_ample && self.are_free(next, slots) {
+            return Some(self.take_at(next, slots));
+        }
         let all = self.levels.last()?[0];
-        let long_enough = all & !(length_bit(slots) - 1);
+        let long_enough = if is_ample { 0 } else { all & !(length_bit(slots) - 1) };
         let best = 1 << if long_enough == 0 { all.checked_ilog2()? } else { long_enough.trailing_zeros() };
 
         let mut first = 0;
@@ -50,22 +62,25 @@ impl FreeSlots {
         let (word, hole) = (first..).zip(&self.words[first..]).find_map(|(word, &used)| {
             Some((word, holes_in(used).find(|hole| length_bit(hole.end - hole.start) == best)?))
         })?;
-        let (start, slots) = (word as u32 * WORD + hole.start, slots.min(hole.end - hole.start));
-        self.set(word, self.words[word] | bits(hole.start, slots));
-        self.total -= slots;
-        Some(start..start + slots)
+        Some(self.take_at(word as u32 * WORD + hole.start, slots.min(hole.end - hole.start)))
+    }
+
+    fn take_at(&mut self, first: u32, count: u32) -> Range<u32> {
+        let word = (first / WORD) as usize;
+        self.set(word, self.words[word] | bits(first % WORD, count));
+        (self.total, self.last_end) = (self.total - count, first + count);
+        first..first + count
     }
 
     /// Takes these very slots, if all are free and lie in one word. The tree is left as it was, which makes this
     /// quick, so [`Self::rebuild_tree`] must be called before the next [`Self::take`].
     pub fn claim(&mut self, first: u32, count: u32) -> bool {
-        let Some(word) = self.words.get_mut((first / WORD) as usize) else { return false };
-        let is_free = first % WORD + count <= WORD && *word & bits(first % WORD, count) == 0;
-        if is_free {
-            *word |= bits(first % WORD, count);
+        let are_free = self.are_free(first, count);
+        if are_free {
+            self.words[(first / WORD) as usize] |= bits(first % WORD, count);
             self.total -= count;
         }
-        is_free
+        are_free
     }
 
     pub fn rebuild_tree(&mut self) {

@@ -56,7 +56,7 @@ impl Index {
     }
 
     pub fn is_free(&self, address: u32) -> bool {
-        self.free.contains(address)
+        self.free.are_free(address, 1)
     }
 
     /// How many more slots it has both the flash and the memory for, if they come in whole granules.

@@ -10,15 +10,15 @@ use std::time::Duration;
 use weir_core::VolumeId;
 use weir_host::Instant;
 
-use super::{GRANULE_BLOCKS, ReadCounts};
+use super::{GRANULE_BLOCKS, ReadCounts, whole_granules};
 
 /// The blocks that may be prefetched after a read. A quarter as many are taken before it.
 const SIZES: [u64; 5] = [0, 16, 32, 64, 128];
 /// The client waits for the blocks before its own, so there are few.
 const MAX_BLOCKS_BEFORE: u64 = 24;
-/// Prefetching this many blocks is taken to cost as much as a seek: half of it in the spindle's time, and half in
-/// room on flash.
-const BLOCKS_PER_SEEK: f32 = 176.0;
+/// Prefetching this many blocks is taken to cost as much as a seek. A spindle reads 350 in that time, and they
+/// take room on flash too.
+const BLOCKS_PER_SEEK: f32 = 256.0;
 const REMEMBERED_STRETCHES: usize = 8;
 /// Reads further apart than this are near each other only by chance.
 const REMEMBERED_FOR: Duration = Duration::from_secs(2);
@@ -38,8 +38,21 @@ impl Prefetch {
     }
 }
 
+/// How a read was counted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Counted {
+    /// It only goes further into the granule in which the read before it ended. A guest that goes through a granule
+    /// in small requests has still read it only once.
+    Repeat,
+    Again,
+    /// Nobody had read one of its granules lately, so it is likely to miss.
+    First,
+}
+
 #[derive(Default)]
 pub struct Locality {
+    /// What has been prefetched from other pieces lately.
+    requested: Stretches,
     trials: [Trial; SIZES.len()],
     prefetch: Prefetch,
     /// The block after the latest read.
@@ -47,14 +60,13 @@ pub struct Locality {
 }
 
 struct Trial {
-    /// The latest is first.
-    stretches: [(Range<u64>, Instant); REMEMBERED_STRETCHES],
+    stretches: Stretches,
     seeks_per_read: f32,
 }
 
 impl Default for Trial {
     fn default() -> Self {
-        Self { stretches: std::array::from_fn(|_| (0..0, Instant(0))), seeks_per_read: 1.0 }
+        Self { stretches: Stretches::default(), seeks_per_read: 1.0 }
     }
 }
 
@@ -63,24 +75,34 @@ impl Locality {
         self.prefetch
     }
 
-    /// Counts a client's read, and learns from it. Returns false if it only goes further into the granule in which the read before
-    /// it ended, because a guest that goes through a granule in small requests has still read it only once.
+    /// Counts a client's read, and learns from it.
     pub fn count_read(
         &mut self,
         counts: &mut ReadCounts,
         volume: VolumeId,
         blocks: &Range<u64>,
         now: Instant,
-    ) -> bool {
+    ) -> Counted {
         let (first, end) = (blocks.start / GRANULE_BLOCKS, blocks.end.div_ceil(GRANULE_BLOCKS));
         let last_end = std::mem::replace(&mut self.last_end, blocks.end);
         let is_repeat = last_end.div_ceil(GRANULE_BLOCKS) == first + 1 && blocks.end > last_end;
         let granules = first + u64::from(is_repeat)..end;
-        // Only reads of granules that nobody has read lately are like the reads that miss.
-        if counts.count_read(volume, granules.clone()) {
-            self.try_sizes(granules.clone(), now);
+        if granules.is_empty() {
+            Counted::Repeat
+        } else if counts.count_read(volume, granules.clone()) {
+            self.try_sizes(granules, now);
+            Counted::First
+        } else {
+            Counted::Again
         }
-        !granules.is_empty()
+    }
+
+    /// The blocks to prefetch around a read that misses, unless an earlier read has seen to them.
+    pub fn claim_stretch(&mut self, blocks: &Range<u64>, now: Instant) -> Option<Range<u64>> {
+        if self.prefetch == Prefetch::default() {
+            return None;
+        }
+        self.requested.fetch(&whole_granules(blocks), self.prefetch, now)
     }
 
     fn try_sizes(&mut self, granules: Range<u64>, now: Instant) {
@@ -97,15 +119,26 @@ impl Locality {
 
 impl Trial {
     fn note_read(&mut self, blocks: &Range<u64>, prefetch: Prefetch, now: Instant) {
+        let needs_seek = self.stretches.fetch(blocks, prefetch, now).is_some();
+        self.seeks_per_read += WEIGHT * (f32::from(needs_seek) - self.seeks_per_read);
+    }
+}
+
+/// The last few stretches of blocks that were fetched, and when. The latest is first.
+#[derive(Default)]
+struct Stretches([(Range<u64>, Instant); REMEMBERED_STRETCHES]);
+
+impl Stretches {
+    /// Returns a new stretch around `blocks`, unless they are in a recent one.
+    fn fetch(&mut self, blocks: &Range<u64>, prefetch: Prefetch, now: Instant) -> Option<Range<u64>> {
         let covers = |(stretch, fetched_at): &(Range<u64>, Instant)| {
             stretch.start <= blocks.start && blocks.end <= stretch.end && now - *fetched_at < REMEMBERED_FOR
         };
-        let needs_seek = !self.stretches.iter().any(covers);
-        if needs_seek {
-            self.stretches.rotate_right(1);
-            self.stretches[0] =
-                (blocks.start.saturating_sub(prefetch.before)..blocks.end + prefetch.after, now);
+        if self.0.iter().any(covers) {
+            return None;
         }
-        self.seeks_per_read += WEIGHT * (f32::from(needs_seek) - self.seeks_per_read);
+        self.0.rotate_right(1);
+        self.0[0] = (blocks.start.saturating_sub(prefetch.before)..blocks.end + prefetch.after, now);
+        Some(self.0[0].0.clone())
     }
 }

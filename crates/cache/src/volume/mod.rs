@@ -6,10 +6,16 @@ mod neighbours;
 mod read_counts;
 mod streams;
 
-pub use locality::{Locality, Prefetch};
-pub use neighbours::promotion_for;
+use std::ops::Range;
+
+pub use locality::{Counted, Locality, Prefetch};
+pub use neighbours::{Elsewhere, prefetches_for, promotion_for};
 pub use read_counts::ReadCounts;
 pub use streams::{Claim, Stride, Sweeps};
 
 /// 32 KiB. Reads are counted by the granule, and a miss promotes at least its granule, since a seek costs the same.
 pub const GRANULE_BLOCKS: u64 = crate::MAX_RUN_SLOTS as u64;
+
+fn whole_granules(blocks: &Range<u64>) -> Range<u64> {
+    blocks.start - blocks.start % GRANULE_BLOCKS..blocks.end.next_multiple_of(GRANULE_BLOCKS)
+}

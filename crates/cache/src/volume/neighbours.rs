@@ -5,9 +5,13 @@
 
 use std::ops::Range;
 
+use smallvec::SmallVec;
 use weir_core::Promotion;
 
-use super::{GRANULE_BLOCKS, Prefetch};
+use super::{GRANULE_BLOCKS, Prefetch, whole_granules};
+
+/// One read causes no more seeks than these, beside its own.
+const MAX_PREFETCHES: usize = 2;
 
 /// Adds the neighbours of `blocks`, which lie in consecutive slots of a piece from `at` on, to a `promotion`.
 /// `slot_of` gives a block's slot in that piece, if it is there.
@@ -19,7 +23,7 @@ pub fn promotion_for(
     slot_of: impl Fn(u64) -> Option<u32>,
 ) -> Promotion {
     let end = at + (blocks.end - blocks.start) as u32;
-    let granules = blocks.start - blocks.start % GRANULE_BLOCKS..blocks.end.next_multiple_of(GRANULE_BLOCKS);
+    let granules = whole_granules(&blocks);
     let before = granules.start.saturating_sub(prefetch.before)..blocks.start;
     // Without prefetching, a neighbour is not worth a long way round.
     let max_distance = (2 * GRANULE_BLOCKS + 2 * prefetch.after) as u32;
@@ -43,4 +47,35 @@ pub fn promotion_for(
         }
     }
     promotion
+}
+
+/// Neighbours that lie together in another piece, and so take a seek of their own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Elsewhere<P> {
+    pub piece: P,
+    pub first: u32,
+    /// Bit `i` stands for the slot `i + 1` after the first, as in a [`Promotion`].
+    pub after: u128,
+}
+
+/// Finds which of `blocks` are worth prefetching from other pieces than the one that is being read.
+/// `place_of` gives a block's piece and its slot there.
+pub fn prefetches_for<P: Copy + Eq>(
+    blocks: Range<u64>,
+    read: P,
+    place_of: impl Fn(u64) -> Option<(P, u32)>,
+) -> SmallVec<[Elsewhere<P>; MAX_PREFETCHES]> {
+    let mut found = SmallVec::<[Elsewhere<P>; MAX_PREFETCHES]>::new();
+    for (piece, slot) in blocks.filter_map(place_of).filter(|(piece, _)| *piece != read) {
+        let is_near = |other: &&mut Elsewhere<P>| {
+            other.piece == piece && (other.first + 1..=other.first + u128::BITS).contains(&slot)
+        };
+        match found.iter_mut().find(is_near) {
+            Some(near) => near.after |= 1 << (slot - near.first - 1),
+            None => found.push(Elsewhere { piece, first: slot, after: 0 }),
+        }
+    }
+    found.retain(|elsewhere| u64::from(elsewhere.after.count_ones()) + 1 >= GRANULE_BLOCKS);
+    found.truncate(MAX_PREFETCHES);
+    found
 }

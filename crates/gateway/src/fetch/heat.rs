@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use weir_core::{ExtentNumber, Geometry, Heat, Scheme};
+use weir_core::{ExtentNumber, Geometry, Heat, NodeId, PieceId, Scheme};
 use weir_wire::node::ListHeat;
 
 use super::ExtentReader;
@@ -16,6 +16,12 @@ use crate::extents::Location;
 const HEAT_AWAITED: Duration = Duration::from_millis(100);
 
 impl ExtentReader {
+    /// The piece that a slot is read from, its node, and the slot's index there.
+    pub fn place_of(&self, at: Location) -> Option<((PieceId, NodeId), u32)> {
+        let preferred = preferred_piece(&self.extents.get(at.extent())?, at.slot(), 0, self.nodes())?;
+        Some(((preferred.piece, preferred.node.id), preferred.at))
+    }
+
     /// Frees the flash that a dead slot may have.
     pub fn invalidate(&self, dead: Location, listening: Listening) {
         let extent = self.extents.get(dead.extent());

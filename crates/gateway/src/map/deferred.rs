@@ -43,7 +43,13 @@ impl BlockMap {
         for (block, location) in ready.map(|(&block, &location)| (block, location)).collect::<Vec<_>>() {
             self.summary.deferred.remove(&block);
             self.count_move(Some(location), None);
-            self.set(block, Some(location));
+            let old = self.set(block, Some(location));
+            self.superseded.extend(old.map(|old| (block, old)));
         }
+    }
+
+    /// Returns the blocks that have been merged since the last call, each with the place of its old version.
+    pub fn take_superseded(&mut self) -> Vec<(u64, Location)> {
+        std::mem::take(&mut self.superseded)
     }
 }

@@ -46,6 +46,8 @@ pub struct BlockMap {
     pages: FxHashMap<PageKey, Page>,
     changed: BTreeSet<PageKey>,
     pins: LeafPins,
+    /// Where deferred blocks turned out to have been, until their flash has been freed.
+    superseded: Vec<(u64, Location)>,
     broken: Option<BrokenInvariant>,
 }
 

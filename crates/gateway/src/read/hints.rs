@@ -3,9 +3,10 @@
 use std::ops::Range;
 use std::rc::Rc;
 
-use weir_cache::volume::promotion_for;
+use bytes::Bytes;
+use weir_cache::volume::{Counted, Elsewhere, prefetches_for, promotion_for};
 use weir_core::{Heat, Promotion};
-use weir_wire::node::Class;
+use weir_wire::node::{Class, Prefetch};
 
 use super::{Reader, Run};
 use crate::cell::HeatListener;
@@ -33,9 +34,29 @@ impl Reader {
     }
 
     pub(super) fn count_read(&self, blocks: &Range<u64>) -> Caching {
-        let (counts, now) = (&mut self.read_counts.borrow_mut(), self.ownership.cell.latency.last_reading());
-        let is_counted = self.locality.borrow_mut().count_read(counts, self.ownership.info.id, blocks, now);
-        if is_counted { Caching::Count } else { Caching::Repeat }
+        let (volume, now) = (self.ownership.info.id, self.ownership.cell.latency.last_reading());
+        let counted =
+            self.locality.borrow_mut().count_read(&mut self.read_counts.borrow_mut(), volume, blocks, now);
+        if counted == Counted::First {
+            let stretch = self.locality.borrow_mut().claim_stretch(blocks, now);
+            stretch.into_iter().for_each(|stretch| self.prefetch_elsewhere(stretch, blocks.end - 1));
+        }
+        if counted == Counted::Repeat { Caching::Repeat } else { Caching::Count }
+    }
+
+    /// Prefetches the blocks of a `stretch` that lie in other pieces than the block that is `read`. That read's own
+    /// seek brings in the rest.
+    fn prefetch_elsewhere(&self, stretch: Range<u64>, read: u64) {
+        let (map, nodes) = (self.map.borrow(), &self.ownership.cell.nodes);
+        let place_of = |block| self.extent_reader.place_of(map.locate(block).ok()??);
+        let Some((read, _)) = place_of(read).filter(|_| !nodes.are_overloaded()) else { return };
+        let stretch = stretch.start..stretch.end.min(self.ownership.blocks());
+        for Elsewhere { piece: (piece, node), first, after } in prefetches_for(stretch, read, place_of) {
+            let node = nodes.get(node);
+            if !node.is_ejected() {
+                drop(node.call(&Prefetch { piece, first, after }, Bytes::new()));
+            }
+        }
     }
 
     /// How to read a `run` that begins `at` a slot. It names the neighbours that one seek would also bring in.

@@ -17,6 +17,9 @@ use weir_wire::node::Class;
 use super::Shard;
 use super::layout::PAGE;
 
+/// Up to this size, one read of all the pages costs less than a read of each end.
+const MAX_READ_WHOLE_BYTES: u64 = 4 * PAGE;
+
 impl Shard {
     pub(super) async fn write_for_ever(&self) {
         loop {
@@ -52,11 +55,18 @@ impl Shard {
         let next_address = last.address + last.slots;
         let (start, end) = (self.layout.slot_offset(first.address), self.layout.slot_offset(next_address));
         let pages = start - start % PAGE..end.next_multiple_of(PAGE);
-        let (before, after) = try_join(
-            self.read_if_in_use(first.address.checked_sub(1), pages.start..start),
-            self.read_if_in_use(Some(next_address), end..pages.end),
-        )
-        .await?;
+        let is_in_use = |address| !self.cache.borrow().is_free(address);
+        let keeps_before = pages.start < start && first.address.checked_sub(1).is_some_and(is_in_use);
+        let keeps_after = end < pages.end && is_in_use(next_address);
+        let (before, after) =
+            if keeps_before && keeps_after && pages.end - pages.start <= MAX_READ_WHOLE_BYTES {
+                let mut whole = self.read_or_zeros(true, pages.clone()).await?;
+                let after = whole.split_off((end - pages.start) as usize);
+                (whole.slice(..(start - pages.start) as usize), after)
+            } else {
+                let before = self.read_or_zeros(keeps_before, pages.start..start);
+                try_join(before, self.read_or_zeros(keeps_after, end..pages.end)).await?
+            };
 
         let mut buffer = aligned_buffer((pages.end - pages.start) as usize);
         buffer.extend_from_slice(&before);
@@ -69,11 +79,11 @@ impl Shard {
         self.region.device.write(Class::Destage, pages.start, vec![buffer.freeze()]).await
     }
 
-    /// These `bytes` of the slot at `address`, or as many zeros if nothing is kept there.
-    async fn read_if_in_use(&self, address: Option<u32>, bytes: Range<u64>) -> io::Result<Bytes> {
+    /// Returns these `bytes` of the device if they are to be kept, and otherwise as many zeros.
+    async fn read_or_zeros(&self, are_kept: bool, bytes: Range<u64>) -> io::Result<Bytes> {
         static ZEROS: [u8; PAGE as usize] = [0; _];
         let count = (bytes.end - bytes.start) as usize;
-        if count == 0 || address.is_none_or(|address| self.cache.borrow().is_free(address)) {
+        if !are_kept {
             return Ok(Bytes::from_static(&ZEROS[..count]));
         }
         Ok(self.region.device.read(Class::Destage, bytes.start, count).await?.freeze())

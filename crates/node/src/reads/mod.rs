@@ -13,7 +13,7 @@ use bytes::Bytes;
 use weir_cache::{Reserved, Runs};
 use weir_core::slot::{self, MAX_EXTENT_SLOTS};
 use weir_host::Host;
-use weir_wire::node::{Class, MAX_CALL_SLOTS, NodeError, Read};
+use weir_wire::node::{Class, MAX_CALL_SLOTS, NodeError, Prefetch, Read};
 
 use crate::cache::{FlashCache, Shard};
 use crate::store::Store;
@@ -75,6 +75,23 @@ impl Reader<'_> {
         self.answer(&plan, fetched).await
     }
 
+    /// Brings slots to flash that a reader is likely to want next, if the cache has room for them.
+    pub async fn prefetch(&self, Prefetch { piece, first, after }: Prefetch) {
+        let (Some(shard), Some(destaged)) = (self.cache.shard_for(piece), self.store.destaged_slots(piece))
+        else {
+            return;
+        };
+        if first >= destaged {
+            return;
+        }
+        let reserved = shard.cache.borrow_mut().prefetch(piece, first, after, 0..destaged);
+        if let (Some(first), Some(last)) = (reserved.first(), reserved.last()) {
+            self.cache.count_promotion(&reserved);
+            let slots = self.store.read(piece, first.first..last.end(), Class::Client).await;
+            shard.fill(&reserved, first.first, slots.as_ref().ok());
+        }
+    }
+
     /// Finds what the cache has of a read's slots, and tells it of the read.
     async fn look_up(&self, read: &Read) -> Found {
         let Some(shard) = self.cache.shard_for(read.piece) else { return Found::default() };
@@ -85,7 +102,10 @@ impl Reader<'_> {
         };
         let is_filling = |runs: &Runs| runs.iter().any(|run| run.is_filling);
         // Background work does not wait, because the other read may be at the back of the clients' queue.
-        let has_waited = read.class == Class::Client && is_filling(&runs);
+        // Nor does a read that needs a seek of its own anyway.
+        let are_all_here =
+            || runs.iter().map(|run| run.within(slots_of(read)).slots).sum::<u32>() == read.count;
+        let has_waited = read.class == Class::Client && is_filling(&runs) && are_all_here();
         if has_waited {
             let _ =
                 Box::pin(self.host.timeout(FILL_AWAITED, shard.filled.until(|| !is_filling(&find())))).await;

@@ -169,3 +169,14 @@ fn two_flash_devices_share_the_pieces_and_one_that_fails_costs_only_its_share() 
     (0..40).for_each(|piece| promote(&rig, piece, 0..4));
     assert_eq!(pieces_on_flash(), 40);
 }
+
+#[test]
+fn a_prefetch_brings_the_slots_that_it_names_to_flash_as_far_as_the_piece_goes() {
+    let rig = throttled();
+    rig.put(1, 16).unwrap();
+    rig.call(&Prefetch { piece: PieceId(1), first: 8, after: !0b10 });
+    assert!(is_on_flash(&rig, 1, 8..10) && is_on_flash(&rig, 1, 11..16) && !is_on_flash(&rig, 1, 10..11));
+    for (piece, first) in [(1, u32::MAX), (2, 0)] {
+        rig.call(&Prefetch { piece: PieceId(piece), first, after: !0 });
+    }
+}

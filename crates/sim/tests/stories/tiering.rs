@@ -20,8 +20,8 @@ fn only_the_copy_beside_a_reader_is_promoted_wherever_the_reader_goes() {
         cluster.attach(&volume, 8).write(0..64);
         let (homes, mut owner) = (cluster.first_homes(), 8);
         cluster.world.run_for(120 * SECOND);
-        // What was written is kept by the copy that its writer would read, which is the first if none is near.
-        let mut expected = vec![format!("n{}", homes[0])];
+        // What was written is kept by the copy that its writer would read. Gateway 8 shares a rack with node 0.
+        let mut expected = vec![format!("n{}", if homes.contains(&0) { 0 } else { homes[0] })];
         assert_eq!(caching(&cluster), expected);
 
         for reader in [homes[2], 4 + homes[1]] {
@@ -32,6 +32,7 @@ fn only_the_copy_beside_a_reader_is_promoted_wherever_the_reader_goes() {
             // The last reader's copy stays until its room is needed.
             expected.push(format!("n{}", reader % 4));
             expected.sort();
+            expected.dedup();
             assert_eq!(caching(&cluster), expected, "seed {seed}");
         }
     }

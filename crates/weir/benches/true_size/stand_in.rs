@@ -227,6 +227,7 @@ impl StandIn {
             NodeCall::Probe(_, to) => to.reply(Ok(())),
             NodeCall::Warm(_, to) => to.reply(()),
             NodeCall::Invalidate(_, to) => to.reply(Vec::new()),
+            NodeCall::Prefetch(_, to) => to.reply(()),
             NodeCall::ListHeat(_, to) => to.reply(Vec::new()),
             NodeCall::DiskCommand(_, to) => to.reply(Ok(())),
             NodeCall::Limp(_, to) => to.reply(()),
