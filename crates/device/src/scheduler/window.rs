@@ -42,8 +42,7 @@ impl Limits {
         min_bytes: 4 * SLICE_BYTES,
         grace: Duration::from_millis(1),
     };
-    pub const FLASH_BACKGROUND: Self =
-        Self { min_requests: 16, min_bytes: 2 * SLICE_BYTES, ..Self::FLASH_CLIENTS };
+    pub const FLASH_BACKGROUND: Self = Self { min_bytes: 2 * SLICE_BYTES, ..Self::FLASH_CLIENTS };
 }
 
 pub struct Window {
