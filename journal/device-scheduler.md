@@ -1,0 +1,78 @@
+# A scheduler that knows a device only by its completions
+
+Priority, shares, slicing and merging used to be part of the stand-in's timing model, so a deployed node had none of them.
+Now one scheduler sits above every device, learns from completions how much it may issue, and the stand-in is a device below it.
+On a device slowed through FUSE, repair takes 31% from saturating clients, and a light client waits 11 ms where it would wait 279.
+
+## The problem
+
+The old scheduler computed when an access *would* end, did the whole real access at once, and slept until then. It knew the seek
+model, so it could book slices that were never issued. Without `--throttle` it was skipped. The main job's latency and the repair
+bound both rested on code that no deployment ran.
+
+## How much to issue
+
+What is at a device cannot be overtaken, so the queue must be kept in the node. But a slow-tier device may be a spindle, an SSD, or
+a file on a fast disk.
+
+| Option | Verdict |
+|---|---|
+| A fixed depth for each tier | One request suits a spindle, and holds a fast disk to the inverse of its latency: about a tenth of what it can do |
+| The kernel's `rotational` flag | The virtual disk that this was built on does over 100,000 reads a second, and says that it rotates. A FUSE file has no flag |
+| Measure the device when it is formatted | Wrong as soon as the disk is shared, ages or limps |
+| **Issue what the device has lately completed in 2 ms** | Chosen. One request for a spindle, and up to 256 for an SSD |
+
+A request is charged the time since the later of its issue and the previous completion. Those times add up to the device's busy
+time at any depth, so the same figure gives the window and pays the shares. It is averaged over 20 ms of busy time, so two seeks undo
+what a run of cached reads had taught.
+
+The rule cannot discover that a device with a latency over 1 ms works in parallel: a RAID set or a network disk given as one slow
+device is driven at depth one. Give each spindle by itself.
+
+At depth one a spindle would idle between the slices of a transfer for as long as the loop takes to turn, which is up to 0.3 ms in
+1.5. So the slice that continues the last one is issued early. A client then finds two slices ahead of it, 2.9 ms, and not one.
+
+**Flash has three windows:** clients' reads, clients' writes, and background work. With one, a few commits whose flushes take
+milliseconds would fill it, and reads would wait in the node for a device that could serve them. Each has a floor of 64 requests,
+because a loop that naps makes flash look slower than it is.
+
+## Shares
+
+The old rule let a class go ahead of clients once it was owed 20 ms. But a class also ran up that debt while it waited behind
+*another background class* on a spindle with no clients, and then held up the next client for a whole transfer. Now there are two
+accounts. Each class's own debt orders background work. Only what clients have taken from background work as a whole lets it go ahead of them.
+
+Two details come from the repair bound, which counts one seek for each call of 4 MiB:
+
+- A guaranteed turn may overdraw by 10 ms to finish its transfer. Otherwise each call would be cut in two, and pay two seeks.
+- The seek back to a transfer that a client interrupted is charged to the clients. Otherwise clients that take half of a spindle
+  and interrupt after every seek would leave repair its 30% of the time, and few of the bytes.
+
+Urgent repair gets 45% in place of 30%. Beside a full journal that would leave clients 1%, so cleaning gives way, and clients keep 15%.
+
+## Merging
+
+Waiting reads of one class are merged across gaps of up to 720 KiB, but only while the device behaves like a spindle. On anything faster
+the gap is real traffic and saves nothing, so only neighbours are merged. If a merged read fails, each part is read again alone, so
+that one bad sector fails one read.
+
+## The stand-in
+
+It serves requests in the order in which they come, and completes each when both the real request and the modelled one have. It
+is harsher than before in four ways: a sync, a durable write and a discard each cost a spindle a positioning; a late loop leaves the
+spindle idle; a read is charged for whole sectors; and a limping disk is occupied for the added time, where it used only to answer late.
+
+## Slowed from outside
+
+`cargo bench --bench node_devices -- shares`. The node is unthrottled, and its slow disk is nbdfuse over nbdkit's `noparallel` and
+`delay` filters, at 4 ms a request. Repair is two reads and two puts of 4 MiB at a time. One run of 6 s each, on a shared, busy 32-core VM.
+
+| | Client reads/s | p50, ms | p99, ms | Repair, MB/s |
+|---|---|---|---|---|
+| Saturating clients alone | 212 | 17.9 | 29.5 | |
+| Repair alone | | | | 43.5 |
+| Both | 141 (67%) | 19.2 | 83.2 | 13.3 (31%) |
+| Both, with urgent repair | 103 (49%) | 22.5 | 107.7 | 18.2 (42%) |
+| A light client alone | 20 | 4.7 | 10.6 | |
+| A light client and repair | 16 | 11.3 | 20.2 | 43.5 |
+| The same, with the client in repair's class | 4 | 279 | 340 | 47.0 |
