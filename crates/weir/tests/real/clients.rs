@@ -105,6 +105,23 @@ fn writes_and_zeros_at_odd_offsets_leave_their_neighbours_alone() {
 }
 
 #[test]
+fn single_sectors_survive_the_death_of_their_gateway() {
+    let setting = Setting::new("--size 8MiB --copies 2");
+    // Sector 3 of each of 300 blocks is more than a volume of this size may keep pending.
+    let each = |command: fn(u64) -> String| (0..300).map(|block| command(block * 4096)).collect::<Vec<_>>();
+    let run = |setting: &Setting, commands: Vec<String>| {
+        setting.qemu_io(&commands.iter().map(String::as_str).collect::<Vec<_>>());
+    };
+    setting.qemu_io(&["write -P 1 0 2M"]);
+    run(&setting, each(|at| format!("write -P 2 {} 512", at + 1536)));
+    setting.cluster.kill(&["g0"]);
+    let setting = Setting { uri: setting.cluster.uri("g1", "disk"), ..setting };
+    run(&setting, each(|at| format!("read -P 1 -s 0 -l 1536 {at} 4096")));
+    run(&setting, each(|at| format!("read -P 2 -s 1536 -l 512 {at} 4096")));
+    run(&setting, each(|at| format!("read -P 1 -s 2048 -l 2048 {at} 4096")));
+}
+
+#[test]
 fn the_map_shows_what_was_written_and_not_what_was_trimmed() {
     let setting = Setting::new("--size 1GiB");
     assert_eq!(setting.allocated(), []);
