@@ -18,6 +18,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [large-volumes](large-volumes.md): taking over without reading the map, and what grows in a gateway's memory
 - [cleaning](cleaning.md): getting back the space of overwritten blocks
 - [garbage-allowance](garbage-allowance.md): how much garbage a cell can afford, and which volumes get it
+- [gateway-threads](gateway-threads.md): shards under one session, and moving a volume with its clients
 - [overload](overload.md): why lateness everywhere is not taken for failure
 - [slow-nodes](slow-nodes.md): what clients' requests do when a node is slow
 - [abandoned-writes](abandoned-writes.md): keeping a write that was given up on from landing late

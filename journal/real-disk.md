@@ -66,7 +66,7 @@ host's disk, and at the cache's file being written back. A bare probe of the dis
 
 Logging slow requests by gateway showed that it was always *one* gateway, wholly, for most of a second, while no sync was late. The disk has one queue,
 whose interrupts take a quarter or more of one core, and this kernel does not tell its scheduler so. Our own runs had been pinned to other cores, and never saw it.
-A busy loop now keeps off such a core (`linux/shelter`).
+A busy loop now keeps off such a core (`linux/affinity`).
 
 ## Holes
 

@@ -130,5 +130,12 @@ fn vitals(locator: &CellLocator) -> Vitals {
     }
     let has_lease = cells.iter().any(|cell| cell.has_lease());
     let hindrance = (!has_lease).then(|| "it has no lease from a controller".into());
-    Vitals { hindrance, figures: Figures::Gateway(counted, Box::new(timed)) }
+    Vitals {
+        hindrance,
+        figures: Figures::Gateway {
+            counted,
+            timed: Box::new(timed),
+            threads: locator.dispatcher.threads() as u32,
+        },
+    }
 }

@@ -1,7 +1,7 @@
 //! Where memory comes from, and when it goes back.
 //!
 //! Memory that is returned must be faulted in again, which on a VM costs several microseconds a page. So a process
-//! keeps its free memory for a minute while it is working, and returns it all as soon as it falls idle.
+//! keeps its free memory for ten seconds while it is working, and returns it all as soon as it falls idle.
 
 use std::time::Duration;
 
@@ -11,7 +11,7 @@ use rustix::time::{ClockId, clock_gettime};
 const BETWEEN_LOOKS: Duration = Duration::from_secs(2);
 /// A process is idle if it has used less processor time than this between two looks.
 const IDLE_BELOW: Duration = Duration::from_millis(40);
-const KEPT_WHILE_BUSY: Duration = Duration::from_secs(60);
+const KEPT_WHILE_BUSY: Duration = Duration::from_secs(10);
 /// This is `mi_option_purge_delay`, in milliseconds, which the bindings do not name.
 const PURGE_DELAY: mi_option_t = 15;
 

@@ -17,7 +17,12 @@ pub struct Vitals {
 pub enum Figures {
     Starting,
     Node(Counters, NodeLoad),
-    Gateway(Counters, Box<Latencies>),
+    Gateway {
+        counted: Counters,
+        timed: Box<Latencies>,
+        /// How many are serving volumes.
+        threads: u32,
+    },
     Active(Box<Status>),
     /// With the active controller's address, if it is known.
     Standby(Option<String>),

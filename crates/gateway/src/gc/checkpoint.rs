@@ -37,6 +37,8 @@ pub struct Checkpointer {
     serial: Cell<u64>,
     last_at: Cell<Instant>,
     is_requested: Cell<bool>,
+    /// It stays set if a checkpoint fails or is cancelled.
+    is_unfinished: Cell<bool>,
     unsaved_records: Cell<u32>,
 }
 
@@ -61,6 +63,7 @@ impl Checkpointer {
             running: Default::default(),
             serial: Cell::new(0),
             is_requested: Cell::new(false),
+            is_unfinished: Cell::new(false),
             unsaved_records: Cell::new(0),
         }
     }
@@ -85,6 +88,11 @@ impl Checkpointer {
 
     pub fn has_unsaved_records(&self) -> bool {
         self.unsaved_records.get() > 0
+    }
+
+    /// Whether a checkpoint is under way or was broken off, so that the map takes pages for stored that may not be.
+    pub fn is_unfinished(&self) -> bool {
+        self.is_unfinished.get()
     }
 
     pub(super) fn replay_would_be_long(&self) -> bool {
@@ -113,6 +121,7 @@ impl Checkpointer {
         let _permit = self.scheduler.admit_metadata(ownership.info.size_bytes).await;
         self.map.check_sound()?;
         let replay_from = self.log.applied();
+        let was_unfinished = self.is_unfinished.replace(true);
         let (mut snapshot, leaves) = self.map.borrow_mut().snapshot();
         let deletable = self.deletable_before(replay_from);
         self.unsaved_records.set(0);
@@ -146,7 +155,9 @@ impl Checkpointer {
             garbage: self.extents.garbage(),
             stored_bytes,
         };
-        ownership.change(&commit).await
+        ownership.change(&commit).await?;
+        self.is_unfinished.set(was_unfinished);
+        Ok(())
     }
 
     /// Returns the extents whose usage can only fall from now on, and that a replay from `replay_from` will not read.

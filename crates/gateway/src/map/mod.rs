@@ -20,6 +20,7 @@ mod pins;
 mod summary;
 #[cfg(test)]
 mod tests;
+mod warm;
 
 use std::cell::Cell;
 use std::collections::BTreeSet;
@@ -34,6 +35,7 @@ pub use pins::LeafPin;
 use pins::LeafPins;
 use rustc_hash::{FxHashMap, FxHashSet};
 pub use summary::{Root, Summary};
+pub use warm::WarmPages;
 
 use crate::extents::Location;
 

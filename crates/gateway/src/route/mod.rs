@@ -33,7 +33,7 @@ use weir_wire::rpc::Link;
 use weir_wire::writers::{ConnectionId, OpenClient, ShutOuts, WriteRefusal};
 
 use crate::cell::CellClient;
-use crate::volume::{IoError, Request, Volume, VolumeLimits};
+use crate::volume::{IoError, Request, Volume, VolumeLimits, WarmPages};
 
 /// After the controller has said to wait, it is not asked again sooner, however many requests are waiting.
 const BETWEEN_CLAIMS: Duration = Duration::from_millis(20);
@@ -77,6 +77,8 @@ pub struct Route {
     shut_outs: RefCell<ShutOutLog>,
     /// Each request that another gateway has forwarded holds this for reading.
     forwarded: tokio::sync::RwLock<()>,
+    /// These came from another thread, and wait for the volume to be granted again.
+    warm_pages: Cell<WarmPages>,
     /// See [`Self::count_work`].
     work: Cell<u64>,
     is_shut: Cell<bool>,
@@ -102,6 +104,7 @@ impl Route {
             permit: RefCell::default(),
             shut_outs: RefCell::default(),
             forwarded: tokio::sync::RwLock::default(),
+            warm_pages: Cell::default(),
             work: Cell::default(),
             is_shut: Cell::default(),
         }
@@ -303,8 +306,10 @@ impl Route {
                 self.limits.clone(),
                 session,
                 grant,
+                self.warm_pages.take(),
             )),
         };
+        self.warm_pages.take();
         if let Owner::Here(old) = self.owner.replace(owner) {
             old.ownership.close();
         }

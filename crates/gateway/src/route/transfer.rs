@@ -15,6 +15,7 @@ use super::client::Resume;
 use super::shut_outs::ShutOutLog;
 use super::{Owner, Route, Routes};
 use crate::cell::CellClient;
+use crate::volume::WarmPages;
 
 /// The volume's clients are held up for no longer than this by a move that then does not happen.
 const DRAIN_WITHIN: Duration = Duration::from_millis(100);
@@ -25,6 +26,7 @@ pub struct Transfer {
     info: VolumeInfo,
     session: Option<SessionId>,
     was_owned: bool,
+    warm_pages: WarmPages,
     /// The oldest comes first.
     clients: Vec<Resume>,
     shut_outs: ShutOutLog,
@@ -47,6 +49,7 @@ impl Routes {
         route.shut_outs.replace(transfer.shut_outs);
         // If the session has ended meanwhile, the clients are disconnected, as they would have been on either thread.
         if cell.session() == transfer.session {
+            route.warm_pages.set(transfer.warm_pages);
             transfer.clients.into_iter().for_each(|resume| resume(route.clone()));
             if transfer.was_owned {
                 self.host.spawn(async move { route.adopt().await });
@@ -79,8 +82,10 @@ impl Route {
         self.is_shut.set(true);
         self.revoke_permit();
         let was_owned = matches!(*self.owner.borrow(), Owner::Here(_));
+        let mut warm_pages = WarmPages::default();
         if let Some(volume) = self.owned() {
             volume.leave().await;
+            warm_pages = volume.take_warm_pages();
         }
         let clients = join_all(clients.iter().map(|client| client.detach())).await;
         Ok(Transfer {
@@ -88,6 +93,7 @@ impl Route {
             info: self.info.clone(),
             session,
             was_owned,
+            warm_pages,
             clients: clients.into_iter().flatten().collect(),
             shut_outs: self.shut_outs.take(),
         })

@@ -11,6 +11,7 @@ use futures::channel::oneshot;
 
 use super::Volume;
 use crate::error::IoError;
+use crate::map::WarmPages;
 use crate::ownership::Phase;
 
 /// This is longer than it takes to give up on a node and go around it.
@@ -46,6 +47,16 @@ impl Volume {
             self.ownership.while_progressing(SAVE_WITHIN, self.save()).await;
         }
         self.ownership.close();
+    }
+
+    /// Takes the map's pages out of a volume that has left, for the next owner in this process.
+    pub fn take_warm_pages(&self) -> WarmPages {
+        assert!(self.ownership.is_closed(), "a volume that is open needs its map");
+        if self.checkpointer.is_unfinished() {
+            WarmPages::default()
+        } else {
+            self.map.borrow_mut().take_warm_pages()
+        }
     }
 
     /// Leaves within a fixed time, because the gateway is stopping.

@@ -46,6 +46,7 @@ use crate::fetch::ExtentReader;
 use crate::gc::{Accounting, Checkpointer, Cleaner, Collector};
 use crate::log::Log;
 use crate::map::PagedMap;
+pub use crate::map::WarmPages;
 pub use crate::ownership::VolumeLimits;
 use crate::ownership::{Ownership, Phase};
 use crate::read::{MAX_BLOCKS_AHEAD, Reader};
@@ -108,6 +109,7 @@ impl Volume {
         limits: Rc<VolumeLimits>,
         session: SessionId,
         mut grant: Grant,
+        warm: WarmPages,
     ) -> Rc<Self> {
         limits.learn(&grant.info);
         let ownership =
@@ -116,7 +118,7 @@ impl Volume {
         // The sealed extents may be a hundred thousand, and the recovery may take long.
         grant.extents.retain(|extent| matches!(extent.state, ExtentState::Open { .. }));
         grant.extents.shrink_to_fit();
-        volume.ownership.spawn(recover::recover_and_serve(volume.clone(), grant));
+        volume.ownership.spawn(recover::recover_and_serve(volume.clone(), grant, warm));
         resources.host.spawn(volume.clone().release_when_closed());
         volume
     }

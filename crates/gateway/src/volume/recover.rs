@@ -14,7 +14,7 @@ use crate::blocks::BLOCK;
 use crate::error::IoError;
 use crate::log::end::checkpointed_slots;
 use crate::log::{Ended, Need, Record, end_extent};
-use crate::map::{BlockMap, BrokenInvariant, Malformed, Root};
+use crate::map::{BlockMap, BrokenInvariant, Malformed, Root, WarmPages};
 use crate::ownership::{Ownership, Phase};
 use crate::scheduler::Class;
 
@@ -50,9 +50,13 @@ impl From<Malformed> for RecoveryError {
     }
 }
 
-pub async fn recover_and_serve(volume: Rc<Volume>, grant: Grant) -> Result<(), RecoveryError> {
+pub async fn recover_and_serve(
+    volume: Rc<Volume>,
+    grant: Grant,
+    warm: WarmPages,
+) -> Result<(), RecoveryError> {
     let ownership = volume.ownership.clone();
-    let recovered = volume.scheduler.run_first(Class::Recovery, recover(&volume, grant)).await;
+    let recovered = volume.scheduler.run_first(Class::Recovery, recover(&volume, grant, warm)).await;
     if let Err(error @ (RecoveryError::Lost | RecoveryError::Malformed | RecoveryError::Broken(_))) =
         &recovered
     {
@@ -70,7 +74,7 @@ pub async fn recover_and_serve(volume: Rc<Volume>, grant: Grant) -> Result<(), R
     Ok(())
 }
 
-async fn recover(volume: &Rc<Volume>, mut grant: Grant) -> Result<(), RecoveryError> {
+async fn recover(volume: &Rc<Volume>, mut grant: Grant, warm: WarmPages) -> Result<(), RecoveryError> {
     let Volume { ownership, extents, .. } = &**volume;
     let Root { replay_from, summary } = Root::decode(&grant.checkpoint)?;
     let mut lap_began = ownership.host.now();
@@ -87,6 +91,7 @@ async fn recover(volume: &Rc<Volume>, mut grant: Grant) -> Result<(), RecoveryEr
     if !summary.is_empty() {
         let summary = read_summary(volume, &summary).await?;
         *volume.map.borrow_mut() = BlockMap::new(summary);
+        volume.map.borrow_mut().warm_up(warm);
     }
     let under_replicated = replay(volume, replay_from, &ended).await?;
     let soundness = volume.map.borrow().check();

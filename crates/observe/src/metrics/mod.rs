@@ -54,7 +54,8 @@ pub fn render(subject: &Subject, vitals: &Vitals) -> String {
             counters(&mut sheet, "node", *counted);
             node_load(&mut sheet, load);
         }
-        Figures::Gateway(counted, timed) => {
+        Figures::Gateway { counted, timed, threads } => {
+            sheet.gauge("gateway_threads", "Threads that are serving volumes.", *threads);
             counters(&mut sheet, "gateway", *counted);
             latencies(&mut sheet, "gateway", timed);
         }

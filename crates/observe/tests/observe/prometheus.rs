@@ -32,7 +32,7 @@ fn every_roles_metrics_pass_the_linter_whatever_its_nodes_are_called() {
     for figures in [
         Figures::Starting,
         Figures::Node(status.counters, status.nodes[0].load),
-        Figures::Gateway(status.counters, Box::new(status.latencies.clone())),
+        Figures::Gateway { counted: status.counters, timed: Box::new(status.latencies.clone()), threads: 2 },
         Figures::Standby(None),
         Figures::Directory { is_active: true },
         active(&status).figures,

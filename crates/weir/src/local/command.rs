@@ -113,6 +113,7 @@ impl Line {
         self.joining(gateway.labels(), member, manifest);
         self.flags("nbd", manifest.nbd(member).map(|address| address.to_string()));
         self.flags("nbd", manifest.nbd_socket(member));
+        self.flags("threads", manifest.spec.gateway_threads.as_ref());
     }
 
     fn role(&mut self, subcommand: &str, member: Member, manifest: &Manifest) {

@@ -29,6 +29,8 @@ pub struct Spec {
     /// A number, or groups with labels.
     #[serde(deserialize_with = "gateway_groups")]
     gateways: Vec<GatewayGroup>,
+    /// As for `weir gateway --threads`.
+    pub gateway_threads: Option<String>,
     pub metadata: Metadata,
     pub cells: NonZeroU16,
     pub failure_domain: FailureDomain,
@@ -45,6 +47,7 @@ impl Default for Spec {
     fn default() -> Self {
         Self {
             gateways: vec![GatewayGroup::default()],
+            gateway_threads: None,
             metadata: Metadata::Embedded,
             cells: NonZeroU16::MIN,
             failure_domain: FailureDomain::Node,
@@ -130,6 +133,9 @@ impl Spec {
     fn check(&self) -> Result<()> {
         ensure!(self.cells.get() <= MAX_CELLS, "there must be 1 to {MAX_CELLS} cells");
         let (nodes, gateways) = (self.count(Role::Node), self.count(Role::Gateway));
+        if let Some(threads) = &self.gateway_threads {
+            threads.parse::<weir_gateway::Threads>().context("gateway_threads")?;
+        }
         ensure!(nodes > 0, "there are no nodes: add a [[nodes]] table with a capacity and flash");
         ensure!(nodes <= MAX_NODES, "{nodes} nodes are too many for one machine: at most {MAX_NODES}");
         ensure!((1..=MAX_GATEWAYS).contains(&gateways), "there must be 1 to {MAX_GATEWAYS} gateways");

@@ -17,6 +17,7 @@ mod monitoring;
 mod plan;
 mod security;
 mod support;
+mod threads;
 mod tiering;
 mod versions;
 mod volumes;

@@ -1,0 +1,17 @@
+//! A gateway with several threads.
+
+use std::fs;
+
+use crate::support::{Cluster, Load, spec};
+
+#[test]
+fn clients_are_served_by_as_many_threads_as_were_asked_for_with_and_without_tls() {
+    for tls in [false, true] {
+        let cluster = Cluster::start(&spec(&format!("gateway_threads = \"3\"\ntls = {tls}"), &[256; 4]));
+        let load = Load::start(&cluster, "", "");
+        let threads = fs::read_dir(format!("/proc/{}/task", cluster.process("g0")["pid"])).unwrap();
+        let names = threads.filter_map(|thread| fs::read_to_string(thread.ok()?.path().join("comm")).ok());
+        assert_eq!(names.filter(|name| name.starts_with("shard-")).count(), 3);
+        load.finish();
+    }
+}
