@@ -12,7 +12,7 @@ read waited 2.7 to 3.8 ms. [The event loop](event-loop.md) had done what could b
 | Design | For | Against | |
 |---|---|---|---|
 | Each thread is a whole gateway, with its own session | Hardly any new code: a move is a hand-over | Sessions multiply by the threads, in every cell. Status, adoption and attachments would all have to learn that several sessions are one gateway | not built |
-| A fixed number of shards, which threads take turns to run | No volume ever moves to follow the load | Every shard has its own connections to every node, busy or not: 256,000 in `thousand` with 16 shards. Two hot volumes of one shard stay together | not built |
+| A fixed number of shards, which threads take turns to run | No volume ever moves to follow the load | Every shard has its own connections to every node, busy or not: 192,000 in `thousand` with 12 shards. Two hot volumes of one shard stay together | not built |
 | One session on a main thread, and shards on demand | The controller is unchanged. An idle gateway has one shard | Volumes must be able to move | **kept** |
 
 The main thread serves no volume, even when there is one shard. So there is one path for every connection, which every test takes, and

@@ -52,10 +52,10 @@ pub struct Threads(Option<RangeInclusive<usize>>);
 pub struct BadThreads;
 
 impl Threads {
-    /// Each thread has its own connections to the nodes, which allow a caller only so many.
-    const MAX: usize = 64;
-    /// These can fill a network of 100 Gbit/s with small requests.
-    const MAX_BY_DEFAULT: usize = 16;
+    /// Each thread has two connections to a node, which allows a caller 64.
+    const MAX: usize = 24;
+    /// This leaves more than half of those for relaying around dead links.
+    const MAX_BY_DEFAULT: usize = 12;
 
     pub fn between(least: usize, most: usize) -> Result<Self, BadThreads> {
         (1 <= least && least <= most && most <= Self::MAX)

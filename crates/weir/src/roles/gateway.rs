@@ -30,7 +30,7 @@ pub struct Gateway {
     #[arg(long, default_value = "256MiB", value_name = "SIZE")]
     map_cache: Size,
     /// Threads that serve volumes: a number, or a range within which the load decides. `auto` is from one to half
-    /// of the machine's cores, and 16 at most
+    /// of the machine's cores, and 12 at most
     #[arg(long, default_value = "auto", env = "WEIR_GATEWAY_THREADS", value_name = "N|MIN-MAX")]
     threads: Threads,
 }

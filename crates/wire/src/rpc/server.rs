@@ -22,8 +22,8 @@ const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 const REJECTION_LINGER: Duration = Duration::from_secs(1);
 const HANDSHAKE_WITHIN: Duration = Duration::from_secs(10);
 const MAX_CONNECTIONS: usize = 16_384;
-/// A gateway needs two for each of up to 64 threads, and as many again while it replaces broken ones.
-const MAX_CONNECTIONS_PER_CALLER: usize = 256;
+/// A gateway needs two for each of its threads. An operator's scripts may run many commands at once.
+const MAX_CONNECTIONS_PER_CALLER: usize = 64;
 /// Above any call to a node, so that those never wait for a turn.
 const LARGE_FRAME_BYTES: usize = 5 << 20;
 const LARGE_FRAMES_PER_CALLER: usize = 4;
