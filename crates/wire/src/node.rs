@@ -44,7 +44,7 @@ pub const MAX_CALL_SLOTS: u32 = 1024;
 pub enum NodeError {
     #[error("the piece is not here")]
     Absent,
-    #[error("the node has not been reconciled with the controller yet")]
+    #[error("the node cannot tell yet: it has not been reconciled with the controller, or a disk is missing")]
     Unknown,
     #[error("the piece has only {slots} slots")]
     Short { slots: u32 },

@@ -50,10 +50,11 @@ pub struct EncodedFrame {
 
 impl Batch {
     pub fn new(segments: &Segments, template: JournalHeader) -> Self {
+        let head = segments.head.as_ref().filter(|head| !head.contents.fills_summary(&segments.geometry));
         Self {
             geometry: segments.geometry,
             template,
-            head: segments.head.as_ref().map(|head| (head.segment, head.contents.end_bytes)),
+            head: head.map(|head| (head.segment, head.contents.end_bytes)),
             next_segments: segments.free().iter().copied().take(MAX_SEGMENTS).collect::<Vec<_>>().into_iter(),
             free_segments: segments.free().len(),
             frames: Vec::new(),

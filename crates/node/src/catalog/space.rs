@@ -68,6 +68,10 @@ impl Space {
         self.0.values_mut().for_each(|spindle| spindle.allocates_from_end = from_end);
     }
 
+    pub fn has_unloaded_spindle(&self) -> bool {
+        self.0.values().any(|spindle| spindle.access == Access::Unloaded)
+    }
+
     pub fn writable_spindles(&self) -> usize {
         self.0.values().filter(|spindle| spindle.access >= Access::Draining).count()
     }

@@ -8,8 +8,8 @@
 //! damaged byte costs at most one slot.
 
 use bytes::{Buf, BufMut, Bytes};
-use serde::Serialize;
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, Error};
+use serde::{Deserialize, Deserializer, Serialize};
 use weir_core::checksum;
 use weir_core::slot::SLOT_BYTES;
 use weir_device::PAGE_BYTES;
@@ -93,4 +93,10 @@ impl Prefix {
     pub fn frame_bytes(&self) -> usize {
         Frames::unpadded_bytes(self.header_bytes, self.slots).next_multiple_of(PAGE_BYTES)
     }
+}
+
+/// Decodes a number that will be counted up from. A header with one that could overflow is taken to be damaged.
+pub(super) fn counter<'de, D: Deserializer<'de>>(decoder: D) -> Result<u64, D::Error> {
+    let value = u64::deserialize(decoder)?;
+    if value <= u64::MAX / 2 { Ok(value) } else { Err(D::Error::custom("a counter is out of range")) }
 }

@@ -8,8 +8,13 @@ use weir_core::PieceId;
 use weir_core::slot::{MAX_EXTENT_SLOTS, SLOT_BYTES};
 use weir_device::PAGE_BYTES;
 
-use super::frame::SLOT_ALIGNMENT;
+use super::frame::{SLOT_ALIGNMENT, counter};
 use super::{Change, DeviceId, FlashGeometry, Frames, Membership, Salt, SavedStamps};
+
+/// What one copy of a summary takes for each change, and for each run.
+const USUAL_CHANGE_BYTES: usize = 45;
+const USUAL_RUN_BYTES: usize = 16;
+const MAX_SCANNED_BYTES: u64 = 512 << 20;
 
 /// Where a journal slot lies on its device.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -50,6 +55,7 @@ pub struct Run {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct JournalHeader {
     /// Rises with every frame.
+    #[serde(deserialize_with = "counter")]
     pub sequence: u64,
     /// Every frame before this one was known to be durable when this header was written.
     pub first_unconfirmed: u64,
@@ -81,6 +87,7 @@ pub struct PlacedRun {
 pub struct SegmentContents {
     /// Zero if the segment has no frames. A summary counts only while the segment starts with this frame.
     pub first_sequence: u64,
+    #[serde(deserialize_with = "counter")]
     pub last_sequence: u64,
     pub first_unconfirmed: u64,
     /// Where in the segment the last frame ends.
@@ -158,6 +165,13 @@ impl SegmentContents {
                 (continues, address) = (is_kept, address.after(1));
             }
         }
+    }
+
+    /// Whether the segment should be closed early, so that its summary fits. That is only worth its room in a journal
+    /// that is too large to be scanned.
+    pub fn fills_summary(&self, geometry: &FlashGeometry) -> bool {
+        let usual_bytes = self.changes.len() * USUAL_CHANGE_BYTES + self.runs.len() * USUAL_RUN_BYTES;
+        geometry.journal_bytes() > MAX_SCANNED_BYTES && 2 * usual_bytes > geometry.summary_bytes / 4 * 3
     }
 
     /// Whether every run lies within the segment. A summary that has been read is used only if so.

@@ -5,6 +5,7 @@ use smallvec::SmallVec;
 use weir_core::{Incarnation, PieceId};
 
 use super::DeviceId;
+use super::frame::counter;
 use crate::stamps::Stamps;
 
 /// Consecutive pages of a spindle.
@@ -53,6 +54,7 @@ impl Change {
 /// Wherever copies differ, the one with the highest revision counts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SavedStamps {
+    #[serde(deserialize_with = "counter")]
     pub revision: u64,
     pub stamps: Stamps,
 }
@@ -60,6 +62,7 @@ pub struct SavedStamps {
 /// Which devices make up the node. Wherever copies differ, the one with the highest revision counts.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Membership {
+    #[serde(deserialize_with = "counter")]
     pub revision: u64,
     pub members: Vec<Member>,
     /// The flash device whose journal is in use.
@@ -77,5 +80,6 @@ pub struct Member {
     pub size_bytes: u64,
     pub draining: bool,
     /// A spindle's table has covered the journal at least up to this frame. One that covers less is an older copy.
+    #[serde(deserialize_with = "counter")]
     pub covered_sequence: u64,
 }

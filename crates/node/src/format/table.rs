@@ -6,6 +6,7 @@
 use serde::{Deserialize, Serialize};
 use weir_device::PAGE_BYTES;
 
+use super::frame::counter;
 use super::{Change, Frames, Membership, SavedStamps};
 
 /// An area is taken to end after this many bytes without a frame of its generation.
@@ -14,10 +15,12 @@ const MAX_GAP_BYTES: usize = 1 << 20;
 /// The header of a frame in a table.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TableBatch {
+    #[serde(deserialize_with = "counter")]
     pub generation: u64,
     /// The changes list every piece of the spindle.
     pub is_snapshot: bool,
     /// The table now reflects the journal up to and including this frame.
+    #[serde(deserialize_with = "counter")]
     pub covered_sequence: u64,
     pub stamps: SavedStamps,
     /// Present in snapshots, and when it has changed.

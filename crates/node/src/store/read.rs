@@ -136,8 +136,10 @@ impl Store {
         Ok(plan)
     }
 
+    /// A reader who is told that every copy is absent takes its data to be lost, and one on a missing disk is not.
     fn explain_absence(&self) -> NodeError {
-        if self.is_reconciled() { NodeError::Absent } else { NodeError::Unknown }
+        let has_read_all = !self.lacks_journal() && !self.catalog.borrow().space.has_unloaded_spindle();
+        if self.is_reconciled() && has_read_all { NodeError::Absent } else { NodeError::Unknown }
     }
 }
 

@@ -85,6 +85,7 @@ fn a_copy_on_a_missing_disk_is_out_of_reach_and_not_short_until_the_disk_is_give
                 "{answers:?}"
             );
             assert!(answers.iter().any(Result::is_err));
+            assert_eq!(rig.read(9, 0..1), Err(NodeError::Unknown));
             rig.world.run_for(20 * SECOND);
         }
         rig.drives(path)[0].revive();
