@@ -1,7 +1,7 @@
 //! Measures the restart of a 48 TB node with 2.4 TB of flash, on stand-in disks, after a crash at its busiest.
 //!
 //! Its spindles are nearly full of pieces of one size. Every segment of its journal has been written, one slot at a time,
-//! and two million slots wait there, which is as many as it lets wait. So that this fits on a small disk, pages that hold little but a
+//! and 480,000 slots wait there, which is as many as it lets wait. So that this fits on a small disk, pages that hold little but a
 //! guest's data are not really written, except in the journal's last segments. Recovery does not read the others.
 //!
 //! `cargo run --release -p weir-node --example true_size -- PIECE_MIB`
@@ -30,10 +30,10 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const DISKS: LocalDisks =
     LocalDisks { capacity_bytes: 45_600_000_000_000, spindles: 12, flash_bytes: 2_400_000_000_000 };
 const FLASH: StandInModel = StandInModel::Flash { iops: 160_000, bytes_per_second: 1_000_000_000 };
-/// Each set of pieces gets a million slots, and the journal has room for six million.
+/// Each set of pieces gets 240,000 slots, and the journal has room for 1.7 million.
 const PIECES_IN_SET: u64 = 500;
-const SLOTS_IN_PIECE: u32 = 2000;
-const SETS: u64 = 7;
+const SLOTS_IN_PIECE: u32 = 480;
+const SETS: u64 = 8;
 const LIVE_SETS: u64 = 2;
 const FILLER: u8 = 0xaa;
 

@@ -19,6 +19,7 @@ const LABEL_PAGES: u64 = (LABEL_BYTES / PAGE_BYTES) as u64;
 const TABLE_BYTES_PER_SPAN: u64 = 80;
 
 /// The journal takes this share of a small flash device, where it decides how many seeks destaging costs.
+/// On a large one it takes 1 GiB and a quarter of a percent. Any more would be worth more to the cache.
 const SMALL_JOURNAL_PERCENT: u64 = 16;
 /// An [`Address`](super::Address) reaches no further.
 const MAX_JOURNAL_BYTES: u64 = 63 * GIB;
@@ -81,7 +82,7 @@ impl FlashGeometry {
     /// Returns None if the device is too small.
     pub fn of(size_bytes: u64) -> Option<Self> {
         let percent = size_bytes / 100;
-        let journal_bytes = (SMALL_JOURNAL_PERCENT * percent).min(GIB + percent).min(MAX_JOURNAL_BYTES);
+        let journal_bytes = (SMALL_JOURNAL_PERCENT * percent).min(GIB + percent / 4).min(MAX_JOURNAL_BYTES);
         let segment_pages =
             (journal_bytes / PAGE / USUAL_SEGMENTS).clamp(MIN_SEGMENT_PAGES, MAX_SEGMENT_PAGES);
         (size_bytes >= Self::MIN_BYTES).then(|| Self {

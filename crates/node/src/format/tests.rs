@@ -136,5 +136,5 @@ fn every_part_fits_its_device_and_the_overhead_is_small_at_any_size() {
         let last_slot = flash.cache().start - slot::bytes_of(1);
         assert_eq!(Address::at(last_slot).offset(), last_slot);
     }
-    assert_eq!(FlashGeometry::of(2_400_000_000_000).unwrap().journal_bytes() / GIB, 23);
+    assert_eq!(FlashGeometry::of(2_400_000_000_000).unwrap().journal_bytes() / GIB, 6);
 }

@@ -27,7 +27,10 @@ impl Store {
                     .contains(&next.address.offset())
             };
             let read = join_all(slots.chunk_by(is_near).map(|near| self.read_to_move(near))).await;
-            self.commits.stage_moves(read.into_iter().flatten().collect());
+            // In this order, a piece's slots can later be read with one request.
+            let mut moves: Vec<_> = read.into_iter().flatten().collect();
+            moves.sort_unstable_by_key(|(slot, _)| (slot.piece, slot.index));
+            self.commits.stage_moves(moves);
             self.catalog.borrow_mut().segments.iter_mut().for_each(|segments| segments.victims.clear());
             let _ = self.commit().await;
             self.prune_unconfirmed();

@@ -92,7 +92,7 @@ fn a_lone_append_costs_flash_two_pages_and_the_spindles_nothing() {
 
 #[test]
 fn in_a_large_journal_what_is_deleted_soon_never_reaches_a_spindle() {
-    let mut rig = Rig::new(1, config(256, 100 << 20, false));
+    let mut rig = Rig::new(1, config(256, 500 << 20, false));
     for piece in 0..20 {
         rig.append(piece, PIECE_SLOTS, 0..PIECE_SLOTS).unwrap();
         rig.settle(&[(piece, PIECE_SLOTS)], &[]);
