@@ -19,8 +19,8 @@ use super::ring::Ring;
 /// Between decisions.
 const WINDOW: Duration = Duration::from_millis(20);
 /// The shares of its time for which the loop is running when it begins to hand requests over, and when it ceases to.
-const HAND_OVER_ABOVE: f32 = 0.7;
-const TAKE_BACK_BELOW: f32 = 0.3;
+const HAND_OVER_ABOVE: f32 = 0.9;
+const TAKE_BACK_BELOW: f32 = 0.45;
 /// With fewer requests in a window, it is not they that keep the loop busy.
 const LEAST_REQUESTS: u32 = 200;
 
@@ -114,7 +114,7 @@ mod tests {
             }
             load.is_handing_over
         };
-        let phases = [(10, 0.5), (10, 0.9), (10, 0.5), (10, 0.2), (1000, 0.9)];
+        let phases = [(10, 0.8), (10, 1.0), (10, 0.6), (10, 0.4), (1000, 1.0)];
         assert_eq!(
             phases.map(|(gap, share)| is_handing_over_after(gap, share)),
             [false, true, true, false, false]

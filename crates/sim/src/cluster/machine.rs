@@ -6,7 +6,7 @@ use futures::FutureExt;
 use futures::channel::oneshot;
 use weir_controller::FailureDomain;
 use weir_core::{CellId, Labels};
-use weir_world::Process;
+use weir_world::{Drive, Process};
 
 use super::{Cluster, Shape};
 
@@ -110,9 +110,13 @@ impl Cluster {
             format_foreign: true,
         };
         let running = weir_node::run(process.host(), config, process.attach(&self.disks[number]));
+        let (drives, exiting) = (self.drives_of(number, ""), process.clone());
+        let has_no_disk = !drives.is_empty() && drives.iter().all(Drive::is_unplugged);
         process.spawn(async move {
             let Err(error) = running.await;
-            panic!("{machine} gave up: {error}");
+            // A node that finds none of its disks is right to say so and exit. Nothing else may make it.
+            assert!(has_no_disk, "{machine} gave up: {error}");
+            exiting.crash();
         });
     }
 

@@ -127,13 +127,15 @@ fn a_disk_that_was_added_or_is_plugged_in_late_is_found_after_a_restart() {
 
 #[test]
 fn a_disk_that_hangs_is_given_up_and_holds_up_no_client() {
-    let (cluster, volume) = filled(1);
-    let guest = cluster.attach(&volume, 0);
-    cluster.disks[0].get(SPINDLE).unwrap().hang();
-    let longest = longest_wait(&cluster, &guest, 0..BLOCKS, 50 * SECOND);
-    assert!(longest < SECOND, "{longest:?}");
-    assert!(disk(&cluster, SPINDLE).state.is_lost());
-    verify_without_two_others(&cluster, &volume);
+    for seed in 0..6 {
+        let (cluster, volume) = filled(seed);
+        let guest = cluster.attach(&volume, 0);
+        cluster.disks[0].get(SPINDLE).unwrap().hang();
+        let longest = longest_wait(&cluster, &guest, 0..BLOCKS, 50 * SECOND);
+        assert!(longest < SECOND, "seed {seed}: {longest:?}");
+        assert!(disk(&cluster, SPINDLE).state.is_lost());
+        verify_without_two_others(&cluster, &volume);
+    }
 }
 
 #[test]

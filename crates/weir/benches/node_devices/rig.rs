@@ -80,12 +80,16 @@ impl Rig {
         puts.buffer_unordered(PUTS_AT_ONCE).try_collect().await
     }
 
-    /// Of all the node's threads, in user space and in the kernel.
-    pub fn processor_time(&self) -> Result<Duration> {
-        let stat = std::fs::read_to_string(format!("/proc/{}/stat", self.node.0.id()))?;
-        let fields = stat.rsplit_once(')').context("the node has no name")?.1.split_whitespace();
-        let ticks: u64 = fields.skip(11).take(2).map(str::parse::<u64>).sum::<Result<_, _>>()?;
-        Ok(Duration::from_millis(10 * ticks))
+    /// Of all the node's threads and of its main one, in user space and in the kernel.
+    pub fn processor_seconds(&self) -> Result<[f64; 2]> {
+        let seconds_in = |file: String| {
+            let stat = std::fs::read_to_string(file)?;
+            let fields = stat.rsplit_once(')').context("the node has no name")?.1.split_whitespace();
+            let ticks: u64 = fields.skip(11).take(2).map(str::parse::<u64>).sum::<Result<_, _>>()?;
+            anyhow::Ok(ticks as f64 / 100.0)
+        };
+        let pid = self.node.0.id();
+        Ok([seconds_in(format!("/proc/{pid}/stat"))?, seconds_in(format!("/proc/{pid}/task/{pid}/stat"))?])
     }
 }
 

@@ -138,6 +138,10 @@ impl Drive {
         self.0.presence.set(Presence::Missing);
     }
 
+    pub fn is_unplugged(&self) -> bool {
+        self.0.presence.get() == Presence::Missing
+    }
+
     /// From now on no request completes. Those that wait go ahead if the drive is revived.
     pub fn hang(&self) {
         self.0.presence.set(Presence::Hung);

@@ -24,7 +24,7 @@ pub struct Grant {
 impl Devices for Grant {
     fn open(&self, path: &str, file_bytes: Option<u64>) -> Completion<Rc<dyn BlockDevice>> {
         let drive = self.drives.get(path).or_else(|| Some(self.drives.insert(path, file_bytes?)));
-        let outcome = match drive.filter(|drive| drive.0.presence.get() != Presence::Missing) {
+        let outcome = match drive.filter(|drive| !drive.is_unplugged()) {
             Some(drive) => {
                 Ok(Rc::new(Handle { contents: drive.contents(), drive, user: self.user.clone() }) as _)
             }
