@@ -108,7 +108,7 @@ impl Cell {
         };
         let detection = suspects.map(|(_, node)| wait_for(node)).max();
         let hold_off = self.repairs.held_off_until.map(|until| until - self.now);
-        detection.max(hold_off).unwrap_or_default()
+        detection.max(hold_off).unwrap_or_default().max(self.repairs.pace.delay(self.now))
     }
 
     /// Assumes that no absent node returns.

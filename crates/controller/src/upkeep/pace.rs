@@ -116,7 +116,7 @@ impl Pace {
         let has_held_back = std::mem::take(&mut self.has_held_back);
         if !is_degraded {
             self.usual.iter_mut().zip(recent).for_each(|(usual, recent)| usual.remember(recent));
-            (self.speed, self.is_holding_back) = (1.0, false);
+            (self.speed, self.is_holding_back, self.next_start) = (1.0, false, now);
         } else if recent.iter().zip(self.usual).any(|(recent, usual)| recent.are_worse_than(usual)) {
             self.speed = (self.speed * STEP_DOWN).max(1.0);
         } else if has_held_back {
@@ -130,6 +130,11 @@ impl Pace {
 
     pub fn is_holding_back(&self) -> bool {
         self.is_holding_back
+    }
+
+    /// How long the next repair may have to wait on account of those before it.
+    pub fn delay(&self, now: Instant) -> Duration {
+        self.next_start - now
     }
 
     /// Whether a repair that is ready may start now.

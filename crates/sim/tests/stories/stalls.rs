@@ -52,7 +52,6 @@ fn a_killed_node_stalls_no_volume_for_100_ms() {
     let longest =
         [(1, 2), (2, 3), (3, 2), (4, 3)].map(|(seed, copies)| longest_request(seed, copies, Process::crash));
     assert!(longest.iter().all(|&took| took < 100 * MILLISECOND), "{longest:?}");
-    println!("{longest:?}");
 }
 
 #[test]
@@ -60,5 +59,4 @@ fn a_frozen_node_stalls_no_volume_for_100_ms() {
     let longest =
         [(1, 2), (2, 3), (3, 2), (4, 3)].map(|(seed, copies)| longest_request(seed, copies, Process::pause));
     assert!(longest.iter().all(|&took| took < 100 * MILLISECOND), "{longest:?}");
-    println!("{longest:?}");
 }
