@@ -56,3 +56,19 @@ The simulator's workloads cut blocks at odd bytes already. 4,000 new seeds were 
 | `unlocked-fill-out` | Seed 4 |
 | `blind-fill-out` | Seed 11, and a story |
 | `bare-tail` | Only a story. It passed 400 seeds, which seldom end a log short of a copy just after a block and a part of it |
+
+## Results
+
+The replay at f1d678b, on a quiet 32-core VM, with both rows running at once. Each figure is one of three runs. That build also has the new cache and
+the new store, so the reads are not this entry's doing.
+
+| | Writes over 10 ms at 5a1a03f | Now | Writes that waited for a read | Blocks filled out | Slow reads, against the yardstick |
+|---|---|---|---|---|---|
+| `vm` | 24% | 0.10%, 0.04%, 0.03% | None | 128, 1,775, 128 | 0.69, 0.78, 0.73 |
+| `vm --shift 1` | 7.8% | 0.06%, 0.00%, 0.00% | None | 1, 0, 0 | 0.73, 0.72, 0.72 |
+
+The counters were sampled up to 3 s before the end. On a shared 32-core VM with a load of over 70, `vm` had 3.5%, 5.4% and, on an earlier build, 9.6% of writes
+over 10 ms. The first two had no write that waited for a read, and filled out about 10,000 blocks.
+
+An aligned write costs no more than it did: 6,402 instructions in the gateway's crate, against 6,687, since it no longer pins its leaf.
+A partial record takes a whole slot of the log, as the completed block did before, but that slot is garbage at once.
