@@ -8,7 +8,7 @@ use std::time::Duration;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
-use weir_cache::volume::{Counted, Locality, ReadCounts, Sweeps, prefetches_for, promotion_for};
+use weir_cache::volume::{Counted, Locality, ReadCounts, Sweeps, may_promote, prefetches_for, promotion_for};
 use weir_cache::{Cache, Reserved};
 use weir_core::{Heat, PieceId, Promotion, VolumeId};
 use weir_host::Instant;
@@ -219,8 +219,8 @@ impl Cluster {
             Some(claim) if !claim.is_empty() => window
                 .filter(|_| self.rng.random())
                 .map_or(Vec::new(), |ahead| self.fetch(volume, ahead, None)),
-            Some(_) => self.fetch(volume, blocks.clone(), None),
-            None => {
+            Some(_) if !may_promote(&blocks) => self.fetch(volume, blocks.clone(), None),
+            _ => {
                 let counted = state.locality.count_read(&mut self.counts, id_of(volume), &blocks, self.now);
                 let accesses = self.fetch(volume, blocks.clone(), Some(counted == Counted::Repeat));
                 if counted == Counted::First {

@@ -11,7 +11,7 @@ use std::ops::Range;
 pub use locality::{Counted, Locality, Prefetch};
 pub use neighbours::{Elsewhere, prefetches_for, promotion_for};
 pub use read_counts::ReadCounts;
-pub use streams::{Claim, Stride, Sweeps};
+pub use streams::{Claim, Stride, Sweeps, may_promote};
 
 /// 32 KiB. Reads are counted by the granule, and a miss promotes at least its granule, since a seek costs the same.
 pub const GRANULE_BLOCKS: u64 = crate::MAX_RUN_SLOTS as u64;

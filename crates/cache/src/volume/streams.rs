@@ -14,6 +14,9 @@ const SWEEP_REQUESTS: u32 = 4;
 /// A sweep that covers a lap in this time is not waiting for seeks: 320 MiB/s.
 const LAP_BLOCKS: u64 = 4096;
 const FAST_LAP: Duration = Duration::from_millis(50);
+/// The first window begins this far ahead. It takes as long as the slowest of its seeks, so the reader should not
+/// wait for it at once, least of all for blocks that are on flash.
+const HEAD_START_BLOCKS: u64 = 128;
 const KEPT_FOR: Duration = Duration::from_secs(2);
 
 /// How a sweep is read ahead of.
@@ -31,6 +34,12 @@ impl Stride {
     const SLOW: Self = Self { blocks: 256, windows: 1, most_runs: 16 };
     /// What holds a fast sweep back is waking a dozen nodes for each request.
     const FAST: Self = Self { blocks: 1024, windows: 2, most_runs: usize::MAX };
+}
+
+/// Whether a sweep's read that no window serves is treated like any other read. A small one needs the prefetching
+/// that comes with a promotion. A large one does not, and says nothing about what will be read again.
+pub fn may_promote(blocks: &Range<u64>) -> bool {
+    blocks.end - blocks.start < Stride::SLOW.blocks / 2
 }
 
 /// `W` is a handle to a window of blocks that is being read ahead.
@@ -84,7 +93,7 @@ impl<W: Clone> Sweeps<W> {
             return None;
         }
         let claim = stream.claim(blocks, next_start);
-        if let Some(next) = stream.window_due_after(blocks, next_start) {
+        if let Some(next) = stream.window_due_after(blocks) {
             stream.windows.extend(read_ahead(next.clone(), stream.stride).map(|window| (next, window)));
         }
         Some(claim)
@@ -129,8 +138,8 @@ impl<W: Clone> Stream<W> {
         if claimed == blocks.end - blocks.start { claim } else { Claim::new() }
     }
 
-    fn window_due_after(&self, blocks: &Range<u64>, next_start: u64) -> Option<Range<u64>> {
-        let from = self.windows.last().map_or(next_start, |(held, _)| held.end);
+    fn window_due_after(&self, blocks: &Range<u64>) -> Option<Range<u64>> {
+        let from = self.windows.last().map_or(blocks.end + HEAD_START_BLOCKS, |(held, _)| held.end);
         let needs_help = blocks.end - blocks.start < self.stride.blocks / 2;
         (needs_help && from < blocks.end + self.stride.blocks * self.stride.windows)
             .then(|| from..from + self.stride.blocks)
@@ -167,7 +176,7 @@ mod tests {
     fn a_sweep_is_noticed_among_random_reads_and_each_block_is_read_ahead_once() {
         let (windows, served) = sweep(17, Duration::from_millis(1));
         assert!(windows.is_sorted_by(|one, next| one.end == next.start));
-        assert_eq!((windows[0].start, served), (8 * 17, 192));
+        assert_eq!((windows[0].start, served), (8 * 17 + HEAD_START_BLOCKS, 184));
     }
 
     #[test]
@@ -177,12 +186,12 @@ mod tests {
             let claim = sweeps.follow(&(step * 16..step * 16 + 17), Instant(0), |_, _| Some(()));
             claim.is_some_and(|claim| !claim.is_empty())
         };
-        assert_eq!((0..200).filter(|step| is_served(step)).count(), 192);
+        assert_eq!((0..200).filter(|step| is_served(step)).count(), 183);
     }
 
     #[test]
     fn large_requests_are_read_ahead_of_only_while_they_come_fast() {
         assert_eq!(sweep(256, Duration::from_millis(6)), (Vec::new(), 0));
-        assert_eq!(sweep(256, Duration::from_millis(1)).1, 184);
+        assert_eq!(sweep(256, Duration::from_millis(1)).1, 183);
     }
 }

@@ -20,7 +20,7 @@ pub use hints::Caching;
 pub use rewarm::rewarm;
 use smallvec::SmallVec;
 use tokio::sync::Semaphore;
-use weir_cache::volume::{Locality, ReadCounts};
+use weir_cache::volume::{Locality, ReadCounts, may_promote};
 use weir_core::slot::{BLOCK_BYTES, SLOT_BYTES};
 
 use weir_wire::node::Class;
@@ -115,17 +115,15 @@ impl Reader {
 
     pub async fn read(self: &Rc<Self>, range: Range<u64>, caller: &dyn Caller) -> Result<Parts, IoError> {
         let blocks = blocks_of(&range);
-        // A sweep says nothing about what will be read again, so it must not push other data off flash.
         let sweep = self.follow_sweeps(&blocks);
-        let caching = if sweep.is_some() { Caching::Ignore } else { self.count_read(&blocks) };
-        let prefetched = match sweep.filter(|claim| !claim.is_empty()) {
-            Some(claim) => Box::pin(self.take_prefetched(claim)).await,
-            None => None,
-        };
-        match prefetched {
-            Some(blocks) => Ok(cut_to(&range, blocks)),
-            None => self.read_range(range.clone(), caching, caller).await,
+        let is_ignored = sweep.is_some() && !may_promote(&blocks);
+        if let Some(claim) = sweep.filter(|claim| !claim.is_empty())
+            && let Some(blocks) = Box::pin(self.take_prefetched(claim)).await
+        {
+            return Ok(cut_to(&range, blocks));
         }
+        let caching = if is_ignored { Caching::Ignore } else { self.count_read(&blocks) };
+        self.read_range(range, caching, caller).await
     }
 
     /// Makes one attempt to read a block from where it was, which promotes nothing.

@@ -1,8 +1,11 @@
 //! What goes to flash, where no node ever stalls.
 
-use weir_sim::{Cluster, Shape};
+use std::rc::Rc;
 
-use crate::{SECOND, replicated};
+use weir_core::Policy;
+use weir_sim::{Cluster, Machine, Shape, Volume};
+
+use crate::{MILLISECOND, SECOND, replicated};
 
 fn caching(cluster: &Cluster) -> Vec<String> {
     let nodes = cluster.status().nodes.into_iter().filter(|node| node.load.cached_bytes > 0);
@@ -36,4 +39,56 @@ fn only_the_copy_beside_a_reader_is_promoted_wherever_the_reader_goes() {
             assert_eq!(caching(&cluster), expected, "seed {seed}");
         }
     }
+}
+
+/// A volume in stripes, more than twice as large as all of flash, of which a few blocks have been read.
+fn hot_stripe(seed: u64) -> (Cluster, Rc<Volume>) {
+    let shape = Shape { encode_after: SECOND, flash_bytes: 1 << 20, ..Shape::roomy(7) };
+    let cluster = Cluster::new(seed, shape);
+    let volume = cluster.create_volume("disk", 8192, Policy::with_usual_stripe(3).unwrap(), false);
+    cluster.attach(&volume, 0).write(0..4096);
+    cluster.world.run_for(30 * SECOND);
+    (0..15).for_each(|_| _ = misses_of_hot_blocks(&cluster, &volume, 0));
+    assert_eq!(misses_of_hot_blocks(&cluster, &volume, 0), 0);
+    (cluster, volume)
+}
+
+fn hot_blocks() -> impl Iterator<Item = u32> {
+    (0..20).map(|nth| nth * 7 % 20 * 200)
+}
+
+/// How many of the hot blocks take as long as a seek.
+fn misses_of_hot_blocks(cluster: &Cluster, volume: &Rc<Volume>, gateway: usize) -> usize {
+    let guest = cluster.attach(volume, gateway);
+    // This waits for the volume to be opened, and for its map.
+    guest.verify(4000..4001);
+    hot_blocks().for_each(|block| guest.verify(block + 100..block + 101));
+    let is_slow = |&block: &u32| {
+        let started = cluster.world.elapsed();
+        guest.verify(block..block + 1);
+        cluster.world.elapsed() - started > 4 * MILLISECOND
+    };
+    hot_blocks().filter(is_slow).count()
+}
+
+#[test]
+fn flash_is_still_warm_after_every_process_has_crashed() {
+    let (cluster, volume) = hot_stripe(1);
+    cluster.world.run_for(2 * SECOND);
+    (0..7).map(Machine::Node).chain([Machine::Gateway(0)]).for_each(|machine| cluster.restart(machine));
+    cluster.settle();
+    assert_eq!(misses_of_hot_blocks(&cluster, &volume, 0), 0);
+}
+
+#[test]
+fn a_hot_block_keeps_its_heat_when_a_gateway_that_never_saw_it_read_rewrites_it() {
+    let (cluster, volume) = hot_stripe(1);
+    cluster.stop_gateway(0);
+    let guest = cluster.attach(&volume, 1);
+    hot_blocks().for_each(|block| guest.write(block..block + 1));
+    cluster.world.run_for(2 * SECOND);
+    // These writes push out whatever is on flash only for having been written.
+    guest.write(4096..5696);
+    cluster.world.run_for(30 * SECOND);
+    assert_eq!(misses_of_hot_blocks(&cluster, &volume, 1), 0);
 }
