@@ -25,7 +25,7 @@ const MAX_FILLING_SLOTS_FOR_UNREAD: u32 = MAX_FILLING_SLOTS / 2;
 /// 32 MiB.
 const SLOTS_PER_SPARE_RUN: u32 = 128;
 const MIN_INDEX_RUNS: u32 = 1 << 22;
-/// Unread slots that are out of favour leave this share of the cache free for better ones.
+/// Large writes, and unread slots that are out of favour, leave this share of the cache free for better ones.
 const SLOTS_PER_RESERVED_SLOT: u32 = 32;
 /// The half-life of a read, in multiples of the cache's size. While newcomers are favoured, how lately a run was read
 /// is what predicts its future. Otherwise it is how often, and that takes a long memory.
@@ -58,6 +58,8 @@ enum Newcomer {
     /// It was being read before it was rewritten, moved or lost.
     Carried(Heat),
     Unread(Origin),
+    /// It is part of a large write.
+    Bulk,
 }
 
 impl Cache {
@@ -157,6 +159,7 @@ impl Cache {
             next = slots.end;
             let newcomer = match alike[0] {
                 Heat::COLD => continue,
+                Heat::BULK => Newcomer::Bulk,
                 Heat::UNREAD => Newcomer::Unread(Origin::Written),
                 heat => Newcomer::Carried(heat),
             };
@@ -233,7 +236,7 @@ impl Cache {
             return reserved;
         }
         let (origin, level) = newcomer.origin_and_level();
-        let is_probed = !matches!(newcomer, Newcomer::Carried(_));
+        let is_probed = !matches!(newcomer, Newcomer::Carried(_) | Newcomer::Bulk);
         for range in missing.iter().filter(|_| is_probed) {
             self.probes.note_newcomers(piece, range.clone(), origin);
         }
@@ -288,9 +291,13 @@ impl Cache {
         if self.filling_slots + slots > max_filling_slots {
             return false;
         }
-        let is_favoured = self.probes.favours(origin);
+        let is_bulk = matches!(newcomer, Newcomer::Bulk);
+        let is_favoured = self.probes.favours(origin) && !is_bulk;
         let is_unwelcome = origin != Origin::Read && !is_favoured;
         let needed = if is_unwelcome { slots + self.slots / SLOTS_PER_RESERVED_SLOT } else { slots };
+        if is_bulk {
+            return self.index.room() >= needed;
+        }
         let (probes, now, mut evicted) = (&self.probes, self.clock.now, 0);
         let is_unwanted = |run: &Run| run.origin != Origin::Read && !probes.favours(run.origin);
         let level_of = |run: &Run| run.priority.level(now) + if is_unwanted(run) { OUT_OF_FAVOUR } else { 0 };
@@ -305,7 +312,7 @@ impl Cache {
                         || level_of(&victim) <= LOWEST_LEVEL
                         || reads > 2.0 * priority::reads_at(level_of(&victim)) + 2.0
                 }
-                Newcomer::Unread(_) => {
+                Newcomer::Unread(_) | Newcomer::Bulk => {
                     victim.origin != Origin::Read
                         && victim.priority.level(now) < level - TICKS_PER_HALF_LIFE / 2
                 }
@@ -344,6 +351,7 @@ impl Newcomer {
                 (Origin::Read, priority::level_of(f32::from(heat.reads())))
             }
             Newcomer::Unread(Origin::Prefetched) => (Origin::Prefetched, PREFETCHED_LEVEL),
+            Newcomer::Bulk => (Origin::Written, WRITTEN_LEVEL),
             Newcomer::Unread(origin) => (origin, WRITTEN_LEVEL),
         }
     }

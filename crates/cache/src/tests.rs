@@ -108,6 +108,12 @@ fn writes_that_nobody_reads_do_not_push_out_what_is_being_read() {
 }
 
 #[test]
+fn a_large_write_takes_free_room_but_evicts_nothing() {
+    let mut cache = cache(100);
+    assert_eq!((0..200).filter(|&granule| offer(&mut cache, PIECE, granule, Heat::BULK)).count(), 96);
+}
+
+#[test]
 fn carried_heat_only_needs_to_be_higher_than_the_victims() {
     let mut cache = full_of(Heat::of_reads(5), 100);
     assert!(!offer(&mut cache, PieceId(2), 0, Heat::of_reads(5)));

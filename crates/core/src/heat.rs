@@ -11,16 +11,18 @@ pub struct Heat(u8);
 impl Heat {
     /// The slot is not to be kept.
     pub const COLD: Heat = Heat(0);
+    /// The slot is part of a large write, such as a copy or a restore. It is kept only in room that is free.
+    pub const BULK: Heat = Heat(1);
     /// Nobody has read the slot lately, but a guest wrote it. It is kept if such slots are proving useful.
-    pub const UNREAD: Heat = Heat(1);
+    pub const UNREAD: Heat = Heat(2);
     pub const HOTTEST: Heat = Heat(u8::MAX);
 
     pub const fn of_reads(reads: u8) -> Self {
-        Self(reads.saturating_add(1))
+        Self(reads.saturating_add(Self::UNREAD.0))
     }
 
     pub const fn reads(self) -> u8 {
-        self.0.saturating_sub(1)
+        self.0.saturating_sub(Self::UNREAD.0)
     }
 }
 

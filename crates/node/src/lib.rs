@@ -110,7 +110,7 @@ pub async fn run_monitored(
     loop {
         let store = node.store();
         tracing::info!(disk = %store.disk, incarnation = %store.incarnation, "serving");
-        let _cache = host.spawn_scoped(node.cache.clone().follow(store.clone()));
+        host.spawn(node.cache.clone().follow(store.clone()));
         while host.timeout(MISSING_DISK_PAUSE, store.stopped()).await.is_err() {
             node.disks.look_for_missing(&store).await;
         }

@@ -8,7 +8,9 @@ use std::time::Duration;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
-use weir_cache::volume::{Counted, Locality, ReadCounts, Sweeps, may_promote, prefetches_for, promotion_for};
+use weir_cache::volume::{
+    Counted, Locality, ReadCounts, Sweeps, heat_to_write, is_bulk, prefetches_for, promotion_for,
+};
 use weir_cache::{Cache, Reserved};
 use weir_core::{Heat, PieceId, Promotion, VolumeId};
 use weir_host::Instant;
@@ -68,8 +70,8 @@ struct Cluster {
 
 pub fn run(load: &Load, cache_blocks: u64) -> Score {
     let mut cluster = Cluster::new(load, cache_blocks);
-    for first in (0..load.volume_blocks).step_by(UNIT_SLOTS as usize) {
-        (0..load.volumes).for_each(|volume| cluster.write(volume, first..first + u64::from(UNIT_SLOTS)));
+    for first in (0..load.volume_blocks).step_by(EXTENT_SLOTS as usize) {
+        (0..load.volumes).for_each(|volume| cluster.write(volume, first..first + u64::from(EXTENT_SLOTS)));
     }
     cluster.pass(ENCODE_AFTER);
     for (nth, Request { volume, is_write, blocks }) in load.requests.iter().enumerate() {
@@ -140,14 +142,14 @@ impl Cluster {
     }
 
     fn write(&mut self, volume: u32, blocks: Range<u64>) {
-        for block in blocks {
+        for block in blocks.clone() {
             let extent = self.extent_for(volume as usize);
             let Extent { pieces, slots, journaled } = &mut self.extents[extent];
             let (node, new) = (&mut self.nodes[pieces[0].1], Location { extent, slot: *slots });
             if journaled.is_empty() {
                 node.journal.push_back(extent);
             }
-            journaled.push(self.counts.heat_of(id_of(volume), block));
+            journaled.push(heat_to_write(self.counts.heat_of(id_of(volume), block), &blocks));
             *slots += 1;
             node.journaled_slots += 1;
             if node.journaled_slots > node.journal_room {
@@ -219,7 +221,7 @@ impl Cluster {
             Some(claim) if !claim.is_empty() => window
                 .filter(|_| self.rng.random())
                 .map_or(Vec::new(), |ahead| self.fetch(volume, ahead, None)),
-            Some(_) if !may_promote(&blocks) => self.fetch(volume, blocks.clone(), None),
+            Some(_) if is_bulk(&blocks) => self.fetch(volume, blocks.clone(), None),
             _ => {
                 let counted = state.locality.count_read(&mut self.counts, id_of(volume), &blocks, self.now);
                 let accesses = self.fetch(volume, blocks.clone(), Some(counted == Counted::Repeat));

@@ -7,9 +7,11 @@ use std::ops::{Index, IndexMut, Range};
 
 const CHUNK: usize = 32;
 
+type Chunk<T> = Box<[T; CHUNK]>;
+
 #[derive(Default)]
 pub struct Chunked<T> {
-    chunks: Vec<Box<[T; CHUNK]>>,
+    chunks: Vec<Chunk<T>>,
     len: usize,
 }
 
@@ -18,10 +20,23 @@ impl<T: Copy + Default> Chunked<T> {
         self.len
     }
 
-    /// The first position whose item is not `is_before`, as for a slice.
-    pub fn partition_point(&self, is_before: impl Fn(&T) -> bool) -> usize {
-        let full = self.len / CHUNK;
-        let nth = self.chunks[..full].partition_point(|chunk| is_before(&chunk[CHUNK - 1]));
+    /// The first position whose item is not `is_before`, as for a slice. It is quickest if that is near `guess`,
+    /// because each chunk that it looks at is likely to be a miss in the processor's cache.
+    pub fn partition_point(&self, guess: usize, is_before: impl Fn(&T) -> bool) -> usize {
+        let ends_before = |chunk: &Chunk<T>| is_before(&chunk[CHUNK - 1]);
+        let full = &self.chunks[..self.len / CHUNK];
+        let near = (guess / CHUNK).min(full.len());
+        let nth = if full.get(near).is_some_and(ends_before) {
+            let is_next = !full.get(near + 1).is_some_and(ends_before);
+            near + 1 + if is_next { 0 } else { full[near + 1..].partition_point(ends_before) }
+        } else if near == 0
+            || full.get(near).is_some_and(|chunk| is_before(&chunk[0]))
+            || ends_before(&full[near - 1])
+        {
+            near
+        } else {
+            full[..near - 1].partition_point(ends_before)
+        };
         let used = CHUNK.min(self.len - nth * CHUNK);
         nth * CHUNK + self.chunks.get(nth).map_or(0, |chunk| chunk[..used].partition_point(is_before))
     }
@@ -80,7 +95,10 @@ mod tests {
         for _ in 0..20_000 {
             let item: u16 = rng.random();
             let at = plain.partition_point(|&other| other < item);
-            assert_eq!(chunked.partition_point(|&other| other < item), at);
+            assert_eq!(
+                chunked.partition_point(rng.random_range(0..plain.len() + 40), |&other| other < item),
+                at
+            );
             if rng.random_ratio(1, 30) {
                 let end = plain.len().min(at + rng.random_range(0..80));
                 chunked.remove(at..end);

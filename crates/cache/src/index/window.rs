@@ -53,6 +53,8 @@ impl Window {
     }
 
     pub fn first_ending_after(&self, index: u32) -> usize {
-        self.runs.partition_point(|run| self.key.1 + run.offset() + run.slots() <= index)
+        // Runs tend to be spread evenly over a window.
+        let guess = index.saturating_sub(self.key.1) as usize * self.runs.len() / WINDOW_SLOTS as usize;
+        self.runs.partition_point(guess, |run| self.key.1 + run.offset() + run.slots() <= index)
     }
 }

@@ -11,10 +11,22 @@ use std::ops::Range;
 pub use locality::{Counted, Locality, Prefetch};
 pub use neighbours::{Elsewhere, prefetches_for, promotion_for};
 pub use read_counts::ReadCounts;
-pub use streams::{Claim, Stride, Sweeps, may_promote};
+pub use streams::{Claim, Stride, Sweeps};
+use weir_core::Heat;
 
 /// 32 KiB. Reads are counted by the granule, and a miss promotes at least its granule, since a seek costs the same.
 pub const GRANULE_BLOCKS: u64 = crate::MAX_RUN_SLOTS as u64;
+
+/// Whether a request is so large that a seek adds little to it. Unless its blocks are known to be hot, such a write,
+/// or such a read in a sweep, must not push other data off flash.
+pub fn is_bulk(blocks: &Range<u64>) -> bool {
+    blocks.end - blocks.start >= 16 * GRANULE_BLOCKS
+}
+
+/// The heat with which a block is written as part of a `write`, given its granule's.
+pub fn heat_to_write(heat: Heat, write: &Range<u64>) -> Heat {
+    if heat == Heat::UNREAD && is_bulk(write) { Heat::BULK } else { heat }
+}
 
 fn whole_granules(blocks: &Range<u64>) -> Range<u64> {
     blocks.start - blocks.start % GRANULE_BLOCKS..blocks.end.next_multiple_of(GRANULE_BLOCKS)

@@ -36,12 +36,6 @@ impl Stride {
     const FAST: Self = Self { blocks: 1024, windows: 2, most_runs: usize::MAX };
 }
 
-/// Whether a sweep's read that no window serves is treated like any other read. A small one needs the prefetching
-/// that comes with a promotion. A large one does not, and says nothing about what will be read again.
-pub fn may_promote(blocks: &Range<u64>) -> bool {
-    blocks.end - blocks.start < Stride::SLOW.blocks / 2
-}
-
 /// `W` is a handle to a window of blocks that is being read ahead.
 pub struct Sweeps<W> {
     /// The most recently continued is last.

@@ -28,7 +28,7 @@ pub enum Caching {
 }
 
 impl Reader {
-    /// The heat with which a block is written. It is at least [`Heat::UNREAD`].
+    /// The heat of a block's granule, which is at least [`Heat::UNREAD`].
     pub fn heat_of(&self, block: u64) -> Heat {
         self.read_counts.borrow().heat_of(self.ownership.info.id, block)
     }

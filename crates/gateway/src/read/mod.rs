@@ -20,7 +20,7 @@ pub use hints::Caching;
 pub use rewarm::rewarm;
 use smallvec::SmallVec;
 use tokio::sync::Semaphore;
-use weir_cache::volume::{Locality, ReadCounts, may_promote};
+use weir_cache::volume::{Locality, ReadCounts, is_bulk};
 use weir_core::slot::{BLOCK_BYTES, SLOT_BYTES};
 
 use weir_wire::node::Class;
@@ -116,7 +116,7 @@ impl Reader {
     pub async fn read(self: &Rc<Self>, range: Range<u64>, caller: &dyn Caller) -> Result<Parts, IoError> {
         let blocks = blocks_of(&range);
         let sweep = self.follow_sweeps(&blocks);
-        let is_ignored = sweep.is_some() && !may_promote(&blocks);
+        let is_ignored = sweep.is_some() && is_bulk(&blocks);
         if let Some(claim) = sweep.filter(|claim| !claim.is_empty())
             && let Some(blocks) = Box::pin(self.take_prefetched(claim)).await
         {

@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use bytes::{Bytes, BytesMut};
+use weir_cache::volume::heat_to_write;
 use weir_core::Heat;
 use weir_core::slot::{self, SLOT_BYTES};
 
@@ -113,11 +114,11 @@ impl Volume {
         caller: &Rc<dyn Caller>,
     ) -> Result<(), AppendError> {
         let heat_of = |(block, slot)| match Record::of(slot, self.ownership.info.id) {
-            Some(Record::Block(_)) => self.reader.heat_of(block),
+            Some(Record::Block(_)) => heat_to_write(self.reader.heat_of(block), &blocks),
             // A part of a block is served from memory, so its slot is never read.
             _ => Heat::COLD,
         };
-        let heat = blocks.zip(slots.chunks(SLOT_BYTES)).map(heat_of).collect();
+        let heat = blocks.clone().zip(slots.chunks(SLOT_BYTES)).map(heat_of).collect();
         self.log.append(slots, heat, need, Some(caller.clone())).await.map(drop)
     }
 

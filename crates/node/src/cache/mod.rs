@@ -11,10 +11,12 @@ mod writing;
 
 use std::cell::{Cell, RefCell};
 use std::ops::Range;
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::select;
 use journaled::JournaledHeat;
 pub use shard::Shard;
 use weir_cache::Reserved;
@@ -50,12 +52,16 @@ impl FlashCache {
         })
     }
 
-    /// Keeps a shard on each healthy flash device of the store, for as long as it runs.
+    /// Keeps a shard on each healthy flash device of the store, and returns once the store has stopped.
     pub async fn follow(self: Rc<Self>, store: Rc<Store>) {
         store.observe(Rc::downgrade(&self) as _);
+        select(pin!(self.follow_disks(&store)), pin!(store.stopped())).await;
         self.shards.take();
+    }
+
+    async fn follow_disks(&self, store: &Rc<Store>) {
         loop {
-            self.update_shards(&store);
+            self.update_shards(store);
             let has_changed = || {
                 let (regions, shards) = (store.cache_regions(), self.shards.borrow());
                 regions.len() != shards.len()

@@ -88,7 +88,7 @@ fn a_hot_block_keeps_its_heat_when_a_gateway_that_never_saw_it_read_rewrites_it(
     hot_blocks().for_each(|block| guest.write(block..block + 1));
     cluster.world.run_for(2 * SECOND);
     // These writes push out whatever is on flash only for having been written.
-    guest.write(4096..5696);
+    (4096..5696).step_by(32).for_each(|block| guest.write(block..block + 32));
     cluster.world.run_for(30 * SECOND);
     assert_eq!(misses_of_hot_blocks(&cluster, &volume, 1), 0);
 }
