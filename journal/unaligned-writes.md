@@ -70,5 +70,5 @@ the new store, so the reads are not this entry's doing.
 The counters were sampled up to 3 s before the end. On a shared 32-core VM with a load of over 70, `vm` had 3.5%, 5.4% and, on an earlier build, 9.6% of writes
 over 10 ms. The first two had no write that waited for a read, and filled out about 10,000 blocks.
 
-An aligned write costs no more than it did: 6,402 instructions in the gateway's crate, against 6,687, since it no longer pins its leaf.
+An aligned write costs no more than it did: 6,402 instructions in the gateway's crate, against 6,687, on a build that also had the new front. It no longer pins its leaf.
 A partial record takes a whole slot of the log, as the completed block did before, but that slot is garbage at once.

@@ -1,6 +1,7 @@
 use std::rc::Rc;
 
 use futures::future::{join, try_join};
+use weir_core::Policy;
 use weir_nbd::Client;
 use weir_sim::Machine::{Gateway, Node};
 use weir_sim::{Cluster, Guest, Outcome, Shape, Volume};
@@ -137,4 +138,32 @@ fn a_hole_that_has_been_written_in_part_is_reported_as_data() {
     let spans = cluster.wait("block status", client.status(0, BLOCKS * 4096)).unwrap();
     let blocks: Vec<_> = spans.iter().map(|span| (span.bytes / 4096, span.allocated)).collect();
     assert_eq!(blocks, [(1, true), (254, false), (2, true), (BLOCKS - 257, false)]);
+}
+
+#[test]
+fn many_parts_that_are_pending_when_the_cell_fills_up_keep_no_trim_from_making_room() {
+    for (seed, loses_a_node) in [(1, false), (2, true)] {
+        let cluster = Cluster::new(seed, Shape { max_extent_slots: 256, ..Shape::of_mebibytes(&[16; 5]) });
+        let [patched, filler] = ["patched", "filler"]
+            .map(|name| cluster.create_volume(name, 16 * BLOCKS, Policy::new(2, None).unwrap(), false));
+        let (guest, neighbour) = (cluster.attach(&patched, 0), cluster.attach(&filler, 1));
+        guest.write(0..BLOCKS);
+        (0..120).for_each(|block| guest.write_part(block * 8, 2));
+        let counters = cluster.status().counters;
+        assert_eq!((counters.filled_out_blocks, counters.read_modify_writes), (0, 0));
+        // Nothing is filled out while the volume has no owner.
+        cluster.process(Gateway(0)).pause();
+        assert!(neighbour.fill(16 * BLOCKS) < 16 * BLOCKS);
+        cluster.process(Gateway(0)).crash();
+        if loses_a_node {
+            cluster.destroy(cluster.first_homes()[0]);
+        }
+
+        let guest = cluster.attach(&patched, 1);
+        guest.verify(0..BLOCKS);
+        let before = cluster.report_on(&patched).raw_bytes;
+        (0..BLOCKS).step_by(8).for_each(|block| guest.trim(block + 1..block + 8));
+        cluster.wait_until("the room to come back", || cluster.report_on(&patched).raw_bytes < before / 2);
+        guest.verify(0..BLOCKS);
+    }
 }
