@@ -41,7 +41,7 @@ impl ExtentReader {
 
     /// One disk can hang while its node answers every probe. Unless many nodes are slow, which more reads would only
     /// make worse, a read that has waited this long is taken to be on such a disk.
-    async fn until_stuck(&self) {
+    pub(super) async fn until_stuck(&self) {
         self.host().sleep(STUCK_AFTER).await;
         while self.nodes().are_overloaded() {
             self.host().sleep(STUCK_AFTER).await;

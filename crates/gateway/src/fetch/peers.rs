@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{LocalBoxFuture, pending};
+use futures::future::LocalBoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use weir_core::slot::are_intact;
@@ -98,8 +98,8 @@ impl ExtentReader {
         Ok(decoded)
     }
 
-    /// Runs reads in order until `needed` have succeeded. One more starts for each that fails or whose node
-    /// stops responding.
+    /// Runs reads in order until `needed` have succeeded. One more starts for each that fails, is stuck, or
+    /// whose node stops responding.
     pub(super) async fn run_until_enough(
         &self,
         piece_reads: Vec<PieceRead>,
@@ -122,7 +122,7 @@ impl ExtentReader {
                 events.push(
                     piece_read
                         .node
-                        .while_responsive(pending::<()>())
+                        .while_responsive(self.until_stuck())
                         .map(|_| Event::Stalled(piece_read.index))
                         .boxed_local(),
                 );
