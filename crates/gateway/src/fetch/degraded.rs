@@ -82,6 +82,8 @@ impl ExtentReader {
                 self.read_from_peers(first, piece_read).await.map_err(|other| other.max(failure))
             }
             Either::Right((Err(other), _)) => {
+                // The extent may have been cleaned or moved meanwhile, and then the late piece is not worth waiting for.
+                self.layout_for(first, piece_read)?;
                 self.final_wait(piece_read, direct).await.map_err(|failure| other.max(failure))
             }
         }

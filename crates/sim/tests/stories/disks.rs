@@ -14,7 +14,12 @@ const FLASH: &str = "flash/journal";
 
 /// No node is ever lost by waiting, so whatever is repaired is repaired because of its disk.
 fn filled(seed: u64) -> (Cluster, Rc<Volume>) {
-    let shape = Shape { spindles: 3, rebuild_after: 3600 * SECOND, ..Shape::of_mebibytes(&[48; 5]) };
+    let shape = Shape {
+        spindles: 3,
+        flash_bytes: MIB,
+        rebuild_after: 3600 * SECOND,
+        ..Shape::of_mebibytes(&[48; 5])
+    };
     let cluster = Cluster::new(seed, shape);
     let volume = replicated(&cluster, 3, BLOCKS);
     cluster.attach(&volume, 0).fill(BLOCKS);
@@ -127,7 +132,8 @@ fn a_disk_that_was_added_or_is_plugged_in_late_is_found_after_a_restart() {
 
 #[test]
 fn a_disk_that_hangs_is_given_up_and_holds_up_no_client() {
-    for seed in 0..6 {
+    // In these, the cleaner moves a block while its read is stuck.
+    for seed in [12, 14, 25, 29] {
         let (cluster, volume) = filled(seed);
         let guest = cluster.attach(&volume, 0);
         cluster.disks[0].get(SPINDLE).unwrap().hang();
