@@ -29,6 +29,9 @@ One entry for each key decision: the problem, the options with their numbers, an
 ## Nodes
 
 - [node-disk-layout](node-disk-layout.md): spans, the table and the journal
+- [direct-io](direct-io.md): io_uring, reads against fio, and sixteen nodes on one disk
+- [device-scheduler](device-scheduler.md): priority and shares on a device that is known only by its completions
+- [single-disks](single-disks.md): what the cell does about a disk that dies, hangs or is drained
 - [flash-admission](flash-admission.md): what goes to flash, and in what size
 - [flash-index](flash-index.md): indexing terabytes of flash in eight bytes a granule
 - [wake-ups](wake-ups.md): when a role's thread sleeps, and what waking it costs

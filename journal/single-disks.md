@@ -33,7 +33,8 @@ first version took that for a short file, and returned zeros.
 
 **A hung disk held up a client for 28 s** in its first story. A late read is hedged while the hedge budget lasts, and after that only once
 its node fails a probe. But the node was well, and only a third of its reads went to the hung spindle. Now a read that has waited 400 ms is hedged
-whatever the budget, unless many nodes are slow.
+whatever the budget, unless many nodes are slow. That left waits of up to 3.7 s in 4 seeds of 34. We first blamed a second read landing on the hung disk, which can happen and is
+now handled, but was not the cause. The cleaner had deleted the extent during the wait, so the hedge had nothing to read, and the read went back to waiting.
 
 ## Errors
 

@@ -31,7 +31,7 @@ identifier! {
     NodeId(u32)
 }
 identifier! {
-    /// Drawn at random when a node formats its directories.
+    /// Drawn at random when a node formats its first disks.
     DiskId(u64)
 }
 identifier! {

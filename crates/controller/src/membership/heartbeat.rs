@@ -96,7 +96,7 @@ impl Cell {
         if node.answers(self.now) && (is_stranger || node.predecessors.contains(&beat.incarnation)) {
             Err(format!("the node at {address} is running under the same name: stop one of them"))
         } else if node.record.forgotten && beat.disk == disk {
-            Err("it has been forgotten: empty its directories for it to join again".into())
+            Err("it has been forgotten: erase its disks for it to join again".into())
         } else if domain != node.domain && !(node.pieces.is_empty() && node.incoming.is_empty()) {
             Err(format!("it holds pieces as part of {} '{}': drain it first", level.name(), node.domain))
         } else {

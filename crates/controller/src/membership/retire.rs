@@ -36,7 +36,7 @@ impl Cell {
         let id = self.nodes.named(name)?;
         let record = &mut self.nodes[id].record;
         if record.forgotten {
-            return Err(format!("{name} has been forgotten: empty its directories for it to join again"));
+            return Err(format!("{name} has been forgotten: erase its disks for it to join again"));
         }
         (record.draining, record.maintenance) = (false, None);
         self.save_node(id);

@@ -3,7 +3,7 @@
 use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io::{self, Seek, SeekFrom};
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::{FileTypeExt, OpenOptionsExt};
+use std::os::unix::fs::{FileTypeExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
 use std::time::Duration;
 
@@ -76,6 +76,10 @@ fn open_in_directory(directory: &Path, file_bytes: Option<u64>) -> io::Result<(F
     let path = directory.join(FILE_IN_DIRECTORY);
     if file_bytes.is_some() || fs::metadata(&path).is_ok_and(|metadata| metadata.len() > 0) {
         return open_file(&path, file_bytes);
+    }
+    if fs::metadata(directory)?.dev() == fs::metadata(directory.join(".."))?.dev() {
+        // Otherwise a disk that had failed to mount would be replaced by a file that fills the root file system.
+        return Err(io::Error::other("nothing is mounted there: mount the disk, or give a size"));
     }
     let space = rustix::fs::statvfs(directory)?;
     let free_bytes = space.f_bavail * space.f_frsize;

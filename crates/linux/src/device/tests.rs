@@ -109,6 +109,8 @@ fn a_device_that_is_in_use_or_missing_is_refused() {
         let kind = |outcome: io::Result<_>| outcome.err().map(|error| error.kind());
         assert_eq!(kind(create(&*devices, scratch.path()).await), Some(io::ErrorKind::ResourceBusy));
         assert_eq!(kind(devices.open("/dev/no-such-disk", Some(SIZE)).await), Some(io::ErrorKind::NotFound));
+        let unmounted = devices.open(scratch.path().to_str().unwrap(), None).await;
+        assert!(unmounted.is_err_and(|error| error.to_string().contains("nothing is mounted")));
     };
     crate::run(test).unwrap();
 }
