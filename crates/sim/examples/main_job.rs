@@ -1,7 +1,7 @@
 //! The main job in simulated time: skewed reads and writes on eight nodes with one spindle each, while one is rebuilt.
 //!
 //! It prints each second's slow reads beside what else the cluster did then. No processor or real disk is ever short
-//! here, so whatever is slow is Weir's own doing. It takes a few minutes and 8 GiB.
+//! here, so whatever is slow is Weir's own doing. It takes five minutes and 14 GiB.
 //!
 //!     cargo run --release -p weir-sim --example main_job -- COPIES [SEED]
 
