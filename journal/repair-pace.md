@@ -72,7 +72,7 @@ Each is one run, and neither passes.
 
 | Scenario | Commit | Reads over 10 ms before the kill | From the kill | Whole again / bound |
 |---|---|---|---|---|
-| `peak-two-copies --under /dev/shm --rate-scale 0.5` | 6b5c1e9, with the old node | 2.3% | 2.6% over 20 s. The two seconds of repair had 7.9 and 5.5% | 7.1 / 10 s |
+| `peak-two-copies --under /dev/shm --rate-scale 0.5` | 6b5c1e9, with the old node | 2.3% | 2.5% over 20 s. The two seconds of repair had 7.9 and 5.5% | 7.1 / 10 s |
 | `long-rebuild` with 2 copies and 4+1, on the real disk | 946811a | 0.5 to 0.9%, and one second of 7.9% | 6.0 and 2.9% at the kill; 7.8, 22 and 24% in three seconds early in the repair; then about 0.9% | 28 / 38 s |
 
 In the first the storm is gone, but the machine was short of processors throughout: 18 cores were busy, and the hypervisor kept
@@ -85,9 +85,14 @@ about 450 MB/s to it. A floor cannot give way to that without giving up the boun
 The simulated main job has none: over 30 s its slow reads stay between 0.4 and 0.8%, which is what chance gives for 25 a second.
 So cleaning, checkpoints and the cache do not come in waves at this scale, and the bad seconds on real machines are more likely the
 machine's: a withheld processor, or the shared disk. That is evidence and not proof, since the simulator's processors are never short.
+Nor does a failover of the controller delay requests by itself: with the leader killed under sixteen busy volumes, the longest took 2.8 ms.
 
 ## A frozen node
 
 A killed node stalls a write for under 5 ms in the simulator. A frozen one took 110 ms, from two waits in a row: 50 ms until the
 append was late, and 50 ms for the probe that then began. The probe now begins after 20 ms and keeps its 50, so the stall is 81 to
 85 ms. Where appends are slow anyway the timeout stretches, and the stall with it.
+
+That is with disks that take no time. In the simulated main job the longest request after a kill took 208 ms: the dead node's hot
+blocks are decoded from seven spindles, which that saturates for two seconds. On a quiet VM the longest stall was 53 ms on 64 nodes,
+and 342 ms in the bad seconds of `long-rebuild`.
