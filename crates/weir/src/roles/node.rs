@@ -46,7 +46,7 @@ pub struct Node {
     #[arg(long)]
     overwrite: bool,
     /// Use a pool of threads for the disks, even if the kernel allows io_uring
-    #[arg(long, env = "WEIR_NO_IO_URING")]
+    #[arg(long, env = "WEIR_NO_IO_URING", value_parser = clap::builder::FalseyValueParser::new())]
     no_io_uring: bool,
     /// The most threads that submit disk requests when the node's own is short of time [default: half the cores, up to 4]
     #[arg(long, env = "WEIR_IO_THREADS", value_name = "N")]

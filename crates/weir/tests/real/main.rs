@@ -7,6 +7,7 @@ mod changes;
 mod clients;
 mod commands;
 mod deployed;
+mod disks;
 mod faults;
 mod fleet;
 mod guest;

@@ -1,0 +1,49 @@
+//! What operators do to the single disks of a local cluster.
+
+use serde_json::Value;
+
+use crate::support::{Cluster, Load, items, node, refuse, spec, succeed};
+
+fn disk<'a>(status: &'a Value, name: &str, number: usize) -> &'a Value {
+    items(&node(status, name)["disks"]).get(number).unwrap_or(&Value::Null)
+}
+
+#[test]
+fn disks_that_have_failed_and_disks_that_work_are_replaced_under_load_without_io_uring() {
+    let nodes = "[[nodes]]\ncount = 5\ncapacity = \"96MiB\"\nflash = \"8MiB\"\nspindles = 3\n";
+    let cluster = Cluster::unstarted(&spec(&format!("rebuild_after = \"1h\"\n{nodes}"), &[]));
+    succeed(
+        cluster.command("up --detach --spec").arg(cluster.path("spec.toml")).env("WEIR_NO_IO_URING", "1"),
+    );
+    cluster.store("resting", 32, "--copies 3 --stripe none");
+    let load = Load::start(&cluster, "--copies 3 --stripe none", "");
+    let before = cluster.await_status("n0 has used its disks", |status| {
+        disk(status, "n0", 1)["used_bytes"].as_u64() > Some(0)
+    });
+
+    assert!(refuse(&mut cluster.command("node throttle n0 --fail-disk 3")).contains("no disk '3'"));
+    assert!(refuse(&mut cluster.command("disk remove n0 1")).contains("drain it first"));
+    for (which, number) in [("1", 1), ("flash", 3)] {
+        cluster.run(&format!("node throttle n0 --fail-disk {which}"));
+        cluster.await_status("the disk has failed", |status| {
+            disk(status, "n0", number)["state"]["failed"].is_string()
+        });
+        assert!(cluster.run("disk list n0").contains("failed"));
+        cluster.run(&format!("node replace n0 --disk {which}"));
+        cluster.await_redundancy(&[]);
+    }
+    cluster.run("node replace n1 --disk 0");
+    cluster.run("node replace n1 --disk flash");
+    load.finish();
+
+    cluster.await_redundancy(&[]);
+    let after = cluster.json("status");
+    for name in ["n0", "n1"] {
+        assert!(items(&node(&after, name)["disks"]).iter().all(|disk| disk["state"] == "active"));
+        for field in ["incarnation", "capacity_bytes", "flash_bytes"] {
+            assert_eq!(node(&after, name)[field], node(&before, name)[field], "{field} of {name}");
+        }
+    }
+    cluster.kill(&["n2", "n3"]);
+    cluster.verify("g0", "resting");
+}
