@@ -98,8 +98,12 @@ impl Device {
         if bytes <= SLICE_BYTES {
             return self.change_pages(Op::DurableWrite, who, offset, bytes, parts).await;
         }
+        let health = &self.0.dispatcher.health;
+        let retries = health.retries.get();
         self.write(who, offset, parts).await?;
-        self.sync(who).await
+        self.sync(who).await?;
+        // A failure between the two may have lost the write, although the device has since been tried again.
+        if health.retries.get() == retries { Ok(()) } else { Err(health.error()) }
     }
 
     /// Makes durable every write that has returned. Callers that wait together share one sync.

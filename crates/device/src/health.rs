@@ -10,6 +10,8 @@ use crate::ErrorCounts;
 #[derive(Default)]
 pub struct Health {
     pub errors: Cell<ErrorCounts>,
+    /// How often it has been tried again after a failure.
+    pub retries: Cell<u64>,
     failure: RefCell<Option<String>>,
     /// Raised when the device fails or is tried again, and when a read fails.
     pub changed: Signal,
@@ -37,6 +39,7 @@ impl Health {
 
     pub fn clear_failure(&self) {
         self.failure.take();
+        self.retries.update(|count| count + 1);
         self.changed.raise();
     }
 }

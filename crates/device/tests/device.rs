@@ -1,9 +1,10 @@
 //! Whole devices on simulated drives.
 
+use std::pin::pin;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{join_all, try_join_all};
+use futures::future::{join_all, poll_immediate, try_join_all};
 use rand::Rng;
 use weir_device::{Device, DeviceConfig, PAGE_BYTES, StandInModel, Tier};
 use weir_wire::node::Class;
@@ -72,6 +73,18 @@ fn after_a_failed_sync_nothing_succeeds_until_the_device_is_tried_again() {
 
     world.block_on(device.retry());
     world.block_on(device.write_durably(Class::Client, 0, page())).unwrap();
+}
+
+#[test]
+fn a_long_durable_write_fails_if_the_device_has_failed_before_its_sync_and_recovered() {
+    let world = World::new(1);
+    let (device, _) = open(&world, Tier::Flash, None);
+    let mut write = pin!(device.write_durably(Class::Client, 0, vec![vec![1; 1 << 20].into()]));
+    assert!(world.block_on(poll_immediate(&mut write)).is_none());
+    world.run_for(Duration::from_secs(1));
+    device.fail("somebody else's sync has failed");
+    world.block_on(device.retry());
+    assert!(world.block_on(write).is_err());
 }
 
 #[test]
