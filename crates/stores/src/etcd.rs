@@ -23,7 +23,7 @@ use weir_metastore::store::{Reply, Store, StoreError, Transaction};
 /// What Weir asks of each member. `docs/control-plane.md` gives the reasons.
 pub const ETCD_FLAGS: &[&str] = &[
     "--heartbeat-interval=50",
-    "--election-timeout=500",
+    "--election-timeout=1200",
     "--pre-vote=true",
     "--snapshot-count=10000",
     "--quota-backend-bytes=4294967296",
@@ -111,13 +111,14 @@ impl EtcdStore {
         format!("{}{key}", self.prefix)
     }
 
-    /// Asks the favourite member, and another whenever those asked so far have failed or are late. The one that
-    /// answers is the new favourite.
+    /// Asks the favourite member, and another whenever those asked so far have failed or are late. One that does
+    /// much better is the new favourite.
     async fn ask<T>(
         &self,
         request: impl AsyncFn(KvClient) -> Result<T, etcd_client::Error>,
     ) -> Result<T, StoreError> {
         let (first, count) = (self.favourite.get(), self.members.len());
+        let began = self.host.now();
         let late_after = (self.usual_time.get() * 2).clamp(LATE_AFTER.0, LATE_AFTER.1);
         let attempt = async |member: usize| {
             let began = self.host.now();
@@ -130,11 +131,19 @@ impl EtcdStore {
             let limit = if next.is_some() { late_after } else { GIVE_UP_AFTER };
             let (member, why) = match self.host.timeout(limit, attempts.next()).await {
                 Ok(Some((member, Ok(reply), took))) => {
-                    self.favourite.set(member);
+                    // Where all are slow, changing members would only put requests out of order.
+                    if took * 2 < self.host.now() - began {
+                        self.favourite.set(member);
+                    }
                     self.usual_time.set(took.max(self.usual_time.get().mul_f64(USUAL_TIME_KEPT)));
                     return Ok(reply);
                 }
-                Ok(Some((member, Err(error), _))) => (member, error.to_string()),
+                Ok(Some((member, Err(error), _))) => {
+                    if self.favourite.get() == member {
+                        self.favourite.set((member + 1) % count);
+                    }
+                    (member, error.to_string())
+                }
                 Ok(None) | Err(_) => (first, "timed out".into()),
             };
             if next.is_none() || (attempts.is_empty() && unasked.size_hint().0 == 0) {

@@ -58,3 +58,18 @@ fn a_node_that_restarts_is_up_again_while_the_store_is_slow_and_busy() {
     assert!(waited < 2 * SECOND, "{waited:?}");
     assert!(cluster.status().nodes.iter().all(|node| node.state == NodeState::Up));
 }
+
+/// Requests to different members of etcd overtake one another.
+#[test]
+fn commits_that_arrive_out_of_order_or_go_unanswered_do_not_let_a_lease_run_out() {
+    for seed in 0..8 {
+        let cluster = Cluster::new(seed, Shape { controllers: 3, ..Shape::roomy(6) });
+        let guest = cluster.attach(&replicated(&cluster, 3, 256), 0);
+        guest.write(0..256);
+        cluster.stores[0].set_faults(|faults| {
+            (faults.delay, faults.latency, faults.unknown_percent) = (SECOND * 9 / 10, SECOND / 20, 5);
+        });
+        let waited = longest_wait(&cluster, &guest, 0..256, 60 * SECOND);
+        assert!(waited < 2 * SECOND, "seed {seed}: {waited:?}");
+    }
+}
