@@ -29,10 +29,11 @@ pub const ETCD_FLAGS: &[&str] = &[
     "--quota-backend-bytes=4294967296",
 ];
 
-/// A request is late after twice the usual time, within these bounds.
-const LATE_AFTER: (Duration, Duration) = (Duration::from_millis(300), Duration::from_secs(3));
+/// A request is late after twice the usual time, within these bounds. The upper one is low, because a member whose own
+/// disk is slow takes twice as long as the others, and only asking those shows it.
+const LATE_AFTER: (Duration, Duration) = (Duration::from_millis(300), Duration::from_millis(600));
 /// It fails once every member has been asked, and this much more time has passed.
-const GIVE_UP_AFTER: Duration = Duration::from_secs(3);
+const GIVE_UP_AFTER: Duration = Duration::from_secs(4);
 /// What one prompt answer leaves of the usual time.
 const USUAL_TIME_KEPT: f64 = 0.8;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -111,14 +112,13 @@ impl EtcdStore {
         format!("{}{key}", self.prefix)
     }
 
-    /// Asks the favourite member, and another whenever those asked so far have failed or are late. One that does
-    /// much better is the new favourite.
+    /// Asks the favourite member, and another whenever those asked so far have failed or are late. The one that
+    /// answers is the new favourite.
     async fn ask<T>(
         &self,
         request: impl AsyncFn(KvClient) -> Result<T, etcd_client::Error>,
     ) -> Result<T, StoreError> {
         let (first, count) = (self.favourite.get(), self.members.len());
-        let began = self.host.now();
         let late_after = (self.usual_time.get() * 2).clamp(LATE_AFTER.0, LATE_AFTER.1);
         let attempt = async |member: usize| {
             let began = self.host.now();
@@ -131,10 +131,7 @@ impl EtcdStore {
             let limit = if next.is_some() { late_after } else { GIVE_UP_AFTER };
             let (member, why) = match self.host.timeout(limit, attempts.next()).await {
                 Ok(Some((member, Ok(reply), took))) => {
-                    // Where all are slow, changing members would only put requests out of order.
-                    if took * 2 < self.host.now() - began {
-                        self.favourite.set(member);
-                    }
+                    self.favourite.set(member);
                     self.usual_time.set(took.max(self.usual_time.get().mul_f64(USUAL_TIME_KEPT)));
                     return Ok(reply);
                 }

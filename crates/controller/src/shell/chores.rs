@@ -18,7 +18,8 @@ const LIMIT: Duration = Duration::from_secs(60);
 const LIMIT_PER_SLOT: Duration = Duration::from_millis(4);
 
 pub async fn run(office: Rc<Office>, node: NodeId, chore: Chore) {
-    if office.durable(()).await.is_err() {
+    // A witness is told only of what is durable already, and a lease may be waiting for it.
+    if !matches!(chore, Chore::Witness) && office.durable(()).await.is_err() {
         return;
     }
     let stamp = office.leadership.stamp();
