@@ -1,6 +1,6 @@
 # A metadata store whose commits take a second
 
-With etcd on slow disks, every request waited up to 42 s. Five waits were in series, and each is now overlapped or gone.
+With etcd on slow disks, every request waited up to 42 s. Five waits were in series, and etcd lost its own leader.
 With commits that take 1 s, the longest request of an attached volume in the simulator is 1.1 s, and nothing changes
 while the store is fast.
 
@@ -10,7 +10,7 @@ An audit put three of five etcd members on disks of 20 op/s. Reads need no contr
 
 | What waited for what | Now |
 |---|---|
-| A request to etcd was given up after 0.3 s and sent to the next member, which is as slow. The limit doubled only after six misses, and fell again with each success | A late request is also sent to the next member, and the first answer counts. Late means twice what recent answers took |
+| A request to etcd was given up after 0.3 s and sent to the next member, which is as slow. The limit doubled only after six misses, and fell again with each success | A late request is also sent to the next member, and the first answer counts. Late means twice what recent answers took, and at most 0.6 s |
 | A round of commits began only when the last had ended, so a caller waited for up to two commits | While a round is under way, the next begins 150 ms later. Each expects the head that the one before leaves, so one that overtakes merely fails and is sent again |
 | A renewal waited for a confirmation, and then for the changes that its news reveals: up to four commits, out of a lease of 6 s | After 0.4 s it takes its news at once, and waits for both together |
 | A heartbeat waited for everybody's changes, and was given up after 0.8 s. A node that restarted could never have been welcomed | It waits only for the changes to its own node |
@@ -26,8 +26,24 @@ In the simulator, with every request to the store delayed by 1 s, and 200 op/s f
 | A node restarts meanwhile | 2.7 s | 1.1 s |
 | After a rest, a burst that fills eight extents | over 2 s | under 2 s |
 
-Real etcd behind a proxy that delays each answer by 1 s loses no request, and commits 40 overlapping rounds. We have not put it
-on a slow disk again.
+## On real etcd
+
+The simulator's store is too kind, and so was a proxy that delayed each answer. So we delayed each `fdatasync` of two of three members
+with `strace`, for 12 to 20 s, under 300 op/s on a shared, busy 32-core VM. That found three more things.
+
+- **etcd lost its own leader.** A member answers nothing while it syncs, so with an election timeout of 0.5 s the leader saw no majority and
+  stepped down. The timeout is now 1.2 s. The price is that commits wait 1.2 to 2.4 s, and not 0.5 to 1 s, when etcd's leader dies.
+- **One overtaken round slowed all that followed,** since each was sent again by itself, and out of order again. Now all are sent again together,
+  and any round's success stands for those before it.
+- **A member whose own disk is slow answers half as fast** as the others: 1.4 to 3.6 s against 1.1 to 2.1 s, with syncs of 1 s. We tried comparing the
+  members with a probe every 2 s. It found the better one too late, and we dropped it for asking the next member sooner.
+
+| Each sync takes | Slow members | Commits take | Longest request, one run each |
+|---|---|---|---|
+| 0.5 s | Both followers | about 0.5 to 1 s | 0.04 s |
+| 0.5 s | etcd's leader and a follower | about 0.5 to 1.6 s | 0.09 s |
+| 1 s | Both followers | 1 to 2 s | 0.04 s; 14.7 s before these three changes |
+| 1 s | etcd's leader and a follower | 1.1 to 3.6 s | **9.0 s** |
 
 ## What else we considered
 
@@ -40,4 +56,8 @@ turn had come. A store that was away for 3.2 s and back for 0.6 s, again and aga
 
 ## What still takes longer
 
-A connection's first write needs a claim and then an extent, so two commits, and an attach needs three. Beyond about 2.5 s for each commit, leases lapse.
+A connection's first write needs a claim and then an extent, so two commits, and an attach needs three.
+
+If no commit ends for 3 s, the leader must assume that it [has been replaced and the store rolled back](jury.md), and it withholds leases until nodes have witnessed its
+store. That takes two more renewals, and on a slow store the lease runs out first. This is the last row above. It also happens when a store of 1 s loses two requests in a row, for
+which there is a story that is ignored.

@@ -16,6 +16,8 @@ use crate::rpc::{Call, Link, LinkError, Pending, Relays, Role};
 
 /// Longer than a controller holds any call of a gateway or node.
 const ATTEMPT: Duration = Duration::from_millis(1500);
+/// An answer that took longer has waited for something else, such as a slow store, and so will the next.
+const LONGEST_HOLD: Duration = Duration::from_secs(1);
 const PAUSE_BETWEEN_ROUNDS: Duration = Duration::from_millis(50);
 /// Long enough for a failover. After that it may be back on a new connection.
 const PASSED_OVER_FOR: Duration = Duration::from_secs(2);
@@ -73,7 +75,7 @@ impl Controller {
         }
         if outcome.is_err() {
             self.last_miss.set(Some(Miss { at: host.now(), times_heard: self.link.times_heard() }));
-        } else if host.now() - asked < limit {
+        } else if host.now() - asked < limit.min(LONGEST_HOLD) {
             self.last_miss.set(None);
         }
         outcome
