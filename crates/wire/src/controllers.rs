@@ -6,9 +6,13 @@
 //! The controllers relay for one another, so one dead link to the active one does not cut a caller off.
 
 use std::cell::Cell;
+use std::pin::pin;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::StreamExt;
+use futures::future::{Either, select};
+use futures::stream::{self, FuturesUnordered};
 use weir_host::{Host, Instant, TimedOut};
 
 use crate::control::NotActive;
@@ -18,6 +22,7 @@ use crate::rpc::{Call, Link, LinkError, Pending, Relays, Role};
 const ATTEMPT: Duration = Duration::from_millis(1500);
 /// An answer that took longer has waited for something else, such as a slow store, and so will the next.
 const LONGEST_HOLD: Duration = Duration::from_secs(1);
+const ASK_OTHERS_EVERY: Duration = Duration::from_millis(200);
 const PAUSE_BETWEEN_ROUNDS: Duration = Duration::from_millis(50);
 /// Long enough for a failover. After that it may be back on a new connection.
 const PASSED_OVER_FOR: Duration = Duration::from_secs(2);
@@ -147,7 +152,13 @@ impl Controllers {
         let asked = self.choose();
         let controller = &self.controllers[asked];
         let (link, mut pending) = (&controller.link, controller.link.call_with(call, Bytes::new()));
-        let outcome = controller.wait_for(&self.host, &mut pending, limit).await;
+        let outcome = {
+            let answer = pin!(controller.wait_for(&self.host, &mut pending, limit));
+            match select(answer, Box::pin(self.ask_successor_of(asked, call, limit))).await {
+                Either::Left((outcome, _)) => outcome,
+                Either::Right((reply, _)) => return Ok(reply),
+            }
+        };
         let is_mismatch = matches!(outcome, Ok(Err(LinkError::Incompatible(_))));
         let is_rerouted = matches!(outcome, Ok(Err(LinkError::Rerouted)));
         let why = match outcome {
@@ -170,6 +181,25 @@ impl Controllers {
             self.favourite.set((asked + 1) % self.controllers.len());
         }
         Err(Unreachable { address: link.address().into(), why, is_mismatch })
+    }
+
+    /// A slow controller may be replaced during the extra time that it is given. So after `limit` the others are asked
+    /// too, until one of them is active.
+    async fn ask_successor_of<C, T>(&self, slow: usize, call: &C, limit: Duration) -> T
+    where
+        C: Call<Reply = Result<T, NotActive>>,
+    {
+        self.host.sleep(limit + PAUSE_BETWEEN_ROUNDS).await;
+        let keep_asking = async |nth: usize| loop {
+            if let Ok(Ok(reply)) = self.controllers[nth].link.call(call).await {
+                self.favourite.set(nth);
+                return reply;
+            }
+            self.host.sleep(ASK_OTHERS_EVERY).await;
+        };
+        let others: FuturesUnordered<_> =
+            (0..self.controllers.len()).filter(|&nth| nth != slow).map(keep_asking).collect();
+        others.chain(stream::pending()).next().await.expect("the stream never ends")
     }
 
     fn choose(&self) -> usize {
