@@ -52,7 +52,7 @@ cheaper, but etcd has [served stale reads](metadata-store.md). **Keeping a spare
 commit, at the price of an open extent for each of thousands of idle volumes.
 
 **What went wrong on the way.** Rounds that are sent again are spaced 20 ms apart, and at first they sat that pause out even when their
-turn had come. A store that was away for 3.2 s and back for 0.6 s, again and again, then let the lease run out. An old story caught it.
+turn had come. A store that was away for 3.2 s and back for 0.6 s, again and again, then let the lease run out. An old story caught it. Another caught a starved leader that had been replaced, and kept its nodes by answering their heartbeats: after a pause of its own, a leader now answers none until a new round has ended.
 
 ## What still takes longer
 

@@ -40,7 +40,7 @@ const MAX_QUEUED_BYTES: usize = 256 << 20;
 pub struct Deposed;
 
 /// A place in the sequence of one reign's writes. The default comes before all of them.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct WriteMark(u64);
 
 /// The right to change the state. The reign ends when the last clone is dropped.
@@ -178,6 +178,11 @@ impl Leadership {
     /// Stands for all that has been queued so far.
     pub fn last_write(&self) -> WriteMark {
         WriteMark(self.0.reign.writing_round.get())
+    }
+
+    /// Asks for a round. Once this mark is durable, the reign is known to have gone on after the call.
+    pub fn next_round(&self) -> WriteMark {
+        WriteMark(self.0.reign.ask_for_round())
     }
 
     /// As [`Self::durable`], for only what had been queued at `mark`.

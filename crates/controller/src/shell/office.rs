@@ -16,7 +16,7 @@ use weir_wire::rpc::{Link, Relays, Role};
 use super::chores;
 use super::reach::Callers;
 use crate::Config;
-use crate::cell::{Cell, Reign, TICK};
+use crate::cell::{Cell, OWN_PAUSE, Reign, TICK};
 use crate::estate::Estate;
 use crate::records::{self, Key};
 
@@ -31,6 +31,7 @@ pub struct Office {
     links: RefCell<BTreeMap<NodeId, Link>>,
     /// For each node, the last write that one of its heartbeats caused.
     heartbeat_writes: RefCell<BTreeMap<String, WriteMark>>,
+    after_last_pause: std::cell::Cell<WriteMark>,
 }
 
 impl Office {
@@ -51,6 +52,7 @@ impl Office {
             stirred: Signal::default(),
             links: RefCell::default(),
             heartbeat_writes: RefCell::default(),
+            after_last_pause: Default::default(),
         })
     }
 
@@ -82,6 +84,10 @@ impl Office {
     /// the result before it is [`durable`](Self::durable).
     pub fn decide<T>(self: &Rc<Self>, step: impl FnOnce(&mut Cell) -> T) -> T {
         let mut cell = self.cell.borrow_mut();
+        if self.host.now() - cell.now > OWN_PAUSE {
+            // A successor may have taken over meanwhile, and nodes that were still answered here would not look for it.
+            self.after_last_pause.set(self.leadership.next_round());
+        }
         cell.advance(self.host.now(), self.leadership.stamp());
         if self.leadership.take_absence() {
             cell.begin_probation_again();
@@ -119,7 +125,7 @@ impl Office {
         if has_changed {
             writes.insert(node.into(), self.leadership.last_write());
         }
-        let mark = writes.get(node).copied().unwrap_or_default();
+        let mark = writes.get(node).copied().unwrap_or_default().max(self.after_last_pause.get());
         self.leadership.durable_up_to(mark).map_ok(|()| reply).map_err(|_| NotActive)
     }
 
