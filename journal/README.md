@@ -32,7 +32,9 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [direct-io](direct-io.md): io_uring, reads against fio, and sixteen nodes on one disk
 - [device-scheduler](device-scheduler.md): priority and shares on a device that is known only by its completions
 - [single-disks](single-disks.md): what the cell does about a disk that dies, hangs or is drained
-- [flash-admission](flash-admission.md): what goes to flash, and in what size
+- [flash-policy](flash-policy.md): what goes to flash, in what size, and who keeps the heat, tried on real traces
+- [flash-layout](flash-layout.md): packed slots on aligned devices, and an index that survives a crash
+- [flash-admission](flash-admission.md): the first policy, by frequency alone, which real traces overturned
 - [flash-index](flash-index.md): indexing terabytes of flash in eight bytes a granule
 - [wake-ups](wake-ups.md): when a role's thread sleeps, and what waking it costs
 - [event-loop](event-loop.md): a loop of our own, epoll against io_uring, and 40,000 op/s on one gateway

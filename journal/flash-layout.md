@@ -1,0 +1,49 @@
+# Packed slots on aligned devices, and an index that survives a crash
+
+A slot is 16 bytes longer than a page, and the cache was forgotten at every restart.
+Slots stay packed, and a write reads the pages at its two ends first. The index is saved continuously and never trusted.
+That wastes 0.15% of flash, and costs a hit one read. A crash loses about a second of promotions, or minutes at true size.
+
+## Where the extra 16 bytes go
+
+Each 1% of the cache's room is about 2% of the main job's misses, so padding is dear. These were weighed on paper, and only the last was built.
+
+| Option | Room lost | A hit | A promotion |
+|---|---|---|---|
+| Pad each run to whole pages | 11% for a granule, 50% for a rewritten block by itself | 1 read | 1 write |
+| Blocks in pages, tags and checksums in memory | None, but 9 GB of memory at true size | 1 aligned read | 1 write |
+| Blocks in pages, tags and checksums in other pages | 0.4% | 2 reads | 2 writes and a read |
+| A log of segments, evicted in order | Dead and cold slots stay until their segment goes | 1 read | Large writes, and hot slots written again on every lap |
+| **Packed, with the ends read first** | None | 1 read, of 4.5 KiB or 8 KiB | 1 write, and up to 2 reads |
+
+We expected the reads before a write not to matter. Under a load that keeps rewriting cached blocks they doubled the node's reads of flash, from 0.75 to 1.4 for
+each operation, and took 5% of all processor time. Now a short write reads both ends at once, and while a quarter of the cache is free, slots that arrive
+together are placed together. We have not measured that again.
+
+A read that crosses a page boundary costs some disks more: one gave 105,000 such reads a second against 175,000 aligned. A slot of exactly 4,096 bytes
+would mend that everywhere, but the tag and checksum would then have no place on a spindle either.
+
+## Saving the index
+
+| Option | |
+|---|---|
+| Save at an orderly stop | Does nothing for a crash |
+| Scan flash at the start | 2.4 TB takes 40 minutes |
+| A log of changes, with snapshots | Exact, but a second journal to get right, and each hit changes the index |
+| **Write it out over and over, in key order, in place** | Chosen |
+
+It need not be exact, because each slot's checksum is bound to its piece and index. After a crash the area holds the start of one pass and the end of the one
+before. Restoring takes only runs in rising order whose addresses are still free, which is all that the index needs in order to be consistent.
+
+The heat of slots that were still in the journal is not saved, so a hot block that was rewritten in the last moments misses once.
+
+## Several flash devices
+
+One index over all devices would have to stripe addresses to spread the load, and be purged when a device fails. Each device has its own index instead, and a
+piece picks its device by a weighted hash. A device that fails takes its index with it, and its pieces go to the others.
+
+## The journal's share
+
+A journal of 25 GB on a large node could hold minutes of writes. But a piece is destaged whole, dead slots included, so a larger journal saves no writes to
+spindles once they are large. And it holds a recent block three times, where the cache holds it once. So recent writes are kept by the cache, and the journal should be as
+small as large destages allow.
