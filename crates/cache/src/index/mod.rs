@@ -131,19 +131,23 @@ impl Index {
         self.free.rebuild_tree();
     }
 
-    /// Frees `slots`. A run that has others too is cut down, or cut in two if there is memory for both parts.
+    /// Frees `slots`. A run that has others too is cut down, or cut in two. If there is no memory for two, it is
+    /// left whole: then it is the index that is full and not flash, and a dead slot does no harm.
     pub fn remove(&mut self, piece: PieceId, slots: Range<u32>) {
         for (key, position) in windows_of(&self.positions, piece, &slots).collect::<SmallVec<[_; 4]>>() {
             let (is_full, window) = (self.weight() >= self.max_weight, &mut self.windows[position]);
             let found = window.overlapping(&slots);
+            let surrounds = |run: Run| run.first < slots.start && slots.end < run.end();
+            if is_full && found.clone().any(|nth| surrounds(window.get(nth))) {
+                continue;
+            }
             // What is left of the runs takes their positions, and the rest of those positions go.
             let (mut unused, mut added) = (found.clone(), 0);
             for nth in found {
                 let run = window.get(nth);
-                let end = if is_full && run.first < slots.start { u32::MAX } else { slots.end };
-                let freed = run.within(slots.start..end);
+                let freed = run.within(slots.clone());
                 self.free.give_back(freed.address..freed.address + freed.slots);
-                let sides = [run.within(0..slots.start), run.within(end..u32::MAX)];
+                let sides = [run.within(0..slots.start), run.within(slots.end..u32::MAX)];
                 for left in sides.into_iter().filter(|left| left.slots > 0) {
                     if let Some(nth) = unused.next() {
                         window.set(nth, left);

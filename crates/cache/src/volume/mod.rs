@@ -17,10 +17,10 @@ use weir_core::Heat;
 /// 32 KiB. Reads are counted by the granule, and a miss promotes at least its granule, since a seek costs the same.
 pub const GRANULE_BLOCKS: u64 = crate::MAX_RUN_SLOTS as u64;
 
-/// Whether a request is so large that a seek adds little to it. Unless its blocks are known to be hot, such a write,
+/// Whether a request is of 256 KiB or more, as those of a copy or a backup are. Unless its blocks are known to be hot, such a write,
 /// or such a read in a sweep, must not push other data off flash.
 pub fn is_bulk(blocks: &Range<u64>) -> bool {
-    blocks.end - blocks.start >= 16 * GRANULE_BLOCKS
+    blocks.end - blocks.start >= 8 * GRANULE_BLOCKS
 }
 
 /// The heat with which a block is written as part of a `write`, given its granule's.

@@ -158,11 +158,8 @@ impl Reader<'_> {
         let start = reserved.first().map_or(stored.start, |run| run.first.min(stored.start));
         let end = reserved.last().map_or(needed_end, |run| run.end().max(needed_end));
         plan.fetched = start..end.min(needed_end.next_multiple_of(SLOTS_PER_WHOLE_SECTORS));
-        for run in reserved {
-            let (now, later) = (run.within(plan.fetched.clone()), run.within(plan.fetched.end..u32::MAX));
-            plan.promoted.extend(Some(now).filter(|run| run.slots > 0));
-            plan.prefetched.extend(Some(later).filter(|run| run.slots > 0));
-        }
+        (plan.promoted, plan.prefetched) =
+            reserved.into_iter().partition(|run| run.end() <= plan.fetched.end);
     }
 
     /// Fills the runs that the plan has reserved, given its `fetched` slots.
@@ -171,11 +168,22 @@ impl Reader<'_> {
         shard.fill(&plan.promoted, plan.fetched.start, fetched);
         let Some(last) = plan.prefetched.last() else { return };
         let (rest, prefetched) = (plan.fetched.end..last.end(), plan.prefetched.clone());
-        let (store, Read { piece, class, .. }, has_failed) =
-            (self.store.clone(), plan.read, fetched.is_none());
+        // The first run may begin in what has been fetched already.
+        let first = prefetched[0].first.min(rest.start);
+        let head =
+            fetched.map(|fetched| slot::slice(fetched, first - plan.fetched.start, rest.start - first));
+        let (store, Read { piece, class, .. }) = (self.store.clone(), plan.read);
         self.host.spawn(async move {
-            let slots = if has_failed { None } else { store.read(piece, rest.clone(), class).await.ok() };
-            shard.fill(&prefetched, rest.start, slots.as_ref());
+            let Some(head) = head else { return shard.fill(&prefetched, first, None) };
+            let slots = store.read(piece, rest.clone(), class).await.ok();
+            let (begun, whole) = prefetched.split_at(usize::from(!head.is_empty()));
+            if let [run] = begun {
+                let joined = slots
+                    .as_ref()
+                    .map(|slots| [&head[..], &slot::slice(slots, 0, run.end() - rest.start)].concat());
+                shard.fill(begun, first, joined.map(Bytes::from).as_ref());
+            }
+            shard.fill(whole, rest.start, slots.as_ref());
         });
     }
 

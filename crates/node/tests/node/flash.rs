@@ -59,6 +59,18 @@ fn a_client_does_not_wait_for_what_is_prefetched_and_it_costs_no_second_seek() {
 }
 
 #[test]
+fn everything_that_is_prefetched_reaches_flash_wherever_the_read_ends() {
+    let rig = throttled();
+    for end in 25..36 {
+        rig.put(end.into(), 80).unwrap();
+        rig.read_with(end.into(), end - 1..end, Some(Promotion { after: !0, ..Promotion::alone(HOT) }))
+            .unwrap();
+        assert!(is_on_flash(&rig, end.into(), end..end + 24), "after slot {end}");
+        rig.settle(&[], &[end.into()]);
+    }
+}
+
+#[test]
 fn misses_of_one_granule_share_one_seek_and_background_reads_promote_nothing() {
     let rig = throttled();
     rig.put(1, 64).unwrap();
