@@ -1,0 +1,77 @@
+# What goes to flash, tried on real traces
+
+Admission by frequency alone gave real disks up to four times the slow reads of a plain LRU cache.
+The choice of eviction policy turned out to matter least. What matters is keeping writes, prefetching, and knowing when to do neither.
+Each node now measures whether newcomers are read more than its victims, and each volume shows its own prefetch size.
+
+The old policy is described in [flash-admission](flash-admission.md). It is in commit 5a1a03f, and f437a51 replaced it.
+
+## Where the slow reads came from
+
+The three traces are a VMware disk (`vm`), a workstation that only reads, and a build server. Each has a footprint of 1.3 times flash.
+Before changing anything we played them through a throwaway LRU cache of 70% of flash with our read-ahead, and sorted the slow reads by cause:
+
+| Slow reads, % of all reads | First use of the block | Written before | Read before |
+|---|---|---|---|
+| `vm` | 3.9 | **16.6** | 3.3 |
+| `vm`, if writes are kept | 3.9 | 1.0 | 3.2 |
+| And if read-ahead follows requests that share a block | 2.4 | 1.2 | 1.7 |
+| And with lines of 256 KiB | 1.4 | 0.5 | 1.1 |
+| Workstation | 2.8 | | 1.8 |
+| With lines of 256 KiB | 1.1 | | **2.6** |
+| Build server | 5.0 | | 1.7 |
+| With lines of 256 KiB | 1.9 | | 0.7 |
+
+We had blamed recency. But most of `vm`'s slow reads were of data that it had written and never read, which no policy for reads can see. Its partition starts at
+sector 63, so each request began in the block in which the last one ended, and we never noticed its sweeps. Large lines cut first uses, but they push out
+data that will be read again. Prefetching forwards, and evicting unread prefetches early, took the workstation from 3.7% to 2.7%.
+
+## The well-known policies
+
+`crates/cache/examples/model` runs the real code in a small cluster of unequal nodes with logs, journals and encoding. The others are one ideal
+cache of 32 KiB lines in the same room, without prefetching or read-ahead. Misses in %, one seed each. Where two figures are given, the second is with writes kept.
+
+| | `vm` | Workstation | Build server | Main job | At Zipf 1.0 | Flat | Loop | Drift | Reads beside a backup's writes |
+|---|---|---|---|---|---|---|---|---|---|
+| LRU | 62.6, 18.4 | 9.6 | 67.6 | 0.92, 2.78 | 2.25, 5.16 | 36.1 | 100 | 27.6 | 6.8, 20.0 |
+| ARC | 57.6, 22.1 | 9.5 | 77.5 | 0.79, 2.60 | 2.16, 4.77 | 36.1 | 100 | 27.8 | 6.6, 6.4 |
+| S3-FIFO | 57.4, 26.2 | 9.6 | 77.5 | 0.82, 2.31 | 1.91, 4.28 | 36.0 | 54.5 | 29.4 | 6.2, 7.0 |
+| W-TinyLFU, adaptive window | 44.8, 25.2 | 9.8 | 66.5 | 0.91, 2.47 | 2.36, 4.35 | 36.0 | 46.4 | 29.8 | 6.7, 8.8 |
+| **Weir** | **7.4** | **5.0** | **7.5** | 0.92 | 1.93 | 36.2 | **37.3** | 28.9 | 6.3 |
+
+Keeping writes helps `vm` up to threefold and hurts the main job threefold, under every one of them. All four also write every miss to flash: 0.72 bytes for each byte read
+under the flat load, against our 0.018. And their lists take 16 bytes or more for each entry, where we have eight in all. So we took none of them.
+ARC and S3-FIFO are 11 to 14% better than us on the main job, but they do not pay for a log that splits granules among extents, or for unequal nodes.
+
+## Measuring instead of guessing
+
+A node samples the misses, the writes and the prefetches that it is offered, and its own coldest runs, and compares how often each sample is read (`probes.rs`).
+It watches slots that it refused as well, so a verdict does not feed on itself. Runs are ordered by one number that decays (`priority.rs`).
+
+| Tried | What happened |
+|---|---|
+| One half-life for the heat, of one cache's worth of offers | Drift missed 34%, because what had been hot lingered. A third of that gave 29%, but made the victims under a flat load look cold. The half-life is now short while newcomers are favoured, and long otherwise |
+| Watching victims for longer than misses | The flat load churned, at 0.18 to 0.30 bytes for each byte read. Slots that nobody reads pile up in a longer watch, so victims looked colder than they were |
+| Skipping a probe of a slot that is already watched | The same bias on small nodes, at 0.12. Starting the probe again gave 0.018 |
+| Changing the verdict only on evidence | A loop gives none, since nothing is read again in time, and missed 70%. Victims are now presumed to have a few hits |
+| That presumption, with prefetching only beside an admitted miss | The build server went from 6.5% to 8.5%. Prefetching is now judged by itself |
+| Always admitting | The workstation is up to a tenth better, and the flat load writes 40 times as much |
+| Counting every small read within a granule | `vm` 9.1% against 7.4%, and the build server 9.8% against 6.4%, mostly because it hid their locality |
+| No hints from the gateway | The main job 1.03% against 0.93%, and 2.5% against 2.0% at Zipf 1.0 |
+
+The verdict is for a whole node. A tenant whose writes are read back loses them on a node where most tenants' are not. And writes that come while nobody reads at all give no
+evidence, so they are kept, and after about twice the cache's size they have replaced everything. Requests of 256 KiB or more evict nothing, which covers copies and restores.
+
+## Prefetching
+
+Each volume tries five sizes on paper, on the reads that nobody has made lately, and uses the cheapest (`volume/locality.rs`). Without it the traces miss 10.6, 9.4 and 19.4%.
+The main job and the flat load choose none. The client waits only for its own part of the read, and the rest follows without a seek.
+
+On a small cluster most extents are 1 MiB, so a stripe's piece has only 256 KiB in a row. Prefetching from up to two other pieces as well took the traces from 7.6, 5.4 and 9.5% to
+7.4, 5.0 and 7.1%. Doing it after every miss too gained under 2%, and was not built. Doing it for the main job's granules that rewrites have split gained nothing.
+
+## Who keeps the heat
+
+At true size the gateway's sketch took 32 to 99% of unread granules for hot. The nodes now keep the heat of what they cache. We wanted to drop the gateway's altogether, but
+a dead node cannot say what it had, and a rewritten block should not wait for an answer to keep its place. So a gateway keeps exact counts of its hottest granules, in the same 16 MiB, as a hint.
+What it has forgotten, the node tells it when the old version is invalidated.
