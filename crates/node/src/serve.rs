@@ -85,8 +85,8 @@ impl Node {
             NodeCall::DiskCommand(command, responder) => {
                 self.answer_later(responder, async move { node.disks.command(&store, command).await });
             }
-            NodeCall::Limp(limp, responder) => {
-                self.disks.add_latency(&store, limp.added_latency);
+            NodeCall::InjectLatency(inject, responder) => {
+                self.disks.add_latency(&store, inject.added_latency);
                 responder.reply(());
             }
         }

@@ -3,8 +3,8 @@
 //! HTTP has a thread of its own, which sleeps until somebody connects. The role's thread is only asked to copy
 //! out its figures, and however many clients there are, only twice a second. Nothing here changes anything.
 
+mod cached_state;
 mod dashboard;
-mod glimpse;
 mod metrics;
 mod routes;
 mod server;
@@ -15,10 +15,10 @@ use std::net::{SocketAddr, TcpListener};
 use weir_host::Host;
 use weir_wire::vitals::Monitor;
 
+use crate::cached_state::StateCache;
 pub use crate::dashboard::Dashboard;
 use crate::dashboard::Source;
-use crate::glimpse::Glimpses;
-use crate::routes::Site;
+use crate::routes::AppState;
 
 /// Which process this is.
 #[derive(Clone, Debug)]
@@ -33,8 +33,8 @@ pub fn start(host: &Host, address: &str, subject: Subject, monitor: &Monitor) ->
     let listener = TcpListener::bind(address)?;
     let bound = listener.local_addr()?;
     let (own, source) = (monitor.clone(), Source::new(host, &subject.dashboard, monitor));
-    let vitals = Glimpses::of(host, async move || own.read());
-    let status = Glimpses::of(host, async move || source.status().await);
-    server::spawn(listener, routes::router(Site { subject, vitals, status }))?;
+    let vitals = StateCache::of(host, async move || own.read());
+    let status = StateCache::of(host, async move || source.status().await);
+    server::spawn(listener, routes::router(AppState { subject, vitals, status }))?;
     Ok(bound)
 }

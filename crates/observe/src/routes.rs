@@ -13,7 +13,7 @@ use prometheus_client::encoding::prometheus_text;
 use weir_wire::status::Status;
 use weir_wire::vitals::{Figures, Vitals};
 
-use crate::glimpse::Glimpses;
+use crate::cached_state::StateCache;
 use crate::{Dashboard, Subject, metrics};
 
 const SCRIPT: &str = "text/javascript; charset=utf-8";
@@ -28,22 +28,22 @@ const DASHBOARD: [(&str, &str, &str); 5] = [
 const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; \
                       img-src data:; base-uri 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'";
 
-pub struct Site {
+pub struct AppState {
     pub subject: Subject,
-    pub vitals: Glimpses<Vitals>,
-    pub status: Glimpses<Result<Status, String>>,
+    pub vitals: StateCache<Vitals>,
+    pub status: StateCache<Result<Status, String>>,
 }
 
-pub fn router(site: Site) -> Router {
+pub fn router(app: AppState) -> Router {
     let mut router =
         Router::new().route("/alive", get(alive)).route("/ready", get(ready)).route("/metrics", get(scrape));
-    if site.subject.dashboard != Dashboard::None {
+    if app.subject.dashboard != Dashboard::None {
         router = router.route("/status.json", get(status));
         for (path, kind, text) in DASHBOARD {
             router = router.route(path, get(move || async move { ([(CONTENT_TYPE, kind)], text) }));
         }
     }
-    router.layer(map_response(restrict)).with_state(Arc::new(site))
+    router.layer(map_response(restrict)).with_state(Arc::new(app))
 }
 
 async fn restrict(mut response: Response) -> Response {
@@ -67,12 +67,12 @@ impl IntoResponse for Unavailable {
     }
 }
 
-async fn alive(State(site): State<Arc<Site>>) -> Result<&'static str, Unavailable> {
-    site.vitals.fresh().await.map(|_| "alive\n").ok_or_else(Unavailable::stuck)
+async fn alive(State(app): State<Arc<AppState>>) -> Result<&'static str, Unavailable> {
+    app.vitals.fresh().await.map(|_| "alive\n").ok_or_else(Unavailable::stuck)
 }
 
-async fn ready(State(site): State<Arc<Site>>) -> Result<&'static str, Unavailable> {
-    let vitals = site.vitals.fresh().await.ok_or_else(Unavailable::stuck)?;
+async fn ready(State(app): State<Arc<AppState>>) -> Result<&'static str, Unavailable> {
+    let vitals = app.vitals.fresh().await.ok_or_else(Unavailable::stuck)?;
     match (&vitals.value.hindrance, &vitals.value.figures) {
         (Some(why), _) => Err(Unavailable(format!("not ready: {why}"))),
         (None, Figures::Active(_) | Figures::Directory { is_active: true }) => Ok("ready: active\n"),
@@ -81,16 +81,16 @@ async fn ready(State(site): State<Arc<Site>>) -> Result<&'static str, Unavailabl
     }
 }
 
-async fn scrape(State(site): State<Arc<Site>>) -> Result<impl IntoResponse, Unavailable> {
-    let vitals = site.vitals.fresh().await.ok_or_else(Unavailable::stuck)?;
-    let body = vitals.body(|| metrics::render(&site.subject, &vitals.value));
+async fn scrape(State(app): State<Arc<AppState>>) -> Result<impl IntoResponse, Unavailable> {
+    let vitals = app.vitals.fresh().await.ok_or_else(Unavailable::stuck)?;
+    let body = vitals.body(|| metrics::render(&app.subject, &vitals.value));
     Ok(([(CONTENT_TYPE, prometheus_text::CONTENT_TYPE)], body))
 }
 
-async fn status(State(site): State<Arc<Site>>) -> Result<impl IntoResponse, Unavailable> {
-    let glimpse = site.status.fresh().await.ok_or_else(Unavailable::stuck)?;
-    let status = glimpse.value.as_ref().map_err(|why| Unavailable(why.clone()))?;
-    let body = glimpse
-        .body(|| serde_json::to_string(status).expect("a status has only strings and numbers as keys"));
+async fn status(State(app): State<Arc<AppState>>) -> Result<impl IntoResponse, Unavailable> {
+    let cached = app.status.fresh().await.ok_or_else(Unavailable::stuck)?;
+    let status = cached.value.as_ref().map_err(|why| Unavailable(why.clone()))?;
+    let body =
+        cached.body(|| serde_json::to_string(status).expect("a status has only strings and numbers as keys"));
     Ok(([(CONTENT_TYPE, "application/json")], body))
 }

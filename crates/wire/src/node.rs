@@ -31,7 +31,7 @@ crate::service! {
         122: Build by Controller => Result<(), JobError>,
         123: Scrub by Controller => Result<Scrubbed, NodeError>,
         124: CheckParity by Controller => Result<Vec<PieceId>, JobError>,
-        125: Limp by Controller => (),
+        125: InjectLatency by Controller => (),
         126: Witness by Controller => Result<(), NodeError>,
         130: DiskCommand by Controller => Result<(), String>,
     }
@@ -322,6 +322,6 @@ pub struct CheckParity {
 
 /// Adds latency to every access to the stand-in disks.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Limp {
+pub struct InjectLatency {
     pub added_latency: Duration,
 }

@@ -9,7 +9,7 @@ use weir_wire::admin::{
 };
 use weir_wire::control::Answer;
 use weir_wire::directory::CellCall;
-use weir_wire::node::Limp;
+use weir_wire::node::InjectLatency;
 use weir_wire::rpc::{Call, Responder};
 use weir_wire::writers::ClientList;
 
@@ -99,7 +99,7 @@ async fn throttle(office: Rc<Office>, ThrottleNode { name, added_latency }: Thro
         Ok(node) => node,
         Err(unknown) => return Ok(Err(unknown)),
     };
-    Ok(pass_on(&office, node, &name, &Limp { added_latency }).await)
+    Ok(pass_on(&office, node, &name, &InjectLatency { added_latency }).await)
 }
 
 async fn command_disk(office: Rc<Office>, call: CommandDisk) -> Outcome<()> {

@@ -168,7 +168,7 @@ fn a_store_that_is_foreign_or_older_than_one_that_deleted_is_refused_even_after_
 fn a_limp_slows_an_unthrottled_node_until_it_is_ended() {
     let rig = Rig::small(1);
     for added_latency in [SECOND, Duration::ZERO] {
-        rig.call(&Limp { added_latency });
+        rig.call(&InjectLatency { added_latency });
         let started = rig.world.elapsed();
         rig.call(&Probe::Append).unwrap();
         assert_eq!((rig.world.elapsed() - started).as_secs(), added_latency.as_secs());

@@ -6,7 +6,7 @@ use std::time::Duration;
 use weir_core::Policy;
 use weir_sim::Machine::{Gateway, Node};
 use weir_sim::{Cluster, Shape, Volume};
-use weir_wire::node::Limp;
+use weir_wire::node::InjectLatency;
 use weir_wire::rpc::Link;
 use weir_wire::status::NO_BOUND_SECONDS;
 
@@ -122,7 +122,7 @@ fn the_bound_is_withdrawn_no_later_than_its_end_when_disks_are_slower_than_it_as
     let slow_down = |added_latency| {
         for node in 1..4 {
             let link = Link::new(&cluster.world.host(), &Node(node).address());
-            cluster.wait("a node to slow down", link.call(&Limp { added_latency })).unwrap();
+            cluster.wait("a node to slow down", link.call(&InjectLatency { added_latency })).unwrap();
         }
     };
     slow_down(4 * SECOND);

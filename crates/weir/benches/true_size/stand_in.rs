@@ -230,7 +230,7 @@ impl StandIn {
             NodeCall::Prefetch(_, to) => to.reply(()),
             NodeCall::ListHeat(_, to) => to.reply(Vec::new()),
             NodeCall::DiskCommand(_, to) => to.reply(Ok(())),
-            NodeCall::Limp(_, to) => to.reply(()),
+            NodeCall::InjectLatency(_, to) => to.reply(()),
         }
     }
 

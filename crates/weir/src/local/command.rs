@@ -8,16 +8,17 @@ use anyhow::{Context, Result};
 use weir_core::Labels;
 use weir_host::tls::host_name;
 
-use super::gate;
 use super::manifest::Manifest;
 use super::member::{Member, Role};
+use super::start_barrier;
 use crate::credentials;
 use crate::store::Location;
 
-/// It waits at a gate.
+/// It waits at the start barrier.
 pub fn of(member: Member, manifest: &Manifest) -> Result<Command> {
     let weir = || std::env::current_exe().context("cannot find the weir binary");
-    let mut line = Line(gate::command(if member.role == Role::Etcd { "etcd".into() } else { weir()? }));
+    let mut line =
+        Line(start_barrier::command(if member.role == Role::Etcd { "etcd".into() } else { weir()? }));
     match member.role {
         Role::Etcd => line.etcd(member, manifest),
         Role::Controller => line.controller(member, manifest),

@@ -14,7 +14,7 @@ use weir_wire::disk::DiskAction;
 use super::job::{self, Job, Summary};
 use super::manifest::Manifest;
 use super::member::{Member, Role};
-use super::roster::Roster;
+use super::process_table::ProcessTable;
 use super::spec::{Bytes, NodeGroup};
 use super::{down, launch};
 use crate::client::{Client, Target};
@@ -103,13 +103,13 @@ impl Add {
         check_disks(&group)?;
         let before = client.status().await?;
 
-        let mut roster = Roster::lock(root)?;
+        let mut processes = ProcessTable::lock(root)?;
         let old = Manifest::load(root)?;
         let first = old.spec.count(Role::Node);
         let manifest = old.with_nodes(|nodes| nodes.push(group))?;
         let added: Vec<Member> = manifest.spec.members_of(Role::Node).skip(first).collect();
         let _not_to_be_cut_short = signals::stop_request()?;
-        launch::start(client.host(), &manifest, &mut roster, &added).await?.until_joined(&added).await?;
+        launch::start(client.host(), &manifest, &mut processes, &added).await?.until_joined(&added).await?;
 
         let (names, after) =
             (added.iter().map(Member::to_string).collect::<Vec<_>>(), client.status().await?);
@@ -185,16 +185,16 @@ async fn replace(client: &Client, manifest: &Manifest, member: Member, new: Node
     cell.order(&DrainNode { name: name.clone() }).await?;
     until_empty(cell, name, job::report).await?;
 
-    let mut roster = Roster::lock(root)?;
+    let mut processes = ProcessTable::lock(root)?;
     // The lock may have taken a while, and somebody may have taken the node back into service.
     let drained = until_empty(cell, name, job::report).await?;
     let _not_to_be_cut_short = signals::stop_request()?;
-    down::stop(host, &roster, &[member]).await?;
+    down::stop(host, &processes, &[member]).await?;
     let directory = manifest.directory(member).expect("a node has a directory");
     ignoring_absence(std::fs::remove_dir_all(&directory), &directory)?;
     let capacity = Size(new.capacity.0);
     let manifest = Manifest::load(root)?.with_nodes(|nodes| nodes[member.index] = new)?;
-    launch::start(host, &manifest, &mut roster, &[member]).await?.until_back(cell, &drained).await?;
+    launch::start(host, &manifest, &mut processes, &[member]).await?.until_back(cell, &drained).await?;
     Ok(Summary {
         json: json!({ "name": name, "capacity_bytes": capacity.0 }),
         text: format!("{name} is back in service, with {capacity} of empty disk."),

@@ -12,7 +12,7 @@ use super::job;
 use super::manifest::Manifest;
 use super::member::{Member, Role};
 use super::process::Life;
-use super::roster::Roster;
+use super::process_table::ProcessTable;
 use crate::terminal::Output;
 use crate::terminal::phrase::some_of;
 
@@ -24,12 +24,12 @@ const POLL: Duration = Duration::from_millis(5);
 
 pub async fn down(host: &Host, root: &Path, output: Output) -> Result<()> {
     let manifest = Manifest::load(root)?;
-    let roster = Roster::lock(root)?;
+    let processes = ProcessTable::lock(root)?;
     job::end_all(root)?;
-    let running = manifest.spec.members().filter(|&member| roster.life(member) != Life::Gone);
+    let running = manifest.spec.members().filter(|&member| processes.life(member) != Life::Gone);
     let running: Vec<_> = running.collect();
-    stop(host, &roster, &running).await?;
-    roster.save(&manifest)?;
+    stop(host, &processes, &running).await?;
+    processes.save(&manifest)?;
     let names: Vec<_> = running.iter().map(Member::to_string).collect();
     output.show(&json!({ "stopped": names }), || match names.len() {
         0 => "Nothing was running.".into(),
@@ -39,9 +39,12 @@ pub async fn down(host: &Host, root: &Path, output: Output) -> Result<()> {
 
 /// Gateways go first, while they can still hand their volumes back. Controllers go before nodes, so that they
 /// do not take the shutdown for a failure.
-pub(super) async fn stop(host: &Host, roster: &Roster, members: &[Member]) -> Result<()> {
+pub(super) async fn stop(host: &Host, processes: &ProcessTable, members: &[Member]) -> Result<()> {
     let signal = |members: &[Member], signal| {
-        members.iter().filter_map(|&member| roster.process(member)).try_for_each(|found| found.signal(signal))
+        members
+            .iter()
+            .filter_map(|&member| processes.process(member))
+            .try_for_each(|found| found.signal(signal))
     };
     let mut roles = Role::ALL;
     roles.sort_by_key(|role| match role {
@@ -55,24 +58,29 @@ pub(super) async fn stop(host: &Host, roster: &Roster, members: &[Member]) -> Re
         // Asked politely, etcd spends seconds passing its leadership to members that are stopping too.
         signal(&stage, if role == Role::Etcd { Signal::KILL } else { Signal::TERM })?;
         signal(&stage, Signal::CONT)?;
-        signal(&survivors(host, roster, &stage, GRACE).await, Signal::KILL)?;
+        signal(&survivors(host, processes, &stage, GRACE).await, Signal::KILL)?;
     }
-    until_gone(host, roster, members).await
+    until_gone(host, processes, members).await
 }
 
 /// For members that have been killed.
-pub(super) async fn until_gone(host: &Host, roster: &Roster, members: &[Member]) -> Result<()> {
-    let stuck = survivors(host, roster, members, LINGERING).await;
+pub(super) async fn until_gone(host: &Host, processes: &ProcessTable, members: &[Member]) -> Result<()> {
+    let stuck = survivors(host, processes, members, LINGERING).await;
     let names: Vec<_> = stuck.iter().map(Member::to_string).collect();
     ensure!(names.is_empty(), "{} will not end, though killed: is a disk stuck?", some_of(&names));
     Ok(())
 }
 
-async fn survivors(host: &Host, roster: &Roster, members: &[Member], patience: Duration) -> Vec<Member> {
+async fn survivors(
+    host: &Host,
+    processes: &ProcessTable,
+    members: &[Member],
+    patience: Duration,
+) -> Vec<Member> {
     let deadline = host.now() + patience;
     let mut left = members.to_vec();
     loop {
-        left.retain(|&member| roster.life(member) != Life::Gone);
+        left.retain(|&member| processes.life(member) != Life::Gone);
         if left.is_empty() || host.now() > deadline {
             return left;
         }

@@ -11,11 +11,11 @@ use weir_host::Host;
 use weir_wire::status::{NodeReport, NodeState, Status};
 
 use super::command;
-use super::gate::{self, Gate};
 use super::manifest::Manifest;
 use super::member::{Member, Role};
 use super::process::Process;
-use super::roster::Roster;
+use super::process_table::ProcessTable;
+use super::start_barrier::{self, StartBarrier};
 use crate::client::{Client, Target};
 use crate::terminal::phrase::some_of;
 use crate::{files, terminal};
@@ -28,12 +28,12 @@ const POLL: Duration = Duration::from_millis(10);
 pub async fn start<'a>(
     host: &'a Host,
     manifest: &'a Manifest,
-    roster: &mut Roster,
+    processes: &mut ProcessTable,
     members: &[Member],
 ) -> Result<Launch<'a>> {
     manifest.issue_credentials()?;
     let mut launch = Launch::new(host, manifest);
-    launch.spawn_all(members, roster)?;
+    launch.spawn_all(members, processes)?;
     launch.until_listening().await.map(|()| launch)
 }
 
@@ -49,20 +49,21 @@ impl<'a> Launch<'a> {
         Self { host, manifest, children: Vec::new() }
     }
 
-    /// Starts all that can be started, saves the roster, and returns the first failure.
-    pub fn spawn_all(&mut self, members: &[Member], roster: &mut Roster) -> Result<()> {
+    /// Starts all that can be started, saves the processes, and returns the first failure.
+    pub fn spawn_all(&mut self, members: &[Member], processes: &mut ProcessTable) -> Result<()> {
         files::create_directory(&self.manifest.root().join("logs"))?;
-        let (gate, mut outcome) = (Gate::new()?, Ok(()));
+        let (barrier, mut outcome) = (StartBarrier::new()?, Ok(()));
         for &member in members {
-            outcome = outcome
-                .and(self.spawn(member, &gate, roster).with_context(|| format!("cannot start {member}")));
+            outcome = outcome.and(
+                self.spawn(member, &barrier, processes).with_context(|| format!("cannot start {member}")),
+            );
         }
-        roster.save(self.manifest)?;
-        gate.let_through(self.children.len())?;
+        processes.save(self.manifest)?;
+        barrier.release(self.children.len())?;
         outcome
     }
 
-    fn spawn(&mut self, member: Member, gate: &Gate, roster: &mut Roster) -> Result<()> {
+    fn spawn(&mut self, member: Member, barrier: &StartBarrier, processes: &mut ProcessTable) -> Result<()> {
         // Otherwise a stranger on one of its ports would later pass for the member, listening.
         for address in self.manifest.addresses(member).all() {
             TcpListener::bind(address).context(address)?;
@@ -75,11 +76,11 @@ impl<'a> Launch<'a> {
         command
             .process_group(0)
             .current_dir("/")
-            .stdin(gate.entrance()?)
+            .stdin(barrier.reader()?)
             .stdout(log.try_clone()?)
             .stderr(log);
         let child = command.spawn().context("cannot run a shell")?;
-        roster.record(member, Process::identify(child.id())?);
+        processes.record(member, Process::identify(child.id())?);
         self.children.push((member, child));
         Ok(())
     }
@@ -168,7 +169,7 @@ impl<'a> Launch<'a> {
         let log = fs::read_to_string(&path).unwrap_or_default();
         Some(match log.lines().last().and_then(|line| line.strip_prefix("weir: ")) {
             Some(reason) if status.code().is_some() => format!("{member} stopped: {reason}"),
-            _ if member.role == Role::Etcd && status.code() == Some(gate::NOT_FOUND) => {
+            _ if member.role == Role::Etcd && status.code() == Some(start_barrier::NOT_FOUND) => {
                 format!("cannot start {member}: there is no etcd (on Debian it is in etcd-server)")
             }
             _ => format!("{member} stopped ({status}): see {}", path.display()),

@@ -13,15 +13,15 @@ mod addresses;
 mod command;
 mod disks;
 mod down;
-mod gate;
 mod job;
 mod launch;
 mod manifest;
 mod member;
 mod process;
+mod process_table;
 mod restart;
-mod roster;
 mod spec;
+mod start_barrier;
 mod tls;
 mod up;
 

@@ -18,7 +18,7 @@ use super::job::{self, Job, Summary};
 use super::manifest::Manifest;
 use super::member::{Member, Role};
 use super::process::Life;
-use super::roster::Roster;
+use super::process_table::ProcessTable;
 use super::{down, launch};
 use crate::client::{Client, Target};
 use crate::signals;
@@ -77,9 +77,10 @@ impl Restart {
         let mut cancelled = pin!(signals::stop_request()?);
         let (manifest, client) =
             (Manifest::load(root)?, Client::reaching(host, Target::Directory(root.into()))?);
-        let roster = Roster::lock(root)?;
-        let running = manifest.spec.members().filter(|&member| roster.life(member) == Life::Alive).collect();
-        drop(roster);
+        let processes = ProcessTable::lock(root)?;
+        let running =
+            manifest.spec.members().filter(|&member| processes.life(member) == Life::Alive).collect();
+        drop(processes);
         let round = Round { client: &client, manifest: &manifest, running, patience: self.give_up_after };
         let order = round.order(&self.names).await?;
         let names: Vec<String> = order.iter().map(Member::to_string).collect();
@@ -153,13 +154,13 @@ impl Round<'_> {
 
     async fn restart(&self, Turn { member, node, is_excused }: Turn) -> Result<()> {
         let (host, name) = (self.client.host(), member.to_string());
-        let mut roster = Roster::lock(self.manifest.root())?;
+        let mut processes = ProcessTable::lock(self.manifest.root())?;
         // Nodes may have been added or replaced since the last step.
         let manifest = Manifest::load(self.manifest.root())?;
-        ensure!(roster.life(member) == Life::Alive, "{name} has stopped meanwhile");
-        down::stop(host, &roster, &[member]).await?;
-        let mut launch = launch::start(host, &manifest, &mut roster, &[member]).await?;
-        drop(roster);
+        ensure!(processes.life(member) == Life::Alive, "{name} has stopped meanwhile");
+        down::stop(host, &processes, &[member]).await?;
+        let mut launch = launch::start(host, &manifest, &mut processes, &[member]).await?;
+        drop(processes);
 
         if let Some(before) = node {
             let cell = self.client.cell_of_node(&name).await?;

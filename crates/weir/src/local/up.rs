@@ -11,7 +11,7 @@ use super::launch::Launch;
 use super::manifest::Manifest;
 use super::member::{Member, Role};
 use super::process::Life;
-use super::roster::Roster;
+use super::process_table::ProcessTable;
 use super::spec::Spec;
 use super::{down, job};
 use crate::signals;
@@ -38,7 +38,7 @@ impl Up {
             // Before the lock, which would make a directory out of a mistyped path.
             Manifest::load(root)?;
         }
-        let mut roster = Roster::lock(root)?;
+        let mut processes = ProcessTable::lock(root)?;
         let manifest = match spec {
             Some(spec) if Manifest::exists(root) => Manifest::load(root)?.revise(spec)?,
             Some(spec) => Manifest::create(root, spec, host.random())?,
@@ -46,15 +46,15 @@ impl Up {
         };
         manifest.issue_credentials()?;
         let wanted = self.wanted(&manifest)?;
-        let newcomers: Vec<_> = wanted.iter().copied().filter(|&m| roster.process(m).is_none()).collect();
+        let newcomers: Vec<_> = wanted.iter().copied().filter(|&m| processes.process(m).is_none()).collect();
         let absent: Vec<_> =
-            wanted.into_iter().filter(|&member| roster.life(member) != Life::Alive).collect();
-        down::until_gone(host, &roster, &absent).await?;
+            wanted.into_iter().filter(|&member| processes.life(member) != Life::Alive).collect();
+        down::until_gone(host, &processes, &absent).await?;
 
         // From here on Ctrl-C is an event, so that no process is left running and unlisted.
         let mut interrupted = pin!(signals::stop_request()?);
         let mut launch = Launch::new(host, &manifest);
-        let spawned = launch.spawn_all(&absent, &mut roster);
+        let spawned = launch.spawn_all(&absent, &mut processes);
         let ready = async {
             spawned?;
             launch.until_listening().await?;
@@ -70,25 +70,25 @@ impl Up {
         };
         // One member that cannot start is no reason to keep the rest of an existing cluster down.
         if outcome.is_err() && (!self.detach || newcomers == absent) {
-            down::stop(host, &roster, &absent).await?;
-            roster.save(&manifest)?;
+            down::stop(host, &processes, &absent).await?;
+            processes.save(&manifest)?;
         }
         outcome?;
 
-        output.show(&roster.entries(&manifest), || self.greeting(&manifest, &absent))?;
-        drop(roster);
+        output.show(&processes.entries(&manifest), || self.greeting(&manifest, &absent))?;
+        drop(processes);
         if self.detach {
             return Ok(());
         }
         // If ours have all ended, any that run now were started by another command, such as `weir restart`.
         let is_interrupted =
             matches!(select(pin!(launch.until_all_have_ended()), interrupted).await, Either::Right(_));
-        let (roster, manifest) = (Roster::lock(root)?, Manifest::load(root)?);
+        let (processes, manifest) = (ProcessTable::lock(root)?, Manifest::load(root)?);
         if is_interrupted {
             job::end_all(root)?;
-            down::stop(host, &roster, &self.wanted(&manifest)?).await?;
+            down::stop(host, &processes, &self.wanted(&manifest)?).await?;
         }
-        roster.save(&manifest)
+        processes.save(&manifest)
     }
 
     fn wanted(&self, manifest: &Manifest) -> Result<Vec<Member>> {

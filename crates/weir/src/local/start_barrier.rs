@@ -10,7 +10,7 @@ use std::process::Command;
 /// How the shell exits if there is no such program.
 pub const NOT_FOUND: i32 = 127;
 
-/// Its standard input must be a gate's entrance.
+/// Its standard input must be the reading end of a [`StartBarrier`].
 pub fn command(program: impl AsRef<OsStr>) -> Command {
     let mut command = Command::new("/bin/sh");
     command.args(["-c", r#"read -r _ && exec "$@" </dev/null"#, "sh"]).arg(program);
@@ -18,18 +18,18 @@ pub fn command(program: impl AsRef<OsStr>) -> Command {
 }
 
 /// One pipe serves all, since a shell reads no further than its own line.
-pub struct Gate(PipeReader, PipeWriter);
+pub struct StartBarrier(PipeReader, PipeWriter);
 
-impl Gate {
+impl StartBarrier {
     pub fn new() -> io::Result<Self> {
         io::pipe().map(|(reader, writer)| Self(reader, writer))
     }
 
-    pub fn entrance(&self) -> io::Result<PipeReader> {
+    pub fn reader(&self) -> io::Result<PipeReader> {
         self.0.try_clone()
     }
 
-    pub fn let_through(mut self, count: usize) -> io::Result<()> {
+    pub fn release(mut self, count: usize) -> io::Result<()> {
         self.1.write_all(&vec![b'\n'; count])
     }
 }

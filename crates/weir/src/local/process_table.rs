@@ -18,7 +18,7 @@ use crate::files;
 const FILE: &str = "processes.json";
 
 /// Holds the cluster's lock, so that no two commands start or stop processes at once.
-pub struct Roster {
+pub struct ProcessTable {
     processes: BTreeMap<String, Process>,
     _lock: File,
 }
@@ -52,7 +52,7 @@ struct StoredEntry {
     process: Option<Process>,
 }
 
-impl Roster {
+impl ProcessTable {
     /// Waits for any other command that is at work on the cluster.
     pub fn lock(root: &Path) -> Result<Self> {
         files::create_directory(&root.join("run"))?;

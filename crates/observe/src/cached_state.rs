@@ -7,30 +7,30 @@ use bytes::Bytes;
 use tokio::sync::{Notify, watch};
 use weir_host::Host;
 
-/// How long one glimpse serves, and the least time between two.
+/// How long one copy of the state serves, and the least time between two.
 const FRESH: Duration = Duration::from_millis(500);
 /// A role that has not got round to answering by then is stuck.
 const PATIENCE: Duration = Duration::from_secs(3);
 
-pub struct Glimpse<T> {
+pub struct CachedState<T> {
     pub value: T,
     taken: Instant,
     rendered: OnceLock<Bytes>,
 }
 
-impl<T> Glimpse<T> {
+impl<T> CachedState<T> {
     /// Rendered once, and shared by all who ask.
     pub fn body(&self, render: impl FnOnce() -> String) -> Bytes {
         self.rendered.get_or_init(|| render().into()).clone()
     }
 }
 
-pub struct Glimpses<T> {
+pub struct StateCache<T> {
     wanted: Arc<Notify>,
-    latest: watch::Receiver<Option<Arc<Glimpse<T>>>>,
+    latest: watch::Receiver<Option<Arc<CachedState<T>>>>,
 }
 
-impl<T: 'static> Glimpses<T> {
+impl<T: 'static> StateCache<T> {
     /// `look` runs on the thread of `host`, and only when somebody is waiting for it.
     pub fn of(host: &Host, look: impl AsyncFn() -> T + 'static) -> Self {
         let (wanted, (publish, latest)) = (Arc::new(Notify::new()), watch::channel(None));
@@ -39,7 +39,7 @@ impl<T: 'static> Glimpses<T> {
             loop {
                 asked.notified().await;
                 let value = look().await;
-                publish.send_replace(Some(Arc::new(Glimpse {
+                publish.send_replace(Some(Arc::new(CachedState {
                     value,
                     taken: Instant::now(),
                     rendered: OnceLock::new(),
@@ -51,9 +51,9 @@ impl<T: 'static> Glimpses<T> {
     }
 
     /// None if the role's thread is stuck.
-    pub async fn fresh(&self) -> Option<Arc<Glimpse<T>>> {
+    pub async fn fresh(&self) -> Option<Arc<CachedState<T>>> {
         let mut latest = self.latest.clone();
-        let known = latest.borrow_and_update().clone().filter(|glimpse| glimpse.taken.elapsed() < FRESH);
+        let known = latest.borrow_and_update().clone().filter(|cached| cached.taken.elapsed() < FRESH);
         if known.is_some() {
             return known;
         }
