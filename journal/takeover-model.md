@@ -2,8 +2,8 @@
 
 The simulator samples orderings, and the ones that break a takeover take ten particular steps. `weir-model` goes
 through all of them for one extent, calling the gateway's own `find_end`:
-`cargo test -p weir-model -- --nocapture`. Two copies of three slots have 74,190 states, three copies of two
-slots 1,544,517, and no promise breaks in any.
+`cargo test -p weir-model -- --nocapture`. Two copies of three slots have 130,954 states, three copies of two
+slots 5,726,540, and no promise breaks in any.
 
 | Planted flaw | What breaks | How |
 |---|---|---|
