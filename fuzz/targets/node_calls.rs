@@ -25,6 +25,7 @@ fuzz_target!(|steps: Vec<Step>| {
         (0..3).map(|index| Target { index, piece: PieceId(10 + u64::from(index)), address: ADDRESS.into() });
     let models = [
         model(&Append {
+flow: Default::default(),
             piece,
             incarnation,
             capacity_slots,
@@ -34,6 +35,7 @@ fuzz_target!(|steps: Vec<Step>| {
             heat: vec![],
         }),
         model(&Append {
+flow: Default::default(),
             piece,
             incarnation,
             capacity_slots,

@@ -3,13 +3,15 @@
 //! A client that gives up sends its requests again over a new connection. If the old ones kept their places, every
 //! line would grow faster the slower it moved, and their connections would use up the volume's seats.
 
-use std::pin::{Pin, pin};
+use std::pin::Pin;
 use std::time::Duration;
 
-use futures::future::{Either, select};
+use futures::future::{Either, poll_immediate, select};
 use weir_host::Host;
+use weir_wire::slow::Stage;
 
 use crate::error::IoError;
+use crate::stopwatch;
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 
@@ -27,9 +29,14 @@ impl dyn Caller + '_ {
     pub async fn while_waiting<T>(
         &self,
         host: &Host,
-        wait: Pin<&mut impl Future<Output = T>>,
+        mut wait: Pin<&mut impl Future<Output = T>>,
     ) -> Result<T, IoError> {
-        match select(wait, pin!(async { Box::pin(self.hang_up(host)).await })).await {
+        if let Some(over) = poll_immediate(&mut wait).await {
+            return Ok(over);
+        }
+        let ended = select(wait, Box::pin(self.hang_up(host))).await;
+        stopwatch::lap(Stage::Queue, host.now());
+        match ended {
             Either::Left((over, _)) => Ok(over),
             Either::Right(_) => Err(IoError::Cancelled),
         }

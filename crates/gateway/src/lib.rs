@@ -43,6 +43,7 @@ mod route;
 mod scheduler;
 mod shard;
 mod single_flight;
+mod stopwatch;
 mod volume;
 mod wait_queue;
 mod wakeup;

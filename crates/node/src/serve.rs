@@ -29,19 +29,19 @@ impl Node {
             }
             NodeCall::Read(read, responder) => self.host.spawn(async move {
                 match node.reader().read(read).await {
-                    Ok(slots) => responder.reply_with(Ok(()), slots),
+                    Ok((slots, served)) => responder.reply_with(Ok(served), slots),
                     Err(error) => responder.reply(Err(error)),
                 }
             }),
             NodeCall::ReadTags(ReadTags(read), responder) => {
                 self.answer_later(
                     responder,
-                    async move { Ok(slot::tags_of(&node.reader().read(read).await?)) },
+                    async move { Ok(slot::tags_of(&node.reader().read(read).await?.0)) },
                 );
             }
             NodeCall::Gather(gather, responder) => self.host.spawn(async move {
                 match node.reader().gather(&gather.reads).await {
-                    Ok(slots) => responder.reply_with_parts(Ok(()), slots),
+                    Ok((slots, served)) => responder.reply_with_parts(Ok(served), slots),
                     Err(error) => responder.reply(Err(error)),
                 }
             }),

@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::slow::SlowRequests;
+
 /// Each doubling is cut into four equal steps, so a bucket is at most a quarter as wide as what it holds.
 const STEP_BITS: u32 = 2;
 const STEPS: u64 = 1 << STEP_BITS;
@@ -118,15 +120,28 @@ impl From<Sparse> for Histogram {
 pub struct Latencies {
     pub reads: Histogram,
     pub writes: Histogram,
+    /// These two are counted by a volume's owner, from when the request reached the volume.
+    pub slow_reads: SlowRequests,
+    pub slow_writes: SlowRequests,
 }
 
 impl Latencies {
     pub fn plus(&self, other: &Self) -> Self {
-        Self { reads: self.reads.plus(&other.reads), writes: self.writes.plus(&other.writes) }
+        Self {
+            reads: self.reads.plus(&other.reads),
+            writes: self.writes.plus(&other.writes),
+            slow_reads: self.slow_reads.plus(&other.slow_reads),
+            slow_writes: self.slow_writes.plus(&other.slow_writes),
+        }
     }
 
     pub fn since(&self, earlier: &Self) -> Self {
-        Self { reads: self.reads.since(&earlier.reads), writes: self.writes.since(&earlier.writes) }
+        Self {
+            reads: self.reads.since(&earlier.reads),
+            writes: self.writes.since(&earlier.writes),
+            slow_reads: self.slow_reads.since(&earlier.slow_reads),
+            slow_writes: self.slow_writes.since(&earlier.slow_writes),
+        }
     }
 }
 

@@ -10,6 +10,7 @@ pub mod forward;
 pub mod latency;
 pub mod node;
 pub mod rpc;
+pub mod slow;
 pub mod status;
 pub mod usage;
 pub mod vitals;

@@ -7,19 +7,19 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use weir_core::slot::Tag;
-use weir_core::{DiskId, Heat, Incarnation, PieceId, Promotion, Scheme, Stamp};
+use weir_core::{DiskId, Heat, Incarnation, PieceId, Promotion, Scheme, Stamp, VolumeId};
 
 use crate::disk::DiskCommand;
 
 crate::service! {
     NodeCall at Node {
-        100: Append by Gateway => Result<JournalRoom, NodeError>,
+        100: Append by Gateway => Result<Appended, NodeError>,
         101: Put by Gateway | Node => Result<(), NodeError>,
-        102: Read by Gateway | Node => Result<(), NodeError>,
+        102: Read by Gateway | Node => Result<Served, NodeError>,
         103: Fence by Gateway => Result<Fenced, NodeError>,
         104: Mend by Gateway => Result<(), NodeError>,
         105: Probe by Gateway => Result<(), NodeError>,
-        106: Gather by Gateway => Result<(), NodeError>,
+        106: Gather by Gateway => Result<Served, NodeError>,
         107: ReadTags by Gateway => Result<Vec<Tag>, NodeError>,
         110: Warm by Gateway => (),
         111: Invalidate by Gateway => Vec<Heat>,
@@ -85,12 +85,24 @@ impl Class {
     }
 }
 
+/// On whose behalf a call is made. A node shares its journal and its devices equally among the flows that wait for
+/// them. Gateways make each volume a flow, and what is not done for a client belongs to the default flow.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Flow(pub u32);
+
+impl From<VolumeId> for Flow {
+    fn from(volume: VolumeId) -> Self {
+        Self(volume.serial.wrapping_add(1))
+    }
+}
+
 /// Adds slots to an open copy, through the journal. The reply means that they, and all before them in the
 /// piece, are durable. The append `at` 0 creates the piece. One that does not continue the piece, or is for
 /// another incarnation or a fenced, sealed or deleted piece, gets [`NodeError::Closed`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Append {
     pub piece: PieceId,
+    pub flow: Flow,
     /// The node's, when the extent was opened.
     pub incarnation: Incarnation,
     pub capacity_slots: u32,
@@ -101,6 +113,13 @@ pub struct Append {
     pub opened: Option<Stamp>,
     /// One for each slot, or empty. Only the copy that will be read gets any, and may keep the slots on flash.
     pub heat: Vec<Heat>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Appended {
+    pub room: JournalRoom,
+    /// How long the node had the call.
+    pub took: Duration,
 }
 
 /// A warning that comes before appends have to wait, so that a fast writer can move on in good time.
@@ -131,8 +150,17 @@ pub struct Read {
     pub at: u32,
     pub count: u32,
     pub class: Class,
+    pub flow: Flow,
     /// Without one, the read promotes nothing.
     pub promotion: Option<Promotion>,
+}
+
+/// How a read was served, so that a slow request can say where its time went.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Served {
+    pub used_spindle: bool,
+    /// How long the node had the call.
+    pub took: Duration,
 }
 
 /// The slots are read and checked as for a [`Read`], but only their tags are sent.

@@ -4,6 +4,8 @@ use std::num::NonZeroU64;
 
 use serde::{Deserialize, Serialize};
 
+use crate::slow::SlowRequests;
+
 /// Limits on all of a volume's clients together.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Caps {
@@ -30,4 +32,7 @@ pub struct Traffic {
     pub bytes_per_second: f32,
     pub p50_ms: f32,
     pub p99_ms: f32,
+    /// The share of the requests that were slow, from 0 to 1.
+    pub slow_share: f32,
+    pub slow: SlowRequests,
 }

@@ -39,7 +39,7 @@ impl Limits {
     pub const FLASH_CLIENTS: Self = Self {
         target: Duration::from_millis(1),
         min_requests: 64,
-        min_bytes: 4 * SLICE_BYTES,
+        min_bytes: 2 * SLICE_BYTES,
         grace: Duration::from_millis(1),
     };
     pub const FLASH_BACKGROUND: Self = Self { min_bytes: 2 * SLICE_BYTES, ..Self::FLASH_CLIENTS };

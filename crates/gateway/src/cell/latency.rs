@@ -5,6 +5,7 @@ use std::cell::{Cell, RefCell};
 use weir_host::{Host, Instant};
 use weir_wire::forward::Operation;
 use weir_wire::latency::Latencies;
+use weir_wire::slow::SlowRequests;
 
 pub struct LatencyRecorder {
     host: Host,
@@ -34,6 +35,12 @@ impl LatencyRecorder {
             Operation::Write => self.latencies.borrow_mut().writes.record(took),
             Operation::Trim | Operation::Zero | Operation::Survey => {}
         }
+    }
+
+    pub fn record_slow(&self, is_read: bool, request: &SlowRequests) {
+        let latencies = &mut *self.latencies.borrow_mut();
+        let all = if is_read { &mut latencies.slow_reads } else { &mut latencies.slow_writes };
+        *all = all.plus(request);
     }
 
     /// Returns what has been recorded since the last call.

@@ -20,7 +20,7 @@ use std::time::Duration;
 pub use controllers::ControllerProxy;
 pub use latency::LatencyRecorder;
 pub use lease::Lease;
-pub use node::{Appending, HeatListener, Listening, Node};
+pub use node::{Appending, HeatListener, Lane, Listening, Node};
 pub use nodes::Nodes;
 pub use shared::SharedCell;
 use weir_core::{Labels, Policy, SessionId, Stamp};

@@ -9,9 +9,11 @@ use bytes::Bytes;
 use futures::future::{Either, select};
 use weir_core::{Heat, Layout, Scheme};
 use weir_wire::node::Class;
+use weir_wire::slow::Stage;
 
 use super::{ExtentReader, Failure, PieceRead};
 use crate::extents::Location;
+use crate::stopwatch;
 
 /// Of the reads that miss flash under a skewed load, five in six are no hotter.
 const HARDLY_READ: Heat = Heat::of_reads(2);
@@ -134,8 +136,17 @@ impl ExtentReader {
         first: Location,
         piece_read: &PieceRead,
     ) -> Result<Bytes, Failure> {
-        let layout = self.layout_for(first, piece_read)?;
-        let mut peers = self.peers_of(&layout, piece_read);
+        let (layout, began) = (self.layout_for(first, piece_read)?, self.host().now());
+        let slots = stopwatch::time(began, self.ask_peers(&layout, piece_read)).await?;
+        // The laps are taken only now, because the first piece might have answered after all.
+        let is_decoded = layout.scheme().data_pieces() > 1;
+        stopwatch::lap(Stage::Retry, began);
+        stopwatch::lap(if is_decoded { Stage::Decode } else { Stage::Retry }, self.host().now());
+        Ok(slots)
+    }
+
+    async fn ask_peers(&self, layout: &Layout, piece_read: &PieceRead) -> Result<Bytes, Failure> {
+        let mut peers = self.peers_of(layout, piece_read);
         match layout.scheme() {
             Scheme::Copies(_) => {
                 // A hedge must not leave a second copy on flash.

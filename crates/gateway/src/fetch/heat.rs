@@ -9,6 +9,7 @@ use weir_wire::node::ListHeat;
 
 use super::ExtentReader;
 use super::preferred::preferred_piece;
+use crate::cell::Lane;
 use crate::cell::Listening;
 use crate::extents::Location;
 
@@ -44,7 +45,7 @@ impl ExtentReader {
         let ask = async |place: usize| {
             let piece = extent.layout.pieces()[place];
             let node = Some(self.nodes().get(piece.node)).filter(|node| !node.is_ejected())?;
-            let reply = node.call_in_bulk(&ListHeat { piece: piece.id }, Bytes::new());
+            let reply = node.call_in(Lane::Bulk, &ListHeat { piece: piece.id }, Bytes::new());
             Some((place, self.host().timeout(HEAT_AWAITED, reply).await.ok()?.ok()?.0))
         };
         let mut heat = vec![Heat::COLD; extent.slots as usize];

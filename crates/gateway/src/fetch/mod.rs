@@ -31,10 +31,11 @@ use weir_host::Host;
 use weir_wire::node::{Class, NodeError, Read, ReadTags};
 use weir_wire::rpc::{Call, LinkError, Pending};
 
-use crate::cell::{Node, Nodes};
+use crate::cell::{Lane, Node, Nodes};
 use crate::extents::{Extents, Location};
 use crate::ownership::Ownership;
 use crate::single_flight::SingleFlight;
+use crate::stopwatch;
 
 /// A read is late after the time of two of the slowest seeks.
 pub const LATE_AFTER: Duration = Duration::from_millis(30);
@@ -106,6 +107,7 @@ pub struct PieceRead {
     pub index: usize,
     pub node: Rc<Node>,
     pub read: Read,
+    pub lane: Lane,
     /// This is copied from its [`ReadOptions`].
     pub block: u64,
     pub only_tags: bool,
@@ -122,15 +124,17 @@ impl PieceRead {
             }))
         } else {
             Either::Right(self.send(&read).map(move |answer| match answer {
-                Ok((Ok(()), slots)) if are_intact(&slots, read.count) => Ok(slots),
+                Ok((Ok(served), slots)) if are_intact(&slots, read.count) => {
+                    stopwatch::lap_for_read(node.host(), served);
+                    Ok(slots)
+                }
                 other => Err(failure_of(&node, other)),
             }))
         }
     }
 
     fn send<C: Call>(&self, call: &C) -> Pending<C> {
-        let send = if self.read.class == Class::Client { Node::call } else { Node::call_in_bulk };
-        send(&self.node, call, Bytes::new())
+        self.node.call_in(self.lane, call, Bytes::new())
     }
 }
 
@@ -233,7 +237,15 @@ impl ExtentReader {
         Ok(PieceRead {
             index,
             node,
-            read: Read { piece, at, count, class: options.class, promotion },
+            read: Read {
+                piece,
+                at,
+                count,
+                class: options.class,
+                flow: self.ownership.info.id.into(),
+                promotion,
+            },
+            lane: if options.class == Class::Client { self.ownership.lane_for(count) } else { Lane::Bulk },
             block: options.block,
             only_tags: options.only_tags,
         })

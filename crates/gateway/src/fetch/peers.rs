@@ -74,7 +74,7 @@ impl ExtentReader {
             };
             let call = Gather { reads: spans.iter().map(read_of).collect() };
             match node.while_responsive(node.call(&call, Bytes::new())).await {
-                Some(Ok((Ok(()), all))) if are_intact(&all, slots) => Ok((*index, all)),
+                Some(Ok((Ok(_), all))) if are_intact(&all, slots) => Ok((*index, all)),
                 _ => Err(()),
             }
         };

@@ -8,6 +8,7 @@ use weir_core::{ExtentNumber, Geometry, Heat, PieceId, Scheme};
 use weir_wire::control::{Extent, ExtentState};
 use weir_wire::node::{Class, Put};
 
+use crate::cell::Lane;
 use crate::cell::{Node, Nodes};
 use crate::extents::Location;
 
@@ -86,7 +87,7 @@ impl Output {
                 heat.resize(unit_slots, Heat::COLD);
             }
             let put = Put { piece: *piece, capacity_slots, at, last, class: Class::Upkeep, heat };
-            match node.while_responsive(node.call_in_bulk(&put, unit)).await {
+            match node.while_responsive(node.call_in(Lane::Bulk, &put, unit)).await {
                 Some(Ok((Ok(()), _))) => Ok(()),
                 Some(Err(_)) => {
                     node.lost_contact();

@@ -27,10 +27,12 @@ pub use record::{MAX_TRIM_BLOCKS, Record};
 pub use takeover::{Ended, end_extent};
 use weir_core::{ExtentNumber, Heat, slot};
 use weir_host::{Host, Instant, Signal};
+use weir_wire::slow::Stage;
 pub use writer::{Event, Writer};
 
 use crate::caller::Caller;
 use crate::extents::Location;
+use crate::stopwatch;
 
 /// No more slots than this are sent and unacknowledged at once.
 pub const WINDOW_SLOTS: u32 = 4096;
@@ -94,7 +96,11 @@ impl Log {
             }
             self.for_writer.raise();
         }
-        submission.outcome().await
+        let outcome = submission.outcome().await;
+        let (sent_at, at_node) = submission.last_append.get();
+        stopwatch::lap(Stage::Queue, sent_at);
+        stopwatch::lap_at_node(&self.host, Stage::Flash, at_node);
+        outcome
     }
 
     /// Notes that a client is about to append, so that the volume is not at rest.

@@ -10,11 +10,11 @@ use smallvec::SmallVec;
 use weir_core::{ExtentNumber, NodeId, Stamp};
 use weir_host::Instant;
 use weir_wire::control::{ExtentState, Grade};
-use weir_wire::node::Append;
+use weir_wire::node::{Append, Flow};
 
 use super::OpenCopy;
 use super::queue::{Entry, Need};
-use crate::cell::{Appending, Node, Nodes};
+use crate::cell::{Appending, Lane, Node, Nodes};
 use crate::extents::Location;
 use crate::extents::Placed;
 
@@ -34,6 +34,9 @@ pub struct OpenExtent {
     sent: u32,
     capacity: u32,
     closed: bool,
+    flow: Flow,
+    /// It changes only while nothing is in flight, since a node needs each piece's appends in order.
+    lane: Lane,
     has_taken_writes: bool,
     opened_at: Instant,
     /// This goes with the first append, so that no store from before the extent can pass for the current one.
@@ -44,7 +47,7 @@ pub struct OpenExtent {
 }
 
 impl OpenExtent {
-    pub fn new(placed: &Placed, nodes: &Nodes, now: Instant) -> Self {
+    pub fn new(placed: &Placed, flow: Flow, nodes: &Nodes, now: Instant) -> Self {
         let capacity = match placed.extent.state {
             ExtentState::Open { capacity_slots, .. } => capacity_slots,
             ExtentState::Sealed { .. } => 0,
@@ -56,6 +59,8 @@ impl OpenExtent {
             sent: 0,
             capacity,
             closed: false,
+            flow,
+            lane: Lane::Urgent,
             has_taken_writes: false,
             opened_at: now,
             stamp: Some(placed.stamp),
@@ -112,6 +117,18 @@ impl OpenExtent {
         })
     }
 
+    /// How many slots may be sent now, given how many are `waiting`. A log that has outgrown the urgent lane pauses for
+    /// one round trip, so that it can change lanes.
+    pub fn choose_lane(&mut self, waiting: impl FnOnce() -> u32) -> u32 {
+        let in_flight = self.sent - self.acknowledged;
+        match self.lane {
+            _ if in_flight == 0 => self.lane = Lane::for_slots(waiting()),
+            Lane::Urgent if Lane::for_slots(in_flight + waiting()) == Lane::Bulk => return 0,
+            Lane::Urgent | Lane::Bulk => {}
+        }
+        self.room()
+    }
+
     pub fn send(&mut self, entry: Entry, now: Instant) -> InFlightAppend {
         // Only the copy that this gateway will read from is told what is hot.
         let reader =
@@ -120,6 +137,7 @@ impl OpenExtent {
         let append = |(index, copy): (usize, &OpenCopy)| {
             let call = Append {
                 piece: copy.piece,
+                flow: self.flow,
                 incarnation: copy.incarnation,
                 capacity_slots: self.capacity,
                 at: self.sent,
@@ -127,13 +145,13 @@ impl OpenExtent {
                 opened,
                 heat: if Some(index) == reader { entry.heat.clone() } else { Vec::new() },
             };
-            copy.node.append(&call, entry.slots.clone())
+            copy.node.append(self.lane, &call, entry.slots.clone())
         };
         let unanswered = self.copies.iter().enumerate().map(append).collect();
         let at = Location::new(self.number, self.sent);
         self.sent += entry.count();
         self.has_taken_writes |= matches!(entry.need, Need::Overwrite | Need::NewBlocks);
-        InFlightAppend { entry, at, sent_at: now, unanswered }
+        InFlightAppend { entry, at, sent_at: now, longest_at_node: Duration::ZERO, unanswered }
     }
 }
 
@@ -154,6 +172,7 @@ pub struct InFlightAppend {
     pub entry: Entry,
     pub at: Location,
     pub sent_at: Instant,
+    pub longest_at_node: Duration,
     unanswered: SmallVec<[Appending; 3]>,
 }
 
@@ -164,7 +183,10 @@ impl InFlightAppend {
         self.unanswered.retain(|Appending { node, answer, .. }| {
             match answer.poll_unpin(cx) {
                 Poll::Pending => return true,
-                Poll::Ready(Ok((Ok(room), _))) => node.note_appended(room, now),
+                Poll::Ready(Ok((Ok(appended), _))) => {
+                    node.note_appended(appended.room, now);
+                    self.longest_at_node = self.longest_at_node.max(appended.took);
+                }
                 Poll::Ready(Ok((Err(error), _))) => {
                     tracing::debug!(node = %node.id, at = ?self.at, %error, "an append was refused");
                     refused = Some(node.clone());
@@ -201,6 +223,8 @@ mod tests {
             sent,
             capacity: 64,
             closed,
+            flow: Flow::default(),
+            lane: Lane::Urgent,
             has_taken_writes: false,
             opened_at: Instant::default(),
             stamp: None,

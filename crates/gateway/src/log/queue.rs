@@ -3,11 +3,12 @@
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::rc::Rc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use weir_core::Heat;
 use weir_core::slot::{self, SLOT_BYTES};
-use weir_host::Signal;
+use weir_host::{Instant, Signal};
 use weir_wire::control::{Grade, Intake};
 
 use crate::caller::Caller;
@@ -56,12 +57,20 @@ pub struct Submission {
     /// Where the slots went. It is kept only for the gateway's own records.
     locations: RefCell<Vec<Location>>,
     completed: Signal,
+    /// When its last slots were sent, and the longest that a node then took over them.
+    pub last_append: Cell<(Instant, Duration)>,
 }
 
 impl Submission {
     pub fn new(caller: Option<Rc<dyn Caller>>, slots: u32) -> Rc<Self> {
-        let (failure, locations, completed) = Default::default();
-        Rc::new(Self { caller, incomplete_slots: Cell::new(slots), failure, locations, completed })
+        Rc::new(Self {
+            caller,
+            incomplete_slots: Cell::new(slots),
+            failure: Cell::default(),
+            locations: RefCell::default(),
+            completed: Signal::default(),
+            last_append: Cell::default(),
+        })
     }
 
     /// Waits until none of its slots is queued or in flight, even if some have failed.
@@ -166,6 +175,12 @@ impl Queue {
 
     pub fn write_slots(&self) -> u32 {
         self.writes.iter().map(Entry::count).sum()
+    }
+
+    /// Counts the slots that wait, and stops at `most`.
+    pub fn slots_up_to(&self, most: u32) -> u32 {
+        let entries = self.upkeep.iter().chain(&self.trims).chain(&self.writes);
+        entries.take(most as usize).map(Entry::count).sum::<u32>().min(most)
     }
 
     pub fn is_empty(&self) -> bool {

@@ -155,9 +155,16 @@ enum ReadError {
 async fn read_any(copies: impl Iterator<Item = &OpenCopy>, at: u32, count: u32) -> Result<Bytes, ReadError> {
     let mut why = ReadError::Damaged;
     for copy in copies {
-        let read = Read { piece: copy.piece, at, count, class: Class::Client, promotion: None };
+        let read = Read {
+            piece: copy.piece,
+            at,
+            count,
+            class: Class::Client,
+            flow: Default::default(),
+            promotion: None,
+        };
         match copy.node.while_responsive(copy.node.call(&read, Bytes::new())).await {
-            Some(Ok((Ok(()), slots))) if weir_core::slot::are_intact(&slots, count) => return Ok(slots),
+            Some(Ok((Ok(_), slots))) if weir_core::slot::are_intact(&slots, count) => return Ok(slots),
             Some(Ok((Err(NodeError::Damaged { .. }), _))) => {}
             _ => why = ReadError::OutOfReach,
         }

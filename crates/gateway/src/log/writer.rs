@@ -17,7 +17,7 @@ use super::open_extent::{InFlightAppend, OpenExtent, take_unused_preallocations}
 use super::openings::Openings;
 use super::queue::{Destination, Entry, Queue};
 use super::{Log, WINDOW_SLOTS};
-use crate::cell::Node;
+use crate::cell::{Lane, Node};
 use crate::error::IoError;
 use crate::extents::{Extents, Location, OpenError, Placed};
 use crate::ownership::Ownership;
@@ -155,7 +155,12 @@ impl Writer {
             .for_each(OpenExtent::close);
         let is_last = self.open_extents.back().is_none_or(|last| last.number < placed.extent.number);
         assert!(is_last, "the log is replayed in the order of its extents' numbers");
-        self.open_extents.push_back(OpenExtent::new(&placed, &self.ownership.cell.nodes, now));
+        self.open_extents.push_back(OpenExtent::new(
+            &placed,
+            self.ownership.info.id.into(),
+            &self.ownership.cell.nodes,
+            now,
+        ));
         Ok(None)
     }
 
@@ -164,12 +169,13 @@ impl Writer {
             if let Err(node) = answer {
                 return self.abandon_appends(queue, &[node]);
             }
-            let InFlightAppend { entry, at, sent_at, .. } =
+            let InFlightAppend { entry, at, sent_at, longest_at_node, .. } =
                 self.in_flight.pop_front().expect("it has just answered");
             let extent = self.open_extents.iter_mut().find(|extent| extent.number == at.extent());
             extent.expect("an extent stays open while it has appends in flight").acknowledged +=
                 entry.count();
 
+            entry.submission.last_append.set((sent_at, longest_at_node));
             let log = &self.log;
             self.ownership.note_progress();
             log.applied.set(at.plus(entry.count()));
@@ -217,16 +223,17 @@ impl Writer {
         }
         let before = self.in_flight.len();
         loop {
-            let extent = self.open_extents.iter_mut().find(|extent| extent.room() > 0);
+            let mut extent = self.open_extents.iter_mut().find(|extent| extent.room() > 0);
             let unacknowledged = log.unacknowledged_slots.get();
             let most = match extent.as_ref().is_some_and(|extent| extent.is_window_full(now)) {
                 true => MIN_WINDOW_SLOTS.saturating_sub(unacknowledged),
                 false if unacknowledged + MAX_APPEND_SLOTS <= WINDOW_SLOTS => MAX_APPEND_SLOTS,
                 false => 0,
             };
-            let room = extent
-                .as_ref()
-                .map(|extent| Destination { grade: extent.grade, slots: extent.room().min(most) });
+            let room = extent.as_mut().map(|extent| Destination {
+                grade: extent.grade,
+                slots: extent.choose_lane(|| queue.slots_up_to(Lane::MAX_URGENT_SLOTS + 1)).min(most),
+            });
             let (Some(entry), Some(extent)) = (queue.next(room, intake), extent) else {
                 if self.make_way(queue, intake) {
                     continue;

@@ -11,6 +11,7 @@ use weir_core::Heat;
 use weir_core::slot::BLOCK_BYTES;
 use weir_host::Signal;
 use weir_wire::node::Class;
+use weir_wire::slow::Stage;
 
 use super::{BlockMap, LeafPin, Malformed, Missing, PageKey, leaves_of, page};
 use crate::error::IoError;
@@ -19,6 +20,7 @@ use crate::fetch::{ExtentReader, ReadOptions, Retry};
 use crate::ownership::{Ownership, Phase};
 use crate::scheduler::{self, Scheduler, Urgency};
 use crate::single_flight::SingleFlight;
+use crate::stopwatch;
 
 const MAX_LOADS_AT_ONCE: usize = 32;
 const MERGES_AT_ONCE: usize = 16;
@@ -74,7 +76,8 @@ impl PagedMap {
                 Ok(location) => return Ok(location),
                 Err(missing) => {
                     pin.get_or_insert_with(|| self.borrow().pin(leaves_of(&(block..block + 1))));
-                    Box::pin(self.load(missing)).await?;
+                    Box::pin(stopwatch::lap_over(&self.ownership.host, Stage::Map, self.load(missing)))
+                        .await?;
                 }
             }
         }

@@ -21,9 +21,11 @@ use weir_core::{Epoch, SessionId};
 use weir_host::{Host, Instant, Signal, Task};
 use weir_wire::control::{Answer, Intake, Refusal, VolumeInfo};
 use weir_wire::rpc::Call;
+use weir_wire::slow::Stage;
 
-use crate::cell::CellClient;
+use crate::cell::{CellClient, Lane};
 use crate::error::IoError;
+use crate::stopwatch;
 
 /// Extents are no larger than this share of their volume, or one rewrite of it would all be in one.
 const EXTENTS_PER_VOLUME: u64 = 4;
@@ -50,6 +52,8 @@ pub struct Ownership {
     pub epoch: Epoch,
     /// The requests that arrived during the recovery share this lock until they are answered.
     pub early_requests: tokio::sync::RwLock<()>,
+    /// What the reads in progress have asked for.
+    pub reading_bytes: Cell<u64>,
     session: SessionId,
     phase: Cell<Phase>,
     phase_changed: Signal,
@@ -75,6 +79,7 @@ impl Ownership {
             limits,
             epoch,
             early_requests: Default::default(),
+            reading_bytes: Cell::new(0),
             session,
             phase: Phase::Recovering.into(),
             phase_changed: Signal::default(),
@@ -161,7 +166,11 @@ impl Ownership {
     /// Returns at an instant at which the lease holds, or else the volume has closed.
     pub async fn leased_or_closed(&self) {
         let is_decided = || self.is_closed() || self.cell.may_serve(self.session, self.info.policy);
-        self.cell.lease_changed.until(is_decided).await;
+        if !is_decided() {
+            stopwatch::lap(Stage::Network, self.host.now());
+            self.cell.lease_changed.until(is_decided).await;
+            stopwatch::lap(Stage::Queue, self.host.now());
+        }
     }
 
     /// Waits as long as it takes for a controller to answer, unless the volume closes.
@@ -185,6 +194,13 @@ impl Ownership {
             self.close();
             IoError::Closed
         })
+    }
+
+    /// Chooses the lane for a client's read of `slots` from one node. A volume's reads are spread over many nodes, so
+    /// all of them together may be several times as large as one urgent call.
+    pub fn lane_for(&self, slots: u32) -> Lane {
+        let share_of_all = self.reading_bytes.get() / (4 * BLOCK_BYTES as u64);
+        Lane::for_slots(slots.max(u32::try_from(share_of_all).unwrap_or(u32::MAX)))
     }
 
     pub fn blocks(&self) -> u64 {

@@ -20,6 +20,7 @@ use crate::cell::Node;
 use crate::extents::Location;
 use crate::fetch::{Failure, LATE_AFTER, PieceRead, ReadOptions};
 use crate::log::Record;
+use crate::stopwatch;
 
 /// A node answers a call only when it has read and checked all of it.
 const MAX_BATCH_SLOTS: u32 = Geometry::UNIT_SLOTS;
@@ -103,11 +104,13 @@ impl Reader {
     ) -> Result<Numbered, (Location, Failure)> {
         run_reads.iter().for_each(|_| self.ownership.cell.nodes.note_read());
         let call = Gather { reads: run_reads.iter().map(|run_read| run_read.piece_read.read).collect() };
-        let (reply, host) = (node.call(&call, Bytes::new()), self.ownership.host.clone());
+        let (reply, host) =
+            (node.call_in(self.ownership.lane_for(slots), &call, Bytes::new()), self.ownership.host.clone());
         let wanted: Vec<_> = run_reads.iter().map(|run_read| run_read.run.blocks()).collect();
         let volume = self.ownership.info.id;
         let checked = async move {
-            let Ok((Ok(()), all)) = reply.await else { return None };
+            let Ok((Ok(served), all)) = reply.await else { return None };
+            stopwatch::lap_for_read(&host, served);
             host.offload_if_large(all.len(), move || are_blocks(&all, slots, volume, wanted).then_some(all))
                 .await
         };

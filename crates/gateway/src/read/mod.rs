@@ -24,6 +24,7 @@ use weir_cache::volume::{Locality, ReadCounts, is_bulk};
 use weir_core::slot::{BLOCK_BYTES, SLOT_BYTES};
 
 use weir_wire::node::Class;
+use weir_wire::slow::Stage;
 
 use crate::blocks::{BLOCK, Parts, ZEROS, blocks_of};
 use crate::caller::Caller;
@@ -33,6 +34,7 @@ use crate::fetch::{ExtentReader, Failure, ReadOptions, Retry};
 use crate::log::Record;
 use crate::map::PagedMap;
 use crate::ownership::Ownership;
+use crate::stopwatch;
 
 /// Runs are no longer than this, so that a run of holes is one slice of [`ZEROS`].
 const MAX_RUN_BLOCKS: u32 = (ZEROS.len() / BLOCK_BYTES) as u32;
@@ -117,10 +119,13 @@ impl Reader {
         let blocks = blocks_of(&range);
         let sweep = self.follow_sweeps(&blocks);
         let is_ignored = sweep.is_some() && is_bulk(&blocks);
-        if let Some(claim) = sweep.filter(|claim| !claim.is_empty())
-            && let Some(blocks) = Box::pin(self.take_prefetched(claim)).await
-        {
-            return Ok(cut_to(&range, blocks));
+        if let Some(claim) = sweep.filter(|claim| !claim.is_empty()) {
+            let prefetched = Box::pin(self.take_prefetched(claim)).await;
+            // What is read ahead is not promoted, so it is taken to come from spindles.
+            stopwatch::lap(Stage::Spindle, self.ownership.host.now());
+            if let Some(blocks) = prefetched {
+                return Ok(cut_to(&range, blocks));
+            }
         }
         let caching = if is_ignored { Caching::Ignore } else { self.count_read(&blocks) };
         self.read_range(range, caching, caller).await
@@ -147,7 +152,10 @@ impl Reader {
             let runs = self.runs_of(blocks.clone()).await?;
             match self.read_runs(&runs, caching).await {
                 Ok(parts) => return Ok(cut_to(&range, parts)),
-                Err((at, failure)) => Box::pin(retry.after(&self.extent_reader, at, failure)).await?,
+                Err((at, failure)) => {
+                    Box::pin(retry.after(&self.extent_reader, at, failure)).await?;
+                    stopwatch::lap(Stage::Retry, self.ownership.host.now());
+                }
             }
             caller.check_waiting()?;
         }

@@ -8,13 +8,16 @@ use std::pin::pin;
 use std::rc::Rc;
 
 use bytes::Bytes;
+use weir_host::Instant;
 use weir_wire::forward::{Operation, Rival, Span, Writer};
+use weir_wire::slow::Stage;
 
 use super::Volume;
 use super::range_locks::Place;
 use crate::blocks::Parts;
 use crate::caller::Caller;
 use crate::error::IoError;
+use crate::stopwatch;
 
 /// It lies within the volume, and is not empty.
 #[derive(Clone)]
@@ -78,6 +81,15 @@ impl Volume {
         caller: Rc<dyn Caller>,
     ) -> Result<Reply, IoError> {
         let arrived = self.ownership.host.now();
+        stopwatch::time(arrived, self.run_request(request, caller, arrived)).await
+    }
+
+    async fn run_request(
+        self: &Rc<Self>,
+        request: &Request,
+        caller: Rc<dyn Caller>,
+        arrived: Instant,
+    ) -> Result<Reply, IoError> {
         let early = self.ownership.is_recovering().then(|| self.ownership.early_requests.try_read());
         if early.is_some() {
             caller.while_waiting(&self.ownership.host, pin!(self.ownership.recovery_ended())).await?;
@@ -112,7 +124,12 @@ impl Volume {
         self.used_at.set(arrived);
         let range = request.range();
         let outcome = match request.operation {
-            Operation::Read => self.read(range, &*caller).await.map(Reply::Data),
+            Operation::Read => {
+                let (reading, bytes) = (&self.ownership.reading_bytes, u64::from(request.bytes));
+                reading.update(|all| all + bytes);
+                let _done = scopeguard::guard((), |()| reading.update(|all| all - bytes));
+                self.read(range, &*caller).await.map(Reply::Data)
+            }
             Operation::Write => self.write(range, &request.data, &caller).await.map(|()| Reply::Done),
             Operation::Survey => Box::pin(self.block_status(range)).await.map(Reply::Spans),
             Operation::Zero => Box::pin(self.write_zeros(range, &caller)).await.map(|()| Reply::Done),
@@ -121,8 +138,10 @@ impl Volume {
         self.ownership.leased_or_closed().await;
         self.map.check_sound()?;
         if let Some(bytes) = moved_bytes.filter(|_| outcome.is_ok()) {
-            let took = self.ownership.cell.latency.last_reading() - arrived;
-            self.stats.count(request.operation == Operation::Read, bytes, took, was_capped);
+            let (latency, is_read) = (&self.ownership.cell.latency, request.operation == Operation::Read);
+            let slow = stopwatch::stop(latency.last_reading());
+            slow.inspect(|slow| latency.record_slow(is_read, slow));
+            self.stats.count(is_read, bytes, latency.last_reading() - arrived, slow, was_capped);
         }
         outcome
     }
@@ -142,6 +161,9 @@ impl Volume {
     async fn wait_for_caps(&self, bytes: u64, caller: &dyn Caller) -> Result<bool, IoError> {
         let is_wanted = || self.ownership.takes_requests() && !caller.has_hung_up();
         let has_waited = self.ownership.limits.admit(&self.ownership.host, bytes, is_wanted).await;
+        if has_waited {
+            stopwatch::lap(Stage::Queue, self.ownership.host.now());
+        }
         caller.check_waiting()?;
         self.ownership.takes_requests().then_some(has_waited).ok_or(IoError::Closed)
     }

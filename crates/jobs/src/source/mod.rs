@@ -193,9 +193,16 @@ impl<'a> Reader<'a> {
             (LAST_LIMIT, ReadError::Gone)
         };
         let count = range.end - range.start;
-        let read = Read { piece, at: range.start, count, class: self.class, promotion: None };
+        let read = Read {
+            piece,
+            at: range.start,
+            count,
+            class: self.class,
+            flow: Default::default(),
+            promotion: None,
+        };
         match peers.call(address, &read, Bytes::new(), limit).await {
-            Ok((Ok(()), slots)) if slots.len() as u64 == slot::bytes_of(count) => {
+            Ok((Ok(_), slots)) if slots.len() as u64 == slot::bytes_of(count) => {
                 match compute.first_damaged(&slots).await {
                     Some(within) => Err(ReadError::Damaged { at: range.start + within }),
                     None => Ok(slots),

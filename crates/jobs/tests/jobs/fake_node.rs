@@ -40,7 +40,7 @@ impl FakeNode {
         match call {
             _ if self.hangs => {}
             NodeCall::Read(read, responder) => match self.read(read) {
-                Ok(slots) => responder.reply_with(Ok(()), slots),
+                Ok(slots) => responder.reply_with(Ok(Default::default()), slots),
                 Err(error) => responder.reply(Err(error)),
             },
             NodeCall::Put(put, responder) => responder.reply(self.put(put, slots)),

@@ -10,8 +10,8 @@ use smallvec::SmallVec;
 use weir_cache::{Cache, Run};
 use weir_core::slot::{self, bytes_of};
 use weir_core::{Heat, PieceId};
+use weir_device::Priority;
 use weir_host::{Host, Signal};
-use weir_wire::node::Class;
 
 use super::layout::Layout;
 use crate::store::{CacheRegion, Store};
@@ -76,11 +76,11 @@ impl Shard {
     }
 
     /// Reads consecutive runs of one piece. If they cannot be read, or are not what the index says, it forgets them.
-    pub async fn read(&self, runs: &[Run], class: Class) -> Option<Bytes> {
+    pub async fn read(&self, runs: &[Run], priority: Priority) -> Option<Bytes> {
         let (first, last) = (runs.first()?, runs.last()?);
         let count = last.end() - first.first;
         self.reading_slots.update(|slots| slots + count);
-        let masked = self.read_masked(runs, class).await;
+        let masked = self.read_masked(runs, priority).await;
         self.reading_slots.update(|slots| slots - count);
         let slots = masked.map(|mut slots| {
             self.layout.toggle_mask(first.piece, first.first, &mut slots);
@@ -94,10 +94,10 @@ impl Shard {
         slots
     }
 
-    async fn read_masked(&self, runs: &[Run], class: Class) -> Option<BytesMut> {
+    async fn read_masked(&self, runs: &[Run], priority: Priority) -> Option<BytesMut> {
         let read = |runs: &[Run]| {
             let bytes = bytes_of(runs.iter().map(|run| run.slots).sum());
-            self.region.device.read(class, self.layout.slot_offset(runs[0].address), bytes as usize)
+            self.region.device.read(priority, self.layout.slot_offset(runs[0].address), bytes as usize)
         };
         let adjacent: SmallVec<[_; 2]> =
             runs.chunk_by(|one, next| one.address + one.slots == next.address).collect();

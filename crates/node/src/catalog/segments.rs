@@ -103,8 +103,9 @@ impl Segments {
         self.live_slots as f32 / self.nominal_slots() as f32
     }
 
-    pub fn has_room_for_appends(&self) -> bool {
-        self.free.len() > RESERVE_FROM_APPENDS
+    /// How many slots the free segments that appends may use would take.
+    pub fn room_for_appends(&self) -> u32 {
+        self.free.len().saturating_sub(RESERVE_FROM_APPENDS) as u32 * self.segment_slots()
     }
 
     /// Makes `segment` the head, and returns the one before.

@@ -6,9 +6,9 @@ use bytes::Bytes;
 use futures::future::{join, join_all};
 use weir_core::PieceId;
 use weir_core::slot::{self, MAX_EXTENT_SLOTS};
-use weir_wire::node::{MAX_CALL_SLOTS, NodeError, Read};
+use weir_wire::node::{MAX_CALL_SLOTS, NodeError, Read, Served};
 
-use super::{Plan, Reader};
+use super::{Plan, Reader, priority_of};
 
 /// A spindle passes over this many in a twentieth of the time of a seek. They have to be copied too.
 const MAX_GAP_SLOTS: u32 = 16;
@@ -25,13 +25,14 @@ struct Pass<'a> {
 
 impl Reader<'_> {
     /// Returns the slots of each read.
-    pub async fn gather(&self, reads: &[Read]) -> Result<Vec<Bytes>, NodeError> {
+    pub async fn gather(&self, reads: &[Read]) -> Result<(Vec<Bytes>, Served), NodeError> {
         let class = reads.first().ok_or(NodeError::Invalid)?.class;
         let is_valid = |read: &Read| read.count > 0 && read.at <= MAX_EXTENT_SLOTS && read.class == class;
         let slots = reads.iter().map(|read| read.count).fold(0, u32::saturating_add);
         if slots > MAX_CALL_SLOTS || !reads.iter().all(is_valid) {
             return Err(NodeError::Invalid);
         }
+        let arrived = self.host.now();
         // Every read is looked up before any is promoted, so that none waits for another's promotion.
         let found = join_all(reads.iter().map(|read| self.look_up(read))).await;
         let plans: Vec<_> = reads.iter().zip(found).map(|(&read, found)| self.plan(read, found)).collect();
@@ -45,21 +46,25 @@ impl Reader<'_> {
         let (mut answers, from_store) = join(join_all(from_cache), join_all(from_store)).await;
         answers.extend(from_store.into_iter().flatten());
         answers.sort_unstable_by_key(|&(nth, _)| nth);
-        answers.into_iter().map(|(_, answer)| answer).collect()
+        let slots = answers.into_iter().map(|(_, answer)| answer).collect::<Result<_, _>>()?;
+        Ok((
+            slots,
+            Served { used_spindle: plans.iter().any(|plan| plan.is_miss), took: self.host.now() - arrived },
+        ))
     }
 
     async fn carry_out(
         &self,
         Pass { piece, slots, plans }: Pass<'_>,
     ) -> Vec<(usize, Result<Bytes, NodeError>)> {
-        let class = plans[0].1.read.class;
-        let all = self.store.read(piece, slots.clone(), class).await;
+        let priority = priority_of(&plans[0].1.read);
+        let all = self.store.read(piece, slots.clone(), priority).await;
         let answer = async |&(nth, plan): &(usize, &Plan)| {
             let fetched = match &all {
                 Ok(all) => Ok(slot::slice(all, plan.fetched.start - slots.start, plan.fetched.len() as u32)),
                 Err(error) if plan.fetched == slots => Err(*error),
                 // The trouble may be in a gap, or with another read.
-                Err(_) => self.store.read(piece, plan.fetched.clone(), class).await,
+                Err(_) => self.store.read(piece, plan.fetched.clone(), priority).await,
             };
             self.promote(plan, fetched.as_ref().ok());
             (nth, self.answer(plan, fetched).await)

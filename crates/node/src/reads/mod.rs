@@ -12,8 +12,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use weir_cache::{Reserved, Runs};
 use weir_core::slot::{self, MAX_EXTENT_SLOTS};
+use weir_device::Priority;
 use weir_host::Host;
-use weir_wire::node::{Class, MAX_CALL_SLOTS, NodeError, Prefetch, Read};
+use weir_wire::node::{Class, MAX_CALL_SLOTS, NodeError, Prefetch, Read, Served};
 
 use crate::cache::{FlashCache, Shard};
 use crate::store::Store;
@@ -59,20 +60,27 @@ fn slots_of(read: &Read) -> Range<u32> {
     read.at..read.at + read.count
 }
 
+fn priority_of(read: &Read) -> Priority {
+    Priority { class: read.class, flow: read.flow.0.into() }
+}
+
 impl Reader<'_> {
-    pub async fn read(&self, read: Read) -> Result<Bytes, NodeError> {
+    pub async fn read(&self, read: Read) -> Result<(Bytes, Served), NodeError> {
         if read.count > MAX_CALL_SLOTS || read.at > MAX_EXTENT_SLOTS {
             return Err(NodeError::Invalid);
         }
+        let arrived = self.host.now();
         let plan = self.plan(read, self.look_up(&read).await);
         let fetched = if plan.stored.is_empty() && read.count > 0 {
             Ok(Bytes::new())
         } else {
-            let fetched = Box::pin(self.store.read(read.piece, plan.fetched.clone(), read.class)).await;
+            let fetched =
+                Box::pin(self.store.read(read.piece, plan.fetched.clone(), priority_of(&read))).await;
             self.promote(&plan, fetched.as_ref().ok());
             fetched
         };
-        self.answer(&plan, fetched).await
+        let slots = self.answer(&plan, fetched).await?;
+        Ok((slots, Served { used_spindle: plan.is_miss, took: self.host.now() - arrived }))
     }
 
     /// Brings slots to flash that a reader is likely to want next, if the cache has room for them.
@@ -172,10 +180,10 @@ impl Reader<'_> {
         let first = prefetched[0].first.min(rest.start);
         let head =
             fetched.map(|fetched| slot::slice(fetched, first - plan.fetched.start, rest.start - first));
-        let (store, Read { piece, class, .. }) = (self.store.clone(), plan.read);
+        let (store, read) = (self.store.clone(), plan.read);
         self.host.spawn(async move {
             let Some(head) = head else { return shard.fill(&prefetched, first, None) };
-            let slots = store.read(piece, rest.clone(), class).await.ok();
+            let slots = store.read(read.piece, rest.clone(), priority_of(&read)).await.ok();
             let (begun, whole) = prefetched.split_at(usize::from(!head.is_empty()));
             if let [run] = begun {
                 let joined = slots
@@ -190,7 +198,7 @@ impl Reader<'_> {
     /// Puts the answer together, given the plan's `fetched` slots.
     async fn answer(&self, plan: &Plan, fetched: Result<Bytes, NodeError>) -> Result<Bytes, NodeError> {
         let Plan { read, stored, .. } = plan;
-        let read_alone = |slots| Box::pin(self.store.read(read.piece, slots, read.class));
+        let read_alone = |slots| Box::pin(self.store.read(read.piece, slots, priority_of(read)));
         let from_store = match fetched {
             Ok(fetched) => slot::slice(&fetched, stored.start - plan.fetched.start, stored.len() as u32),
             Err(error) if plan.fetched == *stored => return Err(error),
@@ -200,7 +208,7 @@ impl Reader<'_> {
         let (slots, is_miss) = match plan.shard.as_ref().filter(|_| !plan.cached.is_empty()) {
             None => (from_store, plan.is_miss),
             Some(shard) if shard.is_overloaded() && !read.class.is_repair() => return Err(NodeError::Busy),
-            Some(shard) => match shard.read(&plan.cached, read.class).await {
+            Some(shard) => match shard.read(&plan.cached, priority_of(read)).await {
                 Some(from_cache) if from_store.is_empty() => (from_cache, plan.is_miss),
                 Some(from_cache) => ([from_cache, from_store].concat().into(), plan.is_miss),
                 None => (read_alone(slots_of(read)).await?, true),

@@ -7,14 +7,13 @@ use std::rc::Rc;
 use bytes::{Buf, Bytes};
 use weir_core::PieceId;
 use weir_core::slot::bytes_of;
-use weir_wire::node::{Append, Fence, Fenced, JournalRoom, Mend, NodeError, Probe};
+use weir_host::Instant;
+use weir_wire::node::{Append, Appended, Fence, Fenced, Flow, Mend, NodeError, Probe};
 use weir_wire::rpc::Responder;
 
+use super::append_queue::Waiting;
 use super::{Store, receive};
 use crate::catalog::State;
-
-/// Beyond this many slots waiting for the journal, the node says that it is busy.
-const MAX_STAGED_SLOTS: u32 = 16 << 10;
 
 pub enum Appender {
     Append(Responder<Append>),
@@ -23,7 +22,7 @@ pub enum Appender {
 }
 
 impl Appender {
-    pub(super) fn reply(self, outcome: Result<JournalRoom, NodeError>) {
+    pub(super) fn reply(self, outcome: Result<Appended, NodeError>) {
         match self {
             Appender::Append(responder) => responder.reply(outcome),
             Appender::Mend(responder) => responder.reply(outcome.map(drop)),
@@ -40,9 +39,22 @@ pub(super) struct Staged {
     pub slots: Bytes,
 }
 
+/// A call that has been accepted.
+pub(super) struct StagedCall {
+    pub staged: Staged,
+    pub appender: Appender,
+    pub arrived: Instant,
+}
+
+impl Waiting for StagedCall {
+    fn slots(&self) -> u32 {
+        self.staged.indices.len() as u32
+    }
+}
+
 impl Store {
     pub fn append(&self, append: &Append, slots: Bytes, appender: Appender) {
-        self.stage(appender, || {
+        self.stage(Some(append.piece), append.flow, appender, || {
             let count = receive(append.at, &slots)?;
             if append.incarnation != self.incarnation {
                 return Err(NodeError::Closed);
@@ -57,7 +69,7 @@ impl Store {
 
     /// Slots that are skipped may not be durable yet, so even a mend with nothing to add takes its turn.
     pub fn mend(&self, mend: Mend, mut slots: Bytes, appender: Appender) {
-        self.stage(appender, || {
+        self.stage(Some(mend.piece), Flow::default(), appender, || {
             let count = receive(mend.at, &slots)?;
             let skipped = self.catalog.borrow_mut().accept_mend(&mend, count)?;
             slots.advance(bytes_of(skipped) as usize);
@@ -66,7 +78,9 @@ impl Store {
     }
 
     pub fn probe(&self, appender: Appender) {
-        self.stage(appender, || Ok(Staged { piece: None, indices: 0..0, slots: Bytes::new() }));
+        self.stage(None, Flow::default(), appender, || {
+            Ok(Staged { piece: None, indices: 0..0, slots: Bytes::new() })
+        });
     }
 
     /// Takes effect at once. The answer waits for the appends that had been accepted.
@@ -106,21 +120,27 @@ impl Store {
         })
     }
 
-    fn stage(&self, appender: Appender, accept: impl FnOnce() -> Result<Staged, NodeError>) {
+    fn stage(
+        &self,
+        piece: Option<PieceId>,
+        flow: Flow,
+        appender: Appender,
+        accept: impl FnOnce() -> Result<Staged, NodeError>,
+    ) {
         let accepted = self.check_recovered().and_then(|()| {
             if !self.takes_appends()
                 || !self.journal_is_writable()
                 || self.catalog.borrow().journal_is_in_doubt
             {
                 Err(NodeError::DiskFailed)
-            } else if self.commits.staged_slots() >= MAX_STAGED_SLOTS {
+            } else if !self.commits.admits(piece) {
                 Err(NodeError::Busy)
             } else {
                 accept()
             }
         });
         match accepted {
-            Ok(staged) => self.commits.stage(staged, appender),
+            Ok(staged) => self.commits.stage(flow, StagedCall { staged, appender, arrived: self.host.now() }),
             Err(refusal) => appender.reply(Err(refusal)),
         }
     }

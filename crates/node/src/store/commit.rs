@@ -16,21 +16,26 @@ use tokio::sync::{Mutex, oneshot};
 use weir_core::PieceId;
 use weir_core::slot::{self, SLOT_BYTES};
 use weir_device::Device;
-use weir_host::Signal;
-use weir_wire::node::{Class, NodeError};
+use weir_host::{Instant, Signal};
+use weir_wire::node::{Appended, Class, Flow, NodeError};
 
-use super::append::{Appender, Staged};
+use super::append::{Staged, StagedCall};
+use super::append_queue::{AppendQueue, Room};
 use super::disk::Disk;
 use super::health::zeros;
 use super::{Phase, Store};
 use crate::catalog::{
-    Batch, Catalog, EncodedFrame, JournalSlot, RESERVE_FOR_COMPACTION, RESERVE_FROM_APPENDS,
+    Batch, Catalog, EncodedFrame, JournalSlot, RESERVE_FOR_COMPACTION, RESERVE_FROM_APPENDS, Segments,
 };
 use crate::format::{Address, DeviceId, Frames, JournalHeader, SegmentContents};
 
 /// Client reads of flash queue behind a batch, so it is kept to a few milliseconds. With less, a device whose syncs
 /// have slowed to 30 ms could not keep up with a large node's appends.
 const MAX_BATCH_SLOTS: u32 = 1024;
+/// If a batch this small takes this long, it is the device's sync that is slow.
+const SMALL_BATCH_SLOTS: u32 = 256;
+const SLOW_COMMIT: Duration = Duration::from_millis(15);
+const SLOW_COMMIT_REMEMBERED_FOR: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub struct Commits {
@@ -39,8 +44,9 @@ pub struct Commits {
     pub membership_is_unlogged: Cell<bool>,
     /// Raised after each commit, and when the journal's device fails or works again.
     pub ended: Signal,
-    appends: RefCell<VecDeque<(Staged, Appender)>>,
-    staged_slots: Cell<u32>,
+    appends: RefCell<AppendQueue<StagedCall>>,
+    /// A small commit has been slow, so until then batches are made as large as they may be.
+    slow_until: Cell<Instant>,
     /// Slots that compaction has read. Those that the next commit has no room for are dropped.
     moves: RefCell<Vec<(JournalSlot, Bytes)>>,
     /// So are these, and their destages are tried again.
@@ -80,7 +86,7 @@ struct Contents {
     moves: Vec<Address>,
     rewrites: Vec<oneshot::Sender<()>>,
     /// The calls whose last slot is in this batch or an earlier one.
-    calls: Vec<(Staged, Appender)>,
+    calls: Vec<StagedCall>,
 }
 
 impl Commits {
@@ -98,14 +104,16 @@ impl Commits {
         self.durable_sequence.get()
     }
 
-    /// Counts a call with no slots as one, so that those are bounded too.
-    pub fn staged_slots(&self) -> u32 {
-        self.staged_slots.get() + self.appends.borrow().len() as u32
+    pub fn has_appends(&self) -> bool {
+        !self.appends.borrow().is_empty()
     }
 
-    pub fn stage(&self, staged: Staged, appender: Appender) {
-        self.staged_slots.update(|slots| slots + staged.indices.len() as u32);
-        self.appends.borrow_mut().push_back((staged, appender));
+    pub fn admits(&self, piece: Option<PieceId>) -> bool {
+        self.appends.borrow().admits(piece)
+    }
+
+    pub fn stage(&self, flow: Flow, call: StagedCall) {
+        self.appends.borrow_mut().push(call.staged.piece, flow, call);
         self.work.raise();
     }
 
@@ -162,10 +170,10 @@ impl Store {
     }
 
     pub(super) fn refuse_staged(&self) {
-        self.commits.staged_slots.set(0);
         self.commits.moves.take();
         self.commits.rewrites.take();
-        self.refuse(self.commits.appends.take());
+        let calls = self.commits.appends.borrow_mut().take_all();
+        self.refuse(calls);
         self.commits.ended.raise();
     }
 
@@ -222,7 +230,7 @@ impl Store {
     fn has_slots_to_log(&self) -> bool {
         let (commits, catalog) = (&self.commits, self.catalog.borrow());
         let Some(segments) = &catalog.segments else { return false };
-        !commits.appends.borrow().is_empty() && segments.has_room_for_appends() && self.journal_is_writable()
+        commits.appends.borrow().can_go_on(self.room_in(segments)) && self.journal_is_writable()
     }
 
     /// Returns whether the stamps and all records are durable.
@@ -232,6 +240,7 @@ impl Store {
         let stamps_revision = self.stamps.get().revision;
         let Some((batch, contents)) = self.next_batch() else { return false };
         let (frames, salt) = (Frames(journal.id), self.salt());
+        let is_small = batch.slots() <= SMALL_BATCH_SLOTS;
         let encoded = self
             .host
             .offload_if_large(batch.slots() as usize * SLOT_BYTES, move || batch.encode(frames, salt))
@@ -244,7 +253,12 @@ impl Store {
                 .write_durably(Class::Client, frame.offset, vec![frame.bytes.clone()])
                 .await
         };
-        if join_all(encoded.iter().map(write)).await.iter().any(Result::is_err) {
+        let began = self.host.now();
+        let outcomes = join_all(encoded.iter().map(write)).await;
+        if is_small && self.host.now() - began > SLOW_COMMIT {
+            self.commits.slow_until.set(self.host.now() + SLOW_COMMIT_REMEMBERED_FOR);
+        }
+        if outcomes.iter().any(Result::is_err) {
             self.commits
                 .failed_frames
                 .borrow_mut()
@@ -279,7 +293,7 @@ impl Store {
         let header =
             JournalHeader { sequence, first_unconfirmed, stamps: self.stamps.get(), ..Default::default() };
         let (mut batch, mut contents) = (Batch::new(segments, header), Contents::default());
-        let room = if segments.has_room_for_appends() { MAX_BATCH_SLOTS } else { 0 };
+        let room = self.room_in(segments);
 
         self.add_records(&mut catalog, &mut batch, &mut contents);
         for (JournalSlot { address, piece, index }, slot) in moves {
@@ -295,7 +309,7 @@ impl Store {
                     contents.rewrites.push(done);
                 }
             }
-            self.add_appends(&catalog, room, &mut batch, &mut contents);
+            contents.calls = self.add_appends(&catalog, room, &mut batch);
         }
         Some((batch, contents))
     }
@@ -318,26 +332,33 @@ impl Store {
     }
 
     /// An append that is larger than the room there is goes in over several batches.
-    fn add_appends(&self, catalog: &Catalog, mut room: u32, batch: &mut Batch, contents: &mut Contents) {
-        let mut queue = self.commits.appends.borrow_mut();
-        // Even a call without slots waits for a real write, which is the point of a probe.
-        while room > 0
-            && let Some((staged, _)) = queue.front_mut()
-            && batch.push_stamps()
-        {
-            let mut taken = staged.indices.len() as u32;
-            if let Some(piece) = staged.piece.filter(|_| is_wanted(catalog, staged)) {
-                let slots = slot::slice(&staged.slots, 0, taken.min(room));
-                taken = batch.push_slots(piece, staged.indices.start, &slots, RESERVE_FROM_APPENDS);
-                staged.slots.advance(taken as usize * SLOT_BYTES);
-                room -= taken;
-            }
-            staged.indices.start += taken;
-            self.commits.staged_slots.update(|slots| slots - taken);
-            if !staged.indices.is_empty() {
-                break;
-            }
-            contents.calls.extend(queue.pop_front());
+    fn add_appends(&self, catalog: &Catalog, room: Room, batch: &mut Batch) -> Vec<StagedCall> {
+        self.commits.appends.borrow_mut().fill_batch(
+            room,
+            self.host.now(),
+            |StagedCall { staged, .. }, most| {
+                // Even a call without slots waits for a real write, which is the point of a probe.
+                if !batch.push_stamps() {
+                    return false;
+                }
+                let mut taken = staged.indices.len() as u32;
+                if let Some(piece) = staged.piece.filter(|_| is_wanted(catalog, staged)) {
+                    let slots = slot::slice(&staged.slots, 0, taken.min(most));
+                    taken = batch.push_slots(piece, staged.indices.start, &slots, RESERVE_FROM_APPENDS);
+                    staged.slots.advance(taken as usize * SLOT_BYTES);
+                }
+                staged.indices.start += taken;
+                true
+            },
+        )
+    }
+
+    fn room_in(&self, segments: &Segments) -> Room {
+        Room {
+            batch_slots: MAX_BATCH_SLOTS,
+            free_slots: segments.room_for_appends(),
+            limit_slots: segments.nominal_slots(),
+            has_slow_commits: self.host.now() < self.commits.slow_until.get(),
         }
     }
 
@@ -367,9 +388,9 @@ impl Store {
                 }
             }
         }
-        for (staged, call) in contents.calls {
-            call.reply(if is_wanted(&catalog, &staged) {
-                Ok(catalog.journal_room())
+        for StagedCall { staged, appender, arrived } in contents.calls {
+            appender.reply(if is_wanted(&catalog, &staged) {
+                Ok(Appended { room: catalog.journal_room(), took: now - arrived })
             } else {
                 Err(NodeError::Closed)
             });
@@ -388,10 +409,10 @@ impl Store {
         self.refuse_staged();
     }
 
-    fn refuse(&self, calls: impl IntoIterator<Item = (Staged, Appender)>) {
-        for (staged, call) in calls {
+    fn refuse(&self, calls: Vec<StagedCall>) {
+        for StagedCall { staged, appender, .. } in calls {
             staged.piece.inspect(|&piece| self.catalog.borrow_mut().abandon_appends(piece));
-            call.reply(Err(NodeError::DiskFailed));
+            appender.reply(Err(NodeError::DiskFailed));
         }
     }
 

@@ -7,6 +7,7 @@
 //! again, and nothing on it is given up until an operator removes or replaces it.
 
 mod append;
+mod append_queue;
 mod checkpoint;
 mod commit;
 mod compact;
@@ -33,6 +34,7 @@ pub use recover::DiskError;
 use rustc_hash::FxHashMap;
 use weir_core::slot::{self, SLOT_BYTES, bytes_of};
 use weir_core::{DiskId, Incarnation, PieceId, Stamp};
+use weir_device::Priority;
 use weir_host::{Host, Signal, Task};
 use weir_wire::control::{Heartbeat, Welcome};
 use weir_wire::node::{Class, MAX_CALL_SLOTS, NodeError};
@@ -50,6 +52,7 @@ const TIDY_EVERY: Duration = Duration::from_secs(3);
 /// Beyond this many slots in reads, or in puts, under way, the node says that it is busy. Repair may have half of
 /// this for each spindle, if that is more.
 const MAX_PENDING_SLOTS: u32 = 32 << 10;
+const SMALL_READ_SLOTS: u32 = 32;
 
 /// Is told what happens to pieces, in the same step in which it happens.
 pub trait Observer {
@@ -206,10 +209,13 @@ impl Store {
         }
     }
 
-    fn admit(&self, pending: &Pending, class: Class, slots: u32) -> Result<Admitted, NodeError> {
-        let (count, limit) = if class.is_repair() {
+    fn admit(&self, pending: &Pending, who: Priority, slots: u32) -> Result<Admitted, NodeError> {
+        let (count, limit) = if who.class.is_repair() {
             let spindles = self.catalog.borrow().space.writable_spindles() as u32;
             (&pending.repair, MAX_PENDING_SLOTS.max(spindles * (MAX_PENDING_SLOTS / 2)))
+        } else if who.class == Class::Client && who.flow != 0 && slots <= SMALL_READ_SLOTS {
+            // Volumes that flood the node with large reads must not have the small ones of others refused.
+            (&pending.other, MAX_PENDING_SLOTS + MAX_PENDING_SLOTS / 4)
         } else {
             (&pending.other, MAX_PENDING_SLOTS)
         };

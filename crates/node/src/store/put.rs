@@ -49,7 +49,7 @@ impl Store {
     fn accept_put(&self, put: &Put, slots: &Bytes) -> Result<Part, NodeError> {
         self.check_recovered()?;
         let count = receive(put.at, slots)?;
-        let admitted = self.admit(&self.pending_puts, put.class, count)?;
+        let admitted = self.admit(&self.pending_puts, put.class.into(), count)?;
         let mut catalog = self.catalog.borrow_mut();
         let piece = catalog.accept_put(put, count)?;
         let disk = self.disk_with(piece.spindle).expect("a piece's spindle is known");

@@ -49,7 +49,7 @@ impl Store {
         {
             return Err(NodeError::Invalid);
         }
-        let _admitted = self.admit(&self.pending_reads, who.class, slots.len() as u32)?;
+        let _admitted = self.admit(&self.pending_reads, who, slots.len() as u32)?;
         let Fetched { slots, damaged } = self.fetch(piece, slots, who).await?;
         damaged.map_or(Ok(slots), |at| Err(NodeError::Damaged { at }))
     }

@@ -180,7 +180,14 @@ fn numbers_out_of_range_get_errors() {
     let rig = Rig::small(1);
     rig.put(1, 8).unwrap();
     let (piece, max) = (PieceId(1), u32::MAX);
-    let read = |at, count| Read { piece, at, count, class: Class::Client, promotion: None };
+    let read = |at, count| Read {
+        piece,
+        at,
+        count,
+        class: Class::Client,
+        flow: Default::default(),
+        promotion: None,
+    };
     assert_eq!([read(max, 1), read(0, max)].map(|read| rig.call(&read)), [Err(NodeError::Invalid); 2]);
     assert_eq!(rig.append(2, max, 0..1), Err(NodeError::Invalid));
     assert_eq!(rig.call(&Mend { piece, capacity_slots: max, at: max }), Err(NodeError::Invalid));

@@ -127,10 +127,11 @@ impl History {
             granule_reach: (4, 4),
             ..Promotion::alone(Heat::of_reads(size as u8))
         });
-        let read = Read { piece: PieceId(id), at, count, class: Class::Client, promotion };
+        let read =
+            Read { piece: PieceId(id), at, count, class: Class::Client, flow: Default::default(), promotion };
         let check = move |reply| {
             match reply {
-                Ok((Ok(()), got)) => assert!(got == slots(id, at..at + count), "piece {id} is wrong at {at}"),
+                Ok((Ok(_), got)) => assert!(got == slots(id, at..at + count), "piece {id} is wrong at {at}"),
                 Ok((Err(error), _)) => {
                     assert!(!matches!(error, NodeError::Damaged { .. }), "piece {id}: {error}")
                 }

@@ -75,7 +75,14 @@ fn misses_of_one_granule_share_one_seek_and_background_reads_promote_nothing() {
     let rig = throttled();
     rig.put(1, 64).unwrap();
     let promotion = Promotion { before: !0, after: 0xff, granule_reach: (8, 8), ..Promotion::alone(HOT) };
-    let read = |at, class| Read { piece: PieceId(1), at, count: 1, class, promotion: Some(promotion) };
+    let read = |at, class| Read {
+        piece: PieceId(1),
+        at,
+        count: 1,
+        class,
+        flow: Default::default(),
+        promotion: Some(promotion),
+    };
     rig.call(&read(3, Class::Upkeep)).unwrap();
     assert_eq!(rig.next_heartbeat().load.cached_bytes, 0);
 

@@ -12,6 +12,7 @@ use crate::rig::*;
 /// Returns how long it took. Panics on a wrong answer. Without heat, it promotes nothing.
 fn gather(rig: &Rig, wanted: &[(u64, Range<u32>)], heat: Option<Heat>) -> Result<Duration, NodeError> {
     let read = |(piece, indices): &(u64, Range<u32>)| Read {
+        flow: Default::default(),
         piece: PieceId(*piece),
         at: indices.start,
         count: indices.len() as u32,
@@ -84,7 +85,14 @@ fn separate_reads_that_wait_for_a_spindle_share_seeks_and_are_charged_for_the_ga
     rig.put(1, 400).unwrap();
     let started = rig.world.elapsed();
     let send = |at| {
-        let read = Read { piece: PieceId(1), at, count: 2, class: Class::Client, promotion: None };
+        let read = Read {
+            piece: PieceId(1),
+            at,
+            count: 2,
+            class: Class::Client,
+            flow: Default::default(),
+            promotion: None,
+        };
         (at, rig.link.call_with(&read, Bytes::new()))
     };
     for (at, answer) in (0..40).rev().map(|nth| send(nth * 10)).collect::<Vec<_>>() {

@@ -144,6 +144,8 @@ impl Rig {
     ) -> Pending<Append> {
         let (incarnation, at, heat) = (self.incarnation(), indices.start, vec![heat; indices.len()]);
         let append = Append {
+            // Each piece is another volume's, as most open pieces on a node are.
+            flow: weir_wire::node::Flow(piece as u32 + 1),
             piece: PieceId(piece),
             incarnation,
             capacity_slots,
@@ -182,10 +184,17 @@ impl Rig {
         promotion: Option<Promotion>,
     ) -> Result<(), NodeError> {
         let (at, count) = (indices.start, indices.len() as u32);
-        let read = Read { piece: PieceId(piece), at, count, class: Class::Client, promotion };
+        let read = Read {
+            piece: PieceId(piece),
+            at,
+            count,
+            class: Class::Client,
+            flow: Default::default(),
+            promotion,
+        };
         let (outcome, got) = self.world.block_on(self.link.call_with(&read, Bytes::new())).unwrap();
         outcome
-            .map(|()| assert!(got == slots(piece, indices.clone()), "piece {piece} is wrong in {indices:?}"))
+            .map(|_| assert!(got == slots(piece, indices.clone()), "piece {piece} is wrong in {indices:?}"))
     }
 
     pub fn read(&self, piece: u64, indices: Range<u32>) -> Result<(), NodeError> {

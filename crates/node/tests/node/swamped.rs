@@ -19,7 +19,7 @@ fn holding_a_piece() -> Rig {
 }
 
 fn read(at: u32, count: u32, class: Class) -> Read {
-    Read { piece: PieceId(1), at, count, class, promotion: None }
+    Read { piece: PieceId(1), at, count, class, flow: Default::default(), promotion: None }
 }
 
 fn assert_repairs_at_once(rig: &Rig) {
@@ -51,7 +51,7 @@ fn a_repair_is_not_refused_because_the_node_holds_as_many_other_reads_as_it_will
         let _backlog: Vec<_> = (0..200).map(|_| rig.link.call(&read(500, 256, class))).collect();
         let [other, repair] = [class, Class::Repair].map(|class| rig.link.call(&read(0, 1, class)));
         assert_eq!(rig.world.block_on(other), Ok(Err(NodeError::Busy)));
-        assert_eq!(rig.world.block_on(repair), Ok(Ok(())));
+        assert!(matches!(rig.world.block_on(repair), Ok(Ok(_))));
         assert_repairs_at_once(&rig);
     }
 }

@@ -7,7 +7,10 @@ mod cell;
 mod disks;
 mod sheet;
 
+use std::time::Duration;
+
 use weir_wire::latency::Latencies;
+use weir_wire::slow::Stage;
 use weir_wire::status::{Counters, NodeLoad};
 use weir_wire::vitals::{Figures, Vitals};
 
@@ -85,6 +88,19 @@ fn latencies(sheet: &mut Sheet, scope: &str, timed: &Latencies) {
         let help = format!("From taking in a client's {operation} to having its reply ready.");
         sheet.histogram(&format!("{scope}_{operation}_duration_seconds"), &help, histogram);
     }
+    let slow = [("read", &timed.slow_reads), ("write", &timed.slow_writes)];
+    let counts = slow.map(|(operation, slow)| ([operation], slow.count));
+    sheet.counters(
+        &format!("{scope}_slow_requests"),
+        "Requests that took 10 ms or more.",
+        ["operation"],
+        counts,
+    );
+    let stages = slow.into_iter().flat_map(|(operation, slow)| {
+        Stage::ALL.map(|stage| ([operation, stage.name()], Duration::from_micros(slow.micros.of(stage))))
+    });
+    let help = "Where the time of the slow requests went.";
+    sheet.timers(&format!("{scope}_slow_request_seconds"), help, ["operation", "stage"], stages);
 }
 
 fn node_load(sheet: &mut Sheet, load: &NodeLoad) {

@@ -1,6 +1,7 @@
 //! One scrape's worth of figures, on their way into the Prometheus text format.
 
 use std::fmt;
+use std::time::Duration;
 
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, MetricEncoder, NoLabelSet, prometheus_text};
@@ -28,6 +29,7 @@ type Labels = Vec<(&'static str, String)>;
 enum Samples {
     Gauges(Vec<(Labels, f64)>),
     Counters(Vec<(Labels, u64)>),
+    Timers(Vec<(Labels, Duration)>),
     Counter(u64),
     Histogram(Box<Histogram>),
 }
@@ -55,6 +57,17 @@ impl Sheet {
         samples: impl IntoIterator<Item = ([&'a str; N], u64)>,
     ) {
         self.add(name, help, Samples::Counters(labelled(keys, samples)));
+    }
+
+    /// These are counters of seconds.
+    pub fn timers<'a, const N: usize>(
+        &mut self,
+        name: &str,
+        help: &str,
+        keys: [&'static str; N],
+        samples: impl IntoIterator<Item = ([&'a str; N], Duration)>,
+    ) {
+        self.add(name, help, Samples::Timers(labelled(keys, samples)));
     }
 
     pub fn counter(&mut self, name: &str, help: &str, value: u64) {
@@ -90,7 +103,7 @@ impl Collector for Sheet {
         for Metric { name, help, samples } in &self.0 {
             let kind = match samples {
                 Samples::Gauges(_) => MetricType::Gauge,
-                Samples::Counters(_) | Samples::Counter(_) => MetricType::Counter,
+                Samples::Counters(_) | Samples::Timers(_) | Samples::Counter(_) => MetricType::Counter,
                 Samples::Histogram(_) => MetricType::Histogram,
             };
             let mut metric = encoder.encode_descriptor(name, help, None, kind)?;
@@ -100,6 +113,11 @@ impl Collector for Sheet {
                     .try_for_each(|(labels, value)| metric.encode_family(labels)?.encode_gauge(value))?,
                 Samples::Counters(counters) => counters.iter().try_for_each(|(labels, value)| {
                     metric.encode_family(labels)?.encode_counter::<NoLabelSet, _, u64>(value, None)
+                })?,
+                Samples::Timers(timers) => timers.iter().try_for_each(|(labels, time)| {
+                    metric
+                        .encode_family(labels)?
+                        .encode_counter::<NoLabelSet, _, f64>(&time.as_secs_f64(), None)
                 })?,
                 Samples::Counter(value) => metric.encode_counter::<NoLabelSet, _, u64>(value, None)?,
                 Samples::Histogram(histogram) => encode_histogram(&mut metric, histogram)?,

@@ -17,7 +17,7 @@ use weir_core::{DiskId, Incarnation, PieceId, Stamp};
 use weir_host::{Host, Instant};
 use weir_wire::control::{Heartbeat, NodeProfile, PULSE};
 use weir_wire::node::{
-    Fenced, Holding, Holdings, JournalRoom, NodeCall, NodeError, Read, ReadTags, Scrubbed,
+    Appended, Fenced, Holding, Holdings, JournalRoom, NodeCall, NodeError, Read, ReadTags, Scrubbed,
 };
 use weir_wire::{Controllers, rpc};
 
@@ -160,7 +160,9 @@ impl StandIn {
         let mut state = self.state();
         match call {
             NodeCall::Append(call, to) => to.reply(
-                state.write(call.piece, call.at, self.common.keep(slots)).map(|()| JournalRoom::Ample),
+                state
+                    .write(call.piece, call.at, self.common.keep(slots))
+                    .map(|()| Appended { room: JournalRoom::Ample, took: Default::default() }),
             ),
             NodeCall::Put(call, to) => to.reply(state.write(call.piece, call.at, self.common.keep(slots))),
             NodeCall::Mend(call, to) => to.reply(state.write(call.piece, call.at, self.common.keep(slots))),
@@ -174,7 +176,7 @@ impl StandIn {
                 host.spawn(async move {
                     done.await;
                     match slots {
-                        Some(slots) => to.reply_with(Ok(()), slots),
+                        Some(slots) => to.reply_with(Ok(Default::default()), slots),
                         None => to.reply(Err(NodeError::Absent)),
                     }
                 });
@@ -194,7 +196,7 @@ impl StandIn {
                 host.spawn(async move {
                     done.await;
                     match slots {
-                        Some(slots) => to.reply_with_parts(Ok(()), slots),
+                        Some(slots) => to.reply_with_parts(Ok(Default::default()), slots),
                         None => to.reply(Err(NodeError::Absent)),
                     }
                 });

@@ -16,6 +16,10 @@ use crate::terminal::{self, BOLD, DIM, Output, Table, WARY, paint};
 
 /// Gateways report no more often.
 const REFRESH: Duration = Duration::from_secs(1);
+const LEGEND: &str =
+    "Latencies are in ms, at the owner. `slow` has the requests of 10 ms or more, and where their time went.";
+/// A stage with a smaller share of the slow requests' time is not shown.
+const LEAST_SHARE_SHOWN: f64 = 0.15;
 const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
 
 #[derive(clap::Args)]
@@ -126,15 +130,16 @@ fn render(volumes: &[VolumeReport], rows: &[Row]) -> String {
         ">bytes/s",
         ">p50",
         ">p99",
+        "slow",
         "caps",
     ]);
     for row in rows {
         let owner = row.owner.clone().unwrap_or_else(|| "-".into());
         let about = [row.name.clone(), owner, Size(row.stored_bytes).to_string()];
         let figures = [row.usage.reads, row.usage.writes].into_iter().flat_map(figures);
-        table.row(about.into_iter().chain(figures).chain([caps(row)]));
+        table.row(about.into_iter().chain(figures).chain([slow_requests(&row.usage), caps(row)]));
     }
-    format!("{}\n\n{table}{}", paint(BOLD, headline), paint(DIM, "Latencies are in ms, at the owner."))
+    format!("{}\n\n{table}{}", paint(BOLD, headline), paint(DIM, LEGEND))
 }
 
 fn figures(traffic: Traffic) -> [String; 4] {
@@ -145,6 +150,22 @@ fn figures(traffic: Traffic) -> [String; 4] {
         latency(traffic.p50_ms),
         latency(traffic.p99_ms),
     ]
+}
+
+/// Like `reads 4.0% (spindle 81%, map 16%)`.
+fn slow_requests(usage: &Usage) -> String {
+    let describe = |(kind, traffic): (&str, Traffic)| {
+        let shares = traffic.slow.shares().into_iter().filter(|&(_, share)| share >= LEAST_SHARE_SHOWN);
+        let stages: Vec<_> =
+            shares.map(|(stage, share)| format!("{} {}", stage.name(), percent(share))).collect();
+        (traffic.slow.count > 0)
+            .then(|| format!("{kind} {:.1}% ({})", traffic.slow_share * 100.0, stages.join(", ")))
+    };
+    [("reads", usage.reads), ("writes", usage.writes)]
+        .into_iter()
+        .filter_map(describe)
+        .collect::<Vec<_>>()
+        .join(", ")
 }
 
 fn caps(row: &Row) -> String {

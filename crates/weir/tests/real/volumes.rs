@@ -88,6 +88,9 @@ fn lifting_a_cap_frees_the_requests_that_wait_for_it() {
         // Under the cap, these would outlast the test's patience.
         scope.spawn(|| time_to_read(&cluster, "g0", 1000, 4096));
         eventually("requests wait for the cap", || cluster.json("top disk")[0]["capped_share"] == 1.0);
+        eventually("top says where the time went", || {
+            cluster.run("top disk").contains("reads 100.0% (queue")
+        });
         cluster.run("volume cap disk --none");
     });
 }
@@ -101,7 +104,9 @@ fn top_shows_the_volumes_that_are_in_use_and_no_others() {
         let rows = cluster.json("top");
         assert!(items(&rows).iter().all(|row| row["name"] != "idle"), "{rows}");
         let traffic = items(&rows).iter().flat_map(|row| [&row["reads"], &row["writes"]]);
-        let figures = traffic.flat_map(|traffic| traffic.as_object().unwrap().values());
+        let figures = traffic.flat_map(|traffic| {
+            ["ops_per_second", "bytes_per_second", "p50_ms", "p99_ms"].map(|name| &traffic[name])
+        });
         items(&rows).len() == 4 && figures.into_iter().all(|figure| figure.as_f64().unwrap() > 0.0)
     });
     assert_eq!(cluster.run("top --samples 2").matches("of 5 volumes in use").count(), 2);

@@ -30,9 +30,25 @@ const ABOVE_WATERMARK_FOR: Duration = Duration::from_millis(200);
 /// A lagging node's window is full while it owes this gateway answers for this many slots.
 const LAGGING_WINDOW_SLOTS: u32 = 256;
 
+/// A connection delivers in order, so there are two to each node, and small requests never queue behind megabytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lane {
+    Urgent,
+    /// This is for large calls, for volumes that have much in flight, and for cleaning.
+    Bulk,
+}
+
+impl Lane {
+    /// A call, or all of a volume's calls together, may move this much and still be urgent.
+    pub const MAX_URGENT_SLOTS: u32 = 64;
+
+    pub fn for_slots(slots: u32) -> Self {
+        if slots <= Self::MAX_URGENT_SLOTS { Self::Urgent } else { Self::Bulk }
+    }
+}
+
 struct Links {
     urgent: Link,
-    /// This is for cleaning, so that a client's request never queues behind its megabytes.
     bulk: Link,
 }
 
@@ -129,6 +145,10 @@ impl Node {
         self.view.borrow().as_ref().is_some_and(holds)
     }
 
+    pub fn host(&self) -> &Host {
+        &self.host
+    }
+
     pub fn name(&self) -> String {
         self.view.borrow().as_ref().map_or_else(|| format!("node {}", self.id), |view| view.name.clone())
     }
@@ -196,10 +216,10 @@ impl Node {
         self.health().avoided_since().is_some_and(|since| self.is_stalled(since, nodes))
     }
 
-    pub fn append(self: &Rc<Self>, call: &Append, slots: Bytes) -> Appending {
+    pub fn append(self: &Rc<Self>, lane: Lane, call: &Append, slots: Bytes) -> Appending {
         let count = slot::count(&slots);
         self.unanswered_slots.update(|unanswered| unanswered + count);
-        Appending { node: self.clone(), answer: self.call(call, slots), count }
+        Appending { node: self.clone(), answer: self.call_in(lane, call, slots), count }
     }
 
     /// Whether reads should start elsewhere.
@@ -239,7 +259,8 @@ impl Node {
         self.links.borrow().urgent.call_with(call, payload)
     }
 
-    pub fn call_in_bulk<C: Call>(&self, call: &C, payload: Bytes) -> Pending<C> {
-        self.links.borrow().bulk.call_with(call, payload)
+    pub fn call_in<C: Call>(&self, lane: Lane, call: &C, payload: Bytes) -> Pending<C> {
+        let Links { urgent, bulk } = &*self.links.borrow();
+        if lane == Lane::Urgent { urgent } else { bulk }.call_with(call, payload)
     }
 }

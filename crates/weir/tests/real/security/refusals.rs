@@ -61,7 +61,14 @@ fn a_caller_does_not_take_a_node_or_a_foreigner_for_a_controller() {
 #[test]
 fn each_role_can_do_only_its_own_work() {
     let cluster = secured("");
-    let read = Read { piece: PieceId(1), at: 0, count: 1, class: Class::Client, promotion: None };
+    let read = Read {
+        piece: PieceId(1),
+        at: 0,
+        count: 1,
+        class: Class::Client,
+        flow: Default::default(),
+        promotion: None,
+    };
     let delete = DeleteVolumes { names: vec!["red".into()] };
     on_host(async |host| {
         let link = |role, to| Link::new(&holding(host, &cluster.issue(role, to)), &cluster.at(to, "address"));

@@ -1,0 +1,259 @@
+//! The appends that wait for the journal, and which of them go next. It does no I/O.
+//!
+//! Each piece's appends stay in order. Among pieces, the flow that has lately been given least goes first, so flows that
+//! want more than there is get equal shares, and one that wants little never waits behind them.
+//!
+//! Order alone does not help once the journal is full, since room then comes back only as fast as spindles take it. So
+//! a flow must also leave some room unused, and the more it has been given, the more it must leave. That costs a heavy
+//! flow nothing: destaging has long been at full speed by then.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use weir_core::PieceId;
+use weir_host::Instant;
+use weir_wire::node::Flow;
+
+/// What each flow has been given is halved this often.
+const HALF_LIFE: Duration = Duration::from_millis(250);
+/// A flow that has lately been given this much is heavy. It takes about 3 MB/s.
+const HEAVY_SLOTS: u32 = 256;
+/// Heavy flows leave this share of the journal to the others.
+const RESERVED_PERCENT: u32 = 10;
+/// Beyond this many slots waiting, only pieces that have little waiting get more in, and only up to twice as many.
+const MAX_WAITING_SLOTS: u32 = 16 << 10;
+const LITTLE_SLOTS: u32 = 32;
+/// A light flow waits for the batch that is being written, and then for its own. So while there is one, the heavy flows
+/// together get no more of a batch than flash writes in about a millisecond.
+const MAX_HEAVY_SLOTS_BESIDE_LIGHT: u32 = 128;
+
+/// A call that waits for the journal.
+pub trait Waiting {
+    /// How many of its slots are not in a batch yet.
+    fn slots(&self) -> u32;
+}
+
+/// What the next batch may take.
+#[derive(Clone, Copy)]
+pub struct Room {
+    pub batch_slots: u32,
+    /// What the journal has free, and what it is meant to hold.
+    pub free_slots: u32,
+    pub limit_slots: u32,
+    /// Whether commits take so long, whatever their size, that small batches would not keep up.
+    pub has_slow_commits: bool,
+}
+
+struct PieceQueue<T> {
+    flow: Flow,
+    calls: VecDeque<T>,
+    /// Here and in the total, each call counts as one slot more, so that calls without slots are bounded too.
+    slots: u32,
+}
+
+pub struct AppendQueue<T> {
+    /// Calls that are for no piece share one queue.
+    pieces: BTreeMap<Option<PieceId>, PieceQueue<T>>,
+    slots: u32,
+    given_slots: FxHashMap<Flow, u32>,
+    halved_at: Instant,
+    light_flow_seen_at: Option<Instant>,
+}
+
+impl<T> Default for AppendQueue<T> {
+    fn default() -> Self {
+        Self {
+            pieces: BTreeMap::new(),
+            slots: 0,
+            given_slots: FxHashMap::default(),
+            halved_at: Instant::default(),
+            light_flow_seen_at: None,
+        }
+    }
+}
+
+impl<T: Waiting> AppendQueue<T> {
+    pub fn is_empty(&self) -> bool {
+        self.pieces.is_empty()
+    }
+
+    pub fn admits(&self, piece: Option<PieceId>) -> bool {
+        let has_little = || self.pieces.get(&piece).is_none_or(|queue| queue.slots < LITTLE_SLOTS);
+        self.slots < MAX_WAITING_SLOTS || (self.slots < 2 * MAX_WAITING_SLOTS && has_little())
+    }
+
+    pub fn push(&mut self, piece: Option<PieceId>, flow: Flow, call: T) {
+        let queue =
+            self.pieces.entry(piece).or_insert_with(|| PieceQueue { flow, calls: VecDeque::new(), slots: 0 });
+        queue.slots += call.slots() + 1;
+        self.slots += call.slots() + 1;
+        queue.calls.push_back(call);
+    }
+
+    pub fn take_all(&mut self) -> Vec<T> {
+        self.slots = 0;
+        std::mem::take(&mut self.pieces).into_values().flat_map(|queue| queue.calls).collect()
+    }
+
+    /// Whether a batch would take anything.
+    pub fn can_go_on(&self, room: Room) -> bool {
+        self.pieces.values().any(|queue| room.free_slots > reserve_from(self.given_to(queue.flow), room))
+    }
+
+    /// Chooses the appends of one batch, and returns the calls of which nothing is left.
+    ///
+    /// `add` is given each call with the most slots that it may have. It takes as many as it can from the call, and
+    /// returns false if the batch cannot have the call at all.
+    pub fn fill_batch(
+        &mut self,
+        mut room: Room,
+        now: Instant,
+        mut add: impl FnMut(&mut T, u32) -> bool,
+    ) -> Vec<T> {
+        self.decay(now);
+        let mut order: Vec<_> =
+            self.pieces.iter().map(|(&piece, queue)| (self.given_to(queue.flow), piece)).collect();
+        order.sort_unstable();
+        let mut finished = Vec::new();
+        let mut heavy_slots = 0;
+        for (_, piece) in order {
+            let queue = self.pieces.get_mut(&piece).expect("it has just been listed");
+            let given = self.given_slots.entry(queue.flow).or_default();
+            // A flood is heavy from its first append, before it has been given anything.
+            let is_heavy = *given + queue.slots >= HEAVY_SLOTS;
+            if !is_heavy && piece.is_some() {
+                self.light_flow_seen_at = Some(now);
+            }
+            let is_beside_light = self.light_flow_seen_at.is_some_and(|at| now - at < 4 * HALF_LIFE);
+            let mut most = room.batch_slots.min(room.free_slots.saturating_sub(reserve_from(*given, room)));
+            if is_heavy && is_beside_light && !room.has_slow_commits {
+                most = most.min(MAX_HEAVY_SLOTS_BESIDE_LIGHT.saturating_sub(heavy_slots));
+            }
+            let (slots_before, finished_before) = (queue.slots, finished.len());
+            let taken = queue.take(most, &mut add, &mut finished);
+            assert_eq!(slots_before - queue.slots, taken + (finished.len() - finished_before) as u32);
+            self.slots -= slots_before - queue.slots;
+            *given += taken;
+            heavy_slots += if is_heavy { taken } else { 0 };
+            // A call that nobody wants any more is dropped whole, so it may count for more than there was room for.
+            room.batch_slots -= taken.min(most);
+            room.free_slots -= taken.min(most);
+            if queue.calls.is_empty() {
+                self.pieces.remove(&piece);
+            }
+        }
+        finished
+    }
+
+    fn given_to(&self, flow: Flow) -> u32 {
+        self.given_slots.get(&flow).copied().unwrap_or(0)
+    }
+
+    fn decay(&mut self, now: Instant) {
+        let halvings =
+            ((now - self.halved_at).as_millis() / HALF_LIFE.as_millis()).min(u32::BITS.into()) as u32;
+        if halvings > 0 {
+            self.halved_at = now;
+            self.given_slots.retain(|_, given| {
+                *given = given.checked_shr(halvings).unwrap_or(0);
+                *given > 0
+            });
+        }
+    }
+}
+
+impl<T: Waiting> PieceQueue<T> {
+    /// Returns how many slots were taken.
+    fn take(&mut self, most: u32, add: &mut impl FnMut(&mut T, u32) -> bool, finished: &mut Vec<T>) -> u32 {
+        let mut taken = 0;
+        while taken < most
+            && let Some(call) = self.calls.front_mut()
+        {
+            let before = call.slots();
+            if !add(call, most - taken) {
+                break;
+            }
+            taken += before - call.slots();
+            self.slots -= before - call.slots();
+            if call.slots() > 0 {
+                break;
+            }
+            self.slots -= 1;
+            finished.extend(self.calls.pop_front());
+        }
+        taken
+    }
+}
+
+/// How much of the journal a flow must leave free, if it has lately been given `given_slots`.
+fn reserve_from(given_slots: u32, room: Room) -> u32 {
+    let most = u64::from(room.limit_slots) * u64::from(RESERVED_PERCENT) / 100;
+    (most * u64::from(given_slots.min(HEAVY_SLOTS)) / u64::from(HEAVY_SLOTS)) as u32
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const AMPLE: Room =
+        Room { batch_slots: 1024, free_slots: 10_000, limit_slots: 10_000, has_slow_commits: false };
+
+    /// Its flow, and the slots that are left of it.
+    struct Call(u32, u32);
+
+    impl Waiting for Call {
+        fn slots(&self) -> u32 {
+            self.1
+        }
+    }
+
+    fn push(queue: &mut AppendQueue<Call>, flow: u32, slots: u32) {
+        queue.push(Some(PieceId(flow.into())), Flow(flow), Call(flow, slots));
+    }
+
+    /// Returns the slots that each of three flows gets.
+    fn batch(queue: &mut AppendQueue<Call>, room: Room) -> [u32; 3] {
+        let mut taken = [0; 3];
+        queue.fill_batch(room, Instant(0), |Call(flow, left), most| {
+            taken[*flow as usize] += most.min(*left);
+            *left -= most.min(*left);
+            true
+        });
+        taken
+    }
+
+    #[test]
+    fn floods_get_equal_shares_however_much_each_has_waiting() {
+        let mut queue = AppendQueue::default();
+        (0..40).for_each(|_| push(&mut queue, 0, 256));
+        (0..20).for_each(|_| push(&mut queue, 1, 256));
+        let batches: Vec<_> = (0..8).map(|_| batch(&mut queue, AMPLE)).collect();
+        assert_eq!([0, 1].map(|flow| batches.iter().map(|taken| taken[flow]).sum::<u32>()), [4096; 2]);
+    }
+
+    #[test]
+    fn a_light_flow_is_in_the_next_batch_which_is_then_small_unless_commits_are_slow() {
+        let mut queue = AppendQueue::default();
+        (0..40).for_each(|_| push(&mut queue, 0, 256));
+        assert_eq!(batch(&mut queue, AMPLE), [1024, 0, 0]);
+        push(&mut queue, 2, 1);
+        assert_eq!(batch(&mut queue, AMPLE), [128, 0, 1]);
+        assert_eq!(batch(&mut queue, Room { has_slow_commits: true, ..AMPLE }), [1024, 0, 0]);
+    }
+
+    #[test]
+    fn a_flood_leaves_the_last_of_the_journal_and_of_the_queue_to_light_flows() {
+        let mut queue = AppendQueue::default();
+        while queue.admits(Some(PieceId(0))) {
+            push(&mut queue, 0, 256);
+        }
+        assert!(queue.admits(Some(PieceId(2))));
+        batch(&mut queue, AMPLE);
+        let tight = Room { free_slots: 1000, ..AMPLE };
+        assert!(!queue.can_go_on(tight));
+        push(&mut queue, 2, 1);
+        assert!(queue.can_go_on(tight));
+        assert_eq!(batch(&mut queue, tight), [0, 0, 1]);
+    }
+}

@@ -1,0 +1,163 @@
+//! Volumes that flood the cluster, beside quiet ones, with no caps set. Simulated time is exact, so latency is asserted.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use rand::Rng;
+use weir_core::Policy;
+use weir_core::size::MIB;
+use weir_host::{Host, Task};
+use weir_nbd::Client;
+use weir_sim::Machine::Gateway;
+use weir_sim::{Cluster, Shape};
+use weir_wire::latency::Histogram;
+
+use crate::{MILLISECOND, SECOND};
+
+const QUIET_VOLUMES: usize = 8;
+const QUIET_BLOCKS: u64 = 128;
+const FLOOD_BYTES: u64 = 96 * MIB;
+const MEASURED_FOR: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, Debug)]
+struct Flood {
+    request_bytes: u64,
+    depth: usize,
+    is_sequential: bool,
+    /// For reads and for writes. Fairness that starved the floods would not reach these.
+    least_mb_per_second: [f64; 2],
+}
+
+#[derive(Default)]
+struct Figures {
+    quiet_reads: RefCell<Histogram>,
+    quiet_writes: RefCell<Histogram>,
+    flood_read_bytes: Cell<u64>,
+    flood_written_bytes: Cell<u64>,
+}
+
+fn open_filled(cluster: &Cluster, name: String, bytes: u64) -> Rc<Client> {
+    cluster.create_volume(&name, (bytes / 4096) as u32, Policy::new(3, None).unwrap(), false);
+    let client = cluster
+        .wait("a handshake", Client::connect(&cluster.world.host(), &Gateway(0).nbd_address(), &name))
+        .unwrap();
+    let data = Bytes::from(vec![1; bytes.min(MIB) as usize]);
+    for offset in (0..bytes).step_by(data.len()) {
+        cluster.wait("a write", client.write(offset, data.clone())).unwrap();
+    }
+    Rc::new(client)
+}
+
+async fn use_quietly(host: Host, client: Rc<Client>, figures: Rc<Figures>) {
+    let mut rng = host.rng();
+    loop {
+        host.sleep(rng.random_range(Duration::ZERO..16 * MILLISECOND)).await;
+        let (offset, reads) = (rng.random_range(0..QUIET_BLOCKS) * 4096, rng.random_bool(0.7));
+        let (timer, client, figures) = (host.clone(), client.clone(), figures.clone());
+        host.spawn(async move {
+            let sent = timer.now();
+            match reads {
+                true => drop(client.read(offset, 4096).await.unwrap()),
+                false => client.write(offset, vec![2; 4096].into()).await.unwrap(),
+            }
+            let histogram = if reads { &figures.quiet_reads } else { &figures.quiet_writes };
+            histogram.borrow_mut().record(timer.now() - sent);
+        });
+    }
+}
+
+async fn use_greedily(host: Host, client: Rc<Client>, flood: Flood, writes: bool, figures: Rc<Figures>) {
+    let (data, sent) = (Bytes::from(vec![3; flood.request_bytes as usize]), Cell::new(0));
+    let keep_asking = async |_| loop {
+        let nth = if flood.is_sequential { sent.replace(sent.get() + 1) } else { host.random() };
+        let offset = nth % (FLOOD_BYTES / flood.request_bytes) * flood.request_bytes;
+        match writes {
+            true => client.write(offset, data.clone()).await.unwrap(),
+            false => drop(client.read(offset, flood.request_bytes as u32).await.unwrap()),
+        }
+        let moved = if writes { &figures.flood_written_bytes } else { &figures.flood_read_bytes };
+        moved.update(|bytes| bytes + flood.request_bytes);
+    };
+    join_all((0..flood.depth).map(keep_asking)).await;
+}
+
+/// Two volumes flood with writes, and two with reads.
+fn beside_floods(spindles: u32, flood: Flood) {
+    let shape = Shape {
+        spindles,
+        flash_bytes: 64 * MIB,
+        max_extent_slots: 2048,
+        gateways: 1,
+        map_cache_bytes: 64 * MIB,
+        ..Shape::of_mebibytes(&[1024; 6])
+    };
+    let cluster = Cluster::new(1, shape);
+    let (host, figures) = (cluster.world.host(), Rc::new(Figures::default()));
+    let quiet: Vec<_> = (0..QUIET_VOLUMES)
+        .map(|nth| open_filled(&cluster, format!("quiet{nth}"), QUIET_BLOCKS * 4096))
+        .collect();
+    let greedy: Vec<_> =
+        (0..4).map(|nth| open_filled(&cluster, format!("greedy{nth}"), FLOOD_BYTES)).collect();
+    let mut load: Vec<Task> = quiet
+        .iter()
+        .map(|client| host.spawn_scoped(use_quietly(host.clone(), client.clone(), figures.clone())))
+        .collect();
+    cluster.world.run_for(20 * SECOND);
+    for (nth, client) in greedy.iter().enumerate() {
+        load.push(host.spawn_scoped(use_greedily(
+            host.clone(),
+            client.clone(),
+            flood,
+            nth % 2 == 0,
+            figures.clone(),
+        )));
+    }
+    cluster.world.run_for(SECOND / 2);
+    let Figures { quiet_reads, quiet_writes, flood_read_bytes, flood_written_bytes } = &*figures;
+    drop((quiet_reads.take(), quiet_writes.take(), flood_read_bytes.take(), flood_written_bytes.take()));
+    cluster.world.run_for(MEASURED_FOR);
+
+    let p99_ms = |histogram: &RefCell<Histogram>| histogram.borrow().quantile(0.99).as_secs_f64() * 1e3;
+    let mb_per_second = |bytes: &Cell<u64>| bytes.get() as f64 / MEASURED_FOR.as_secs_f64() / 1e6;
+    let quiet_ms = [quiet_reads, quiet_writes].map(p99_ms);
+    let flood_rates = [flood_read_bytes, flood_written_bytes].map(mb_per_second);
+    let seen = format!(
+        "beside {flood:?}, read and write p99 were {quiet_ms:.1?} ms, and the floods moved {flood_rates:.0?} MB/s"
+    );
+    println!("{seen}");
+    // These floods can saturate every node's flash, and a write may then pass through its queue twice. Without fairness
+    // it takes hundreds of milliseconds.
+    assert!(quiet_ms[0] < 10.0 && quiet_ms[1] < 25.0, "{seen}");
+    assert!(
+        flood_rates[0] > flood.least_mb_per_second[0] && flood_rates[1] > flood.least_mb_per_second[1],
+        "{seen}"
+    );
+}
+
+#[test]
+fn quiet_volumes_stay_quick_beside_large_sequential_floods_that_keep_the_journals_full() {
+    beside_floods(
+        8,
+        Flood { request_bytes: MIB, depth: 32, is_sequential: true, least_mb_per_second: [200.0, 50.0] },
+    );
+}
+
+#[test]
+fn quiet_volumes_stay_quick_beside_random_floods() {
+    beside_floods(
+        2,
+        Flood {
+            request_bytes: 64 << 10,
+            depth: 128,
+            is_sequential: false,
+            least_mb_per_second: [40.0, 25.0],
+        },
+    );
+    beside_floods(
+        2,
+        Flood { request_bytes: 4096, depth: 128, is_sequential: false, least_mb_per_second: [2.0, 20.0] },
+    );
+}
