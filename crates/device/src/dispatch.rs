@@ -206,7 +206,7 @@ impl Dispatcher {
 fn schedulers_for(tier: Tier) -> Vec<Scheduler<Job>> {
     let limits: &[Limits] = match tier {
         Tier::Slow => &[Limits::SLOW],
-        Tier::Flash => &[Limits::FLASH_CLIENTS, Limits::FLASH_CLIENTS, Limits::FLASH_BACKGROUND],
+        Tier::Flash => &[Limits::FLASH; 3],
     };
     limits.iter().copied().map(Scheduler::new).collect()
 }

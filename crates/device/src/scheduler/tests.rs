@@ -191,7 +191,7 @@ fn a_flow_with_a_long_queue_does_not_hold_up_another() {
 
 #[test]
 fn a_sync_serves_all_who_asked_before_it_began_and_nobody_else() {
-    let mut bench = Bench { scheduler: Scheduler::new(Limits::FLASH_CLIENTS), ..Bench::spindle() };
+    let mut bench = Bench { scheduler: Scheduler::new(Limits::FLASH), ..Bench::spindle() };
     bench.push(Op::Sync, Class::Scrub, 0, 0, 1);
     bench.push(Op::Sync, Class::Client, 0, 0, 2);
     bench.issue();

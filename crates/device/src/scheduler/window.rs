@@ -36,13 +36,12 @@ impl Limits {
         min_bytes: SLICE_BYTES,
         grace: Duration::from_millis(20),
     };
-    pub const FLASH_CLIENTS: Self = Self {
+    pub const FLASH: Self = Self {
         target: Duration::from_millis(1),
         min_requests: 64,
         min_bytes: 2 * SLICE_BYTES,
         grace: Duration::from_millis(1),
     };
-    pub const FLASH_BACKGROUND: Self = Self { min_bytes: 2 * SLICE_BYTES, ..Self::FLASH_CLIENTS };
 }
 
 pub struct Window {

@@ -73,6 +73,10 @@ impl OpenExtent {
         if self.closed { 0 } else { self.capacity - self.sent }
     }
 
+    pub fn is_unused(&self) -> bool {
+        self.sent == 0 && !self.closed
+    }
+
     pub fn is_finished(&self) -> bool {
         self.room() == 0 && self.acknowledged == self.sent
     }

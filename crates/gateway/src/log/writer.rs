@@ -39,6 +39,11 @@ const ROOM_FOR_A_CHECKPOINT: u32 = 32;
 /// The copies that owe an answer are probed after this part of the timeout. The probe has the whole timeout, so a
 /// write waits for a frozen node for the two together.
 const PROBED_AFTER: f32 = 0.4;
+/// While most nodes are slow to answer anything, the queue is probably in this gateway's own network, and records that
+/// were sent again would only lengthen it. So an append of which every copy is late is waited for this long.
+const LONGEST_WAIT_IN_OVERLOAD: Duration = Duration::from_secs(3);
+/// A copy that has been waited for this long may well be given up on.
+const OPEN_REPLACEMENT_AFTER: Duration = Duration::from_millis(150);
 const LOOK_AGAIN: Duration = Duration::from_millis(10);
 /// However slow the controller is, no more room is opened in advance than for this long.
 const LONGEST_LEAD: Duration = Duration::from_secs(2);
@@ -340,6 +345,20 @@ impl Writer {
         true
     }
 
+    /// Opens the extent that the log would move to if it gave up on `stragglers`, while it still waits for them. If
+    /// they answer after all, the extent is simply the next.
+    fn open_replacement(&mut self, stragglers: Vec<NodeId>, now: Instant) {
+        let has_room = self.ownership.intake() == Intake::Everything && !self.ownership.cell.space().pressed;
+        let has_spare = self.open_extents.iter().any(OpenExtent::is_unused);
+        if has_room && !has_spare && self.openings.is_empty() && self.refusals == 0 {
+            let waiting = self.log.unacknowledged_slots.get();
+            let most = self.ownership.max_extent_slots();
+            let slots = self.log.rate.borrow().extent_slots(now, most).max(waiting.min(most));
+            self.blamed = stragglers;
+            self.open(Duration::ZERO, Purpose::Writes, slots, waiting);
+        }
+    }
+
     fn open(&mut self, delay: Duration, purpose: Purpose, slots: u32, waiting: u32) {
         let (extents, blamed) = (self.extents.clone(), self.blamed.clone());
         let open = Box::pin(async move { extents.open(purpose, slots, waiting, blamed).await });
@@ -365,18 +384,28 @@ impl Writer {
         }
         let mut culprits = oldest.stragglers();
         culprits.iter().for_each(Node::suspect);
+        let stragglers: Vec<NodeId> = culprits.iter().map(|node| node.id).collect();
+        let is_every_copy_late = stragglers.len() == usize::from(self.ownership.info.policy.copies());
         if rang_for - since < LONGEST_WAIT * doubled {
             let extent = self.open_extents.iter().find(|extent| extent.number == oldest.at.extent());
             culprits.retain(|node| {
                 node.is_stalled(since, &self.ownership.cell.nodes)
                     && extent.is_some_and(|extent| extent.could_avoid(node.id))
             });
+        } else if rang_for - since < LONGEST_WAIT_IN_OVERLOAD * doubled
+            && is_every_copy_late
+            && self.ownership.cell.nodes.are_overloaded()
+        {
+            culprits.retain(|node| node.is_ejected());
         }
         match host.grace_after(rang_for) {
             None if !culprits.is_empty() => self.abandon_appends(queue, &culprits),
             grace => {
                 let again = grace.unwrap_or(host.now() + LOOK_AGAIN);
                 self.timer = Some((again, host.sleep_until(again)));
+                if !is_every_copy_late && rang_for - since >= OPEN_REPLACEMENT_AFTER {
+                    self.open_replacement(stragglers, rang_for);
+                }
             }
         }
         true

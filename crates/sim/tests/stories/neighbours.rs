@@ -117,7 +117,7 @@ fn beside_floods(spindles: u32, flood: Flood) {
     }
     cluster.world.run_for(SECOND / 2);
     let Figures { quiet_reads, quiet_writes, flood_read_bytes, flood_written_bytes } = &*figures;
-    drop((quiet_reads.take(), quiet_writes.take(), flood_read_bytes.take(), flood_written_bytes.take()));
+    _ = (quiet_reads.take(), quiet_writes.take(), flood_read_bytes.take(), flood_written_bytes.take());
     cluster.world.run_for(MEASURED_FOR);
 
     let p99_ms = |histogram: &RefCell<Histogram>| histogram.borrow().quantile(0.99).as_secs_f64() * 1e3;

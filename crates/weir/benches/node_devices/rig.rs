@@ -132,7 +132,7 @@ pub async fn read_anywhere(
     rng: &mut impl Rng,
 ) -> Result<()> {
     let (piece, at) = (rng.random_range(0..pieces), rng.random_range(0..=PIECE_SLOTS - count));
-    let read = Read { piece: PieceId(piece), at, count, class, promotion: None };
+    let read = Read { flow: Default::default(), piece: PieceId(piece), at, count, class, promotion: None };
     let (reply, slots) = link.call_with(&read, Bytes::new()).await.map_err(|error| anyhow!("{error}"))?;
     reply?;
     ensure!(slots.starts_with(&address_of(piece, at)), "slot {at} of piece {piece} is wrong");
