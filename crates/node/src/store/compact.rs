@@ -13,7 +13,7 @@ use super::Store;
 use crate::catalog::{JournalSlot, RESERVE_FROM_APPENDS};
 
 /// Appends share a commit with the slots of one step.
-const MAX_STEP_SLOTS: u32 = 256;
+const MAX_STEP_SLOTS: u32 = 128;
 /// Reading this much that is not needed costs flash about as much as another request.
 const MAX_GAP_BYTES: u64 = 12 << 10;
 const PAUSE_AFTER_SETBACK: Duration = Duration::from_millis(20);
