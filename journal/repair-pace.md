@@ -51,6 +51,9 @@ without its fixed 5 s. The command is `cargo test -p weir-sim under_every_policy
 | 4+1 | 5 s | 1.3 s | 3.0 s | 3.7 s | 3.8 s | 72% |
 | 4+2 | 9 s | 1.4 s | 4.6 s | 5.4 s | 6.6 s | 89% |
 
+A node with one spindle runs four jobs, and a large one only two for each spindle. So the saturated trials were repeated on eight
+nodes of two spindles. They took 2.9, 5.6, 4.9 and 7.9 s, against promised work of 4, 9, 6 and 10 s.
+
 With clients, the first estimate was within a factor of 1.7 of the time taken. Without, it was up to 2.5 times too long, mostly
 from rounding a second up to two. These rebuilds are too short for the pace to rise much, which takes 20 s from floor to full.
 

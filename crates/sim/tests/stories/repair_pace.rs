@@ -23,6 +23,7 @@ const SLACK: Duration = Duration::from_secs(5);
 struct Trial {
     policy: Policy,
     nodes: usize,
+    spindles: u32,
     user_mib: u32,
     /// Each reads at random from the whole volume, which is far larger than flash, and pauses between reads.
     readers: usize,
@@ -57,6 +58,7 @@ impl Trial {
     fn run(self) -> Figures {
         let data_pieces = self.policy.stripe().map_or(1, |stripe| stripe.data() as u32);
         let shape = Shape {
+            spindles: self.spindles,
             flash_bytes: 32 * MIB,
             max_extent_slots: MAX_CALL_SLOTS * data_pieces,
             encode_after: SECOND,
@@ -130,7 +132,8 @@ fn policies() -> [Policy; 4] {
 #[test]
 fn saturated_spindles_leave_repair_its_bound_and_clients_nearly_half() {
     for policy in [policies()[0], policies()[3]] {
-        let figures = Trial { policy, nodes: 7, user_mib: 384, readers: 48, pause: Duration::ZERO }.run();
+        let figures =
+            Trial { policy, nodes: 7, spindles: 1, user_mib: 384, readers: 48, pause: Duration::ZERO }.run();
         let [before, during] = figures.reads_per_second;
         assert!(figures.took + SLACK <= figures.bound && during > 0.45 * before, "{policy}: {figures:?}");
     }
@@ -142,12 +145,24 @@ fn saturated_spindles_leave_repair_its_bound_and_clients_nearly_half() {
 fn under_every_policy_and_load() {
     for policy in policies() {
         for (readers, pause) in [(0, 0), (10, 100), (10, 10), (100, 0)] {
-            let trial = Trial { policy, nodes: 10, user_mib: 1536, readers, pause: pause * MILLISECOND };
+            let trial =
+                Trial { policy, nodes: 10, spindles: 1, user_mib: 1536, readers, pause: pause * MILLISECOND };
             let Figures { took, bound, estimate, reads_per_second, mean_read } = trial.run();
             println!(
                 "{policy}, {readers} readers pausing {pause} ms: took {took:.1?}, bound {bound:?}, estimate \
                  {estimate:?}, reads a second {reads_per_second:.0?}, mean {mean_read:.1?}"
             );
         }
+    }
+}
+
+/// A node with one spindle runs four jobs. These run two for each spindle, as large nodes do.
+#[test]
+#[ignore = "a measurement"]
+fn with_as_few_jobs_for_each_spindle_as_a_large_node_runs() {
+    for policy in policies() {
+        let trial =
+            Trial { policy, nodes: 8, spindles: 2, user_mib: 2048, readers: 160, pause: Duration::ZERO };
+        println!("{policy}: {:.1?}", trial.run());
     }
 }
