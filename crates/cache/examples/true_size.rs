@@ -13,7 +13,7 @@ use clap::Parser;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use weir_cache::volume::{GRANULE_BLOCKS, Locality, ReadCounts, promotion_for};
-use weir_cache::{Cache, Reserved, SAVED_PAGE_BYTES, SavedPosition};
+use weir_cache::{Cache, Reserved, SAVED_PAGE_BYTES, SavedPosition, Wanted};
 use weir_core::slot::{SLOT_BYTES, bytes_of};
 use weir_core::{Heat, PieceId, Promotion, VolumeId};
 use weir_host::Instant;
@@ -131,7 +131,8 @@ fn main() -> anyhow::Result<()> {
             if cache.read(piece, at..at + 1, &alone).is_empty() {
                 let slot_of = |other: u64| at.checked_add_signed((other as i64 - block as i64) as i32);
                 let promotion = promotion_for(alone, block..block + 1, at, locality.prefetch(), slot_of);
-                let reserved = cache.promote(piece, at..at + 1, &promotion, 0..u32::MAX);
+                let reserved =
+                    cache.promote(piece, &Wanted::new(&(at..at + 1), &promotion, &(0..u32::MAX)), alone.heat);
                 misses += 1.0;
                 promotions += f64::from(!reserved.is_empty());
                 fill(&mut cache, reserved);

@@ -1,8 +1,4 @@
-//! What a node admits to flash, and what it evicts for that.
-//!
-//! Free room is given to anyone. After that, newcomers that the [probes](crate::probes) favour evict the coldest
-//! runs. Otherwise a miss must be more than twice as hot as its victim, and slots that nobody has read may only
-//! replace others like them. That is what keeps a working set larger than flash from churning.
+//! A node's cache: its index, and the evidence by which it [admits](crate::admission) and evicts.
 //!
 //! The cache may be wrong about what an address holds. That costs a read from a spindle, and nothing else.
 
@@ -11,8 +7,9 @@ use std::ops::Range;
 use rand::rngs::SmallRng;
 use weir_core::{Heat, PieceId, Promotion};
 
+use crate::admission::{Newcomer, Rules};
 use crate::index::{Index, Runs};
-use crate::priority::{self, Clock, LOWEST_LEVEL, Level, Priority, TICKS_PER_HALF_LIFE};
+use crate::priority::{self, Clock, LOWEST_LEVEL, Priority};
 use crate::probes::{Probes, VICTIM_PROBES_PER_TICK};
 use crate::promotion::{Ranges, Wanted};
 use crate::run::{MAX_RUN_SLOTS, Origin, Run};
@@ -31,10 +28,6 @@ const SLOTS_PER_RESERVED_SLOT: u32 = 32;
 /// is what predicts its future. Otherwise it is how often, and that takes a long memory.
 const SHORT_HALF_LIFE: f64 = 1.0 / 3.0;
 const LONG_HALF_LIFE: f64 = 4.0;
-/// A write is worth half a read, and a prefetch a quarter. Each is worth a quarter of that when it is out of favour.
-const WRITTEN_LEVEL: Level = -TICKS_PER_HALF_LIFE;
-const PREFETCHED_LEVEL: Level = -2 * TICKS_PER_HALF_LIFE;
-const OUT_OF_FAVOUR: Level = -2 * TICKS_PER_HALF_LIFE;
 
 /// Runs that have room but are not written yet. Each must be passed to [`Cache::filled`].
 pub type Reserved = Runs;
@@ -49,17 +42,6 @@ pub struct Cache {
     probes: Probes,
     victims: Victims,
     filling_slots: u32,
-}
-
-#[derive(Clone, Copy)]
-enum Newcomer {
-    /// A client's read has missed it.
-    Missed(Heat),
-    /// It was being read before it was rewritten, moved or lost.
-    Carried(Heat),
-    Unread(Origin),
-    /// It is part of a large write.
-    Bulk,
 }
 
 impl Cache {
@@ -111,44 +93,27 @@ impl Cache {
         })
     }
 
-    /// Decides what a read that has missed brings to flash. Only the `available` slots of the piece can be had.
-    pub fn promote(
-        &mut self,
-        piece: PieceId,
-        read: Range<u32>,
-        promotion: &Promotion,
-        available: Range<u32>,
-    ) -> Reserved {
-        let Wanted { granules, prefetched } = Wanted::new(&read, promotion, &available);
-        let mut reserved = self.admit(piece, &granules, Newcomer::Missed(promotion.heat));
-        if !prefetched.is_empty() {
-            reserved.extend(self.admit(piece, &prefetched, Newcomer::Unread(Origin::Prefetched)));
+    /// Decides what a read that has missed brings to flash.
+    pub fn promote(&mut self, piece: PieceId, wanted: &Wanted, heat: Heat) -> Reserved {
+        let mut reserved = self.admit(piece, &wanted.granules, Newcomer::Missed(heat));
+        if !wanted.prefetched.is_empty() {
+            reserved.extend(self.admit(piece, &wanted.prefetched, Newcomer::Prefetched));
             reserved.sort_unstable_by_key(|run| run.first);
         }
         reserved
     }
 
-    /// Like [`Cache::promote`], for a read that nobody waits for. The slots were hot on another node, or before they
-    /// were rewritten, so they need only be hotter than what they evict.
-    pub fn rewarm(
-        &mut self,
-        piece: PieceId,
-        read: Range<u32>,
-        promotion: &Promotion,
-        available: Range<u32>,
-    ) -> Reserved {
-        self.admit(
-            piece,
-            &Wanted::new(&read, promotion, &available).granules,
-            Newcomer::Carried(promotion.heat),
-        )
+    /// Decides what to keep of slots that were hot on another node, or before they were rewritten. They need only be
+    /// hotter than what they evict.
+    pub fn rewarm(&mut self, piece: PieceId, wanted: &Wanted, heat: Heat) -> Reserved {
+        self.admit(piece, &wanted.granules, Newcomer::Carried(heat))
     }
 
     /// Decides which to prefetch of the slot `first` and those `after` it, which are given as in a [`Promotion`].
     pub fn prefetch(&mut self, piece: PieceId, first: u32, after: u128, available: Range<u32>) -> Reserved {
         let neighbours = Promotion { after, granule_reach: (0, u8::MAX), ..Promotion::default() };
         let wanted = Wanted::new(&(first..first + 1), &neighbours, &available).granules;
-        self.admit(piece, &wanted, Newcomer::Unread(Origin::Prefetched))
+        self.admit(piece, &wanted, Newcomer::Prefetched)
     }
 
     /// Decides which newly written slots to keep. There is a `heat` for each, from index `first` on.
@@ -157,13 +122,9 @@ impl Cache {
         for alike in heat.chunk_by(|one, other| one == other) {
             let slots = next..next + alike.len() as u32;
             next = slots.end;
-            let newcomer = match alike[0] {
-                Heat::COLD => continue,
-                Heat::BULK => Newcomer::Bulk,
-                Heat::UNREAD => Newcomer::Unread(Origin::Written),
-                heat => Newcomer::Carried(heat),
-            };
-            reserved.extend(self.admit(piece, &[slots], newcomer));
+            if let Some(newcomer) = Newcomer::written_with(alike[0]) {
+                reserved.extend(self.admit(piece, &[slots], newcomer));
+            }
         }
         reserved
     }
@@ -231,41 +192,39 @@ impl Cache {
 
     /// Reserves room for as much of `wanted` as is not here yet and deserves it.
     fn admit(&mut self, piece: PieceId, wanted: &[Range<u32>], newcomer: Newcomer) -> Reserved {
-        let (mut reserved, missing) = (Reserved::new(), self.missing(piece, wanted));
         if self.is_restoring {
-            return reserved;
+            return Reserved::new();
         }
-        let (origin, level) = newcomer.origin_and_level();
-        let is_probed = !matches!(newcomer, Newcomer::Carried(_) | Newcomer::Bulk);
-        for range in missing.iter().filter(|_| is_probed) {
-            self.probes.note_newcomers(piece, range.clone(), origin);
+        let (missing, origin) = (self.missing(piece, wanted), newcomer.origin());
+        let reserved = self.reserve(piece, &missing, newcomer);
+        if newcomer.is_probed() {
+            missing.iter().for_each(|range| self.probes.note_newcomers(piece, range.clone(), origin));
+            // A miss counts even if it is refused, or nothing would age while the cache is refusing all.
+            let slots = match newcomer {
+                Newcomer::Missed(_) => missing.iter().map(|range| range.end - range.start).sum(),
+                _ => reserved.iter().map(|run| run.slots).sum(),
+            };
+            self.pass_time(slots, origin);
         }
-        'ranges: for Range { start: mut first, end } in missing.clone() {
+        reserved
+    }
+
+    /// Stops at the first run for which there is no room.
+    fn reserve(&mut self, piece: PieceId, missing: &[Range<u32>], newcomer: Newcomer) -> Reserved {
+        let (origin, priority) = (newcomer.origin(), Priority::new(newcomer.level(), self.clock.now));
+        let mut reserved = Reserved::new();
+        for &Range { start: mut first, end } in missing {
             while first < end {
                 let slots = (end - first).min(MAX_RUN_SLOTS);
                 if !self.make_room(slots, newcomer) {
-                    break 'ranges;
+                    return reserved;
                 }
-                let priority = Priority::new(level, self.clock.now);
-                let run = self.index.place(Run {
-                    piece,
-                    first,
-                    address: 0,
-                    slots,
-                    is_filling: true,
-                    origin,
-                    priority,
-                });
+                let like = Run { piece, first, address: 0, slots, is_filling: true, origin, priority };
+                let run = self.index.place(like);
                 self.filling_slots += run.slots;
                 first = run.end();
                 reserved.push(run);
             }
-        }
-        if is_probed {
-            let offered: u32 = missing.iter().map(|range| range.end - range.start).sum();
-            let admitted: u32 = reserved.iter().map(|run| run.slots).sum();
-            // A miss counts even if it is refused, or nothing would age while the cache is refusing all.
-            self.pass_time(if origin == Origin::Read { offered } else { admitted }, origin);
         }
         reserved
     }
@@ -285,41 +244,20 @@ impl Cache {
     }
 
     fn make_room(&mut self, slots: u32, newcomer: Newcomer) -> bool {
-        let (origin, level) = newcomer.origin_and_level();
-        let max_filling_slots =
-            if origin == Origin::Read { MAX_FILLING_SLOTS } else { MAX_FILLING_SLOTS_FOR_UNREAD };
-        if self.filling_slots + slots > max_filling_slots {
+        let is_read = newcomer.origin() == Origin::Read;
+        if self.filling_slots + slots > if is_read { MAX_FILLING_SLOTS } else { MAX_FILLING_SLOTS_FOR_UNREAD }
+        {
             return false;
         }
-        let is_bulk = matches!(newcomer, Newcomer::Bulk);
-        let is_favoured = self.probes.favours(origin) && !is_bulk;
-        let is_unwelcome = origin != Origin::Read && !is_favoured;
-        let needed = if is_unwelcome { slots + self.slots / SLOTS_PER_RESERVED_SLOT } else { slots };
-        if is_bulk {
-            return self.index.room() >= needed;
-        }
-        let (probes, now, mut evicted) = (&self.probes, self.clock.now, 0);
-        let is_unwanted = |run: &Run| run.origin != Origin::Read && !probes.favours(run.origin);
-        let level_of = |run: &Run| run.priority.level(now) + if is_unwanted(run) { OUT_OF_FAVOUR } else { 0 };
-        while self.index.room() < if evicted >= slots { slots } else { needed } {
-            let Some(victim) = self.victims.next(&self.index, level_of) else { return false };
-            let may_evict = match newcomer {
-                Newcomer::Carried(_) => level > level_of(&victim),
-                _ if is_favoured => true,
-                Newcomer::Missed(heat) => {
-                    let reads = f32::from(heat.reads());
-                    is_unwanted(&victim)
-                        || level_of(&victim) <= LOWEST_LEVEL
-                        || reads > 2.0 * priority::reads_at(level_of(&victim)) + 2.0
-                }
-                Newcomer::Unread(_) | Newcomer::Bulk => {
-                    victim.origin != Origin::Read
-                        && victim.priority.level(now) < level - TICKS_PER_HALF_LIFE / 2
-                }
-            };
-            if !may_evict {
+        let rules = Rules { probes: &self.probes, now: self.clock.now };
+        let spared = if rules.leaves_room(newcomer) { self.slots / SLOTS_PER_RESERVED_SLOT } else { 0 };
+        let mut evicted = 0;
+        // Room that the newcomer has made for itself need not be spared.
+        while self.index.room() < slots + if evicted < slots { spared } else { 0 } {
+            let victim = self.victims.next(&self.index, |run| rules.level_of(run));
+            let Some(victim) = victim.filter(|victim| rules.may_evict(newcomer, victim)) else {
                 return false;
-            }
+            };
             self.index.remove(victim.piece, victim.indices());
             evicted += victim.slots;
         }
@@ -340,19 +278,6 @@ impl Cache {
             }
             self.probes.tick();
             self.victims.forget_sample();
-        }
-    }
-}
-
-impl Newcomer {
-    fn origin_and_level(self) -> (Origin, Level) {
-        match self {
-            Newcomer::Missed(heat) | Newcomer::Carried(heat) => {
-                (Origin::Read, priority::level_of(f32::from(heat.reads())))
-            }
-            Newcomer::Unread(Origin::Prefetched) => (Origin::Prefetched, PREFETCHED_LEVEL),
-            Newcomer::Bulk => (Origin::Written, WRITTEN_LEVEL),
-            Newcomer::Unread(origin) => (origin, WRITTEN_LEVEL),
         }
     }
 }

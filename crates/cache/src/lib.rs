@@ -2,7 +2,8 @@
 //!
 //! | Module | Holds |
 //! |---|---|
-//! | `cache` | A node's [`Cache`]: what it admits, and what it evicts for that |
+//! | `cache` | A node's [`Cache`]: lookups, promotions and invalidations |
+//! | `admission`, `victims` | Which newcomers may evict, and what |
 //! | `priority` | The one number that combines how often and how lately a run was read |
 //! | `probes` | The measurement of whether newcomers are read more than what they would evict |
 //! | `index`, `run`, `saved` | Where each cached slot is, in memory and in the pages that survive a restart |
@@ -10,6 +11,7 @@
 //!
 //! `examples/model` runs all of it on traces and on synthetic loads, beside other policies.
 
+mod admission;
 mod cache;
 mod index;
 mod priority;
@@ -24,5 +26,6 @@ pub mod volume;
 
 pub use cache::{Cache, Reserved};
 pub use index::Runs;
+pub use promotion::Wanted;
 pub use run::{MAX_RUN_SLOTS, Run};
 pub use saved::{SAVED_PAGE_BYTES, SavedPosition};

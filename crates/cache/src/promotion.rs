@@ -10,8 +10,8 @@ pub type Ranges = SmallVec<[Range<u32>; 4]>;
 /// The slots that a read would bring to flash, in order.
 pub struct Wanted {
     /// Those that are read, and the rest of their granules.
-    pub granules: Ranges,
-    pub prefetched: Ranges,
+    pub(crate) granules: Ranges,
+    pub(crate) prefetched: Ranges,
 }
 
 impl Wanted {

@@ -11,7 +11,7 @@ use crate::index::Index;
 use crate::priority::Priority;
 use crate::run::{Key, Origin, WINDOW_SLOTS};
 use crate::volume::{Locality, ReadCounts};
-use crate::{Cache, Reserved, Run, SAVED_PAGE_BYTES, SavedPosition};
+use crate::{Cache, Reserved, Run, SAVED_PAGE_BYTES, SavedPosition, Wanted};
 
 const GRANULE: u32 = 8;
 const PIECE: PieceId = PieceId(1);
@@ -43,7 +43,7 @@ fn read(cache: &mut Cache, piece: PieceId, granule: u32) -> (bool, bool) {
     if !cache.read(piece, slots.clone(), &promotion).is_empty() {
         return (true, false);
     }
-    let reserved = cache.promote(piece, slots, &promotion, 0..u32::MAX);
+    let reserved = cache.promote(piece, &Wanted::new(&slots, &promotion, &slots), promotion.heat);
     (false, fill(cache, reserved))
 }
 

@@ -11,7 +11,7 @@ use rand::{Rng, SeedableRng};
 use weir_cache::volume::{
     Counted, Locality, ReadCounts, Sweeps, heat_to_write, is_bulk, prefetches_for, promotion_for,
 };
-use weir_cache::{Cache, Reserved};
+use weir_cache::{Cache, Reserved, Wanted};
 use weir_core::{Heat, PieceId, Promotion, VolumeId};
 use weir_host::Instant;
 
@@ -288,8 +288,13 @@ impl Cluster {
             let cached: u32 = found.iter().map(|run| run.within(slots.clone()).slots).sum();
             let on_spindle = slots.start..slots.end.min(destaged);
             if cached < on_spindle.len() as u32 {
-                let reserved =
-                    promotion.map(|promotion| cache.promote(piece, on_spindle, &promotion, 0..destaged));
+                let reserved = promotion.map(|promotion| {
+                    cache.promote(
+                        piece,
+                        &Wanted::new(&on_spindle, &promotion, &(0..destaged)),
+                        promotion.heat,
+                    )
+                });
                 let reserved = reserved.unwrap_or_default();
                 let size = slots.end - reserved.first().map_or(slots.start, |run| run.first.min(slots.start));
                 match accesses.iter_mut().find(|(other, _)| *other == piece) {

@@ -10,7 +10,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use weir_cache::{Reserved, Runs};
+use weir_cache::{Reserved, Runs, Wanted};
 use weir_core::slot::{self, MAX_EXTENT_SLOTS};
 use weir_device::Priority;
 use weir_host::Host;
@@ -153,10 +153,11 @@ impl Reader<'_> {
         if !needs_spindle {
             return;
         }
+        let wanted = Wanted::new(&slots_of(read), &promotion, &(0..destaged));
         let mut cache = shard.cache.borrow_mut();
         let reserved = match read.class {
-            Class::Client => cache.promote(read.piece, slots_of(read), &promotion, 0..destaged),
-            _ => cache.rewarm(read.piece, slots_of(read), &promotion, 0..destaged),
+            Class::Client => cache.promote(read.piece, &wanted, promotion.heat),
+            _ => cache.rewarm(read.piece, &wanted, promotion.heat),
         };
         self.cache.count_promotion(&reserved);
         let needed_end = reserved

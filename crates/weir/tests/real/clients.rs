@@ -80,6 +80,15 @@ fn an_image_converted_onto_a_used_volume_compares_equal_through_either_gateway()
     }
 }
 
+/// Each request begins in the block in which the last one ended, as on a disk whose partition starts at sector 63.
+#[test]
+fn a_sweep_that_is_not_aligned_reads_what_was_written() {
+    let request = |verb, nth: u64| format!("{verb} -P {} {} 64k", nth + 1, 63 * 512 + (nth << 16));
+    let commands: Vec<_> =
+        ["write", "read"].iter().flat_map(|verb| (0..100).map(move |nth| request(verb, nth))).collect();
+    Setting::new("--size 8MiB --copies 2").qemu_io(&commands.iter().map(String::as_str).collect::<Vec<_>>());
+}
+
 #[test]
 fn writes_and_zeros_at_odd_offsets_leave_their_neighbours_alone() {
     Setting::new("--size 8MiB --copies 2").qemu_io(&[

@@ -1,0 +1,105 @@
+//! Which newcomers may evict which runs.
+//!
+//! Free room is given to anyone. After that, newcomers that the [probes](crate::probes) favour evict the coldest
+//! runs. Otherwise a miss must be more than twice as hot as its victim, and slots that nobody has read may only
+//! replace others like them. That is what keeps a working set larger than flash from churning.
+
+use weir_core::Heat;
+
+use crate::priority::{self, LOWEST_LEVEL, Level, TICKS_PER_HALF_LIFE, Tick};
+use crate::probes::Probes;
+use crate::run::{Origin, Run};
+
+/// A write is worth half a read, and a prefetch a quarter. Each is worth a quarter of that when it is out of favour.
+const WRITTEN_LEVEL: Level = -TICKS_PER_HALF_LIFE;
+const PREFETCHED_LEVEL: Level = -2 * TICKS_PER_HALF_LIFE;
+const OUT_OF_FAVOUR: Level = -2 * TICKS_PER_HALF_LIFE;
+
+/// Why slots are offered to the cache.
+#[derive(Clone, Copy)]
+pub enum Newcomer {
+    /// A client's read has missed them.
+    Missed(Heat),
+    /// They were being read before they were rewritten, moved or lost.
+    Carried(Heat),
+    Written,
+    Prefetched,
+    /// They are part of a large write.
+    Bulk,
+}
+
+impl Newcomer {
+    /// What newly written slots are, if they have any claim to flash.
+    pub fn written_with(heat: Heat) -> Option<Self> {
+        match heat {
+            Heat::COLD => None,
+            Heat::BULK => Some(Self::Bulk),
+            Heat::UNREAD => Some(Self::Written),
+            heat => Some(Self::Carried(heat)),
+        }
+    }
+
+    pub fn origin(self) -> Origin {
+        match self {
+            Self::Missed(_) | Self::Carried(_) => Origin::Read,
+            Self::Written | Self::Bulk => Origin::Written,
+            Self::Prefetched => Origin::Prefetched,
+        }
+    }
+
+    pub fn level(self) -> Level {
+        match self {
+            Self::Missed(heat) | Self::Carried(heat) => priority::level_of(heat.reads().into()),
+            Self::Written | Self::Bulk => WRITTEN_LEVEL,
+            Self::Prefetched => PREFETCHED_LEVEL,
+        }
+    }
+
+    /// Whether its admission depends on the probes, which must then watch it.
+    pub fn is_probed(self) -> bool {
+        matches!(self, Self::Missed(_) | Self::Written | Self::Prefetched)
+    }
+}
+
+/// The rules as they stand at one moment.
+#[derive(Clone, Copy)]
+pub struct Rules<'a> {
+    pub probes: &'a Probes,
+    pub now: Tick,
+}
+
+impl Rules<'_> {
+    /// The run with the lowest is evicted first.
+    pub fn level_of(self, run: &Run) -> Level {
+        run.priority.level(self.now) + if self.is_unwanted(run.origin) { OUT_OF_FAVOUR } else { 0 }
+    }
+
+    /// Whether the newcomer must leave some free room for better ones.
+    pub fn leaves_room(self, newcomer: Newcomer) -> bool {
+        matches!(newcomer, Newcomer::Bulk) || self.is_unwanted(newcomer.origin())
+    }
+
+    pub fn may_evict(self, newcomer: Newcomer, victim: &Run) -> bool {
+        let victim_level = self.level_of(victim);
+        match newcomer {
+            Newcomer::Bulk => false,
+            Newcomer::Carried(_) => newcomer.level() > victim_level,
+            _ if self.probes.favours(newcomer.origin()) => true,
+            Newcomer::Missed(heat) => {
+                self.is_unwanted(victim.origin)
+                    || victim_level <= LOWEST_LEVEL
+                    || f32::from(heat.reads()) > 2.0 * priority::reads_at(victim_level) + 2.0
+            }
+            // The victim must be older, or a few unread runs would replace each other for ever.
+            Newcomer::Written | Newcomer::Prefetched => {
+                victim.origin != Origin::Read
+                    && victim.priority.level(self.now) < newcomer.level() - TICKS_PER_HALF_LIFE / 2
+            }
+        }
+    }
+
+    /// Whether slots of this origin have not been read, and such slots are out of favour.
+    fn is_unwanted(self, origin: Origin) -> bool {
+        origin != Origin::Read && !self.probes.favours(origin)
+    }
+}
