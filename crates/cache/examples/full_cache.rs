@@ -1,6 +1,6 @@
 //! The cache of a 48 TB node, with 2.4 TB of flash, under a working set of 1.3 times that.
 //!
-//! `cargo run --release -p weir-cache --example true_size -- --skew 0.99`
+//! `cargo run --release -p weir-cache --example full_cache -- --skew 0.99`
 //!
 //! A real node takes weeks to settle, so this takes two short cuts. The cache starts with what an LRU cache would
 //! hold. And the hottest tenth of it, which always hits, is read no more often than the rank just after it, with the
