@@ -29,6 +29,14 @@ const CLIENT_READS: usize = 0;
 const CLIENT_WRITES: usize = 1;
 const BACKGROUND: usize = 2;
 
+/// Submitting takes processor time for each request and each byte. After about 150 µs of it, the thread looks at its
+/// sockets, so that a destage of a thousand slots does not hold up a client's read.
+const MAX_COST_PER_TURN: u64 = 512 << 10;
+const REQUEST_COST_BYTES: u64 = 8 << 10;
+
+/// A slice with its lane and its result.
+type Completed = (usize, Slice, io::Result<BytesMut>);
+
 /// Totals since the device was opened.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct DeviceStats {
@@ -131,13 +139,22 @@ impl Dispatcher {
                 self.stats.update(|stats| DeviceStats { busy: stats.busy + (now - last_turn), ..stats });
             }
             last_turn = now;
+            let mut cost = 0;
             loop {
                 while let Poll::Ready(Some((lane, slice, result))) = in_flight.poll_next_unpin(cx) {
                     self.complete(lane, &slice, result, now);
                 }
                 let before = in_flight.len();
-                in_flight.extend(std::iter::from_fn(|| self.issue(now)));
+                while cost < MAX_COST_PER_TURN
+                    && let Some((bytes, request)) = self.issue(now)
+                {
+                    cost += REQUEST_COST_BYTES + bytes;
+                    in_flight.push(request);
+                }
                 if in_flight.len() == before {
+                    if cost >= MAX_COST_PER_TURN {
+                        self.host.yield_to_io(cx.waker());
+                    }
                     return Poll::Pending;
                 }
             }
@@ -145,10 +162,8 @@ impl Dispatcher {
         .await
     }
 
-    fn issue(
-        &self,
-        now: Instant,
-    ) -> Option<impl Future<Output = (usize, Slice, io::Result<BytesMut>)> + use<>> {
+    /// Returns the size of the request, and its completion.
+    fn issue(&self, now: Instant) -> Option<(u64, impl Future<Output = Completed> + use<>)> {
         let (target, mut schedulers) = (self.target.borrow(), self.schedulers.borrow_mut());
         let target = target.as_ref()?;
         let (lane, (slice, job)) = schedulers
@@ -167,7 +182,7 @@ impl Dispatcher {
             Op::Discard => no_data(target.discard(offset, bytes)),
         };
         self.in_flight.update(|count| count + 1);
-        Some(completion.map(move |result| (lane, slice, result)))
+        Some((slice.transferred_bytes(), completion.map(move |result| (lane, slice, result))))
     }
 
     fn complete(&self, lane: usize, slice: &Slice, result: io::Result<BytesMut>, now: Instant) {

@@ -67,6 +67,11 @@ pub trait Platform: net::Network {
     /// Says that a message is expected by then, and is worth polling for.
     fn stay_awake_until(&self, _until: Instant) {}
 
+    /// Wakes a task that has more to do, but only once the messages and timers that are waiting have been seen to.
+    fn yield_to_io(&self, task: &Waker) {
+        task.wake_by_ref();
+    }
+
     /// Does `work`, which only computes, on another thread if there is one.
     fn offload(&self, work: Box<dyn FnOnce() + Send>) {
         work();

@@ -92,8 +92,7 @@ impl EventLoop {
     /// Follows the turn that `began` then, and returns when the next begins.
     fn find_work(&self, began: Instant) -> Instant {
         let now = clock::now();
-        let is_idle =
-            !wake::any_ready() && !self.poller.has_yielded_readers() && now >= self.awake_until.get();
+        let is_idle = !wake::any_ready() && !self.poller.has_yielded_tasks() && now >= self.awake_until.get();
         let pause = self.coalescer.borrow_mut().end_turn(began, now, self.clock.earliest());
         if let Some(pause) = pause.filter(|_| is_idle) {
             clock::sleep(pause);

@@ -73,6 +73,10 @@ impl Platform for Linux {
         self.events.awake_until.set(until);
     }
 
+    fn yield_to_io(&self, task: &Waker) {
+        self.events.poller.wake_after_look(task);
+    }
+
     fn offload(&self, work: Box<dyn FnOnce() + Send>) {
         drop(tokio::task::spawn_blocking(work));
     }

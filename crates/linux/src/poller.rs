@@ -23,7 +23,7 @@ pub struct Poller {
     epoll: OwnedFd,
     events: RefCell<Vec<Event>>,
     sockets: RefCell<Slab<Readiness>>,
-    /// Readers that have made way for the others.
+    /// Tasks that have made way for the others.
     yielded: RefCell<Vec<Waker>>,
 }
 
@@ -54,7 +54,12 @@ impl Poller {
         Ok(watched)
     }
 
-    pub fn has_yielded_readers(&self) -> bool {
+    /// Unlike a plain wake, this puts the task behind the next look at the sockets.
+    pub fn wake_after_look(&self, task: &Waker) {
+        self.yielded.borrow_mut().push(task.clone());
+    }
+
+    pub fn has_yielded_tasks(&self) -> bool {
         !self.yielded.borrow().is_empty()
     }
 
@@ -126,9 +131,8 @@ impl Watched {
         socket.has_input = socket.has_ended;
     }
 
-    /// Unlike a plain wake, this puts the task behind the next look at the sockets.
     pub fn yield_to_others(&self, cx: &Context<'_>) {
-        self.poller.yielded.borrow_mut().push(cx.waker().clone());
+        self.poller.wake_after_look(cx.waker());
     }
 
     pub fn poll_room(&self, cx: &Context<'_>) -> Poll<io::Result<()>> {

@@ -84,6 +84,10 @@ impl Platform for Secured {
         self.plain.stay_awake_until(until);
     }
 
+    fn yield_to_io(&self, task: &Waker) {
+        self.plain.yield_to_io(task);
+    }
+
     fn offload(&self, work: Box<dyn FnOnce() + Send>) {
         self.plain.offload(work);
     }

@@ -11,6 +11,7 @@ use smallvec::SmallVec;
 use weir_core::PieceId;
 use weir_core::slot::{self, MAX_EXTENT_SLOTS, SLOT_BYTES, bytes_of};
 use weir_device::{PAGE_BYTES, Priority, Tier};
+use weir_host::Host;
 use weir_wire::node::{Class, MAX_CALL_SLOTS, NodeError};
 
 use super::Store;
@@ -72,7 +73,7 @@ impl Store {
         let (mut last_mismatch, mut has_failed) = (None, false);
         loop {
             let plan = self.plan(piece, wanted.clone())?;
-            let mut slots = match read_parts(&plan, who).await {
+            let mut slots = match read_parts(&self.host, &plan, who).await {
                 Ok(slots) => slots,
                 Err(_) if std::mem::replace(&mut has_failed, true) => return Err(NodeError::DiskFailed),
                 Err(error) => {
@@ -162,7 +163,7 @@ fn place_of(plan: &Plan, mut position: usize) -> (Option<&Rc<Disk>>, u64) {
     unreachable!("the position is within the read")
 }
 
-async fn read_parts(plan: &Plan, who: Priority) -> io::Result<BytesMut> {
+async fn read_parts(host: &Host, plan: &Plan, who: Priority) -> io::Result<BytesMut> {
     let read = async |part: &Part| match &part.disk {
         Some(disk) => disk.for_reading()?.read(who, part.offset, part.bytes).await,
         None => Ok(BytesMut::zeroed(part.bytes)),
@@ -170,9 +171,12 @@ async fn read_parts(plan: &Plan, who: Priority) -> io::Result<BytesMut> {
     if let [only] = &plan[..] {
         return read(only).await;
     }
+    let parts = join_all(plan.iter().map(read)).await.into_iter().collect::<io::Result<Vec<_>>>()?;
     let mut all = BytesMut::with_capacity(plan.iter().map(|part| part.bytes).sum());
-    for bytes in join_all(plan.iter().map(read)).await {
-        all.put_slice(&bytes?);
-    }
-    Ok(all)
+    let concatenated = host.offload_if_large(all.capacity(), move || {
+        parts.iter().for_each(|part| all.put_slice(part));
+        (all, parts)
+    });
+    // The parts come back, because memory is cheapest to free on the thread that allocated it.
+    Ok(concatenated.await.0)
 }
