@@ -18,7 +18,7 @@ const LONGEST_PERIOD: Duration = Duration::from_micros(400);
 const PERIOD_PER_OVERRUN: u32 = 2;
 /// Sleeping for less than this costs more than it saves.
 const SHORTEST_PAUSE: Duration = Duration::from_micros(30);
-const MANY_STREAMS: usize = 32;
+const MANY_STREAMS: usize = 12;
 const BETWEEN_DECISIONS: Duration = Duration::from_millis(10);
 /// A loop becomes saturated when it works more than the first share of its time, and recovers below the second.
 const SATURATED_ABOVE: f32 = 0.8;

@@ -14,9 +14,9 @@ use super::ShardId;
 use crate::shard::Load;
 
 /// Above this share of a core, requests begin to queue for the thread. It must be seen in two reviews in a row.
-const OVERLOADED: f32 = 0.7;
+const OVERLOADED: f32 = 0.8;
 /// An overloaded shard shares with another if both would then be below this. Otherwise a new one is started.
-const COMFORTABLE: f32 = 0.55;
+const COMFORTABLE: f32 = 0.65;
 /// Shards whose loads differ by less are as good as equal.
 const LEAST_DIFFERENCE: f32 = 0.15;
 /// A shard is stopped once the others could have carried everything at this load, for this long.
@@ -65,18 +65,25 @@ impl Balancer {
 
         let (mut steps, mut shards) = (Vec::new(), loads.len());
         let mut receivers = by_load.iter().filter(|(_, load)| load.busy <= OVERLOADED).peekable();
-        for (_, giver) in
+        for (from, giver) in
             by_load.iter().rev().filter(|(id, load)| load.busy > OVERLOADED && before.contains(id))
         {
             let may_add = shards < *self.threads.end();
             let receiver =
                 receivers.peek().filter(|(_, load)| !may_add || giver.busy + load.busy <= 2.0 * COMFORTABLE);
-            let (to, its_busy) = match receiver {
-                Some((id, load)) => (Some(**id), load.busy),
-                None if may_add => (None, 0.0),
+            let (to, taker) = match receiver {
+                Some((id, load)) => (Some(**id), Some(*load)),
+                None if may_add => (None, None),
                 None => break,
             };
-            let volumes = self.pick(now, giver, giver.busy - its_busy);
+            let difference = giver.busy - taker.map_or(0.0, |load| load.busy);
+            let (volumes, back) = match (self.pick(giver, difference), taker) {
+                ((volumes, left), Some(taker)) if left > difference - LEAST_DIFFERENCE => {
+                    self.exchange(giver, taker).unwrap_or((volumes, Vec::new()))
+                }
+                ((volumes, _), _) => (volumes, Vec::new()),
+            };
+            self.moved_at.extend(volumes.iter().chain(&back).map(|&volume| (volume, now)));
             if !volumes.is_empty() {
                 match to {
                     Some(_) => _ = receivers.next(),
@@ -84,26 +91,40 @@ impl Balancer {
                 }
                 steps.push(Step::Move { volumes, to });
             }
+            if !back.is_empty() {
+                steps.push(Step::Move { volumes: back, to: Some(**from) });
+            }
         }
         steps
     }
 
-    /// Picks volumes that would even out a `difference` in load. One that has nearly all of it stays, and then its
-    /// neighbours leave.
-    fn pick(&mut self, now: Instant, giver: &Load, mut difference: f32) -> Vec<VolumeId> {
-        let mut candidates = giver.volumes.clone();
-        candidates.retain(|(volume, _)| !self.moved_at.contains_key(volume));
-        candidates.sort_by(|(_, one), (_, other)| other.total_cmp(one));
+    /// Returns the shard's volumes that may move, the busiest first.
+    fn movable(&self, load: &Load) -> Vec<(VolumeId, f32)> {
+        let mut volumes = load.volumes.clone();
+        volumes.retain(|(volume, _)| !self.moved_at.contains_key(volume));
+        volumes.sort_by(|(_, one), (_, other)| other.total_cmp(one));
+        volumes
+    }
+
+    /// Picks volumes that would even out a `difference` in load, and returns what would be left of it. A volume that
+    /// has nearly all of it stays, and then its neighbours leave.
+    fn pick(&self, giver: &Load, mut difference: f32) -> (Vec<VolumeId>, f32) {
         let mut picked = Vec::new();
-        for (volume, busy) in candidates {
+        for (volume, busy) in self.movable(giver) {
             if difference > LEAST_DIFFERENCE && busy <= 0.75 * difference && picked.len() < MAX_MOVES_PER_STEP
             {
                 difference -= 2.0 * busy;
-                self.moved_at.insert(volume, now);
                 picked.push(volume);
             }
         }
-        picked
+        (picked, difference.abs())
+    }
+
+    /// Where hot volumes share a shard and no other has room for one, one of them changes places with cooler volumes.
+    fn exchange(&self, giver: &Load, taker: &Load) -> Option<(Vec<VolumeId>, Vec<VolumeId>)> {
+        let (difference, &(hot, busy)) = (giver.busy - taker.busy, self.movable(giver).get(1)?);
+        let (back, left) = self.pick(taker, 2.0 * busy - difference);
+        (!back.is_empty() && left < difference - LEAST_DIFFERENCE / 2.0).then_some((vec![hot], back))
     }
 }
 
@@ -147,6 +168,12 @@ mod tests {
     }
 
     #[test]
+    fn a_hot_volume_changes_places_with_cooler_ones_if_no_thread_has_room_for_it() {
+        let shards: &[&[f32]] = &[&[0.5, 0.45], &[0.2, 0.15, 0.15, 0.15]];
+        assert_eq!(steps(2, shards), [moving(&[1], Some(1)), moving(&[10], Some(0))]);
+    }
+
+    #[test]
     fn a_volume_that_fills_its_thread_stays_and_its_neighbours_leave() {
         assert_eq!(steps(4, &[&[0.95, 0.02, 0.01]]), [moving(&[1, 2], None)]);
         assert_eq!(steps(4, &[&[1.0], &[0.05]]), []);
@@ -154,8 +181,8 @@ mod tests {
 
     #[test]
     fn a_thread_is_added_only_if_none_has_room_and_never_beyond_the_limit() {
-        assert_eq!(steps(4, &[&[0.4, 0.2, 0.2], &[0.1]]), [moving(&[0], Some(1))]);
-        assert_eq!(steps(4, &[&[0.4, 0.2, 0.2], &[0.6]]), [moving(&[0], None)]);
+        assert_eq!(steps(4, &[&[0.45, 0.22, 0.22], &[0.1]]), [moving(&[0], Some(1))]);
+        assert_eq!(steps(4, &[&[0.45, 0.22, 0.22], &[0.6]]), [moving(&[0], None)]);
         assert_eq!(steps(3, &[&[0.5, 0.5], &[0.45, 0.45]]), [moving(&[0], None)]);
         assert_eq!(steps(1, &[&[0.5, 0.5]]), []);
     }

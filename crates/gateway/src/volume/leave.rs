@@ -20,6 +20,7 @@ const RECOVERY_STUCK_AFTER: Duration = Duration::from_secs(3);
 const SAVE_WITHIN: Duration = Duration::from_secs(1);
 /// A checkpoint that takes longer shows that the cell is too slow just now for a volume to leave unnoticed.
 const PREPARE_WITHIN: Duration = Duration::from_millis(250);
+const QUIESCE_AGAIN_AFTER: Duration = Duration::from_millis(10);
 
 impl Volume {
     /// Saves what it can while it still serves, so that leaving is quick. Returns whether it is likely to be.
@@ -71,9 +72,16 @@ impl Volume {
         if self.checkpointer.has_unsaved_records() {
             self.checkpointer.checkpoint().await?;
         }
-        self.log.quiesce();
         // The cleaner may keep the log busy, and that is no progress.
-        let _ = self.ownership.host.timeout(SAVE_WITHIN, self.log.all_sealed()).await;
+        let _ = self.ownership.host.timeout(SAVE_WITHIN, self.seal_log()).await;
         Ok(())
+    }
+
+    /// Background work that was under way may append once more, which opens another extent.
+    async fn seal_log(&self) {
+        self.log.quiesce();
+        while self.ownership.host.timeout(QUIESCE_AGAIN_AFTER, self.log.all_sealed()).await.is_err() {
+            self.log.quiesce();
+        }
     }
 }

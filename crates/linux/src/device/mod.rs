@@ -10,6 +10,7 @@ mod request;
 mod ring;
 #[cfg(test)]
 mod tests;
+mod write_queue;
 
 use std::cell::Cell;
 use std::io;
@@ -25,6 +26,7 @@ use self::io_threads::IoThreads;
 use self::open::{Backing, OpenDevice};
 use self::request::Request;
 use self::ring::Ring;
+use self::write_queue::WriteQueue;
 
 /// How requests reach the kernel.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -64,9 +66,9 @@ impl Devices for RealDevices {
         let (path, rings, nth) =
             (path.to_owned(), self.rings.clone(), self.opened.replace(self.opened.get() + 1));
         let opening = in_pool(move || open::open(path.as_ref(), file_bytes));
-        Box::pin(
-            opening.map_ok(move |device| Rc::new(RealDevice { device: Arc::new(device), rings, nth }) as _),
-        )
+        Box::pin(opening.map_ok(move |device| {
+            Rc::new(RealDevice { device: Arc::new(device), rings, nth, writes: WriteQueue::default() }) as _
+        }))
     }
 }
 
@@ -74,14 +76,20 @@ struct RealDevice {
     device: Arc<OpenDevice>,
     rings: Option<Rc<Rings>>,
     nth: usize,
+    writes: WriteQueue,
 }
 
 impl RealDevice {
     /// Starts the request, whether or not the future is ever polled.
     fn start<T: 'static>(&self, request: Request, outcome: fn(Request) -> T) -> Completion<T> {
         let device = &self.device;
+        let (is_write, is_small) =
+            (matches!(request, Request::Write { .. }), request.remaining_bytes() < MAX_INLINE_BYTES);
         match (&self.rings, device.backing) {
-            (_, Backing::Memory) if request.remaining_bytes() < MAX_INLINE_BYTES => {
+            (_, Backing::Memory) if is_write && (!is_small || self.writes.is_writing()) => {
+                Box::pin(self.writes.push(device, request).map_ok(outcome))
+            }
+            (_, Backing::Memory) if is_small => {
                 Box::pin(std::future::ready(request.perform(&device.file).map(outcome)))
             }
             (Some(rings), Backing::Block | Backing::File) => match rings.others.thread_for(self.nth) {
