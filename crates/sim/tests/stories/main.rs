@@ -53,12 +53,23 @@ fn replicated(cluster: &Cluster, copies: u8, blocks: u32) -> Rc<Volume> {
 /// Reads and writes random blocks among `blocks` for `time`, 200 a second with up to 16 under way. Returns the longest
 /// that a request took.
 fn longest_wait(cluster: &Cluster, guest: &Guest<'_>, blocks: Range<u32>, time: Duration) -> Duration {
+    longest_wait_in_lanes(cluster, [guest; 16], blocks, time, 160)
+}
+
+/// Each lane has one request under way at a time, and rests for up to `most_rest_ms` before the next.
+fn longest_wait_in_lanes<'a>(
+    cluster: &Cluster,
+    lanes: impl IntoIterator<Item = &'a Guest<'a>>,
+    blocks: Range<u32>,
+    time: Duration,
+    most_rest_ms: u32,
+) -> Duration {
     let host = cluster.world.host();
     let end = host.now() + time;
-    let lane = async |_| {
+    let lane = async |guest: &Guest<'_>| {
         let (mut rng, mut longest) = (host.rng(), Duration::ZERO);
         while host.now() < end {
-            host.sleep(rng.random_range(0..160) * MILLISECOND).await;
+            host.sleep(rng.random_range(0..most_rest_ms) * MILLISECOND).await;
             let (block, began) = (rng.random_range(blocks.clone()), host.now());
             let outcome = match rng.random() {
                 true => guest.begin_write(block..block + 1).await,
@@ -69,5 +80,5 @@ fn longest_wait(cluster: &Cluster, guest: &Guest<'_>, blocks: Range<u32>, time: 
         }
         longest
     };
-    cluster.world.block_on(join_all((0..16).map(lane))).into_iter().max().unwrap_or_default()
+    cluster.world.block_on(join_all(lanes.into_iter().map(lane))).into_iter().max().unwrap_or_default()
 }

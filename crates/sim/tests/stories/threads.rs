@@ -4,12 +4,11 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use rand::Rng;
 use weir_core::Policy;
 use weir_gateway::Threads;
-use weir_sim::{Cluster, Guest, Machine, Outcome, Shape, Volume};
+use weir_sim::{Cluster, Guest, Machine, Shape, Volume};
 
-use crate::{MILLISECOND, SECOND};
+use crate::{MILLISECOND, SECOND, longest_wait_in_lanes};
 
 const BLOCKS: u32 = 64;
 
@@ -30,23 +29,7 @@ fn shards(cluster: &Cluster) -> usize {
 
 /// Has each guest make about 100 requests a second. Returns the longest that one took. A broken connection fails it.
 fn load(cluster: &Cluster, guests: &[Guest<'_>], time: Duration) -> Duration {
-    let host = cluster.world.host();
-    let end = host.now() + time;
-    let lane = async |guest: &Guest<'_>| {
-        let (mut rng, mut longest) = (host.rng(), Duration::ZERO);
-        while host.now() < end {
-            host.sleep(rng.random_range(0..40) * MILLISECOND).await;
-            let (block, began) = (rng.random_range(0..BLOCKS), host.now());
-            let outcome = match rng.random() {
-                true => guest.begin_write(block..block + 1).await,
-                false => guest.begin_read(block..block + 1).await,
-            };
-            assert_eq!(outcome, Outcome::Done);
-            longest = longest.max(host.now() - began);
-        }
-        longest
-    };
-    cluster.world.block_on(join_all(guests.iter().chain(guests).map(lane))).into_iter().max().unwrap()
+    longest_wait_in_lanes(cluster, guests.iter().chain(guests), 0..BLOCKS, time, 40)
 }
 
 #[test]
