@@ -22,3 +22,42 @@ acknowledgements of one write look like a crowd, and a closed loop that is slowe
 role knows how many independent streams it serves, so it says so.
 
 [The event loop](event-loop.md) goes on from here. It changed the naps, and measured io_uring.
+
+## Again, with several threads
+
+Once a gateway had [shards](gateway-threads.md), each aid of the single thread was looked at again. The figures are from a quiet 32-core VM, one
+run of 5 s each, on the whole cluster of `peak`. Processor time is in µs for an operation, of nodes and of gateways.
+
+| Turns are spaced | 150,000 op/s | Read median and p99, ms | 225,000 op/s | Read median and p99, ms |
+|---|---|---|---|---|
+| Not at all | 103 + 59 | 2.6, 16.0 | | |
+| 60 µs, and more as pauses end late | 99 + 58 | 2.3, 12.2 | | |
+| 120 µs, and more as pauses end late (kept) | 94 + 59, 93 + 59 | 2.6, 14.3; 2.4, 10.5 | 70 + 42 | 5.1, 63 |
+| 300 µs, and 400 at the higher rate | 95 + 60 | 2.4, 11.1 | 70 + 43 | 5.7, 158 |
+
+We had expected short pauses to bring the median under 1 ms. They did not, because at half rate Weir and its load already fill that machine, and requests
+wait for a core. Pauses still save a tenth of the nodes' time. That the period should follow the machine's load is reasoned, and these runs do not show it.
+
+| Aid | Now | Why |
+|---|---|---|
+| Naps | `coalescing`, from 12 streams up | A shard has fewer volumes than a gateway had. On `one-gateway`, pausing from 8 streams and not from 32 took the nodes from 69 to 58 µs, and the gateway from 53 to 50 |
+| The courier | deleted | It spent 0.4 of a core to save the loop 0.2, and began at 85% load. A shard is now split at 80%. It was not run beside shards |
+| The porter and the loan | `bulk_send`, `bulk_receive` | One volume still has one thread. Without them, writes of 1 MiB ran at 630 MiB/s against 579, because the nodes were the limit. They are kept for reads, on [the earlier figures](large-requests.md); the two runs of reads were not comparable. Measure them again |
+| The ration | `read_budget` | It is a bound, and costs nothing |
+| The shelter | `affinity` | [Its cause](real-disk.md) is still there for each shard. It was not measured again |
+| Polling for a lone client | `route/busy_poll` | Unchanged, for each shard |
+
+The pool for large copies now runs as `SCHED_BATCH`, which [had given writes a sixth](large-requests.md#scheduling-the-threads-that-copy). What stood in the way was that
+the same pool did the syncs, and those now go through io_uring.
+
+### Memory
+
+Four allocators ran side by side, each on a cluster of its own on eight cores, on a VM whose host was taking cores away. These are µs for an operation of a closed loop.
+
+| mimalloc | The same on huge pages, never returning memory | jemalloc | The same on huge pages, never returning memory |
+|---|---|---|---|
+| 67.7, 67.6 | 64.0, 63.8 | 68.8, 67.3 | 65.4, 64.2 |
+
+So the allocator does not matter, and the way it treats pages is worth 5%. Huge pages were left out, since an idle node would not shrink again. A busy process now
+keeps its free memory for 10 s and not for one, and returns it all when it falls idle. With a minute, a node's page faults fell from 0.32 to 0.09 for an operation.
+The minute was cut to 10 s when a busy cluster was seen to hold three to five times its former memory. It was not shown that this was the cause.
