@@ -40,6 +40,10 @@ were two causes. A fast writer leaves an extent whenever a node's journal fills,
 | 3 GiB as fast as the stand-in spindles take it | 75% | 2.7% | 5.61 | 4.56 |
 | 600 MiB at 10 MiB/s | 134% | 0 | 6.02 | 4.52 |
 
+That was not the end of it. On the small cluster of `replay workstation`, whose largest extent is 4.5 MiB, the cleaner still moved over a third of a fill. Most
+extents were left after a single 1 MiB request, because some journal was filling. A writer now stays with an extent until it is too large to be merged, or for a
+second. The same fill of 2.7 GiB then made 1,186 extents in place of 1,894, and the cleaner moved nothing.
+
 Copying three times and encoding once costs 4.52. A guest that writes a few MiB and then pauses for ten seconds still leaves small extents, and they are still
 merged before they are encoded. Holding them back from encoding, so that the merge is their encoding, would save that, and is not built.
 

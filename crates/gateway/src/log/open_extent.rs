@@ -23,6 +23,9 @@ const VIEW_LAG: Duration = Duration::from_secs(1);
 
 /// An extent is not left for a mere backlog until it holds this much.
 const WORTH_SEALING_SLOTS: u32 = 64;
+/// Nor while it is so small that it would be merged later, unless it has been written to for this long. A fast
+/// writer would otherwise leave a small extent behind at each full journal, and its data would be moved twice.
+const STAY_WITH_SMALL_EXTENT: Duration = Duration::from_secs(1);
 
 /// This is longer than a checkpoint takes.
 const IDLE_RESERVATION_AFTER: Duration = Duration::from_millis(300);
@@ -39,6 +42,7 @@ pub struct OpenExtent {
     lane: Lane,
     has_taken_writes: bool,
     opened_at: Instant,
+    first_sent_at: Option<Instant>,
     /// This goes with the first append, so that no store from before the extent can pass for the current one.
     stamp: Option<Stamp>,
     copies: SmallVec<[OpenCopy; 3]>,
@@ -63,6 +67,7 @@ impl OpenExtent {
             lane: Lane::Urgent,
             has_taken_writes: false,
             opened_at: now,
+            first_sent_at: None,
             stamp: Some(placed.stamp),
             copies: OpenCopy::all_of(&placed.extent, nodes).collect(),
             avoided: placed.avoided.clone(),
@@ -111,11 +116,12 @@ impl OpenExtent {
     }
 
     /// Whether the log would do better in another extent.
-    pub fn is_unhealthy(&self, nodes: &Nodes, now: Instant) -> bool {
+    pub fn is_unhealthy(&self, nodes: &Nodes, small_slots: u32, now: Instant) -> bool {
         let view_is_newer = now - self.opened_at > VIEW_LAG;
+        let has_stayed = self.first_sent_at.is_some_and(|at| now - at >= STAY_WITH_SMALL_EXTENT);
+        let is_worth_sealing = self.sent >= WORTH_SEALING_SLOTS && (self.sent > small_slots || has_stayed);
         self.copies.iter().any(|copy| {
-            let is_lagging =
-                || self.sent >= WORTH_SEALING_SLOTS && copy.node.is_lagging(now) && nodes.most_keep_up();
+            let is_lagging = || is_worth_sealing && copy.node.is_lagging(now) && nodes.most_keep_up();
             (!self.avoided.contains(&copy.node.id) && (copy.node.is_known_stalled(nodes) || is_lagging()))
                 || (view_is_newer && !copy.node.takes_appends_as(copy.incarnation))
         })
@@ -154,6 +160,7 @@ impl OpenExtent {
         let unanswered = self.copies.iter().enumerate().map(append).collect();
         let at = Location::new(self.number, self.sent);
         self.sent += entry.count();
+        self.first_sent_at.get_or_insert(now);
         self.has_taken_writes |= matches!(entry.need, Need::Overwrite | Need::NewBlocks);
         InFlightAppend { entry, at, sent_at: now, longest_at_node: Duration::ZERO, unanswered }
     }
@@ -231,6 +238,7 @@ mod tests {
             lane: Lane::Urgent,
             has_taken_writes: false,
             opened_at: Instant::default(),
+            first_sent_at: None,
             stamp: None,
             copies: SmallVec::new(),
             avoided: Vec::new(),

@@ -213,10 +213,12 @@ impl Writer {
     fn send(&mut self, queue: &mut Queue, now: Instant) -> bool {
         let (log, intake) = (self.log.clone(), self.ownership.intake());
         let unwanted = log.to_close.take();
+        let small_slots = self.ownership.cell.space().small_extent_slots;
         self.open_extents
             .iter_mut()
             .filter(|extent| {
-                extent.is_unhealthy(&self.ownership.cell.nodes, now) || unwanted.contains(&extent.number)
+                extent.is_unhealthy(&self.ownership.cell.nodes, small_slots, now)
+                    || unwanted.contains(&extent.number)
             })
             .for_each(OpenExtent::close);
         if intake == Intake::Overwrites || self.ownership.cell.space().pressed {
