@@ -155,30 +155,32 @@ fn main() -> anyhow::Result<()> {
         "peak memory {peak_mib:.0} MiB, {:.1} MiB for each TB of the node",
         peak_mib * divide as f64 / NODE_TB as f64
     );
-    restart(&cache, slots)
+    restart(cache, slots)
 }
 
 fn fill(cache: &mut Cache, reserved: Reserved) {
     reserved.into_iter().for_each(|run| cache.filled(run, true));
 }
 
-/// Passes the index through its saved pages into a new cache.
-fn restart(cache: &Cache, slots: u32) -> anyhow::Result<()> {
-    let (mut restored, started) = (Cache::new(slots, SmallRng::seed_from_u64(1)), processor_seconds()?);
-    restored.begin_restoring();
-    let (mut page, mut pages) = ([0; SAVED_PAGE_BYTES], 0);
-    let (mut saving, mut restoring) = (Some(SavedPosition::default()), Some(SavedPosition::default()));
-    while let Some((saved, position)) = saving.zip(restoring).filter(|_| pages < Cache::saved_pages(slots)) {
-        saving = cache.save_page(saved, 0, &mut page);
-        restoring = restored.restore_page(position, 0, &page, |_| u32::MAX);
-        pages += 1;
-    }
-    restored.end_restoring();
-    let (megabytes, seconds) =
-        (pages as usize * SAVED_PAGE_BYTES / 1_000_000, processor_seconds()? - started);
-    let share = 100.0 * f64::from(restored.cached_slots()) / f64::from(cache.cached_slots());
+/// Saves the index, and restores it into a new cache.
+fn restart(cache: Cache, slots: u32) -> anyhow::Result<()> {
+    let mut pages = vec![[1; SAVED_PAGE_BYTES]; Cache::saved_pages(slots) as usize];
+    let (cached_slots, started) = (cache.cached_slots(), processor_seconds()?);
+    pages.iter_mut().try_fold(SavedPosition::default(), |position, page| cache.save_page(position, 0, page));
+    let saving = processor_seconds()? - started;
+    drop(cache);
+
+    let (started, mut cache) = (processor_seconds()?, Cache::new(slots, SmallRng::seed_from_u64(1)));
+    cache.begin_restoring();
+    pages.iter().try_fold(SavedPosition::default(), |position, page| {
+        cache.restore_page(position, 0, page, |_| u32::MAX)
+    });
+    cache.end_restoring();
+    let (restoring, share) =
+        (processor_seconds()? - started, f64::from(cache.cached_slots()) / f64::from(cached_slots));
     println!(
-        "saving and restoring {megabytes} MB of index took {seconds:.1} s of processor, and kept {share:.1}%"
+        "saving took {saving:.1} s of processor and restoring {restoring:.1} s, which kept {:.1}%",
+        100.0 * share
     );
     Ok(())
 }

@@ -102,13 +102,14 @@ impl Cache {
             let end = length.min(start.saturating_add(WINDOW_SLOTS));
             let runs =
                 group.as_chunks().0.iter().map(|&run| Packed(u64::from_le_bytes(run)).unpack((piece, start)));
-            self.index.restore(runs.filter(|run| {
+            let runs = runs.filter(|run| {
                 let is_next = run.key() >= next && run.end() <= end && !run.is_filling;
                 if is_next {
                     next = (piece, run.end());
                 }
                 is_next
-            }));
+            });
+            self.index.restore(&runs.collect::<Vec<_>>());
         }
         (flags != LAST_PAGE).then_some(SavedPosition(next))
     }

@@ -41,11 +41,16 @@ impl<T: Copy + Default> Chunked<T> {
         nth * CHUNK + self.chunks.get(nth).map_or(0, |chunk| chunk[..used].partition_point(is_before))
     }
 
-    pub fn insert(&mut self, at: usize, item: T) {
+    pub fn push(&mut self, item: T) {
         if self.len.is_multiple_of(CHUNK) {
             self.chunks.push(Box::new([T::default(); CHUNK]));
         }
+        self.chunks[self.len / CHUNK][self.len % CHUNK] = item;
         self.len += 1;
+    }
+
+    pub fn insert(&mut self, at: usize, item: T) {
+        self.push(T::default());
         let (mut carried, mut from) = (item, at % CHUNK);
         for chunk in &mut self.chunks[at / CHUNK..] {
             let last = chunk[CHUNK - 1];

@@ -72,6 +72,13 @@ impl FreeSlots {
         first..first + count
     }
 
+    /// Has the processor fetch the bits of these slots side by side, which is far quicker than one at a time.
+    pub fn fetch_ahead(&self, slots: impl Iterator<Item = u32>) {
+        std::hint::black_box(
+            slots.filter_map(|slot| self.words.get((slot / WORD) as usize)).fold(0, |all, word| all | word),
+        );
+    }
+
     /// Takes these very slots, if all are free and lie in one word. The tree is left as it was, which makes this
     /// quick, so [`Self::rebuild_tree`] must be called before the next [`Self::take`].
     pub fn claim(&mut self, first: u32, count: u32) -> bool {

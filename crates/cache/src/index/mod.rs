@@ -115,9 +115,10 @@ impl Index {
 
     /// Puts saved runs back at their addresses, except for any whose address is taken. They are in order, in one
     /// window, and after every run that is here. [`Self::end_restoring`] must be called before [`Self::place`].
-    pub fn restore(&mut self, runs: impl Iterator<Item = Run>) {
+    pub fn restore(&mut self, runs: &[Run]) {
+        self.free.fetch_ahead(runs.iter().map(|run| run.address));
         let (mut window, mut added) = (None, 0);
-        for run in runs {
+        for &run in runs {
             if self.weight() < self.max_weight && self.free.claim(run.address, run.slots) {
                 let position = *window.get_or_insert_with(|| self.open_window(Window::key_for(run.key())));
                 self.windows[position].push(run);

@@ -45,7 +45,7 @@ impl Window {
 
     /// The run must lie after all the others.
     pub fn push(&mut self, run: Run) {
-        self.runs.insert(self.runs.len(), Packed::new(run));
+        self.runs.push(Packed::new(run));
     }
 
     pub fn remove(&mut self, positions: Range<usize>) {
