@@ -10,7 +10,7 @@ use weir_wire::status::Status;
 use weir_wire::vitals::{Figures, Monitor};
 
 const ANSWER_WITHIN: Duration = Duration::from_millis(900);
-/// Less than a cached may take, so that a silent cell does not make this process look stuck.
+/// Less than the state cache waits, so that a silent cell does not make this process look stuck.
 const CELL_ANSWERS_WITHIN: Duration = Duration::from_secs(2);
 
 /// What a process's dashboard shows.

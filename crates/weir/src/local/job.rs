@@ -70,7 +70,8 @@ pub fn report(standing: Standing) {
     drop(Report::Standing(standing).write());
 }
 
-/// Ends every worker. The caller holds the processes, so none is between stopping a process and starting it again.
+/// Ends every worker. The caller has locked the process table, so none is between stopping a process and starting it
+/// again.
 pub fn end_all(root: &Path) -> Result<()> {
     for entry in fs::read_dir(root.join(RECORDS)).into_iter().flatten().flatten() {
         running(&entry.path()).map_or(Ok(()), |record| record.worker.signal(Signal::KILL))?;

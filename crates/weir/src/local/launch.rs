@@ -49,7 +49,7 @@ impl<'a> Launch<'a> {
         Self { host, manifest, children: Vec::new() }
     }
 
-    /// Starts all that can be started, saves the processes, and returns the first failure.
+    /// Starts all that can be started, saves the process table, and returns the first failure.
     pub fn spawn_all(&mut self, members: &[Member], processes: &mut ProcessTable) -> Result<()> {
         files::create_directory(&self.manifest.root().join("logs"))?;
         let (barrier, mut outcome) = (StartBarrier::new()?, Ok(()));
