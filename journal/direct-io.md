@@ -64,3 +64,14 @@ about 5.5 µs for a request and 0.55 ms for a MB, so it was full. Over that phas
 | fio asks for | It gets |
 |---|---|
 | Clients' reads, durable commits of three copies, and half of those written to spindles | All of it: read p99 2.0 ms, commit p99 6.3 ms |
+| Half of that | All of it: read p99 1.2 ms, commit p99 3.2 ms |
+| The first, with each block also read from the journal and written to a spindle once: 120,000 reads and 8,400 commits a second | 72,100 reads at a p99 of 24.5 ms, and 404 commits at 40 ms each |
+
+So **the disk alone cannot carry sixteen nodes' direct I/O** at that rate, even before promotion, cleaning, encoding and repair. Once it is full, commits suffer most: each is
+a write, an inode and a flush in a row, and each step waits behind all the reads. That is also how Weir's run looked, with 470 flushes a second.
+
+**The highest rate that passes on that disk is not known.** It is below a third of the full rate. The one run at a fifth was on a shared, busy VM whose disk had other users.
+It failed on latency before anything was killed, and gave no wrong answer.
+
+Destaging from a copy in memory would save more than half of the reads here. It was not built, because at true size a journal holds gigabytes, and the gain would exist
+only in a scaled-down test.
