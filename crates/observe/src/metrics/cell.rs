@@ -2,12 +2,12 @@
 
 use weir_wire::status::{NodeReport, NodeState, Status};
 
-use super::sheet::Sheet;
+use super::metric_set::MetricSet;
 
 const STATES: [(NodeState, &str); 3] =
     [(NodeState::Up, "up"), (NodeState::Suspect, "suspect"), (NodeState::Lost, "lost")];
 
-pub fn report(sheet: &mut Sheet, status: &Status) {
+pub fn report(metrics: &mut MetricSet, status: &Status) {
     let plain = [
         ("degraded_bytes", "Data that lacks its full redundancy.", status.degraded_bytes),
         (
@@ -32,18 +32,18 @@ pub fn report(sheet: &mut Sheet, status: &Status) {
         ("gateways", "Gateways that are renewing their leases.", status.gateways.len() as u64),
     ];
     for (name, help, value) in plain {
-        sheet.gauge(&format!("cell_{name}"), help, value as f64);
+        metrics.gauge(&format!("cell_{name}"), help, value as f64);
     }
-    space(sheet, status);
-    nodes(sheet, &status.nodes);
-    super::disks::report(sheet, &status.nodes);
-    super::counters(sheet, "cell", status.counters);
-    super::latencies(sheet, "cell", &status.latencies);
+    space(metrics, status);
+    nodes(metrics, &status.nodes);
+    super::disks::report(metrics, &status.nodes);
+    super::counters(metrics, "cell", status.counters);
+    super::latencies(metrics, "cell", &status.latencies);
 }
 
-fn space(sheet: &mut Sheet, status: &Status) {
+fn space(metrics: &mut MetricSet, status: &Status) {
     let free = status.free_bytes.iter().map(|(copies, &bytes)| ([copies.as_str()], bytes as f64));
-    sheet.gauges("cell_free_bytes", "New user data that will really be accepted.", ["copies"], free);
+    metrics.gauges("cell_free_bytes", "New user data that will really be accepted.", ["copies"], free);
 
     let parts = status.space.iter().flat_map(|(copies, space)| {
         let parts = [
@@ -56,17 +56,17 @@ fn space(sheet: &mut Sheet, status: &Status) {
         ];
         parts.map(|(part, bytes)| ([copies.as_str(), part], bytes as f64))
     });
-    sheet.gauges("cell_raw_bytes", "Where the members' raw capacity goes.", ["copies", "part"], parts);
+    metrics.gauges("cell_raw_bytes", "Where the members' raw capacity goes.", ["copies", "part"], parts);
 }
 
-fn nodes(sheet: &mut Sheet, nodes: &[NodeReport]) {
+fn nodes(metrics: &mut MetricSet, nodes: &[NodeReport]) {
     let states = nodes.iter().flat_map(|node| {
         STATES.map(|(state, word)| ([node.name.as_str(), word], f64::from(node.state == state)))
     });
-    sheet.gauges("cell_node_state", "1 for the state that the node is in.", ["node", "state"], states);
+    metrics.gauges("cell_node_state", "1 for the state that the node is in.", ["node", "state"], states);
 
     let mut each = |name, help, value: fn(&NodeReport) -> u64| {
-        sheet.gauges(
+        metrics.gauges(
             name,
             help,
             ["node"],

@@ -3,14 +3,14 @@
 use weir_wire::disk::DiskReport;
 use weir_wire::status::NodeReport;
 
-use super::sheet::Sheet;
+use super::metric_set::MetricSet;
 
-pub fn report(sheet: &mut Sheet, nodes: &[NodeReport]) {
+pub fn report(metrics: &mut MetricSet, nodes: &[NodeReport]) {
     let disks =
         || nodes.iter().flat_map(|node| node.disks.iter().map(move |disk| (node.name.as_str(), disk)));
 
     let states = disks().map(|(node, disk)| ([node, &disk.path, disk.tier.name(), disk.state.name()], 1.0));
-    sheet.gauges(
+    metrics.gauges(
         "cell_disk_state",
         "1 for the state that the disk is in.",
         ["node", "disk", "tier", "state"],
@@ -20,7 +20,7 @@ pub fn report(sheet: &mut Sheet, nodes: &[NodeReport]) {
     let errors = disks().flat_map(|(node, disk)| {
         disk.errors.by_kind().map(|(kind, count)| ([node, disk.path.as_str(), kind], count))
     });
-    sheet.counters(
+    metrics.counters(
         "cell_disk_errors",
         "Errors since the disk was formatted.",
         ["node", "disk", "kind"],
@@ -33,7 +33,7 @@ pub fn report(sheet: &mut Sheet, nodes: &[NodeReport]) {
             ([node, &disk.path, "write"], disk.written_bytes),
         ]
     });
-    sheet.counters(
+    metrics.counters(
         "cell_disk_transferred_bytes",
         "Bytes read and written.",
         ["node", "disk", "direction"],
@@ -41,7 +41,7 @@ pub fn report(sheet: &mut Sheet, nodes: &[NodeReport]) {
     );
 
     let mut each = |name, help, value: fn(&DiskReport) -> f64| {
-        sheet.gauges(
+        metrics.gauges(
             name,
             help,
             ["node", "disk"],

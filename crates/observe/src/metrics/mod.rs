@@ -5,7 +5,7 @@
 
 mod cell;
 mod disks;
-mod sheet;
+mod metric_set;
 
 use std::time::Duration;
 
@@ -14,7 +14,7 @@ use weir_wire::slow::Stage;
 use weir_wire::status::{Counters, NodeLoad};
 use weir_wire::vitals::{Figures, Vitals};
 
-use self::sheet::Sheet;
+use self::metric_set::MetricSet;
 use crate::Subject;
 
 /// Each counter, the role that counts it, and what it means.
@@ -47,50 +47,50 @@ const COUNTERS: [(&str, &str, &str); 17] = [
 ];
 
 pub fn render(subject: &Subject, vitals: &Vitals) -> String {
-    let mut sheet = Sheet::default();
+    let mut metrics = MetricSet::default();
     let who = [subject.role, &subject.name, env!("CARGO_PKG_VERSION")];
-    sheet.gauges("process_info", "Which process this is.", ["role", "name", "version"], [(who, 1.0)]);
-    sheet.gauge("ready", "Whether /ready says yes.", vitals.hindrance.is_none());
+    metrics.gauges("process_info", "Which process this is.", ["role", "name", "version"], [(who, 1.0)]);
+    metrics.gauge("ready", "Whether /ready says yes.", vitals.hindrance.is_none());
     match &vitals.figures {
         Figures::Starting => {}
         Figures::Node(counted, load) => {
-            counters(&mut sheet, "node", *counted);
-            node_load(&mut sheet, load);
+            counters(&mut metrics, "node", *counted);
+            node_load(&mut metrics, load);
         }
         Figures::Gateway { counted, timed, threads } => {
-            sheet.gauge("gateway_threads", "Threads that are serving volumes.", *threads);
-            counters(&mut sheet, "gateway", *counted);
-            latencies(&mut sheet, "gateway", timed);
+            metrics.gauge("gateway_threads", "Threads that are serving volumes.", *threads);
+            counters(&mut metrics, "gateway", *counted);
+            latencies(&mut metrics, "gateway", timed);
         }
         Figures::Active(status) => {
-            activity(&mut sheet, "controller", true);
-            cell::report(&mut sheet, status);
+            activity(&mut metrics, "controller", true);
+            cell::report(&mut metrics, status);
         }
-        Figures::Standby(_) => activity(&mut sheet, "controller", false),
-        Figures::Directory { is_active } => activity(&mut sheet, "directory", *is_active),
+        Figures::Standby(_) => activity(&mut metrics, "controller", false),
+        Figures::Directory { is_active } => activity(&mut metrics, "directory", *is_active),
     }
-    sheet.into_text()
+    metrics.into_text()
 }
 
-fn activity(sheet: &mut Sheet, role: &str, is_active: bool) {
-    sheet.gauge(&format!("{role}_active"), "Whether this process is the active one.", is_active);
+fn activity(metrics: &mut MetricSet, role: &str, is_active: bool) {
+    metrics.gauge(&format!("{role}_active"), "Whether this process is the active one.", is_active);
 }
 
-fn counters(sheet: &mut Sheet, scope: &str, counted: Counters) {
+fn counters(metrics: &mut MetricSet, scope: &str, counted: Counters) {
     for (name, value) in counted.by_name() {
         let row = COUNTERS.iter().find(|&&(known, role, _)| known == name && [role, "cell"].contains(&scope));
-        row.inspect(|(_, _, help)| sheet.counter(&format!("{scope}_{name}"), help, value));
+        row.inspect(|(_, _, help)| metrics.counter(&format!("{scope}_{name}"), help, value));
     }
 }
 
-fn latencies(sheet: &mut Sheet, scope: &str, timed: &Latencies) {
+fn latencies(metrics: &mut MetricSet, scope: &str, timed: &Latencies) {
     for (operation, histogram) in [("read", &timed.reads), ("write", &timed.writes)] {
         let help = format!("From taking in a client's {operation} to having its reply ready.");
-        sheet.histogram(&format!("{scope}_{operation}_duration_seconds"), &help, histogram);
+        metrics.histogram(&format!("{scope}_{operation}_duration_seconds"), &help, histogram);
     }
     let slow = [("read", &timed.slow_reads), ("write", &timed.slow_writes)];
     let counts = slow.map(|(operation, slow)| ([operation], slow.count));
-    sheet.counters(
+    metrics.counters(
         &format!("{scope}_slow_requests"),
         "Requests that took 10 ms or more.",
         ["operation"],
@@ -100,19 +100,19 @@ fn latencies(sheet: &mut Sheet, scope: &str, timed: &Latencies) {
         Stage::ALL.map(|stage| ([operation, stage.name()], Duration::from_micros(slow.micros.of(stage))))
     });
     let help = "Where the time of the slow requests went.";
-    sheet.timers(&format!("{scope}_slow_request_seconds"), help, ["operation", "stage"], stages);
+    metrics.timers(&format!("{scope}_slow_request_seconds"), help, ["operation", "stage"], stages);
 }
 
-fn node_load(sheet: &mut Sheet, load: &NodeLoad) {
+fn node_load(metrics: &mut MetricSet, load: &NodeLoad) {
     let busy = [(["flash"], load.flash_busy_share.into()), (["slow"], load.spindle_busy_share.into())];
-    sheet.gauges(
+    metrics.gauges(
         "node_busy_ratio",
         "The share of the last seconds in which a tier was busy.",
         ["tier"],
         busy,
     );
-    sheet.gauge("node_cached_bytes", "Promoted data on flash.", load.cached_bytes as f64);
-    sheet.gauge(
+    metrics.gauge("node_cached_bytes", "Promoted data on flash.", load.cached_bytes as f64);
+    metrics.gauge(
         "node_undestaged_bytes",
         "Data in the journal that has not reached the slow tier.",
         load.undestaged_bytes as f64,

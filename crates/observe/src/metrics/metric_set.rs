@@ -14,7 +14,7 @@ const BUCKETS_MERGED: usize = 2;
 const FINEST_BOUND_SECONDS: f64 = 64e-6;
 
 #[derive(Debug, Default)]
-pub struct Sheet(Vec<Metric>);
+pub struct MetricSet(Vec<Metric>);
 
 #[derive(Debug)]
 struct Metric {
@@ -34,7 +34,7 @@ enum Samples {
     Histogram(Box<Histogram>),
 }
 
-impl Sheet {
+impl MetricSet {
     pub fn gauge(&mut self, name: &str, help: &str, value: impl Into<f64>) {
         self.add(name, help, Samples::Gauges(vec![(Labels::new(), value.into())]));
     }
@@ -98,7 +98,7 @@ fn labelled<'a, const N: usize, T>(
     samples.into_iter().map(|(values, sample)| (labels(values), sample)).collect()
 }
 
-impl Collector for Sheet {
+impl Collector for MetricSet {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
         for Metric { name, help, samples } in &self.0 {
             let kind = match samples {
