@@ -28,7 +28,8 @@ One entry for each key decision: the problem, the options with their numbers, an
 
 ## Nodes
 
-- [node-disk-layout](node-disk-layout.md): spans, the table and the journal
+- [node-store](node-store.md): whole pages, a journal that is compacted, and disks that fail alone
+- [node-disk-layout](node-disk-layout.md): the store before that, with its table on flash
 - [direct-io](direct-io.md): io_uring, reads against fio, and sixteen nodes on one disk
 - [device-scheduler](device-scheduler.md): priority and shares on a device that is known only by its completions
 - [single-disks](single-disks.md): what the cell does about a disk that dies, hangs or is drained

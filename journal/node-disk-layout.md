@@ -1,6 +1,6 @@
 # The node's disk layout
 
-The format is in `docs/formats/node.md`. Options without numbers were rejected on paper, not built.
+This describes formats 1 to 3, which [a store for real disks](node-store.md) has replaced. Options without numbers were rejected on paper, not built.
 
 ## Pieces: spans in one file for each spindle
 

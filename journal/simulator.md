@@ -53,9 +53,10 @@ Each is a patch in `crates/sim/plants`. `scripts/plant` applies them one at a ti
 | Patch | First seed to fail | How |
 |---|---|---|
 | `early-acknowledgement` | 0 | A stale read |
-| `unsynced-journal` | 0 | A read hung; in seed 3, lost data |
-| `unsynced-drain` | 0 | A read hung; in seed 3, lost data |
-| `unsynced-pieces` | 2 | Lost data |
+| `unsynced-journal` | 0 | A read hung |
+| `unsynced-destage` | 2 | Too few good pieces were left |
+| `unsynced-pieces` | 2 | Too few good pieces were left |
+| `unsynced-table` | 5 | Lost data |
 | `shortest-copy` | 12 | A stale read |
 | `no-lease` | 280 | A stale read. It had passed 400 seeds, until migrating clients left readers behind and leases were made to lapse |
 | `blind-adoption` | 2 | A stale read |

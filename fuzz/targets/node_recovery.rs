@@ -9,7 +9,7 @@ use arbitrary::Arbitrary;
 use libfuzzer_sys::fuzz_target;
 use weir_core::{Incarnation, PieceId, checksum};
 use weir_fuzz::node::{ADDRESS, STAMP, slots, start_alone};
-use weir_wire::node::{Append, Class, Inventory, Put, Read, Scrub, Settle};
+use weir_wire::node::{Append, Class, Inventory, NodeError, Put, Read, Scrub, Settle};
 use weir_wire::rpc::Link;
 use weir_world::{Drive, DriveImage, Drives, World};
 
@@ -128,7 +128,12 @@ fuzz_target!(|damages: Vec<Damage>| {
             }
         }
         link.call(&Scrub { after: None, budget_bytes: 1 << 20 }).await.unwrap().unwrap();
-        let held = link.call(&Inventory { stamp: STAMP }).await.unwrap().unwrap().pieces;
+        let is_forged = damages.iter().any(|damage| matches!(damage, Damage::ForgeHeader { .. }));
+        let held = match link.call(&Inventory { stamp: STAMP }).await.unwrap() {
+            // The node rightly believes a stamp whose checksum fits.
+            Err(NodeError::StaleStore) if is_forged => return,
+            holdings => holdings.unwrap().pieces,
+        };
         let delete = held.iter().map(|holding| holding.piece).collect();
         link.call(&Settle { stamp: STAMP, seal: vec![], delete }).await.unwrap().unwrap();
     });

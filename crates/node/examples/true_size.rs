@@ -1,13 +1,12 @@
 //! Measures the restart of a 48 TB node with 2.4 TB of flash, on stand-in disks, after a crash at its busiest.
 //!
-//! Its spindles are nearly full of pieces of one size. Every segment of its journal has been written, one slot at a time,
+//! It has as many pieces of one size as fill its spindles. Every segment of its journal has been written, one slot at a time,
 //! and 480,000 slots wait there, which is as many as it lets wait. So that this fits on a small disk, pages that hold little but a
 //! guest's data are not really written, except in the journal's last segments. Recovery does not read the others.
 //!
 //! `cargo run --release -p weir-node --example true_size -- PIECE_MIB`
 
 use std::cell::Cell;
-use std::ops::Range;
 use std::process::Command;
 use std::rc::Rc;
 use std::time::Duration;
@@ -21,8 +20,8 @@ use weir_host::Host;
 use weir_host::device::{BlockDevice, Completion, Devices, Durability};
 use weir_linux::IoEngine;
 use weir_node::Config;
-use weir_wire::node::{Mend, Probe, Settle};
-use weir_wire::rpc::Link;
+use weir_wire::node::{Class, Mend, NodeError, Probe, Put, Settle};
+use weir_wire::rpc::{Link, LinkError};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -35,6 +34,7 @@ const PIECES_IN_SET: u64 = 500;
 const SLOTS_IN_PIECE: u32 = 480;
 const SETS: u64 = 8;
 const LIVE_SETS: u64 = 2;
+const PUTS_AT_ONCE: u64 = 4000;
 const FILLER: u8 = 0xaa;
 
 fn main() -> anyhow::Result<()> {
@@ -112,20 +112,29 @@ fn memory(field: &str) -> anyhow::Result<String> {
     Ok(status.lines().find_map(|line| line.strip_prefix(field)).context("no such figure")?.trim().into())
 }
 
-/// These pieces are empty and so not sealed, which is the worse case: the journal keeps their records too.
-async fn fill_spindles(link: &Link, capacity_slots: u32) -> anyhow::Result<()> {
-    let pieces = DISKS.capacity_bytes / 100 * 99 / slot::piece_bytes(capacity_slots);
-    for first in (0..pieces).step_by(PIECES_IN_SET as usize) {
-        mend_each(link, first..pieces.min(first + PIECES_IN_SET), capacity_slots, 0, &Bytes::new()).await?;
+/// There are as many pieces as would fill the spindles. Each has only one slot, which makes no difference to its record.
+async fn fill_spindles(link: &Link, piece_slots: u32) -> anyhow::Result<()> {
+    let (pieces, slot) = (DISKS.capacity_bytes / slot::piece_bytes(piece_slots), filler_slot());
+    let put = |piece| {
+        let put = Put {
+            piece: PieceId(piece),
+            capacity_slots: 1,
+            at: 0,
+            last: true,
+            class: Class::Repair,
+            heat: Vec::new(),
+        };
+        link.call_with(&put, slot.clone())
+    };
+    for first in (0..pieces).step_by(PUTS_AT_ONCE as usize) {
+        succeed(try_join_all((first..pieces.min(first + PUTS_AT_ONCE)).map(put)).await)?;
     }
     println!("made {pieces} pieces");
     Ok(())
 }
 
 async fn fill_journal(link: &Link, drops_data: &Cell<bool>) -> anyhow::Result<()> {
-    let mut one_slot = BytesMut::new();
-    slot::push(&mut one_slot, &[FILLER; slot::BLOCK_BYTES], Default::default());
-    let (one_slot, set) = (one_slot.freeze(), |number: u64| number << 32..(number << 32) + PIECES_IN_SET);
+    let (slot, set) = (filler_slot(), |number: u64| number << 32..(number << 32) + PIECES_IN_SET);
     for number in 1..=SETS {
         if number > LIVE_SETS {
             let stamp = Stamp { store: StoreId(1), revision: 1, reign: ReignId(1) };
@@ -135,7 +144,8 @@ async fn fill_journal(link: &Link, drops_data: &Cell<bool>) -> anyhow::Result<()
         }
         for at in 0..SLOTS_IN_PIECE {
             drops_data.set(number < SETS || at + 32 < SLOTS_IN_PIECE);
-            mend_each(link, set(number), SLOTS_IN_PIECE, at, &one_slot).await?;
+            let mend = |piece| Mend { piece: PieceId(piece), capacity_slots: SLOTS_IN_PIECE, at };
+            succeed(try_join_all(set(number).map(|piece| link.call_with(&mend(piece), slot.clone()))).await)?;
         }
     }
     println!(
@@ -146,16 +156,16 @@ async fn fill_journal(link: &Link, drops_data: &Cell<bool>) -> anyhow::Result<()
     Ok(())
 }
 
-async fn mend_each(
-    link: &Link,
-    pieces: Range<u64>,
-    capacity_slots: u32,
-    at: u32,
-    slots: &Bytes,
-) -> anyhow::Result<()> {
-    let mend = |piece| link.call_with(&Mend { piece: PieceId(piece), capacity_slots, at }, slots.clone());
-    let replies = try_join_all(pieces.map(mend)).await.map_err(|broken| anyhow!("{broken}"))?;
-    Ok(replies.into_iter().try_for_each(|(outcome, _)| outcome)?)
+fn filler_slot() -> Bytes {
+    let mut bytes = BytesMut::new();
+    slot::push(&mut bytes, &[FILLER; slot::BLOCK_BYTES], Default::default());
+    bytes.freeze()
+}
+
+type Reply = (Result<(), NodeError>, Bytes);
+
+fn succeed(replies: Result<Vec<Reply>, LinkError>) -> anyhow::Result<()> {
+    Ok(replies.map_err(|broken| anyhow!("{broken}"))?.into_iter().try_for_each(|(outcome, _)| outcome)?)
 }
 
 /// Devices that leave out the end of a write, from the first page that is nothing but filler.

@@ -11,7 +11,7 @@ use weir_wire::disk::DiskState;
 use weir_wire::node::Class;
 
 use super::disk::{Condition, Disk};
-use super::recover::{DiskError, Identity, format, identify};
+use super::recover::{DiskError, Identity, check_fit, format, identify};
 use super::{Phase, Store};
 use crate::catalog::{Access, Segments, Vacated};
 use crate::format::{DeviceId, Member, PAGE};
@@ -148,6 +148,7 @@ impl Store {
         check_path()?;
         match identify(&device).await {
             Identity::Labelled(label) if label.node == self.disk && !format_foreign => {
+                check_fit(&device, &label)?;
                 return self.take_back(device, label.device);
             }
             identity => identity.check_formattable(&device, format_foreign)?,

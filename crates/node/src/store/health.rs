@@ -14,7 +14,7 @@ use weir_wire::node::Class;
 
 use super::Store;
 use super::disk::{Condition, Disk};
-use super::recover::{Identity, identify, read_metadata};
+use super::recover::{Identity, check_fit, identify, read_metadata};
 use crate::format::{Label, PAGE};
 
 /// A disk keeps its pieces through this many checks in quick succession, so that one error starts no rebuild.
@@ -105,6 +105,7 @@ impl Store {
             let is_usable = match identify(device).await {
                 Identity::Labelled(label) => {
                     label.node == self.disk
+                        && check_fit(device, &label).is_ok()
                         && self.disk_with(label.device).is_none_or(|disk| !disk.is_loaded())
                         && read_metadata(device, label).await.is_ok()
                 }

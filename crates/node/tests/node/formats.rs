@@ -92,3 +92,17 @@ fn disks_may_come_back_at_each_others_paths() {
     rig.restart();
     (0..6).for_each(|piece| rig.read(piece, 0..10).unwrap());
 }
+
+#[test]
+fn a_local_node_starts_even_if_its_flash_has_been_copied_over_a_spindle() {
+    let mut rig = Rig::small(1);
+    rig.process.crash();
+    rig.drives("slow")[0].restore(&rig.flash().image());
+    assert!(matches!(refusal(&rig), DiskError::OtherTier { .. }));
+    rig.config.format_foreign = true;
+    rig.restart();
+    let incarnation = rig.incarnation();
+    rig.append(1, 10, 0..10).unwrap();
+    rig.world.run_for(5 * SECOND);
+    assert_eq!(rig.next_heartbeat().incarnation, incarnation);
+}

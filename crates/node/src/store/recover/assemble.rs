@@ -9,7 +9,7 @@ use weir_core::DiskId;
 use weir_device::{Device, Tier};
 use weir_host::Host;
 
-use super::identify::{DiskError, Identity, format, identify};
+use super::identify::{DiskError, Identity, check_fit, format, identify};
 use super::load::{JournalReader, JournalRecords, read_table};
 use crate::format::{
     DeviceId, FlashGeometry, Frames, Label, Membership, Salt, SavedStamps, SpindleGeometry, Table,
@@ -43,7 +43,7 @@ pub async fn assemble(
     for (device, identity) in devices.into_iter().zip(identities) {
         // A second device with the same label is a copy of the first.
         let label = identity.label().filter(|label| label.node == node && !labels.contains(label));
-        labels.extend(label);
+        labels.extend(label.filter(|label| check_fit(&device, label).is_ok()));
         loads.push(async move {
             let loaded = match label {
                 Some(label) => load(&device, label).await,
@@ -74,7 +74,8 @@ pub async fn assemble(
     Ok(assembly)
 }
 
-/// The identity that most devices have. None if the node is new.
+/// The identity that most devices have. None if the node is new. A device of its own that no longer fits its label is
+/// probably a mistake in the configuration, and stops the start. With `format_foreign` it is only left out.
 fn choose_node(
     devices: &[Device],
     identities: &[Identity],
@@ -84,14 +85,9 @@ fn choose_node(
     let votes = |node| labels().filter(|label| label.node == node).count();
     let node = labels().map(|label| label.node).min_by_key(|&node| Reverse(votes(node)));
     for (device, identity) in devices.iter().zip(identities) {
-        let path = device.config().path.clone();
         match identity {
-            Identity::Labelled(label) if Some(label.node) != node => {}
-            Identity::Labelled(label) if label.tier != device.config().tier => {
-                return Err(DiskError::OtherTier { path });
-            }
-            Identity::Labelled(label) if label.size_bytes > device.size_bytes() => {
-                return Err(DiskError::Shrunk { path, formatted_bytes: label.size_bytes });
+            Identity::Labelled(label) if Some(label.node) == node && !format_foreign => {
+                check_fit(device, label)?
             }
             // A node that has some of its disks starts without the others. A new one starts only with all of them.
             _ if node.is_some() => {}
@@ -103,6 +99,7 @@ fn choose_node(
 }
 
 async fn load(device: &Device, label: Label) -> Result<(Disk, Metadata), DiskError> {
+    check_fit(device, &label)?;
     let metadata = read_metadata(device, label).await.map_err(|error| DiskError::io(device, &error))?;
     Ok((Disk::new(label.device, device.clone(), label.size_bytes, Condition::Working), metadata))
 }

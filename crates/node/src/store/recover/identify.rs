@@ -114,6 +114,18 @@ pub async fn identify(device: &Device) -> Identity {
     identify.await.unwrap_or_else(|error| Identity::Unreadable(DiskError::io(device, &error)))
 }
 
+/// Whether a device is still what its label says.
+pub fn check_fit(device: &Device, label: &Label) -> Result<(), DiskError> {
+    let path = device.config().path.clone();
+    if label.tier != device.config().tier {
+        Err(DiskError::OtherTier { path })
+    } else if label.size_bytes > device.size_bytes() {
+        Err(DiskError::Shrunk { path, formatted_bytes: label.size_bytes })
+    } else {
+        Ok(())
+    }
+}
+
 /// Only the label is written. Its new identity disowns every frame that the device holds.
 pub async fn format(host: &Host, node: DiskId, device: Device) -> Result<Disk, DiskError> {
     let (tier, size_bytes) = (device.config().tier, device.size_bytes());

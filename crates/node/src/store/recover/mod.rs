@@ -17,7 +17,7 @@ pub(super) use assemble::read_metadata;
 use assemble::{Assembly, Metadata, assemble};
 use futures::TryStreamExt;
 pub use identify::DiskError;
-pub(super) use identify::{Identity, format, identify};
+pub(super) use identify::{Identity, check_fit, format, identify};
 use load::{JournalReader, JournalRecords, read_persistently};
 use tokio::sync::Mutex;
 use weir_core::Incarnation;
