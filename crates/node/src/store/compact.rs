@@ -16,6 +16,8 @@ use crate::catalog::{JournalSlot, RESERVE_FROM_APPENDS};
 const MAX_STEP_SLOTS: u32 = 128;
 /// Reading this much that is not needed costs flash about as much as another request.
 const MAX_GAP_BYTES: u64 = 12 << 10;
+/// A segment may hold only slots that the commit then releases. Appends may be waiting for the next one to be compacted.
+const PAUSE_WITHOUT_WORK: Duration = Duration::from_micros(100);
 const PAUSE_AFTER_SETBACK: Duration = Duration::from_millis(20);
 
 impl Store {
@@ -35,7 +37,9 @@ impl Store {
             let _ = self.commit().await;
             self.prune_unconfirmed();
             if slots.iter().all(|slot| self.is_live(slot)) {
-                self.host.sleep(PAUSE_AFTER_SETBACK).await;
+                self.host
+                    .sleep(if slots.is_empty() { PAUSE_WITHOUT_WORK } else { PAUSE_AFTER_SETBACK })
+                    .await;
             }
         }
     }
