@@ -99,6 +99,26 @@ Random histories with disks that go and come back found two bugs in that, both w
 - The journal can hold an old record of a piece after its newest has been dropped. With the spindle missing, recovery took it for true, found it in conflict, and
   logged a deletion, which won when the spindle came back. Records of a missing spindle's pieces are now frozen.
 
+## On a real disk
+
+`long-rebuild` does not pass. One run on a quiet 32-core VM, with `restart` running beside it from memory:
+
+| | Result | Goal |
+|---|---|---|
+| Slow reads before the loss | Under 1% | Under 1% |
+| Slow reads in the rebuild | Over 1%. Read p99 was 12.8 ms over the whole measurement | Under 1% |
+| Write p99 | 49 ms | Under 20 ms |
+| Longest stall | 325 ms | Under 200 ms |
+| Rebuilt after | 30 s | The stated 41 s |
+| Share of the data in the page cache | 0 | Under 2% |
+
+In a sample of 10 s, the one disk under all sixteen nodes was always busy, with 38,000 reads and 17,000 writes a second, of 344 and 395 MB. We have no figures by second, so the
+cause is not established. But the journal is a large part of that traffic: a padded commit for nearly every append, compaction, and a read for each destaged slot. Larger commits, and
+a lower fill while the spindles are idle, are what we would try first.
+
+**A pause that we had built in.** Compaction slept for 20 ms after any step that moved nothing, including one whose segment held only slots that were about to be released.
+Appends then ran out of segments and waited 15 ms, which the trickle test showed once its random numbers had shifted. It now goes on at once, in steps of half the size.
+
 ## True size
 
 `cargo run --release -p weir-node --example true_size -- MIB`: 48 TB and 2.4 TB of flash on stand-in disks, on a shared, busy 32-core VM. The node has crashed with
