@@ -23,6 +23,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [slow-nodes](slow-nodes.md): what clients' requests do when a node is slow
 - [abandoned-writes](abandoned-writes.md): keeping a write that was given up on from landing late
 - [one-writer](one-writer.md): one connection writes at a time, and attachments
+- [neighbours](neighbours.md): sharing a cluster fairly, and saying where a slow request's time went
 - [hand-over](hand-over.md): an owner that is asked for its volume while it recovers it, and stalls after a partition
 - [large-requests](large-requests.md): long reads and writes on a fragmented volume
 

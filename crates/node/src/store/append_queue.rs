@@ -25,8 +25,11 @@ const RESERVED_PERCENT: u32 = 10;
 const MAX_WAITING_SLOTS: u32 = 16 << 10;
 const LITTLE_SLOTS: u32 = 32;
 /// A light flow waits for the batch that is being written, and then for its own. So while there is one, the heavy flows
-/// together get no more of a batch than flash writes in about a millisecond.
-const MAX_HEAVY_SLOTS_BESIDE_LIGHT: u32 = 128;
+/// together get only this much of a batch, which flash writes in half a millisecond.
+const HEAVY_SLOTS_BESIDE_LIGHT: u32 = 60;
+/// Where even the quickest commit is slow, small batches would gain little and could not keep up. They then get this
+/// much for each millisecond that it takes.
+const HEAVY_SLOTS_PER_MILLISECOND: u128 = 40;
 
 /// A call that waits for the journal.
 pub trait Waiting {
@@ -41,8 +44,6 @@ pub struct Room {
     /// What the journal has free, and what it is meant to hold.
     pub free_slots: u32,
     pub limit_slots: u32,
-    /// Whether commits take so long, whatever their size, that small batches would not keep up.
-    pub has_slow_commits: bool,
 }
 
 struct PieceQueue<T> {
@@ -59,6 +60,8 @@ pub struct AppendQueue<T> {
     given_slots: FxHashMap<Flow, u32>,
     halved_at: Instant,
     light_flow_seen_at: Option<Instant>,
+    /// The quickest commit in this half-life, and in the one before.
+    quickest_commits: [Option<Duration>; 2],
 }
 
 impl<T> Default for AppendQueue<T> {
@@ -69,6 +72,7 @@ impl<T> Default for AppendQueue<T> {
             given_slots: FxHashMap::default(),
             halved_at: Instant::default(),
             light_flow_seen_at: None,
+            quickest_commits: [None; 2],
         }
     }
 }
@@ -116,7 +120,7 @@ impl<T: Waiting> AppendQueue<T> {
             self.pieces.iter().map(|(&piece, queue)| (self.given_to(queue.flow), piece)).collect();
         order.sort_unstable();
         let mut finished = Vec::new();
-        let mut heavy_slots = 0;
+        let (mut heavy_slots, most_heavy_slots) = (0, self.most_heavy_slots_beside_light());
         for (_, piece) in order {
             let queue = self.pieces.get_mut(&piece).expect("it has just been listed");
             let given = self.given_slots.entry(queue.flow).or_default();
@@ -127,8 +131,8 @@ impl<T: Waiting> AppendQueue<T> {
             }
             let is_beside_light = self.light_flow_seen_at.is_some_and(|at| now - at < 4 * HALF_LIFE);
             let mut most = room.batch_slots.min(room.free_slots.saturating_sub(reserve_from(*given, room)));
-            if is_heavy && is_beside_light && !room.has_slow_commits {
-                most = most.min(MAX_HEAVY_SLOTS_BESIDE_LIGHT.saturating_sub(heavy_slots));
+            if is_heavy && is_beside_light {
+                most = most.min(most_heavy_slots.saturating_sub(heavy_slots));
             }
             let (slots_before, finished_before) = (queue.slots, finished.len());
             let taken = queue.take(most, &mut add, &mut finished);
@@ -146,6 +150,16 @@ impl<T: Waiting> AppendQueue<T> {
         finished
     }
 
+    pub fn note_commit(&mut self, took: Duration) {
+        self.quickest_commits[0] = Some(self.quickest_commits[0].map_or(took, |quickest| quickest.min(took)));
+    }
+
+    fn most_heavy_slots_beside_light(&self) -> u32 {
+        let quickest = self.quickest_commits.into_iter().flatten().min().unwrap_or_default();
+        let slots = quickest.as_micros() * HEAVY_SLOTS_PER_MILLISECOND / 1000;
+        u32::try_from(slots).unwrap_or(u32::MAX).max(HEAVY_SLOTS_BESIDE_LIGHT)
+    }
+
     fn given_to(&self, flow: Flow) -> u32 {
         self.given_slots.get(&flow).copied().unwrap_or(0)
     }
@@ -155,6 +169,7 @@ impl<T: Waiting> AppendQueue<T> {
             ((now - self.halved_at).as_millis() / HALF_LIFE.as_millis()).min(u32::BITS.into()) as u32;
         if halvings > 0 {
             self.halved_at = now;
+            self.quickest_commits = [None, self.quickest_commits[0]];
             self.given_slots.retain(|_, given| {
                 *given = given.checked_shr(halvings).unwrap_or(0);
                 *given > 0
@@ -196,8 +211,7 @@ fn reserve_from(given_slots: u32, room: Room) -> u32 {
 mod tests {
     use super::*;
 
-    const AMPLE: Room =
-        Room { batch_slots: 1024, free_slots: 10_000, limit_slots: 10_000, has_slow_commits: false };
+    const AMPLE: Room = Room { batch_slots: 1024, free_slots: 10_000, limit_slots: 10_000 };
 
     /// Its flow, and the slots that are left of it.
     struct Call(u32, u32);
@@ -238,8 +252,9 @@ mod tests {
         (0..40).for_each(|_| push(&mut queue, 0, 256));
         assert_eq!(batch(&mut queue, AMPLE), [1024, 0, 0]);
         push(&mut queue, 2, 1);
-        assert_eq!(batch(&mut queue, AMPLE), [128, 0, 1]);
-        assert_eq!(batch(&mut queue, Room { has_slow_commits: true, ..AMPLE }), [1024, 0, 0]);
+        assert_eq!(batch(&mut queue, AMPLE), [60, 0, 1]);
+        queue.note_commit(Duration::from_millis(30));
+        assert_eq!(batch(&mut queue, AMPLE), [1024, 0, 0]);
     }
 
     #[test]

@@ -16,7 +16,7 @@ use tokio::sync::{Mutex, oneshot};
 use weir_core::PieceId;
 use weir_core::slot::{self, SLOT_BYTES};
 use weir_device::Device;
-use weir_host::{Instant, Signal};
+use weir_host::Signal;
 use weir_wire::node::{Appended, Class, Flow, NodeError};
 
 use super::append::{Staged, StagedCall};
@@ -32,10 +32,6 @@ use crate::format::{Address, DeviceId, Frames, JournalHeader, SegmentContents};
 /// Client reads of flash queue behind a batch, so it is kept to a few milliseconds. With less, a device whose syncs
 /// have slowed to 30 ms could not keep up with a large node's appends.
 const MAX_BATCH_SLOTS: u32 = 1024;
-/// If a batch this small takes this long, it is the device's sync that is slow.
-const SMALL_BATCH_SLOTS: u32 = 256;
-const SLOW_COMMIT: Duration = Duration::from_millis(15);
-const SLOW_COMMIT_REMEMBERED_FOR: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub struct Commits {
@@ -45,8 +41,6 @@ pub struct Commits {
     /// Raised after each commit, and when the journal's device fails or works again.
     pub ended: Signal,
     appends: RefCell<AppendQueue<StagedCall>>,
-    /// A small commit has been slow, so until then batches are made as large as they may be.
-    slow_until: Cell<Instant>,
     /// Slots that compaction has read. Those that the next commit has no room for are dropped.
     moves: RefCell<Vec<(JournalSlot, Bytes)>>,
     /// So are these, and their destages are tried again.
@@ -230,7 +224,7 @@ impl Store {
     fn has_slots_to_log(&self) -> bool {
         let (commits, catalog) = (&self.commits, self.catalog.borrow());
         let Some(segments) = &catalog.segments else { return false };
-        commits.appends.borrow().can_go_on(self.room_in(segments)) && self.journal_is_writable()
+        commits.appends.borrow().can_go_on(Self::room_in(segments)) && self.journal_is_writable()
     }
 
     /// Returns whether the stamps and all records are durable.
@@ -240,7 +234,6 @@ impl Store {
         let stamps_revision = self.stamps.get().revision;
         let Some((batch, contents)) = self.next_batch() else { return false };
         let (frames, salt) = (Frames(journal.id), self.salt());
-        let is_small = batch.slots() <= SMALL_BATCH_SLOTS;
         let encoded = self
             .host
             .offload_if_large(batch.slots() as usize * SLOT_BYTES, move || batch.encode(frames, salt))
@@ -255,9 +248,7 @@ impl Store {
         };
         let began = self.host.now();
         let outcomes = join_all(encoded.iter().map(write)).await;
-        if is_small && self.host.now() - began > SLOW_COMMIT {
-            self.commits.slow_until.set(self.host.now() + SLOW_COMMIT_REMEMBERED_FOR);
-        }
+        self.commits.appends.borrow_mut().note_commit(self.host.now() - began);
         if outcomes.iter().any(Result::is_err) {
             self.commits
                 .failed_frames
@@ -293,7 +284,7 @@ impl Store {
         let header =
             JournalHeader { sequence, first_unconfirmed, stamps: self.stamps.get(), ..Default::default() };
         let (mut batch, mut contents) = (Batch::new(segments, header), Contents::default());
-        let room = self.room_in(segments);
+        let room = Self::room_in(segments);
 
         self.add_records(&mut catalog, &mut batch, &mut contents);
         for (JournalSlot { address, piece, index }, slot) in moves {
@@ -353,12 +344,11 @@ impl Store {
         )
     }
 
-    fn room_in(&self, segments: &Segments) -> Room {
+    fn room_in(segments: &Segments) -> Room {
         Room {
             batch_slots: MAX_BATCH_SLOTS,
             free_slots: segments.room_for_appends(),
             limit_slots: segments.nominal_slots(),
-            has_slow_commits: self.host.now() < self.commits.slow_until.get(),
         }
     }
 

@@ -128,9 +128,7 @@ fn beside_floods(spindles: u32, flood: Flood) {
         "beside {flood:?}, read and write p99 were {quiet_ms:.1?} ms, and the floods moved {flood_rates:.0?} MB/s"
     );
     println!("{seen}");
-    // These floods can saturate every node's flash, and a write may then pass through its queue twice. Without fairness
-    // it takes hundreds of milliseconds.
-    assert!(quiet_ms[0] < 10.0 && quiet_ms[1] < 25.0, "{seen}");
+    assert!(quiet_ms.iter().all(|&ms| ms < 10.0), "{seen}");
     assert!(
         flood_rates[0] > flood.least_mb_per_second[0] && flood_rates[1] > flood.least_mb_per_second[1],
         "{seen}"

@@ -1,0 +1,68 @@
+# Sharing a cluster fairly, and saying where a slow request's time went
+
+Quiet volumes waited behind floods in the journal above all, and then on the one link to each node.
+The journal now serves the least-served volume first, keeps a tenth of its room from floods, and commits floods in small batches.
+Every request carries a stopwatch, so `weir top` and the metrics say what slow ones waited for.
+
+## Where the quiet volumes waited
+
+In the `neighbours` scenario, floods took the quiet volumes' read p99 from 2.6 to 53 ms, and their write p99 from 3 to 184.
+A shared, busy 32-core VM cannot measure that, so the figures here are from the simulator, whose time is exact and whose
+devices are the same stand-ins. It charges nothing for processor time. Eight volumes make 1,000 small requests a second,
+while two flood with writes and two with reads (`crates/sim/tests/stories/neighbours.rs`).
+
+| Six nodes, 1 MiB sequential floods | Quiet read p99 | Quiet write p99 | Floods write |
+|---|---|---|---|
+| The earlier node | 9.7 ms | 209 ms | 168 MB/s |
+| The new store, before it had a cache | 139 ms | 388 ms | 89 MB/s |
+| The least-served volume first, with room kept from floods | 319 ms, still with no cache | 10.0 ms | 89 MB/s |
+| With the cache, and each volume a flow at the devices | 5.3 ms | 20.2 ms | 102 MB/s |
+| Half as much in flight on flash, and 128 slots of floods in a batch | 4.2 ms | 13.7 ms | 135 MB/s |
+| **60 slots of floods in a batch** | 4.0 ms | 6.5 ms | 139 MB/s |
+
+Beside random floods of 64 KiB and of 4 KiB, the quiet writes went from 365 and 176 ms to 4.9 and 4.6 ms. The floods write less
+than on the earlier node. Most of that came with the new store, whose journal here holds less than one extent.
+
+**The journal's room** was the largest cause. Floods fill it, room comes back only as fast as spindles take it, and appends
+waited in one line. Fair order alone cannot help, since a full journal takes nothing. So a volume must leave room free in
+proportion to what it has lately been given, up to a tenth. The key is the volume and not the piece, because a flood
+moves to a new piece every few megabytes and would look new each time.
+
+**The journal's batches** were next. A small append waits for the batch that is being written, and then for its own.
+
+| Ten nodes, beside the same floods | Quiet write p99 | Floods write |
+|---|---|---|
+| 128 slots of floods in a batch | 14.0 ms | 274 MB/s |
+| The same, and small appends in a batch of their own after each | 9.8 ms | 227 MB/s |
+| **60 slots** | 6.6 ms | 266 MB/s |
+
+Sixty slots are one request to the device, and few enough to be encoded without another thread. The simulator's hand-over to
+another thread takes up to 2 ms, so a real machine may gain less. The limit holds only while a light volume uses the node, and it
+rises with the time of the quickest commit, so a device with slow syncs still gets large batches.
+
+**The wrong guess** was that commits waited behind reads in the scheduler. Letting them go first changed nothing, because flash
+has a scheduler each for reads, commits and background work. They waited at the device, behind what the other two had issued.
+
+**Links.** A connection delivers in order, so a 4 KiB request waited behind megabytes in both directions. Large calls, and
+volumes with much in flight, now use the link that cleaning had to itself, so there are no more connections. A piece's appends
+must stay in order, so a log changes links only when it has nothing in flight, and pauses for one round trip if it must.
+The simulator's links have no bandwidth in these runs, so this part rests on reasoning alone.
+
+**Not shared yet.** A gateway's network card and each of its threads serve in order of arrival. Busy volumes are moved to
+other threads, but nothing paces a flood that fills the card.
+
+## The stopwatch
+
+| Option | Result |
+|---|---|
+| Pass a trace through every function | Not built. It would touch every signature between a request and a node |
+| Add up spans | Not built. A request waits for several nodes at once, so the sum would exceed its latency |
+| **Laps on a task-local stopwatch** | Kept. Whatever has made the request wait takes the time since the last lap. A quick request takes no lap |
+
+Nodes say in each answer how long they had the call, and whether a spindle was needed. What no stage claims counts as network,
+which therefore includes waiting for a processor.
+
+Its first use was on a story that had failed after a change of timing: a node freezes while the gateway's network is full. Over
+twelve seeds, seven had a write that took over 2.5 s, and nearly all of it was queueing. Logs gave up on nodes that were no later than the
+rest, and sent everything again through the full link. Then they opened a replacement extent only after giving up. Now they
+wait while every copy is late in an overload, and open the replacement while they wait for a straggler. Two of the twelve seeds still take 2.6 and 3.0 s.
