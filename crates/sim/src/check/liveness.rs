@@ -63,6 +63,7 @@ impl Trial {
     async fn run(self) {
         let Self { host, volume, gateway, writes, .. } = &self;
         let (what, began) = (if *writes { "write" } else { "read" }, host.now());
+        volume.is_on_trial.update(|is_on_trial| is_on_trial || *writes);
         let until_answered = async {
             while !self.is_answered().await {
                 host.sleep(BETWEEN_TRIES).await;
@@ -73,6 +74,7 @@ impl Trial {
             "stalled: g{gateway} answered no {what} of {} within {ANSWERED_WITHIN:?} of the last fault, at {began:?}",
             volume.name
         );
+        volume.is_on_trial.update(|is_on_trial| is_on_trial && !*writes);
         tracing::info!(volume = volume.name, gateway, took = ?host.now() - began, "a trial {what} was answered");
     }
 

@@ -38,6 +38,9 @@ pub struct Volume {
     pub(super) plain_generation: Cell<u64>,
     /// Whether its writers must attach it first.
     pub(crate) needs_attachment: Cell<bool>,
+    /// A check of liveness is attaching it. Nothing is promised to a VM whose attachment is ended by force again and
+    /// again, so the workload makes no new attachments meanwhile. It goes on trying its old ones.
+    pub(crate) is_on_trial: Cell<bool>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -76,6 +79,7 @@ impl Volume {
             newest_writer: Cell::default(),
             plain_generation: Cell::new(0),
             needs_attachment: Cell::new(false),
+            is_on_trial: Cell::new(false),
         }
     }
 

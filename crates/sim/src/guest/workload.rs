@@ -158,7 +158,7 @@ impl Vm {
     /// Takes an attachment that it has had, as a VM does that reconnects or was never stopped, or else makes a new one.
     async fn pick_attachment(&self, orchestrator: &Orchestrator, gateway: usize, rng: &mut SmallRng) -> Uri {
         let old = self.uris.borrow().iter().rev().nth(rng.one_of([0, 0, 0, 1, 3])).cloned();
-        if let Some(old) = old.filter(|_| rng.random_bool(0.4)) {
+        if let Some(old) = old.filter(|_| rng.random_bool(0.4) || self.volume.is_on_trial.get()) {
             return old;
         }
         loop {
