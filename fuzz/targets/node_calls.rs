@@ -25,7 +25,7 @@ fuzz_target!(|steps: Vec<Step>| {
         (0..3).map(|index| Target { index, piece: PieceId(10 + u64::from(index)), address: ADDRESS.into() });
     let models = [
         model(&Append {
-flow: Default::default(),
+            flow: Default::default(),
             piece,
             incarnation,
             capacity_slots,
@@ -35,7 +35,7 @@ flow: Default::default(),
             heat: vec![],
         }),
         model(&Append {
-flow: Default::default(),
+            flow: Default::default(),
             piece,
             incarnation,
             capacity_slots,
@@ -45,7 +45,13 @@ flow: Default::default(),
             heat: vec![heat],
         }),
         model(&Put { piece, capacity_slots, at: 0, last: true, class, heat: vec![] }),
-        model(&Read { piece, at: 0, count: 1, class, promotion: Some(Promotion { after: 3, ..Promotion::alone(heat) }) }),
+        model(&Read {
+            piece,
+            at: 0,
+            count: 1,
+            class,
+            promotion: Some(Promotion { after: 3, ..Promotion::alone(heat) }),
+        }),
         model(&Fence { piece, incarnation }),
         model(&Mend { piece, capacity_slots, at: 0 }),
         model(&Warm { piece, at: 0, heat }),

@@ -34,7 +34,16 @@ struct Place {
 }
 
 fn first_append(piece: PieceId, incarnation: Incarnation) -> Append {
-    Append { piece, flow: Default::default(), incarnation, capacity_slots: 8, at: 0, acknowledged_slots: 0, opened: None, heat: vec![] }
+    Append {
+        piece,
+        flow: Default::default(),
+        incarnation,
+        capacity_slots: 8,
+        at: 0,
+        acknowledged_slots: 0,
+        opened: None,
+        heat: vec![],
+    }
 }
 
 /// One piece that was put, one that was appended and sealed, and one that is still open.
@@ -121,7 +130,8 @@ fuzz_target!(|damages: Vec<Damage>| {
         world.host().sleep(Duration::from_secs(1)).await;
 
         for (piece, at) in PIECES.into_iter().flat_map(|piece| (0..=SLOTS).map(move |at| (piece, at))) {
-            let read = Read { piece, at, count: 1, class: Class::Client, flow: Default::default(), promotion: None };
+            let read =
+                Read { piece, at, count: 1, class: Class::Client, flow: Default::default(), promotion: None };
             match link.call_with(&read, Default::default()).await.unwrap() {
                 (Ok(()), slot) => assert!(at < SLOTS && slot == slots(piece, at..at + 1)),
                 (Err(_), _) => assert!(at == SLOTS || !damages.is_empty()),
