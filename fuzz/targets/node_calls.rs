@@ -46,6 +46,7 @@ fuzz_target!(|steps: Vec<Step>| {
         }),
         model(&Put { piece, capacity_slots, at: 0, last: true, class, heat: vec![] }),
         model(&Read {
+            flow: Default::default(),
             piece,
             at: 0,
             count: 1,

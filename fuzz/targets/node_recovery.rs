@@ -133,7 +133,7 @@ fuzz_target!(|damages: Vec<Damage>| {
             let read =
                 Read { piece, at, count: 1, class: Class::Client, flow: Default::default(), promotion: None };
             match link.call_with(&read, Default::default()).await.unwrap() {
-                (Ok(()), slot) => assert!(at < SLOTS && slot == slots(piece, at..at + 1)),
+                (Ok(_), slot) => assert!(at < SLOTS && slot == slots(piece, at..at + 1)),
                 (Err(_), _) => assert!(at == SLOTS || !damages.is_empty()),
             }
         }
