@@ -91,6 +91,16 @@ being refused. It now asks both questions in turn.
 Seed 5009527 was refused in the middle of such a wait. A cleaner had sealed its output, and its victims were not yet garbage, so for some milliseconds
 no room seemed to be coming. A wait that has begun now lasts. Only 3 blocks had been offered, which is less than one volume's unreported garbage: hence the 16 slots.
 
+## Space that the new store cost
+
+After the store was rebuilt, a story that fills 2x48 + 4x4 with 3 copies failed once, with 93.6% of the offered space taken, and passed again when other changes
+shifted the random numbers. Over twelve seeds it took 91 to 98%. There were two causes.
+
+| Cause | Now | Taken, of what was offered |
+|---|---|---|
+| A piece takes whole pages, which is 3% more for one of 32 slots. The offer did not count that | It does | 94 to 100% |
+| Gateways asked for extents away from nodes whose journals were filling. On this shape those are the two large nodes, so the small ones were used up | A node that only lags is left out only if that costs no room | 103% in every seed |
+
 ## Cleaning ahead of a loss
 
 When two largest nodes died under 20,000 writes a second, every write stalled for 1.1 to 2.2 s: not at the kill, but when the nodes were declared lost. The outside

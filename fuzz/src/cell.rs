@@ -76,6 +76,7 @@ impl Ownership {
             slots: 8,
             waiting_slots: 0,
             avoid: vec![],
+            lagging: vec![],
             garbage: Garbage(0),
         }
     }

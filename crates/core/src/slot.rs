@@ -33,6 +33,11 @@ pub const fn piece_bytes(slots: u32) -> u64 {
     bytes_of(slots).next_multiple_of(BLOCK_BYTES as u64)
 }
 
+/// How many slots fit in `bytes` if they are stored in pieces of `piece_slots`, each of which takes whole pages.
+pub const fn slots_in(bytes: u64, piece_slots: u32) -> u64 {
+    (bytes as u128 * piece_slots as u128 / piece_bytes(piece_slots) as u128) as u64
+}
+
 /// Appends one slot. A short `block` is padded with zeros.
 pub fn push(slots: &mut BytesMut, block: &[u8], tag: Tag) {
     let start = slots.len();

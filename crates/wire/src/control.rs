@@ -431,8 +431,10 @@ pub struct Open {
     pub slots: u32,
     /// The part of the wish that is waiting to be written already, and so would not lie idle.
     pub waiting_slots: u32,
-    /// Nodes that have been slow for the caller. They are used only if there is no other way.
+    /// Nodes that have failed or stalled for the caller. They are used only if there is no other way.
     pub avoid: Vec<NodeId>,
+    /// Nodes that work, but are behind with their appends. They are left out only if that costs the cell no room.
+    pub lagging: Vec<NodeId>,
     pub garbage: Garbage,
 }
 

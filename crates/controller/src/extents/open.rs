@@ -157,11 +157,11 @@ impl Cell {
     fn best_homes(&mut self, policy: Policy, slots: u32, open: &Open, limits: &Limits) -> Option<Homes> {
         let is_cold = open.purpose == Purpose::Cleaning { cold: true };
         let stripe = self.stripe_for(policy, slots).filter(|_| is_cold);
-        let striped = stripe.and_then(|stripe| self.place(stripe, slots, &open.avoid, limits));
+        let striped = stripe.and_then(|stripe| self.place(stripe, slots, open, limits));
         if striped.is_some() && !self.room.is_tight() {
             return striped;
         }
-        let mut copied = self.place(Scheme::Copies(policy.copies()), slots, &open.avoid, limits);
+        let mut copied = self.place(Scheme::Copies(policy.copies()), slots, open, limits);
         copied.iter_mut().for_each(|homes| self.choose_first_copy(&mut homes.nodes));
         let in_use: Vec<Scheme> = self.volumes.copies_in_use().map(Scheme::Copies).collect();
         let room_after = |homes: &Homes| self.ledger.room_after(&homes.nodes, homes.piece_bytes(), &in_use);
@@ -171,16 +171,27 @@ impl Cell {
         }
     }
 
-    fn place(&mut self, scheme: Scheme, slots: u32, avoid: &[NodeId], limits: &Limits) -> Option<Homes> {
+    fn place(&mut self, scheme: Scheme, slots: u32, open: &Open, limits: &Limits) -> Option<Homes> {
         let (piece_bytes, Limits { mode, guarded }) = (slot::piece_bytes(scheme.piece_slots(slots)), limits);
-        let mut place = |avoid| {
-            self.ledger.place(Request { scheme, piece_bytes, avoid, mode: *mode, guarded }, &mut self.rng)
+        let mut place = |avoid: &[NodeId]| {
+            self.ledger
+                .place(Request { scheme, piece_bytes, avoid, mode: *mode, guarded }, &mut self.rng)
+                .ok()
         };
-        let placed = match place(avoid) {
-            Err(_) if !avoid.is_empty() => place(&[]),
-            placed => placed,
+        let nodes = match place(&open.avoid) {
+            None if !open.avoid.is_empty() => place(&[])?,
+            placed => placed?,
         };
-        Some(Homes { scheme, slots, nodes: placed.ok()? })
+        if !nodes.iter().any(|node| open.lagging.contains(node)) {
+            return Some(Homes { scheme, slots, nodes });
+        }
+        // Where a few nodes are much larger than the rest, they must take a piece of every extent, and so they are
+        // the ones that lag. Going around them would use up the small nodes, and with them space that was offered.
+        let elsewhere = place(&[open.avoid.as_slice(), &open.lagging].concat());
+        let in_use: Vec<Scheme> = self.volumes.copies_in_use().map(Scheme::Copies).chain([scheme]).collect();
+        let room_after = |nodes: &Nodes| self.ledger.room_after(nodes, piece_bytes, &in_use);
+        let elsewhere = elsewhere.filter(|elsewhere| room_after(elsewhere) >= room_after(&nodes));
+        Some(Homes { scheme, slots, nodes: elsewhere.unwrap_or(nodes) })
     }
 
     /// Equally near readers use the first copy, so hot data should fall on nodes in proportion to their flash,

@@ -13,7 +13,7 @@
 
 use std::time::Duration;
 
-use weir_core::slot::{self, BLOCK_BYTES, MAX_EXTENT_SLOTS, SLOT_BYTES};
+use weir_core::slot::{self, BLOCK_BYTES, MAX_EXTENT_SLOTS};
 use weir_core::{Policy, Scheme};
 use weir_host::Instant;
 use weir_placement::less_block_maps;
@@ -89,9 +89,10 @@ impl Level {
         self.shortage.is_some()
     }
 
-    fn writable_bytes(&self, volumes: usize) -> u64 {
+    fn writable_bytes(&self, volumes: usize, extent_slots: u32) -> u64 {
         let litter_bytes = (volumes as u64 * slot::bytes_of(LITTER_SLOTS)).min(self.growth_bytes / 8);
-        let slots = self.free_bytes.saturating_sub(self.growth_bytes + litter_bytes) / SLOT_BYTES as u64;
+        let slots =
+            slot::slots_in(self.free_bytes.saturating_sub(self.growth_bytes + litter_bytes), extent_slots);
         if self.shortage.is_some() { 0 } else { less_block_maps(slots * BLOCK_BYTES as u64) }
     }
 
@@ -326,12 +327,14 @@ impl Cell {
 
     /// New user data that will be accepted.
     pub fn writable_bytes(&self, copies: u8) -> u64 {
-        let (level, volumes) = (self.room.level(copies), self.volumes.all.len());
-        let Some(wider) = self.wider_level(copies) else { return level.writable_bytes(volumes) };
+        let writable =
+            |level: &Level| level.writable_bytes(self.volumes.all.len(), self.room.settings.max_extent_slots);
+        let level = self.room.level(copies);
+        let Some(wider) = self.wider_level(copies) else { return writable(level) };
         // While the same raw bytes set both levels, three for two, they fall in step. Otherwise all that is sure
         // is that a new extent lowers the wider level by no more than its two pieces.
         let are_in_step = level.free_bytes / 16 * 10 <= wider.free_bytes;
-        level.writable_bytes(volumes).min(wider.writable_bytes(volumes) / 2 * if are_in_step { 3 } else { 1 })
+        writable(level).min(writable(wider) / 2 * if are_in_step { 3 } else { 1 })
     }
 
     /// The capacity of the suspects. None counts if they are many, since that is probably the network.

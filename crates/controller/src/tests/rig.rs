@@ -369,7 +369,17 @@ impl Rig {
     pub fn open_call(&mut self, Owned { volume, epoch }: Owned, purpose: Purpose) -> Open {
         self.last_number += 1;
         let (number, garbage) = (ExtentNumber(self.last_number), self.cell.volumes[volume].record.garbage);
-        Open { volume, epoch, number, purpose, slots: SLOTS, waiting_slots: 0, avoid: vec![], garbage }
+        Open {
+            volume,
+            epoch,
+            number,
+            purpose,
+            slots: SLOTS,
+            waiting_slots: 0,
+            avoid: vec![],
+            lagging: vec![],
+            garbage,
+        }
     }
 
     /// Opens an extent, and fills its pieces on the nodes that are alive.

@@ -106,11 +106,19 @@ impl Nodes {
     }
 
     /// Returns the nodes that new extents should not be on.
-    pub fn to_avoid(&self) -> Vec<NodeId> {
+    pub fn stalled(&self) -> Vec<NodeId> {
+        self.known.borrow().values().filter(|node| node.is_known_stalled(self)).map(|node| node.id).collect()
+    }
+
+    /// Returns the nodes that are behind with their appends, unless so many are that there is nowhere better to go.
+    pub fn lagging(&self) -> Vec<NodeId> {
         let (now, most_keep_up) = (self.host.now(), self.most_keep_up());
-        let is_unwanted =
-            |node: &&Rc<Node>| node.is_known_stalled(self) || (most_keep_up && node.is_lagging(now));
-        self.known.borrow().values().filter(is_unwanted).map(|node| node.id).collect()
+        self.known
+            .borrow()
+            .values()
+            .filter(|node| most_keep_up && node.is_lagging(now))
+            .map(|node| node.id)
+            .collect()
     }
 
     /// Whether most nodes keep up with their appends. If not, the cell is overloaded, and there is nowhere better to go.

@@ -52,12 +52,22 @@ impl Extents {
         mut avoid: Vec<NodeId>,
     ) -> Result<Placed, OpenError> {
         let (ownership, cell) = (&self.ownership, &self.ownership.cell);
-        avoid.extend(cell.nodes.to_avoid());
+        avoid.extend(cell.nodes.stalled());
+        let lagging = cell.nodes.lagging();
         let (volume, epoch, number) = (ownership.info.id, ownership.epoch, self.take_number());
         // Openings may overlap. One that is overtaken on its way to the controller is merely told to wait.
         let _under_way = Opening::begin(self, number);
-        let open =
-            Open { volume, epoch, number, purpose, slots, waiting_slots, avoid, garbage: self.garbage() };
+        let open = Open {
+            volume,
+            epoch,
+            number,
+            purpose,
+            slots,
+            waiting_slots,
+            avoid,
+            lagging,
+            garbage: self.garbage(),
+        };
         let opened = ownership.change(&open).await.map_err(|_| OpenError::Closed)?;
         self.last_opening_was_refused.set(!matches!(opened, Opened::Extent { .. }));
         match opened {
@@ -70,7 +80,7 @@ impl Extents {
                     return Err(OpenError::NoRoomYet);
                 }
                 self.insert(&extent, ownership.host.now());
-                Ok(Placed { extent, grade, stamp, avoided: open.avoid })
+                Ok(Placed { extent, grade, stamp, avoided: [open.avoid, open.lagging].concat() })
             }
             Opened::Wait { space } => {
                 cell.hear_of(space);

@@ -40,6 +40,17 @@ fn a_skewed_cluster_takes_what_it_offers_and_then_refuses_rather_than_co_locate(
 }
 
 #[test]
+fn going_around_large_nodes_that_lag_takes_none_of_the_space_that_was_offered() {
+    for seed in 2..10 {
+        let cluster = Cluster::new(seed, small(&[48, 48, 4, 4, 4, 4]));
+        let offered = cluster.status().free_bytes["3"];
+        let volume = cluster.create_volume("disk", PLENTY_OF_BLOCKS, copies(3), false);
+        let taken = u64::from(cluster.attach(&volume, 0).fill(PLENTY_OF_BLOCKS)) * BLOCK_BYTES as u64;
+        assert!(taken >= offered, "seed {seed} took {taken} of {offered}");
+    }
+}
+
+#[test]
 fn a_full_cluster_still_overwrites_restarts_reads_trims_and_deletes() {
     let (cluster, volume, blocks) = filled(small(&[8, 4, 4, 4, 4]), copies(3));
     let guest = cluster.attach(&volume, 0);

@@ -91,6 +91,7 @@ impl Owner<'_> {
                 slots: u32::MAX,
                 waiting_slots: 0,
                 avoid: Vec::new(),
+                lagging: Vec::new(),
                 garbage,
             };
             match rig.controllers.call(&open).await? {
