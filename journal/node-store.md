@@ -99,6 +99,9 @@ Random histories with disks that go and come back found two bugs in that, both w
 - The journal can hold an old record of a piece after its newest has been dropped. With the spindle missing, recovery took it for true, found it in conflict, and
   logged a deletion, which won when the spindle came back. Records of a missing spindle's pieces are now frozen.
 
+A third came with the wiring. Waiting for a store to stop also reset its devices, and the cache waited for that too. It then failed devices under the next store,
+which opened without its journal. Waiting and resetting are now two calls.
+
 ## On a real disk
 
 `long-rebuild` does not pass. One run on a quiet 32-core VM, with `restart` running beside it from memory:

@@ -120,7 +120,7 @@ pub async fn run_monitored(
 
 /// Opens another store in the place of one that has stopped, on the same devices and on those that have turned up.
 async fn reopen_store(host: &Host, store: &Store, format_foreign: bool) -> Result<Rc<Store>, DiskError> {
-    store.stopped().await;
+    store.end_writes().await;
     let opened: Vec<_> = store.disk_infos().into_iter().filter_map(|disk| disk.device).collect();
     let next = open_store(host, &opened, format_foreign).await?;
     next.inherit_stamps(store);

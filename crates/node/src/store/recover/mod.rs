@@ -111,10 +111,15 @@ impl Store {
         Ok(store)
     }
 
-    /// Returns once the store must be opened anew, which happens when a device turns up that it has not read. By then it
-    /// has no write under way. It goes on serving reads.
+    /// Returns once the store must be opened anew, which happens when a device turns up that it has not read.
     pub async fn stopped(&self) {
         self.disks_changed.until(|| self.phase.get() == Phase::Stopped).await;
+    }
+
+    /// Returns once a stopped store has no write under way. It goes on serving reads. This briefly fails every device,
+    /// so it must be over before another store is opened on them.
+    pub async fn end_writes(&self) {
+        assert!(self.phase.get() == Phase::Stopped, "only a stopped store gives up its devices");
         self.tasks.take();
         let disks = self.disks();
         for disk in &disks {
