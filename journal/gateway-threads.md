@@ -49,3 +49,56 @@ fills a thread by itself stays, and its neighbours leave.
 
 In the simulator a thread's load is its polls times a cost. Random seeds also move volumes and stop shards for no reason, and stall single
 threads for up to 8 s.
+
+Two faults were found in moves after they had landed. A move stalled for a second when background work opened an extent after the log had been told to
+rest (5 seeds of 60 in the simulator's story, and none of 40 since). And two hot volumes could stay together once every thread was in use, since no thread had room
+for either. One of them now changes places with cooler volumes.
+
+## Figures, and the goals that were missed
+
+These are from a quiet 32-core AMD EPYC VM, with files on tmpfs. The node's store, scheduler and cache were rewritten in the same days, so a comparison with
+5a1a03f is of all that together. **Every goal of speed was missed.**
+
+**`one-gateway`,** at c9aa209, one run each. All answers were right. The limit for a read's p99 is 5 ms.
+
+| | op/s | Cores | Read median | Read p99 |
+|---|---|---|---|---|
+| As written | 149,500 | 15.6 | 2.0 ms | 13 s |
+| Over TCP alone | 151,400 | 16.4 | 1.1 ms | 7.5 s |
+| With 6 threads | 145,100 | 12.9 | 1.5 ms | 7.9 s |
+| As written, earlier: split at 70%, pauses from 32 streams, no exchanges | 146,300 | 16.5 | | 17 s |
+
+A gateway now carries 150,000 op/s where it carried 40,000, but a fifth to a third of the reads stay seconds late. That is about the share of the hottest volumes. Each
+must do 9,400 op/s with 16 in flight, so it needs a mean under 1.7 ms, and half of that to catch up after the cold start. We did not confirm this volume by volume.
+Shorter runs with the earlier settings, once caught up, had medians of 0.6 to 1.1 ms and a p99 of 12 to 420 ms. So raising the limit to 80% may have been a wrong turn.
+**Try next:** let the balancer see which volumes are held back by their latency, and give each a thread of its own with no pauses. Processor time cannot show that.
+
+**`peak`'s cluster and load,** in runs of 5 s with no failure, shortly before c9aa209. The scenario itself was not run.
+
+| op/s | Weir's cores | Read median and p99, ms | µs for an operation, nodes + gateways | Shards of one gateway |
+|---|---|---|---|---|
+| 150,000 | 23 | 2.6, 14.3; 2.4, 10.5 | 94 + 59 | 2 |
+| 225,000 | 25 | 5.1, 63; 4.9, 95 | 70 + 42 | 3 |
+| 300,000 offered, 278,000 served | 26 | 96, 3,965 | 59 + 34 | 3 |
+
+The limit has moved from one thread to the whole machine, which also runs the load.
+
+**`peers/compare`'s loads,** one shortened run each, and not that script itself.
+
+| | 5a1a03f | c9aa209 | Over TCP alone |
+|---|---|---|---|
+| Op/s | 372,000 | 250,000 | 246,000 |
+| µs for an operation, nodes + gateways | 22.5 + 18.7 | 35.0 + 23.3 | 39.2 + 26.1 |
+| Read p99 at 100,000 op/s, ms | 2.4 | 2.7 | 2.8 |
+| One read, and one write, ms | 0.11, 0.16 | 0.13, 0.18 | |
+| One volume, op/s | 73,300 | 62,600 | |
+| Sequential reads, and writes, MiB/s | 2,030, 934 | 1,483, 498 | 1,787, 492 |
+
+**The profile** of small requests is flat. Files are a fifth of all processor time, sockets nearly as much, sleeping and waking a ninth, and copies and allocations that miss
+the processor's cache a tenth. Most of the loss is in the nodes. A lone append writes two pages of journal, a destage reads each slot back by itself, a cache write reads its edge pages,
+and every request passes the device's scheduler, which is 5% of all. A MiB written costs the nodes 13 ms in place of 5. It is read back and copied three times on its way to the spindle,
+and handed between threads in slices of 256 KiB. Having one thread do a file's large writes took that from 17.6 ms to 13.2, but the rate went from 579 MiB/s to 498, on another VM.
+**Try next:** destage large appends from the bytes that arrived, as the old store did; encode one commit while the last is written; let an uncontended flash read skip the scheduler's queues.
+
+**Mutual TLS** cost 21, 22 and 24% of the op/s for each core, in three pairs of runs (4 gateways, 6 nodes, 4 KiB at depth 32, with the client on TLS too). The cipher is about 5% of the time, and
+the rest is mostly copies and allocations in rustls's buffered interface. **Try next:** its unbuffered interface, or the kernel's TLS, which these VMs lack.
