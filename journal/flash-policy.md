@@ -75,3 +75,16 @@ On a small cluster most extents are 1 MiB, so a stripe's piece has only 256 KiB 
 At true size the gateway's sketch took 32 to 99% of unread granules for hot. The nodes now keep the heat of what they cache. We wanted to drop the gateway's altogether, but
 a dead node cannot say what it had, and a rewritten block should not wait for an answer to keep its place. So a gateway keeps exact counts of its hottest granules, in the same 16 MiB, as a hint.
 What it has forgotten, the node tells it when the old version is invalidated.
+
+## At true size
+
+`crates/cache/examples/full_cache.rs` has 2.4 TB of flash, a working set of 1.3 times that, and a gateway's 16 MiB of counts. It starts with what LRU would hold, and makes 72 million reads.
+
+| Zipf | LRU's misses | Ours, as a multiple | At 1/200 of the size, after 30 times as many reads for its size |
+|---|---|---|---|
+| 0.99 | 2.10% | 1.06 | 0.91 |
+| 1.2 | 0.174% | 1.08 | 0.91 |
+| 1.4 | 0.0079% | 1.10 | 0.86 |
+
+The start is worse than LRU because all runs begin equal, so the first evictions are random. Peak memory was 14.2 MiB for each TB of the node. A read took 4.6 µs on a shared, busy 32-core VM,
+nearly all of it waiting for memory. This load only reads. Rewrites split granules into short runs, and then the index fills before flash does. We have not measured how soon.
