@@ -1,20 +1,32 @@
 //! Changing the head, one round after another, without waiting for a slow store between rounds.
 //!
 //! Each round's compare-and-swap expects the head that the round before it leaves. So a round can be sent while
-//! earlier ones are still on their way: if it overtakes one, it merely fails, and is sent again when its turn comes.
-//! A caller then waits for one commit of a slow store, and not for the rest of an earlier one as well.
+//! earlier ones are still on their way: if it overtakes one, it merely fails. A caller then waits for one commit of a
+//! slow store, and not for the rest of an earlier one as well.
+//!
+//! A round that is lost or overtaken fails all those behind it, and a slow store takes a whole commit to say so. So
+//! nobody waits to be told: all unanswered rounds are sent again, in order, at short intervals. The head never holds
+//! the same value twice, so a repeat of a swap that has taken effect does nothing.
 
 use std::cell::Cell;
 use std::pin::pin;
 use std::time::Duration;
 
-use futures::FutureExt;
-use futures::future::{Either, select};
-use weir_host::{Instant, Signal};
+use futures::future::{pending, ready, select};
+use futures::{FutureExt, StreamExt, stream};
+use weir_host::{Host, Instant, Signal};
 
 use crate::history::{self, HEAD, Head, ReadError, TurnError, codec};
 use crate::store::{Patient, Transaction};
 
+/// All unanswered rounds are sent again this often. It is what a lost request costs.
+const RESEND_EVERY: Duration = Duration::from_millis(400);
+/// A store on flash has answered long before a round is this old.
+const RESEND_AFTER: Duration = Duration::from_millis(100);
+/// A store that answers nothing is sent no more than this many copies of one round.
+const MAX_COPIES_UNDER_WAY: usize = 4;
+/// A larger round may be slow because of its size, and copies of it would only make the store slower.
+const MAX_RESENT_BYTES: usize = 64 << 10;
 /// Rounds that are sent again together are this far apart, so that they arrive in order.
 const RESEND_SPACING: Duration = Duration::from_millis(20);
 
@@ -40,8 +52,6 @@ pub struct Rounds {
     done: Cell<u64>,
     /// Every swap up to the one with this pulse has taken effect, whatever its own answer says or will say.
     made_pulse: Cell<u64>,
-    /// The last round that had to be sent again, and when. Those behind it are then sent again too.
-    last_resend: Cell<(u64, Instant)>,
     changed: Signal,
 }
 
@@ -59,21 +69,22 @@ impl Rounds {
     pub async fn run(&self, store: &Patient, round: u64, swaps: Vec<Swap>) -> Result<(), TurnError> {
         let Some(last) = swaps.last() else { return Ok(()) };
         let is_made = self.changed.until(|| self.made_pulse.get() >= last.to.pulse);
-        let make = async {
-            if !self.is_first(round) {
-                self.send_ahead_of_turn(store, round, &swaps).await;
-                if self.made_pulse.get() >= last.to.pulse {
-                    return Ok(());
-                }
-                self.last_resend.set((round, store.host.now()));
-                self.changed.raise();
-            }
+        let make_in_turn = async {
+            self.changed.until(|| self.is_first(round)).await;
             for swap in &swaps {
                 self.make(store, swap).await?;
             }
             Ok(())
         };
-        select(pin!(is_made.map(Ok)), pin!(make)).await.factor_first().0
+        let send_out_of_turn = async {
+            if let [only] = swaps.as_slice() {
+                self.send_out_of_turn(store, round, only).await;
+            }
+            pending().await
+        };
+        let (make_in_turn, send_out_of_turn) = (pin!(make_in_turn), pin!(send_out_of_turn));
+        let send = select(make_in_turn, send_out_of_turn).map(|sent| sent.factor_first().0);
+        select(pin!(is_made.map(Ok)), send).await.factor_first().0
     }
 
     fn is_first(&self, round: u64) -> bool {
@@ -85,30 +96,28 @@ impl Rounds {
         self.changed.raise();
     }
 
-    /// Returns once the round has taken effect, or has become the first and is not on its way. A round of several swaps
-    /// only waits for its turn.
-    async fn send_ahead_of_turn(&self, store: &Patient, round: u64, swaps: &[Swap]) {
-        let (host, is_first) = (&store.host, || self.is_first(round));
-        loop {
-            let resend @ (resent_round, resent_at) = self.last_resend.get();
-            let attempt = async {
-                if resent_round > self.done.get() {
-                    let due = resent_at + RESEND_SPACING * (round - resent_round) as u32;
-                    let _ = host.timeout(due - host.now(), self.changed.until(is_first)).await;
-                }
-                match swaps {
-                    [only] if store.commit_once(&only.transaction).await == Ok(true) => {
-                        self.note_made(only.to.pulse)
-                    }
-                    _ => self.changed.until(is_first).await,
-                }
-            };
-            // An attempt that left before an earlier round was sent again would only fail.
-            let must_follow = self.changed.until(|| self.last_resend.get() != resend);
-            if let Either::Left(_) = select(pin!(attempt), pin!(must_follow)).await {
-                return;
+    /// Sends the swap now, unless it is the first and so on its way already, and again whenever all rounds are. Only
+    /// success means anything here, since an earlier swap may be missing.
+    async fn send_out_of_turn(&self, store: &Patient, round: u64, swap: &Swap) {
+        let bytes: usize = swap.transaction.puts.iter().map(|(_, value)| value.len()).sum();
+        let at_once = stream::iter((!self.is_first(round)).then_some(()));
+        let again = stream::repeat(())
+            .take_while(|()| ready(bytes <= MAX_RESENT_BYTES && store.is_shared()))
+            .then(|()| self.until_resend(&store.host, round));
+        let send = async |()| {
+            if store.commit_once(&swap.transaction).await == Ok(true) {
+                self.note_made(swap.to.pulse);
             }
-        }
+        };
+        at_once.chain(again).for_each_concurrent(MAX_COPIES_UNDER_WAY, send).await;
+    }
+
+    /// Waits for the next moment at which all rounds are sent again, and then for this round's place among them.
+    async fn until_resend(&self, host: &Host, round: u64) {
+        let earliest = host.now() + RESEND_AFTER - Instant::default();
+        let intervals = earliest.as_nanos().div_ceil(RESEND_EVERY.as_nanos());
+        host.sleep_until(Instant::default() + RESEND_EVERY * intervals as u32).await;
+        host.sleep(RESEND_SPACING * (round - self.done.get() - 1) as u32).await;
     }
 
     /// All earlier swaps must have taken effect.

@@ -92,7 +92,6 @@ fn a_slow_store_that_is_away_for_a_moment_every_five_seconds_does_not_let_a_leas
 }
 
 #[test]
-#[ignore = "a known limit: after two losses in a row the leader has been out of touch for 3 s, and withholds leases"]
 fn a_slow_store_that_loses_one_request_in_twenty_does_not_let_a_lease_run_out() {
     for seed in 0..8 {
         assert_lease_holds(seed, |cluster, _| {
@@ -100,5 +99,19 @@ fn a_slow_store_that_loses_one_request_in_twenty_does_not_let_a_lease_run_out() 
                 (faults.delay, faults.latency, faults.unknown_percent) = (SECOND * 9 / 10, SECOND / 20, 5);
             });
         });
+    }
+}
+
+#[test]
+fn requests_wait_under_two_seconds_while_a_slow_store_loses_one_request_in_twenty() {
+    for seed in 0..8 {
+        let cluster = Cluster::new(seed, Shape { controllers: 3, ..Shape::roomy(6) });
+        let guest = cluster.attach(&replicated(&cluster, 3, 256), 0);
+        guest.write(0..256);
+        cluster.stores[0].set_faults(|faults| {
+            (faults.delay, faults.latency, faults.unknown_percent) = (SECOND * 9 / 10, SECOND / 20, 5);
+        });
+        let waited = longest_wait(&cluster, &guest, 0..256, 60 * SECOND);
+        assert!(waited < 2 * SECOND, "seed {seed}: {waited:?}");
     }
 }
