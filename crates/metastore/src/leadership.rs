@@ -25,7 +25,10 @@ use crate::store::{Patient, Transaction};
 const PULSE: Duration = Duration::from_millis(250);
 /// While the store is slow, a round begins this long after the last, without waiting for it.
 const BETWEEN_ROUNDS: Duration = Duration::from_millis(150);
-const MAX_ROUNDS_UNDER_WAY: usize = 10;
+const MAX_ROUNDS_UNDER_WAY: usize = 16;
+/// The pulse goes on while a slow store has fewer rounds than this, so that they end no further apart than they began.
+/// Otherwise one commit that took [`LONGEST_ABSENCE`] would count as an absence.
+const PULSE_WITH_FEWER_THAN: usize = 12;
 /// A leader that the store has kept waiting for this long may have been replaced without knowing it.
 const OUT_OF_TOUCH: Duration = Duration::from_secs(1);
 /// Less than a failover and a rollback take together.
@@ -274,7 +277,10 @@ impl Reign {
             (0, false) => wanted.await,
             (1..MAX_ROUNDS_UNDER_WAY, true) => {
                 host.sleep_until(last_began + BETWEEN_ROUNDS).await;
-                wanted.await;
+                match under_way < PULSE_WITH_FEWER_THAN {
+                    true => _ = host.timeout(PULSE - BETWEEN_ROUNDS, wanted).await,
+                    false => wanted.await,
+                }
             }
             _ => pending().await,
         }
@@ -311,7 +317,9 @@ impl Reign {
 
     fn end_round(&self, round: EndedRound) {
         let now = self.store.host.now();
-        if now - self.swapped_at.replace(now) > LONGEST_ABSENCE && self.store.is_shared() {
+        let gap = now - self.swapped_at.replace(now);
+        if gap > LONGEST_ABSENCE && self.store.is_shared() {
+            tracing::warn!(?gap, "no commit has ended for so long that leases must be witnessed again");
             self.was_absent.set(true);
         }
         self.committed.set(round.stamp);

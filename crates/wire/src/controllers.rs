@@ -183,6 +183,11 @@ impl Controllers {
         Err(Unreachable { address: link.address().into(), why, is_mismatch })
     }
 
+    /// Sends `call` to the controller that was asked last. Whatever comes of it has no bearing on who is asked next.
+    pub fn send_again<C: Call>(&self, call: &C) -> Pending<C> {
+        self.controllers[self.favourite.get()].link.call_with(call, Bytes::new())
+    }
+
     /// A slow controller may be replaced during the extra time that it is given. So after `limit` the others are asked
     /// too, until one of them is active.
     async fn ask_successor_of<C, T>(&self, slow: usize, call: &C, limit: Duration) -> T

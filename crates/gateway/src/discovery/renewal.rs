@@ -1,8 +1,10 @@
 //! Keeping the lease. Each renewal also carries the shards' reports to the controller, and its news to them.
 
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::future::select;
 use weir_core::SessionId;
 use weir_host::Instant;
 use weir_wire::control::{Cursor, Join, LEASE, News, PULSE, Refusal, Renew, ReportClients};
@@ -14,6 +16,8 @@ use crate::config::Config;
 
 /// Beyond the time for which a controller may hold a renewal.
 const ANSWER_WITHIN: Duration = Duration::from_millis(700);
+/// A renewal that has not been answered is repeated this often. A prompt controller holds none for so long.
+const REPEAT_EVERY: Duration = Duration::from_millis(500);
 const RETRY: Duration = Duration::from_millis(30);
 const RETRY_WHEN_REFUSED: Duration = Duration::from_secs(1);
 const REPORT_ACTIVITY_AFTER: Duration = Duration::from_secs(1);
@@ -55,7 +59,9 @@ async fn renew_until_ended(cell: &Rc<Membership>, session: SessionId) {
         let sent_at = host.now();
         report_all = true;
         let later = |pending| host.spawn(take_late_lease(cell.clone(), session, sent_at, pending));
-        match cell.controllers.try_once_or_later(&renew, PULSE + ANSWER_WITHIN, later).await {
+        let answer = cell.controllers.try_once_or_later(&renew, PULSE + ANSWER_WITHIN, later);
+        let answer = select(pin!(answer), pin!(keep_repeating(cell, &renew))).await.factor_first().0;
+        match answer {
             Ok(Ok(renewal)) => {
                 report_all = cursor.is_none_or(|old| old.term != renewal.cursor.term);
                 cursor = Some(renewal.cursor);
@@ -72,6 +78,17 @@ async fn renew_until_ended(cell: &Rc<Membership>, session: SessionId) {
             Ok(Err(refusal)) => wait_after(cell, refusal).await,
             Err(_) => host.sleep(RETRY).await,
         }
+    }
+}
+
+/// A lease counts from when its renewal was sent. If each renewal waited for the last, a slow store would use up the
+/// lease with two commits instead of one. This never returns.
+async fn keep_repeating<T>(cell: &Rc<Membership>, renew: &Renew) -> T {
+    let host = &cell.host;
+    loop {
+        host.sleep(REPEAT_EVERY).await;
+        let sent_at = host.now();
+        host.spawn(take_late_lease(cell.clone(), renew.session, sent_at, cell.controllers.send_again(renew)));
     }
 }
 
