@@ -19,7 +19,7 @@ const RETRY: Duration = Duration::from_millis(100);
 /// A copy that may not be needed is given this long, and then for as long as its node passes probes.
 const FIRST_WAIT: Duration = Duration::from_millis(300);
 /// After a power cut nodes return one by one, and an answer from every copy is the safest. So a silent copy is passed
-/// over only after this long, and only once the controller misses its node too.
+/// over only after this long, and only once the controller misses its node too, or the node says that the disk has failed.
 const PASS_OVER_AFTER: Duration = Duration::from_secs(3);
 const CATCH_UP_SLOTS: u32 = 256;
 
@@ -32,6 +32,27 @@ pub struct Ended {
     pub lacking: Vec<Rc<Node>>,
 }
 
+/// Why a copy has given no answer.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Silence {
+    NodeSilent,
+    /// The disk may come back with the copy on it, just as a node may.
+    DiskFailed,
+}
+
+impl Silence {
+    fn is_lasting(self, node: &Node) -> bool {
+        self == Silence::DiskFailed || !node.is_up()
+    }
+
+    fn remedy(self, node: &Node) -> String {
+        match self {
+            Silence::NodeSilent => format!("start the node{}", node.last_resort()),
+            Silence::DiskFailed => format!("bring back the disk that {} has lost", node.name()),
+        }
+    }
+}
+
 pub async fn end_extent(ownership: &Ownership, extent: &Extent) -> Ended {
     let copies: Vec<OpenCopy> = OpenCopy::all_of(extent, &ownership.cell.nodes).collect();
     let mut answers = vec![Answer::Silent; copies.len()];
@@ -39,30 +60,31 @@ pub async fn end_extent(ownership: &Ownership, extent: &Extent) -> Ended {
     let end = loop {
         let asked = copies.iter().zip(&answers).map(async |(copy, &answer)| match answer {
             Answer::Silent => fence(ownership, copy, is_needed).await,
-            known => known,
+            known => Ok(known),
         });
-        answers = join_all(asked).await;
+        let outcomes = join_all(asked).await;
+        answers = outcomes.iter().map(|outcome| outcome.unwrap_or(Answer::Silent)).collect();
         if let Some(end) = find_end(&answers) {
             break end;
         }
         if !std::mem::replace(&mut is_needed, true) {
             continue;
         }
-        let silent = copies.iter().zip(&answers).filter(|(_, answer)| **answer == Answer::Silent);
+        let silent =
+            copies.iter().zip(&outcomes).filter_map(|(copy, outcome)| Some((&copy.node, outcome.err()?)));
         let has_waited = ownership.host.now() - began >= PASS_OVER_AFTER;
         if has_waited
-            && silent.clone().all(|(copy, _)| !copy.node.is_up())
+            && silent.clone().all(|(node, silence)| silence.is_lasting(node))
             && let Some(end) = presume_end(&answers)
         {
             let volume = &ownership.info.name;
             tracing::warn!(volume, extent = %extent.number, "ending the log by two copies, since the third is away");
             break end;
         }
-        ownership.report_wait(format!(
-            "cannot tell where its log ends without {}: start the node{}",
-            silent.clone().map(|(copy, _)| copy.node.name()).collect::<Vec<_>>().join(" and "),
-            silent.map(|(copy, _)| copy.node.last_resort()).collect::<String>(),
-        ));
+        let awaited =
+            silent.map(|(node, silence)| format!("without {}: {}", node.name(), silence.remedy(node)));
+        let awaited = awaited.collect::<Vec<_>>().join("; nor ");
+        ownership.report_wait(format!("cannot tell where its log ends {awaited}"));
         ownership.host.sleep(RETRY).await;
     };
 
@@ -89,9 +111,9 @@ pub async fn end_extent(ownership: &Ownership, extent: &Extent) -> Ended {
     Ended { number: extent.number, slots: end, under_replicated_from, lacking }
 }
 
-async fn fence(ownership: &Ownership, copy: &OpenCopy, is_needed: bool) -> Answer {
+async fn fence(ownership: &Ownership, copy: &OpenCopy, is_needed: bool) -> Result<Answer, Silence> {
     if copy.node.is_forgotten() {
-        return Answer::WrittenOff;
+        return Ok(Answer::WrittenOff);
     }
     let fence = copy.node.call(&Fence { piece: copy.piece, incarnation: copy.incarnation }, Bytes::new());
     // A node that is slow fails its probes, and its answer may still be the one that we cannot do without.
@@ -102,9 +124,10 @@ async fn fence(ownership: &Ownership, copy: &OpenCopy, is_needed: bool) -> Answe
     };
     match ownership.host.timeout(limit, select(fence, pin!(given_up))).await {
         Ok(Either::Left((Ok((Ok(fenced), _)), _))) if fenced.slots <= weir_core::slot::MAX_EXTENT_SLOTS => {
-            Answer::Fenced(fenced)
+            Ok(Answer::Fenced(fenced))
         }
-        _ => Answer::Silent,
+        Ok(Either::Left((Ok((Err(NodeError::DiskFailed), _)), _))) => Err(Silence::DiskFailed),
+        _ => Err(Silence::NodeSilent),
     }
 }
 

@@ -50,6 +50,31 @@ fn a_volume_with_three_copies_serves_within_fifteen_seconds_and_loses_nothing_wh
 }
 
 #[test]
+fn a_volume_with_three_copies_serves_within_fifteen_seconds_when_every_node_returns_but_one_disk_does_not() {
+    for (seed, path) in (0..12).zip(["slow/spindle-0", "slow/spindle-1", "flash/journal"].into_iter().cycle())
+    {
+        let cluster = Cluster::new(seed, Shape { spindles: 2, ..patient(1) });
+        let (volume, homes) = black_out_under_load(&cluster, 3);
+        let drive = cluster.disks[homes[seed as usize / 3 % 3]].get(path).unwrap();
+        drive.unplug();
+        let powered_on = cluster.world.elapsed();
+        cluster.shape.machines().into_iter().for_each(|machine| cluster.revive(machine));
+        cluster.world.run_for(10 * MILLISECOND);
+        let guest = cluster.attach(&volume, 0);
+        guest.verify(0..64);
+        guest.write(8..16);
+        let waited = cluster.world.elapsed() - powered_on;
+        assert!(waited < 15 * SECOND, "seed {seed}: {waited:?}");
+
+        drive.revive();
+        cluster.black_out();
+        cluster.heal();
+        cluster.settle_and_scrub();
+        cluster.read_back(&volume, 0);
+    }
+}
+
+#[test]
 fn a_volume_waits_and_says_for_which_node_unless_two_copies_are_intact() {
     for copies in [2, 3] {
         let cluster = Cluster::new(1, patient(1));
