@@ -45,13 +45,38 @@ with `strace`, for 12 to 20 s, under 300 op/s on a shared, busy 32-core VM. That
 | 1 s | Both followers | 1 to 2 s | 0.04 s; 14.7 s before these three changes |
 | 1 s | etcd's leader and a follower | 1.1 to 3.6 s | **9.0 s** |
 
+## Keeping commits coming
+
+The last row above, and a story in which a store of 1 s loses one request in twenty, both let leases run out. We had put that down to the rule that
+withholds leases after 3 s without a commit, and marked the story as a known limit. But the gaps were of our own making. No rule of leases has changed.
+
+| What made the gap | Now |
+|---|---|
+| A lost round was sent again only when it had timed out, and those behind it failed. Two losses in a row made 3 s | All unanswered rounds of up to 64 KiB are sent again, in order, every 0.4 s. This replaces the resending that followed a failure |
+| The pulse stopped while a round was under way, so with few callers one commit of 3 s was a gap of 3 s | The pulse goes on, with up to 12 rounds under way |
+| A gateway sent its next renewal only after the last, so two commits had to fit into a lease | An unanswered renewal is repeated every 0.5 s, and each answer extends the lease from when its own copy was sent |
+
+The first change alone made the story pass, but not real etcd. There we delayed each sync of etcd's leader and a follower by 1 s for 30 s, under 300 op/s
+on a shared, busy 32-core VM.
+
+| | Longest request in each run |
+|---|---|
+| Before | 0.7, 3.5, 5.3, 6.7 and 7.3 s |
+| With the first change | 0.06, 0.07 and 6.5 s |
+| With all three | 0.03 to 0.06 s in seven runs |
+
+In the simulator the lossy story, and the burst after a rest, each pass with 200 seeds. The price is that a slow store is sent each round about five times.
+A repeat fails its comparison and changes nothing, and etcd syncs many at once. A store that answers within 0.1 s is sent nothing more than before.
+
+We also thought of sending every round twice at once. That suits the simulator, whose losses are independent, but not etcd, which loses all that it is sent during an election.
+
 ## What else we considered
 
 **A longer lease** would ride out more, and make every takeover as much slower. **Confirming by a read** instead of a commit is
 cheaper, but etcd has [served stale reads](metadata-store.md). **Keeping a spare extent** for every attached volume would spare an idle volume its one
 commit, at the price of an open extent for each of thousands of idle volumes.
 
-**What went wrong on the way.** Rounds that are sent again are spaced 20 ms apart, and at first they sat that pause out even when their
+**What went wrong on the way.** In the first design, rounds that were sent again were spaced 20 ms apart, and they sat that pause out even when their
 turn had come. A store that was away for 3.2 s and back for 0.6 s, again and again, then let the lease run out. An old story caught it. Another caught a starved leader that had been replaced, and kept its nodes by answering their heartbeats: after a pause of its own, a leader now answers none until a new round has ended.
 
 ## What still takes longer
@@ -59,5 +84,4 @@ turn had come. A store that was away for 3.2 s and back for 0.6 s, again and aga
 A connection's first write needs a claim and then an extent, so two commits, and an attach needs three.
 
 If no commit ends for 3 s, the leader must assume that it [has been replaced and the store rolled back](jury.md), and it withholds leases until nodes have witnessed its
-store. That takes two more renewals, and on a slow store the lease runs out first. This is the last row above. It also happens when a store of 1 s loses two requests in a row, for
-which there is a story that is ignored.
+store. That takes two more commits, and on a slow store the lease runs out first. The rule stays, since a stall is better than a stale read. The leader logs a warning when it applies.

@@ -23,6 +23,9 @@ After a power cut no copy is a witness, so a successor needed an answer from eve
 operator. Now, after 3 s and once the controller misses the node too, **two intact copies** settle the end (`presume_end`). A copy is intact if its node has
 the disks that it had, and knows of no damage. In the simulator such a volume serves 9.6 s after the power returns, of which 6.4 s are the old lease.
 
+A second audit brought every node back but for one disk, and the volume waited again, since the node was up. A node's answer that the disk has failed now counts as
+its absence does.
+
 The model lets a successor presume at any moment, and a copy lose slots either knowingly or unnoticed. The silent copy may return at any time.
 
 | Rule, or fault | Result |
