@@ -6,6 +6,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use rustc_hash::FxHashMap;
 use weir_core::PieceId;
@@ -30,6 +31,7 @@ pub struct SpindleState {
 /// A catalog whose pieces are known, and whose journal slots are still being found.
 pub struct Restore {
     catalog: Catalog,
+    recent: Vec<(PieceId, Range<u32>)>,
     /// For each piece that may have slots in the journal: the index of the first, and the addresses found so far.
     tails: FxHashMap<PieceId, (u32, Vec<Address>)>,
 }
@@ -65,17 +67,22 @@ impl Restore {
     pub fn new(spindles: Vec<SpindleState>, changes: impl Iterator<Item = LoggedChange>) -> Self {
         let mut by_spindle = BTreeMap::<DeviceId, Vec<LoggedChange>>::new();
         changes.for_each(|logged| by_spindle.entry(logged.spindle).or_default().push(logged));
-        let mut catalog = Catalog::default();
+        let (mut catalog, mut recent) = (Catalog::default(), Vec::new());
         for spindle in spindles {
             let changes = by_spindle.remove(&spindle.id).unwrap_or_default();
             let changes = changes.into_iter().filter(|logged| spindle.accepts(logged)).collect();
-            catalog.restore_spindle(spindle, changes);
+            recent.extend(catalog.restore_spindle(spindle, changes));
         }
         let tail = |(id, piece): (PieceId, &Piece)| {
             let first = piece.destaged - u32::from(piece.rewriting);
             (first < piece.capacity).then_some((id, (first, Vec::new())))
         };
-        Self { tails: catalog.pieces_after(None).filter_map(tail).collect(), catalog }
+        Self { tails: catalog.pieces_after(None).filter_map(tail).collect(), catalog, recent }
+    }
+
+    /// The slots that the journal says are on a spindle, and that spindle's table does not yet.
+    pub fn take_recently_written(&mut self) -> Vec<(PieceId, Range<u32>)> {
+        std::mem::take(&mut self.recent)
     }
 
     /// Runs must be offered in the order in which they were written, so that the newest copy of a slot is kept.
@@ -124,7 +131,12 @@ impl Restore {
 }
 
 impl Catalog {
-    fn restore_spindle(&mut self, spindle: SpindleState, changes: Vec<LoggedChange>) {
+    /// Returns what has been written to the spindle since its table was.
+    fn restore_spindle(
+        &mut self,
+        spindle: SpindleState,
+        changes: Vec<LoggedChange>,
+    ) -> Vec<(PieceId, Range<u32>)> {
         let id = spindle.id;
         self.space.add_spindle(id, spindle.geometry);
         let is_loaded = spindle.table.is_some();
@@ -150,19 +162,22 @@ impl Catalog {
         newer.sort_unstable_by_key(|(sequence, record, older)| {
             (older.is_none(), Reverse(*sequence), record.piece)
         });
-        let mut displaced = Vec::new();
+        let (mut displaced, mut recent) = (Vec::new(), Vec::new());
         for (_, record, older) in newer {
+            let written = older.as_ref().map_or(0, |older| older.destaged_slots)..record.destaged_slots;
             // The table can be ahead of the journal, if the node has run without it.
             let is_newest = older.as_ref().is_none_or(|older| older.version <= record.version);
             let is_restored = is_newest && self.restore_record(id, &record)
                 || older.is_some_and(|older| self.restore_record(id, &older));
             if is_restored {
                 self.unsaved.note(record.piece, id);
+                recent.extend((is_loaded && !written.is_empty()).then_some((record.piece, written)));
             } else if is_loaded && record.destaged_slots == 0 && record.capacity_slots <= MAX_EXTENT_SLOTS {
                 displaced.push(record);
             }
         }
         displaced.into_iter().for_each(|record| self.restore_elsewhere(id, record));
+        recent
     }
 
     fn restore_record(&mut self, spindle: DeviceId, record: &Record) -> bool {

@@ -1,6 +1,7 @@
 //! Reads stored slots for the sake of their checksums.
 
 use std::ops::Range;
+use std::rc::Rc;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -15,6 +16,7 @@ const STEP_SLOTS: u32 = 256;
 /// On a fast device, nothing else would make a scrub give up the thread.
 const PAUSE: Duration = Duration::from_micros(100);
 const MAX_PIECES_PER_CALL: usize = 4096;
+const CHECKS_AFTER_START: usize = 8;
 /// Each of these tries twice.
 const FETCH_ATTEMPTS: u32 = 8;
 
@@ -23,7 +25,7 @@ impl Store {
         let (pieces, resume_after) = self.next_to_scrub(scrub);
         // Consecutive pieces tend to be on different spindles.
         let spindles = self.catalog.borrow().space.writable_spindles().max(1);
-        let checks = futures::stream::iter(&pieces).map(|&(id, length)| self.scrub_piece(id, length));
+        let checks = futures::stream::iter(&pieces).map(|&(id, length)| self.scrub_slots(id, 0..length));
         let outcomes: Vec<_> = checks.buffer_unordered(spindles).collect().await;
         outcomes.into_iter().collect::<Result<(), _>>()?;
         let catalog = self.catalog.borrow();
@@ -32,6 +34,14 @@ impl Store {
             read_bytes: pieces.iter().map(|&(_, length)| bytes_of(length)).sum(),
             damaged: pieces.iter().map(|&(id, _)| id).filter(|id| catalog.damaged().contains(id)).collect(),
         })
+    }
+
+    /// A spindle's table cannot show that it has lost what was written since its last checkpoint, as an older copy of it
+    /// or a drive that ignores syncs would have. So those few seconds of writes are read back after each start.
+    pub(super) async fn verify_recently_written(self: Rc<Self>, written: Vec<(PieceId, Range<u32>)>) {
+        let checks = futures::stream::iter(written).map(|(piece, slots)| self.scrub_slots(piece, slots));
+        // A disk that cannot be read is reported as such.
+        checks.buffer_unordered(CHECKS_AFTER_START).count().await;
     }
 
     /// Marks the piece as damaged if these slots fail their checksums or lie on a bad sector. Returns whether they are
@@ -72,10 +82,10 @@ impl Store {
         (pieces, None)
     }
 
-    async fn scrub_piece(&self, piece: PieceId, length: u32) -> Result<(), NodeError> {
-        for at in (0..length).step_by(STEP_SLOTS as usize) {
+    async fn scrub_slots(&self, piece: PieceId, slots: Range<u32>) -> Result<(), NodeError> {
+        for at in slots.clone().step_by(STEP_SLOTS as usize) {
             // Damage has been noted, and a piece that has been deleted or cut needs no more.
-            if !self.verify(piece, at..length.min(at + STEP_SLOTS), Class::Scrub).await? {
+            if !self.verify(piece, at..slots.end.min(at + STEP_SLOTS), Class::Scrub).await? {
                 break;
             }
             self.host.sleep(PAUSE).await;

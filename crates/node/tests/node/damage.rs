@@ -130,6 +130,18 @@ fn a_disk_that_is_older_than_the_others_is_noticed_and_lists_only_what_it_has() 
 }
 
 #[test]
+fn a_spindle_that_has_lost_only_the_last_moments_is_found_out_without_a_scrub() {
+    let mut rig = Rig::small(1);
+    let spindles = rig.drives("slow");
+    let older: Vec<_> = spindles.iter().map(Drive::image).collect();
+    (1..=3).for_each(|piece| rig.put(piece, 10).unwrap());
+    rig.process.crash();
+    spindles.iter().zip(&older).for_each(|(spindle, image)| spindle.restore(image));
+    rig.restart();
+    assert_eq!(rig.next_heartbeat().damaged, [1, 2, 3].map(PieceId));
+}
+
+#[test]
 fn a_full_file_system_stops_writes_until_there_is_room() {
     let rig = Rig::small(1);
     let before = rig.incarnation();

@@ -72,6 +72,7 @@ impl Store {
         let segments = reader.map(|reader| restore_segments(reader, &mut journal));
         let changes = std::mem::take(&mut journal.changes).into_values().map(|(_, logged)| logged);
         let mut restore = Restore::new(spindles, changes);
+        let recently_written = restore.take_recently_written();
         let unconfirmed_slots = match reader {
             Some(reader) => find_slots(reader, &journal, &mut restore)
                 .await
@@ -102,6 +103,7 @@ impl Store {
             tasks: Default::default(),
         });
         store.start();
+        store.spawn(store.clone().verify_recently_written(recently_written));
         let _ = host
             .timeout(
                 MAX_WAIT_FOR_WRITES,
