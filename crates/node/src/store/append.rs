@@ -141,6 +141,8 @@ impl Store {
         });
         match accepted {
             Ok(staged) => self.commits.stage(flow, StagedCall { staged, appender, arrived: self.host.now() }),
+            // A piece is closed when its spindle fails, and the failure is the better answer.
+            Err(NodeError::Closed) if self.trouble().is_some() => appender.reply(Err(NodeError::DiskFailed)),
             Err(refusal) => appender.reply(Err(refusal)),
         }
     }

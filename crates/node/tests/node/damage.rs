@@ -152,7 +152,7 @@ fn a_full_file_system_stops_writes_until_there_is_room() {
     assert_eq!(rig.put(2, 10), Err(NodeError::DiskFailed));
     rig.world.run_for(10 * SECOND);
     assert!(rig.next_heartbeat().trouble.is_some());
-    assert!(rig.append(1, 20, 10..11).is_err());
+    assert_eq!(rig.append(1, 20, 10..11), Err(NodeError::DiskFailed));
     assert!(!rig.fence(1, before).unwrap().witness);
     rig.read(1, 0..10).unwrap();
 

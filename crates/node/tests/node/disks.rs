@@ -225,11 +225,12 @@ fn a_disk_that_could_not_be_read_at_the_start_is_taken_back_once_it_can() {
         rig.restart();
         assert!(state_of(&rig, path).is_lost() && whole_pieces(&rig).len() < 9);
         rig.drives(path).iter().for_each(Drive::revive);
-        let first = rig.incarnation();
+        let (first, revived) = (rig.incarnation(), rig.world.elapsed());
         let back = std::iter::repeat_with(|| rig.next_heartbeat())
             .take(20)
             .find(|it| it.incarnation != first)
             .unwrap();
+        assert!(rig.world.elapsed() - revived <= 3 * SECOND);
         assert!(back.disks.each.iter().all(|disk| disk.state == DiskState::Active), "{:?}", back.disks);
         assert_eq!((state_of(&rig, path), whole_pieces(&rig).len()), (DiskState::Active, 9));
     }

@@ -62,6 +62,7 @@ fn damage_fails_a_call_only_if_no_place_has_a_slot_that_it_wants() {
     rig.put(1, 20).unwrap();
     gather(&rig, &[(1, 10..11)], Some(Heat::of_reads(5))).unwrap();
     rig.world.run_for(SECOND / 10);
+    rig.flip("flash", 1, 10);
     rig.flip("slow", 1, 2);
     gather(&rig, &[(1, 0..2), (1, 3..5), (1, 10..11)], None).unwrap();
     assert_eq!(gather(&rig, &[(1, 0..1), (1, 2..3)], None), Err(NodeError::Damaged { at: 2 }));

@@ -8,6 +8,7 @@ use rand::distr::Distribution;
 use rand::distr::weighted::WeightedIndex;
 use weir_core::{Heat, slot};
 use weir_device::LocalDisks;
+use weir_world::DiskFaults;
 
 use crate::rig::*;
 
@@ -115,6 +116,8 @@ fn a_page_that_is_torn_while_it_is_written_again_loses_no_slot() {
         rig.append(1, 20, 0..3).unwrap();
         rig.world.run_for(15 * SECOND);
         rig.append(1, 20, 3..6).unwrap();
+        // No sync succeeds, so the page is sure not to be durable when it is torn.
+        rig.set_faults("slow", DiskFaults { sync_failure_rate: 1.0, ..DiskFaults::default() });
         let _seal = rig.send_settle(&[(1, 6)], &[]);
         let spindle =
             rig.drives("slow").into_iter().find(|it| !it.find(needle(1, 0).as_bytes()).is_empty()).unwrap();
@@ -125,6 +128,7 @@ fn a_page_that_is_torn_while_it_is_written_again_loses_no_slot() {
             }
         };
         rig.process.lose_power();
+        rig.set_faults("slow", DiskFaults::default());
         spindle.overwrite(shared_page, &[0xee; 4096]);
         for _ in 0..2 {
             rig.restart();
