@@ -26,7 +26,9 @@ than on the earlier node. Most of that came with the new store, whose journal he
 **The journal's room** was the largest cause. Floods fill it, room comes back only as fast as spindles take it, and appends
 waited in one line. Fair order alone cannot help, since a full journal takes nothing. So a volume must leave room free in
 proportion to what it has lately been given, up to a tenth. The key is the volume and not the piece, because a flood
-moves to a new piece every few megabytes and would look new each time.
+moves to a new piece every few megabytes and would look new each time. In one seed of eight, quiet writes still had a p99 of 32 ms, because
+floods passed for light and took the reserve: one that had been held up for half a second, and one that was new to a node with a small
+journal. So what a volume has waiting counts too, and half of the reserve is enough to make it leave all of it.
 
 **The journal's batches** were next. A small append waits for the batch that is being written, and then for its own.
 

@@ -4,7 +4,7 @@
 //! want more than there is get equal shares, and one that wants little never waits behind them.
 //!
 //! Order alone does not help once the journal is full, since room then comes back only as fast as spindles take it. So
-//! a flow must also leave some room unused, and the more it has been given, the more it must leave. That costs a heavy
+//! a flow must also leave some room unused, and the more it has had or wants, the more it must leave. That costs a heavy
 //! flow nothing: destaging has long been at full speed by then.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -51,6 +51,8 @@ struct PieceQueue<T> {
     calls: VecDeque<T>,
     /// Here and in the total, each call counts as one slot more, so that calls without slots are bounded too.
     slots: u32,
+    /// When it was last given anything, or else began to wait.
+    served_at: Instant,
 }
 
 pub struct AppendQueue<T> {
@@ -87,9 +89,13 @@ impl<T: Waiting> AppendQueue<T> {
         self.slots < MAX_WAITING_SLOTS || (self.slots < 2 * MAX_WAITING_SLOTS && has_little())
     }
 
-    pub fn push(&mut self, piece: Option<PieceId>, flow: Flow, call: T) {
-        let queue =
-            self.pieces.entry(piece).or_insert_with(|| PieceQueue { flow, calls: VecDeque::new(), slots: 0 });
+    pub fn push(&mut self, piece: Option<PieceId>, flow: Flow, call: T, now: Instant) {
+        let queue = self.pieces.entry(piece).or_insert_with(|| PieceQueue {
+            flow,
+            calls: VecDeque::new(),
+            slots: 0,
+            served_at: now,
+        });
         queue.slots += call.slots() + 1;
         self.slots += call.slots() + 1;
         queue.calls.push_back(call);
@@ -101,8 +107,10 @@ impl<T: Waiting> AppendQueue<T> {
     }
 
     /// Whether a batch would take anything.
-    pub fn can_go_on(&self, room: Room) -> bool {
-        self.pieces.values().any(|queue| room.free_slots > reserve_from(self.given_to(queue.flow), room))
+    pub fn can_go_on(&self, room: Room, now: Instant) -> bool {
+        self.pieces
+            .values()
+            .any(|queue| room.free_slots > reserve_from(self.given_to(queue.flow) + queue.demand(now), room))
     }
 
     /// Chooses the appends of one batch, and returns the calls of which nothing is left.
@@ -130,7 +138,9 @@ impl<T: Waiting> AppendQueue<T> {
                 self.light_flow_seen_at = Some(now);
             }
             let is_beside_light = self.light_flow_seen_at.is_some_and(|at| now - at < 4 * HALF_LIFE);
-            let mut most = room.batch_slots.min(room.free_slots.saturating_sub(reserve_from(*given, room)));
+            let mut most = room
+                .batch_slots
+                .min(room.free_slots.saturating_sub(reserve_from(*given + queue.demand(now), room)));
             if is_heavy && is_beside_light {
                 most = most.min(most_heavy_slots.saturating_sub(heavy_slots));
             }
@@ -139,6 +149,9 @@ impl<T: Waiting> AppendQueue<T> {
             assert_eq!(slots_before - queue.slots, taken + (finished.len() - finished_before) as u32);
             self.slots -= slots_before - queue.slots;
             *given += taken;
+            if taken > 0 {
+                queue.served_at = now;
+            }
             heavy_slots += if is_heavy { taken } else { 0 };
             // A call that nobody wants any more is dropped whole, so it may count for more than there was room for.
             room.batch_slots -= taken.min(most);
@@ -179,6 +192,13 @@ impl<T: Waiting> AppendQueue<T> {
 }
 
 impl<T: Waiting> PieceQueue<T> {
+    /// What waits counts like what has been given, or a flood that is kept waiting would soon pass for light. It halves
+    /// each second, so that light flows which keep the journal full cannot starve a large append.
+    fn demand(&self, now: Instant) -> u32 {
+        let halvings = (now - self.served_at).as_secs().min(31) as u32;
+        self.slots.min(2 * HEAVY_SLOTS) >> halvings
+    }
+
     /// Returns how many slots were taken.
     fn take(&mut self, most: u32, add: &mut impl FnMut(&mut T, u32) -> bool, finished: &mut Vec<T>) -> u32 {
         let mut taken = 0;
@@ -201,10 +221,13 @@ impl<T: Waiting> PieceQueue<T> {
     }
 }
 
-/// How much of the journal a flow must leave free, if it has lately been given `given_slots`.
-fn reserve_from(given_slots: u32, room: Room) -> u32 {
+/// How much of the journal a flow must leave free, given the `slots` that it has lately had and now wants.
+fn reserve_from(slots: u32, room: Room) -> u32 {
     let most = u64::from(room.limit_slots) * u64::from(RESERVED_PERCENT) / 100;
-    (most * u64::from(given_slots.min(HEAVY_SLOTS)) / u64::from(HEAVY_SLOTS)) as u32
+    // A flood that is new to the node passes for light at first. In a small journal, that must end before it has taken
+    // half of the reserve.
+    let heavy_slots = (most / 2).clamp(1, HEAVY_SLOTS.into());
+    (most * u64::from(slots).min(heavy_slots) / heavy_slots) as u32
 }
 
 #[cfg(test)]
@@ -223,7 +246,7 @@ mod tests {
     }
 
     fn push(queue: &mut AppendQueue<Call>, flow: u32, slots: u32) {
-        queue.push(Some(PieceId(flow.into())), Flow(flow), Call(flow, slots));
+        queue.push(Some(PieceId(flow.into())), Flow(flow), Call(flow, slots), Instant(0));
     }
 
     /// Returns the slots that each of three flows gets.
@@ -266,9 +289,17 @@ mod tests {
         assert!(queue.admits(Some(PieceId(2))));
         batch(&mut queue, AMPLE);
         let tight = Room { free_slots: 1000, ..AMPLE };
-        assert!(!queue.can_go_on(tight));
+        assert!(!queue.can_go_on(tight, Instant(0)));
         push(&mut queue, 2, 1);
-        assert!(queue.can_go_on(tight));
+        assert!(queue.can_go_on(tight, Instant(0)));
         assert_eq!(batch(&mut queue, tight), [0, 0, 1]);
+    }
+
+    #[test]
+    fn a_flood_that_has_had_nothing_lately_leaves_the_reserve_too_but_not_for_ever() {
+        let (mut queue, tight) = (AppendQueue::default(), Room { free_slots: 500, ..AMPLE });
+        (0..8).for_each(|_| push(&mut queue, 0, 256));
+        let after = |seconds| Instant(0) + Duration::from_secs(seconds);
+        assert_eq!([1, 3].map(|seconds| queue.can_go_on(tight, after(seconds))), [false, true]);
     }
 }

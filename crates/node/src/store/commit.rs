@@ -107,7 +107,8 @@ impl Commits {
     }
 
     pub fn stage(&self, flow: Flow, call: StagedCall) {
-        self.appends.borrow_mut().push(call.staged.piece, flow, call);
+        let (piece, arrived) = (call.staged.piece, call.arrived);
+        self.appends.borrow_mut().push(piece, flow, call, arrived);
         self.work.raise();
     }
 
@@ -224,7 +225,8 @@ impl Store {
     fn has_slots_to_log(&self) -> bool {
         let (commits, catalog) = (&self.commits, self.catalog.borrow());
         let Some(segments) = &catalog.segments else { return false };
-        commits.appends.borrow().can_go_on(Self::room_in(segments)) && self.journal_is_writable()
+        commits.appends.borrow().can_go_on(Self::room_in(segments), self.host.now())
+            && self.journal_is_writable()
     }
 
     /// Returns whether the stamps and all records are durable.
