@@ -35,6 +35,8 @@ would mend that everywhere, but the tag and checksum would then have no place on
 It need not be exact, because each slot's checksum is bound to its piece and index. After a crash the area holds the start of one pass and the end of the one
 before. Restoring takes only runs in rising order whose addresses are still free, which is all that the index needs in order to be consistent.
 
+At true size, saving the index takes 4.4 s of processor and restoring it 4.8 s, during which the node already serves.
+
 The heat of slots that were still in the journal is not saved, so a hot block that was rewritten in the last moments misses once.
 
 ## Several flash devices

@@ -88,3 +88,24 @@ What it has forgotten, the node tells it when the old version is invalidated.
 
 The start is worse than LRU because all runs begin equal, so the first evictions are random. Peak memory was 14.2 MiB for each TB of the node. A read took 4.6 µs on a shared, busy 32-core VM,
 nearly all of it waiting for memory. This load only reads. Rewrites split granules into short runs, and then the index fills before flash does. We have not measured how soon.
+
+## On a cluster
+
+Slow reads as a multiple of those of an LRU cache in front of idle spindles, with every byte checked. The goal was 1, and then 0.6.
+
+| Trace | Before | Now | |
+|---|---|---|---|
+| `vm` | 4.0 | 0.69 to 0.78 | Three runs on a quiet 32-core VM, before the last changes to read-ahead and prefetching |
+| `vm`, shifted by a sector | 2.2 | 0.72 to 0.73 | The same |
+| Workstation | 2.2 | 0.90 | One run on a shared, busy 32-core VM. It was 1.16 to 2.3 on earlier builds, while the cleaner was moving the fill |
+| Build server | 0.31 | 0.23 and 0.26 | The first on a quiet VM with other replays beside it, and the second on the busy one |
+
+On the busy VM `vm` has been at 1.3 to 2.3, with a fifth to two fifths of its writes slow too. A miss is slow about half of the time, where an idle spindle's would be a third.
+
+With every process restarted in turn, 2.3% of reads were slow, against 8% before and a goal of 2%. After a crash of them all it was 1.1%, against 15%.
+
+**A quarter of the main job failed** at this build, with 12% of reads slow before the kill and 5 to 8% after it. Only 1.8% of the nodes' reads missed flash, and writes were slow as well,
+so something queues at that rate. We have not found it, and so have not tried flatter loads on a cluster.
+
+One wrong guess showed late. Large writes are not probed, so after a fill nothing showed them to be useless, and misses that were out of favour could not replace them. A flat load
+then went on promoting long after it should have settled: 9% of the bytes that it read, against 1.7% before. A miss may now always replace slots that were never read.

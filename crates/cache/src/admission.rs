@@ -1,7 +1,7 @@
 //! Which newcomers may evict which runs.
 //!
 //! Free room is given to anyone. After that, newcomers that the [probes](crate::probes) favour evict the coldest
-//! runs. Otherwise a miss must be more than twice as hot as its victim, and slots that nobody has read may only
+//! runs. Otherwise a miss must be more than twice as hot as a victim that has been read, and slots that nobody has read may only
 //! replace others like them. That is what keeps a working set larger than flash from churning.
 
 use weir_core::Heat;
@@ -86,7 +86,7 @@ impl Rules<'_> {
             Newcomer::Carried(_) => newcomer.level() > victim_level,
             _ if self.probes.favours(newcomer.origin()) => true,
             Newcomer::Missed(heat) => {
-                self.is_unwanted(victim.origin)
+                victim.origin != Origin::Read
                     || victim_level <= LOWEST_LEVEL
                     || f32::from(heat.reads()) > 2.0 * priority::reads_at(victim_level) + 2.0
             }

@@ -114,6 +114,14 @@ fn a_large_write_takes_free_room_but_evicts_nothing() {
 }
 
 #[test]
+fn misses_replace_what_a_large_write_left_even_while_they_are_out_of_favour() {
+    let mut cache = cache(1000);
+    (0..1000).for_each(|granule| _ = offer(&mut cache, PieceId(2), granule, Heat::BULK));
+    (0..1300).for_each(|granule| _ = read(&mut cache, PIECE, granule));
+    assert!(cache.find(PieceId(2), 0..u32::MAX).len() < 50);
+}
+
+#[test]
 fn carried_heat_only_needs_to_be_higher_than_the_victims() {
     let mut cache = full_of(Heat::of_reads(5), 100);
     assert!(!offer(&mut cache, PieceId(2), 0, Heat::of_reads(5)));
