@@ -251,6 +251,8 @@ fn clients_are_listed_from_the_moment_they_connect_until_they_leave() {
     let reader = cluster.attach(&volume, 1);
     assert_eq!(listed(), [("g0".into(), true), ("g1".into(), false)]);
     drop(reader);
+    // The hang-up takes up to 200 µs to reach the gateway, and the question could overtake it.
+    cluster.world.run_for(MILLISECOND / 4);
     assert_eq!(listed(), [("g0".into(), true)]);
 
     cluster.process(Gateway(0)).pause();
