@@ -102,6 +102,10 @@ Random histories with disks that go and come back found two bugs in that, both w
 A third came with the wiring. Waiting for a store to stop also reset its devices, and the cache waited for that too. It then failed devices under the next store,
 which opened without its journal. Waiting and resetting are now two calls.
 
+The simulator found a fourth. `disk add` closes a failed device so that its path can be opened again. When the addition was then refused, as it is while the store is being
+opened anew for another disk, the device stayed closed until the next command or restart. Its pieces were intact and out of reach, and with one other node wiped, a 2+1 extent
+could not be rebuilt. The command is now refused before it closes anything if the store is not ready, and the node looks for a closed device as it does for a missing one.
+
 ## On a real disk
 
 `long-rebuild` does not pass. One run on a quiet 32-core VM, with `restart` running beside it from memory:

@@ -172,6 +172,10 @@ impl Device {
         self.0.dispatcher.close();
     }
 
+    pub fn is_closed(&self) -> bool {
+        self.0.dispatcher.is_closed()
+    }
+
     /// An offset may have been read from a damaged disk, so one that is out of bounds is an error and not a bug.
     fn range(&self, offset: u64, bytes: u64) -> io::Result<Range<u64>> {
         match offset.checked_add(bytes) {

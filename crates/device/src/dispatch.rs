@@ -119,10 +119,14 @@ impl Dispatcher {
         self.target.take();
     }
 
+    pub fn is_closed(&self) -> bool {
+        self.target.borrow().is_none()
+    }
+
     /// No write from before the failure can land after this has returned.
     pub async fn retry(&self) {
         self.health.changed.until(|| self.in_flight.get() == 0 || self.health.failure().is_none()).await;
-        if self.health.failure().is_some() && self.target.borrow().is_some() {
+        if self.health.failure().is_some() && !self.is_closed() {
             self.schedulers.replace(schedulers_for(self.tier));
             self.health.clear_failure();
         }

@@ -59,11 +59,13 @@ impl Disks {
         if opened.is_empty() { Err(StartError::Config(complaint)) } else { Ok(opened) }
     }
 
-    /// Looks for the disks that the store remembers and lacks: those that were added while the node ran, and those that
-    /// have been plugged in since it started. A blank disk at such a path takes the old one's place.
+    /// Looks for the disks that the store remembers and lacks: those that were added while the node ran, those that
+    /// have been plugged in since it started, and those that were closed for an addition that then failed. A blank disk
+    /// at such a path takes the old one's place.
     pub async fn look_for_missing(&self, store: &Rc<Store>) {
         let _turn = self.turn.lock().await;
-        for disk in store.disk_infos().into_iter().filter(|disk| disk.state == DiskState::Missing) {
+        let is_lacking = |disk: &DiskInfo| disk.device.as_ref().is_none_or(Device::is_closed);
+        for disk in store.disk_infos().into_iter().filter(is_lacking) {
             if let Err(why) = self.add(store, &disk.path, disk.tier, None, false).await {
                 tracing::debug!(disk = disk.path, why, "a disk is still missing");
             }
@@ -86,6 +88,8 @@ impl Disks {
                     if disk.tier == tier { Ok(()) } else { Err(DiskError::OtherTier { path }) }
                 }
                 DiskAction::Add { tier, file_bytes, overwrite } => {
+                    // A stopped store's devices belong to the next store, which may be reading them.
+                    store.check_ready().map_err(|error| error.to_string())?;
                     // The path may still lead to the device that failed, which can be open only once.
                     known.iter().flat_map(|disk| &disk.device).for_each(Device::close);
                     return self.add(store, &path, tier, file_bytes, overwrite).await;

@@ -137,6 +137,11 @@ impl Store {
         trouble
     }
 
+    /// Disks are added and removed only between a store's recovery and its stop.
+    pub fn check_ready(&self) -> Result<(), DiskError> {
+        self.check_recovered().map_err(|_| DiskError::NotReady)
+    }
+
     /// Formats a device and puts it to use. If a disk that is out of service has its path, that one is removed.
     pub async fn add_disk(self: &Rc<Self>, device: Device, format_foreign: bool) -> Result<(), DiskError> {
         let path = device.config().path.clone();
@@ -200,7 +205,7 @@ impl Store {
     /// Removes a disk that has been drained or is out of service. Whatever is still on it is given up.
     pub async fn remove_disk(&self, path: &str) -> Result<(), DiskError> {
         let disk = self.disk_at(path)?;
-        self.check_recovered().map_err(|_| DiskError::NotReady)?;
+        self.check_ready()?;
         if disk.permit().is_ok() && (!disk.is_draining.get() || self.used_bytes(&disk) > 0) {
             return Err(DiskError::InService { path: path.into() });
         }

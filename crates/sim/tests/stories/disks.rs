@@ -3,8 +3,9 @@ use std::rc::Rc;
 use weir_core::size::MIB;
 use weir_sim::Machine::Node;
 use weir_sim::{Cluster, Shape, Volume};
-use weir_wire::disk::{DiskAction, DiskReport, DiskState};
+use weir_wire::disk::{DiskAction, DiskReport, DiskState, Tier};
 use weir_wire::status::{NodeReport, NodeState};
+use weir_world::Drive;
 
 use crate::{MILLISECOND, SECOND, longest_wait, replicated};
 
@@ -156,4 +157,45 @@ fn a_disk_that_has_corrupted_pieces_is_remembered_after_they_are_mended() {
     cluster.heal();
     cluster.settle();
     assert!(disk(&cluster, SPINDLE).errors.checksum >= errors.checksum);
+}
+
+/// Fails spindles of the first node until it has noticed, and then mends them.
+fn fail_for_a_while(cluster: &Cluster, volume: &Rc<Volume>, paths: &[&str]) {
+    let drives: Vec<_> = paths.iter().map(|path| cluster.disks[0].get(path).unwrap()).collect();
+    drives.iter().for_each(Drive::fail);
+    longest_wait(cluster, &cluster.attach(volume, 0), 0..BLOCKS, 5 * SECOND);
+    cluster.wait_until("the failures", || paths.iter().all(|path| disk(cluster, path).state.is_lost()));
+    drives.iter().for_each(Drive::revive);
+}
+
+fn addition(tier: Tier) -> DiskAction {
+    DiskAction::Add { tier, file_bytes: None, overwrite: false }
+}
+
+/// The first has the node read its disks again, and the second command arrives meanwhile.
+#[test]
+fn two_mended_spindles_that_are_added_one_right_after_the_other_both_come_back() {
+    for seed in 0..4 {
+        let (cluster, volume) = filled(seed);
+        let paths = ["slow/spindle-0", SPINDLE];
+        fail_for_a_while(&cluster, &volume, &paths);
+        for path in paths {
+            let _perhaps_refused = cluster.command_disk(0, path, addition(Tier::Slow));
+        }
+        cluster.world.run_for(2 * SECOND);
+        for path in paths {
+            assert_eq!(disk(&cluster, path).state, DiskState::Active, "seed {seed}");
+        }
+        verify_without_two_others(&cluster, &volume);
+    }
+}
+
+#[test]
+fn a_mended_spindle_comes_back_although_a_command_to_add_it_was_refused() {
+    let (cluster, volume) = filled(1);
+    fail_for_a_while(&cluster, &volume, &[SPINDLE]);
+    assert!(cluster.command_disk(0, SPINDLE, addition(Tier::Flash)).unwrap_err().contains("other tier"));
+    cluster.world.run_for(10 * SECOND);
+    assert_eq!(disk(&cluster, SPINDLE).state, DiskState::Active);
+    verify_without_two_others(&cluster, &volume);
 }
