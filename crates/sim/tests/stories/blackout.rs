@@ -75,6 +75,29 @@ fn a_volume_with_three_copies_serves_within_fifteen_seconds_when_every_node_retu
 }
 
 #[test]
+fn two_copies_that_are_rolled_back_unnoticed_lose_nothing_if_the_third_returns_with_them() {
+    for seed in 0..24 {
+        let cluster = Cluster::new(seed, patient([1, 3][seed as usize % 2]));
+        let volume = replicated(&cluster, 3, 64);
+        let guest = cluster.attach(&volume, 0);
+        guest.write(0..16);
+        let mut homes = cluster.first_homes();
+        homes.remove(seed as usize % 3);
+        let images: Vec<_> = homes.iter().map(|&node| cluster.image_of(node)).collect();
+        // The first extent has room for these too.
+        guest.write(8..24);
+        guest.leave_write(20..28);
+        cluster.black_out();
+        homes.iter().zip(&images).for_each(|(&node, image)| cluster.roll_back(node, image));
+        cluster.heal();
+        cluster.attach(&volume, seed as usize / 2 % 2).verify(0..64);
+
+        cluster.settle_and_scrub();
+        cluster.read_back(&volume, 0);
+    }
+}
+
+#[test]
 fn a_volume_waits_and_says_for_which_node_unless_two_copies_are_intact() {
     for copies in [2, 3] {
         let cluster = Cluster::new(1, patient(1));

@@ -15,12 +15,12 @@ const FLASH: &str = "flash/journal";
 
 /// No node is ever lost by waiting, so whatever is repaired is repaired because of its disk.
 fn filled(seed: u64) -> (Cluster, Rc<Volume>) {
-    let shape = Shape {
-        spindles: 3,
-        flash_bytes: MIB,
-        rebuild_after: 3600 * SECOND,
-        ..Shape::of_mebibytes(&[48; 5])
-    };
+    filled_with_flash(seed, 4 * MIB)
+}
+
+fn filled_with_flash(seed: u64, flash_bytes: u64) -> (Cluster, Rc<Volume>) {
+    let shape =
+        Shape { spindles: 3, flash_bytes, rebuild_after: 3600 * SECOND, ..Shape::of_mebibytes(&[48; 5]) };
     let cluster = Cluster::new(seed, shape);
     let volume = replicated(&cluster, 3, BLOCKS);
     cluster.attach(&volume, 0).fill(BLOCKS);
@@ -133,9 +133,10 @@ fn a_disk_that_was_added_or_is_plugged_in_late_is_found_after_a_restart() {
 
 #[test]
 fn a_disk_that_hangs_is_given_up_and_holds_up_no_client() {
-    // In these, the cleaner moves a block while its read is stuck.
-    for seed in [12, 14, 25, 29] {
-        let (cluster, volume) = filled(seed);
+    // With little flash and these seeds, the cleaner moves a block while its read is stuck.
+    let with_little_flash = [12, 14, 25, 29].map(|seed| (seed, MIB));
+    for (seed, flash_bytes) in (0..6).map(|seed| (seed, 4 * MIB)).chain(with_little_flash) {
+        let (cluster, volume) = filled_with_flash(seed, flash_bytes);
         let guest = cluster.attach(&volume, 0);
         cluster.disks[0].get(SPINDLE).unwrap().hang();
         let longest = longest_wait(&cluster, &guest, 0..BLOCKS, 50 * SECOND);
