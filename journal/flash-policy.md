@@ -108,4 +108,4 @@ With every process restarted in turn, 2.3% of reads were slow, against 8% before
 so something queues at that rate. We have not found it, and so have not tried flatter loads on a cluster.
 
 One wrong guess showed late. Large writes are not probed, so after a fill nothing showed them to be useless, and misses that were out of favour could not replace them. A flat load
-then went on promoting long after it should have settled: 9% of the bytes that it read, against 1.7% before. A miss may now always replace slots that were never read.
+then went on promoting long after it should have settled: 9% of the bytes that it read, against 1.7% before. A miss may now always replace slots that were never read, and it is 1.7% again.
