@@ -30,6 +30,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 ## Nodes
 
 - [node-store](node-store.md): whole pages, a journal that is compacted, and disks that fail alone
+- [destage-copies](destage-copies.md): what a large write costs a node, and destaging from memory
 - [node-disk-layout](node-disk-layout.md): the store before that, with its table on flash
 - [direct-io](direct-io.md): io_uring, reads against fio, and sixteen nodes on one disk
 - [device-scheduler](device-scheduler.md): priority and shares on a device that is known only by its completions

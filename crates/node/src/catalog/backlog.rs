@@ -13,6 +13,7 @@ use rustc_hash::FxHashMap;
 use weir_core::PieceId;
 use weir_host::Instant;
 
+use super::retained::{Retained, RetainedRun};
 use super::space::{Access, Space};
 use crate::format::{Address, DeviceId};
 
@@ -55,6 +56,8 @@ pub struct Backlog {
     /// The pieces that gain nothing by waiting for more slots, oldest first. Some may have gone since.
     ready: VecDeque<PieceId>,
     due: Vec<(DeviceId, PieceId)>,
+    /// Has only slots that a tail has too.
+    retained: Retained,
 }
 
 impl Backlog {
@@ -117,6 +120,23 @@ impl Backlog {
         self.slots += 1;
     }
 
+    /// Offers to keep in memory a run that has just been written to the journal at `address`. It is left out if the
+    /// piece has not taken it, or if it is going to wait there.
+    pub fn retain(&mut self, piece: PieceId, run: RetainedRun, address: Address) {
+        let last = run.end() - 1;
+        if self.delayed_slots() == 0
+            && self.address(piece, run.first) == Some(address)
+            && self.address(piece, last) == Some(address.after(last - run.first))
+        {
+            self.retained.offer(piece, run);
+        }
+    }
+
+    /// Those of `slots` that are also in memory, in order.
+    pub fn retained(&self, piece: PieceId, slots: Range<u32>) -> impl Iterator<Item = RetainedRun> {
+        self.retained.find(piece, slots)
+    }
+
     /// Removes a piece's slots from `end` on, and returns their addresses.
     pub fn truncate(&mut self, piece: PieceId, end: u32) -> Vec<Address> {
         let Some(held) = self.range_of(piece) else { return Vec::new() };
@@ -166,7 +186,7 @@ impl Backlog {
     /// Schedules what the journal's `fill` calls for, and returns all that has been scheduled since the last call.
     /// Each piece stays scheduled until [`Backlog::pop_destaged`] or [`Backlog::unschedule`].
     pub fn take_due(&mut self, fill: f32, space: &Space, now: Instant) -> Vec<(DeviceId, PieceId)> {
-        let delayed_slots = self.nominal_slots.saturating_sub(ESSENTIAL_SLOTS) / 2;
+        let delayed_slots = self.delayed_slots();
         while (delayed_slots == 0 || self.slots > self.scheduled_slots + delayed_slots)
             && let Some(piece) = self.ready.pop_front()
         {
@@ -176,6 +196,11 @@ impl Backlog {
         while self.ready.pop_front_if(|piece| !self.tails.contains_key(piece)).is_some() {}
         self.schedule_for_room(fill, space, now);
         std::mem::take(&mut self.due)
+    }
+
+    /// How many slots the journal gathers before it destages pieces that are ready.
+    fn delayed_slots(&self) -> u32 {
+        self.nominal_slots.saturating_sub(ESSENTIAL_SLOTS) / 2
     }
 
     fn schedule_for_room(&mut self, fill: f32, space: &Space, now: Instant) {
@@ -223,6 +248,7 @@ impl Backlog {
     fn remove(&mut self, piece: PieceId, take: impl FnOnce(&mut Tail) -> Vec<Address>) -> Vec<Address> {
         let Some(tail) = self.tails.get_mut(&piece) else { return Vec::new() };
         let removed = take(tail);
+        self.retained.keep_only(piece, tail.first..tail.first + tail.addresses.len() as u32);
         if tail.addresses.is_empty() {
             self.unschedule(piece);
             self.tails.remove(&piece);

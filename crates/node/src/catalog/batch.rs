@@ -46,6 +46,8 @@ pub struct EncodedFrame {
     pub offset: u64,
     pub first_slot: Address,
     pub bytes: Bytes,
+    /// The plain slots of each of the header's runs.
+    pub payload: Vec<Bytes>,
 }
 
 impl Batch {
@@ -107,15 +109,15 @@ impl Batch {
             assert!(offset + frame_bytes <= self.geometry.segment_bytes, "a frame stays within its segment");
             let mut bytes = aligned_buffer(frame_bytes);
             bytes.put_slice(&start);
-            for (run, slots) in header.runs.iter().zip(payload) {
+            for (run, slots) in header.runs.iter().zip(&payload) {
                 let at = bytes.len();
-                bytes.put_slice(&slots);
+                bytes.put_slice(slots);
                 salt.toggle(run.piece, run.first, &mut bytes[at..]);
             }
             bytes.resize(frame_bytes, 0);
             let offset = self.geometry.segment_offset(segment) + offset as u64;
             let first_slot = Address::at(offset + start.len() as u64);
-            EncodedFrame { segment, header, offset, first_slot, bytes: bytes.freeze() }
+            EncodedFrame { segment, header, offset, first_slot, bytes: bytes.freeze(), payload }
         };
         self.frames.into_iter().map(encode).collect()
     }

@@ -25,7 +25,8 @@ use super::disk::Disk;
 use super::health::zeros;
 use super::{Phase, Store};
 use crate::catalog::{
-    Batch, Catalog, EncodedFrame, JournalSlot, RESERVE_FOR_COMPACTION, RESERVE_FROM_APPENDS, Segments,
+    Batch, Catalog, EncodedFrame, JournalSlot, RESERVE_FOR_COMPACTION, RESERVE_FROM_APPENDS, RetainedRun,
+    Segments,
 };
 use crate::format::{Address, DeviceId, Frames, JournalHeader, SegmentContents};
 
@@ -378,6 +379,12 @@ impl Store {
                 } else {
                     catalog.appended(slot, now);
                 }
+            }
+            let mut address = frame.first_slot;
+            for (run, slots) in frame.header.runs.iter().zip(&frame.payload) {
+                let retained = RetainedRun { first: run.first, slots: slots.clone() };
+                catalog.backlog.retain(run.piece, retained, address);
+                address = address.after(run.slots);
             }
         }
         for StagedCall { staged, appender, arrived } in contents.calls {

@@ -115,18 +115,48 @@ impl Store {
         round
     }
 
-    async fn write_step(&self, disk: &Disk, permit: WritePermit, step: &Step) -> Result<Fetched, NodeError> {
-        let (slot_before, fetched) =
-            join(self.secure_slot_before(step), self.fetch_to_destage(step.piece, step.slots.clone())).await;
+    async fn write_step(
+        &self,
+        disk: &Disk,
+        permit: WritePermit,
+        step: &Step,
+    ) -> Result<Vec<Fetched>, NodeError> {
+        let (slot_before, fetched) = join(self.secure_slot_before(step), self.gather(step)).await;
         let (slot_before, fetched) = (slot_before?, fetched?);
         let write = {
             let catalog = self.catalog.borrow();
             let piece = catalog.piece(step.piece).filter(|piece| step.slots.end <= piece.length);
             PageWrite::new(step.piece, piece.ok_or(NodeError::Closed)?, step.slots.clone(), LastPage::Pad)
         };
-        let written =
-            self.write_pages((disk, permit), write, slot_before, fetched.slots.clone(), Class::Destage).await;
+        let runs = fetched.iter().map(|run| run.slots.clone()).collect();
+        let written = self.write_pages((disk, permit), write, slot_before, runs, Class::Destage).await;
         written.map(|()| fetched).map_err(|_| NodeError::DiskFailed)
+    }
+
+    /// Returns the step's slots as consecutive runs, from memory where they are retained and otherwise from the journal.
+    async fn gather(&self, step: &Step) -> Result<Vec<Fetched>, NodeError> {
+        let get = async |(indices, retained): (Range<u32>, Option<Bytes>)| match retained {
+            Some(slots) => Ok(Fetched { slots, damaged: None }),
+            None => self.fetch_to_destage(step.piece, indices).await,
+        };
+        join_all(self.sources_of(step).into_iter().map(get)).await.into_iter().collect()
+    }
+
+    /// Cuts a step into runs, each with its slots if they are in memory. A journal in doubt is always asked itself.
+    fn sources_of(&self, step: &Step) -> Vec<(Range<u32>, Option<Bytes>)> {
+        let (catalog, mut sources, mut next) = (self.catalog.borrow(), Vec::new(), step.slots.start);
+        let retained = catalog.backlog.retained(step.piece, step.slots.clone());
+        for run in retained.filter(|_| !catalog.journal_is_in_doubt) {
+            if next < run.first {
+                sources.push((next..run.first, None));
+            }
+            next = run.end();
+            sources.push((run.first..next, Some(run.slots)));
+        }
+        if next < step.slots.end || sources.is_empty() {
+            sources.push((next..step.slots.end, None));
+        }
+        sources
     }
 
     /// Returns the slot that shares a page with the step's first, once the journal has a copy of it.
@@ -164,7 +194,7 @@ impl Store {
         }
     }
 
-    fn finish_step(&self, Step { piece: id, slots, .. }: Step, written: Result<Fetched, NodeError>) {
+    fn finish_step(&self, Step { piece: id, slots, .. }: Step, written: Result<Vec<Fetched>, NodeError>) {
         let mut catalog = self.catalog.borrow_mut();
         let fetched = match written {
             Ok(fetched) => fetched,
@@ -184,11 +214,19 @@ impl Store {
         let mut last_slots = self.last_destaged_slots.borrow_mut();
         last_slots.remove(&id);
         if has_more && kept_slots > 0 && shares_page(slots.end) && last_slots.len() < MAX_KEPT_SLOTS {
-            let last = slot::slice(&fetched.slots, slots.end - 1 - slots.start, 1);
+            let run = &fetched.last().expect("a step has a run").slots;
+            let last = slot::slice(run, slot::count(run) - 1, 1);
             last_slots.insert(id, (slots.end - 1, Bytes::copy_from_slice(&last)));
         }
-        if let Some(observer) = self.observer().filter(|_| kept_slots > 0 && fetched.damaged.is_none()) {
-            observer.destaged(id, slots.start, &slot::slice(&fetched.slots, 0, kept_slots));
+        if let Some(observer) = self.observer().filter(|_| fetched.iter().all(|run| run.damaged.is_none())) {
+            let (mut first, kept_end) = (slots.start, slots.start + kept_slots);
+            for run in &fetched {
+                let count = slot::count(&run.slots).min(kept_end - first);
+                if count > 0 {
+                    observer.clone().destaged(id, first, &slot::slice(&run.slots, 0, count));
+                }
+                first += count;
+            }
         }
     }
 }

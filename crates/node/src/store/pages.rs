@@ -46,34 +46,40 @@ impl PageWrite {
         self.places.iter().map(|place| (place.end - place.start) as usize).sum()
     }
 
-    fn encode(&self, salt: Salt, slot_before: &[u8], slots: &[u8]) -> Bytes {
+    fn encode(&self, salt: Salt, slot_before: &[u8], runs: &[Bytes]) -> Bytes {
         let shared_bytes = (bytes_of(self.first) % PAGE) as usize;
-        let mut pages = aligned_buffer(shared_bytes + slots.len() + PAGE_BYTES);
+        let mut pages = aligned_buffer(shared_bytes + bytes_in(runs) + PAGE_BYTES);
         if shared_bytes > 0 {
             let mut before = slot_before.to_vec();
             salt.toggle(self.piece, self.first - 1, &mut before);
             pages.put_slice(&before[SLOT_BYTES - shared_bytes..]);
         }
-        pages.put_slice(slots);
+        runs.iter().for_each(|run| pages.put_slice(run));
         salt.toggle(self.piece, self.first, &mut pages[shared_bytes..]);
         pages.resize(self.bytes(), 0);
         pages.freeze()
     }
 }
 
+fn bytes_in(runs: &[Bytes]) -> usize {
+    runs.iter().map(Bytes::len).sum()
+}
+
 impl Store {
-    /// Both `slot_before` and `slots` are plain. The first is needed only if it shares a page with the second.
+    /// The slots are plain, and `runs` follow one another. `slot_before` is needed only if it shares a page with them.
     pub(super) async fn write_pages(
         &self,
         (disk, permit): (&Disk, WritePermit),
         write: PageWrite,
         slot_before: Bytes,
-        slots: Bytes,
+        runs: Vec<Bytes>,
         class: Class,
     ) -> io::Result<()> {
         let (salt, places) = (self.salt(), write.places.clone());
-        let mut pages =
-            self.host.offload_if_large(slots.len(), move || write.encode(salt, &slot_before, &slots)).await;
+        let mut pages = self
+            .host
+            .offload_if_large(bytes_in(&runs), move || write.encode(salt, &slot_before, &runs))
+            .await;
         let (device, geometry) =
             (disk.for_writing(permit)?, disk.spindle_geometry().expect("pieces lie on spindles"));
         let write = |place: Range<u64>| {

@@ -39,7 +39,8 @@ impl Store {
         async move {
             let Part { disk, permit, write, slot_before, under_way } = accepted?;
             let length = put.at + slot::count(&slots);
-            let written = store.write_pages((&disk, permit), write, slot_before, slots, put.class).await;
+            let written =
+                store.write_pages((&disk, permit), write, slot_before, vec![slots], put.class).await;
             drop(under_way);
             written.map_err(|_| NodeError::DiskFailed)?;
             if put.last { store.finish_put(&put, length, &disk, permit).await } else { Ok(()) }

@@ -1,0 +1,35 @@
+# What a large write costs a node
+
+After the store was rewritten, a MiB written cost the nodes twice the processor time that it had at 5a1a03f.
+Large appends are now destaged from the bytes that arrived, which saves about a quarter of that time where the journal is small.
+Small requests and reads are no cheaper than before, and writes still cost half as much again as at 5a1a03f.
+
+**The problem.** [A comparison](gateway-threads.md) gave 13 ms for each MiB written in place of 5. In a profile of the nodes, copies in user space
+were 15%, where the old store had next to none. Reading the journal back, checking it a second time, and the wake-ups for both came to about as much.
+
+**How it was measured.** On a shared, busy 32-core VM, with six unthrottled nodes on tmpfs, three copies, and sequential writes of 1 MiB at depth 8.
+The builds in a row ran at the same time, for 5 or 10 s, and the first two rows were being profiled. The figures are the nodes' processor time in ms for a MiB.
+Rates mean little there, so **no gain in MiB/s has been shown**.
+
+| 5a1a03f | Before | From memory |
+|---|---|---|
+| 7.5 | 15.7 | |
+| 6.5 | 13.7 | 10.2 |
+| 6.5 | 11.0 | 8.9 |
+| 6.1 | 12.4 | 9.4 |
+| | 14.2 | 10.7 |
+
+**From memory** (`catalog/retained`). Appends of 16 slots or more stay in memory once they are durable in the journal, up to 32 MiB for a node. A destage
+takes what is there, and reads the rest. Nothing changes on disk, nor in the order of what is durable. A journal of more than about 1 GiB delays
+its destages by far more than 32 MiB, so it retains nothing. **Nodes with flash of true size therefore gain nothing from this.**
+
+Skewed 4 KiB requests took 39.8 µs before and 38.2 after, and a MiB read took 1.8 and 1.9 ms. Both differences are noise.
+
+**Not done.**
+
+- Two copies remain, one into the journal's frame and one into the spindle's pages. They are 17% of what is left. Direct I/O needs aligned buffers, and
+  slots of 4,112 bytes lie differently in the two places. Only tmpfs could do without them.
+- Retaining small appends would save a read for each slot. But they wait long, so it would mean holding the whole journal in memory, which only a test rig can.
+- A flash read that skips the scheduler would save 5% at most. It would need its own way to be counted, to fail when the device hangs, and to outlive its caller.
+- Small requests took 52.8 µs against 40.6 at 5a1a03f, and 45.7 against 42.0 in another pair. The kernel's part is about the same in both builds. Of the rest, only copies stand out, at 7% against 2%.
+- Reads of 1 MiB cost the same as at 5a1a03f, 2.0 ms against 1.9. So their lower rate is probably latency: four slices and a check, each handed to another thread.
