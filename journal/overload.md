@@ -53,10 +53,26 @@ sixteen slivers to join, or room is short. Not joining during an overload was no
 | Before | 4 | 8 | 52% |
 | After | 0 | 0 | 84% |
 
+**Volumes that only seemed to be at rest.** Later the story of a node that freezes during an overload passed only by chance. We expected the frozen node to be noticed
+late, but it was not the cause. Clients that are held up write in bursts, and with the story's `encode_after` of one second, a volume was at rest between two bursts.
+It then merged its small extents without waiting for its turn, up to five volumes at once. That rule was older, and we did not find which change made it matter.
+
+| In an overload | Longest request over 40 seeds, s | Seeds over the story's 2.5 s |
+|---|---|---|
+| No rule, at 5a1a03f | 1.9 | 0 |
+| No rule, before this change | 3.4 | 14 |
+| Volumes at rest take turns too | 1.7 | 0 |
+| No volume is at rest | 1.3 | 0 |
+| **No volume merges, unless it has sixteen small extents or room is short** | 1.3 | 0 |
+
+We chose the last, because rest also seals logs and gives room back, which must go on while many nodes limp. The burst that we had feared afterwards did not come: over 40 seeds
+of the first story, the worst 10 s carried 98% of the first.
+
 **What is left.**
 
 - No load that we tried now stays stuck, though one took over 10 s to drain, and not all run at full speed. With queues of over a second at the gateway, some stretches of 10 s carried a third to a half,
   and once a seventh. With nodes of 512 KiB/s they carried as little as 4%, even with a short queue. A cleaner's burst seems to start that, and going around the first few nodes to prolong it.
 - A log still leaves its extent after 700 ms without asking a witness, so a queue that long from any other cause still has records sent twice. Cleaning for garbage is not spaced out.
+  That is how a takeover through a narrow network can stall a client for over 10 s, when all volumes catch up at once: in 1 of 240 seeds (10.03 s), and in 7 at 5a1a03f (up to 17 s).
 - A node that freezes *during* an overload can still hold readers for over a second. Limping nodes are waited for, if they are over a third.
 - On [64 machines](many-machines.md#the-overload-again-on-fewer-machines) it held where the old build collapsed. It has not been run on 250 again.

@@ -184,8 +184,11 @@ impl Collector {
         if victims.is_empty() {
             self.cleaner.forget_failed_reads();
         }
-        let can_wait = !space.pressed && victims::can_wait(&victims, stats, params);
-        let must_wait = can_wait && !self.scheduler.is_ready(Class::Compaction);
+        let is_optional = !space.pressed && victims::is_optional(&victims, stats, params);
+        // In an overload a volume may seem to be at rest only because its clients are held up.
+        let is_overloaded = is_optional && self.ownership.cell.nodes.are_overloaded();
+        let can_wait = is_optional && !params.at_rest;
+        let must_wait = is_overloaded || (can_wait && !self.scheduler.is_ready(Class::Compaction));
         if must_wait {
             victims.clear();
         }

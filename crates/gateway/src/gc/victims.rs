@@ -127,11 +127,9 @@ pub fn choose(candidates: &[Candidate], stats: GcStats, params: GcParams) -> Vec
     if stranded.is_empty() { merging::choose(holding(), params) } else { stranded }
 }
 
-/// Whether the `chosen` are only a few small extents of a volume that is in use.
-pub fn can_wait(chosen: &[Candidate], stats: GcStats, params: GcParams) -> bool {
-    !params.at_rest
-        && stats.excess(params.allowance) <= 0.0
-        && (1..MANY_SMALL_EXTENTS).contains(&chosen.len())
+/// Whether the `chosen` are only a few extents of a volume whose garbage is within its allowance.
+pub fn is_optional(chosen: &[Candidate], stats: GcStats, params: GcParams) -> bool {
+    stats.excess(params.allowance) <= 0.0 && (1..MANY_SMALL_EXTENTS).contains(&chosen.len())
 }
 
 fn best_first(

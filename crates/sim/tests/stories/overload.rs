@@ -74,15 +74,17 @@ fn nodes_whose_networks_are_full_carry_as_much_with_a_long_queue_as_with_a_short
 /// Every node is slow here, so each is excused, and probed only once in two seconds.
 #[test]
 fn a_node_that_freezes_during_an_overload_is_not_waited_for_until_its_next_probes() {
-    let (cluster, volumes) = striped(1, 40, 8);
-    let guests: Vec<_> = volumes.iter().map(|volume| cluster.attach(volume, 0)).collect();
-    cluster.world.narrow(&Machine::Gateway(0).to_string(), 4 << 20);
-    let freeze = async {
-        cluster.world.host().sleep(6 * SECOND).await;
-        cluster.process(Machine::Node(0)).pause();
-    };
-    let ((_, longest), ()) = cluster.wait("the load to end", join(load(&cluster, &guests, 16), freeze));
-    assert!(longest < 2500 * MILLISECOND, "a request took {longest:?}");
+    for seed in 1..=6 {
+        let (cluster, volumes) = striped(seed, 40, 8);
+        let guests: Vec<_> = volumes.iter().map(|volume| cluster.attach(volume, 0)).collect();
+        cluster.world.narrow(&Machine::Gateway(0).to_string(), 4 << 20);
+        let freeze = async {
+            cluster.world.host().sleep(6 * SECOND).await;
+            cluster.process(Machine::Node(0)).pause();
+        };
+        let ((_, longest), ()) = cluster.wait("the load to end", join(load(&cluster, &guests, 16), freeze));
+        assert!(longest < 2500 * MILLISECOND, "seed {seed}: a request took {longest:?}");
+    }
 }
 
 /// There are more reads than may be hedged.
