@@ -1,7 +1,7 @@
 # What a large write costs a node
 
 After the store was rewritten, a MiB written cost the nodes twice the processor time that it had at 5a1a03f.
-Large appends are now destaged from the bytes that arrived, which saves about a quarter of that time where the journal is small.
+Large appends are now destaged from the bytes that arrived, which saves about a quarter of that time where the journal is small. Elsewhere one copy is saved.
 Small requests and reads are no cheaper than before, and writes still cost half as much again as at 5a1a03f.
 
 **The problem.** [A comparison](gateway-threads.md) gave 13 ms for each MiB written in place of 5. In a profile of the nodes, copies in user space
@@ -22,6 +22,10 @@ Rates mean little there, so **no gain in MiB/s has been shown**.
 **From memory** (`catalog/retained`). Appends of 16 slots or more stay in memory once they are durable in the journal, up to 32 MiB for a node. A destage
 takes what is there, and reads the rest. Nothing changes on disk, nor in the order of what is durable. A journal of more than about 1 GiB delays
 its destages by far more than 32 MiB, so it retains nothing. **Nodes with flash of true size therefore gain nothing from this.**
+
+**Long runs are read by themselves.** What a destage does read back used to be joined into one buffer, and then copied again into pages. A run of 32 slots or more
+that lies in one place now skips the first copy. This helps a journal of any size. With nothing retained, it gave 10.5 and 10.8 ms, in the rows where the build
+before gave 11.0 and 12.4. That is only two pairs, and with a small journal. The two changes were not measured together.
 
 Skewed 4 KiB requests took 39.8 µs before and 38.2 after, and a MiB read took 1.8 and 1.9 ms. Both differences are noise.
 

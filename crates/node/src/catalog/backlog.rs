@@ -27,6 +27,8 @@ const FEW_PIECES: usize = 4;
 const COMPANION_PERCENT: u128 = 50;
 /// A piece with this many slots in the journal gains little by waiting for more.
 const READY_SLOTS: usize = 256;
+/// Copying this many slots costs more than handling them apart from their neighbours.
+const LONG_RUN_SLOTS: usize = 32;
 /// A journal keeps this many slots for bursts and for slow pieces. Half of any more room is used to delay destaging,
 /// because slots that are deleted meanwhile never have to be written to a spindle.
 const ESSENTIAL_SLOTS: u32 = 1 << 18;
@@ -89,6 +91,19 @@ impl Backlog {
             let held = slots.start.max(tail.first)..slots.end.min(tail.first + tail.addresses.len() as u32);
             held.map(|index| (index, tail.addresses[(index - tail.first) as usize]))
         })
+    }
+
+    /// Cuts `slots` so that each long run that lies in one place is a range of its own, which can be read without a copy.
+    pub fn cut_at_long_runs(&self, piece: PieceId, slots: Range<u32>) -> Vec<Range<u32>> {
+        let placed: Vec<_> = self.addresses(piece, slots.clone()).collect();
+        let runs = placed.chunk_by(|(_, one), (_, next)| *one != Address::LOST && one.after(1) == *next);
+        let long = runs.filter(|run| run.len() >= LONG_RUN_SLOTS);
+        let cuts = long.flat_map(|run| [run[0].0, run[0].0 + run.len() as u32]);
+        let mut bounds: Vec<_> =
+            [slots.start].into_iter().chain(cuts.filter(|&cut| cut < slots.end)).collect();
+        bounds.dedup();
+        bounds.push(slots.end);
+        bounds.windows(2).map(|pair| pair[0]..pair[1]).collect()
     }
 
     /// Changes the address of a slot, unless it has left the old one.
@@ -255,5 +270,26 @@ impl Backlog {
         }
         self.slots -= removed.len() as u32;
         removed
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::format::FlashGeometry;
+
+    #[test]
+    fn long_runs_are_cut_out_and_short_ones_stay_together() {
+        let (mut backlog, piece, mut index) = (Backlog::new(1000), PieceId(1), 0);
+        for (nth, length) in (0..).zip([40, 50, 1, 3, 60, 2]) {
+            let start = Address::at(FlashGeometry::JOURNAL_OFFSET + (nth << 20));
+            for within in 0..length {
+                backlog.add(piece, DeviceId(1), index, start.after(within), Instant(0));
+                index += 1;
+            }
+        }
+        assert_eq!(backlog.cut_at_long_runs(piece, 0..156), [0..40, 40..90, 90..94, 94..154, 154..156]);
+        assert_eq!(backlog.cut_at_long_runs(piece, 30..154), [30..40, 40..90, 90..94, 94..154]);
+        assert_eq!(backlog.cut_at_long_runs(piece, 80..100).len(), 1);
     }
 }

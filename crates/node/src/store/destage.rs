@@ -146,15 +146,17 @@ impl Store {
     fn sources_of(&self, step: &Step) -> Vec<(Range<u32>, Option<Bytes>)> {
         let (catalog, mut sources, mut next) = (self.catalog.borrow(), Vec::new(), step.slots.start);
         let retained = catalog.backlog.retained(step.piece, step.slots.clone());
+        let to_read =
+            |slots| catalog.backlog.cut_at_long_runs(step.piece, slots).into_iter().map(|it| (it, None));
         for run in retained.filter(|_| !catalog.journal_is_in_doubt) {
             if next < run.first {
-                sources.push((next..run.first, None));
+                sources.extend(to_read(next..run.first));
             }
             next = run.end();
             sources.push((run.first..next, Some(run.slots)));
         }
         if next < step.slots.end || sources.is_empty() {
-            sources.push((next..step.slots.end, None));
+            sources.extend(to_read(next..step.slots.end));
         }
         sources
     }
