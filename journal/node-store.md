@@ -106,6 +106,25 @@ The simulator found a fourth. `disk add` closes a failed device so that its path
 opened anew for another disk, the device stayed closed until the next command or restart. Its pieces were intact and out of reach, and with one other node wiped, a 2+1 extent
 could not be rebuilt. The command is now refused before it closes anything if the store is not ready, and the node looks for a closed device as it does for a missing one.
 
+### A recovery that never ended
+
+Under load, a node was killed and a table of its was damaged. It then stayed in recovery for minutes, reading 350 MB/s. We had claimed that dropping a copy which finds no room
+cannot deadlock. That rested on the reserve of free segments, which a start does not inherit: an older table makes destaged slots live again, in segments that had been freed.
+With every segment in use, a destage needs room for its copy, and only a destage can make room.
+
+A first test, with random appends to a few pieces, did not show it, because a piece revives nothing once its oldest slot has been overwritten. With one burst for each of many pieces,
+the journal started at up to 1.9 times its nominal fill, and 2 of 40 seeds never left recovery. With intact tables, none failed. A variant of the first test left 1 of 200
+nodes recovered but unable to take appends. We did not have the stuck node's disks, so it is an inference that this was its cause.
+
+| Option | Why not, or why |
+|---|---|
+| Give up the slots in the emptiest segments | A certain loss of acknowledged slots |
+| Keep the copy in a spare place on the spindle | No risk at all, but a change of format. It is the next step if the risk below ever matters |
+| **Rewrite the page without a copy, only while the journal has been overfull since the start** | It costs a slot only if power fails during that very write, and the next start then reports the piece as damaged |
+
+Records of unsealed pieces can keep every segment in use in the same way. One segment whose records are all in their tables is then freed before they are logged again.
+Both kinds of history now pass, on 180 and 500 seeds. Slots of a spindle that is missing cannot be destaged, so they still keep their segments until it returns or is given up.
+
 ## On a real disk
 
 `long-rebuild` does not pass. One run on a quiet 32-core VM, with `restart` running beside it from memory:

@@ -26,6 +26,10 @@ impl Catalog {
         self.segments.as_ref().map_or(0.0, Segments::fill)
     }
 
+    pub fn journal_is_overfull(&self) -> bool {
+        self.segments.as_ref().is_some_and(Segments::is_overfull)
+    }
+
     pub fn journal_room(&self) -> JournalRoom {
         let is_crowded =
             |segments: &Segments| segments.fill() > CROWDED_FILL && segments.is_short_of_segments();
@@ -124,7 +128,10 @@ impl Catalog {
     /// Returns whether there are any such records, and whether the membership is one of them.
     pub fn reclaim_segments(&mut self) -> (bool, bool) {
         let Some(mut segments) = self.segments.take() else { return (false, false) };
-        let relog = segments.reclaim(|piece, spindle| self.journal_needs_record(piece, spindle));
+        let relog = segments.reclaim(
+            |piece, spindle| self.journal_needs_record(piece, spindle),
+            |piece, spindle| !self.unsaved.is_dirty(piece, spindle),
+        );
         self.segments = Some(segments);
         for &(piece, spindle) in &relog.records {
             self.unsaved.unlogged.entry(piece).or_insert(spindle);

@@ -51,6 +51,7 @@ pub struct Segments {
     pub membership_segment: Option<u32>,
     /// The segments that compaction is reading. They are not reused meanwhile.
     pub victims: Vec<u32>,
+    is_overfull: bool,
 }
 
 /// What must be logged again before more segments can be freed.
@@ -64,10 +65,12 @@ impl Segments {
     /// The segments for which `is_used` holds start out closed.
     pub fn new(geometry: FlashGeometry, is_used: impl Fn(u32) -> bool) -> Self {
         let segment = |number| Segment { is_closed: is_used(number), ..Segment::default() };
+        let free: VecDeque<_> = (0..geometry.segments).filter(|&number| !is_used(number)).collect();
         Self {
             geometry,
             all: (0..geometry.segments).map(segment).collect(),
-            free: (0..geometry.segments).filter(|&number| !is_used(number)).collect(),
+            is_overfull: free.len() <= RESERVE_FROM_APPENDS,
+            free,
             head: None,
             live_slots: 0,
             logged: FxHashMap::default(),
@@ -79,6 +82,12 @@ impl Segments {
     /// In the order in which they will be used.
     pub fn free(&self) -> &VecDeque<u32> {
         &self.free
+    }
+
+    /// Whether appends have had no free segment since the start. The reserves cannot be counted on until they have,
+    /// because a table that has lost records makes slots live again in segments that had been freed.
+    pub fn is_overfull(&self) -> bool {
+        self.is_overfull
     }
 
     pub fn segment_slots(&self) -> u32 {
@@ -153,15 +162,20 @@ impl Segments {
     }
 
     /// Frees the segments that hold nothing that is needed, once free ones are getting few.
-    pub fn reclaim(&mut self, is_needed: impl Fn(PieceId, DeviceId) -> bool) -> Relog {
+    pub fn reclaim(
+        &mut self,
+        is_needed: impl Fn(PieceId, DeviceId) -> bool,
+        is_in_table: impl Fn(PieceId, DeviceId) -> bool,
+    ) -> Relog {
         let mut relog = Relog::default();
         if self.free.len() > self.all.len() / 2 {
             return relog;
         }
-        for (number, segment) in (0..).zip(&mut self.all) {
-            if !segment.is_closed || segment.live_slots > 0 || self.victims.contains(&number) {
+        for number in 0..self.geometry.segments {
+            if !self.holds_only_records(number) {
                 continue;
             }
+            let segment = &mut self.all[number as usize];
             segment.records.retain(|piece| match self.logged.get(piece) {
                 Some(&(place, spindle)) if place == number => {
                     is_needed(*piece, spindle) || self.logged.remove(piece).is_none()
@@ -177,7 +191,35 @@ impl Segments {
                 relog.membership |= has_membership;
             }
         }
+        relog.records.extend(self.reclaim_before_relog(is_in_table));
+        self.is_overfull &= self.free.len() <= RESERVE_FROM_APPENDS;
         relog
+    }
+
+    /// Records that keep every segment of an overfull journal in use have nowhere to be logged again. This frees one
+    /// segment that holds only records which their tables have too, and returns those, to be logged again at once.
+    fn reclaim_before_relog(
+        &mut self,
+        is_in_table: impl Fn(PieceId, DeviceId) -> bool,
+    ) -> Vec<(PieceId, DeviceId)> {
+        if !self.is_overfull || !self.free.is_empty() {
+            return Vec::new();
+        }
+        let can_go = |&(number, segment): &(u32, &Segment)| {
+            self.holds_only_records(number)
+                && self.membership_segment != Some(number)
+                && segment.records.iter().all(|piece| is_in_table(*piece, self.logged[piece].1))
+        };
+        let fewest = (0..).zip(&self.all).filter(can_go).min_by_key(|(_, segment)| segment.records.len());
+        let Some((number, _)) = fewest else { return Vec::new() };
+        let Segment { records, .. } = std::mem::take(&mut self.all[number as usize]);
+        self.free.push_back(number);
+        records.into_iter().filter_map(|piece| Some((piece, self.logged.remove(&piece)?.1))).collect()
+    }
+
+    fn holds_only_records(&self, number: u32) -> bool {
+        let segment = &self.all[number as usize];
+        segment.is_closed && segment.live_slots == 0 && !self.victims.contains(&number)
     }
 
     pub fn is_short_of_segments(&self) -> bool {

@@ -5,6 +5,7 @@
 //!
 //! A destage that goes on where an earlier one ended has to write the page between them again, and a power loss could
 //! tear it. That page holds the end of one earlier slot, so a copy of that slot is committed to the journal first.
+//! Only a journal that has been overfull since the start goes without, because nothing else can make room in it.
 
 use std::io;
 use std::ops::Range;
@@ -37,6 +38,9 @@ const ALIGNED_SLOTS: u32 = 256;
 const UNSYNCED_ROUNDS: usize = 3;
 /// Any other piece's last slot is read back from its spindle.
 const MAX_KEPT_SLOTS: usize = 1024;
+/// Compaction gets this long after a start to make room in an overfull journal, before pages are rewritten without a copy.
+const WAIT_FOR_COMPACTION: Duration = Duration::from_secs(1);
+const PAUSE_WITHOUT_ROOM: Duration = Duration::from_millis(20);
 
 /// One piece's part of a round.
 struct Step {
@@ -180,9 +184,26 @@ impl Store {
             }
             let (done, copied) = oneshot::channel();
             self.commits.stage_rewrite_copy(RewriteCopy { piece, index, slot: slot.clone(), done });
-            copied.await.map_err(|_| NodeError::Busy)?;
+            if copied.await.is_err() {
+                self.allow_rewrite_without_copy(piece, index).await?;
+            }
         }
         Ok(slot)
+    }
+
+    /// A copy needs room in the journal, and an overfull journal may get room only from destaging. The record is then
+    /// committed alone, so that the next start reads the slot back and reports it as damaged if its page was torn.
+    async fn allow_rewrite_without_copy(&self, piece: PieceId, index: u32) -> Result<(), NodeError> {
+        if !self.catalog.borrow().journal_is_overfull() || !self.journal_is_writable() {
+            return Err(NodeError::Busy);
+        } else if self.host.now() - self.opened < WAIT_FOR_COMPACTION {
+            self.host.sleep(PAUSE_WITHOUT_ROOM).await;
+            return Err(NodeError::Busy);
+        } else if !self.catalog.borrow_mut().begin_rewrite(piece, index) {
+            return Err(NodeError::Closed);
+        }
+        tracing::warn!(%piece, index, "the journal is overfull, so a page is written again without a copy");
+        self.commit().await
     }
 
     /// Slots that are damaged are written as they are, and go on failing their checksums.

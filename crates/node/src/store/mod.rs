@@ -35,7 +35,7 @@ use rustc_hash::FxHashMap;
 use weir_core::slot::{self, SLOT_BYTES, bytes_of};
 use weir_core::{DiskId, Incarnation, PieceId, Stamp};
 use weir_device::Priority;
-use weir_host::{Host, Signal, Task};
+use weir_host::{Host, Instant, Signal, Task};
 use weir_wire::control::{Heartbeat, Welcome};
 use weir_wire::node::{Class, MAX_CALL_SLOTS, NodeError};
 
@@ -66,6 +66,7 @@ pub struct Store {
     /// The identity that the node's devices share.
     pub disk: DiskId,
     pub incarnation: Incarnation,
+    opened: Instant,
     /// Raised when a disk is added or removed, fails, or works again.
     pub disks_changed: Signal,
     disks: RefCell<Vec<Rc<Disk>>>,

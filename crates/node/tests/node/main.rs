@@ -6,6 +6,7 @@ mod damage;
 mod disks;
 mod flash;
 mod formats;
+mod full_journal;
 mod gather;
 mod journal;
 mod rig;

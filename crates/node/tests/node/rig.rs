@@ -100,6 +100,12 @@ impl Rig {
 
     /// Crashes the node if it is alive, starts it, and waits until it has been welcomed.
     pub fn restart(&mut self) {
+        self.start();
+        self.next_heartbeat();
+    }
+
+    /// The same, without waiting.
+    pub fn start(&mut self) {
         self.process.crash();
         self.world.run_for(SECOND / 10);
         self.controller.last_heartbeat.take();
@@ -108,7 +114,6 @@ impl Rig {
             weir_node::run(self.process.host(), self.config.clone(), self.process.attach(&self.drives));
         self.process.spawn(async { panic!("the node has not started: {}", node.await.unwrap_err()) });
         self.link = Link::new(&self.world.host(), "node:1");
-        self.next_heartbeat();
     }
 
     pub fn next_heartbeat(&self) -> Heartbeat {
