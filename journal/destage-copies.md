@@ -1,7 +1,7 @@
 # What a large write costs a node
 
 After the store was rewritten, a MiB written cost the nodes twice the processor time that it had at 5a1a03f.
-Large appends are now destaged from the bytes that arrived, which saves about a quarter of that time where the journal is small. Elsewhere one copy is saved.
+Large appends are now destaged from the bytes that arrived, which saves about a fifth of that time where the journal is small. Elsewhere one copy is saved.
 Small requests and reads are no cheaper than before, and writes still cost half as much again as at 5a1a03f.
 
 **The problem.** [A comparison](gateway-threads.md) gave 13 ms for each MiB written in place of 5. In a profile of the nodes, copies in user space
@@ -25,9 +25,19 @@ its destages by far more than 32 MiB, so it retains nothing. **Nodes with flash 
 
 **Long runs are read by themselves.** What a destage does read back used to be joined into one buffer, and then copied again into pages. A run of 32 slots or more
 that lies in one place now skips the first copy. This helps a journal of any size. With nothing retained, it gave 10.5 and 10.8 ms, in the rows where the build
-before gave 11.0 and 12.4. That is only two pairs, and with a small journal. The two changes were not measured together.
+before gave 11.0 and 12.4. That is only two pairs, and with a small journal.
 
-Skewed 4 KiB requests took 39.8 µs before and 38.2 after, and a MiB read took 1.8 and 1.9 ms. Both differences are noise.
+**Both together,** at f0ffa17, in two runs of all three builds side by side. That commit also has a few other changes to the node.
+
+| | 5a1a03f | Before | f0ffa17 |
+|---|---|---|---|
+| ms for a MiB written | 7.0, 7.3 | 14.2, 13.3 | 10.8, 11.0 |
+| MiB/s written, on the busy machine | 240, 286 | 151, 198 | 144, 174 |
+| ms for a MiB read | 2.0, 1.9 | 1.9, 2.0 | 1.9, 2.0 |
+| µs for a skewed 4 KiB request | 30.8, 28.4 | 41.7, 38.2 | 43.9, 39.6 |
+
+The rate of writes did not rise. With the first change alone it was higher in three pairs and lower in one, so something other than processor time may bound it. Small requests cost 4 to 5% more in
+both of these runs, and 4% less in a pair with the first change alone. We did not find out whether that is noise.
 
 **Not done.**
 
