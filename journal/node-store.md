@@ -123,7 +123,7 @@ nodes recovered but unable to take appends. We did not have the stuck node's dis
 | **Rewrite the page without a copy, only while the journal has been overfull since the start** | It costs a slot only if power fails during that very write, and the next start then reports the piece as damaged |
 
 Records of unsealed pieces can keep every segment in use in the same way. One segment whose records are all in their tables is then freed before they are logged again.
-Both kinds of history now pass, on 180 and 500 seeds. Slots of a spindle that is missing cannot be destaged, so they still keep their segments until it returns or is given up.
+Without that rule, a history of many seals leaves the node unable to take appends. The three kinds of history now pass, on 180, 500 and 150 seeds. Slots of a spindle that is missing cannot be destaged, so they still keep their segments until it returns or is given up.
 
 ## On a real disk
 

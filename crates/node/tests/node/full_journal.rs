@@ -92,6 +92,25 @@ fn crash_after_mixed_appends(seed: u64, loss: Loss) -> Crashed {
     Crashed { rig, incarnation, acknowledged }
 }
 
+/// Seals one piece after another until every segment of the journal has held some of their records, and crashes the node.
+fn crash_after_seals(seed: u64, loss: Loss) -> Crashed {
+    let rig = Rig::new(seed, config(256, 2 << 10, false));
+    let acknowledged = vec![FIRST_SLOTS; 200 + seed as usize];
+    let pieces = 0..acknowledged.len() as u64;
+    pieces.clone().for_each(|piece| rig.append(piece, PIECE_SLOTS, 0..FIRST_SLOTS).unwrap());
+    rig.world.run_for(20 * SECOND);
+    let old_tables = tables_of(&rig);
+    for piece in pieces {
+        rig.settle(&[(piece, FIRST_SLOTS)], &[]);
+        rig.world.run_for(SECOND / 5);
+    }
+    rig.process.crash();
+    if loss == Loss::LastTableBatches {
+        old_tables.iter().for_each(|(table, spindle)| spindle.overwrite(0, table));
+    }
+    Crashed { incarnation: rig.incarnation(), rig, acknowledged }
+}
+
 /// Returns each spindle with all that lies before its pieces.
 fn tables_of(rig: &Rig) -> Vec<(Vec<u8>, Drive)> {
     let table = |spindle: Drive| {
@@ -141,6 +160,12 @@ fn a_node_with_a_full_journal_recovers_even_if_its_tables_have_lost_their_last_b
 #[test]
 fn a_node_whose_older_tables_fill_its_journal_takes_appends_again() {
     (0..60).for_each(|seed| assert_recovers(crash_after_mixed_appends, seed, Loss::LastTableBatches));
+}
+
+/// To the older tables the pieces are unsealed, so the journal needs their records again.
+#[test]
+fn a_node_takes_appends_again_even_if_records_keep_every_segment_in_use() {
+    (0..150).for_each(|seed| assert_recovers(crash_after_seals, seed, Loss::LastTableBatches));
 }
 
 #[test]
