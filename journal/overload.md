@@ -68,11 +68,23 @@ It then merged its small extents without waiting for its turn, up to five volume
 We chose the last, because rest also seals logs and gives room back, which must go on while many nodes limp. The burst that we had feared afterwards did not come: over 40 seeds
 of the first story, the worst 10 s carried 98% of the first.
 
+**Logs that move while volumes catch up.** After a takeover through a narrow network, all volumes catch up at once, and the queue passes 700 ms. A log waited longer only if every
+copy was late, but one queue serves the copies in turn, so usually one had answered. The records were then sent again. These are the longest stalls in 240 seeds of that story, whose limit is 10 s:
+
+| In an overload, a log waits up to 3 s | Seeds over 9 s | Over 10 s | Worst, s |
+|---|---|---|---|
+| Never, at 5a1a03f | over 30 | 7 | 17.0 |
+| If every copy is late | 20 | 1 | 10.03 |
+| For any copy whose node is not ejected | 3 | 0 | 9.3 |
+| **If every copy is late, or for a copy whose node is late with probes of reads too** | 4 | 1 | 10.03 |
+
+We chose the last, because the third would also wait 3 s for a hung journal on a node that is otherwise quick. The longest request after a freeze rose from 1.3 to 1.5 s.
+
 **What is left.**
 
 - No load that we tried now stays stuck, though one took over 10 s to drain, and not all run at full speed. With queues of over a second at the gateway, some stretches of 10 s carried a third to a half,
   and once a seventh. With nodes of 512 KiB/s they carried as little as 4%, even with a short queue. A cleaner's burst seems to start that, and going around the first few nodes to prolong it.
 - A log still leaves its extent after 700 ms without asking a witness, so a queue that long from any other cause still has records sent twice. Cleaning for garbage is not spaced out.
-  That is how a takeover through a narrow network can stall a client for over 10 s, when all volumes catch up at once: in 1 of 240 seeds (10.03 s), and in 7 at 5a1a03f (up to 17 s).
+  A takeover through a narrow network can therefore still stall a client for 10 s, since logs move before the overload has been noticed.
 - A node that freezes *during* an overload can still hold readers for over a second. Limping nodes are waited for, if they are over a third.
 - On [64 machines](many-machines.md#the-overload-again-on-fewer-machines) it held where the old build collapsed. It has not been run on 250 again.

@@ -40,7 +40,8 @@ const ROOM_FOR_A_CHECKPOINT: u32 = 32;
 /// write waits for a frozen node for the two together.
 const PROBED_AFTER: f32 = 0.4;
 /// While most nodes are slow to answer anything, the queue is probably in this gateway's own network, and records that
-/// were sent again would only lengthen it. So an append of which every copy is late is waited for this long.
+/// were sent again would only lengthen it. So a late copy is waited for this long, if all the copies are late or
+/// its node is one of the slow ones.
 const LONGEST_WAIT_IN_OVERLOAD: Duration = Duration::from_secs(3);
 /// A copy that has been waited for this long may well be given up on.
 const OPEN_REPLACEMENT_AFTER: Duration = Duration::from_millis(150);
@@ -395,10 +396,9 @@ impl Writer {
                     && extent.is_some_and(|extent| extent.could_avoid(node.id))
             });
         } else if rang_for - since < LONGEST_WAIT_IN_OVERLOAD * doubled
-            && is_every_copy_late
             && self.ownership.cell.nodes.are_overloaded()
         {
-            culprits.retain(|node| node.is_ejected());
+            culprits.retain(|node| node.is_ejected() || !(is_every_copy_late || node.is_slow()));
         }
         match host.grace_after(rang_for) {
             None if !culprits.is_empty() => self.abandon_appends(queue, &culprits),

@@ -227,13 +227,18 @@ impl Node {
         self.health().is_unresponsive() || !(self.is_up() || self.is_spared_by_panic_mode())
     }
 
+    /// Whether it is late even with probes of its reads, and yet is heard from.
+    pub fn is_slow(&self) -> bool {
+        self.health().is_slow()
+    }
+
     fn times_heard(&self) -> u64 {
         self.links.borrow().urgent.times_heard()
     }
 
     /// The heartbeats of a slow node may well be late too, so in panic mode the controller is not believed about it.
     fn is_spared_by_panic_mode(&self) -> bool {
-        self.health().is_slow() && self.reference.is_panic_mode()
+        self.is_slow() && self.reference.is_panic_mode()
     }
 
     pub(super) fn is_newly_down(&self) -> bool {
