@@ -100,9 +100,9 @@ fn every_class_gets_its_share_of_a_saturated_spindle_and_clients_keep_theirs() {
         let promised = bench.scheduler.shares.shares(|class| classes.contains(&class));
         let got = bench.saturate(classes);
         for class in CLASSES {
-            assert!(got[class as usize] >= 0.95 * promised[class as usize], "{class:?} in {got:?}");
+            assert!(got[class as usize] >= 0.98 * promised[class as usize], "{class:?} in {got:?}");
         }
-        assert!(got[Class::Client as usize] > 0.145, "{got:?}");
+        assert!(got[Class::Client as usize] > 0.15, "{got:?}");
     }
 }
 
