@@ -57,7 +57,8 @@ impl Reserves {
 
     /// The new user data that will be accepted, given the ledger's `free_bytes`, if it needed no block maps.
     pub fn user_bytes(&self, scheme: Scheme, free_bytes: u64) -> u64 {
-        free_bytes.saturating_sub(self.growth_bytes(scheme)) / SLOT_BYTES as u64 * BLOCK_BYTES as u64
+        let room_bytes = free_bytes.saturating_sub(self.growth_bytes(scheme));
+        slot::slots_in(room_bytes, self.largest_extent_slots) * BLOCK_BYTES as u64
     }
 
     /// The data that would fit above the growth reserve, with headroom, after the `losses` largest domains were lost.

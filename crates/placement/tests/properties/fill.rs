@@ -19,8 +19,8 @@ fn grow(cluster: &mut Cluster, scheme: Scheme) -> u64 {
     let reserves = cluster.ledger.reserves();
     let slots = reserves.largest_extent_slots();
     let mut user_bytes = 0;
-    while cluster.ledger.free_bytes(scheme) >= reserves.growth_bytes(scheme) + slot::bytes_of(slots) {
-        cluster.write(scheme, slot::bytes_of(scheme.piece_slots(slots))).unwrap();
+    while cluster.ledger.free_bytes(scheme) >= reserves.growth_bytes(scheme) + slot::piece_bytes(slots) {
+        cluster.write(scheme, slot::piece_bytes(scheme.piece_slots(slots))).unwrap();
         user_bytes += u64::from(slots) * BLOCK_BYTES as u64;
     }
     user_bytes
@@ -63,7 +63,7 @@ fn data_that_arrives_as_copies_and_is_encoded_nears_the_stripe_bound() {
     for units in [&[48, 4, 4, 4, 4, 4, 4, 4, 4, 4, 4][..], &[48, 48, 32, 24, 16, 16, 12, 8, 4, 4]] {
         let (mut cluster, raw) = scaled_down(units, 1);
         let piece_bytes =
-            slot::bytes_of(stripe.piece_slots(cluster.ledger.reserves().largest_extent_slots()));
+            slot::piece_bytes(stripe.piece_slots(cluster.ledger.reserves().largest_extent_slots()));
         let mut accepted = 0;
         while let written @ 1.. = grow(&mut cluster, copies) {
             accepted += written;
