@@ -8,6 +8,7 @@ mod layout;
 mod policy;
 pub mod size;
 pub mod slot;
+pub mod spindle;
 mod stripe;
 mod urgency;
 

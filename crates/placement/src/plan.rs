@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use weir_core::size::{Size, usable_bytes, usual_spindles};
+use weir_core::size::{Size, usual_spindles};
+use weir_core::spindle::usable_on_equal_spindles;
 use weir_core::{NodeId, Policy, Scheme, Urgency};
 
 use crate::bound::water_level;
@@ -51,7 +52,7 @@ impl Plan {
     pub fn new(nodes: &[NodeSpec], model: &RepairModel) -> Self {
         let (mut raw, mut net) = (Ledger::new(0), Ledger::new(0));
         for (node, spec) in (0..).map(NodeId).zip(nodes) {
-            let capacity_bytes = usable_bytes(spec.capacity_bytes);
+            let capacity_bytes = usable_on_equal_spindles(spec.capacity_bytes, spec.spindles);
             raw.set_node(node, spec.clone());
             net.set_node(node, NodeSpec { capacity_bytes, ..spec.clone() });
         }

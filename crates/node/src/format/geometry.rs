@@ -8,15 +8,13 @@
 use std::ops::Range;
 
 use weir_core::size::{GIB, KIB};
+pub use weir_core::spindle::SpindleGeometry;
 use weir_device::PAGE_BYTES;
 
 use super::LABEL_BYTES;
 
 pub const PAGE: u64 = PAGE_BYTES as u64;
-const LABEL_PAGES: u64 = (LABEL_BYTES / PAGE_BYTES) as u64;
-
-/// What one span may take in a snapshot of the table, in both copies together.
-const TABLE_BYTES_PER_SPAN: u64 = 80;
+const _: () = assert!(LABEL_BYTES as u64 == weir_core::spindle::LABEL_PAGES * PAGE);
 
 /// The journal takes this share of a small flash device, where it decides how many seeks destaging costs.
 /// On a large one it takes 1 GiB and a quarter of a percent. Any more would be worth more to the cache.
@@ -30,41 +28,6 @@ const MIN_SEGMENT_PAGES: u64 = 8;
 const MAX_SEGMENT_PAGES: u64 = 4096;
 /// A segment smaller than this has no summary. Its journal is small enough to be scanned.
 const PAGES_PER_SUMMARY_PAGE: u64 = 64;
-
-#[derive(Clone, Copy, Debug)]
-pub struct SpindleGeometry {
-    /// The size of each of the table's two areas.
-    pub table_bytes: u64,
-    pub data_pages: u64,
-    /// How many spans are sure to fit into a snapshot of the table.
-    pub max_spans: u64,
-}
-
-impl SpindleGeometry {
-    pub const MIN_BYTES: u64 = 128 * KIB;
-
-    /// Returns None if the device is too small.
-    pub fn of(size_bytes: u64) -> Option<Self> {
-        let pages = size_bytes / PAGE;
-        // Small spindles get small pieces. The smallest has a span for every slot, and a 4 TB one for every 4 MiB.
-        let max_spans = (pages / 2).min(2048).max((pages / 12).min(1 << 16)).max(pages / 1024);
-        let membership_pages = (pages / 1024).clamp(2, 16);
-        let table_pages = (max_spans * TABLE_BYTES_PER_SPAN).div_ceil(PAGE) + membership_pages;
-        (size_bytes >= Self::MIN_BYTES).then(|| Self {
-            table_bytes: table_pages * PAGE,
-            data_pages: pages - LABEL_PAGES - 2 * table_pages,
-            max_spans,
-        })
-    }
-
-    pub fn table_offset(&self, area: usize) -> u64 {
-        LABEL_PAGES * PAGE + area as u64 * self.table_bytes
-    }
-
-    pub fn page_offset(&self, page: u64) -> u64 {
-        self.table_offset(2) + page * PAGE
-    }
-}
 
 #[derive(Clone, Copy, Debug)]
 pub struct FlashGeometry {

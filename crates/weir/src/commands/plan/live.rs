@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
-use weir_core::size::usable_bytes;
+use weir_core::spindle::usable_on_equal_spindles;
 use weir_core::{NodeId, Policy, Scheme};
 use weir_placement::{Ledger, NodeSpec, Nodes, Standing};
 use weir_wire::status::{NodeReport, NodeState};
@@ -46,8 +46,13 @@ impl Contents {
     pub(super) fn on(&self, nodes: &[Node], retired: &[usize]) -> (BTreeMap<String, u64>, Option<String>) {
         let mut ledger = Ledger::new(0);
         for (id, Node { spec, .. }) in (0..).map(NodeId).zip(nodes) {
-            ledger
-                .set_node(id, NodeSpec { capacity_bytes: usable_bytes(spec.capacity_bytes), ..spec.clone() });
+            ledger.set_node(
+                id,
+                NodeSpec {
+                    capacity_bytes: usable_on_equal_spindles(spec.capacity_bytes, spec.spindles),
+                    ..spec.clone()
+                },
+            );
         }
         self.0.iter().for_each(|(homes, piece_bytes)| ledger.add(homes.iter().copied(), *piece_bytes));
         ledger.set_largest_piece(ledger.reserves().largest_extent_bytes());
