@@ -306,7 +306,9 @@ impl Cell {
             (false, 1..) => CellCondition::Repairing,
             (false, 0) => CellCondition::Healthy,
         };
-        self.room.garbage_allowance.decide(self.now, &rooms, live_bytes, condition)
+        // Owners apply the allowance to what is live in their sealed extents.
+        let sealed_live_bytes = live_bytes.saturating_sub(self.extents.open_raw_bytes);
+        self.room.garbage_allowance.decide(self.now, &rooms, sealed_live_bytes, condition)
     }
 
     /// Merging extents moves data that may never be written again, so it is done only where it saves seeks, or as
