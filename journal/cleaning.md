@@ -33,7 +33,9 @@ That rule called an extent small if it was under a quarter of the largest, which
 were two causes. A fast writer leaves an extent whenever a node's journal fills, after some tens of MiB. A slow writer's extents were sized for ten seconds of its writes.
 
 - **Small now means up to 16 MiB,** beyond which seeks hardly matter. The controller raises that towards 256 MiB as its table nears two million extents.
-- **A steady writer's next extent is half of all that it has written** since it last rested, if that is more than ten seconds' worth.
+- **A steady writer's next extent is half of the new blocks that it has written** since it last rested, if that is more than ten seconds' worth.
+  At first overwrites counted too. That cost the main job: in a shortened `quarter-peak` on tmpfs, one run each on a quiet VM, read p99 was 6.1 ms with it and
+  4.7 ms without, and the largest node held 801 MiB against 467.
 
 | Written once, on eight nodes of 128 GiB, 3 copies and then 4+2 | Moved by the cleaner, before | After | Slow-tier bytes for each client byte, before | After |
 |---|---|---|---|---|

@@ -48,5 +48,10 @@ volumes take uniform 16 KiB overwrites, and their rates follow a Zipf law.
 | 73% | 1 | 0 | 2.35 | 2.35 | 2.00 |
 | 73% | 2 | 0 | 2.30 | 2.28 | 1.23 |
 
-These are near the worst cases: two nodes are almost half of this cell, and uniform overwrites are the hardest to clean. On Harrowgate's fleet two largest
+The table is from before the allowance was stated against sealed extents alone, which gives volumes a little more.
+
+The main job pays too. In a shortened `quarter-peak` on tmpfs with nothing failing, one run each on a quiet VM, read p99 was 4.7 ms on 11.6 cores with the plan,
+and 3.4 ms on 11.1 without. About 0.5% of reads were over 10 ms in both.
+
+The simulated figures are near the worst cases: two nodes are almost half of this cell, and uniform overwrites are the hardest to clean. On Harrowgate's fleet two largest
 nodes are 6% of the capacity, so the plan changes the allowance only when the cell is more than half full.

@@ -16,20 +16,23 @@ const MIN_SLOTS: u32 = 64;
 pub struct WriteRate {
     recent_slots: f32,
     as_of: Instant,
-    /// All that has been written since the volume was last at rest.
-    total_slots: u32,
+    /// The new blocks that have been written since the volume was last at rest.
+    new_slots: u32,
 }
 
 impl WriteRate {
-    pub fn note(&mut self, now: Instant, slots: u32) {
+    pub fn note(&mut self, now: Instant, slots: u32, are_new_blocks: bool) {
         self.recent_slots = self.decayed(now) + slots as f32;
         self.as_of = now;
-        self.total_slots = self.total_slots.saturating_add(slots);
+        if are_new_blocks {
+            self.new_slots = self.new_slots.saturating_add(slots);
+        }
     }
 
-    /// A slow but steady writer gets ever larger extents, since small ones would have to be merged later.
+    /// A slow but steady writer of new blocks gets ever larger extents, since small ones would have to be merged
+    /// later. Overwrites do not count: the cleaner rewrites their extents anyway, and cannot while they are open.
     pub fn extent_slots(&self, now: Instant, most: u32) -> u32 {
-        self.slots_in(now, LIFETIME).max(self.total_slots / 2).max(MIN_SLOTS).min(most)
+        self.slots_in(now, LIFETIME).max(self.new_slots / 2).max(MIN_SLOTS).min(most)
     }
 
     pub fn wants_more_than(&self, now: Instant, room_slots: u32, most: u32) -> bool {

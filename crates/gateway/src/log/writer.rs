@@ -15,7 +15,7 @@ use weir_wire::control::{Grade, Intake, Purpose};
 
 use super::open_extent::{InFlightAppend, OpenExtent, take_unused_preallocations};
 use super::openings::Openings;
-use super::queue::{Destination, Entry, Queue};
+use super::queue::{Destination, Entry, Need, Queue};
 use super::{Log, WINDOW_SLOTS};
 use crate::cell::{Lane, Node};
 use crate::error::IoError;
@@ -248,7 +248,7 @@ impl Writer {
                 }
                 return self.in_flight.len() > before;
             };
-            log.rate.borrow_mut().note(now, entry.count());
+            log.rate.borrow_mut().note(now, entry.count(), entry.need == Need::NewBlocks);
             log.unacknowledged_slots.set(log.unacknowledged_slots.get() + entry.count());
             self.in_flight.push_back(extent.send(entry, now));
         }
