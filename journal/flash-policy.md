@@ -89,6 +89,9 @@ What it has forgotten, the node tells it when the old version is invalidated.
 The start is worse than LRU because all runs begin equal, so the first evictions are random. Peak memory was 14.2 MiB for each TB of the node. A read took 4.6 µs on a shared, busy 32-core VM,
 nearly all of it waiting for memory. This load only reads. Rewrites split granules into short runs, and then the index fills before flash does. We have not measured how soon.
 
+**One unit test lost ground.** Under Zipf 0.99 the old policy had to hit more than 95.5% of reads. The new one hits 95.2%, in a test that no longer gives it a gateway's counts, and the
+limit was lowered to 94.5% after it failed. That is at least 7% more misses on a steady skewed load, and is the price of admitting by recency as well.
+
 ## On a cluster
 
 Slow reads as a multiple of those of an LRU cache in front of idle spindles, with every byte checked. The goal was 1, and then 0.6.

@@ -113,3 +113,12 @@ A fifth round, by someone else again, checked what that one had changed, and two
 | A late write is allowed only from a connection that was open while its own gateway was cut off | One cut used to excuse every connection for the rest of the run. Seeds 0 to 1,999 are clean | Stricter. Whatever it excuses was excused before |
 | The story of a gateway's full network runs five seeds | [Four of them dipped](overload.md) | Stricter. The old seed, load and limit are kept |
 | `a_rollback_that_no_node_could_expose…` replaces the audit's probe | It must assert, not print | Yes, with the same 120 seeds and faults. With the nodes cut off the first read may now go unanswered, which is the fix. It fails if every renewal counts as witnessed, and if a new term forgets the limit |
+
+## Tests that were changed with the new node
+
+An independent review read about 90 changes to existing tests between 5a1a03f and 4debd44. Seven had been weakened. Six were put back as they were, and pass: a story of a slow store that
+loses requests, a damaged copy on flash, the time for a disk to return, the seeds of the hung disk, the scheduler's shares, and the error of a full file system. The seventh is
+[a real loss in the cache's hit ratio](flash-policy.md#at-true-size).
+
+It left two doubts. Random storms roll back only one failure domain between healings, so two rollbacks at once are checked only by the model and one story. And no planted bug covers the
+journal's copy of a page that is written again, because only the node's own tests noticed it.
