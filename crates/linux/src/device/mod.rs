@@ -19,6 +19,7 @@ use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
 use futures::TryFutureExt;
+use tokio::sync::Semaphore;
 use weir_host::device::{BlockDevice, Completion, Devices, Durability, aligned_buffer, is_aligned};
 use weir_host::{Host, MAX_INLINE_BYTES};
 
@@ -27,6 +28,10 @@ use self::open::{Backing, OpenDevice};
 use self::request::Request;
 use self::ring::Ring;
 use self::write_queue::WriteQueue;
+
+/// How many large reads of files in memory are copied at once. Each takes a thread, and recovery asks for dozens
+/// together, which on a machine with a thousand nodes is more threads than the kernel allows.
+const MAX_MEMORY_READS: usize = 4;
 
 /// How requests reach the kernel.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,7 +53,11 @@ pub fn devices(host: &Host, engine: IoEngine) -> Rc<dyn Devices> {
             .map(|own| Rc::new(Rings { own, others: IoThreads::new(host, io_threads) })),
         IoEngine::ThreadPool => None,
     };
-    Rc::new(RealDevices { rings, opened: Cell::new(0) })
+    Rc::new(RealDevices {
+        rings,
+        opened: Cell::new(0),
+        memory_reads: Rc::new(Semaphore::new(MAX_MEMORY_READS)),
+    })
 }
 
 struct Rings {
@@ -59,15 +68,23 @@ struct Rings {
 struct RealDevices {
     rings: Option<Rc<Rings>>,
     opened: Cell<usize>,
+    memory_reads: Rc<Semaphore>,
 }
 
 impl Devices for RealDevices {
     fn open(&self, path: &str, file_bytes: Option<u64>) -> Completion<Rc<dyn BlockDevice>> {
         let (path, rings, nth) =
             (path.to_owned(), self.rings.clone(), self.opened.replace(self.opened.get() + 1));
+        let memory_reads = self.memory_reads.clone();
         let opening = in_pool(move || open::open(path.as_ref(), file_bytes));
         Box::pin(opening.map_ok(move |device| {
-            Rc::new(RealDevice { device: Arc::new(device), rings, nth, writes: WriteQueue::default() }) as _
+            Rc::new(RealDevice {
+                device: Arc::new(device),
+                rings,
+                nth,
+                writes: WriteQueue::default(),
+                memory_reads,
+            }) as _
         }))
     }
 }
@@ -77,10 +94,11 @@ struct RealDevice {
     rings: Option<Rc<Rings>>,
     nth: usize,
     writes: WriteQueue,
+    memory_reads: Rc<Semaphore>,
 }
 
 impl RealDevice {
-    /// Starts the request, whether or not the future is ever polled.
+    /// Starts the request, whether or not the future is ever polled. Only a large read of a file in memory waits.
     fn start<T: 'static>(&self, request: Request, outcome: fn(Request) -> T) -> Completion<T> {
         let device = &self.device;
         let (is_write, is_small) =
@@ -91,6 +109,13 @@ impl RealDevice {
             }
             (_, Backing::Memory) if is_small => {
                 Box::pin(std::future::ready(request.perform(&device.file).map(outcome)))
+            }
+            (_, Backing::Memory) if matches!(request, Request::Read { .. }) => {
+                let (device, turns) = (device.clone(), self.memory_reads.clone());
+                Box::pin(async move {
+                    let _turn = turns.acquire().await.expect("the semaphore is never closed");
+                    in_pool(move || request.perform(&device.file)).await.map(outcome)
+                })
             }
             (Some(rings), Backing::Block | Backing::File) => match rings.others.thread_for(self.nth) {
                 Some(thread) => Box::pin(thread.push(device.clone(), request).map_ok(outcome)),
