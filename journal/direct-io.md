@@ -75,3 +75,8 @@ It failed on latency before anything was killed, and gave no wrong answer.
 
 Destaging from a copy in memory would save more than half of the reads here. It was not built, because at true size a journal holds gigabytes, and the gain would exist
 only in a scaled-down test.
+
+## Threads at a start
+
+`thousand` could not start at 4debd44: the kernel ran out of thread numbers. Recovery asked for dozens of large reads together, and for files in memory each took a thread of the pool,
+38 to 51 on a node with twelve spindles. Four such reads now run at once, and that node starts with 13.

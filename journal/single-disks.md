@@ -41,3 +41,9 @@ now handled, but was not the cause. The cleaner had deleted the extent during th
 A disk cannot be trusted to keep the count of its own failures, so the controller keeps it in the node's record, by the identity in the
 disk's label. A node reports counts since it opened the disk, with a random number for that opening, so hearing a report twice, or through
 a failover, counts nothing twice. They are saved at most every ten seconds.
+
+## Draining a node's only flash
+
+One seed in 20,000, number 3017935 at 4debd44, waited for ever for a read. The only flash of one node of five had been drained, and two other nodes were then destroyed. A takeover
+had nowhere to put the third copy of a log's tail. Such a drain is now refused unless the other nodes could still take every copy after the losses that the policy survives. Letting a
+drained journal take a tail would allow the drain in any cell, but a disk that was reported as empty would then hold data again.

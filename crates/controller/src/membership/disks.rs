@@ -151,12 +151,36 @@ impl Cell {
     pub fn admit_disk_command(&self, CommandDisk { node, command }: &CommandDisk) -> Result<NodeId, String> {
         let id = self.nodes.named(node)?;
         let is_it = |disk: &&DiskReport| disk.path == command.path && disk.state == DiskState::Active;
-        if let Some(disk) = self.nodes[id].disks.reports.iter().find(is_it)
-            && (command.action, disk.tier) == (DiskAction::Drain, Tier::Slow)
-        {
-            let refused = |why| format!("{} of {node} cannot be drained: {why}", disk.path);
-            self.ledger.can_shrink(id, usable_bytes(disk.size_bytes)).map_err(refused)?;
+        let reports = &self.nodes[id].disks.reports;
+        if let Some(disk) = reports.iter().find(is_it).filter(|_| command.action == DiskAction::Drain) {
+            let is_active_flash =
+                |disk: &&DiskReport| disk.tier == Tier::Flash && disk.state == DiskState::Active;
+            let verdict = match disk.tier {
+                Tier::Slow => {
+                    self.ledger.can_shrink(id, usable_bytes(disk.size_bytes)).map_err(|why| why.to_string())
+                }
+                Tier::Flash if reports.iter().filter(is_active_flash).count() == 1 => {
+                    self.can_spare_a_journal()
+                }
+                Tier::Flash => Ok(()),
+            };
+            verdict.map_err(|why| format!("{} of {node} cannot be drained: {why}", disk.path))?;
         }
         Ok(id)
+    }
+
+    /// A node without flash takes no appends. After the losses that a policy survives, a takeover must still find
+    /// enough other nodes to bring a log's tail to its full count, or the volume could not even be read.
+    fn can_spare_a_journal(&self) -> Result<(), String> {
+        let Some(copies) = self.volumes.copies_in_use().map(usize::from).max() else { return Ok(()) };
+        let paused = self.nodes.iter().filter(|(_, node)| !node.is_leaving() && !node.takes_pieces()).count();
+        let (needed, others) = (2 * copies - 1, self.room.domains.saturating_sub(paused + 1));
+        if others >= needed {
+            return Ok(());
+        }
+        Err(format!(
+            "it is the node's only flash, and volumes with {copies} copies need {needed} other failure domains \
+             that take writes, where there are {others}. Add the new flash device first"
+        ))
     }
 }

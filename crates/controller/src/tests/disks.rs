@@ -83,6 +83,24 @@ fn a_disk_that_a_full_cell_needs_cannot_be_drained() {
 }
 
 #[test]
+fn a_nodes_only_flash_is_drained_only_if_two_more_losses_would_leave_room_for_three_copies() {
+    for (nodes, flash_devices, is_allowed) in [(5, 1, false), (6, 1, true), (5, 2, true)] {
+        let mut rig = Rig::new(&vec![256; nodes]);
+        let flash = |nth| DiskReport {
+            path: format!("nvme{nth}"),
+            tier: Tier::Flash,
+            ..spindle(DiskState::Active, 8)
+        };
+        rig.nodes[0].beat.disks.each = (0..flash_devices).map(flash).collect();
+        rig.hear(0);
+        rig.attach(copies(3));
+        let command = DiskCommand { path: "nvme0".into(), action: DiskAction::Drain };
+        let verdict = rig.cell.admit_disk_command(&CommandDisk { node: "n0".into(), command });
+        assert_eq!(verdict.is_ok(), is_allowed, "{nodes} nodes, {flash_devices} devices: {verdict:?}");
+    }
+}
+
+#[test]
 fn a_node_without_flash_is_given_no_extents() {
     let mut rig = Rig::new(&[256; 5]);
     let (_, owned) = rig.attach(copies(3));
