@@ -19,8 +19,16 @@ fn filled(seed: u64) -> (Cluster, Rc<Volume>) {
 }
 
 fn filled_with_flash(seed: u64, flash_bytes: u64) -> (Cluster, Rc<Volume>) {
-    let shape =
-        Shape { spindles: 3, flash_bytes, rebuild_after: 3600 * SECOND, ..Shape::of_mebibytes(&[48; 5]) };
+    filled_on(5, seed, flash_bytes)
+}
+
+fn filled_on(nodes: usize, seed: u64, flash_bytes: u64) -> (Cluster, Rc<Volume>) {
+    let shape = Shape {
+        spindles: 3,
+        flash_bytes,
+        rebuild_after: 3600 * SECOND,
+        ..Shape::of_mebibytes(&vec![48; nodes])
+    };
     let cluster = Cluster::new(seed, shape);
     let volume = replicated(&cluster, 3, BLOCKS);
     cluster.attach(&volume, 0).fill(BLOCKS);
@@ -92,8 +100,9 @@ fn a_node_whose_flash_has_died_serves_its_spindles_and_takes_writes_again_with_n
 
 #[test]
 fn a_disk_is_drained_and_removed_with_no_dip_in_redundancy() {
-    for path in [SPINDLE, FLASH] {
-        let (cluster, volume) = filled(1);
+    // With fewer than six nodes, a node's only flash may not be drained.
+    for (path, nodes, seed) in [(SPINDLE, 5, 1), (FLASH, 6, 1), (FLASH, 6, 2)] {
+        let (cluster, volume) = filled_on(nodes, seed, 4 * MIB);
         cluster.attach(&volume, 0).write(0..16);
         assert!(cluster.command_disk(0, path, DiskAction::Remove).unwrap_err().contains("drain it first"));
         cluster.command_disk(0, path, DiskAction::Drain).unwrap();

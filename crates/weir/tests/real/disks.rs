@@ -10,12 +10,13 @@ fn disk<'a>(status: &'a Value, name: &str, number: usize) -> &'a Value {
 
 #[test]
 fn disks_that_have_failed_and_disks_that_work_are_replaced_under_load_without_io_uring() {
-    let nodes = "[[nodes]]\ncount = 5\ncapacity = \"96MiB\"\nflash = \"8MiB\"\nspindles = 3\n";
+    // With fewer than six nodes, a node's only flash may not be drained.
+    let nodes = "[[nodes]]\ncount = 6\ncapacity = \"128MiB\"\nflash = \"8MiB\"\nspindles = 3\n";
     let cluster = Cluster::unstarted(&spec(&format!("rebuild_after = \"1h\"\n{nodes}"), &[]));
     succeed(
         cluster.command("up --detach --spec").arg(cluster.path("spec.toml")).env("WEIR_NO_IO_URING", "1"),
     );
-    cluster.store("resting", 32, "--copies 3 --stripe none");
+    cluster.store("resting", 64, "--copies 3 --stripe none");
     let load = Load::start(&cluster, "--copies 3 --stripe none", "");
     let before = cluster.await_status("n0 has used its disks", |status| {
         disk(status, "n0", 1)["used_bytes"].as_u64() > Some(0)
