@@ -332,3 +332,19 @@ Both findings above were gone. Its own probes found more:
 
 A thirteenth independent audit **found no broken promise.** All 47 scenarios passed: 792 faults, no wrong answer or late write in 3,000,099 aligned and 718,848 unaligned requests, and 27 recoveries
 within their bounds, the closest by 4.9 s. The last audit's first two findings were gone, and came back when their fixes were undone. The third is as stated. The probes of rollbacks had no stale read in 1,760 seeds.
+
+## Repeated at ba1e3a3
+
+After the node was rebuilt, and attachments, partial blocks, gateway threads and relays were added, another independent audit **found no wrong answer, lost write, late write or unsafe
+placement.** It ran 19 trials with 1,260 faults under both policies. Each was a whole cluster on one VM, with every process in its own network namespace. It checked 32 million requests, 4.6
+million of them unaligned writes, and 2,720 forced or migrated attachments. No stated bound was broken, though it was withdrawn in 291 of 1,399 samples. The simulator's 20,000 seeds from 3000000 were clean.
+
+On earlier builds it had found four things, all since fixed:
+
+1. After a blackout, one missing spindle kept 3-copy volumes waiting, though a whole missing node did not.
+2. A spindle that was rolled back by a second or two went unnoticed until a scrub.
+3. A node with a damaged table never finished recovery. The audit saw it once; a test of the node reproduces it.
+4. One seed waited for ever after [a node's only flash was drained](single-disks.md#draining-a-nodes-only-flash).
+
+Three checks failed on speed or time: `encode-race` and `garbage-and-loss` on eight-core VMs, and one fill that had not reached a lasting refusal within 100 s, which has not been traced.
+It did not cover TLS, several cells, a slow or rolled-back store, clocks, packet loss, torn sectors, or links between separate machines.

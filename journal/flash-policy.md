@@ -108,7 +108,8 @@ On the busy VM `vm` has been at 1.3 to 2.3, with a fifth to two fifths of its wr
 With every process restarted in turn, 2.3% of reads were slow, against 8% before and a goal of 2%. After a crash of them all it was 1.1%, against 15%.
 
 **A quarter of the main job failed** at this build, with 12% of reads slow before the kill and 5 to 8% after it. Only 1.8% of the nodes' reads missed flash, and writes were slow as well,
-so something queues at that rate. We have not found it, and so have not tried flatter loads on a cluster.
+and the host took 3.4 cores. At 4debd44 on a quiet VM the three windows had 0.61, 1.38 and 0.64%, so that run was mostly noise, but the window from the kill is a real miss.
+We have not tried flatter loads on a cluster. At that commit the four traces gave 0.74, 0.75, 0.72 and 0.14, side by side on a quiet VM.
 
 One wrong guess showed late. Large writes are not probed, so after a fill nothing showed them to be useless, and misses that were out of favour could not replace them. A flat load
 then went on promoting long after it should have settled: 9% of the bytes that it read, against 1.7% before. A miss may now always replace slots that were never read, and it is 1.7% again.
