@@ -346,5 +346,9 @@ On earlier builds it had found four things, all since fixed:
 3. A node with a damaged table never finished recovery. The audit saw it once; a test of the node reproduces it.
 4. One seed waited for ever after [a node's only flash was drained](single-disks.md#draining-a-nodes-only-flash).
 
+Its checker at first took any acknowledged change by a new connection as the end of the old one's writes, and flagged 73 reads. In the three that were traced, that change was a zeroing of holes
+elsewhere, which logs nothing. The checker now waits for a logged write, or zeroes the very bytes. An independent review called that weaker than the document, so
+[the document](../docs/one-writer.md#connections) now states the case. Making such a zeroing wait for the log would close it.
+
 Three checks failed on speed or time: `encode-race` and `garbage-and-loss` on eight-core VMs, and one fill that had not reached a lasting refusal within 100 s, which has not been traced.
 It did not cover TLS, several cells, a slow or rolled-back store, clocks, packet loss, torn sectors, or links between separate machines.

@@ -46,4 +46,4 @@ a failover, counts nothing twice. They are saved at most every ten seconds.
 
 One seed in 20,000, number 3017935 at 4debd44, waited for ever for a read. The only flash of one node of five had been drained, and two other nodes were then destroyed. A takeover
 had nowhere to put the third copy of a log's tail. Such a drain is now refused unless the other nodes could still take every copy after the losses that the policy survives. Letting a
-drained journal take a tail would allow the drain in any cell, but a disk that was reported as empty would then hold data again.
+drained journal take a tail would allow the drain in any cell, but a disk that was reported as empty would then hold data again. The check is made only when the drain begins, so volumes that are created later do not count.

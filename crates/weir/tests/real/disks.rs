@@ -10,13 +10,23 @@ fn disk<'a>(status: &'a Value, name: &str, number: usize) -> &'a Value {
 
 #[test]
 fn disks_that_have_failed_and_disks_that_work_are_replaced_under_load_without_io_uring() {
-    // With fewer than six nodes, a node's only flash may not be drained.
-    let nodes = "[[nodes]]\ncount = 6\ncapacity = \"128MiB\"\nflash = \"8MiB\"\nspindles = 3\n";
+    replace_disks_under_load(6, |cluster| drop(cluster.run("node replace n1 --disk flash")));
+}
+
+#[test]
+fn five_nodes_replace_the_same_disks_but_refuse_to_drain_a_nodes_only_flash() {
+    replace_disks_under_load(5, |cluster| {
+        assert!(refuse(&mut cluster.command("node replace n1 --disk flash")).contains("only flash"));
+    });
+}
+
+fn replace_disks_under_load(nodes: usize, replace_working_flash: impl FnOnce(&Cluster)) {
+    let nodes = format!("[[nodes]]\ncount = {nodes}\ncapacity = \"96MiB\"\nflash = \"8MiB\"\nspindles = 3\n");
     let cluster = Cluster::unstarted(&spec(&format!("rebuild_after = \"1h\"\n{nodes}"), &[]));
     succeed(
         cluster.command("up --detach --spec").arg(cluster.path("spec.toml")).env("WEIR_NO_IO_URING", "1"),
     );
-    cluster.store("resting", 64, "--copies 3 --stripe none");
+    cluster.store("resting", 32, "--copies 3 --stripe none");
     let load = Load::start(&cluster, "--copies 3 --stripe none", "");
     let before = cluster.await_status("n0 has used its disks", |status| {
         disk(status, "n0", 1)["used_bytes"].as_u64() > Some(0)
@@ -34,7 +44,7 @@ fn disks_that_have_failed_and_disks_that_work_are_replaced_under_load_without_io
         cluster.await_redundancy(&[]);
     }
     cluster.run("node replace n1 --disk 0");
-    cluster.run("node replace n1 --disk flash");
+    replace_working_flash(&cluster);
     load.finish();
 
     cluster.await_redundancy(&[]);
