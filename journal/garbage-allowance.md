@@ -55,3 +55,10 @@ and 3.4 ms on 11.1 without. About 0.5% of reads were over 10 ms in both.
 
 The simulated figures are near the worst cases: two nodes are almost half of this cell, and uniform overwrites are the hardest to clean. On Harrowgate's fleet two largest
 nodes are 6% of the capacity, so the plan changes the allowance only when the cell is more than half full.
+
+## What is still missed
+
+`garbage-and-loss` does not pass. At 4debd44 on a quiet VM its longest stall was 721 ms, against 3.7 s before and a limit of 500 ms. But it carried only 9,540 of 10,000 op/s, so requests fell
+up to 10 s behind. The extra cleaning is the likely cause, and that has not been shown. One run on the node as it was before direct I/O, on a shared VM, kept the rate with a stall of 262 ms and a
+write p99 of 1 s. Others there, on an overloaded VM, were as bad as without the plan. Next: have the cleaner write its survivors as stripes when the allowance is low, which halves both their room
+and their writes.
