@@ -140,7 +140,11 @@ impl Volume {
         if let Some(bytes) = moved_bytes.filter(|_| outcome.is_ok()) {
             let (latency, is_read) = (&self.ownership.cell.latency, request.operation == Operation::Read);
             let slow = stopwatch::stop(latency.last_reading());
-            slow.inspect(|slow| latency.record_slow(is_read, slow));
+            if let Some(slow) = &slow {
+                let (volume, took) = (&self.ownership.info.name, latency.last_reading() - arrived);
+                tracing::debug!(target: "slow_requests", volume, is_read, bytes, ?took, micros = ?slow.micros);
+                latency.record_slow(is_read, slow);
+            }
             self.stats.count(is_read, bytes, latency.last_reading() - arrived, slow, was_capped);
         }
         outcome
