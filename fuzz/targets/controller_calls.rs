@@ -91,7 +91,7 @@ fuzz_target!(|steps: Vec<Step>| {
         model(&Describe { extent }),
         model(&ListExtents { after: Some(extent) }),
         model(&create("w")),
-        model(&DeleteVolumes { names: vec!["v".into()] }),
+        model(&DeleteVolumes { names: vec!["v".into()], force: false }),
         model(&ChangeAttachments {
             volume,
             revision: 0,

@@ -3,11 +3,12 @@
 use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
+use futures::lock::Mutex;
 use weir_core::CellId;
 use weir_host::{Host, Signal};
 use weir_wire::Controllers;
 use weir_wire::admin::Outcome;
-use weir_wire::directory::{GetRoom, Room, TakeCensus};
+use weir_wire::directory::{GetRoom, MarkForDeletion, Marking, Room, TakeCensus};
 use weir_wire::rpc::Call;
 
 use crate::office::Office;
@@ -25,6 +26,8 @@ pub enum NoRoom {
 pub struct Envoy {
     pub cell: CellId,
     controllers: Controllers,
+    /// This is held from a census until its permit has been used, since another census would void that.
+    permit_in_use: Mutex<()>,
     has_work: Cell<bool>,
     stirred: Signal,
     /// Why the last attempt failed, if it did.
@@ -33,8 +36,14 @@ pub struct Envoy {
 
 impl Envoy {
     pub fn new(host: &Host, cell: CellId, controllers: &[String]) -> Self {
-        let (has_work, stirred, trouble) = Default::default();
-        Self { cell, controllers: Controllers::new(host, controllers), has_work, stirred, trouble }
+        Self {
+            cell,
+            controllers: Controllers::new(host, controllers),
+            permit_in_use: Mutex::default(),
+            has_work: Cell::new(false),
+            stirred: Signal::default(),
+            trouble: RefCell::default(),
+        }
     }
 
     pub fn stir(&self) {
@@ -49,6 +58,44 @@ impl Envoy {
     pub async fn room(&self, copies: u8, limit: Duration) -> Result<Room, NoRoom> {
         let answer = self.controllers.try_each(&GetRoom { cell: self.cell, copies }, limit).await;
         answer.map_err(|why| NoRoom::Unreachable(why.to_string()))?.map_err(NoRoom::Refused)
+    }
+
+    /// Keeps trying for as long as a failover in the cell may take.
+    pub async fn mark_for_deletion(
+        &self,
+        office: &Office,
+        names: &[String],
+        patience: Duration,
+    ) -> Result<(), String> {
+        let deadline = office.host.now() + patience;
+        loop {
+            let why = match self.try_to_mark(office, names).await {
+                Ok(Ok(Marking::Done)) => return Ok(()),
+                Ok(Err(in_use)) => return Err(in_use),
+                Ok(Ok(Marking::TryAgain)) => "there has been another census".into(),
+                Err(why) => why,
+            };
+            if office.host.now() >= deadline {
+                return Err(format!(
+                    "cannot tell what is in use in cell {} (--force deletes regardless): {why}",
+                    self.cell
+                ));
+            }
+            office.host.sleep(RETRY).await;
+        }
+    }
+
+    /// The inner error says which volume is in use. As with an amendment, any later census voids the call or sees the marks.
+    async fn try_to_mark(
+        &self,
+        office: &Office,
+        names: &[String],
+    ) -> Result<Result<Marking, String>, String> {
+        let _permit_in_use = self.permit_in_use.lock().await;
+        let permit = self.ask(&TakeCensus { cell: self.cell }, WORK_WITHIN).await?.permit;
+        office.read(|_| ()).await.map_err(|deposed| deposed.to_string())?;
+        let call = MarkForDeletion { permit, names: names.to_vec() };
+        self.controllers.try_each(&call, WORK_WITHIN).await.map_err(|unreachable| unreachable.to_string())
     }
 
     pub async fn serve(&self, office: &Office) {
@@ -69,6 +116,7 @@ impl Envoy {
 
     async fn bring_into_line(&self, office: &Office) -> Result<(), String> {
         loop {
+            let _permit_in_use = self.permit_in_use.lock().await;
             let census = self.ask(&TakeCensus { cell: self.cell }, WORK_WITHIN).await?;
             // Confirmed after the census, so any successor's first census comes later and voids this permit.
             let amend = office.change(|ledger| ledger.reconcile(self.cell, &census)).await;

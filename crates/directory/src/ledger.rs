@@ -43,7 +43,20 @@ pub struct Ledger {
     entries: BTreeMap<String, Entry>,
     /// The cells whose names are all in `entries`.
     enrolled: BTreeSet<CellId>,
+    /// How many deletions have begun for each name, and not ended. A new term has none.
+    undecided: BTreeMap<String, usize>,
     pub changes: Vec<Change>,
+}
+
+/// The volumes of a deletion that is not decided yet, as they were when it began.
+pub struct Deletion(BTreeMap<String, Entry>);
+
+impl Deletion {
+    pub fn names_by_cell(&self) -> BTreeMap<CellId, Vec<String>> {
+        let mut by_cell = BTreeMap::<CellId, Vec<String>>::new();
+        self.0.iter().for_each(|(name, entry)| by_cell.entry(entry.cell).or_default().push(name.clone()));
+        by_cell
+    }
 }
 
 impl Ledger {
@@ -93,6 +106,35 @@ impl Ledger {
             let stage = Stage::Coming { size_bytes, policy, shared, tenant: call.tenant.clone() };
             self.set(name, Some(Entry { cell, request: Some(call.request), stage }));
         }
+    }
+
+    /// Begins a deletion that needs the consent of the volumes' cells. It must be given to [`Self::end_deletion`].
+    pub fn begin_deletion(&mut self, names: &[String]) -> Result<Deletion, String> {
+        let with_entry = |name: &String| match self.entries.get(name) {
+            None => Err(format!("there is no volume '{name}'")),
+            Some(Entry { stage: Stage::Coming { .. }, cell, .. }) => {
+                Err(format!("volume '{name}' is still being created in cell {cell}"))
+            }
+            Some(entry) => Ok((name.clone(), entry.clone())),
+        };
+        let entries: BTreeMap<String, Entry> = names.iter().map(with_entry).collect::<Result<_, _>>()?;
+        entries.keys().for_each(|name| *self.undecided.entry(name.clone()).or_default() += 1);
+        Ok(Deletion(entries))
+    }
+
+    /// Records the deletion if every cell has `marked` its volumes, and the names still mean those volumes.
+    pub fn end_deletion(
+        &mut self,
+        Deletion(entries): Deletion,
+        marked: Result<(), String>,
+    ) -> Result<(), String> {
+        entries.keys().for_each(|name| *self.undecided.get_mut(name).expect("it was counted") -= 1);
+        self.undecided.retain(|_, deletions| *deletions > 0);
+        marked?;
+        if let Some((name, _)) = entries.iter().find(|&(name, entry)| self.entries.get(name) != Some(entry)) {
+            return Err(format!("volume '{name}' has just been deleted by somebody else"));
+        }
+        self.delete(&Vec::from_iter(entries.into_keys()))
     }
 
     /// All of them, or none.
@@ -154,7 +196,13 @@ impl Ledger {
             self.changes.push((format!("c/{cell}"), Some(vec![VERSION])));
         }
         let create: Vec<_> = create.into_values().collect();
-        (!create.is_empty() || !delete.is_empty()).then_some(Amend { permit: census.permit, create, delete })
+        let is_called_off = |name: &&String| {
+            let is_going = self.entries.get(*name).is_some_and(|entry| entry.stage == Stage::Going);
+            !is_going && !self.undecided.contains_key(*name)
+        };
+        let unmark: Vec<_> = census.marked.iter().filter(is_called_off).cloned().collect();
+        let has_work = !(create.is_empty() && delete.is_empty() && unmark.is_empty());
+        has_work.then_some(Amend { permit: census.permit, create, delete, unmark })
     }
 
     fn set(&mut self, name: &str, entry: Option<Entry>) {
@@ -231,7 +279,11 @@ mod tests {
     }
 
     fn census(names: &[&str]) -> Census {
-        Census { permit: Permit(7), names: names.iter().map(|&name| name.into()).collect() }
+        Census {
+            permit: Permit(7),
+            names: names.iter().map(|&name| name.into()).collect(),
+            marked: Vec::new(),
+        }
     }
 
     fn after_a_crash(ledger: Ledger) -> Ledger {

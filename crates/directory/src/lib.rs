@@ -122,7 +122,7 @@ impl Desk {
                 self.answer(to, async move |office| office.create(&call).await);
             }
             DirectoryCall::DeleteVolumes(call, to) => {
-                self.answer(to, async move |office| office.delete(&call.names).await);
+                self.answer(to, async move |office| office.delete(&call).await);
             }
         }
     }

@@ -10,7 +10,7 @@ use futures::future::{join_all, select};
 use weir_core::CellId;
 use weir_host::{Host, Signal};
 use weir_metastore::Leadership;
-use weir_wire::admin::{CreateVolumes, Outcome};
+use weir_wire::admin::{CreateVolumes, DeleteVolumes, Outcome};
 use weir_wire::control::{Answer, NotActive};
 use weir_wire::directory::Room;
 
@@ -86,11 +86,32 @@ impl Office {
         }
     }
 
-    pub async fn delete(&self, names: &[String]) -> Outcome<()> {
-        match self.change(|ledger| ledger.delete(names)).await? {
+    pub async fn delete(&self, DeleteVolumes { names, force }: &DeleteVolumes) -> Outcome<()> {
+        let recorded = match force {
+            true => self.change(|ledger| ledger.delete(names)).await?,
+            false => self.record_deletion_if_unused(names).await?,
+        };
+        match recorded {
             Ok(()) => self.see_through(names, "deleted").await,
             refused => Ok(refused),
         }
+    }
+
+    /// This is a commit in two phases. Each cell marks its volumes if they are unused, which keeps them so, and the
+    /// deletion is recorded if all have. Otherwise the next census takes the marks off, in this term or a later one.
+    async fn record_deletion_if_unused(&self, names: &[String]) -> Outcome<()> {
+        let begun = self.ledger.borrow_mut().begin_deletion(names);
+        let deletion = match begun {
+            Ok(deletion) => deletion,
+            Err(refusal) => return self.confirmed(Err(refusal)).await,
+        };
+        let (by_cell, envoy) = (deletion.names_by_cell(), |cell: &CellId| &self.envoys[usize::from(cell.0)]);
+        let markings =
+            by_cell.iter().map(|(cell, names)| envoy(cell).mark_for_deletion(self, names, PATIENCE));
+        let marked = join_all(markings).await.into_iter().collect();
+        let recorded = self.change(|ledger| ledger.end_deletion(deletion, marked)).await;
+        by_cell.keys().for_each(|cell| envoy(cell).stir());
+        recorded
     }
 
     /// The cells that can take new volumes just now: at least one.

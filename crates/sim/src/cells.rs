@@ -16,7 +16,7 @@ use weir_core::slot::BLOCK_BYTES;
 use weir_host::Host;
 use weir_wire::Controllers;
 use weir_wire::admin::{CreateVolumes, DeleteVolumes};
-use weir_wire::control::ListNames;
+use weir_wire::control::{ListNames, Lookup};
 
 use crate::chance::Chance;
 use crate::guest::{Habits, Workload};
@@ -79,7 +79,7 @@ async fn operate(host: Host, directory: Vec<String>, orders: Orders) {
         let group = if is_contested { rng.random_range(0..CONTESTED_GROUPS as u64) } else { request };
         let names: Vec<_> = (0..NAMES_PER_CALL).map(|index| format!("g{group}-{index}")).collect();
         if is_contested && rng.random() {
-            let _ = directory.call(&DeleteVolumes { names }).await;
+            let _ = directory.call(&DeleteVolumes { names, force: request % 2 == 0 }).await;
         } else {
             let size_bytes = rng.random_range(1..=1000) * BLOCK_BYTES as u64;
             let create = CreateVolumes {
@@ -121,6 +121,11 @@ fn check_names(cluster: &Cluster, orders: &BTreeMap<String, bool>) {
         held.sort();
         held == cluster.ask_front(&ListNames)
     });
+    for volume in cluster.volumes() {
+        let (cell, lookup) = (volume.info.id.cell.0.into(), Lookup { name: volume.info.name });
+        cluster
+            .wait_until("no volume to be marked for deletion", || cluster.ask_cell(cell, &lookup).is_some());
+    }
     let mut groups = BTreeMap::<String, Vec<u64>>::new();
     for info in cluster.volumes().into_iter().map(|volume| volume.info) {
         if let Some((group, _)) = info.name.split_once('-') {

@@ -214,6 +214,8 @@ pub struct CapVolume {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DeleteVolumes {
     pub names: Vec<String>,
+    /// Without it, the call is refused if one of the volumes is attached or has a client.
+    pub force: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

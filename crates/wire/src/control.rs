@@ -282,8 +282,9 @@ pub enum News {
     Close(ExtentId),
     /// A volume that the session owns has a new size or new caps.
     Altered(VolumeInfo),
-    /// An operator is waiting to hear who has these volumes open. Answer with [`ReportClients`].
-    ListClients(PollId, Vec<VolumeId>),
+    /// An operator is waiting to hear who has these volumes open, or is opening one by its name. Answer with
+    /// [`ReportClients`].
+    ListClients(PollId, Vec<(VolumeId, String)>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -18,6 +18,7 @@ crate::service! {
         510: GetRoom by Controller | Operator => Outcome<Room>,
         511: TakeCensus by Controller => Outcome<Census>,
         512: Amend by Controller => Outcome<()>,
+        513: MarkForDeletion by Controller => Outcome<Marking>,
     }
 }
 
@@ -51,9 +52,11 @@ pub struct TakeCensus {
 pub struct Census {
     pub permit: Permit,
     pub names: Vec<String>,
+    /// Those of them that are [marked for deletion](MarkForDeletion).
+    pub marked: Vec<String>,
 }
 
-/// Good for one [`Amend`], until the next census.
+/// Good for one [`Amend`] or [`MarkForDeletion`], until the next census.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Permit(pub u32);
 
@@ -63,4 +66,21 @@ pub struct Amend {
     pub permit: Permit,
     pub create: Vec<CreateVolumes>,
     pub delete: Vec<String>,
+    /// These were marked for a deletion that has been called off.
+    pub unmark: Vec<String>,
+}
+
+/// Prepares a deletion that is not forced. It is refused if one of the volumes is attached or has a client. Otherwise
+/// none of them can be opened or attached any more, until an [`Amend`] deletes or unmarks it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MarkForDeletion {
+    pub permit: Permit,
+    pub names: Vec<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Marking {
+    Done,
+    /// Nothing was marked, because the permit is no longer good.
+    TryAgain,
 }

@@ -138,3 +138,18 @@ pub struct ClientList {
     /// Gateways that did not answer, each with a volume that it owns and may still be serving.
     pub silent_owners: Vec<(String, VolumeId)>,
 }
+
+impl ClientList {
+    /// Describes each client, and each gateway that may have some, together with the volume.
+    pub fn in_words(&self) -> impl Iterator<Item = (VolumeId, String)> {
+        let clients = self.clients.iter().map(|(gateway, OpenClient { volume, name, is_writer })| {
+            (*volume, format!("{name} at {gateway}{}", if *is_writer { " (writing)" } else { "" }))
+        });
+        let silent = self.silent_owners.iter();
+        clients.chain(
+            silent.map(|(gateway, volume)| {
+                (*volume, format!("any clients of {gateway}, which does not answer"))
+            }),
+        )
+    }
+}

@@ -16,6 +16,9 @@ impl Cell {
         let owner = self.owner_of(id);
         let record = &mut self.volumes.all.get_mut(&id).ok_or("the volume has been deleted")?.record;
         let name = &record.info.name;
+        if record.is_marked_for_deletion {
+            return Err(format!("volume '{name}' is being deleted"));
+        }
         if record.info.shared {
             return Err(format!(
                 "volume '{name}' is shared, so it has no attachments: any client may write to it"

@@ -2,8 +2,8 @@
 //!
 //! The number of the next volume doubles as the directory's permit. It is durable, and never falls.
 
-use weir_core::{CellId, Policy};
-use weir_wire::directory::{Amend, Census, GetRoom, Permit, Room};
+use weir_core::{CellId, Policy, VolumeId};
+use weir_wire::directory::{Amend, Census, GetRoom, Marking, Permit, Room};
 
 use crate::cell::Cell;
 
@@ -39,15 +39,39 @@ impl Cell {
     pub fn take_census(&mut self, cell: CellId) -> Result<Census, String> {
         self.check_answers_as(cell)?;
         self.take_volume_numbers(1)?;
-        Ok(Census { permit: Permit(self.record.next_volume), names: self.volumes.names() })
+        let records = self.volumes.all.values().map(|volume| &volume.record);
+        let marked =
+            records.filter(|record| record.is_marked_for_deletion).map(|record| record.info.name.clone());
+        Ok(Census { permit: self.permit(), names: self.volumes.names(), marked: marked.collect() })
     }
 
-    pub fn amend(&mut self, Amend { permit, create, delete }: Amend) -> Result<(), String> {
-        if !self.config.has_directory || permit != Permit(self.record.next_volume) {
+    fn permit(&self) -> Permit {
+        Permit(self.record.next_volume)
+    }
+
+    pub fn amend(&mut self, Amend { permit, create, delete, unmark }: Amend) -> Result<(), String> {
+        if !self.config.has_directory || permit != self.permit() {
             return Err("there has been another census".into());
         }
         self.take_volume_numbers(1)?;
+        self.find_volumes(&unmark)?.into_iter().for_each(|id| self.set_marked(id, false));
         self.delete_volumes(&delete)?;
         create.into_iter().try_for_each(|call| self.create_volumes(call))
+    }
+
+    /// The volumes have just been found unused.
+    pub fn mark_for_deletion(&mut self, volumes: &[VolumeId], permit: Permit) -> Result<Marking, String> {
+        self.check_answers_as(self.record.id)?;
+        if permit != self.permit() {
+            return Ok(Marking::TryAgain);
+        }
+        self.take_volume_numbers(1)?;
+        volumes.iter().for_each(|&id| self.set_marked(id, true));
+        Ok(Marking::Done)
+    }
+
+    fn set_marked(&mut self, id: VolumeId, is_marked: bool) {
+        self.volumes[id].record.is_marked_for_deletion = is_marked;
+        self.save_volume(id);
     }
 }

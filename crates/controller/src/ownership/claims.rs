@@ -16,8 +16,9 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
 impl Cell {
     /// The term must be confirmed before the ticket goes out, or a later one may have given higher tickets.
     pub fn lookup(&mut self, name: &str) -> Option<LookedUp> {
-        let record = &self.volumes.named(name)?.record;
+        let record = &self.volumes.named(name).filter(|volume| !volume.record.is_marked_for_deletion)?.record;
         let (info, attachments) = (record.info.clone(), record.writers.attachments.clone());
+        self.note_lookup(info.id);
         Some(LookedUp { info, attachments, ticket: self.issue_ticket() })
     }
 

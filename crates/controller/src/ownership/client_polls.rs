@@ -3,7 +3,7 @@
 //! They are asked when an operator wants to know. Reports that came with each renewal would be out of date just when
 //! it matters, which is right after a client has connected or left.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use weir_core::{SessionId, VolumeId};
 use weir_wire::control::{News, PollId, ReportClients};
@@ -19,6 +19,8 @@ pub struct ClientPoll {
     awaited: BTreeSet<SessionId>,
     answered: BTreeSet<SessionId>,
     list: ClientList,
+    /// The volumes that have been looked up since the poll began. A gateway may have answered before that.
+    opened_meanwhile: BTreeSet<VolumeId>,
 }
 
 impl Cell {
@@ -30,12 +32,15 @@ impl Cell {
             .iter()
             .filter(|(_, session)| session.steady_for(self.now).is_some() || session.is_expected(self.now));
         let awaited: BTreeSet<SessionId> = renewing.map(|(&session, _)| session).collect();
-        awaited.iter().for_each(|&session| self.tell(session, News::ListClients(id, volumes.clone())));
+        let with_name = |&id: &VolumeId| Some((id, self.volumes.all.get(&id)?.record.info.name.clone()));
+        let named: Vec<_> = volumes.iter().filter_map(with_name).collect();
+        awaited.iter().for_each(|&session| self.tell(session, News::ListClients(id, named.clone())));
         let poll = ClientPoll {
             volumes: volumes.into_iter().collect(),
             awaited,
             answered: BTreeSet::new(),
             list: ClientList::default(),
+            opened_meanwhile: BTreeSet::new(),
         };
         self.volumes.client_polls.insert(id, poll);
         id
@@ -54,6 +59,12 @@ impl Cell {
         }
     }
 
+    pub(super) fn note_lookup(&mut self, volume: VolumeId) {
+        for poll in self.volumes.client_polls.values_mut().filter(|poll| poll.volumes.contains(&volume)) {
+            poll.opened_meanwhile.insert(volume);
+        }
+    }
+
     pub fn is_client_poll_answered(&self, id: PollId) -> bool {
         self.volumes.client_polls[&id].awaited.is_empty()
     }
@@ -66,5 +77,31 @@ impl Cell {
             }
         }
         poll.list
+    }
+
+    /// Ends the poll, and fails if one of its volumes is in use at this instant. Every use begins with an attachment or
+    /// a lookup. A gateway lists a client from before its lookup, and a later lookup is noted here.
+    pub fn check_unused(&mut self, poll: PollId) -> Result<(), String> {
+        let ClientPoll { volumes, opened_meanwhile, .. } = &self.volumes.client_polls[&poll];
+        let (volumes, opened_meanwhile) = (volumes.clone(), opened_meanwhile.clone());
+        let mut users: BTreeMap<VolumeId, String> =
+            opened_meanwhile.into_iter().map(|id| (id, "a client that is connecting".into())).collect();
+        users.extend(self.end_client_poll(poll).in_words());
+        let mut uses = volumes.iter().filter_map(|id| {
+            let record = &self.volumes.all.get(id)?.record;
+            let attachment = record.writers.attachments.all().next();
+            let attached = attachment.map(|attachment| format!("attached at {}", attachment.gateway));
+            let used = users.get(id).map(|user| format!("used by {user}"));
+            let how =
+                attached.into_iter().chain(used).reduce(|attached, used| format!("{attached} and {used}"))?;
+            Some(format!("volume '{}' is {how}", record.info.name))
+        });
+        match (uses.next(), uses.count()) {
+            (None, _) => Ok(()),
+            (Some(only), 0) => Err(format!("{only}: end that use, or give --force")),
+            (Some(first), more) => {
+                Err(format!("{first}, and {more} more are in use: end those uses, or give --force"))
+            }
+        }
     }
 }

@@ -149,6 +149,7 @@ impl Cell {
                 owner: None,
                 writers: Writers::default(),
                 must_release: None,
+                is_marked_for_deletion: false,
                 next_extent: ExtentNumber(1),
                 committed: None,
                 checkpoint: Vec::new(),
@@ -181,11 +182,21 @@ impl Cell {
         Ok(first)
     }
 
-    pub fn delete_volumes(&mut self, names: &[String]) -> Result<(), String> {
+    pub fn find_volumes(&self, names: &[String]) -> Result<Vec<VolumeId>, String> {
         let find = |name: &String| {
             self.volumes.by_name.get(name).copied().ok_or_else(|| format!("there is no volume '{name}'"))
         };
-        let ids: BTreeSet<VolumeId> = names.iter().map(find).collect::<Result<_, _>>()?;
+        names.iter().map(find).collect()
+    }
+
+    pub fn delete_volumes(&mut self, names: &[String]) -> Result<(), String> {
+        self.delete_remaining(&self.find_volumes(names)?)
+    }
+
+    /// Deletes those of the volumes that have not been deleted already.
+    pub fn delete_remaining(&mut self, volumes: &[VolumeId]) -> Result<(), String> {
+        let ids: BTreeSet<VolumeId> =
+            volumes.iter().copied().filter(|id| self.volumes.all.contains_key(id)).collect();
         if let Some(why) = self.stale_store() {
             return Err(why);
         }

@@ -69,6 +69,8 @@ pub struct VolumeRecord {
     pub writers: Writers,
     /// While this session is the owner, it may still be writing for an attachment that has ended.
     pub must_release: Option<SessionId>,
+    /// It was unused, and must stay so while the directory decides whether to delete it.
+    pub is_marked_for_deletion: bool,
     /// Above every extent that has been deleted. Those that exist speak for themselves.
     pub next_extent: ExtentNumber,
     /// The serial of this epoch's last commit.

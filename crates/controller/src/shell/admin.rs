@@ -3,12 +3,12 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use weir_core::NodeId;
+use weir_core::{NodeId, VolumeId};
 use weir_wire::admin::{
-    AdminCall, ChangeAttachments, CommandDisk, Fence, ListClients, Outcome, ThrottleNode,
+    AdminCall, ChangeAttachments, CommandDisk, DeleteVolumes, Fence, ListClients, Outcome, ThrottleNode,
 };
-use weir_wire::control::Answer;
-use weir_wire::directory::CellCall;
+use weir_wire::control::{Answer, PollId};
+use weir_wire::directory::{CellCall, MarkForDeletion, Marking};
 use weir_wire::node::InjectLatency;
 use weir_wire::rpc::{Call, Responder};
 use weir_wire::writers::ClientList;
@@ -33,9 +33,7 @@ pub fn serve(desk: &Desk, call: AdminCall) {
             answer(desk, to, |cell| cell.check_stands_alone().and_then(|()| cell.create_volumes(call)))
         }
         AdminCall::ListVolumes(_, to) => answer(desk, to, |cell| cell.list_volumes()),
-        AdminCall::DeleteVolumes(call, to) => {
-            answer(desk, to, |cell| cell.check_stands_alone().and_then(|()| cell.delete_volumes(&call.names)))
-        }
+        AdminCall::DeleteVolumes(call, to) => desk.answer(to, |office| delete_volumes(office, call)),
         AdminCall::DescribeVolume(call, to) => answer(desk, to, |cell| cell.describe_volume(&call.name)),
         AdminCall::ListClients(call, to) => desk.answer(to, |office| list_clients(office, call)),
         AdminCall::ChangeAttachments(call, to) => desk.answer(to, |office| change_attachments(office, call)),
@@ -57,6 +55,7 @@ pub fn serve_directory(desk: &Desk, call: CellCall) {
         CellCall::GetRoom(call, to) => answer(desk, to, |cell| cell.room_for_volumes(call)),
         CellCall::TakeCensus(call, to) => answer(desk, to, |cell| cell.take_census(call.cell)),
         CellCall::Amend(call, to) => answer(desk, to, |cell| cell.amend(call)),
+        CellCall::MarkForDeletion(call, to) => desk.answer(to, |office| mark_for_deletion(office, call)),
     }
 }
 
@@ -67,11 +66,46 @@ where
     desk.answer(to, |office| office.confirmed(office.decide(step)));
 }
 
-async fn list_clients(office: Rc<Office>, call: ListClients) -> Answer<ClientList> {
-    let poll = office.decide(|cell| cell.begin_client_poll(call.volumes));
+/// Asks the gateways who has the volumes open, and then takes a `step` that ends the poll.
+async fn after_client_poll<T>(
+    office: &Rc<Office>,
+    volumes: Vec<VolumeId>,
+    step: impl FnOnce(&mut Cell, PollId) -> T,
+) -> Answer<T> {
+    let poll = office.decide(|cell| cell.begin_client_poll(volumes));
     let answered = office.stirred.until(|| office.look(|cell| cell.is_client_poll_answered(poll)));
     let _ = office.host.timeout(CLIENTS_LISTED_WITHIN, answered).await;
-    office.confirmed(office.decide(|cell| cell.end_client_poll(poll))).await
+    office.confirmed(office.decide(|cell| step(cell, poll))).await
+}
+
+async fn list_clients(office: Rc<Office>, call: ListClients) -> Answer<ClientList> {
+    after_client_poll(&office, call.volumes, Cell::end_client_poll).await
+}
+
+async fn delete_volumes(office: Rc<Office>, DeleteVolumes { names, force }: DeleteVolumes) -> Outcome<()> {
+    match office.look(|cell| cell.check_stands_alone().and_then(|()| cell.find_volumes(&names))) {
+        Ok(volumes) if force => office.confirmed(office.decide(|cell| cell.delete_remaining(&volumes))).await,
+        Ok(volumes) => delete_unused(office, volumes).await,
+        Err(refusal) => office.confirmed(Err(refusal)).await,
+    }
+}
+
+/// The check and the deletion are one step, so no use can begin between them.
+async fn delete_unused(office: Rc<Office>, volumes: Vec<VolumeId>) -> Outcome<()> {
+    let delete =
+        |cell: &mut Cell, poll| cell.check_unused(poll).and_then(|()| cell.delete_remaining(&volumes));
+    after_client_poll(&office, volumes.clone(), delete).await
+}
+
+async fn mark_for_deletion(office: Rc<Office>, call: MarkForDeletion) -> Outcome<Marking> {
+    let MarkForDeletion { permit, names } = call;
+    let volumes: Vec<VolumeId> = office.look(|cell| {
+        names.iter().filter_map(|name| cell.volumes.named(name)).map(|volume| volume.record.info.id).collect()
+    });
+    let mark = |cell: &mut Cell, poll| {
+        cell.check_unused(poll).and_then(|()| cell.mark_for_deletion(&volumes, permit))
+    };
+    after_client_poll(&office, volumes.clone(), mark).await
 }
 
 /// As with a grant, nodes must know of the change, so that a rollback of the store cannot undo it unnoticed. And a new

@@ -19,6 +19,7 @@ use futures::channel::oneshot;
 use futures::future::join_all;
 pub use moves::keep_balanced;
 pub use peers::serve_peers;
+pub use reports::Connecting;
 use weir_core::{CellId, VolumeId};
 use weir_host::{Host, Remote, Signal};
 use weir_wire::control::VolumeInfo;
@@ -40,6 +41,8 @@ pub struct Dispatcher {
     placements: RefCell<BTreeMap<VolumeId, Placement>>,
     /// What every shard has been told, and a new one must be.
     cells: RefCell<BTreeMap<CellId, CellState>>,
+    /// How many clients are in the middle of a handshake, by the name of the volume that they have asked for.
+    connecting: RefCell<BTreeMap<String, usize>>,
     move_ended: Signal,
 }
 
@@ -68,6 +71,7 @@ impl Dispatcher {
             shards: RefCell::default(),
             placements: RefCell::default(),
             cells: RefCell::default(),
+            connecting: RefCell::default(),
             move_ended: Signal::default(),
         };
         for _ in 0..*dispatcher.config.threads.range(host.cores()).start() {

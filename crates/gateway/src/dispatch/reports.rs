@@ -12,6 +12,23 @@ use super::Dispatcher;
 
 const MAX_WAITS_REPORTED: usize = 8;
 
+/// See [`Dispatcher::note_connecting`].
+pub struct Connecting {
+    dispatcher: Rc<Dispatcher>,
+    name: String,
+}
+
+impl Drop for Connecting {
+    fn drop(&mut self) {
+        let mut connecting = self.dispatcher.connecting.borrow_mut();
+        let clients = connecting.get_mut(&self.name).expect("the client was counted");
+        *clients -= 1;
+        if *clients == 0 {
+            connecting.remove(&self.name);
+        }
+    }
+}
+
 impl Dispatcher {
     /// Fills in the lists of a renewal, which come empty. See [`Shard::report`](crate::shard::Shard::report).
     ///
@@ -50,10 +67,24 @@ impl Dispatcher {
         renew.shut_outs.truncate(ShutOuts::MAX_REPORTED);
     }
 
-    pub async fn open_clients_of(&self, volumes: &[VolumeId]) -> Vec<OpenClient> {
-        let ask =
-            |&id: &VolumeId| self.call(id, async move |shard| Some(shard.routes.get(id)?.open_clients()));
-        join_all(volumes.iter().map(ask)).await.into_iter().flatten().flatten().flatten().collect()
+    /// Lists a client of the volume with that name as connecting, until the result is dropped. That must not be before
+    /// the client has been sent to its shard, or has been refused.
+    pub fn note_connecting(self: &Rc<Self>, name: &str) -> Connecting {
+        *self.connecting.borrow_mut().entry(name.into()).or_default() += 1;
+        Connecting { dispatcher: self.clone(), name: name.into() }
+    }
+
+    pub async fn open_clients_of(&self, volumes: &[(VolumeId, String)]) -> Vec<OpenClient> {
+        let connecting = volumes.iter().filter(|(_, name)| self.connecting.borrow().contains_key(name));
+        let describe = |&(volume, _): &_| OpenClient {
+            volume,
+            name: "a client that is connecting".into(),
+            is_writer: false,
+        };
+        let mut clients: Vec<OpenClient> = connecting.map(describe).collect();
+        let ask = |&(id, _): &_| self.call(id, async move |shard| Some(shard.routes.get(id)?.open_clients()));
+        clients.extend(join_all(volumes.iter().map(ask)).await.into_iter().flatten().flatten().flatten());
+        clients
     }
 
     /// Passes news of one volume to its shard.

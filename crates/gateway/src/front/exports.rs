@@ -10,10 +10,12 @@ use weir_wire::writers::{ConnectionId, WriteRefusal, parse_export_name};
 use super::Front;
 use super::quota::{Principal, Quota};
 use crate::discovery::{Found, SessionGuard};
+use crate::dispatch::Connecting;
 
 /// A volume that a client has been allowed to open.
 pub struct Export {
     pub guard: SessionGuard,
+    pub connecting: Connecting,
     pub info: VolumeInfo,
     pub connection: ConnectionId,
     /// The volume is attached, and the client has opened it by its plain name.
@@ -48,6 +50,7 @@ pub async fn open(front: &Front, client: Option<&Identity>, export: &str) -> Res
     let locator = &front.locator;
     let tenant = tenant_of(client)?;
     let (name, attachment) = parse_export_name(export).ok_or(OpenError::Unknown)?;
+    let connecting = locator.dispatcher.note_connecting(name);
     let (found, quota) = if let Some(tenant) = tenant {
         let quota = front.quotas.admit(Principal::Tenant(tenant.into()))?;
         let lookup = quota.lookups.acquire().await;
@@ -71,6 +74,7 @@ pub async fn open(front: &Front, client: Option<&Identity>, export: &str) -> Res
     };
     Ok(Export {
         guard,
+        connecting,
         info,
         connection: ConnectionId { ticket, attachment },
         is_read_only,

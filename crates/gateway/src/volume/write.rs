@@ -153,7 +153,7 @@ impl Volume {
         let _pin = self.map.pin(&blocks).await?;
         let lock = self.lock(blocks.clone(), true, caller).await?;
         if self.map.borrow().is_allocated(blocks.start) == Ok(false) {
-            return Ok(());
+            return self.trim_holes(blocks, caller).await;
         }
         self.write_exclusively(range.clone(), &zeros_for(&range), Need::Trim, caller, lock).await
     }
@@ -165,10 +165,17 @@ impl Volume {
             let map = self.map.borrow();
             map.mapped_among(&blocks).is_empty() && map.partial().first_among(&blocks).is_none()
         };
-        // With writes in flight it must be logged anyway: one of them may be from an abandoned connection.
-        if are_holes && self.log.is_quiet() {
-            return Ok(());
-        }
+        if are_holes { self.trim_holes(blocks, caller).await } else { self.log_trim(blocks, caller).await }
+    }
+
+    /// This changes nothing, but like any other write it is answered only after all that is in the log ahead of it.
+    /// Some of that may be from a connection that its client has given up, and must not become visible later.
+    async fn trim_holes(&self, blocks: Range<u64>, caller: &Rc<dyn Caller>) -> Result<(), IoError> {
+        if self.log.is_quiet() { Ok(()) } else { self.log_trim(blocks, caller).await }
+    }
+
+    /// The caller has locked the blocks, and pinned their leaves.
+    async fn log_trim(&self, blocks: Range<u64>, caller: &Rc<dyn Caller>) -> Result<(), IoError> {
         let mut slot = BytesMut::with_capacity(SLOT_BYTES);
         Record::Trim(blocks).push(&mut slot, self.ownership.info.id, &[]);
         self.log.note_client_write();

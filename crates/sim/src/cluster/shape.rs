@@ -125,7 +125,7 @@ impl Shape {
     }
 
     /// Of whoever creates and finds volumes.
-    pub(crate) fn front_addresses(&self) -> Vec<String> {
+    pub fn front_addresses(&self) -> Vec<String> {
         if self.cells > 1 {
             self.directories().map(Machine::address).collect()
         } else {

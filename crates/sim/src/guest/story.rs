@@ -109,8 +109,11 @@ impl Guest<'_> {
 
     #[track_caller]
     pub fn trim_part(&self, block: u32, part: u32) {
-        let trim = self.connection.change(Change::Trim, registers::of_part(block, part));
-        assert_eq!(self.cluster.wait("a trim", trim), Outcome::Done);
+        assert_eq!(self.cluster.wait("a trim", self.begin_trim_part(block, part)), Outcome::Done);
+    }
+
+    pub fn begin_trim_part(&self, block: u32, part: u32) -> impl Future<Output = Outcome> + use<> {
+        self.connection.change(Change::Trim, registers::of_part(block, part))
     }
 
     pub fn begin_write_part(&self, block: u32, part: u32) -> impl Future<Output = Outcome> + use<> {

@@ -1,12 +1,17 @@
 //! One connection writes at a time to a volume that is not shared, and attachments say which may.
 
 use std::rc::Rc;
+use std::time::Duration;
 
+use futures::FutureExt;
+use futures::future::join;
 use weir_core::Policy;
+use weir_nbd::Client;
 use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Outcome, Shape, Uri, Volume};
+use weir_wire::Controllers;
 use weir_wire::admin::AttachMode::{self, Exclusive, Force, Migrate};
-use weir_wire::admin::ListClients;
+use weir_wire::admin::{DeleteVolumes, ListClients};
 use weir_wire::control::LEASE;
 
 use crate::{MILLISECOND, SECOND, replicated};
@@ -64,6 +69,27 @@ fn what_an_older_connection_has_queued_does_not_land_on_the_trim_of_a_newer_one(
         assert_eq!(cluster.wait("the trim", trim), Outcome::Done);
         cluster.world.run_for(5 * SECOND);
         new.verify(0..200);
+    }
+}
+
+/// No node answers, so the older connection's write stays in the log, and may yet become visible.
+#[test]
+fn zeroing_a_hole_waits_for_what_an_older_connection_has_sent_to_the_nodes() {
+    for is_whole_block in [true, false] {
+        let (cluster, volume) = one_volume(1);
+        let [old, new] = [0, 0].map(|gateway| cluster.attach(&volume, gateway));
+        old.write(0..8);
+        (0..4).for_each(|node| cluster.process(Node(node)).pause());
+        old.leave_write(0..1);
+        let mut zeroing = match is_whole_block {
+            true => new.begin_trim(9..10).boxed_local(),
+            false => new.begin_trim_part(9, 1).boxed_local(),
+        };
+        assert_eq!(cluster.world.try_block_on(SECOND, &mut zeroing), None);
+
+        cluster.heal();
+        assert_eq!(cluster.wait("the zeroing", zeroing), Outcome::Done);
+        new.verify(0..10);
     }
 }
 
@@ -257,4 +283,30 @@ fn clients_are_listed_from_the_moment_they_connect_until_they_leave() {
 
     cluster.process(Gateway(0)).pause();
     assert_eq!(cluster.ask(&list).silent_owners, [("g0".into(), list.volumes[0])]);
+}
+
+/// The client starts at some moment from just before the deletion until just after it.
+#[test]
+fn a_client_that_races_with_a_deletion_either_finds_no_volume_or_keeps_it() {
+    for cells in [1, 2] {
+        let cluster = Cluster::new(1, Shape { cells, ..Shape::roomy(4 * cells) });
+        let (host, mut deletions) = (cluster.world.host(), 0);
+        let front = Controllers::new(&host, &cluster.shape.front_addresses());
+        for round in 0..200 {
+            let volume = cluster.create_volume(&format!("v{round}"), 8, Policy::new(3, None).unwrap(), false);
+            let connect = async {
+                host.sleep(Duration::from_micros(round * round)).await;
+                Client::connect(&host, &Gateway(0).nbd_address(), &volume.name).await.ok()
+            };
+            let delete = async {
+                host.sleep(2 * MILLISECOND).await;
+                front.call(&DeleteVolumes { names: vec![volume.name.clone()], force: false }).await
+            };
+            let (connection, deletion) = cluster.wait("both", join(connect, delete));
+            let is_left = cluster.volumes().iter().any(|left| left.info.name == volume.name);
+            assert_eq!((connection.is_some(), deletion.is_err()), (is_left, is_left), "round {round}");
+            deletions += u32::from(!is_left);
+        }
+        assert!((1..200).contains(&deletions), "{deletions} deletions");
+    }
 }

@@ -65,6 +65,7 @@ async fn hand_off(front: &Front, Negotiated { export, stream, inbox, dialect }: 
     let transfer = Transfer { stream, unread, admission, origin: Origin::Handshake(export.opened_at) };
     let (cell, info) = (export.guard.cell.shared.id, export.info.clone());
     front.locator.dispatcher.with_route(cell, info, move |route| requests::start(route, transfer));
+    drop(export.connecting);
     let _ = ended.await;
 }
 

@@ -33,15 +33,8 @@ pub async fn show(client: &Client, name: &str, output: Output) -> Result<()> {
     output.show(&shown, || details(&shown.volume, &shown.clients, client.nbd_uris(name)))
 }
 
-pub fn clients_in_words(list: &ClientList) -> Vec<String> {
-    let clients = list.clients.iter().map(|(gateway, client)| {
-        format!("{} at {gateway}{}", client.name, if client.is_writer { " (writing)" } else { "" })
-    });
-    let unknown = list
-        .silent_owners
-        .iter()
-        .map(|(gateway, _)| format!("any clients of {gateway}, which does not answer"));
-    clients.chain(unknown).collect()
+fn clients_in_words(list: &ClientList) -> Vec<String> {
+    list.in_words().map(|(_, words)| words).collect()
 }
 
 #[derive(Serialize)]
