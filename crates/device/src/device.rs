@@ -5,10 +5,10 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use bytes::{Bytes, BytesMut};
-use weir_host::device::{Devices, PAGE_BYTES};
+use weir_host::device::{Devices, PAGE_BYTES, covering};
 use weir_host::{Host, Task};
 
-use crate::dispatch::Dispatcher;
+use crate::dispatch::{DirectRead, Dispatcher};
 use crate::job::Outcome;
 use crate::scheduler::{Op, SLICE_BYTES};
 use crate::stand_in::StandIn;
@@ -65,12 +65,20 @@ impl Device {
 
     /// Reads any range. The device is asked for the sectors that cover it.
     pub async fn read(&self, who: impl Into<Priority>, offset: u64, bytes: usize) -> io::Result<BytesMut> {
-        let (dispatcher, who) = (&self.0.dispatcher, who.into());
-        let (wanted, sector) = (self.range(offset, bytes as u64)?, dispatcher.sector_bytes as u64);
+        let (who, wanted) = (who.into(), self.range(offset, bytes as u64)?);
         if wanted.is_empty() {
             return Ok(BytesMut::new());
         }
-        let sectors = offset - offset % sector..wanted.end.next_multiple_of(sector);
+        match DirectRead::try_issue(&self.0.dispatcher, who.class, offset, bytes) {
+            Some(read) => read.await,
+            // It is boxed so that the futures of all the reads that do not wait stay small.
+            None => Box::pin(self.read_in_turn(who, wanted)).await,
+        }
+    }
+
+    async fn read_in_turn(&self, who: Priority, wanted: Range<u64>) -> io::Result<BytesMut> {
+        let dispatcher = &self.0.dispatcher;
+        let sectors = covering(wanted.start, (wanted.end - wanted.start) as usize, dispatcher.sector_bytes);
         let mut op = Op::Read;
         loop {
             match dispatcher.request(op, who, sectors.clone(), wanted.clone(), Vec::new()).await {

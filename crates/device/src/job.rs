@@ -4,10 +4,10 @@ use std::collections::VecDeque;
 use std::io;
 use std::ops::Range;
 
-use bytes::{Buf, Bytes, BytesMut};
+use bytes::{Bytes, BytesMut};
 use futures::channel::oneshot;
 use smallvec::{SmallVec, smallvec};
-use weir_host::device::aligned_buffer;
+use weir_host::device::{aligned_buffer, trim};
 
 use crate::scheduler::{Merge, Slice};
 
@@ -99,9 +99,7 @@ impl Job {
                 None if self.error.is_some() => Outcome::FailedInCompany,
                 None if wanted.is_empty() => Outcome::Done(BytesMut::new()),
                 None if is_alone => {
-                    all.truncate(within().end);
-                    all.advance(within().start);
-                    Outcome::Done(std::mem::take(&mut all))
+                    Outcome::Done(trim(std::mem::take(&mut all), within().start, within().len()))
                 }
                 None => Outcome::Done(all[within()].into()),
             });

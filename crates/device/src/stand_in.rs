@@ -13,7 +13,7 @@ use std::time::Duration;
 use bytes::{Bytes, BytesMut};
 use rand::Rng;
 use rand::rngs::SmallRng;
-use weir_host::device::{BlockDevice, Completion, Durability};
+use weir_host::device::{BlockDevice, Completion, Durability, covering};
 use weir_host::{Host, Instant};
 
 use crate::StandInModel;
@@ -120,9 +120,16 @@ impl BlockDevice for StandIn {
         self.below.sector_bytes()
     }
 
-    fn read(&self, offset: u64, bytes: usize, into: BytesMut) -> Completion<BytesMut> {
+    fn read(&self, offset: u64, bytes: usize) -> Completion<BytesMut> {
+        let sectors = covering(offset, bytes, self.sector_bytes());
+        let access =
+            Access { offset: Some(sectors.start), bytes: sectors.end - sectors.start, flushes: false };
+        self.serve(access, || self.below.read(offset, bytes))
+    }
+
+    fn read_into(&self, offset: u64, bytes: usize, into: BytesMut) -> Completion<BytesMut> {
         let access = Access { offset: Some(offset), bytes: bytes as u64, flushes: false };
-        self.serve(access, || self.below.read(offset, bytes, into))
+        self.serve(access, || self.below.read_into(offset, bytes, into))
     }
 
     fn write(&self, offset: u64, parts: Vec<Bytes>, durability: Durability) -> Completion<()> {

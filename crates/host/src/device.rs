@@ -5,9 +5,11 @@
 //! each sector of a write that was not durable old, new or garbage.
 
 use std::io;
+use std::ops::Range;
 use std::rc::Rc;
 
-use bytes::{Bytes, BytesMut};
+use bytes::{Buf, Bytes, BytesMut};
+use futures::TryFutureExt;
 use futures::future::LocalBoxFuture;
 
 /// The unit of writes and discards, and the alignment of buffers. No supported device has a larger sector.
@@ -31,10 +33,19 @@ pub trait BlockDevice {
     /// The unit of reads, which is a power of two and at most [`PAGE_BYTES`].
     fn sector_bytes(&self) -> usize;
 
-    /// Reads whole sectors into `into`, which is an empty [`aligned_buffer`] with room for `bytes`.
+    /// Reads any range, into whatever buffer suits the device best.
     ///
     /// What was never written, or was discarded, may read as anything.
-    fn read(&self, offset: u64, bytes: usize, into: BytesMut) -> Completion<BytesMut>;
+    fn read(&self, offset: u64, bytes: usize) -> Completion<BytesMut> {
+        let sectors = covering(offset, bytes, self.sector_bytes());
+        let sector_bytes = (sectors.end - sectors.start) as usize;
+        let reading = self.read_into(sectors.start, sector_bytes, aligned_buffer(sector_bytes));
+        Box::pin(reading.map_ok(move |all| trim(all, (offset - sectors.start) as usize, bytes)))
+    }
+
+    /// Reads whole sectors into `into`, which is an empty [`aligned_buffer`] with room for `bytes`. Several such reads
+    /// can fill parts of one buffer.
+    fn read_into(&self, offset: u64, bytes: usize, into: BytesMut) -> Completion<BytesMut>;
 
     /// Writes the parts one after another. Together they cover whole pages. The device copies them first unless
     /// each part [`is_aligned`].
@@ -61,6 +72,19 @@ pub fn aligned_buffer(bytes: usize) -> BytesMut {
     let padding = buffer.as_ptr().addr().wrapping_neg() % PAGE_BYTES;
     // Splitting the spare capacity does not touch the padding.
     buffer.split_off(padding)
+}
+
+/// The whole units that hold `bytes` at `offset`. The size of a unit is a power of two.
+pub fn covering(offset: u64, bytes: usize, unit_bytes: usize) -> Range<u64> {
+    let mask = unit_bytes as u64 - 1;
+    offset & !mask..(offset + bytes as u64 + mask) & !mask
+}
+
+/// Keeps the `bytes` that follow the first `skipped_bytes`, without a copy.
+pub fn trim(mut buffer: BytesMut, skipped_bytes: usize, bytes: usize) -> BytesMut {
+    buffer.truncate(skipped_bytes + bytes);
+    buffer.advance(skipped_bytes);
+    buffer
 }
 
 /// Whether `part` starts and ends on a page boundary in memory.

@@ -190,8 +190,8 @@ impl BlockDevice for Thinned<Rc<dyn BlockDevice>> {
         self.inner.sector_bytes()
     }
 
-    fn read(&self, offset: u64, bytes: usize, into: BytesMut) -> Completion<BytesMut> {
-        self.inner.read(offset, bytes, into)
+    fn read_into(&self, offset: u64, bytes: usize, into: BytesMut) -> Completion<BytesMut> {
+        self.inner.read_into(offset, bytes, into)
     }
 
     fn write(&self, offset: u64, parts: Vec<Bytes>, _: Durability) -> Completion<()> {

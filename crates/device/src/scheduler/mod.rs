@@ -140,8 +140,39 @@ impl<J: Merge> Scheduler<J> {
         }
     }
 
+    pub fn has_waiting(&self) -> bool {
+        // The first test is enough for a device that serves only direct reads, and touches less memory.
+        !self.transfers.is_empty() && self.queues.iter().any(|queue| !queue.is_empty())
+    }
+
+    /// Whether a read may be issued at once, without being pushed. If so, it is counted as issued.
+    ///
+    /// Reads for a device that seeks are always pushed, so that those which are made together can be merged.
+    pub fn try_issue_direct(&mut self, class: Class, bytes: u64) -> bool {
+        let is_admitted = class == Class::Client
+            && bytes <= SLICE_BYTES
+            && !self.has_waiting()
+            && !self.window.is_seek_bound()
+            && self.window.admits(false);
+        if is_admitted {
+            self.window.issue(bytes);
+            self.head = None;
+        }
+        is_admitted
+    }
+
+    pub fn complete_direct(&mut self, bytes: u64, issued_at: Instant, now: Instant) {
+        let service = self.window.complete(bytes, issued_at, now);
+        if self.has_waiting() {
+            self.shares.charge(Turn::CLIENT, service, |class| !self.queues[class as usize].is_empty());
+        }
+    }
+
     /// The slice to issue now, if any waits and the device has room for it.
     pub fn next(&mut self, now: Instant) -> Option<(Slice, &mut J)> {
+        if !self.has_waiting() {
+            return None;
+        }
         let holder = self.unfinished.map(|id| self.transfers[id].class);
         let mut turn = self.shares.choose(|class| !self.queues[class as usize].is_empty(), holder)?;
         let is_seek_bound = self.window.is_seek_bound();

@@ -33,6 +33,10 @@ pub struct Turn {
     pub is_resumed: bool,
 }
 
+impl Turn {
+    pub const CLIENT: Self = Self { class: Class::Client, is_guaranteed: false, is_resumed: false };
+}
+
 /// Debts are in seconds of the device's time.
 pub struct Shares {
     /// From 0 to 1. The share for emptying the journal rises with it.
@@ -72,7 +76,7 @@ impl Shares {
         let is_overdue = self.owed_by_clients >= self.grace;
         match holder.filter(|_| may_finish || is_overdue).or_else(|| is_overdue.then(most_owed)?) {
             Some(class) => turn(class, true),
-            None => turn(Class::Client, false),
+            None => Some(Turn::CLIENT),
         }
     }
 

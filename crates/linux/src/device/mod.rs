@@ -4,8 +4,8 @@
 //! threads if it does not, so the loop never waits for a disk. A file in memory (tmpfs) has no disk to wait for, and
 //! its small requests are done on the spot.
 
-mod io_threads;
 mod open;
+mod polling_threads;
 mod request;
 mod ring;
 #[cfg(test)]
@@ -20,13 +20,15 @@ use std::sync::Arc;
 use bytes::{Bytes, BytesMut};
 use futures::TryFutureExt;
 use tokio::sync::Semaphore;
-use weir_host::device::{BlockDevice, Completion, Devices, Durability, aligned_buffer, is_aligned};
+use weir_host::device::{
+    BlockDevice, Completion, Devices, Durability, aligned_buffer, covering, is_aligned, trim,
+};
 use weir_host::{Host, MAX_INLINE_BYTES};
 
-use self::io_threads::IoThreads;
 use self::open::{Backing, OpenDevice};
+use self::polling_threads::PollingThreads;
 use self::request::Request;
-use self::ring::Ring;
+use self::ring::{Ring, Submitter};
 use self::write_queue::WriteQueue;
 
 /// How many large reads of files in memory are copied at once. Each takes a thread, and recovery asks for dozens
@@ -47,10 +49,10 @@ pub enum IoEngine {
 /// This machine's devices, for the loop of the calling thread.
 pub fn devices(host: &Host, engine: IoEngine) -> Rc<dyn Devices> {
     let rings = match engine {
-        IoEngine::Uring { io_threads } => Ring::start()
+        IoEngine::Uring { io_threads } => Ring::start(Submitter::Loop)
             .inspect_err(|error| tracing::warn!(%error, "cannot use io_uring; using a pool of threads"))
             .ok()
-            .map(|own| Rc::new(Rings { own, others: IoThreads::new(host, io_threads) })),
+            .map(|own| Rc::new(Rings { own, others: PollingThreads::new(host, io_threads) })),
         IoEngine::ThreadPool => None,
     };
     Rc::new(RealDevices {
@@ -62,7 +64,7 @@ pub fn devices(host: &Host, engine: IoEngine) -> Rc<dyn Devices> {
 
 struct Rings {
     own: Rc<Ring>,
-    others: IoThreads,
+    others: PollingThreads,
 }
 
 struct RealDevices {
@@ -98,8 +100,17 @@ struct RealDevice {
 }
 
 impl RealDevice {
+    fn request_to_read(&self, offset: u64, bytes: usize, into: BytesMut) -> Request {
+        assert!(into.is_empty() && into.capacity() >= bytes, "the buffer has no room for the read");
+        Request::Read { offset, bytes, into, is_file: self.device.backing != Backing::Block }
+    }
+
     /// Starts the request, whether or not the future is ever polled. Only a large read of a file in memory waits.
-    fn start<T: 'static>(&self, request: Request, outcome: fn(Request) -> T) -> Completion<T> {
+    fn start<T: 'static>(
+        &self,
+        request: Request,
+        outcome: impl FnOnce(Request) -> T + 'static,
+    ) -> Completion<T> {
         let device = &self.device;
         let (is_write, is_small) =
             (matches!(request, Request::Write { .. }), request.remaining_bytes() < MAX_INLINE_BYTES);
@@ -117,10 +128,10 @@ impl RealDevice {
                     in_pool(move || request.perform(&device.file)).await.map(outcome)
                 })
             }
-            (Some(rings), Backing::Block | Backing::File) => match rings.others.thread_for(self.nth) {
-                Some(thread) => Box::pin(thread.push(device.clone(), request).map_ok(outcome)),
-                None => Box::pin(rings.own.push(device.clone(), request).map_ok(outcome)),
-            },
+            (Some(rings), Backing::Block | Backing::File) => {
+                let ring = rings.others.ring_for(self.nth).unwrap_or(&rings.own);
+                Box::pin(ring.push(device.clone(), request).map_ok(outcome))
+            }
             _ => {
                 let device = device.clone();
                 Box::pin(in_pool(move || request.perform(&device.file)).map_ok(outcome))
@@ -138,12 +149,20 @@ impl BlockDevice for RealDevice {
         self.device.sector_bytes
     }
 
-    fn read(&self, offset: u64, bytes: usize, into: BytesMut) -> Completion<BytesMut> {
-        assert!(into.is_empty() && into.capacity() >= bytes, "the buffer has no room for the read");
-        self.start(
-            Request::Read { offset, bytes, into, is_file: self.device.backing != Backing::Block },
-            Request::into_buffer,
-        )
+    fn read(&self, offset: u64, bytes: usize) -> Completion<BytesMut> {
+        if self.device.backing == Backing::Memory {
+            return self.read_into(offset, bytes, BytesMut::with_capacity(bytes));
+        }
+        // A disk reads whole physical sectors anyway, and some take far longer over a request for a part of one.
+        let sectors = covering(offset, bytes, self.device.physical_sector_bytes);
+        let (skipped_bytes, sector_bytes) =
+            ((offset - sectors.start) as usize, (sectors.end - sectors.start) as usize);
+        let request = self.request_to_read(sectors.start, sector_bytes, aligned_buffer(sector_bytes));
+        self.start(request, move |request| trim(request.into_buffer(), skipped_bytes, bytes))
+    }
+
+    fn read_into(&self, offset: u64, bytes: usize, into: BytesMut) -> Completion<BytesMut> {
+        self.start(self.request_to_read(offset, bytes, into), Request::into_buffer)
     }
 
     fn write(&self, offset: u64, mut parts: Vec<Bytes>, durability: Durability) -> Completion<()> {

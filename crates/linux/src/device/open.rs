@@ -35,6 +35,8 @@ pub struct OpenDevice {
     pub backing: Backing,
     pub size_bytes: u64,
     pub sector_bytes: usize,
+    /// What the disk reads at once, which is a power of two from a sector to a page.
+    pub physical_sector_bytes: usize,
 }
 
 pub fn open(path: &Path, file_bytes: Option<u64>) -> io::Result<OpenDevice> {
@@ -55,7 +57,23 @@ pub fn open(path: &Path, file_bytes: Option<u64>) -> io::Result<OpenDevice> {
     if !sector_bytes.is_power_of_two() || sector_bytes > PAGE_BYTES {
         return Err(io::Error::other(format!("its sectors of {sector_bytes} bytes are not supported")));
     }
-    Ok(OpenDevice { file, backing, size_bytes: size_bytes - size_bytes % PAGE_BYTES as u64, sector_bytes })
+    let physical_sector_bytes = physical_sector_bytes(&file, backing)
+        .filter(|bytes| bytes.is_power_of_two())
+        .map_or(sector_bytes, |bytes| bytes.clamp(sector_bytes, PAGE_BYTES));
+    let size_bytes = size_bytes - size_bytes % PAGE_BYTES as u64;
+    Ok(OpenDevice { file, backing, size_bytes, sector_bytes, physical_sector_bytes })
+}
+
+/// For a file, it is that of the disk below its file system, if there is just one.
+fn physical_sector_bytes(file: &File, backing: Backing) -> Option<usize> {
+    if backing == Backing::Block {
+        return rustix::fs::ioctl_blkpbszget(file).ok().map(|bytes| bytes as usize);
+    }
+    let below = file.metadata().ok()?.dev();
+    let disk = format!("/sys/dev/block/{}:{}", rustix::fs::major(below), rustix::fs::minor(below));
+    // A partition has no queue, but the disk that it is a part of does.
+    let reported = |queue| fs::read_to_string(format!("{disk}/{queue}/physical_block_size")).ok();
+    reported("queue").or_else(|| reported("../queue"))?.trim().parse().ok()
 }
 
 /// `O_EXCL` refuses a device that is mounted, or that another node, LVM or RAID has claimed.

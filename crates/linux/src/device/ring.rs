@@ -13,7 +13,7 @@ use std::task::{Poll, Waker};
 
 use futures::channel::oneshot;
 use io_uring::types::{Fd, FsyncFlags};
-use io_uring::{EnterFlags, IoUring, Probe, opcode};
+use io_uring::{EnterFlags, IoUring, Probe, SubmissionQueue, opcode};
 use rustix::event::{EventfdFlags, eventfd};
 use slab::Slab;
 
@@ -25,8 +25,18 @@ use crate::event_loop::EventLoop;
 const SUBMISSION_ENTRIES: u32 = 128;
 /// The kernel keeps any completions beyond this many until there is room.
 const COMPLETION_ENTRIES: u32 = 512;
+/// A polling thread sleeps once it has had nothing to do for this long, which is the least that can be asked for.
+const POLLING_IDLE_MILLIS: u32 = 1;
+
+/// Who hands a ring's requests to the disks.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Submitter {
+    Loop,
+    PollingThread,
+}
 
 pub struct Ring {
+    submitter: Submitter,
     uring: RefCell<IoUring>,
     operations: RefCell<Slab<Operation>>,
     /// The keys of the operations whose next call is not in the ring yet.
@@ -43,13 +53,18 @@ struct Operation {
 }
 
 impl Ring {
-    pub fn start() -> io::Result<Rc<Self>> {
-        let uring = new_uring()?;
+    pub fn start(submitter: Submitter) -> io::Result<Rc<Self>> {
+        let uring = new_uring(submitter)?;
         let completed = eventfd(0, EventfdFlags::NONBLOCK | EventfdFlags::CLOEXEC)?;
         uring.submitter().register_eventfd(completed.as_raw_fd())?;
         let (uring, operations) = (RefCell::new(uring), RefCell::default());
-        let ring =
-            Rc::new(Self { uring, operations, unsubmitted: RefCell::default(), driver: Cell::new(None) });
+        let ring = Rc::new(Self {
+            submitter,
+            uring,
+            operations,
+            unsubmitted: RefCell::default(),
+            driver: Cell::new(None),
+        });
 
         let events = EventLoop::current()?;
         let (completed, driven) = (events.poller.watch(completed.into())?, ring.clone());
@@ -91,16 +106,10 @@ impl Ring {
             unsafe { submissions.push(&entry) }.expect("there is room for this many");
         }
         submissions.sync();
-        if !submissions.is_empty() || submissions.taskrun() || submissions.cq_overflow() {
+        if let Some(flags) = self.reason_to_enter(&submissions) {
             // SAFETY: the call passes no memory. If it fails, as for lack of memory, the entries stay for the next.
-            let _ = unsafe {
-                submitter.enter::<libc::sigset_t>(
-                    submissions.len() as u32,
-                    0,
-                    EnterFlags::GETEVENTS.bits(),
-                    None,
-                )
-            };
+            let _ =
+                unsafe { submitter.enter::<libc::sigset_t>(submissions.len() as u32, 0, flags.bits(), None) };
             submissions.sync();
         }
 
@@ -117,10 +126,19 @@ impl Ring {
                 }
             }
         }
-        !unsubmitted.is_empty()
-            || !submissions.is_empty()
-            || submissions.taskrun()
-            || submissions.cq_overflow()
+        !unsubmitted.is_empty() || self.reason_to_enter(&submissions).is_some()
+    }
+
+    /// The flags for a system call, if the ring needs one.
+    fn reason_to_enter(&self, submissions: &SubmissionQueue<'_>) -> Option<EnterFlags> {
+        let has_completions = submissions.taskrun() || submissions.cq_overflow();
+        match self.submitter {
+            Submitter::Loop => (has_completions || !submissions.is_empty()).then_some(EnterFlags::GETEVENTS),
+            Submitter::PollingThread if !submissions.is_empty() && submissions.need_wakeup() => {
+                Some(EnterFlags::SQ_WAKEUP)
+            }
+            Submitter::PollingThread => has_completions.then_some(EnterFlags::GETEVENTS),
+        }
     }
 }
 
@@ -158,17 +176,24 @@ impl Operation {
     }
 }
 
-fn new_uring() -> io::Result<IoUring> {
+fn new_uring(submitter: Submitter) -> io::Result<IoUring> {
     let mut plain = IoUring::builder();
     plain.setup_cqsize(COMPLETION_ENTRIES);
-    // Since Linux 6.1, completions can wait until the loop asks for them, so that they do not interrupt it.
-    let mut deferring = plain.clone();
-    deferring.setup_single_issuer().setup_defer_taskrun().setup_taskrun_flag();
-    let uring = deferring.build(SUBMISSION_ENTRIES).or_else(|_| plain.build(SUBMISSION_ENTRIES))?;
+    let uring = match submitter {
+        Submitter::PollingThread => plain.setup_sqpoll(POLLING_IDLE_MILLIS).build(SUBMISSION_ENTRIES)?,
+        Submitter::Loop => {
+            // Since Linux 6.1, completions can wait until the loop asks for them, so that they do not interrupt it.
+            let mut deferring = plain.clone();
+            deferring.setup_single_issuer().setup_defer_taskrun().setup_taskrun_flag();
+            deferring.build(SUBMISSION_ENTRIES).or_else(|_| plain.build(SUBMISSION_ENTRIES))?
+        }
+    };
+    // Before Linux 5.11, a polling thread could use only files that had been registered with it.
+    let can_use_files = submitter == Submitter::Loop || uring.params().is_feature_sqpoll_nonfixed();
 
     let mut probe = Probe::new();
     uring.submitter().register_probe(&mut probe)?;
-    if !probe.is_supported(opcode::Read::CODE) || !uring.params().is_feature_nodrop() {
+    if !probe.is_supported(opcode::Read::CODE) || !uring.params().is_feature_nodrop() || !can_use_files {
         return Err(io::Error::other("this kernel's io_uring is too old"));
     }
     Ok(uring)

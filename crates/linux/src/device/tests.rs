@@ -30,7 +30,7 @@ fn page(byte: u8) -> Bytes {
 }
 
 async fn read(device: &dyn BlockDevice, offset: u64, bytes: usize) -> io::Result<BytesMut> {
-    device.read(offset, bytes, aligned_buffer(bytes)).await
+    device.read_into(offset, bytes, aligned_buffer(bytes)).await
 }
 
 #[test]
@@ -44,6 +44,7 @@ fn parts_land_in_order_whatever_their_number_and_alignment() {
             device.write(8192, parts, durability).await.unwrap();
             device.sync().await.unwrap();
             assert_eq!(read(&*device, 8192, whole.len()).await.unwrap(), whole);
+            assert_eq!(device.read(8192 + 4000, 4112).await.unwrap(), whole[4000..][..4112]);
         }
     });
 }
@@ -56,7 +57,7 @@ fn more_requests_than_the_ring_holds_all_complete_even_if_their_futures_are_drop
         let writes =
             offsets().map(|(byte, offset)| device.write(offset, vec![page(byte)], Durability::AtNextSync));
         try_join_all(writes).await.unwrap();
-        offsets().for_each(|(_, offset)| drop(device.read(offset, PAGE_BYTES, aligned_buffer(PAGE_BYTES))));
+        offsets().for_each(|(_, offset)| drop(device.read(offset, PAGE_BYTES)));
         let pages =
             try_join_all(offsets().map(|(_, offset)| read(&*device, offset, PAGE_BYTES))).await.unwrap();
         assert!(offsets().zip(pages).all(|((byte, _), found)| found == page(byte)));
@@ -66,18 +67,17 @@ fn more_requests_than_the_ring_holds_all_complete_even_if_their_futures_are_drop
 #[test]
 fn requests_that_are_handed_to_another_thread_get_their_own_bytes() {
     let scratch = tempfile::tempdir().unwrap();
-    let test = async |host: Host| {
+    let test = async |_| {
         let device = Arc::new(open::open(&scratch.path().join("disk"), Some(SIZE)).unwrap());
-        let threads = IoThreads::new(&host, 1);
+        let ring = Ring::start(Submitter::PollingThread).unwrap();
         let round_trips = (0..1000).map(async |number| {
-            let (thread, offset) = (threads.started(0).unwrap(), number * PAGE_BYTES as u64);
+            let offset = number * PAGE_BYTES as u64;
             let parts = [page(number as u8)].into();
-            thread
-                .push(device.clone(), Request::Write { offset, parts, durability: Durability::AtNextSync })
+            ring.push(device.clone(), Request::Write { offset, parts, durability: Durability::AtNextSync })
                 .await?;
             let read =
                 Request::Read { offset, bytes: PAGE_BYTES, into: aligned_buffer(PAGE_BYTES), is_file: true };
-            assert_eq!(thread.push(device.clone(), read).await?.into_buffer(), page(number as u8));
+            assert_eq!(ring.push(device.clone(), read).await?.into_buffer(), page(number as u8));
             io::Result::Ok(())
         });
         try_join_all(round_trips).await.unwrap();

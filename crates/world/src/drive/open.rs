@@ -105,7 +105,7 @@ impl BlockDevice for Handle {
         SECTOR_BYTES
     }
 
-    fn read(&self, offset: u64, bytes: usize, mut into: BytesMut) -> Completion<BytesMut> {
+    fn read_into(&self, offset: u64, bytes: usize, mut into: BytesMut) -> Completion<BytesMut> {
         self.assert_fits(offset, bytes as u64, SECTOR_BYTES);
         assert!(into.is_empty() && into.capacity() >= bytes, "the buffer has no room for the read");
         assert!(into.as_ptr().addr().is_multiple_of(SECTOR_BYTES), "the buffer is not aligned");

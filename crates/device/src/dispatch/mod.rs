@@ -4,22 +4,26 @@
 //! its own window: clients' reads then never wait here for a slow sync, and background work holds only a small part
 //! of the device's own queue.
 
+mod direct_read;
+
 use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
 use std::io;
 use std::ops::Range;
 use std::rc::Rc;
-use std::task::Poll;
+use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use futures::future::Either;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryFutureExt};
+use slab::Slab;
 use weir_host::device::{BlockDevice, Durability};
 use weir_host::{Host, Instant, Signal};
 use weir_wire::node::Class;
 
+pub use self::direct_read::DirectRead;
 use crate::health::Health;
 use crate::job::{Job, Outcome};
 use crate::scheduler::{Limits, Op, Priority, Scheduler, Slice};
@@ -55,6 +59,10 @@ pub struct Dispatcher {
     pub health: Health,
     pub stats: Cell<DeviceStats>,
     pub in_flight: Cell<usize>,
+    /// The time up to which the statistics count the device's busy time, while anything is in flight.
+    busy_since: Cell<Instant>,
+    /// The tasks that wait for a [`DirectRead`], which must hear of it if the device fails.
+    direct_readers: RefCell<Slab<Waker>>,
     tier: Tier,
     /// Absent once the device has been closed.
     target: RefCell<Option<Rc<dyn BlockDevice>>>,
@@ -72,6 +80,8 @@ impl Dispatcher {
             health: Health::default(),
             stats: Cell::default(),
             in_flight: Cell::new(0),
+            busy_since: Cell::default(),
+            direct_readers: RefCell::default(),
             tier,
             target: RefCell::new(Some(target)),
             schedulers: RefCell::new(schedulers_for(tier)),
@@ -91,17 +101,21 @@ impl Dispatcher {
         if let Err(error) = self.health.check() {
             return Outcome::Failed(error);
         }
-        let lane = match (self.tier, op, priority.class) {
+        let lane = self.lane_for(op, priority.class);
+        let (job, outcome) = Job::new(wanted, data);
+        self.schedulers.borrow_mut()[lane].push(op, priority, range, job, self.host.now());
+        self.pushed.raise();
+        outcome.await.unwrap_or_else(|_| Outcome::Failed(self.health.error()))
+    }
+
+    fn lane_for(&self, op: Op, class: Class) -> usize {
+        match (self.tier, op, class) {
             (Tier::Slow, ..) => 0,
             (_, Op::Read | Op::LoneRead, Class::Client) => CLIENT_READS,
             // All syncs go to one scheduler, which lets them share.
             (_, Op::Sync, _) | (.., Class::Client) => CLIENT_WRITES,
             _ => BACKGROUND,
-        };
-        let (job, outcome) = Job::new(wanted, data);
-        self.schedulers.borrow_mut()[lane].push(op, priority, range, job, self.host.now());
-        self.pushed.raise();
-        outcome.await.unwrap_or_else(|_| Outcome::Failed(self.health.error()))
+        }
     }
 
     pub fn set_journal_fill(&self, fill: f32) {
@@ -112,6 +126,7 @@ impl Dispatcher {
     pub fn fail(&self, reason: &str) {
         self.health.fail(reason);
         self.schedulers.take();
+        self.direct_readers.borrow().iter().for_each(|(_, reader)| reader.wake_by_ref());
     }
 
     pub fn close(&self) {
@@ -135,14 +150,10 @@ impl Dispatcher {
     /// It is woken by a new request, but runs after the tasks that were ready, so requests that are made together
     /// are all in the queue before the first is issued.
     pub async fn run(self: Rc<Self>) {
-        let (mut in_flight, mut last_turn) = (FuturesUnordered::new(), self.host.now());
+        let mut in_flight = FuturesUnordered::new();
         poll_fn(|cx| {
             self.pushed.register(cx);
             let now = self.host.now();
-            if !in_flight.is_empty() {
-                self.stats.update(|stats| DeviceStats { busy: stats.busy + (now - last_turn), ..stats });
-            }
-            last_turn = now;
             let mut cost = 0;
             loop {
                 while let Poll::Ready(Some((lane, slice, result))) = in_flight.poll_next_unpin(cx) {
@@ -177,21 +188,23 @@ impl Dispatcher {
         let (offset, bytes) = (slice.range.start, slice.range.end - slice.range.start);
         let no_data = |completion| Either::Right(TryFutureExt::map_ok(completion, |()| BytesMut::new()));
         let completion = match slice.op {
+            Op::Read | Op::LoneRead if slice.range == slice.whole => {
+                Either::Left(target.read(offset, bytes as usize))
+            }
             Op::Read | Op::LoneRead => {
-                Either::Left(target.read(offset, bytes as usize, job.room_for(&slice)))
+                Either::Left(target.read_into(offset, bytes as usize, job.room_for(&slice)))
             }
             Op::Write => no_data(target.write(offset, job.data_for(&slice), Durability::AtNextSync)),
             Op::DurableWrite => no_data(target.write(offset, job.data_for(&slice), Durability::OnCompletion)),
             Op::Sync => no_data(target.sync()),
             Op::Discard => no_data(target.discard(offset, bytes)),
         };
-        self.in_flight.update(|count| count + 1);
+        self.count_issue(now);
         Some((slice.transferred_bytes(), completion.map(move |result| (lane, slice, result))))
     }
 
     fn complete(&self, lane: usize, slice: &Slice, result: io::Result<BytesMut>, now: Instant) {
-        self.in_flight.update(|count| count - 1);
-        self.count(slice, &result);
+        self.count_completion(slice.op, slice.transferred_bytes(), &result, now);
         if let (Err(error), Op::Write | Op::DurableWrite | Op::Sync) = (&result, slice.op) {
             self.fail(&format!("a write failed: {error}"));
         }
@@ -205,13 +218,21 @@ impl Dispatcher {
         }
     }
 
-    fn count(&self, slice: &Slice, result: &io::Result<BytesMut>) {
+    fn count_issue(&self, now: Instant) {
+        if self.in_flight.replace(self.in_flight.get() + 1) == 0 {
+            self.busy_since.set(now);
+        }
+    }
+
+    fn count_completion(&self, op: Op, bytes: u64, result: &io::Result<BytesMut>, now: Instant) {
+        self.in_flight.update(|count| count - 1);
         let (mut stats, errors) = (self.stats.get(), &self.health.errors);
+        stats.busy += now - self.busy_since.replace(now);
         stats.requests += 1;
-        match (slice.op, result) {
+        match (op, result) {
             (Op::Discard, _) => {}
-            (Op::Read | Op::LoneRead, Ok(_)) => stats.read_bytes += slice.transferred_bytes(),
-            (_, Ok(_)) => stats.written_bytes += slice.transferred_bytes(),
+            (Op::Read | Op::LoneRead, Ok(_)) => stats.read_bytes += bytes,
+            (_, Ok(_)) => stats.written_bytes += bytes,
             (Op::Read | Op::LoneRead, Err(_)) => {
                 errors.update(|errors| ErrorCounts { read: errors.read + 1, ..errors });
                 self.health.changed.raise();

@@ -1,20 +1,17 @@
-//! Threads that submit and complete requests for a loop that is short of processor time.
+//! Threads of the kernel that submit and complete requests for a loop that is short of processor time.
 //!
-//! Most of what a small direct read costs is spent in the kernel, on the thread that submits it. Handing that to another
-//! thread costs two wake-ups, which a loop with time to spare should not pay. So the threads start only when the loop
-//! is nearly full, and are left alone again once it could do their work itself.
+//! Much of what a small direct read costs is spent in the kernel, on the thread that submits it. A ring with `SQPOLL`
+//! has a thread of its own for that, which takes requests from shared memory, so handing one over costs the loop
+//! nothing. But the thread spins while it is in use. So these rings are used only when the loop is nearly full, and are
+//! left alone again once it could do their work itself. Their threads then sleep.
 
 use std::cell::{Cell, OnceCell};
-use std::io;
 use std::rc::Rc;
-use std::sync::Arc;
 use std::time::Duration;
 
-use weir_host::{Host, Instant, Remote};
+use weir_host::{Host, Instant};
 
-use super::open::OpenDevice;
-use super::request::Request;
-use super::ring::Ring;
+use super::ring::{Ring, Submitter};
 
 /// Between decisions.
 const WINDOW: Duration = Duration::from_millis(20);
@@ -24,13 +21,10 @@ const TAKE_BACK_BELOW: f32 = 0.45;
 /// With fewer requests in a window, it is not they that keep the loop busy.
 const LEAST_REQUESTS: u32 = 200;
 
-/// Each thread has a ring of its own, or uses the pool if it was refused one.
-type RemoteRing = Remote<Option<Rc<Ring>>>;
-
-pub struct IoThreads {
+pub struct PollingThreads {
     host: Host,
-    /// A thread that could not be started is not tried again.
-    threads: Vec<OnceCell<Option<RemoteRing>>>,
+    /// A ring that the kernel has refused is not tried again.
+    rings: Vec<OnceCell<Option<Rc<Ring>>>>,
     load: Cell<Load>,
 }
 
@@ -60,42 +54,21 @@ impl Load {
     }
 }
 
-impl IoThreads {
+impl PollingThreads {
     pub fn new(host: &Host, most: usize) -> Self {
         Self {
             host: host.clone(),
-            threads: (0..most).map(|_| OnceCell::new()).collect(),
+            rings: (0..most).map(|_| OnceCell::new()).collect(),
             load: Cell::default(),
         }
     }
 
-    /// The thread for the next request to the `nth` device, unless the loop should submit it itself.
-    pub fn thread_for(&self, nth: usize) -> Option<IoThread<'_>> {
+    /// The ring for the next request to the `nth` device, unless the loop should submit it itself.
+    pub fn ring_for(&self, nth: usize) -> Option<&Rc<Ring>> {
+        let ring = &self.rings[nth.checked_rem(self.rings.len())?];
         self.load.update(|load| load.after(self.host.now(), || self.host.busy_time()));
-        self.load.get().is_handing_over.then(|| self.started(nth))?
-    }
-
-    pub fn started(&self, nth: usize) -> Option<IoThread<'_>> {
-        let start = || self.host.start_thread("io", |_| Rc::new(Ring::start().ok())).ok();
-        self.threads[nth.checked_rem(self.threads.len())?].get_or_init(start).as_ref().map(IoThread)
-    }
-}
-
-pub struct IoThread<'a>(&'a RemoteRing);
-
-impl IoThread<'_> {
-    pub fn push(
-        &self,
-        device: Arc<OpenDevice>,
-        request: Request,
-    ) -> impl Future<Output = io::Result<Request>> + use<> {
-        let outcome = self.0.call(|ring| async move {
-            match &*ring {
-                Some(ring) => ring.push(device, request).await,
-                None => super::in_pool(move || request.perform(&device.file)).await,
-            }
-        });
-        async { outcome.await.map_err(io::Error::other)? }
+        let start = || Ring::start(Submitter::PollingThread).ok();
+        self.load.get().is_handing_over.then(|| ring.get_or_init(start).as_ref())?
     }
 }
 
