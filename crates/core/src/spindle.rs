@@ -1,7 +1,7 @@
 //! Where things lie on a spindle. Nodes lay their disks out by this, and plans take it off a node's capacity.
 //!
 //! ```text
-//! | label | table area 0 | table area 1 | pages of pieces ... |
+//! | label | spare page | table area 0 | table area 1 | pages of pieces ... |
 //! ```
 
 use crate::size::{KIB, usable_bytes};
@@ -31,6 +31,7 @@ pub struct SpindleGeometry {
 
 impl SpindleGeometry {
     pub const MIN_BYTES: u64 = 128 * KIB;
+    pub const SPARE_OFFSET: u64 = LABEL_PAGES * PAGE;
 
     /// Returns None if the device is too small.
     pub fn of(size_bytes: u64) -> Option<Self> {
@@ -41,13 +42,13 @@ impl SpindleGeometry {
         let table_pages = (max_spans * TABLE_BYTES_PER_SPAN).div_ceil(PAGE) + membership_pages;
         (size_bytes >= Self::MIN_BYTES).then(|| Self {
             table_bytes: table_pages * PAGE,
-            data_pages: pages - LABEL_PAGES - 2 * table_pages,
+            data_pages: pages - LABEL_PAGES - 1 - 2 * table_pages,
             max_spans,
         })
     }
 
     pub fn table_offset(&self, area: usize) -> u64 {
-        LABEL_PAGES * PAGE + area as u64 * self.table_bytes
+        Self::SPARE_OFFSET + PAGE + area as u64 * self.table_bytes
     }
 
     pub fn page_offset(&self, page: u64) -> u64 {

@@ -75,6 +75,15 @@ impl Backlog {
         self.slots
     }
 
+    /// How many slots cannot be destaged, because their spindles are out of service.
+    pub fn stranded_slots(&self, space: &Space) -> u32 {
+        if space.has_only_writable_spindles() {
+            return 0;
+        }
+        let stranded = self.tails.values().filter(|tail| space.access(tail.spindle) < Access::Draining);
+        stranded.map(|tail| tail.addresses.len() as u32).sum()
+    }
+
     /// Which of a piece's slots are in the journal, if any.
     pub fn range_of(&self, piece: PieceId) -> Option<Range<u32>> {
         self.tails.get(&piece).map(|tail| tail.first..tail.first + tail.addresses.len() as u32)

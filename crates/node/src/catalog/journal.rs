@@ -13,6 +13,8 @@ use crate::format::{Address, DeviceId, SegmentContents};
 
 /// Above this fill, destaging is falling behind.
 const CROWDED_FILL: f32 = 0.92;
+/// With more of the journal taken by slots that cannot be destaged, an append might wait for room for ever.
+const MAX_STRANDED_PERCENT: u64 = 75;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct JournalSlot {
@@ -28,6 +30,15 @@ impl Catalog {
 
     pub fn journal_is_overfull(&self) -> bool {
         self.segments.as_ref().is_some_and(Segments::is_overfull)
+    }
+
+    /// Whether slots for spindles that are out of service leave too little room for appends. That ends when such a
+    /// spindle works again or is given up, or when its pieces have been rebuilt elsewhere and are deleted.
+    pub fn journal_is_blocked(&self) -> bool {
+        let stranded = u64::from(self.backlog.stranded_slots(&self.space));
+        let is_blocked =
+            |it: &Segments| stranded * 100 > u64::from(it.nominal_slots()) * MAX_STRANDED_PERCENT;
+        self.segments.as_ref().is_some_and(is_blocked)
     }
 
     pub fn journal_room(&self) -> JournalRoom {

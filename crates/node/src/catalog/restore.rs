@@ -106,14 +106,6 @@ impl Restore {
         self.tails.iter().filter_map(copy).collect()
     }
 
-    /// The slots whose last page may have been written again while the journal had no copy of them.
-    pub fn rewritten_without_copy(&self) -> impl Iterator<Item = (PieceId, Range<u32>)> {
-        self.tails.iter().filter_map(|(&piece, (index, addresses))| {
-            let has_copy = addresses.first().is_some_and(|&address| address != Address::LOST);
-            (self.catalog.pieces[&piece].rewriting && !has_copy).then_some((piece, *index..index + 1))
-        })
-    }
-
     pub fn reject(&mut self, slot: JournalSlot) {
         if let Some((first, addresses)) = self.tails.get_mut(&slot.piece) {
             addresses[(slot.index - *first) as usize] = Address::LOST;
@@ -236,7 +228,7 @@ impl Catalog {
         let (mut first_gap, mut end) = (None, piece.destaged);
         for (index, address) in (first..).zip(found) {
             match address {
-                // The rewrite had not begun, or it went without a copy. The slot is read back after the start.
+                // The rewrite had not begun, or the spindle's spare page protected it.
                 Address::LOST if index < piece.destaged => continue,
                 Address::LOST if piece.state != State::Sealed => break,
                 Address::LOST => first_gap = first_gap.or(Some(index)),

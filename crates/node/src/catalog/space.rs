@@ -76,6 +76,10 @@ impl Space {
         self.0.values().filter(|spindle| spindle.access >= Access::Draining).count()
     }
 
+    pub fn has_only_writable_spindles(&self) -> bool {
+        self.writable_spindles() == self.0.len()
+    }
+
     pub fn used_pages(&self, id: DeviceId) -> u64 {
         self.0.get(&id).map_or(0, |spindle| spindle.data_pages - spindle.free.total())
     }

@@ -1,7 +1,7 @@
 //! Where things lie on a device. Every offset follows from the size in its label.
 //!
 //! ```text
-//! spindle   | label | table area 0 | table area 1 | pages of pieces ...                  |
+//! spindle   | label | spare page | table area 0 | table area 1 | pages of pieces ...     |
 //! flash     | label | journal segment | journal segment | ... | cache ...                |
 //! ```
 

@@ -6,7 +6,7 @@ use weir_core::{DiskId, checksum};
 use weir_device::{PAGE_BYTES, Tier};
 
 const MAGIC: &[u8; 8] = b"WEIRNODE";
-const FORMAT: u32 = 4;
+const FORMAT: u32 = 5;
 /// Every format has kept the magic, the format's number and the checksum at the same places in this many bytes.
 const COPY_BYTES: usize = 512;
 /// Two pages of copies, so that the label survives the loss of a sector of any size.

@@ -6,6 +6,7 @@ mod journal;
 mod label;
 mod record;
 mod salt;
+mod spare;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -16,4 +17,5 @@ pub use journal::{Address, JournalHeader, LoggedChange, PlacedRun, Run, SegmentC
 pub use label::{DeviceId, LABEL_BYTES, Label, LabelError};
 pub use record::{Change, Member, Membership, Record, SavedStamps, Span, Spans};
 pub use salt::Salt;
+pub use spare::SavedPage;
 pub use table::{Table, TableArea, TableBatch};

@@ -43,7 +43,7 @@ fn a_label_has_these_bytes_and_survives_the_loss_of_a_page() {
     let label = Label { node: DiskId(1), device: DeviceId(2), tier: Tier::Flash, size_bytes: 3 };
     let mut bytes = label.encode().to_vec();
     let fields =
-        [b"WEIRNODE".as_slice(), &4u32.to_le_bytes(), &[1u64, 2, 3, 1].map(u64::to_le_bytes).concat()];
+        [b"WEIRNODE".as_slice(), &5u32.to_le_bytes(), &[1u64, 2, 3, 1].map(u64::to_le_bytes).concat()];
     assert_eq!(bytes[..44], fields.concat());
     assert_eq!(bytes[508..512], checksum(&bytes[..508]).to_le_bytes());
     bytes[..PAGE_BYTES + 1].fill(0xee);
@@ -119,6 +119,17 @@ fn a_salted_slot_passes_only_as_that_slot_of_that_piece_on_that_node() {
     );
     let mask = |at: usize| bytes[at] ^ plain[at];
     assert_eq!(u32::from_le_bytes([4108, 4109, 4110, 4111].map(mask)), 0xe314_28f3);
+}
+
+#[test]
+fn a_spare_page_has_these_bytes_and_no_other_device_accepts_it() {
+    let saved = SavedPage { page: 7, start: vec![9; 32].into() };
+    let bytes: [u8; PAGE_BYTES] = saved.encode(DeviceId(1))[..].try_into().unwrap();
+    assert_eq!((bytes[31], bytes[32]), (9, 0));
+    assert_eq!(bytes[4080..4092], [7, 0, 0, 0, 0, 0, 0, 0, 32, 0, 0, 0]);
+    assert_eq!(bytes[4092..], (checksum(&bytes[..4092]) ^ 1).to_le_bytes());
+    assert_eq!([1, 2].map(|id| SavedPage::decode(&bytes, DeviceId(id))), [Some(saved), None]);
+    assert_eq!(SavedPage::decode(&[0; PAGE_BYTES], DeviceId(1)), None);
 }
 
 #[test]

@@ -155,10 +155,16 @@ impl Store {
         self.journal().is_some_and(|journal| journal.permit().is_ok())
     }
 
+    /// Whether the appends that are waiting might wait for ever.
+    fn is_journal_stopped(&self) -> bool {
+        !self.journal_is_writable()
+            || self.commits.has_appends() && self.catalog.borrow().journal_is_blocked()
+    }
+
     /// To be called when the journal's device may have failed or come back.
     pub(super) fn journal_changed(&self) {
         // A commit that is under way does this itself when it ends.
-        if !self.journal_is_writable() && self.commits.lock.try_lock().is_ok() {
+        if self.is_journal_stopped() && self.commits.lock.try_lock().is_ok() {
             self.refuse_staged();
         }
         self.commits.work.raise();
@@ -197,7 +203,7 @@ impl Store {
             if self.commit_to_journal().await || self.commit_to_tables().await {
                 commits.last_durable_count.set(commits.begun_count.get());
             }
-            if !self.journal_is_writable() {
+            if self.is_journal_stopped() {
                 self.refuse_staged();
             }
             self.tend_journal();

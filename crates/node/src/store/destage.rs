@@ -5,7 +5,7 @@
 //!
 //! A destage that goes on where an earlier one ended has to write the page between them again, and a power loss could
 //! tear it. That page holds the end of one earlier slot, so a copy of that slot is committed to the journal first.
-//! Only a journal that has been overfull since the start goes without, because nothing else can make room in it.
+//! A journal that has been overfull since the start may have no room for it, and the spindle's spare page is used instead.
 
 use std::io;
 use std::ops::Range;
@@ -20,12 +20,12 @@ use weir_core::PieceId;
 use weir_core::slot;
 use weir_wire::node::{Class, NodeError};
 
-use super::Store;
 use super::commit::RewriteCopy;
 use super::disk::{Disk, WritePermit};
 use super::pages::{LastPage, PageWrite};
 use super::read::Fetched;
 use super::writing::Writing;
+use super::{Store, spare};
 use crate::catalog::{Piece, shares_page};
 
 /// A round's slots stay in the journal until its sync ends, so it is kept short. But a sync costs a seek.
@@ -38,9 +38,6 @@ const ALIGNED_SLOTS: u32 = 256;
 const UNSYNCED_ROUNDS: usize = 3;
 /// Any other piece's last slot is read back from its spindle.
 const MAX_KEPT_SLOTS: usize = 1024;
-/// Compaction gets this long after a start to make room in an overfull journal, before pages are rewritten without a copy.
-const WAIT_FOR_COMPACTION: Duration = Duration::from_secs(1);
-const PAUSE_WITHOUT_ROOM: Duration = Duration::from_millis(20);
 
 /// One piece's part of a round.
 struct Step {
@@ -126,14 +123,19 @@ impl Store {
         step: &Step,
     ) -> Result<Vec<Fetched>, NodeError> {
         let (slot_before, fetched) = join(self.secure_slot_before(step), self.gather(step)).await;
-        let (slot_before, fetched) = (slot_before?, fetched?);
+        let ((slot_before, needs_spare_page), fetched) = (slot_before?, fetched?);
         let write = {
             let catalog = self.catalog.borrow();
             let piece = catalog.piece(step.piece).filter(|piece| step.slots.end <= piece.length);
             PageWrite::new(step.piece, piece.ok_or(NodeError::Closed)?, step.slots.clone(), LastPage::Pad)
         };
         let runs = fetched.iter().map(|run| run.slots.clone()).collect();
-        let written = self.write_pages((disk, permit), write, slot_before, runs, Class::Destage).await;
+        let saved = needs_spare_page.then(|| write.first_page(self.salt(), &slot_before));
+        let writing = self.write_pages((disk, permit), write, slot_before, runs, Class::Destage);
+        let written = match saved {
+            Some(saved) => spare::rewrite_page((disk, permit), saved, writing).await,
+            None => writing.await,
+        };
         written.map(|()| fetched).map_err(|_| NodeError::DiskFailed)
     }
 
@@ -165,10 +167,11 @@ impl Store {
         sources
     }
 
-    /// Returns the slot that shares a page with the step's first, once the journal has a copy of it.
-    async fn secure_slot_before(&self, step: &Step) -> Result<Bytes, NodeError> {
+    /// Returns the slot that shares a page with the step's first, once the journal has a copy of it. Also returns
+    /// whether the journal cannot take one, so that the spare page is needed.
+    async fn secure_slot_before(&self, step: &Step) -> Result<(Bytes, bool), NodeError> {
         if !shares_page(step.slots.start) {
-            return Ok(Bytes::new());
+            return Ok((Bytes::new(), false));
         }
         let (piece, index) = (step.piece, step.slots.start - 1);
         let kept = self.last_destaged_slots.borrow().get(&piece).cloned().filter(|(kept, _)| *kept == index);
@@ -185,25 +188,12 @@ impl Store {
             let (done, copied) = oneshot::channel();
             self.commits.stage_rewrite_copy(RewriteCopy { piece, index, slot: slot.clone(), done });
             if copied.await.is_err() {
-                self.allow_rewrite_without_copy(piece, index).await?;
+                // Any other journal has room again soon, which costs less than the spare page does.
+                let is_overfull = self.catalog.borrow().journal_is_overfull();
+                return if is_overfull { Ok((slot, true)) } else { Err(NodeError::Busy) };
             }
         }
-        Ok(slot)
-    }
-
-    /// A copy needs room in the journal, and an overfull journal may get room only from destaging. The record is then
-    /// committed alone, so that the next start reads the slot back and reports it as damaged if its page was torn.
-    async fn allow_rewrite_without_copy(&self, piece: PieceId, index: u32) -> Result<(), NodeError> {
-        if !self.catalog.borrow().journal_is_overfull() || !self.journal_is_writable() {
-            return Err(NodeError::Busy);
-        } else if self.host.now() - self.opened < WAIT_FOR_COMPACTION {
-            self.host.sleep(PAUSE_WITHOUT_ROOM).await;
-            return Err(NodeError::Busy);
-        } else if !self.catalog.borrow_mut().begin_rewrite(piece, index) {
-            return Err(NodeError::Closed);
-        }
-        tracing::warn!(%piece, index, "the journal is overfull, so a page is written again without a copy");
-        self.commit().await
+        Ok((slot, false))
     }
 
     /// Slots that are damaged are written as they are, and go on failing their checksums.

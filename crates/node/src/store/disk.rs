@@ -41,6 +41,8 @@ pub struct Disk {
     /// On a spindle, the pieces that are due to be destaged.
     pub destage_queue: RefCell<VecDeque<PieceId>>,
     pub table: Mutex<TableCursor>,
+    /// Held while the spindle's spare page is in use.
+    pub spare_page: Mutex<()>,
     pub checkpoint_is_due: Cell<bool>,
     /// Wakes the disk's tasks.
     pub work: Signal,
@@ -77,6 +79,7 @@ impl Disk {
             earlier_written_bytes: 0,
             destage_queue: RefCell::default(),
             table: Mutex::default(),
+            spare_page: Mutex::default(),
             checkpoint_is_due: Cell::new(false),
             work: Signal::default(),
             tasks: RefCell::default(),

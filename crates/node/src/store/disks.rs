@@ -115,9 +115,11 @@ impl Store {
         self.disks.borrow().iter().filter_map(region).collect()
     }
 
-    /// False while the node has no journal to put them in. It can still be read, and take pieces in one go.
+    /// False while the node has no journal to put them in, or one that is blocked. It can still be read, and take
+    /// pieces in one go.
     pub fn takes_appends(&self) -> bool {
         self.journal().is_some_and(|journal| journal.is_working() && !journal.is_draining.get())
+            && !self.catalog.borrow().journal_is_blocked()
     }
 
     /// Why the node can store nothing at all.
@@ -264,10 +266,10 @@ impl Store {
             }
         }
         catalog.space.set_allocates_from_end(self.lacks_journal());
-        if !self.takes_appends() {
-            catalog.close_where(|_| true);
-        }
         drop(catalog);
+        if !self.takes_appends() {
+            self.catalog.borrow_mut().close_where(|_| true);
+        }
         self.inventory_version.update(|version| version + u64::from(inventory_changed));
         self.journal_changed();
         self.disks_changed.raise();

@@ -15,6 +15,7 @@ use weir_wire::node::Class;
 use super::Store;
 use super::disk::{Condition, Disk};
 use super::recover::{Identity, check_fit, identify, read_metadata};
+use super::spare::restore_saved_page;
 use crate::format::{Label, PAGE};
 
 /// A disk keeps its pieces through this many checks in quick succession, so that one error starts no rebuild.
@@ -80,6 +81,7 @@ impl Store {
 
     async fn try_writing(&self, disk: &Disk, device: &Device) -> io::Result<()> {
         if let Some(geometry) = disk.spindle_geometry() {
+            restore_saved_page(device, disk.id, geometry).await?;
             // A page that was never written shows whether a file system has room, which an old one does not.
             let page = self.catalog.borrow().space.unused_page(disk.id, self.host.random());
             if let Some(page) = page {

@@ -21,6 +21,7 @@ mod read;
 mod recover;
 mod scrub;
 mod settle;
+mod spare;
 mod writing;
 
 use std::cell::{Cell, RefCell};
@@ -35,7 +36,7 @@ use rustc_hash::FxHashMap;
 use weir_core::slot::{self, SLOT_BYTES, bytes_of};
 use weir_core::{DiskId, Incarnation, PieceId, Stamp};
 use weir_device::Priority;
-use weir_host::{Host, Instant, Signal, Task};
+use weir_host::{Host, Signal, Task};
 use weir_wire::control::{Heartbeat, Welcome};
 use weir_wire::node::{Class, MAX_CALL_SLOTS, NodeError};
 
@@ -66,7 +67,6 @@ pub struct Store {
     /// The identity that the node's devices share.
     pub disk: DiskId,
     pub incarnation: Incarnation,
-    opened: Instant,
     /// Raised when a disk is added or removed, fails, or works again.
     pub disks_changed: Signal,
     disks: RefCell<Vec<Rc<Disk>>>,

@@ -17,7 +17,7 @@ use weir_wire::node::Class;
 use super::Store;
 use super::disk::{Disk, WritePermit};
 use crate::catalog::Piece;
-use crate::format::{PAGE, Salt};
+use crate::format::{PAGE, Salt, SavedPage};
 
 /// Slots to write, and where they go.
 pub struct PageWrite {
@@ -42,6 +42,14 @@ impl PageWrite {
         Self { piece: id, first: slots.start, places: piece.locate(start - start % PAGE..end).collect() }
     }
 
+    /// What the first page holds already, which is the end of the plain `slot_before`.
+    pub fn first_page(&self, salt: Salt, slot_before: &[u8]) -> SavedPage {
+        let mut before = slot_before.to_vec();
+        salt.toggle(self.piece, self.first - 1, &mut before);
+        let start = Bytes::from(before).slice(SLOT_BYTES - (bytes_of(self.first) % PAGE) as usize..);
+        SavedPage { page: self.places[0].start / PAGE, start }
+    }
+
     fn bytes(&self) -> usize {
         self.places.iter().map(|place| (place.end - place.start) as usize).sum()
     }
@@ -50,9 +58,7 @@ impl PageWrite {
         let shared_bytes = (bytes_of(self.first) % PAGE) as usize;
         let mut pages = aligned_buffer(shared_bytes + bytes_in(runs) + PAGE_BYTES);
         if shared_bytes > 0 {
-            let mut before = slot_before.to_vec();
-            salt.toggle(self.piece, self.first - 1, &mut before);
-            pages.put_slice(&before[SLOT_BYTES - shared_bytes..]);
+            pages.put_slice(&self.first_page(salt, slot_before).start);
         }
         runs.iter().for_each(|run| pages.put_slice(run));
         salt.toggle(self.piece, self.first, &mut pages[shared_bytes..]);

@@ -13,6 +13,7 @@ const PIECE_SLOTS: u32 = 64;
 const LONG_PIECE_SLOTS: u32 = 256;
 /// Each piece has this many slots on its spindle at first, so its next destage starts within a page.
 const FIRST_SLOTS: u32 = 3;
+const SPARE_OFFSET: u64 = 8192;
 const SEEDS: u64 = 40;
 
 #[derive(Clone, Copy, PartialEq)]
@@ -168,31 +169,62 @@ fn a_node_takes_appends_again_even_if_records_keep_every_segment_in_use() {
     (0..150).for_each(|seed| assert_recovers(crash_after_seals, seed, Loss::LastTableBatches));
 }
 
+/// The power fails during a rewrite for whose copy the journal has no room, and again while
+/// the next start repairs that page.
 #[test]
-fn a_page_that_is_torn_while_an_overfull_journal_has_no_copy_is_reported() {
-    let Crashed { mut rig, acknowledged, .. } = crash_after_bursts(1, Loss::LastTableBatches);
-    // Hiding each piece's next slot on its spindle shows when its page is written again.
-    let mut places = Vec::new();
-    for piece in 0..acknowledged.len() as u64 {
+fn a_page_that_is_torn_while_an_overfull_journal_has_no_copy_loses_no_slot() {
+    let mut rewrites_without_copy = 0;
+    for seed in 0..SEEDS {
+        let Crashed { mut rig, acknowledged, .. } = crash_after_bursts(seed, Loss::LastTableBatches);
+        // Hiding each piece's next slot on its spindle shows when its page is written again.
+        let mut places = Vec::new();
         for spindle in rig.drives("slow") {
-            if let Some(offset) = spindle.find(needle(piece, FIRST_SLOTS).as_bytes()).pop() {
+            for offset in spindle.find(format!("<slot {FIRST_SLOTS} of piece").as_bytes()) {
+                let is_it = |piece: &u64| {
+                    spindle.read(offset, 32).starts_with(needle(*piece, FIRST_SLOTS).as_bytes())
+                };
+                places.extend(
+                    (0..acknowledged.len() as u64).find(is_it).map(|it| (it, spindle.clone(), offset)),
+                );
                 spindle.overwrite(offset, b"?");
-                places.push((piece, spindle, offset));
             }
         }
+        rig.start();
+        let is_rewritten_without_copy = |(_, spindle, offset): &&(u64, Drive, u64)| {
+            let shared_bytes = offset % 4096;
+            let saved = spindle.read(SPARE_OFFSET, shared_bytes as usize);
+            spindle.read(*offset, 1) == b"<" && saved == spindle.read(offset - shared_bytes, saved.len())
+        };
+        let rewritten = (0..10_000).find_map(|_| {
+            rig.world.run_for(SECOND / 20_000);
+            places.iter().find(is_rewritten_without_copy)
+        });
+        let Some((piece, spindle, offset)) = rewritten else { continue };
+        rewrites_without_copy += 1;
+        let page = offset - offset % 4096;
+        let tear = |rig: &Rig| {
+            rig.process.lose_power();
+            spindle.overwrite(page, &[0xee; 4096]);
+        };
+        tear(&rig);
+        // The copy from the first time that this page was rewritten may still be on flash, and would stand in.
+        let copies = rig.flash().find(needle(*piece, FIRST_SLOTS - 1).as_bytes());
+        copies.into_iter().for_each(|offset| rig.flash().flip_bit(offset + 100));
+        rig.start();
+        for _ in 0..50_000 {
+            rig.world.run_for(SECOND / 50_000);
+            if spindle.read(page, 4096) != [0xee; 4096] {
+                break;
+            }
+        }
+        // Once the spare page is being cleared, the repair is durable and can no longer be torn.
+        if spindle.read(SPARE_OFFSET, 4096) != [0; 4096] {
+            tear(&rig);
+        }
+        rig.restart();
+        rig.world.run_for(5 * SECOND);
+        assert!(!rig.next_heartbeat().damaged.contains(&PieceId(*piece)), "seed {seed}");
+        rig.read(*piece, 0..FIRST_SLOTS).unwrap();
     }
-    rig.start();
-    let is_rewritten = |(_, spindle, offset): &&(u64, Drive, u64)| spindle.read(*offset, 1) == b"<";
-    let rewritten = (0..100_000).find_map(|_| {
-        rig.world.run_for(SECOND / 20_000);
-        places.iter().find(is_rewritten)
-    });
-    let (piece, spindle, offset) = rewritten.expect("nothing is destaged");
-    rig.process.lose_power();
-    spindle.overwrite(offset - offset % 4096, &[0xee; 4096]);
-    // The copy from the first time that this page was rewritten is still on flash, and would stand in.
-    rig.flip("flash", *piece, FIRST_SLOTS - 1);
-    rig.restart();
-    assert!(rig.next_heartbeat().damaged.contains(&PieceId(*piece)));
-    assert!(rig.read(*piece, 0..FIRST_SLOTS).is_err());
+    assert!(rewrites_without_copy >= 5, "only {rewrites_without_copy} seeds show anything");
 }

@@ -10,4 +10,5 @@ mod full_journal;
 mod gather;
 mod journal;
 mod rig;
+mod stranded;
 mod swamped;

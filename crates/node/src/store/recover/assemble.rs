@@ -16,6 +16,7 @@ use crate::format::{
 };
 use crate::store::disk::{Condition, Disk};
 use crate::store::disks::member_of;
+use crate::store::spare::restore_saved_page;
 
 pub enum Metadata {
     Table(Table),
@@ -101,6 +102,12 @@ fn choose_node(
 async fn load(device: &Device, label: Label) -> Result<(Disk, Metadata), DiskError> {
     check_fit(device, &label)?;
     let metadata = read_metadata(device, label).await.map_err(|error| DiskError::io(device, &error))?;
+    if let Some(geometry) = SpindleGeometry::of(label.size_bytes).filter(|_| label.tier == Tier::Slow)
+        && let Err(error) = restore_saved_page(device, label.device, geometry).await
+    {
+        // The check of a failed device tries again.
+        device.fail(&format!("its spare page cannot be restored: {error}"));
+    }
     Ok((Disk::new(label.device, device.clone(), label.size_bytes, Condition::Working), metadata))
 }
 

@@ -18,7 +18,8 @@ use assemble::{Assembly, Metadata, assemble};
 use futures::TryStreamExt;
 pub use identify::DiskError;
 pub(super) use identify::{Identity, check_fit, format, identify};
-use load::{JournalReader, JournalRecords, read_persistently};
+pub(super) use load::read_persistently;
+use load::{JournalReader, JournalRecords};
 use tokio::sync::Mutex;
 use weir_core::Incarnation;
 use weir_core::slot::SLOT_BYTES;
@@ -72,22 +73,18 @@ impl Store {
         let segments = reader.map(|reader| restore_segments(reader, &mut journal));
         let changes = std::mem::take(&mut journal.changes).into_values().map(|(_, logged)| logged);
         let mut restore = Restore::new(spindles, changes);
-        let mut recently_written = restore.take_recently_written();
+        let recently_written = restore.take_recently_written();
         let unconfirmed_slots = match reader {
             Some(reader) => find_slots(reader, &journal, &mut restore)
                 .await
                 .map_err(|it| DiskError::io(reader.device, &it))?,
             None => Vec::new(),
         };
-        if reader.is_some() {
-            recently_written.extend(restore.rewritten_without_copy());
-        }
 
         let store = Rc::new(Store {
             host: host.clone(),
             disk: node,
             incarnation,
-            opened: host.now(),
             disks_changed: Default::default(),
             disks: RefCell::new(disks.into_iter().map(Rc::new).collect()),
             membership: RefCell::new(membership),
