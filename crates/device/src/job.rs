@@ -38,6 +38,17 @@ impl Merge for Job {
     }
 }
 
+/// Takes the first `wanted` bytes off `parts`, without a copy.
+pub fn take_bytes(parts: &mut VecDeque<Bytes>, mut wanted: usize) -> Vec<Bytes> {
+    let mut taken = Vec::with_capacity(parts.len());
+    while let Some(part) = parts.pop_front_if(|part| part.len() <= wanted) {
+        wanted -= part.len();
+        taken.push(part);
+    }
+    taken.extend(parts.front_mut().filter(|_| wanted > 0).map(|part| part.split_to(wanted)));
+    taken
+}
+
 impl Job {
     /// `wanted` is the range whose bytes the waiter gets, which is empty unless it reads.
     pub fn new(wanted: Range<u64>, data: Vec<Bytes>) -> (Self, oneshot::Receiver<Outcome>) {
@@ -69,13 +80,7 @@ impl Job {
         if slice.range.end == slice.whole.end {
             return std::mem::take(&mut self.unwritten).into();
         }
-        let (mut parts, mut wanted) = (Vec::new(), slice.transferred_bytes() as usize);
-        while let Some(part) = self.unwritten.pop_front_if(|part| part.len() <= wanted) {
-            wanted -= part.len();
-            parts.push(part);
-        }
-        parts.extend(self.unwritten.front_mut().filter(|_| wanted > 0).map(|part| part.split_to(wanted)));
-        parts
+        take_bytes(&mut self.unwritten, slice.transferred_bytes() as usize)
     }
 
     pub fn record(&mut self, slice: &Slice, result: io::Result<BytesMut>) {

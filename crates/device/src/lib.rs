@@ -24,6 +24,7 @@ mod watchdog;
 pub use config::{DeviceConfig, LocalDisks, StandInModel};
 pub use device::Device;
 pub use dispatch::DeviceStats;
+pub use job::take_bytes;
 pub use scheduler::Priority;
 pub use stand_in::InjectedFaults;
 pub use weir_host::device::{PAGE_BYTES, aligned_buffer};

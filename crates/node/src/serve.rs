@@ -3,7 +3,7 @@
 
 use std::rc::Rc;
 
-use bytes::Bytes;
+use bytes::BytesMut;
 use weir_core::slot;
 use weir_wire::node::{Invalidate, NodeCall, Probe, ReadTags};
 use weir_wire::rpc::{Call, Responder};
@@ -13,7 +13,7 @@ use crate::reads::Reader;
 use crate::store::Appender;
 
 impl Node {
-    pub fn handle(self: &Rc<Self>, call: NodeCall, payload: Bytes) {
+    pub fn handle(self: &Rc<Self>, call: NodeCall, payload: BytesMut) {
         let (node, store) = (self.clone(), self.store());
         match call {
             NodeCall::Append(append, responder) => {
@@ -46,15 +46,15 @@ impl Node {
                 }
             }),
             NodeCall::Put(mut put, responder) => {
-                let (piece, at, heat) = (put.piece, put.at, std::mem::take(&mut put.heat));
-                let stored = store.put(put, payload.clone());
+                let heat = std::mem::take(&mut put.heat);
+                let stored = store.put(put, payload);
                 self.answer_later(responder, async move {
-                    stored.await.inspect(|()| drop(node.cache.offer(piece, at, &payload, &heat)))
+                    stored.await.map(|slots| node.cache.offer_stored(&slots, slots.indices(), &heat))
                 });
             }
             NodeCall::Fence(fence, responder) => self.answer_later(responder, store.fence(fence)),
             NodeCall::Warm(warm, responder) => {
-                self.cache.warm(warm, &payload);
+                self.cache.warm(warm, &payload.freeze());
                 responder.reply(());
             }
             NodeCall::Invalidate(Invalidate { ranges }, responder) => {

@@ -2,6 +2,7 @@
 
 use std::rc::Rc;
 
+use bytes::BytesMut;
 use weir_host::net::Listener;
 use weir_wire::forward::{ForwardError, GatewayCall, Withdraw};
 use weir_wire::rpc;
@@ -12,13 +13,13 @@ use crate::shard::Shard;
 
 pub async fn serve_peers(dispatcher: Rc<Dispatcher>, listener: Box<dyn Listener>) {
     let (host, clients) = (dispatcher.host.clone(), Rc::new(RemoteClients::default()));
-    let handle = move |call, payload| match call {
+    let handle = move |call, payload: BytesMut| match call {
         GatewayCall::Forward(call, responder) => {
             let client = clients.get(call.volume, call.writer.ticket);
             let caller = client.caller(responder.caller_presence());
             let is_known = dispatcher.placements.borrow().contains_key(&call.volume);
             let answer = dispatcher.call(call.volume, move |shard: Rc<Shard>| {
-                shard.routes.clone().answer_forwarded(call, payload, Rc::new(caller))
+                shard.routes.clone().answer_forwarded(call, payload.freeze(), Rc::new(caller))
             });
             dispatcher.host.spawn(async move {
                 match answer.await {

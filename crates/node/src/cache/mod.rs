@@ -25,6 +25,7 @@ use weir_core::{Heat, PieceId};
 use weir_host::{Host, Task};
 use weir_wire::node::{MAX_CALL_SLOTS, Warm};
 
+use crate::format::SaltedSlots;
 use crate::store::{Observer, Store};
 
 /// How often the heat of appends that the store refused is dropped.
@@ -108,12 +109,19 @@ impl FlashCache {
     }
 
     /// Keeps those of `slots` that deserve it. There is a `heat` for each, or none at all. Returns what it kept.
-    pub fn offer(&self, piece: PieceId, first: u32, slots: &Bytes, heat: &[Heat]) -> Reserved {
+    fn offer(&self, piece: PieceId, first: u32, slots: &Bytes, heat: &[Heat]) -> Reserved {
         let shard = self.shard_for(piece).filter(|_| heat.len() == slot::count(slots) as usize);
         let Some(shard) = shard else { return Reserved::new() };
         let reserved = shard.cache.borrow_mut().offer(piece, first, heat);
         shard.fill(&reserved, first, Some(slots));
         reserved
+    }
+
+    /// Like [`FlashCache::offer`], for slots that the store has written. Only those that it keeps are copied.
+    pub fn offer_stored(&self, slots: &SaltedSlots, indices: Range<u32>, heat: &[Heat]) {
+        let Some(shard) = self.shard_for(slots.piece).filter(|_| heat.len() == indices.len()) else { return };
+        let reserved = shard.cache.borrow_mut().offer(slots.piece, indices.start, heat);
+        reserved.iter().for_each(|&run| shard.fill(&[run], run.first, Some(&slots.plain(run.indices()))));
     }
 
     /// Keeps slots of a piece that is on another node.
@@ -156,9 +164,9 @@ impl FlashCache {
 }
 
 impl Observer for FlashCache {
-    fn destaged(self: Rc<Self>, piece: PieceId, first: u32, slots: &Bytes) {
-        let heat = self.journaled.borrow_mut().take(piece, first..first + slot::count(slots));
-        self.offer(piece, first, slots, &heat);
+    fn destaged(self: Rc<Self>, slots: &SaltedSlots, kept: Range<u32>) {
+        let heat = self.journaled.borrow_mut().take(slots.piece, kept.clone());
+        self.offer_stored(slots, kept, &heat);
     }
 
     fn deleted(self: Rc<Self>, piece: PieceId) {

@@ -13,8 +13,8 @@ use rustc_hash::FxHashMap;
 use weir_core::PieceId;
 use weir_host::Instant;
 
-use super::retained::{Retained, RetainedRun};
 use super::space::{Access, Space};
+use super::write_buffer::WriteBuffer;
 use crate::format::{Address, DeviceId};
 
 /// Above this fill, pieces are scheduled until the lower one is reached. The rest of the journal absorbs bursts.
@@ -27,6 +27,8 @@ const FEW_PIECES: usize = 4;
 const COMPANION_PERCENT: u128 = 50;
 /// A piece with this many slots in the journal gains little by waiting for more.
 const READY_SLOTS: usize = 256;
+/// One destage of a piece takes no more.
+pub const MAX_STEP_SLOTS: u32 = 1024;
 /// Copying this many slots costs more than handling them apart from their neighbours.
 const LONG_RUN_SLOTS: usize = 32;
 /// A journal keeps this many slots for bursts and for slow pieces. Half of any more room is used to delay destaging,
@@ -38,7 +40,8 @@ const MAX_AGE: Duration = Duration::from_secs(10);
 /// A piece's slots in the journal.
 struct Tail {
     spindle: DeviceId,
-    /// The piece's count of destaged slots, or one less while the last of those is being rewritten.
+    /// The piece's count of destaged slots, or one less while the page in which the last of those ends is to be
+    /// written again.
     first: u32,
     addresses: VecDeque<Address>,
     since: Instant,
@@ -58,13 +61,14 @@ pub struct Backlog {
     /// The pieces that gain nothing by waiting for more slots, oldest first. Some may have gone since.
     ready: VecDeque<PieceId>,
     due: Vec<(DeviceId, PieceId)>,
-    /// Has only slots that a tail has too.
-    retained: Retained,
+    /// The pieces that have a whole step in the write buffer. Waiting would only mean reading it back.
+    buffered_steps: Vec<PieceId>,
+    pub write_buffer: WriteBuffer,
 }
 
 impl Backlog {
     pub fn new(nominal_slots: u32) -> Self {
-        Self { nominal_slots, ..Self::default() }
+        Self { nominal_slots, write_buffer: WriteBuffer::for_journal_of(nominal_slots), ..Self::default() }
     }
 
     pub fn pieces(&self) -> usize {
@@ -144,23 +148,6 @@ impl Backlog {
         self.slots += 1;
     }
 
-    /// Offers to keep in memory a run that has just been written to the journal at `address`. It is left out if the
-    /// piece has not taken it, or if it is going to wait there.
-    pub fn retain(&mut self, piece: PieceId, run: RetainedRun, address: Address) {
-        let last = run.end() - 1;
-        if self.delayed_slots() == 0
-            && self.address(piece, run.first) == Some(address)
-            && self.address(piece, last) == Some(address.after(last - run.first))
-        {
-            self.retained.offer(piece, run);
-        }
-    }
-
-    /// Those of `slots` that are also in memory, in order.
-    pub fn retained(&self, piece: PieceId, slots: Range<u32>) -> impl Iterator<Item = RetainedRun> {
-        self.retained.find(piece, slots)
-    }
-
     /// Removes a piece's slots from `end` on, and returns their addresses.
     pub fn truncate(&mut self, piece: PieceId, end: u32) -> Vec<Address> {
         let Some(held) = self.range_of(piece) else { return Vec::new() };
@@ -194,6 +181,12 @@ impl Backlog {
             tail.is_ready = true;
             self.ready.push_back(piece);
         }
+        if tail.scheduled.is_none()
+            && tail.addresses.len() >= MAX_STEP_SLOTS as usize
+            && self.write_buffer.find(piece, tail.first..tail.first + 1).next().is_some()
+        {
+            self.buffered_steps.push(piece);
+        }
     }
 
     pub fn max_age(&self) -> Duration {
@@ -210,6 +203,7 @@ impl Backlog {
     /// Schedules what the journal's `fill` calls for, and returns all that has been scheduled since the last call.
     /// Each piece stays scheduled until [`Backlog::pop_destaged`] or [`Backlog::unschedule`].
     pub fn take_due(&mut self, fill: f32, space: &Space, now: Instant) -> Vec<(DeviceId, PieceId)> {
+        std::mem::take(&mut self.buffered_steps).into_iter().for_each(|piece| self.schedule(piece, space));
         let delayed_slots = self.delayed_slots();
         while (delayed_slots == 0 || self.slots > self.scheduled_slots + delayed_slots)
             && let Some(piece) = self.ready.pop_front()
@@ -272,7 +266,7 @@ impl Backlog {
     fn remove(&mut self, piece: PieceId, take: impl FnOnce(&mut Tail) -> Vec<Address>) -> Vec<Address> {
         let Some(tail) = self.tails.get_mut(&piece) else { return Vec::new() };
         let removed = take(tail);
-        self.retained.keep_only(piece, tail.first..tail.first + tail.addresses.len() as u32);
+        self.write_buffer.keep_only(piece, tail.first..tail.first + tail.addresses.len() as u32);
         if tail.addresses.is_empty() {
             self.unschedule(piece);
             self.tails.remove(&piece);

@@ -2,13 +2,15 @@
 //!
 //! Nothing is taken from the journal until the frames are durable, so a commit that fails can be forgotten.
 
-use bytes::{BufMut, Bytes};
+use bytes::Bytes;
 use weir_core::PieceId;
 use weir_core::slot::{self, SLOT_BYTES};
-use weir_device::{PAGE_BYTES, aligned_buffer};
+use weir_device::PAGE_BYTES;
 
 use super::segments::Segments;
-use crate::format::{Address, Change, DeviceId, FlashGeometry, Frames, JournalHeader, Membership, Run, Salt};
+use crate::format::{
+    Address, Change, DeviceId, FlashGeometry, Frames, JournalHeader, Membership, Run, padding_after,
+};
 
 /// The most that a header's fixed fields and its stamps take, and the most that a run does.
 const BASE_HEADER_BYTES: usize = 200;
@@ -35,7 +37,7 @@ pub struct PlannedFrame {
     /// No less than the encoded header will take.
     header_bytes: usize,
     slots: u32,
-    /// The plain slots of each of the header's runs.
+    /// The salted slots of each of the header's runs.
     payload: Vec<Bytes>,
 }
 
@@ -45,9 +47,21 @@ pub struct EncodedFrame {
     /// Where on the device it starts.
     pub offset: u64,
     pub first_slot: Address,
-    pub bytes: Bytes,
-    /// The plain slots of each of the header's runs.
-    pub payload: Vec<Bytes>,
+    pub bytes: usize,
+    /// The start of the frame, the slots of each of its runs, and its padding.
+    pub parts: Vec<Bytes>,
+}
+
+impl EncodedFrame {
+    /// Each run with its address and its slots.
+    pub fn runs(&self) -> impl Iterator<Item = (Run, Address, &Bytes)> {
+        let mut next = self.first_slot;
+        self.header.runs.iter().zip(&self.parts[1..]).map(move |(&run, slots)| {
+            let address = next;
+            next = address.after(run.slots);
+            (run, address, slots)
+        })
+    }
 }
 
 impl Batch {
@@ -80,7 +94,7 @@ impl Batch {
             .is_some()
     }
 
-    /// Adds as many of the plain `slots` as fit while `reserve` segments stay free, and returns how many that is.
+    /// Adds as many of the salted `slots` as fit while `reserve` segments stay free, and returns how many that is.
     pub fn push_slots(&mut self, piece: PieceId, first: u32, slots: &Bytes, reserve: usize) -> u32 {
         let (segment_bytes, mut taken) = (self.geometry.segment_bytes, 0);
         while taken < slot::count(slots)
@@ -97,27 +111,16 @@ impl Batch {
         taken
     }
 
-    pub fn slots(&self) -> u32 {
-        self.frames.iter().map(|frame| frame.slots).sum()
-    }
-
-    /// Copies and salts the slots, so this is where a commit spends its time.
-    pub fn encode(self, frames: Frames, salt: Salt) -> Vec<EncodedFrame> {
+    pub fn encode(self, frames: Frames) -> Vec<EncodedFrame> {
         let encode = |PlannedFrame { segment, offset, header, slots, payload, .. }| {
-            let start = frames.encode_start(&header, slots);
-            let frame_bytes = (start.len() + slots as usize * SLOT_BYTES).next_multiple_of(PAGE_BYTES);
-            assert!(offset + frame_bytes <= self.geometry.segment_bytes, "a frame stays within its segment");
-            let mut bytes = aligned_buffer(frame_bytes);
-            bytes.put_slice(&start);
-            for (run, slots) in header.runs.iter().zip(&payload) {
-                let at = bytes.len();
-                bytes.put_slice(slots);
-                salt.toggle(run.piece, run.first, &mut bytes[at..]);
-            }
-            bytes.resize(frame_bytes, 0);
+            let start = Bytes::from(frames.encode_start(&header, slots));
+            let unpadded_bytes = start.len() + slots as usize * SLOT_BYTES;
+            let bytes = unpadded_bytes.next_multiple_of(PAGE_BYTES);
+            assert!(offset + bytes <= self.geometry.segment_bytes, "a frame stays within its segment");
             let offset = self.geometry.segment_offset(segment) + offset as u64;
             let first_slot = Address::at(offset + start.len() as u64);
-            EncodedFrame { segment, header, offset, first_slot, bytes: bytes.freeze(), payload }
+            let parts = [start].into_iter().chain(payload).chain([padding_after(unpadded_bytes)]).collect();
+            EncodedFrame { segment, header, offset, first_slot, bytes, parts }
         };
         self.frames.into_iter().map(encode).collect()
     }

@@ -2,14 +2,15 @@
 
 use std::ops::Range;
 
-use weir_core::PieceId;
+use bytes::Bytes;
+use weir_core::{PieceId, slot};
 use weir_host::Instant;
 use weir_wire::node::JournalRoom;
 
 use super::backlog::Backlog;
 use super::segments::{Head, Segments};
-use super::{Catalog, EncodedFrame, State, Vacated};
-use crate::format::{Address, DeviceId, SegmentContents};
+use super::{Catalog, EncodedFrame, State, Vacated, shares_page};
+use crate::format::{Address, DeviceId, Run, SegmentContents};
 
 /// Above this fill, destaging is falling behind.
 const CROWDED_FILL: f32 = 0.92;
@@ -59,22 +60,27 @@ impl Catalog {
             segments.membership_segment = Some(frame.segment);
         }
         let end_bytes =
-            (frame.offset - segments.geometry.segment_offset(frame.segment)) as usize + frame.bytes.len();
+            (frame.offset - segments.geometry.segment_offset(frame.segment)) as usize + frame.bytes;
         let head = segments.head.as_mut().expect("the frame's segment is the head");
         head.contents.add(frame.header.clone(), frame.first_slot, end_bytes, |_, _| true);
         closed
     }
 
-    /// Notes that an appended slot is durable, unless it has been cut off meanwhile.
-    pub fn appended(&mut self, JournalSlot { address, piece: id, index }: JournalSlot, now: Instant) {
+    /// Notes that appended slots are durable from `address` on, except any that have been cut off meanwhile.
+    pub fn appended(&mut self, run: Run, address: Address, slots: &Bytes, now: Instant) {
+        let Run { piece: id, first, .. } = run;
         let piece = self.pieces.get_mut(&id);
-        let Some(piece) = piece.filter(|piece| piece.length == index && index < piece.accepted) else {
+        let Some(piece) = piece.filter(|piece| piece.length == first && first < piece.accepted) else {
             return;
         };
-        piece.length += 1;
-        self.backlog.add(id, piece.spindle, index, address, now);
-        self.backlog.review(id, piece.may_grow());
-        self.segments_mut().retain(id, index, address);
+        piece.length = piece.accepted.min(first + run.slots);
+        let (spindle, count, may_grow) = (piece.spindle, piece.length - first, piece.may_grow());
+        for nth in 0..count {
+            self.backlog.add(id, spindle, first + nth, address.after(nth), now);
+            self.segments_mut().retain(id, first + nth, address.after(nth));
+        }
+        self.backlog.write_buffer.push(id, first, slot::slice(slots, 0, count));
+        self.backlog.review(id, may_grow);
     }
 
     /// Notes that compaction has made a durable copy of a slot, unless the slot has left the journal meanwhile.
@@ -111,9 +117,12 @@ impl Catalog {
         let Some(piece) = self.pieces.get_mut(&id).filter(|piece| piece.destaged == slots.start) else {
             return 0;
         };
-        (piece.destaged, piece.rewriting) = (slots.end.min(piece.length), false);
+        piece.destaged = slots.end.min(piece.length);
+        // If another destage is sure to come, the last slot stays in the journal as the copy that it will need.
+        piece.rewriting = shares_page(piece.destaged) && piece.destaged < piece.length;
         let (spindle, destaged, may_grow) = (piece.spindle, piece.destaged, piece.may_grow());
-        self.release_after_commit(spindle, |backlog| backlog.pop_destaged(id, destaged, now));
+        let first_kept = destaged - u32::from(piece.rewriting);
+        self.release_after_commit(spindle, |backlog| backlog.pop_destaged(id, first_kept, now));
         self.backlog.review(id, may_grow);
         self.record(id);
         destaged - slots.start

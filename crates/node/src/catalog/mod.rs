@@ -9,22 +9,22 @@ mod free_runs;
 mod journal;
 mod piece;
 mod restore;
-mod retained;
 mod segments;
 mod space;
 mod tombstones;
 mod unsaved;
+mod write_buffer;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
 use backlog::Backlog;
+pub use backlog::MAX_STEP_SLOTS;
 pub use batch::{Batch, EncodedFrame};
 pub use journal::JournalSlot;
 use piece::pages_for;
 pub use piece::{Piece, State, shares_page};
 pub use restore::{Restore, SpindleState};
-pub use retained::RetainedRun;
 pub use segments::{RESERVE_FOR_COMPACTION, RESERVE_FROM_APPENDS, Segments};
 pub use space::Access;
 use space::Space;

@@ -95,6 +95,12 @@ impl Prefix {
     }
 }
 
+/// The zeros that make whole pages of this many bytes.
+pub fn padding_after(bytes: usize) -> Bytes {
+    static ZEROS: [u8; PAGE_BYTES] = [0; _];
+    Bytes::from_static(&ZEROS[..bytes.next_multiple_of(PAGE_BYTES) - bytes])
+}
+
 /// Decodes a number that will be counted up from. A header with one that could overflow is taken to be damaged.
 pub(super) fn counter<'de, D: Deserializer<'de>>(decoder: D) -> Result<u64, D::Error> {
     let value = u64::deserialize(decoder)?;

@@ -3,14 +3,63 @@
 //! On a device, a slot's checksum is XORed with a mask that is derived from the node's identity, the piece and the
 //! index. What an earlier occupant left behind therefore fails like any other damage, and costs no space to detect.
 
-use bytes::Buf;
-use weir_core::slot::{BODY_BYTES, SLOT_BYTES};
+use std::ops::Range;
+
+use bytes::{Buf, Bytes, BytesMut};
+use weir_core::slot::{self, BODY_BYTES, SLOT_BYTES};
 use weir_core::{DiskId, PieceId, checksum};
 
 #[derive(Clone, Copy)]
 pub struct Salt(pub DiskId);
 
+/// Consecutive slots of a piece, as its devices hold them. The salt is the same in the journal and on the spindle, so
+/// slots are salted once, and both are written from the same buffers.
+pub struct SaltedSlots {
+    pub salt: Salt,
+    pub piece: PieceId,
+    pub first: u32,
+    pub runs: Vec<Bytes>,
+}
+
+impl SaltedSlots {
+    pub fn indices(&self) -> Range<u32> {
+        self.first..self.first + self.runs.iter().map(|run| slot::count(run)).sum::<u32>()
+    }
+
+    /// A copy of the last slot, which keeps no other in memory.
+    pub fn last_slot(&self) -> Option<Bytes> {
+        self.runs
+            .iter()
+            .rev()
+            .find_map(|run| run.last_chunk::<SLOT_BYTES>())
+            .map(|it| Bytes::copy_from_slice(it))
+    }
+
+    /// A copy of some of the slots, without the salt.
+    pub fn plain(&self, wanted: Range<u32>) -> Bytes {
+        let (mut plain, mut first) = (BytesMut::with_capacity(wanted.len() * SLOT_BYTES), self.first);
+        for run in &self.runs {
+            let (start, end) = (wanted.start.max(first), wanted.end.min(first + slot::count(run)));
+            if start < end {
+                plain.extend_from_slice(
+                    &run[(start - first) as usize * SLOT_BYTES..(end - first) as usize * SLOT_BYTES],
+                );
+            }
+            first += slot::count(run);
+        }
+        assert_eq!(slot::count(&plain) as usize, wanted.len(), "the wanted slots are among these");
+        self.salt.toggle(self.piece, wanted.start, &mut plain);
+        plain.freeze()
+    }
+}
+
 impl Salt {
+    /// Salts plain slots in place.
+    pub fn apply(self, piece: PieceId, first: u32, mut slots: BytesMut) -> Bytes {
+        self.toggle(piece, first, &mut slots);
+        slots.freeze()
+    }
+
     /// Salts slots that are plain, and makes plain those that are salted.
     pub fn toggle(self, piece: PieceId, first: u32, slots: &mut [u8]) {
         let base = self.base(piece).wrapping_add(first);

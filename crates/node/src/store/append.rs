@@ -4,9 +4,9 @@
 use std::ops::Range;
 use std::rc::Rc;
 
-use bytes::{Buf, Bytes};
+use bytes::{Buf, Bytes, BytesMut};
 use weir_core::PieceId;
-use weir_core::slot::bytes_of;
+use weir_core::slot::{SLOT_BYTES, bytes_of};
 use weir_host::Instant;
 use weir_wire::node::{Append, Appended, Fence, Fenced, Flow, Mend, NodeError, Probe};
 use weir_wire::rpc::Responder;
@@ -14,6 +14,9 @@ use weir_wire::rpc::Responder;
 use super::append_queue::Waiting;
 use super::{Store, receive};
 use crate::catalog::State;
+
+/// A smaller append may share its buffer with other messages, which it would keep in memory too.
+const MIN_UNCOPIED_BYTES: usize = 16 * SLOT_BYTES;
 
 pub enum Appender {
     Append(Responder<Append>),
@@ -31,7 +34,7 @@ impl Appender {
     }
 }
 
-/// Slots that have been accepted, and are not in a batch yet.
+/// Salted slots that have been accepted, and are not in a batch yet.
 pub(super) struct Staged {
     /// None for a probe.
     pub piece: Option<PieceId>,
@@ -53,7 +56,7 @@ impl Waiting for StagedCall {
 }
 
 impl Store {
-    pub fn append(&self, append: &Append, slots: Bytes, appender: Appender) {
+    pub fn append(&self, append: &Append, slots: BytesMut, appender: Appender) {
         self.stage(Some(append.piece), append.flow, appender, || {
             let count = receive(append.at, &slots)?;
             if append.incarnation != self.incarnation {
@@ -63,17 +66,17 @@ impl Store {
                 self.change_stamps(|stamps| stamps.relay(stamp))?;
             }
             self.catalog.borrow_mut().accept_append(append, count)?;
-            Ok(Staged { piece: Some(append.piece), indices: append.at..append.at + count, slots })
+            Ok(self.staged(append.piece, append.at..append.at + count, slots))
         });
     }
 
     /// Slots that are skipped may not be durable yet, so even a mend with nothing to add takes its turn.
-    pub fn mend(&self, mend: Mend, mut slots: Bytes, appender: Appender) {
+    pub fn mend(&self, mend: Mend, mut slots: BytesMut, appender: Appender) {
         self.stage(Some(mend.piece), Flow::default(), appender, || {
             let count = receive(mend.at, &slots)?;
             let skipped = self.catalog.borrow_mut().accept_mend(&mend, count)?;
             slots.advance(bytes_of(skipped) as usize);
-            Ok(Staged { piece: Some(mend.piece), indices: mend.at + skipped..mend.at + count, slots })
+            Ok(self.staged(mend.piece, mend.at + skipped..mend.at + count, slots))
         });
     }
 
@@ -118,6 +121,11 @@ impl Store {
             witness: is_same_incarnation && has_lost_nothing && self.trouble().is_none(),
             intact: (is_same_incarnation || is_unbroken) && has_lost_nothing,
         })
+    }
+
+    fn staged(&self, piece: PieceId, indices: Range<u32>, slots: BytesMut) -> Staged {
+        let slots = if slots.len() < MIN_UNCOPIED_BYTES { BytesMut::from(&slots[..]) } else { slots };
+        Staged { piece: Some(piece), slots: self.salt().apply(piece, indices.start, slots), indices }
     }
 
     fn stage(

@@ -25,8 +25,7 @@ use super::disk::Disk;
 use super::health::zeros;
 use super::{Phase, Store};
 use crate::catalog::{
-    Batch, Catalog, EncodedFrame, JournalSlot, RESERVE_FOR_COMPACTION, RESERVE_FROM_APPENDS, RetainedRun,
-    Segments,
+    Batch, Catalog, EncodedFrame, JournalSlot, RESERVE_FOR_COMPACTION, RESERVE_FROM_APPENDS, Segments,
 };
 use crate::format::{Address, DeviceId, Frames, JournalHeader, SegmentContents};
 
@@ -71,7 +70,7 @@ pub struct RewriteCopy {
     pub done: oneshot::Sender<()>,
 }
 
-/// What a batch holds. Its slots are the moves, the copies for rewrites, and then the appended ones.
+/// What a batch holds. Its runs are the moves and the copies for rewrites, of one slot each, and then the appended ones.
 #[derive(Default)]
 struct Contents {
     has_all_records: bool,
@@ -242,27 +241,17 @@ impl Store {
         let Ok(permit) = journal.permit() else { return false };
         let stamps_revision = self.stamps.get().revision;
         let Some((batch, contents)) = self.next_batch() else { return false };
-        let (frames, salt) = (Frames(journal.id), self.salt());
-        let encoded = self
-            .host
-            .offload_if_large(batch.slots() as usize * SLOT_BYTES, move || batch.encode(frames, salt))
-            .await;
+        let encoded = batch.encode(Frames(journal.id));
         encoded.last().inspect(|frame| self.commits.last_sequence.set(frame.header.sequence));
 
         let write = async |frame: &EncodedFrame| {
-            journal
-                .for_writing(permit)?
-                .write_durably(Class::Client, frame.offset, vec![frame.bytes.clone()])
-                .await
+            journal.for_writing(permit)?.write_durably(Class::Client, frame.offset, frame.parts.clone()).await
         };
         let began = self.host.now();
         let outcomes = join_all(encoded.iter().map(write)).await;
         self.commits.appends.borrow_mut().note_commit(self.host.now() - began);
         if outcomes.iter().any(Result::is_err) {
-            self.commits
-                .failed_frames
-                .borrow_mut()
-                .extend(encoded.iter().map(|it| (it.offset, it.bytes.len())));
+            self.commits.failed_frames.borrow_mut().extend(encoded.iter().map(|it| (it.offset, it.bytes)));
             self.undo(contents);
             return false;
         }
@@ -369,13 +358,8 @@ impl Store {
             if let Some(closed) = catalog.frame_written(frame) {
                 self.write_summary(journal, closed.segment, closed.contents);
             }
-            let slots = frame
-                .header
-                .runs
-                .iter()
-                .flat_map(|run| (run.first..run.first + run.slots).map(|at| (run.piece, at)));
-            for (nth, (piece, index)) in (0..).zip(slots) {
-                let slot = JournalSlot { address: frame.first_slot.after(nth), piece, index };
+            for (run, address, slots) in frame.runs() {
+                let slot = JournalSlot { address, piece: run.piece, index: run.first };
                 if let Some(from) = moves.next() {
                     catalog.moved(from, slot);
                 } else if let Some(done) = rewrites.next() {
@@ -383,14 +367,8 @@ impl Store {
                         let _ = done.send(());
                     }
                 } else {
-                    catalog.appended(slot, now);
+                    catalog.appended(run, address, slots, now);
                 }
-            }
-            let mut address = frame.first_slot;
-            for (run, slots) in frame.header.runs.iter().zip(&frame.payload) {
-                let retained = RetainedRun { first: run.first, slots: slots.clone() };
-                catalog.backlog.retain(run.piece, retained, address);
-                address = address.after(run.slots);
             }
         }
         for StagedCall { staged, appender, arrived } in contents.calls {

@@ -24,13 +24,8 @@ impl Store {
     pub(super) async fn compact_for_ever(self: Rc<Self>) {
         loop {
             let slots = self.commits.ended.until_some(|| self.next_to_move()).await;
-            let is_near = |one: &JournalSlot, next: &JournalSlot| {
-                (one.address.offset()..=one.address.after(1).offset() + MAX_GAP_BYTES)
-                    .contains(&next.address.offset())
-            };
-            let read = join_all(slots.chunk_by(is_near).map(|near| self.read_to_move(near))).await;
+            let mut moves = self.fetch_to_move(&slots).await;
             // In this order, a piece's slots can later be read with one request.
-            let mut moves: Vec<_> = read.into_iter().flatten().collect();
             moves.sort_unstable_by_key(|(slot, _)| (slot.piece, slot.index));
             self.commits.stage_moves(moves);
             self.catalog.borrow_mut().segments.iter_mut().for_each(|segments| segments.victims.clear());
@@ -79,6 +74,25 @@ impl Store {
         Some(slots)
     }
 
+    /// Returns the salted slots, from the write buffer where it has them.
+    async fn fetch_to_move(&self, slots: &[JournalSlot]) -> Vec<(JournalSlot, Bytes)> {
+        let (mut moves, mut to_read) = (Vec::with_capacity(slots.len()), Vec::new());
+        for &slot in slots {
+            let catalog = self.catalog.borrow();
+            match catalog.backlog.write_buffer.find(slot.piece, slot.index..slot.index + 1).next() {
+                Some((_, bytes)) => moves.push((slot, bytes)),
+                None => to_read.push(slot),
+            }
+        }
+        let is_near = |one: &JournalSlot, next: &JournalSlot| {
+            (one.address.offset()..=one.address.after(1).offset() + MAX_GAP_BYTES)
+                .contains(&next.address.offset())
+        };
+        let read = join_all(to_read.chunk_by(is_near).map(|near| self.read_to_move(near))).await;
+        moves.extend(read.into_iter().flatten());
+        moves
+    }
+
     /// A slot that is damaged is moved as it is, and goes on failing its checksum.
     async fn read_to_move(&self, slots: &[JournalSlot]) -> Vec<(JournalSlot, Bytes)> {
         let start = slots[0].address.offset();
@@ -90,16 +104,13 @@ impl Store {
                 .read(Class::Destage, start, place(&slots[slots.len() - 1]) + SLOT_BYTES)
                 .await
         };
-        let Ok(mut bytes) = read.await else {
+        let Ok(bytes) = read.await else {
             // If a sector is bad, the piece is rebuilt elsewhere and deleted here, which frees the segment too.
             for slot in slots {
                 let _ = self.verify(slot.piece, slot.index..slot.index + 1, Class::Destage).await;
             }
             return Vec::new();
         };
-        for slot in slots {
-            self.salt().toggle(slot.piece, slot.index, &mut bytes[place(slot)..][..SLOT_BYTES]);
-        }
         let bytes = bytes.freeze();
         slots.iter().map(|slot| (*slot, bytes.slice(place(slot)..place(slot) + SLOT_BYTES))).collect()
     }

@@ -4,7 +4,7 @@
 //! each slot in at least one place that the records know.
 //!
 //! A destage that goes on where an earlier one ended has to write the page between them again, and a power loss could
-//! tear it. That page holds the end of one earlier slot, so a copy of that slot is committed to the journal first.
+//! tear it. That page holds the end of one earlier slot, so the journal must have a copy of that slot first.
 //! A journal that has been overfull since the start may have no room for it, and the spindle's spare page is used instead.
 
 use std::io;
@@ -26,12 +26,12 @@ use super::pages::{LastPage, PageWrite};
 use super::read::Fetched;
 use super::writing::Writing;
 use super::{Store, spare};
-use crate::catalog::{Piece, shares_page};
+use crate::catalog::{MAX_STEP_SLOTS, Piece, shares_page};
+use crate::format::SaltedSlots;
 
 /// A round's slots stay in the journal until its sync ends, so it is kept short. But a sync costs a seek.
 const MAX_ROUND_PIECES: usize = 12;
 const MAX_ROUND_SLOTS: u32 = 2048;
-const MAX_STEP_SLOTS: u32 = 1024;
 /// This many slots fill a whole number of pages.
 const ALIGNED_SLOTS: u32 = 256;
 /// The spindle goes on to the next round while a slow sync is under way.
@@ -44,6 +44,13 @@ struct Step {
     piece: PieceId,
     slots: Range<u32>,
     _writing: Writing,
+}
+
+/// The slots of a step.
+struct Gathered {
+    slots: SaltedSlots,
+    /// Those that are damaged are written as they are, and go on failing their checksums.
+    are_intact: bool,
 }
 
 impl Store {
@@ -116,58 +123,59 @@ impl Store {
         round
     }
 
-    async fn write_step(
-        &self,
-        disk: &Disk,
-        permit: WritePermit,
-        step: &Step,
-    ) -> Result<Vec<Fetched>, NodeError> {
-        let (slot_before, fetched) = join(self.secure_slot_before(step), self.gather(step)).await;
-        let ((slot_before, needs_spare_page), fetched) = (slot_before?, fetched?);
+    async fn write_step(&self, disk: &Disk, permit: WritePermit, step: &Step) -> Result<Gathered, NodeError> {
+        let (slot_before, gathered) =
+            join(self.secure_slot_before(step), self.gather(step.piece, step.slots.clone())).await;
+        let ((slot_before, needs_spare_page), gathered) = (slot_before?, gathered?);
         let write = {
             let catalog = self.catalog.borrow();
             let piece = catalog.piece(step.piece).filter(|piece| step.slots.end <= piece.length);
-            PageWrite::new(step.piece, piece.ok_or(NodeError::Closed)?, step.slots.clone(), LastPage::Pad)
+            PageWrite::new(piece.ok_or(NodeError::Closed)?, &slot_before, &gathered.slots, LastPage::Pad)
         };
-        let runs = fetched.iter().map(|run| run.slots.clone()).collect();
-        let saved = needs_spare_page.then(|| write.first_page(self.salt(), &slot_before));
-        let writing = self.write_pages((disk, permit), write, slot_before, runs, Class::Destage);
+        let saved = needs_spare_page.then(|| write.first_page());
+        let writing = write.perform((disk, permit), Class::Destage);
         let written = match saved {
             Some(saved) => spare::rewrite_page((disk, permit), saved, writing).await,
             None => writing.await,
         };
-        written.map(|()| fetched).map_err(|_| NodeError::DiskFailed)
+        written.map(|()| gathered).map_err(|_| NodeError::DiskFailed)
     }
 
-    /// Returns the step's slots as consecutive runs, from memory where they are retained and otherwise from the journal.
-    async fn gather(&self, step: &Step) -> Result<Vec<Fetched>, NodeError> {
-        let get = async |(indices, retained): (Range<u32>, Option<Bytes>)| match retained {
-            Some(slots) => Ok(Fetched { slots, damaged: None }),
-            None => self.fetch_to_destage(step.piece, indices).await,
-        };
-        join_all(self.sources_of(step).into_iter().map(get)).await.into_iter().collect()
+    /// Takes slots from the write buffer where it has them, and reads the rest.
+    async fn gather(&self, piece: PieceId, indices: Range<u32>) -> Result<Gathered, NodeError> {
+        let (mut runs, to_read) = self.sources_of(piece, indices.clone());
+        let fetched = join_all(to_read.iter().map(|slots| self.fetch_to_destage(piece, slots.clone()))).await;
+        let mut are_intact = true;
+        for (Range { start, .. }, fetched) in to_read.into_iter().zip(fetched) {
+            let Fetched { slots, damaged } = fetched?;
+            are_intact &= damaged.is_none();
+            runs.push((start, self.salt().apply(piece, start, slots.into())));
+        }
+        runs.sort_unstable_by_key(|(first, _)| *first);
+        let runs = runs.into_iter().map(|(_, run)| run).collect();
+        Ok(Gathered {
+            slots: SaltedSlots { salt: self.salt(), piece, first: indices.start, runs },
+            are_intact,
+        })
     }
 
-    /// Cuts a step into runs, each with its slots if they are in memory. A journal in doubt is always asked itself.
-    fn sources_of(&self, step: &Step) -> Vec<(Range<u32>, Option<Bytes>)> {
-        let (catalog, mut sources, mut next) = (self.catalog.borrow(), Vec::new(), step.slots.start);
-        let retained = catalog.backlog.retained(step.piece, step.slots.clone());
-        let to_read =
-            |slots| catalog.backlog.cut_at_long_runs(step.piece, slots).into_iter().map(|it| (it, None));
-        for run in retained.filter(|_| !catalog.journal_is_in_doubt) {
-            if next < run.first {
-                sources.extend(to_read(next..run.first));
+    /// Returns the runs that are in memory, and those that must be read. A journal in doubt is always asked itself.
+    fn sources_of(&self, piece: PieceId, indices: Range<u32>) -> (Vec<(u32, Bytes)>, Vec<Range<u32>>) {
+        let catalog = self.catalog.borrow();
+        let buffered = catalog.backlog.write_buffer.find(piece, indices.clone());
+        let buffered: Vec<_> = buffered.filter(|_| !catalog.journal_is_in_doubt).collect();
+        let (mut to_read, mut next) = (Vec::new(), indices.start);
+        let bounds = buffered.iter().map(|(first, run)| (*first, first + slot::count(run)));
+        for (first, end) in bounds.chain([(indices.end, indices.end)]) {
+            if next < first {
+                to_read.extend(catalog.backlog.cut_at_long_runs(piece, next..first));
             }
-            next = run.end();
-            sources.push((run.first..next, Some(run.slots)));
+            next = end;
         }
-        if next < step.slots.end || sources.is_empty() {
-            sources.extend(to_read(next..step.slots.end));
-        }
-        sources
+        (buffered, to_read)
     }
 
-    /// Returns the slot that shares a page with the step's first, once the journal has a copy of it. Also returns
+    /// Returns the salted slot that shares a page with the step's first, once the journal has a copy of it. Also returns
     /// whether the journal cannot take one, so that the spare page is needed.
     async fn secure_slot_before(&self, step: &Step) -> Result<(Bytes, bool), NodeError> {
         if !shares_page(step.slots.start) {
@@ -177,7 +185,7 @@ impl Store {
         let kept = self.last_destaged_slots.borrow().get(&piece).cloned().filter(|(kept, _)| *kept == index);
         let slot = match kept {
             Some((_, slot)) => slot,
-            None => self.fetch_to_destage(piece, index..index + 1).await?.slots,
+            None => self.gather(piece, index..index + 1).await?.slots.runs.remove(0),
         };
         if self.catalog.borrow().backlog.address(piece, index).is_none() {
             if !self.journal_is_writable() {
@@ -196,7 +204,6 @@ impl Store {
         Ok((slot, false))
     }
 
-    /// Slots that are damaged are written as they are, and go on failing their checksums.
     async fn fetch_to_destage(&self, piece: PieceId, slots: Range<u32>) -> Result<Fetched, NodeError> {
         match self.fetch(piece, slots.clone(), Class::Destage.into()).await {
             Err(NodeError::DiskFailed) => {
@@ -207,10 +214,10 @@ impl Store {
         }
     }
 
-    fn finish_step(&self, Step { piece: id, slots, .. }: Step, written: Result<Vec<Fetched>, NodeError>) {
+    fn finish_step(&self, Step { piece: id, slots, .. }: Step, written: Result<Gathered, NodeError>) {
         let mut catalog = self.catalog.borrow_mut();
-        let fetched = match written {
-            Ok(fetched) => fetched,
+        let gathered = match written {
+            Ok(gathered) => gathered,
             Err(error) => {
                 // After a failure, the piece is tried again when room is short or its slots are old.
                 catalog.backlog.unschedule(id);
@@ -227,19 +234,10 @@ impl Store {
         let mut last_slots = self.last_destaged_slots.borrow_mut();
         last_slots.remove(&id);
         if has_more && kept_slots > 0 && shares_page(slots.end) && last_slots.len() < MAX_KEPT_SLOTS {
-            let run = &fetched.last().expect("a step has a run").slots;
-            let last = slot::slice(run, slot::count(run) - 1, 1);
-            last_slots.insert(id, (slots.end - 1, Bytes::copy_from_slice(&last)));
+            last_slots.extend(gathered.slots.last_slot().map(|last| (id, (slots.end - 1, last))));
         }
-        if let Some(observer) = self.observer().filter(|_| fetched.iter().all(|run| run.damaged.is_none())) {
-            let (mut first, kept_end) = (slots.start, slots.start + kept_slots);
-            for run in &fetched {
-                let count = slot::count(&run.slots).min(kept_end - first);
-                if count > 0 {
-                    observer.clone().destaged(id, first, &slot::slice(&run.slots, 0, count));
-                }
-                first += count;
-            }
+        if let Some(observer) = self.observer().filter(|_| gathered.are_intact) {
+            observer.destaged(&gathered.slots, slots.start..slots.start + kept_slots);
         }
     }
 }

@@ -25,6 +25,7 @@ mod spare;
 mod writing;
 
 use std::cell::{Cell, RefCell};
+use std::ops::Range;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
@@ -45,7 +46,7 @@ use self::disk::Disk;
 use self::put::PutProgress;
 use self::writing::Writes;
 use crate::catalog::{Catalog, JournalSlot};
-use crate::format::{Membership, Salt, SavedStamps};
+use crate::format::{Membership, Salt, SaltedSlots, SavedStamps};
 use crate::stamps::Stamps;
 
 /// How often work that nobody waits for is looked for.
@@ -57,8 +58,8 @@ const SMALL_READ_SLOTS: u32 = 32;
 
 /// Is told what happens to pieces, in the same step in which it happens.
 pub trait Observer {
-    /// These plain slots have left the journal for a spindle.
-    fn destaged(self: Rc<Self>, piece: PieceId, first: u32, slots: &Bytes);
+    /// The `kept` ones of these slots have left the journal for a spindle.
+    fn destaged(self: Rc<Self>, slots: &SaltedSlots, kept: Range<u32>);
     fn deleted(self: Rc<Self>, piece: PieceId);
 }
 
@@ -75,7 +76,7 @@ pub struct Store {
     commits: Commits,
     /// The slots of the last commit before this start. They could be read, but that commit may have failed.
     unconfirmed_slots: RefCell<Vec<JournalSlot>>,
-    /// For pieces with more to come, the last slot that was destaged, with its index. The next destage needs it.
+    /// For pieces with more to come, the last slot that was destaged, salted and with its index. The next destage needs it.
     last_destaged_slots: RefCell<FxHashMap<PieceId, (u32, Bytes)>>,
     writes: Rc<Writes>,
     puts: RefCell<FxHashMap<PieceId, PutProgress>>,

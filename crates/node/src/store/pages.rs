@@ -1,30 +1,29 @@
-//! Writes a piece's slots to its spindle, in whole pages.
+//! Writes a piece's slots to its spindle, in whole pages, from the buffers that they are in.
 //!
 //! A slot is 16 bytes longer than a page, so most runs of slots start and end within one. A write therefore begins with
 //! the end of the slot before it.
 
+use std::collections::VecDeque;
 use std::io;
 use std::ops::Range;
 
-use bytes::{BufMut, Bytes};
+use bytes::Bytes;
 use futures::future::join_all;
 use smallvec::SmallVec;
-use weir_core::PieceId;
 use weir_core::slot::{SLOT_BYTES, bytes_of};
-use weir_device::{PAGE_BYTES, aligned_buffer};
+use weir_device::take_bytes;
 use weir_wire::node::Class;
 
-use super::Store;
 use super::disk::{Disk, WritePermit};
 use crate::catalog::Piece;
-use crate::format::{PAGE, Salt, SavedPage};
+use crate::format::{PAGE, SaltedSlots, SavedPage, padding_after};
 
-/// Slots to write, and where they go.
 pub struct PageWrite {
-    piece: PieceId,
-    first: u32,
     /// Bytes of the spindle's data pages.
     places: SmallVec<[Range<u64>; 1]>,
+    /// What the first page holds already.
+    shared: Bytes,
+    runs: Vec<Bytes>,
 }
 
 /// What to do with a last page that the slots do not fill.
@@ -36,62 +35,37 @@ pub enum LastPage {
 }
 
 impl PageWrite {
-    pub fn new(id: PieceId, piece: &Piece, slots: Range<u32>, last_page: LastPage) -> Self {
-        let (start, end) = (bytes_of(slots.start), bytes_of(slots.end));
-        let end = if last_page == LastPage::Pad { end.next_multiple_of(PAGE) } else { end - end % PAGE };
-        Self { piece: id, first: slots.start, places: piece.locate(start - start % PAGE..end).collect() }
+    /// The salted `slot_before` is needed only if it shares a page with the first of `slots`.
+    pub fn new(piece: &Piece, slot_before: &Bytes, slots: &SaltedSlots, last_page: LastPage) -> Self {
+        let (start, end) = (bytes_of(slots.indices().start), bytes_of(slots.indices().end));
+        let shared_bytes = (start % PAGE) as usize;
+        let shared =
+            if shared_bytes > 0 { slot_before.slice(SLOT_BYTES - shared_bytes..) } else { Bytes::new() };
+        let mut runs = slots.runs.clone();
+        let end = match last_page {
+            LastPage::Pad => {
+                runs.push(padding_after(end as usize));
+                end.next_multiple_of(PAGE)
+            }
+            LastPage::Leave => end - end % PAGE,
+        };
+        Self { places: piece.locate(start - start % PAGE..end).collect(), shared, runs }
     }
 
-    /// What the first page holds already, which is the end of the plain `slot_before`.
-    pub fn first_page(&self, salt: Salt, slot_before: &[u8]) -> SavedPage {
-        let mut before = slot_before.to_vec();
-        salt.toggle(self.piece, self.first - 1, &mut before);
-        let start = Bytes::from(before).slice(SLOT_BYTES - (bytes_of(self.first) % PAGE) as usize..);
-        SavedPage { page: self.places[0].start / PAGE, start }
+    /// What must be saved elsewhere while the first page is written again.
+    pub fn first_page(&self) -> SavedPage {
+        SavedPage { page: self.places[0].start / PAGE, start: self.shared.clone() }
     }
 
-    fn bytes(&self) -> usize {
-        self.places.iter().map(|place| (place.end - place.start) as usize).sum()
-    }
-
-    fn encode(&self, salt: Salt, slot_before: &[u8], runs: &[Bytes]) -> Bytes {
-        let shared_bytes = (bytes_of(self.first) % PAGE) as usize;
-        let mut pages = aligned_buffer(shared_bytes + bytes_in(runs) + PAGE_BYTES);
-        if shared_bytes > 0 {
-            pages.put_slice(&self.first_page(salt, slot_before).start);
-        }
-        runs.iter().for_each(|run| pages.put_slice(run));
-        salt.toggle(self.piece, self.first, &mut pages[shared_bytes..]);
-        pages.resize(self.bytes(), 0);
-        pages.freeze()
-    }
-}
-
-fn bytes_in(runs: &[Bytes]) -> usize {
-    runs.iter().map(Bytes::len).sum()
-}
-
-impl Store {
-    /// The slots are plain, and `runs` follow one another. `slot_before` is needed only if it shares a page with them.
-    pub(super) async fn write_pages(
-        &self,
-        (disk, permit): (&Disk, WritePermit),
-        write: PageWrite,
-        slot_before: Bytes,
-        runs: Vec<Bytes>,
-        class: Class,
-    ) -> io::Result<()> {
-        let (salt, places) = (self.salt(), write.places.clone());
-        let mut pages = self
-            .host
-            .offload_if_large(bytes_in(&runs), move || write.encode(salt, &slot_before, &runs))
-            .await;
+    pub async fn perform(self, (disk, permit): (&Disk, WritePermit), class: Class) -> io::Result<()> {
         let (device, geometry) =
             (disk.for_writing(permit)?, disk.spindle_geometry().expect("pieces lie on spindles"));
+        let mut unwritten = VecDeque::from(self.runs);
+        unwritten.push_front(self.shared);
         let write = |place: Range<u64>| {
-            let part = pages.split_to((place.end - place.start) as usize);
-            device.write(class, geometry.page_offset(0) + place.start, vec![part])
+            let parts = take_bytes(&mut unwritten, (place.end - place.start) as usize);
+            device.write(class, geometry.page_offset(0) + place.start, parts)
         };
-        join_all(places.into_iter().map(write)).await.into_iter().collect()
+        join_all(self.places.into_iter().map(write)).await.into_iter().collect()
     }
 }

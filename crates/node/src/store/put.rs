@@ -2,8 +2,7 @@
 
 use std::rc::Rc;
 
-use bytes::Bytes;
-use weir_core::slot;
+use bytes::{Bytes, BytesMut};
 use weir_wire::node::{NodeError, Put};
 
 use super::disk::{Disk, WritePermit};
@@ -11,6 +10,7 @@ use super::pages::{LastPage, PageWrite};
 use super::writing::Writing;
 use super::{Admitted, Store, receive};
 use crate::catalog::Vacated;
+use crate::format::SaltedSlots;
 
 /// What is remembered of a piece between its parts.
 pub struct PutProgress {
@@ -24,51 +24,51 @@ struct Part {
     disk: Rc<Disk>,
     permit: WritePermit,
     write: PageWrite,
-    slot_before: Bytes,
+    slots: SaltedSlots,
     under_way: (Writing, Admitted),
 }
 
 impl Store {
-    /// Decides at once, so that parts keep their order however their writes overtake each other.
+    /// Decides at once, so that parts keep their order however their writes overtake each other. Returns what it has written.
     pub fn put(
         self: &Rc<Self>,
         put: Put,
-        slots: Bytes,
-    ) -> impl Future<Output = Result<(), NodeError>> + use<> {
-        let (store, accepted) = (self.clone(), self.accept_put(&put, &slots));
+        slots: BytesMut,
+    ) -> impl Future<Output = Result<SaltedSlots, NodeError>> + use<> {
+        let (store, accepted) = (self.clone(), self.accept_put(&put, slots));
         async move {
-            let Part { disk, permit, write, slot_before, under_way } = accepted?;
-            let length = put.at + slot::count(&slots);
-            let written =
-                store.write_pages((&disk, permit), write, slot_before, vec![slots], put.class).await;
+            let Part { disk, permit, write, slots, under_way } = accepted?;
+            let written = write.perform((&disk, permit), put.class).await;
             drop(under_way);
             written.map_err(|_| NodeError::DiskFailed)?;
-            if put.last { store.finish_put(&put, length, &disk, permit).await } else { Ok(()) }
+            if put.last {
+                store.finish_put(&put, slots.indices().end, &disk, permit).await?;
+            }
+            Ok(slots)
         }
     }
 
-    fn accept_put(&self, put: &Put, slots: &Bytes) -> Result<Part, NodeError> {
+    fn accept_put(&self, put: &Put, slots: BytesMut) -> Result<Part, NodeError> {
         self.check_recovered()?;
-        let count = receive(put.at, slots)?;
+        let count = receive(put.at, &slots)?;
         let admitted = self.admit(&self.pending_puts, put.class.into(), count)?;
         let mut catalog = self.catalog.borrow_mut();
         let piece = catalog.accept_put(put, count)?;
         let disk = self.disk_with(piece.spindle).expect("a piece's spindle is known");
-        let last_page = if put.last { LastPage::Pad } else { LastPage::Leave };
-        let write = PageWrite::new(put.piece, piece, put.at..put.at + count, last_page);
+        let runs = vec![self.salt().apply(put.piece, put.at, slots)];
+        let slots = SaltedSlots { salt: self.salt(), piece: put.piece, first: put.at, runs };
 
         let fresh = || PutProgress { permit: disk.permit().ok(), last_slot: Bytes::new() };
         let PutProgress { permit, last_slot: slot_before } =
             self.puts.borrow_mut().remove(&put.piece).unwrap_or_else(fresh);
+        let last_page = if put.last { LastPage::Pad } else { LastPage::Leave };
+        let write = PageWrite::new(piece, &slot_before, &slots, last_page);
         if !put.last {
-            let last_slot = match count {
-                0 => slot_before.clone(),
-                _ => Bytes::copy_from_slice(&slot::slice(slots, count - 1, 1)),
-            };
+            let last_slot = slots.last_slot().unwrap_or(slot_before);
             self.puts.borrow_mut().insert(put.piece, PutProgress { permit, last_slot });
         }
         let permit = permit.ok_or(NodeError::DiskFailed)?;
-        Ok(Part { disk, permit, write, slot_before, under_way: (self.writes.begin(put.piece), admitted) })
+        Ok(Part { disk, permit, write, slots, under_way: (self.writes.begin(put.piece), admitted) })
     }
 
     async fn finish_put(

@@ -80,7 +80,8 @@ impl Head {
 pub struct Frame {
     pub head: Head,
     pub message: Bytes,
-    pub payload: Bytes,
+    /// The receiver may change it in place.
+    pub payload: BytesMut,
 }
 
 pub fn decode<T: DeserializeOwned>(message: &[u8]) -> Result<T, FrameError> {
@@ -140,7 +141,7 @@ pub fn parse(buffer: &mut BytesMut) -> Result<Parsed, FrameError> {
     }
     buffer.advance(HEADER_BYTES);
     let message = buffer.split_to(message_bytes).freeze();
-    let payload = if payload_bytes == 0 { Bytes::new() } else { buffer.split_to(payload_bytes).freeze() };
+    let payload = if payload_bytes == 0 { BytesMut::new() } else { buffer.split_to(payload_bytes) };
     Ok(Parsed::Frame(Frame { head: Head { kind, method, call }, message, payload }))
 }
 

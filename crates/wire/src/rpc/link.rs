@@ -250,7 +250,7 @@ impl Connection {
             if head.kind == Kind::Reply
                 && let Some(progress) = self.calls.borrow_mut().get_mut(&head.call)
                 && let Progress::Waiting(Some(waker)) =
-                    std::mem::replace(progress, Progress::Answered { message, payload })
+                    std::mem::replace(progress, Progress::Answered { message, payload: payload.freeze() })
             {
                 waker.wake();
             }

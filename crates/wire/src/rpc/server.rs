@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use futures::future::Either;
 use tokio::sync::Semaphore;
 use weir_core::{Identity, Role};
@@ -152,7 +152,11 @@ impl<C: Call> Responder<C> {
 
 /// Serves for ever. `handle` gets each call with its payload, in order for each connection. It must not
 /// block: it replies, queues the call, or spawns a task.
-pub async fn serve<S: Service>(host: Host, listener: Box<dyn Listener>, handle: impl Fn(S, Bytes) + 'static) {
+pub async fn serve<S: Service>(
+    host: Host,
+    listener: Box<dyn Listener>,
+    handle: impl Fn(S, BytesMut) + 'static,
+) {
     let quota = ConnectionQuota::new(MAX_CONNECTIONS);
     let server =
         Rc::new(Server { host: host.clone(), handle, handshakes: HandshakeLimiter::default(), quota });
@@ -187,7 +191,7 @@ impl Default for LargeFrames {
 impl<F> Server<F> {
     async fn serve_connection<S: Service>(self: Rc<Self>, stream: Rc<dyn Stream>)
     where
-        F: Fn(S, Bytes),
+        F: Fn(S, BytesMut),
     {
         let Some(stream) = self.identify(stream).await else { return };
         match self.serve_calls(&stream, false).await {
@@ -202,7 +206,7 @@ impl<F> Server<F> {
 
     async fn serve_calls<S: Service>(&self, stream: &Rc<dyn Stream>, is_relayed: bool) -> Option<Tunnel>
     where
-        F: Fn(S, Bytes),
+        F: Fn(S, BytesMut),
     {
         let line = Rc::new(Line {
             outbox: Outbox::default(),
@@ -249,7 +253,7 @@ impl<F> Server<F> {
 
     async fn take_calls<S: Service>(&self, mut inbox: Inbox, line: &Rc<Line>) -> Result<Tunnel, FrameError>
     where
-        F: Fn(S, Bytes),
+        F: Fn(S, BytesMut),
     {
         // Before a byte is read, so that a tenant's certificate cannot make a node hold anything.
         let is_relay = line.caller.as_ref().is_none_or(|caller| relay::may_relay(caller.role()));

@@ -1,0 +1,139 @@
+//! Slots that stay in memory while they are in the journal, so that destaging and compaction need not read them back.
+//!
+//! These are only second copies, and no client's read is served from them. Whatever is not here is read from the journal.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use weir_core::PieceId;
+use weir_core::slot;
+
+/// The buffer holds 16 MiB, or this part of a larger journal. That is 40 MiB on a node of 48 TB.
+const MIN_LIMIT_SLOTS: u32 = 4096;
+const JOURNAL_SLOTS_PER_SLOT: u32 = 128;
+
+/// Consecutive salted slots of a piece.
+struct BufferedRun {
+    first: u32,
+    slots: Bytes,
+    /// How many slots the buffer had taken before this run.
+    age_mark: u64,
+}
+
+#[derive(Default)]
+pub struct WriteBuffer {
+    /// Each piece's runs are in order, and may have gaps between them.
+    pieces: FxHashMap<PieceId, VecDeque<BufferedRun>>,
+    slots: u32,
+    limit_slots: u32,
+    taken_slots: u64,
+}
+
+impl BufferedRun {
+    fn indices(&self) -> Range<u32> {
+        self.first..self.first + slot::count(&self.slots)
+    }
+}
+
+impl WriteBuffer {
+    pub fn for_journal_of(journal_slots: u32) -> Self {
+        Self { limit_slots: MIN_LIMIT_SLOTS.max(journal_slots / JOURNAL_SLOTS_PER_SLOT), ..Self::default() }
+    }
+
+    /// Keeps a run that follows all others of its piece. The oldest runs make room for it.
+    pub fn push(&mut self, piece: PieceId, first: u32, slots: Bytes) {
+        let (count, runs) = (slot::count(&slots), self.pieces.entry(piece).or_default());
+        assert!(runs.back().is_none_or(|last| last.indices().end <= first), "runs are buffered in order");
+        runs.push_back(BufferedRun { first, slots, age_mark: self.taken_slots });
+        self.slots += count;
+        self.taken_slots += u64::from(count);
+        if self.slots > self.limit_slots {
+            self.evict();
+        }
+    }
+
+    /// What is here of the `wanted` slots, in order, with the index at which each run starts.
+    pub fn find(&self, piece: PieceId, wanted: Range<u32>) -> impl Iterator<Item = (u32, Bytes)> {
+        let from_first_wanted = move |runs| {
+            VecDeque::range(
+                runs,
+                VecDeque::partition_point(runs, |run: &BufferedRun| run.indices().end <= wanted.start)..,
+            )
+        };
+        self.pieces.get(&piece).into_iter().flat_map(from_first_wanted).map_while(move |run| {
+            let (first, end) = (run.first.max(wanted.start), run.indices().end.min(wanted.end));
+            (first < end).then(|| (first, slot::slice(&run.slots, first - run.first, end - first)))
+        })
+    }
+
+    /// Drops the runs that have no slot in `kept` or go on beyond it. A run that only starts before it stays whole,
+    /// since it takes its memory for as long as any of it is left.
+    pub fn keep_only(&mut self, piece: PieceId, kept: Range<u32>) {
+        let Some(runs) = self.pieces.get_mut(&piece) else { return };
+        while let Some(run) = runs
+            .pop_front_if(|run| run.indices().end <= kept.start)
+            .or_else(|| runs.pop_back_if(|run| run.indices().end > kept.end))
+        {
+            self.slots -= slot::count(&run.slots);
+        }
+        if runs.is_empty() {
+            self.pieces.remove(&piece);
+        }
+    }
+
+    /// Leaves an eighth of the buffer free, so that the pieces are not gone through for every run.
+    fn evict(&mut self) {
+        let oldest_kept = self.taken_slots - u64::from(self.limit_slots / 8 * 7);
+        self.pieces.retain(|_, runs| {
+            while let Some(run) = runs.pop_front_if(|run| run.age_mark < oldest_kept) {
+                self.slots -= slot::count(&run.slots);
+            }
+            !runs.is_empty()
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PIECE: PieceId = PieceId(1);
+
+    /// Each slot is filled with the low byte of its index.
+    fn slots(indices: Range<u32>) -> Bytes {
+        indices.map(|index| [index as u8; slot::SLOT_BYTES]).collect::<Vec<_>>().concat().into()
+    }
+
+    fn holding(runs: impl IntoIterator<Item = Range<u32>>) -> WriteBuffer {
+        let mut buffer = WriteBuffer::for_journal_of(0);
+        runs.into_iter().for_each(|indices| buffer.push(PIECE, indices.start, slots(indices)));
+        buffer
+    }
+
+    fn found(buffer: &WriteBuffer, wanted: Range<u32>) -> Vec<Range<u32>> {
+        let check = |(first, run): (u32, Bytes)| {
+            let indices = first..first + slot::count(&run);
+            assert!(run == slots(indices.clone()));
+            indices
+        };
+        buffer.find(PIECE, wanted).map(check).collect()
+    }
+
+    #[test]
+    fn runs_are_found_until_they_leave_the_journal() {
+        let mut buffer = holding([0..10, 10..100, 100..101, 110..200]);
+        assert_eq!(found(&buffer, 50..150), [50..100, 100..101, 110..150]);
+        buffer.keep_only(PIECE, 90..180);
+        assert_eq!(found(&buffer, 0..200), [10..100, 100..101]);
+        buffer.keep_only(PIECE, 0..0);
+        assert!(buffer.slots == 0 && buffer.pieces.is_empty());
+    }
+
+    #[test]
+    fn the_oldest_runs_make_room() {
+        let buffer = holding([0..1000, 1000..4000, 4000..4100]);
+        assert_eq!((found(&buffer, 0..5000), buffer.slots), (vec![1000..4000, 4000..4100], 3100));
+    }
+}
