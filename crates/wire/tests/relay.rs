@@ -47,7 +47,7 @@ impl Rig {
         let listener = host.listen(&format!("{}:1", process.name())).unwrap();
         process.spawn(serve(host, listener, |Mirror::WhoAmI(_, to), payload| {
             let reply = (to.caller().unwrap().to_string(), to.is_relayed());
-            to.reply_with(reply, payload);
+            to.reply_with(reply, payload.freeze());
         }));
     }
 

@@ -29,7 +29,7 @@ fn start_server(world: &World) -> Process {
             let delay = host.sleep(Duration::from_millis(echo.delay_ms));
             host.spawn(async move {
                 delay.await;
-                responder.reply_with(echo.delay_ms, payload);
+                responder.reply_with(echo.delay_ms, payload.freeze());
             });
         },
     ));

@@ -216,6 +216,9 @@ fn a_takeover_with_one_copy_wiped_and_the_other_rotten_says_so_rather_than_go_ba
     (0..8).for_each(|block| guest.write(block..block + 1));
     let homes = cluster.first_homes();
     cluster.process(Gateway(0)).crash();
+    // The takeover waits until the slots are on the spindles. A destage from memory would heal rot in the journal.
+    (0..cluster.shape.controllers).for_each(|controller| cluster.process(Controller(controller)).crash());
+    cluster.world.run_for(15 * SECOND);
     cluster.destroy(homes[0]);
     cluster.heal();
     cluster.wait_until("the volume to be given up for now", || {
