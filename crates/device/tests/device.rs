@@ -114,3 +114,19 @@ fn a_device_that_hangs_fails_its_requests_and_is_not_used_again_while_one_could_
     world.block_on(device.retry());
     world.block_on(device.read(Class::Client, 0, 1)).unwrap();
 }
+
+#[test]
+fn reads_that_were_issued_at_once_fail_with_their_device_and_are_waited_for_even_if_dropped() {
+    let world = World::new(1);
+    let (device, drive) = open(&world, Tier::Flash, None);
+    drive.hang();
+    assert!(world.block_on(poll_immediate(device.read(Class::Client, 0, 100))).is_none());
+    assert!(world.block_on(device.read(Class::Client, 5000, 100)).is_err());
+    assert!((30..=40).contains(&world.elapsed().as_secs()));
+    assert!(world.try_block_on(Duration::from_secs(100), device.retry()).is_none());
+
+    drive.revive();
+    world.block_on(device.retry());
+    assert_eq!(device.stats().requests, 2);
+    assert_eq!(world.block_on(device.read(Class::Client, 5000, 100)).unwrap().len(), 100);
+}

@@ -6,9 +6,11 @@
 //! | Module | Decides |
 //! |---|---|
 //! | `window` | How much may be at the device at once |
+//! | `depth` | How many requests a slow device can work on at once |
 //! | `shares` | Which class is next |
 //! | `queue` | Which request of that class is next |
 
+mod depth;
 mod queue;
 mod shares;
 #[cfg(test)]
@@ -16,6 +18,7 @@ mod tests;
 mod window;
 
 use std::ops::Range;
+use std::time::Duration;
 
 use slab::Slab;
 use weir_host::Instant;
@@ -31,6 +34,8 @@ pub const SLICE_BYTES: u64 = 256 << 10;
 /// A spindle passes over this much in half the time of a seek, so reading it is cheaper than seeking past it.
 const MAX_GAP_BYTES: u64 = 720 << 10;
 const MAX_MERGED_BYTES: u64 = 2 << 20;
+/// Background work is used to try other depths only if no client has come for this long.
+const CLIENTS_ABSENT_AFTER: Duration = Duration::from_secs(1);
 
 /// On whose behalf a request is made. A [`Class`] converts into one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -98,6 +103,7 @@ pub struct Scheduler<J> {
     /// All who wait for a sync share this one. It is in no queue while another is in flight.
     next_sync: Option<usize>,
     is_syncing: bool,
+    last_client: Instant,
 }
 
 impl<J: Merge> Scheduler<J> {
@@ -111,6 +117,7 @@ impl<J: Merge> Scheduler<J> {
             unfinished: None,
             next_sync: None,
             is_syncing: false,
+            last_client: Instant(0),
         }
     }
 
@@ -120,6 +127,9 @@ impl<J: Merge> Scheduler<J> {
 
     /// A sync has an empty range.
     pub fn push(&mut self, op: Op, priority: Priority, range: Range<u64>, job: J, now: Instant) {
+        if priority.class == Class::Client {
+            self.last_client = now;
+        }
         if let (Op::Sync, Some(shared)) = (op, self.next_sync) {
             return self.join_sync(shared, priority, job, now);
         }
@@ -153,7 +163,7 @@ impl<J: Merge> Scheduler<J> {
             && bytes <= SLICE_BYTES
             && !self.has_waiting()
             && !self.window.is_seek_bound()
-            && self.window.admits(false);
+            && self.window.admits(false, false);
         if is_admitted {
             self.window.issue(bytes);
             self.head = None;
@@ -182,7 +192,7 @@ impl<J: Merge> Scheduler<J> {
         };
         let Transfer { position, ref range, .. } = self.transfers[id];
         let is_sequential = self.head.is_some() && self.head == position.offset;
-        if !self.window.admits(is_sequential) {
+        if !self.window.admits(is_sequential, self.may_try_depths(now)) {
             return None;
         }
         let is_started = position.offset.is_some_and(|offset| offset > range.start);
@@ -203,6 +213,9 @@ impl<J: Merge> Scheduler<J> {
     /// Returns the job if this was the last of its slices to complete.
     pub fn complete(&mut self, slice: &Slice, now: Instant) -> Option<J> {
         let service = self.window.complete(slice.transferred_bytes(), slice.issued_at, now);
+        if self.may_try_depths(now) {
+            self.window.learn_depth(slice.transferred_bytes(), service);
+        }
         self.shares.charge(slice.turn, service, |class| !self.queues[class as usize].is_empty());
         if slice.op == Op::Sync {
             self.is_syncing = false;
@@ -212,6 +225,13 @@ impl<J: Merge> Scheduler<J> {
         transfer.slices_in_flight -= 1;
         let is_issued = transfer.position.offset.is_none_or(|offset| offset == transfer.range.end);
         (is_issued && transfer.slices_in_flight == 0).then(|| self.transfers.remove(slice.transfer).job)
+    }
+
+    /// On a single spindle, a trial puts one more request ahead of the next client to come. That costs nothing if it
+    /// is a client's request, which would have gone first anyway.
+    fn may_try_depths(&self, now: Instant) -> bool {
+        !self.queues[Class::Client as usize].is_empty()
+            || now - self.last_client > CLIENTS_ABSENT_AFTER && self.has_waiting()
     }
 
     fn enqueue(&mut self, id: usize) {

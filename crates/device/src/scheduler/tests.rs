@@ -3,6 +3,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
 use super::*;
 
 const SEEK: Duration = Duration::from_millis(8);
@@ -200,4 +203,53 @@ fn a_sync_serves_all_who_asked_before_it_began_and_nobody_else() {
     bench.issue();
     assert_eq!(bench.at_device.len(), 1);
     assert_eq!(bench.finish(), [[1, 2], [3, 4]]);
+}
+
+/// Keeps 200 reads outstanding on spindles behind one name, and returns the rate and the mean depth of the last half.
+fn drive_array(
+    scheduler: &mut Scheduler<Vec<u64>>,
+    now: &mut Instant,
+    spindles: usize,
+    class: Class,
+) -> (f32, f32) {
+    const READS: u32 = 20_000;
+    let (mut rng, mut free_at) = (SmallRng::seed_from_u64(now.0), vec![*now; spindles]);
+    let (mut at_device, mut half_time, mut depths) = (Vec::new(), *now, 0);
+    let (mut pushed, mut completed) = (0, 0);
+    while completed < pushed || pushed == 0 {
+        while pushed < READS + 200 && pushed < completed + 200 {
+            pushed += 1;
+            let offset = u64::from(pushed) * 100 * MIB;
+            scheduler.push(Op::Read, class.into(), offset..offset + 4096, Vec::new(), *now);
+        }
+        while let Some((slice, _)) = scheduler.next(*now) {
+            let spindle = &mut free_at[rng.random_range(0..spindles)];
+            *spindle = (*now).max(*spindle) + Duration::from_micros(rng.random_range(2_000..14_000));
+            at_device.push((*spindle, slice));
+        }
+        at_device.sort_by_key(|&(end, _)| std::cmp::Reverse(end));
+        depths += if completed >= READS / 2 { at_device.len() } else { 0 };
+        let (end, slice) = at_device.pop().expect("there is work");
+        (*now, completed) = (end, completed + 1);
+        scheduler.complete(&slice, end);
+        half_time = if completed == READS / 2 { end } else { half_time };
+    }
+    let counted = (completed - READS / 2) as f32;
+    (counted / (*now - half_time).as_secs_f32(), depths as f32 / counted)
+}
+
+#[test]
+fn an_array_of_spindles_is_given_many_seeks_at_once_and_only_one_if_it_ceases_to_gain_by_them() {
+    for class in [Class::Client, Class::Repair] {
+        let (mut scheduler, mut now) = (Scheduler::new(Limits::SLOW), Instant(0));
+        for (spindles, least_rate, most_depth) in
+            [(1, 120.0, 1.1), (12, 750.0, 40.0), (1, 120.0, 1.5), (4, 240.0, 12.0)]
+        {
+            let (rate, depth) = drive_array(&mut scheduler, &mut now, spindles, class);
+            assert!(
+                rate > least_rate && depth < most_depth,
+                "{spindles} spindles: {rate} a second at {depth}"
+            );
+        }
+    }
 }

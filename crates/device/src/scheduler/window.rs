@@ -1,19 +1,20 @@
 //! How much may be at the device at once.
 //!
 //! What has been issued cannot be overtaken, so the device is given only as much as it has lately been completing
-//! within a short target. That comes to one request for a spindle, and to hundreds for a fast SSD.
+//! within a short target. That comes to one request for a spindle, and to hundreds for a fast SSD. A device that is slow
+//! to answer but works in parallel is given more, as [`Depth`] finds.
 
 use std::time::Duration;
 
 use weir_host::Instant;
 
 use super::SLICE_BYTES;
+use super::depth::{Depth, MAX_DEPTH};
 
 /// The device's speed is averaged over about this much of its busy time.
 const AVERAGING_SECONDS: f32 = 0.02;
 /// A longer time between completions says that the process was paused or that the device stalled, not how fast it is.
 const LONGEST_SERVICE: Duration = Duration::from_millis(250);
-const MAX_REQUESTS: u32 = 256;
 /// The slice that continues a transfer is issued before the last has completed, so that a spindle keeps streaming.
 const SEQUENTIAL_REQUESTS: u32 = 2;
 
@@ -52,6 +53,7 @@ pub struct Window {
     /// What has completed, in sums that decay over the averaging time.
     completed_requests: f32,
     completed_bytes: f32,
+    depth: Depth,
 }
 
 impl Window {
@@ -63,18 +65,21 @@ impl Window {
             last_completion: Instant(0),
             completed_requests: 0.0,
             completed_bytes: 0.0,
+            depth: Depth::default(),
         }
     }
 
-    pub fn admits(&self, is_sequential: bool) -> bool {
-        let most_bytes = self.limits.min_bytes.max(self.within_target(self.completed_bytes) as u64);
-        self.requests < self.most_requests() && self.bytes < most_bytes
+    pub fn admits(&self, is_sequential: bool, may_try_depths: bool) -> bool {
+        let depth = if may_try_depths { self.depth.on_trial() } else { self.depth.kept() };
+        let most_bytes =
+            (self.limits.min_bytes * u64::from(depth)).max(self.within_target(self.completed_bytes) as u64);
+        self.requests < self.requests_for_speed().max(depth) && self.bytes < most_bytes
             || is_sequential && self.requests < SEQUENTIAL_REQUESTS
     }
 
-    /// Whether the device behaves like a spindle, for which each request is costly whatever its size.
+    /// Whether the device behaves like spindles, for which each request is costly whatever its size.
     pub fn is_seek_bound(&self) -> bool {
-        self.most_requests() == 1
+        self.requests_for_speed() == 1
     }
 
     pub fn issue(&mut self, bytes: u64) {
@@ -95,8 +100,16 @@ impl Window {
         service
     }
 
-    fn most_requests(&self) -> u32 {
-        (self.within_target(self.completed_requests) as u32).clamp(self.limits.min_requests, MAX_REQUESTS)
+    /// Learns from a request that has completed while others waited for room, and depths could be tried.
+    pub fn learn_depth(&mut self, bytes: u64, service: Duration) {
+        // A device that is given more than any trial would give it, because it is fast, has nothing to show.
+        if self.requests_for_speed() < 2 * self.depth.kept() {
+            self.depth.count(bytes, service);
+        }
+    }
+
+    fn requests_for_speed(&self) -> u32 {
+        (self.within_target(self.completed_requests) as u32).clamp(self.limits.min_requests, MAX_DEPTH)
     }
 
     fn within_target(&self, completed: f32) -> f32 {
