@@ -6,13 +6,14 @@
 mod chunked;
 mod fenwick;
 mod free_slots;
+mod positions;
 mod window;
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
 use fenwick::Fenwick;
 use free_slots::FreeSlots;
+use positions::Positions;
 use rand::Rng;
 use smallvec::SmallVec;
 use weir_core::PieceId;
@@ -21,14 +22,14 @@ use window::Window;
 use crate::run::{Key, MAX_RUN_SLOTS, Run, WINDOW_SLOTS};
 
 /// What a window costs beyond its runs, with half a chunk unused, counted in runs.
-const WINDOW_WEIGHT: u32 = 28;
+const WINDOW_WEIGHT: u32 = 32;
 
 pub type Runs = SmallVec<[Run; 2]>;
 
 pub struct Index {
     /// An empty window is in `vacant` and not in `positions`.
     windows: Vec<Window>,
-    positions: BTreeMap<Key, u32>,
+    positions: Positions,
     vacant: Vec<u32>,
     /// How many runs each window has.
     counts: Fenwick,
@@ -42,7 +43,7 @@ impl Index {
     pub fn new(slots: u32, max_weight: u32) -> Self {
         Self {
             windows: Vec::new(),
-            positions: BTreeMap::new(),
+            positions: Positions::default(),
             vacant: Vec::new(),
             counts: Fenwick::default(),
             runs: 0,
@@ -74,14 +75,14 @@ impl Index {
 
     /// The runs that have any of `slots`, in order.
     pub fn overlapping(&self, piece: PieceId, slots: Range<u32>) -> Runs {
-        let windows = windows_of(&self.positions, piece, &slots).map(|(_, position)| &self.windows[position]);
+        let windows = self.positions.overlapping(piece, &slots).map(|(_, position)| &self.windows[position]);
         windows.flat_map(|window| window.overlapping(&slots).map(|nth| window.get(nth))).collect()
     }
 
     /// The same, after `change` has been applied to each. It must leave their slots and addresses alone.
     pub fn update(&mut self, piece: PieceId, slots: Range<u32>, mut change: impl FnMut(&mut Run)) -> Runs {
         let mut runs = Runs::new();
-        for (_, position) in windows_of(&self.positions, piece, &slots) {
+        for (_, position) in self.positions.overlapping(piece, &slots) {
             let window = &mut self.windows[position];
             for nth in window.overlapping(&slots) {
                 let mut run = window.get(nth);
@@ -95,8 +96,8 @@ impl Index {
 
     /// Every run that ends after `from`, in order.
     pub fn runs_from(&self, from: Key) -> impl Iterator<Item = Run> {
-        self.positions.range(Window::key_for(from)..).flat_map(move |(key, &position)| {
-            let window = &self.windows[position as usize];
+        self.positions.starting_at(Window::key_for(from)).flat_map(move |(key, position)| {
+            let window = &self.windows[position];
             let first = if key.0 == from.0 { window.first_ending_after(from.1) } else { 0 };
             (first..window.len()).map(|nth| window.get(nth))
         })
@@ -135,7 +136,7 @@ impl Index {
     /// Frees `slots`. A run that has others too is cut down, or cut in two. If there is no memory for two, it is
     /// left whole: then it is the index that is full and not flash, and a dead slot does no harm.
     pub fn remove(&mut self, piece: PieceId, slots: Range<u32>) {
-        for (key, position) in windows_of(&self.positions, piece, &slots).collect::<SmallVec<[_; 4]>>() {
+        for (key, position) in self.positions.overlapping(piece, &slots).collect::<SmallVec<[_; 4]>>() {
             let (is_full, window) = (self.weight() >= self.max_weight, &mut self.windows[position]);
             let found = window.overlapping(&slots);
             let surrounds = |run: Run| run.first < slots.start && slots.end < run.end();
@@ -160,7 +161,7 @@ impl Index {
             }
             window.remove(unused.clone());
             if window.len() == 0 {
-                self.positions.remove(&key);
+                self.positions.remove(key);
                 self.vacant.push(position as u32);
             }
             self.count(position, added - unused.len() as i32);
@@ -172,7 +173,7 @@ impl Index {
     }
 
     fn open_window(&mut self, key: Key) -> usize {
-        *self.positions.entry(key).or_insert_with(|| match self.vacant.pop() {
+        self.positions.get_or_insert_with(key, || match self.vacant.pop() {
             Some(position) => {
                 self.windows[position as usize] = Window::new(key);
                 position
@@ -182,7 +183,7 @@ impl Index {
                 self.counts.push_empty_bin();
                 self.windows.len() as u32 - 1
             }
-        }) as usize
+        })
     }
 
     fn count(&mut self, position: usize, runs: i32) {
@@ -191,14 +192,4 @@ impl Index {
             self.runs = self.runs.checked_add_signed(runs).expect("only runs that were counted are removed");
         }
     }
-}
-
-fn windows_of<'a>(
-    positions: &'a BTreeMap<Key, u32>,
-    piece: PieceId,
-    slots: &Range<u32>,
-) -> impl Iterator<Item = (Key, usize)> + use<'a> {
-    let keys = Window::key_for((piece, slots.start))..(piece, slots.end);
-    let windows = (!slots.is_empty()).then(|| positions.range(keys));
-    windows.into_iter().flatten().map(|(&key, &position)| (key, position as usize))
 }

@@ -9,6 +9,8 @@ pub struct Window {
     /// Its piece and its first slot.
     key: Key,
     runs: Chunked<Packed>,
+    /// No run has ever ended later than this, counted from the first slot.
+    span: u32,
 }
 
 impl Window {
@@ -17,7 +19,7 @@ impl Window {
     }
 
     pub fn new(key: Key) -> Self {
-        Self { key, runs: Chunked::default() }
+        Self { key, runs: Chunked::default(), span: 1 }
     }
 
     pub fn len(&self) -> usize {
@@ -40,11 +42,13 @@ impl Window {
     }
 
     pub fn insert(&mut self, run: Run) {
+        self.span = self.span.max(run.end() - self.key.1);
         self.runs.insert(self.first_ending_after(run.first), Packed::new(run));
     }
 
     /// The run must lie after all the others.
     pub fn push(&mut self, run: Run) {
+        self.span = self.span.max(run.end() - self.key.1);
         self.runs.push(Packed::new(run));
     }
 
@@ -53,8 +57,8 @@ impl Window {
     }
 
     pub fn first_ending_after(&self, index: u32) -> usize {
-        // Runs tend to be spread evenly over a window.
-        let guess = index.saturating_sub(self.key.1) as usize * self.runs.len() / WINDOW_SLOTS as usize;
+        // Runs tend to be spread evenly over the part of a window that the piece fills.
+        let guess = index.saturating_sub(self.key.1) as usize * self.runs.len() / self.span as usize;
         self.runs.partition_point(guess, |run| self.key.1 + run.offset() + run.slots() <= index)
     }
 }
