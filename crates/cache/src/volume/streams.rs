@@ -24,16 +24,18 @@ const KEPT_FOR: Duration = Duration::from_secs(2);
 pub struct Stride {
     /// In one window.
     blocks: u64,
-    /// Another is opened whenever fewer than this many lie ahead.
-    windows: u64,
+    /// Another is opened whenever fewer blocks lie ahead than half of those that the sweep has read, within these bounds.
+    least_ahead: u64,
+    most_ahead: u64,
     pub most_runs: usize,
 }
 
 impl Stride {
     /// Each run may be a seek that other clients queue behind.
-    const SLOW: Self = Self { blocks: 256, windows: 1, most_runs: 16 };
-    /// What holds a fast sweep back is waking a dozen nodes for each request.
-    const FAST: Self = Self { blocks: 1024, windows: 2, most_runs: usize::MAX };
+    const SLOW: Self = Self { blocks: 256, least_ahead: 256, most_ahead: 256, most_runs: 16 };
+    /// What holds a fast sweep back is waking a dozen nodes for each request. And a stretch of a volume that is on
+    /// one node comes more slowly than a client can take it, unless the next stretches are being read at the same time.
+    const FAST: Self = Self { blocks: 1024, least_ahead: 2048, most_ahead: 6144, most_runs: usize::MAX };
 }
 
 /// `W` is a handle to a window of blocks that is being read ahead.
@@ -71,19 +73,22 @@ impl<W: Clone> Sweeps<W> {
         read_ahead: impl FnOnce(Range<u64>, Stride) -> Option<W>,
     ) -> Option<Claim<W>> {
         let Some(found) = self.streams.iter().position(|stream| stream.is_continued_by(blocks)) else {
+            // A reader that has been fast, and now jumps, is likely to be as fast where it lands.
+            let has_jumped = self.streams.last().is_some_and(|last| last.has_just_been_fast(now));
             if self.streams.len() == MAX_STREAMS {
                 // Random reads come and go in one place, and leave the sweeps among them alone.
                 let victim = self.streams.iter().position(|stream| stream.requests == 1).unwrap_or(0);
                 self.streams.remove(victim);
             }
-            self.streams.push(Stream::starting_with(blocks.clone(), now));
+            let stride = if has_jumped { Stride::FAST } else { Stride::SLOW };
+            self.streams.push(Stream::starting_with(blocks.clone(), stride, now));
             return None;
         };
         self.streams[found..].rotate_left(1);
         let stream = self.streams.last_mut().expect("one was found");
         let next_start = blocks.end - (stream.blocks.end - blocks.start);
         stream.continue_to(blocks.end, now);
-        if stream.requests < SWEEP_REQUESTS || blocks.end - stream.blocks.start < SWEEP_BLOCKS {
+        if stream.requests < SWEEP_REQUESTS || stream.length() < SWEEP_BLOCKS {
             return None;
         }
         let claim = stream.claim(blocks, next_start);
@@ -101,9 +106,18 @@ impl<W: Clone> Sweeps<W> {
 }
 
 impl<W: Clone> Stream<W> {
-    fn starting_with(blocks: Range<u64>, now: Instant) -> Self {
+    fn starting_with(blocks: Range<u64>, stride: Stride, now: Instant) -> Self {
         let lap = (now, blocks.start);
-        Self { blocks, requests: 1, continued_at: now, lap, stride: Stride::SLOW, windows: Vec::new() }
+        Self { blocks, requests: 1, continued_at: now, lap, stride, windows: Vec::new() }
+    }
+
+    fn length(&self) -> u64 {
+        self.blocks.end - self.blocks.start
+    }
+
+    /// A stride that it only took over from an earlier stream does not count.
+    fn has_just_been_fast(&self, now: Instant) -> bool {
+        self.stride == Stride::FAST && self.length() > LAP_BLOCKS && now - self.continued_at < FAST_LAP
     }
 
     /// On a disk whose partitions are not aligned, each request begins in the block in which the last one ended.
@@ -135,8 +149,8 @@ impl<W: Clone> Stream<W> {
     fn window_due_after(&self, blocks: &Range<u64>) -> Option<Range<u64>> {
         let from = self.windows.last().map_or(blocks.end + HEAD_START_BLOCKS, |(held, _)| held.end);
         let needs_help = blocks.end - blocks.start < self.stride.blocks / 2;
-        (needs_help && from < blocks.end + self.stride.blocks * self.stride.windows)
-            .then(|| from..from + self.stride.blocks)
+        let ahead = (self.length() / 2).clamp(self.stride.least_ahead, self.stride.most_ahead);
+        (needs_help && from < blocks.end + ahead).then(|| from..from + self.stride.blocks)
     }
 }
 
@@ -187,5 +201,24 @@ mod tests {
     fn large_requests_are_read_ahead_of_only_while_they_come_fast() {
         assert_eq!(sweep(256, Duration::from_millis(6)), (Vec::new(), 0));
         assert_eq!(sweep(256, Duration::from_millis(1)).1, 183);
+    }
+
+    #[test]
+    fn a_fast_reader_is_read_further_ahead_of_as_it_goes_on_and_again_at_once_after_one_jump() {
+        let mut sweeps = Sweeps::default();
+        let mut most_ahead = |first: u64, requests: u64| {
+            let ahead_of = |step: u64| {
+                let (blocks, mut ahead) = (first + step * 256..first + (step + 1) * 256, 0);
+                sweeps.follow(&blocks, Instant(0), |window, _| {
+                    ahead = window.start - blocks.end;
+                    Some(())
+                });
+                ahead
+            };
+            (0..requests).map(ahead_of).max().expect("there are requests")
+        };
+        assert!((5120..6144).contains(&most_ahead(0, 200)));
+        assert!((1024..2048).contains(&most_ahead(1 << 20, 8)));
+        assert_eq!(most_ahead(2 << 20, 8), 0);
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! Requests bypass the page cache. They go through the loop's io_uring if the kernel allows that, and to a pool of
 //! threads if it does not, so the loop never waits for a disk. A file in memory (tmpfs) has no disk to wait for, and
-//! its small requests are done on the spot.
+//! its reads and small writes are done on the spot.
 
 mod open;
 mod polling_threads;
@@ -19,7 +19,6 @@ use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
 use futures::TryFutureExt;
-use tokio::sync::Semaphore;
 use weir_host::device::{
     BlockDevice, Completion, Devices, Durability, aligned_buffer, covering, is_aligned, trim,
 };
@@ -30,10 +29,6 @@ use self::polling_threads::PollingThreads;
 use self::request::Request;
 use self::ring::{Ring, Submitter};
 use self::write_queue::WriteQueue;
-
-/// How many large reads of files in memory are copied at once. Each takes a thread, and recovery asks for dozens
-/// together, which on a machine with a thousand nodes is more threads than the kernel allows.
-const MAX_MEMORY_READS: usize = 4;
 
 /// How requests reach the kernel.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,11 +50,7 @@ pub fn devices(host: &Host, engine: IoEngine) -> Rc<dyn Devices> {
             .map(|own| Rc::new(Rings { own, others: PollingThreads::new(host, io_threads) })),
         IoEngine::ThreadPool => None,
     };
-    Rc::new(RealDevices {
-        rings,
-        opened: Cell::new(0),
-        memory_reads: Rc::new(Semaphore::new(MAX_MEMORY_READS)),
-    })
+    Rc::new(RealDevices { rings, opened: Cell::new(0) })
 }
 
 struct Rings {
@@ -70,23 +61,15 @@ struct Rings {
 struct RealDevices {
     rings: Option<Rc<Rings>>,
     opened: Cell<usize>,
-    memory_reads: Rc<Semaphore>,
 }
 
 impl Devices for RealDevices {
     fn open(&self, path: &str, file_bytes: Option<u64>) -> Completion<Rc<dyn BlockDevice>> {
         let (path, rings, nth) =
             (path.to_owned(), self.rings.clone(), self.opened.replace(self.opened.get() + 1));
-        let memory_reads = self.memory_reads.clone();
         let opening = in_pool(move || open::open(path.as_ref(), file_bytes));
         Box::pin(opening.map_ok(move |device| {
-            Rc::new(RealDevice {
-                device: Arc::new(device),
-                rings,
-                nth,
-                writes: WriteQueue::default(),
-                memory_reads,
-            }) as _
+            Rc::new(RealDevice { device: Arc::new(device), rings, nth, writes: WriteQueue::default() }) as _
         }))
     }
 }
@@ -96,7 +79,6 @@ struct RealDevice {
     rings: Option<Rc<Rings>>,
     nth: usize,
     writes: WriteQueue,
-    memory_reads: Rc<Semaphore>,
 }
 
 impl RealDevice {
@@ -105,7 +87,7 @@ impl RealDevice {
         Request::Read { offset, bytes, into, is_file: self.device.backing != Backing::Block }
     }
 
-    /// Starts the request, whether or not the future is ever polled. Only a large read of a file in memory waits.
+    /// Starts the request, whether or not the future is ever polled.
     fn start<T: 'static>(
         &self,
         request: Request,
@@ -118,16 +100,7 @@ impl RealDevice {
             (_, Backing::Memory) if is_write && (!is_small || self.writes.is_writing()) => {
                 Box::pin(self.writes.push(device, request).map_ok(outcome))
             }
-            (_, Backing::Memory) if is_small => {
-                Box::pin(std::future::ready(request.perform(&device.file).map(outcome)))
-            }
-            (_, Backing::Memory) if matches!(request, Request::Read { .. }) => {
-                let (device, turns) = (device.clone(), self.memory_reads.clone());
-                Box::pin(async move {
-                    let _turn = turns.acquire().await.expect("the semaphore is never closed");
-                    in_pool(move || request.perform(&device.file)).await.map(outcome)
-                })
-            }
+            (_, Backing::Memory) => Box::pin(std::future::ready(request.perform(&device.file).map(outcome))),
             (Some(rings), Backing::Block | Backing::File) => {
                 let ring = rings.others.ring_for(self.nth).unwrap_or(&rings.own);
                 Box::pin(ring.push(device.clone(), request).map_ok(outcome))

@@ -14,6 +14,7 @@ use weir_device::Priority;
 use weir_host::{Host, Signal};
 
 use super::layout::Layout;
+use crate::reads::first_damaged;
 use crate::store::{CacheRegion, Store};
 
 /// This bounds the memory of reads under way.
@@ -82,16 +83,15 @@ impl Shard {
         self.reading_slots.update(|slots| slots + count);
         let masked = self.read_masked(runs, priority).await;
         self.reading_slots.update(|slots| slots - count);
-        let slots = masked.map(|mut slots| {
+        if let Some(mut slots) = masked {
             self.layout.toggle_mask(first.piece, first.first, &mut slots);
-            slots.freeze()
-        });
-        let check = move || slots.filter(|slots| slot::first_damaged(slots).is_none());
-        let slots = self.host.offload_if_large(bytes_of(count) as usize, check).await;
-        if slots.is_none() {
-            runs.iter().for_each(|run| self.cache.borrow_mut().forget_stale(*run));
+            let slots = slots.freeze();
+            if first_damaged(&self.host, &slots).await.is_none() {
+                return Some(slots);
+            }
         }
-        slots
+        runs.iter().for_each(|run| self.cache.borrow_mut().forget_stale(*run));
+        None
     }
 
     async fn read_masked(&self, runs: &[Run], priority: Priority) -> Option<BytesMut> {

@@ -26,6 +26,9 @@ const FILL_AWAITED: Duration = Duration::from_millis(40);
 /// one before without a seek.
 const SLOTS_PER_WHOLE_SECTORS: u32 = 32;
 
+/// Checking this many takes about 50 µs, which is less than handing them to another thread and back.
+const MAX_SLOTS_CHECKED_INLINE: u32 = 256;
+
 pub struct Reader<'a> {
     pub host: &'a Host,
     pub store: Rc<Store>,
@@ -62,6 +65,15 @@ fn slots_of(read: &Read) -> Range<u32> {
 
 fn priority_of(read: &Read) -> Priority {
     Priority { class: read.class, flow: read.flow.0.into() }
+}
+
+/// Returns the place of the first slot that fails its checksum.
+pub async fn first_damaged(host: &Host, slots: &Bytes) -> Option<usize> {
+    if slot::count(slots) <= MAX_SLOTS_CHECKED_INLINE {
+        return slot::first_damaged(slots);
+    }
+    let slots = slots.clone();
+    Box::pin(host.offload_if_large(slots.len(), move || slot::first_damaged(&slots))).await
 }
 
 impl Reader<'_> {

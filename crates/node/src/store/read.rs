@@ -9,7 +9,7 @@ use bytes::{BufMut, Bytes, BytesMut};
 use futures::future::join_all;
 use smallvec::SmallVec;
 use weir_core::PieceId;
-use weir_core::slot::{self, MAX_EXTENT_SLOTS, SLOT_BYTES, bytes_of};
+use weir_core::slot::{MAX_EXTENT_SLOTS, SLOT_BYTES, bytes_of};
 use weir_device::{PAGE_BYTES, Priority, Tier};
 use weir_host::Host;
 use weir_wire::node::{Class, MAX_CALL_SLOTS, NodeError};
@@ -17,6 +17,7 @@ use weir_wire::node::{Class, MAX_CALL_SLOTS, NodeError};
 use super::Store;
 use super::disk::Disk;
 use crate::format::Address;
+use crate::reads::first_damaged;
 
 /// Plain slots, as a device has them.
 pub(super) struct Fetched {
@@ -83,10 +84,7 @@ impl Store {
             };
             self.salt().toggle(piece, wanted.start, &mut slots);
             let slots = slots.freeze();
-            let checked = slots.clone();
-            let Some(nth) =
-                self.host.offload_if_large(slots.len(), move || slot::first_damaged(&checked)).await
-            else {
+            let Some(nth) = first_damaged(&self.host, &slots).await else {
                 return Ok(Fetched { slots, damaged: None });
             };
             let (index, (disk, offset)) = (wanted.start + nth as u32, place_of(&plan, nth * SLOT_BYTES));
