@@ -8,6 +8,7 @@ mod clock;
 mod coalescing;
 mod device;
 mod event_loop;
+mod hang_up;
 mod local_transport;
 mod mailbox;
 mod poller;
@@ -30,6 +31,7 @@ use weir_host::{AlarmId, Host, Instant, Platform, ThreadMain};
 
 pub use crate::device::{IoEngine, devices};
 use crate::event_loop::EventLoop;
+pub use crate::hang_up::hang_up_everywhere;
 pub use crate::local_transport::use_tcp_only;
 
 /// Runs `main` and the tasks that it spawns on this thread, until `main` returns.

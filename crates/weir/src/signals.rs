@@ -14,3 +14,15 @@ pub fn stop_request() -> Result<impl Future<Output = ()>> {
         if asked { Poll::Ready(()) } else { Poll::Pending }
     }))
 }
+
+/// For a role that has nothing to save. It ends as abruptly as the signal would end it, even if its own thread is stuck,
+/// but its peers hear of that first.
+pub fn exit_on_stop_request() -> Result<()> {
+    let asked = stop_request()?;
+    tokio::spawn(async move {
+        asked.await;
+        weir_linux::hang_up_everywhere();
+        std::process::exit(0);
+    });
+    Ok(())
+}

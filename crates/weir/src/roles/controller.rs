@@ -9,6 +9,7 @@ use weir_host::Host;
 use weir_observe::Dashboard;
 
 use super::CommonFlags;
+use crate::signals;
 use crate::store::{Location, StoreFlags};
 use crate::terminal::Output;
 
@@ -39,6 +40,7 @@ impl Controller {
         let location = location.context("a controller needs a store: give --dir or --etcd")?;
         self.common.check_exposure(&host, Role::Controller, &[])?;
         super::begin("controller", &self.common, output)?;
+        signals::exit_on_stop_request()?;
         let monitor = self.common.observed(&host, "controller", Dashboard::OwnCell)?;
         let usual = Config::new(&self.common.name, &self.common.listen);
         let config = Config {

@@ -17,6 +17,7 @@ use weir_observe::Dashboard;
 
 use super::{CommonFlags, LabelFlags};
 use crate::files;
+use crate::signals;
 use crate::terminal::Output;
 
 #[derive(clap::Args)]
@@ -100,6 +101,7 @@ impl Node {
         self.common.check_exposure(&host, Role::Node, &[])?;
         let disks = self.disks()?;
         super::begin("node", &self.common, output)?;
+        signals::exit_on_stop_request()?;
         let monitor = self.common.observed(&host, "node", Dashboard::None)?;
         let _claim = self.dir.as_deref().map(claim).transpose()?;
         let config = Config {
