@@ -116,8 +116,14 @@ pub async fn run_monitored(
         .collect();
     shutdown.await;
 
-    drop((accepting, balancing));
-    let _ = host.timeout(SHUTDOWN_GRACE, dispatcher.leave()).await;
+    drop(balancing);
+    let leave = async {
+        dispatcher.prepare_to_leave().await;
+        drop(accepting);
+        tracing::info!("disconnecting clients, and handing volumes back");
+        dispatcher.leave().await;
+    };
+    let _ = host.timeout(SHUTDOWN_GRACE, leave).await;
     locator.leave();
     dispatcher.stop().await;
     Ok(())

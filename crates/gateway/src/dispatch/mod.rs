@@ -181,6 +181,11 @@ impl Dispatcher {
         self.placements.borrow().values().any(|placement| placement.deferred.is_some())
     }
 
+    /// Saves what can be saved while clients are still served, so that they are then without a gateway only briefly.
+    pub async fn prepare_to_leave(&self) {
+        self.call_all(async |shard| shard.prepare_to_leave().await).await;
+    }
+
     /// Hands every volume back. No further move may be started.
     pub async fn leave(&self) {
         self.move_ended.until(|| !self.is_moving_volumes()).await;

@@ -73,6 +73,10 @@ impl Shard {
         self.routes.take_over(&self.cell(transfer.cell), transfer);
     }
 
+    pub async fn prepare_to_leave(&self) {
+        join_all(self.routes.owned().iter().map(|volume| volume.prepare_to_leave())).await;
+    }
+
     /// Disconnects every client and hands every volume back, because the gateway is stopping.
     pub async fn leave(&self) {
         join_all(self.routes.all().iter().map(|route| route.leave())).await;
