@@ -132,9 +132,9 @@ impl Nodes {
         self.reference.is_panic_mode()
     }
 
-    /// Returns how long a copy may take before it is late.
-    pub fn append_timeout(&self) -> Duration {
-        self.rtt.timeout()
+    /// Returns how long a copy may take before its node is probed.
+    pub fn append_late_after(&self) -> Duration {
+        self.rtt.late_after()
     }
 
     pub fn note_append(&self, took: Duration) {

@@ -6,6 +6,9 @@ use std::time::Duration;
 /// A hypervisor may take a core away for nearly this long.
 const SHORTEST_TIMEOUT: Duration = Duration::from_millis(50);
 const LONGEST_TIMEOUT: Duration = Duration::from_millis(400);
+/// An append is late after this part of the timeout, but always in time to find a frozen node out within 50 ms.
+const LATE_AFTER_SHARE: f32 = 0.4;
+const LATE_AT_THE_LATEST: Duration = Duration::from_millis(30);
 
 /// The mean and the deviation of the time that appends take, in seconds.
 #[derive(Default)]
@@ -25,6 +28,10 @@ impl RttEstimator {
     pub fn timeout(&self) -> Duration {
         let (mean, deviation) = self.0.get();
         Duration::from_secs_f32(2.0 * mean + 8.0 * deviation).clamp(SHORTEST_TIMEOUT, LONGEST_TIMEOUT)
+    }
+
+    pub fn late_after(&self) -> Duration {
+        self.timeout().mul_f32(LATE_AFTER_SHARE).min(LATE_AT_THE_LATEST)
     }
 
     /// A node with a backlog answers some append at least this often.

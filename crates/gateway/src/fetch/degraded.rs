@@ -35,7 +35,7 @@ impl ExtentReader {
             if piece_read.read.class == Class::Client && self.nodes().hedges.spend(cost) {
                 piece_read.node.suspect();
             } else {
-                select(pin!(piece_read.node.found_unresponsive()), pin!(self.until_stuck())).await;
+                select(pin!(piece_read.node.found_frozen_or_unresponsive()), pin!(self.until_stuck())).await;
             }
         };
         self.read_hedged(first, piece_read, direct, is_time).await

@@ -2,15 +2,22 @@
 //!
 //! A record is acknowledged once it, and all before it, is durable on every copy. Whoever drives the [`Writer`]
 //! enters it in the map at that moment, so the map always equals a replay of a prefix of the log.
+//!
+//! The decisions do no I/O: [`state`] places and acknowledges records, [`demand`] says which extents to ask for, and
+//! [`lateness`] when to leave a node. The [`Writer`] carries them out.
 
 mod copy;
+mod demand;
 pub mod end;
+mod lateness;
 mod open_extent;
 mod openings;
 mod queue;
 mod rate;
 mod record;
+mod replicas;
 mod sealer;
+mod state;
 mod takeover;
 mod writer;
 

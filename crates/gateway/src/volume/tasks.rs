@@ -14,7 +14,7 @@ pub async fn write_log(volume: Rc<Volume>) -> Result<(), IoError> {
         for event in writer.advance(cx)? {
             match event {
                 Event::Acknowledged(records) => {
-                    volume.apply(records.slots(), records.first, records.heat());
+                    volume.apply(records.slots(), records.first(), records.heat());
                     records.complete();
                 }
                 Event::WaitingForRoom => volume.collector.wake(),

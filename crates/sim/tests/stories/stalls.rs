@@ -1,14 +1,16 @@
 //! The loss of a node is gone around so quickly that no volume stalls for 100 ms.
 
 use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
 use weir_core::Policy;
 use weir_sim::{Cluster, Guest, Machine, Outcome, Shape};
+use weir_wire::status::NodeState;
 use weir_world::Process;
 
-use crate::{MILLISECOND, SECOND};
+use crate::{MILLISECOND, SECOND, longest_wait_in_lanes, replicated};
 
 const BLOCKS: u32 = 512;
 const VOLUMES: u32 = 16;
@@ -59,4 +61,74 @@ fn a_frozen_node_stalls_no_volume_for_100_ms() {
     let longest =
         [(1, 2), (2, 3), (3, 2), (4, 3)].map(|(seed, copies)| longest_request(seed, copies, Process::pause));
     assert!(longest.iter().all(|&took| took < 100 * MILLISECOND), "{longest:?}");
+}
+
+/// Returns a busy volume's longest wait around `fault`, which is given a node that the volume's log is on.
+fn longest_wait_around(cluster: &Cluster, fault: impl AsyncFnOnce(Process) + 'static) -> Duration {
+    let volume = replicated(cluster, 3, 4096);
+    let guest = cluster.attach(&volume, 0);
+    guest.write(0..1);
+    let (host, node) = (cluster.world.host(), cluster.process(Machine::Node(cluster.first_homes()[0])));
+    cluster.world.host().spawn(async move {
+        host.sleep(20 * MILLISECOND).await;
+        fault(node).await;
+    });
+    longest_wait_in_lanes(cluster, [&guest; 4], 0..8, 120 * MILLISECOND, 20)
+}
+
+/// Waiting for the node and then for the store would take over 100 ms.
+#[test]
+fn a_log_opens_its_next_extent_while_it_still_waits_for_a_frozen_node() {
+    for seed in 0..8 {
+        let cluster = Cluster::new(seed, Shape { throttle: false, ..Shape::roomy(8) });
+        cluster.stores[0].set_faults(|faults| faults.delay = 25 * MILLISECOND);
+        let longest = longest_wait_around(&cluster, async |node| node.pause());
+        assert!(longest < 90 * MILLISECOND, "seed {seed}: {longest:?}");
+    }
+}
+
+#[test]
+fn a_node_that_pauses_for_50_ms_loses_no_log() {
+    for seed in 0..8 {
+        let cluster = Cluster::new(seed, Shape { throttle: false, ..Shape::roomy(8) });
+        let host = cluster.world.host();
+        let longest = longest_wait_around(&cluster, async move |node| {
+            node.pause();
+            host.sleep(50 * MILLISECOND).await;
+            node.resume();
+        });
+        assert!(longest > 25 * MILLISECOND, "seed {seed}: no request met the pause");
+        cluster.world.run_for(SECOND);
+        // An extent that the log had left would have been cut to its length.
+        let sizes: BTreeMap<_, _> = cluster.extents().iter().map(|it| (it.id, it.piece_bytes)).collect();
+        assert!(sizes.values().all(|&bytes| bytes >= 64 * 4096), "seed {seed}: {sizes:?}");
+    }
+}
+
+#[test]
+fn a_node_that_has_restarted_is_read_from_as_soon_as_the_controller_lists_it_as_up() {
+    let shape = Shape { throttle: false, encode_after: SECOND, max_extent_slots: 256, ..Shape::roomy(7) };
+    let cluster = Cluster::new(1, shape);
+    let volume = cluster.create_volume("disk", BLOCKS, Policy::with_usual_stripe(3).unwrap(), false);
+    let guest = cluster.attach(&volume, 0);
+    guest.write(0..BLOCKS);
+    cluster.world.run_for(10 * SECOND);
+    let read_all = || (0..BLOCKS).step_by(16).for_each(|block| guest.verify(block..block + 1));
+    let decodes = || {
+        cluster.world.run_for(2 * SECOND);
+        cluster.status().counters.decoded_reads
+    };
+    let node = Machine::Node(cluster.first_homes()[0]);
+    cluster.process(node).crash();
+    read_all();
+    let before = decodes();
+    assert!(before > 0);
+
+    cluster.revive(node);
+    while cluster.status().nodes.iter().any(|node| node.state != NodeState::Up) {
+        cluster.world.run_for(5 * MILLISECOND);
+    }
+    cluster.world.run_for(50 * MILLISECOND);
+    guest.verify(0..BLOCKS);
+    assert_eq!(decodes(), before);
 }

@@ -33,6 +33,8 @@ pub struct Suspicion {
     both_passed: u32,
     /// How many probes of reads in a row were late, although the node was heard from.
     times_slow: u32,
+    /// Whether the probe of reads that is under way has run out of time, or else the last one did.
+    are_reads_late: bool,
     /// Whether the node was slow and has since sent nothing at all. That ejects it even in panic mode.
     is_silent: bool,
 }
@@ -58,6 +60,10 @@ pub enum Event {
     /// An answer to some request is late.
     Late,
     Disconnected,
+    /// The probe of reads has run out of time, and it is not known yet whether other nodes are quicker.
+    ReadProbeLate,
+    /// The controller says that the node is up in a new process. What the last one did says nothing about it.
+    Restarted,
     Probed {
         reads: ReadProbe,
         appends_passed: bool,
@@ -94,7 +100,13 @@ impl Health {
                 node.avoided_since.get_or_insert(now);
                 node.ejection = Some(Ejection::Disconnected);
             }
+            Event::ReadProbeLate => node.are_reads_late = true,
+            Event::Restarted => {
+                node.reads_passed = PROBES_TO_RETURN - 1;
+                node.both_passed = PROBES_TO_RETURN - 1;
+            }
             Event::Probed { reads, appends_passed, in_panic_mode } => {
+                node.are_reads_late = matches!(reads, ReadProbe::AsLateAsOthers | ReadProbe::LaterThanOthers);
                 let reads_passed = match reads {
                     ReadProbe::Prompt | ReadProbe::AsLateAsOthers => true,
                     ReadProbe::LaterThanOthers => in_panic_mode && self.is_slow(),
@@ -132,6 +144,10 @@ impl Health {
         self.suspicion().is_some_and(|node| node.ejection == Some(Ejection::Disconnected))
     }
 
+    pub fn is_late_with_reads(&self) -> bool {
+        self.suspicion().is_some_and(|node| node.are_reads_late)
+    }
+
     pub fn is_slow(&self) -> bool {
         self.suspicion().is_some_and(|node| node.times_slow > 0)
     }
@@ -166,7 +182,7 @@ pub fn is_panic_mode(slow_nodes: usize, all_nodes: usize) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use super::Event::{Disconnected, FellSilent, HeardAgain, Late, PanicMode, Timed};
+    use super::Event::{Disconnected, FellSilent, HeardAgain, Late, PanicMode, Restarted, Timed};
     use super::ReadProbe::{AsLateAsOthers, LaterThanOthers, Prompt};
     use super::*;
 
@@ -193,6 +209,12 @@ mod tests {
         assert!(after(&[Late, failure, PASS, PASS, failure, PASS, PASS]).is_unresponsive());
         assert!(after(&[Disconnected, failure, PASS, PASS]).is_disconnected());
         assert!(after(&[Disconnected, PASS, PASS, PASS]).is_healthy());
+    }
+
+    #[test]
+    fn a_node_that_has_restarted_returns_after_one_probe() {
+        assert!(after(&[Disconnected, Restarted]).is_unresponsive());
+        assert!(after(&[Disconnected, Restarted, PASS]).is_healthy());
     }
 
     #[test]

@@ -64,6 +64,11 @@ pub struct Node {
     /// Whether [`Nodes::next_newly_down`] has named it since it was ejected.
     is_announced_down: Cell<bool>,
     is_dismissed: Cell<bool>,
+    /// How often it had been heard from when it was found to [seem frozen](Self::seems_frozen).
+    frozen_after_hearing: Cell<Option<u64>>,
+    /// The incarnation in which the controller last listed it as up. The signal is raised when that changes.
+    last_up_as: Cell<Option<Incarnation>>,
+    restarted: Signal,
     appended_at: Cell<Instant>,
     above_watermark_until: Cell<Instant>,
     unanswered_slots: Cell<u32>,
@@ -114,6 +119,9 @@ impl Node {
             unanswered_slots: Cell::new(0),
             is_announced_down: Cell::new(false),
             is_dismissed: Cell::new(false),
+            frozen_after_hearing: Cell::new(None),
+            last_up_as: Cell::new(None),
+            restarted: Signal::default(),
             ejections,
             rtt,
             reference,
@@ -127,6 +135,11 @@ impl Node {
                 .replace(Links::new(|| Link::new(&self.host, &view.address).with_relays(relays.clone())));
         }
         self.distance.set(here.distance_to(&view.labels));
+        if view.state == NodeState::Up
+            && self.last_up_as.replace(Some(view.incarnation)) != Some(view.incarnation)
+        {
+            self.restarted.raise();
+        }
         self.view.replace(Some(view));
     }
 
@@ -209,7 +222,7 @@ impl Node {
     /// that takes more than a stalled disk.
     pub fn is_stalled(&self, since: Instant, nodes: &Nodes) -> bool {
         let has_stalled = || self.host.now() - since.max(self.appended_at.get()) > self.rtt.stalled_after();
-        self.health().is_unresponsive() || (has_stalled() && nodes.most_keep_up())
+        self.is_unresponsive() || (has_stalled() && !self.is_late_with_reads() && nodes.most_keep_up())
     }
 
     pub fn is_known_stalled(&self, nodes: &Nodes) -> bool {
@@ -227,8 +240,17 @@ impl Node {
         self.health().is_unresponsive() || !(self.is_up() || self.is_spared_by_panic_mode())
     }
 
+    /// Whether it has failed a probe that others passed, or cannot be reached.
+    pub fn is_unresponsive(&self) -> bool {
+        self.health().is_unresponsive()
+    }
+
+    pub fn is_late_with_reads(&self) -> bool {
+        self.health().is_late_with_reads()
+    }
+
     /// Whether it is late even with probes of its reads, and yet is heard from.
-    pub fn is_slow(&self) -> bool {
+    fn is_slow(&self) -> bool {
         self.health().is_slow()
     }
 

@@ -31,9 +31,18 @@ impl Node {
 
     /// Returns once the node has failed a probe of its reads, or is silent. Call it when an answer is late already.
     pub async fn found_unresponsive(self: &Rc<Self>) {
+        self.probe_until(Self::is_unresponsive).await;
+    }
+
+    /// Like [`Self::found_unresponsive`], but it returns as soon as the node seems frozen, which may be a mere pause.
+    pub async fn found_frozen_or_unresponsive(self: &Rc<Self>) {
+        self.probe_until(|node| node.is_unresponsive() || node.seems_frozen()).await;
+    }
+
+    async fn probe_until(self: &Rc<Self>, holds: impl Fn(&Self) -> bool) {
         loop {
             self.suspect();
-            let found = self.ejections.until(|| self.health().is_unresponsive());
+            let found = self.ejections.until(|| holds(self));
             if self.host.timeout(PROBE_INTERVAL, found).await.is_ok() {
                 return;
             }
@@ -77,10 +86,24 @@ impl Node {
     }
 
     async fn probe_until_healthy(&self) {
+        loop {
+            let incarnation = self.last_up_as.get();
+            let restarted = self.restarted.until(|| self.last_up_as.get() != incarnation);
+            match select(pin!(self.probe_in_rounds()), pin!(restarted)).await {
+                Either::Left(_) => return,
+                Either::Right(_) => {
+                    self.frozen_after_hearing.set(None);
+                    self.observe(Event::Restarted);
+                }
+            }
+        }
+    }
+
+    async fn probe_in_rounds(&self) {
         while !self.is_dismissed.get() {
             let (limit, heard_before) = (self.rtt.timeout().min(LONGEST_PROBE), self.times_heard());
             let ((reads, unanswered), appends_passed) =
-                join(self.probe_reads(limit), self.probe_appends(limit)).await;
+                self.watch_for_freeze(join(self.probe_reads(limit), self.probe_appends(limit))).await;
             self.observe(Event::Probed {
                 reads,
                 appends_passed,
@@ -108,10 +131,13 @@ impl Node {
         let mut answer = self.call(&Probe::Read, Bytes::new());
         let (answer, if_sound) = match self.host.timeout(limit, &mut answer).await {
             Ok(answer) => (answer, ReadProbe::Prompt),
-            Err(_) => match select(answer, pin!(self.reference.answered(&self.host))).await {
-                Either::Left((answer, _)) => (answer, ReadProbe::AsLateAsOthers),
-                Either::Right(((), answer)) => return (ReadProbe::LaterThanOthers, Some(answer)),
-            },
+            Err(_) => {
+                self.observe(Event::ReadProbeLate);
+                match select(answer, pin!(self.reference.answered(&self.host))).await {
+                    Either::Left((answer, _)) => (answer, ReadProbe::AsLateAsOthers),
+                    Either::Right(((), answer)) => return (ReadProbe::LaterThanOthers, Some(answer)),
+                }
+            }
         };
         (if matches!(answer, Ok((Ok(()), _))) { if_sound } else { ReadProbe::Refused }, None)
     }

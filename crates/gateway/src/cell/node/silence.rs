@@ -1,7 +1,11 @@
-//! Noticing that a slow node has stopped altogether.
+//! Noticing that a node has stopped altogether.
 //!
-//! A slow node is probed seldom, and is not ejected in panic mode. But however long its queue, something keeps coming
-//! out of it. One from which nothing comes, while others answer, is read around until it is heard from again.
+//! However long a node's queue, something keeps coming out of it. One from which nothing comes, while others answer, is
+//! frozen or cut off. So is one that has been killed, until the kernel has freed its memory and closes its sockets.
+//!
+//! A node that was well *seems frozen* after a short silence. That changes nothing in its health, and ends as soon as it
+//! is heard from, so a mere pause of its machine costs little. A node that was slow already is probed seldom, and is not
+//! ejected in panic mode. After a long silence it is read around until it is heard from again.
 
 use std::pin::pin;
 use std::time::Duration;
@@ -13,11 +17,39 @@ use weir_wire::node::Probe;
 use super::Node;
 use super::health::Event;
 
+const SEEMS_FROZEN_AFTER: Duration = Duration::from_millis(12);
 const ASKED_AFTER: Duration = Duration::from_millis(200);
 const SILENT_AFTER: Duration = Duration::from_millis(400);
 const LISTEN_EVERY: Duration = Duration::from_millis(25);
 
 impl Node {
+    /// Whether nothing at all has come from it since it was probed, although another node has answered a later probe.
+    pub fn seems_frozen(&self) -> bool {
+        self.frozen_after_hearing.get().is_some_and(|times| times == self.times_heard_on_both_links())
+    }
+
+    fn times_heard_on_both_links(&self) -> u64 {
+        self.times_heard() + self.links.borrow().bulk.times_heard()
+    }
+
+    /// Waits for a `probe` that has just been sent, and meanwhile notices if the node seems frozen.
+    pub(super) async fn watch_for_freeze<T>(&self, probe: impl Future<Output = T>) -> T {
+        let heard_before = self.times_heard_on_both_links();
+        let watch = async {
+            self.host.sleep(SEEMS_FROZEN_AFTER).await;
+            let is_silent = self.times_heard_on_both_links() == heard_before;
+            if is_silent && !self.is_slow() && !self.is_unresponsive() && !self.reference.is_panic_mode() {
+                self.reference.answered(&self.host).await;
+                self.frozen_after_hearing.set(Some(heard_before));
+                self.ejections.raise();
+            }
+            pending().await
+        };
+        let outcome = select(pin!(probe), pin!(watch)).await.factor_first().0;
+        self.frozen_after_hearing.set(None);
+        outcome
+    }
+
     /// This never returns.
     pub(super) async fn watch_for_silence(&self) {
         loop {

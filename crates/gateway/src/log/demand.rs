@@ -1,0 +1,103 @@
+//! When the log asks the controller for another extent, and for how much. It does no I/O.
+
+use std::time::Duration;
+
+use weir_core::NodeId;
+use weir_host::{Backoff, Instant};
+use weir_wire::control::{Grade, Intake, Purpose};
+
+use super::open_extent::{Copies, OpenExtent};
+use super::queue::Queue;
+use super::rate::WriteRate;
+use super::state::LogState;
+
+/// This is the pause after an opening that was refused, or whose extent took nothing.
+const BACKOFF: Backoff = Backoff { first: Duration::from_millis(5), longest: Duration::from_millis(80) };
+/// While openings are slow, this many more slots are asked for than are queued. A checkpoint goes ahead of queued
+/// writes, and would otherwise leave the last of them waiting for a second opening.
+const ROOM_FOR_A_CHECKPOINT: u32 = 32;
+/// However slow the controller is, no more room is opened in advance than for this long.
+const LONGEST_LEAD: Duration = Duration::from_secs(2);
+
+/// An extent to ask for.
+pub struct Request {
+    pub delay: Duration,
+    pub purpose: Purpose,
+    pub slots: u32,
+    /// How many of the slots are needed at once.
+    pub waiting_slots: u32,
+    pub avoid: Vec<NodeId>,
+}
+
+/// All that decides what the log asks for.
+pub struct Demand<'a, C> {
+    pub log: &'a LogState<C>,
+    pub queue: &'a Queue,
+    pub rate: &'a WriteRate,
+    pub intake: Intake,
+    /// Whether the cell is short of room, and wants garbage back.
+    pub is_pressed: bool,
+    pub most_slots: u32,
+    pub now: Instant,
+}
+
+impl<C: Copies> Demand<'_, C> {
+    /// Returns what to ask for while no opening is under way.
+    pub fn next_extent(&self) -> Option<Request> {
+        let Self { log, queue, intake, .. } = *self;
+        let takes_writes = matches!(intake, Intake::Everything | Intake::Overwrites);
+        let is_held_up = queue.is_held_up(log.current_grade(), intake);
+        let (upkeep, trims) = (queue.upkeep_slots(), queue.trim_slots());
+        let writes = if takes_writes { queue.write_slots() } else { 0 };
+        let ahead_of_need = || {
+            takes_writes
+                && log.unacknowledged_slots() > 0
+                && !self.is_pressed
+                && self.rate.wants_more_than(self.now, log.room_for(Grade::Overwrites), self.most_slots)
+        };
+        let purpose = match () {
+            // Upkeep may be put off for ever, and the writes behind it are owed an answer.
+            _ if is_held_up && log.refusals() % 2 == 1 => Purpose::Growth,
+            _ if upkeep > 0 && log.room_for(Grade::Upkeep) == 0 => Purpose::Upkeep,
+            _ if trims > 0 && log.room_for(Grade::Trims) == 0 => Purpose::Trims,
+            _ if is_held_up => Purpose::Growth,
+            _ if (writes > 0 && log.room_for(Grade::Overwrites) == 0) || ahead_of_need() => Purpose::Writes,
+            _ => return None,
+        };
+        // The first move after a failure is made at once.
+        let setbacks = log.refusals().max(log.failures().saturating_sub(1));
+        let delay = setbacks.checked_sub(1).map_or(Duration::ZERO, |earlier| BACKOFF.after(earlier));
+        Some(Request { delay, purpose, ..self.for_writes(upkeep + trims + writes) })
+    }
+
+    /// While openings are slow and room is plenty, asks for all that is queued and all that will come meanwhile. The
+    /// openings under way will bring `expected_slots`.
+    pub fn more_while_slow(&self, opening_time: Duration, expected_slots: u32) -> Option<Request> {
+        let Self { log, queue, .. } = *self;
+        let queued = queue.upkeep_slots() + queue.trim_slots() + queue.write_slots();
+        if !self.has_ample_room() || log.failures() > 1 || queued + log.unacknowledged_slots() == 0 {
+            return None;
+        }
+        let coming = log.room_for(Grade::Overwrites) + expected_slots;
+        let meanwhile = self.rate.slots_in(self.now, opening_time.min(LONGEST_LEAD));
+        (coming < queued + ROOM_FOR_A_CHECKPOINT + meanwhile)
+            .then(|| self.for_writes(queued.saturating_sub(coming)))
+    }
+
+    /// Returns the extent that the log would move to if it gave up on `stragglers`, unless it has one.
+    pub fn replacement(&self, stragglers: Vec<NodeId>) -> Option<Request> {
+        let would_do = |extent: &OpenExtent<C>| extent.is_unused() && !extent.uses_any(&stragglers);
+        (self.has_ample_room() && !self.log.extents().iter().any(would_do))
+            .then(|| Request { avoid: stragglers, ..self.for_writes(self.log.unacknowledged_slots()) })
+    }
+
+    fn has_ample_room(&self) -> bool {
+        self.intake == Intake::Everything && !self.is_pressed && self.log.refusals() == 0
+    }
+
+    fn for_writes(&self, waiting_slots: u32) -> Request {
+        let slots = self.rate.extent_slots(self.now, self.most_slots).max(waiting_slots.min(self.most_slots));
+        let avoid = self.log.blamed().to_vec();
+        Request { delay: Duration::ZERO, purpose: Purpose::Writes, slots, waiting_slots, avoid }
+    }
+}

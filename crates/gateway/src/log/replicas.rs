@@ -1,0 +1,129 @@
+//! Sending an append to every copy of an open extent, and gathering their answers.
+
+use std::rc::Rc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use futures::FutureExt;
+use smallvec::SmallVec;
+use weir_core::{NodeId, Stamp};
+use weir_host::Instant;
+use weir_wire::control::ExtentState;
+use weir_wire::node::{Append, Flow};
+
+use super::OpenCopy;
+use super::open_extent::{Copies, OpenExtent};
+use super::state::Sent;
+use crate::cell::{Appending, Node, Nodes};
+use crate::extents::Placed;
+
+/// The controller may have placed an extent by newer knowledge than our view of the nodes has.
+const VIEW_LAG: Duration = Duration::from_secs(1);
+
+pub struct Replicas {
+    copies: SmallVec<[OpenCopy; 3]>,
+    /// The nodes that we asked not to have. It has a copy on one only if there was no other.
+    avoided: Vec<NodeId>,
+    /// This goes with the first append, so that no store from before the extent can pass for the current one.
+    stamp: Option<Stamp>,
+}
+
+impl Copies for Replicas {
+    fn uses(&self, node: NodeId) -> bool {
+        self.copies.iter().any(|copy| copy.node.id == node)
+    }
+
+    fn is_window_full(&self, now: Instant) -> bool {
+        self.copies.iter().any(|copy| copy.node.is_window_full(now))
+    }
+}
+
+impl OpenExtent<Replicas> {
+    pub fn placed(Placed { extent, grade, stamp, avoided }: Placed, nodes: &Nodes, now: Instant) -> Self {
+        let capacity = match extent.state {
+            ExtentState::Open { capacity_slots, .. } => capacity_slots,
+            ExtentState::Sealed { .. } => 0,
+        };
+        let copies = OpenCopy::all_of(&extent, nodes).collect();
+        Self::new(extent.number, grade, capacity, Replicas { copies, avoided, stamp: Some(stamp) }, now)
+    }
+
+    /// Whether another extent is likely to be placed without that node.
+    pub fn could_avoid(&self, node: NodeId) -> bool {
+        !self.copies.avoided.contains(&node)
+    }
+
+    /// Whether the log would do better in another extent.
+    pub fn is_unhealthy(&self, nodes: &Nodes, small_slots: u32, now: Instant) -> bool {
+        let view_is_newer = now - self.opened_at > VIEW_LAG;
+        self.copies.copies.iter().any(|OpenCopy { node, incarnation, .. }| {
+            let is_lagging =
+                || node.is_lagging(now) && self.is_worth_sealing(small_slots, now) && nodes.most_keep_up();
+            (self.could_avoid(node.id) && (node.is_known_stalled(nodes) || is_lagging()))
+                || (view_is_newer && !node.takes_appends_as(*incarnation))
+        })
+    }
+
+    pub fn send(&mut self, Sent { first, entry, .. }: &Sent, flow: Flow) -> Answers {
+        let (opened, copies) = (self.copies.stamp.take(), &self.copies.copies);
+        // Only the copy that this gateway will read from is told what is hot.
+        let reader = copies.iter().enumerate().min_by_key(|(_, copy)| copy.node.rank()).map(|(at, _)| at);
+        let append = |(index, copy): (usize, &OpenCopy)| {
+            let call = Append {
+                piece: copy.piece,
+                flow,
+                incarnation: copy.incarnation,
+                capacity_slots: self.capacity,
+                at: first.slot(),
+                acknowledged_slots: self.acknowledged(),
+                opened,
+                heat: if Some(index) == reader { entry.heat.clone() } else { Vec::new() },
+            };
+            copy.node.append(self.lane(), &call, entry.slots.clone())
+        };
+        Answers {
+            unanswered: copies.iter().enumerate().map(append).collect(),
+            longest_at_node: Duration::ZERO,
+        }
+    }
+}
+
+/// The answers that every copy owes for one append.
+pub struct Answers {
+    unanswered: SmallVec<[Appending; 3]>,
+    longest_at_node: Duration,
+}
+
+impl Answers {
+    /// Yields the longest time that a node took once every copy has the append, or else a node that has refused it.
+    pub fn poll(&mut self, cx: &mut Context<'_>, now: Instant) -> Poll<Result<Duration, NodeId>> {
+        let mut refused = None;
+        self.unanswered.retain(|Appending { node, answer, .. }| {
+            match answer.poll_unpin(cx) {
+                Poll::Pending => return true,
+                Poll::Ready(Ok((Ok(appended), _))) => {
+                    node.note_appended(appended.room, now);
+                    self.longest_at_node = self.longest_at_node.max(appended.took);
+                }
+                Poll::Ready(Ok((Err(error), _))) => {
+                    tracing::debug!(node = %node.id, %error, "an append was refused");
+                    refused = Some(node.id);
+                }
+                Poll::Ready(Err(_)) => {
+                    node.lost_contact();
+                    refused = Some(node.id);
+                }
+            }
+            false
+        });
+        match refused {
+            Some(node) => Poll::Ready(Err(node)),
+            None if self.unanswered.is_empty() => Poll::Ready(Ok(self.longest_at_node)),
+            None => Poll::Pending,
+        }
+    }
+
+    pub fn stragglers(&self) -> impl Iterator<Item = &Rc<Node>> {
+        self.unanswered.iter().map(|append| &append.node)
+    }
+}

@@ -1,0 +1,291 @@
+//! The state machine that turns queued records into acknowledged ones. It does no I/O, and reads no clock.
+//!
+//! It is told of new extents and of answers. It returns the appends to send, the records that are acknowledged, and
+//! the extents to seal. It never waits for a node to recover: when a copy is given up on, every extent with
+//! unacknowledged records ends at its acknowledged length, and those records go first into the next.
+
+use std::collections::VecDeque;
+
+use weir_core::{Heat, NodeId};
+use weir_host::Instant;
+use weir_wire::control::{Grade, Intake};
+
+use super::WINDOW_SLOTS;
+use super::open_extent::{Copies, OpenExtent};
+use super::queue::{Destination, Entry, Queue};
+use crate::cell::Lane;
+use crate::extents::Location;
+
+const MAX_APPEND_SLOTS: u32 = 256;
+/// A volume may have this much in flight to a node whose window is full. Quiet volumes need no more, so they do not
+/// queue behind the busy ones.
+const MIN_WINDOW_SLOTS: u32 = 8;
+
+/// Consecutive records that have been given their place in the log.
+pub struct Sent {
+    pub first: Location,
+    pub sent_at: Instant,
+    pub entry: Entry,
+}
+
+/// Consecutive records that are durable on every copy, as are all before them.
+pub struct Acknowledgement(pub(super) Sent);
+
+impl Acknowledgement {
+    pub fn first(&self) -> Location {
+        self.0.first
+    }
+
+    pub fn slots(&self) -> &[u8] {
+        &self.0.entry.slots
+    }
+
+    pub fn heat(&self) -> &[Heat] {
+        &self.0.entry.heat
+    }
+
+    /// Tells whoever submitted the records, which must be in the map by now.
+    pub fn complete(mut self) {
+        self.0.entry.complete(Ok(self.0.first));
+    }
+}
+
+pub struct LogState<C> {
+    /// These are in log order: those that wait for acknowledgements, the one being filled, and those opened in advance.
+    extents: VecDeque<OpenExtent<C>>,
+    in_flight: VecDeque<Sent>,
+    unacknowledged_slots: u32,
+    /// When records were last acknowledged.
+    progressed_at: Instant,
+    /// How many times appends have been abandoned since the last acknowledgement.
+    failures: u32,
+    /// How many openings in a row have found no room.
+    refusals: u32,
+    /// The nodes behind the last failure.
+    blamed: Vec<NodeId>,
+}
+
+impl<C> Default for LogState<C> {
+    fn default() -> Self {
+        Self {
+            extents: VecDeque::new(),
+            in_flight: VecDeque::new(),
+            unacknowledged_slots: 0,
+            progressed_at: Instant::default(),
+            failures: 0,
+            refusals: 0,
+            blamed: Vec::new(),
+        }
+    }
+}
+
+impl<C: Copies> LogState<C> {
+    pub fn extents(&self) -> &VecDeque<OpenExtent<C>> {
+        &self.extents
+    }
+
+    pub fn unacknowledged_slots(&self) -> u32 {
+        self.unacknowledged_slots
+    }
+
+    pub fn failures(&self) -> u32 {
+        self.failures
+    }
+
+    pub fn refusals(&self) -> u32 {
+        self.refusals
+    }
+
+    pub fn blamed(&self) -> &[NodeId] {
+        &self.blamed
+    }
+
+    /// Returns the extent of the oldest append in flight, and since when that has held up the log.
+    pub fn awaited(&self) -> Option<(&OpenExtent<C>, Instant)> {
+        let oldest = self.in_flight.front()?;
+        Some((&self.extents[self.index_of(oldest)], oldest.sent_at.max(self.progressed_at)))
+    }
+
+    fn index_of(&self, sent: &Sent) -> usize {
+        let index = self.extents.iter().position(|extent| extent.number == sent.first.extent());
+        index.expect("an extent stays open while it has appends in flight")
+    }
+
+    pub fn current_grade(&self) -> Option<Grade> {
+        self.extents.iter().find(|extent| extent.room() > 0).map(|extent| extent.grade)
+    }
+
+    /// Returns the room in the extents of at least that grade.
+    pub fn room_for(&self, least: Grade) -> u32 {
+        self.extents.iter().filter(|extent| extent.grade >= least).map(OpenExtent::room).sum()
+    }
+
+    /// Takes the controller's answer to an opening that has brought no extent.
+    pub fn note_refusal(&mut self, may_find_room_later: bool) {
+        self.refusals = if may_find_room_later { self.refusals + 1 } else { 0 };
+    }
+
+    pub fn add_extent(&mut self, extent: OpenExtent<C>) {
+        self.refusals = 0;
+        // An extent that takes only upkeep must not keep writes from one that takes them too.
+        self.close_where(|extent| extent.grade < Grade::Overwrites);
+        let is_last = self.extents.back().is_none_or(|last| last.number < extent.number);
+        assert!(is_last, "the log is replayed in the order of its extents' numbers");
+        self.extents.push_back(extent);
+    }
+
+    /// The extents for which `is_unwanted` holds take no more records.
+    pub fn close_where(&mut self, is_unwanted: impl Fn(&OpenExtent<C>) -> bool) {
+        self.extents.iter_mut().filter(|extent| is_unwanted(extent)).for_each(OpenExtent::close);
+    }
+
+    /// Gives the next records their place, if any may go now. The caller sends them to every copy of the extent.
+    pub fn next_append(
+        &mut self,
+        queue: &mut Queue,
+        intake: Intake,
+        now: Instant,
+    ) -> Option<(&Sent, &mut OpenExtent<C>)> {
+        let (entry, index) = loop {
+            let current = self.extents.iter().position(|extent| extent.room() > 0);
+            let destination = current.map(|index| self.destination(index, queue, now));
+            match queue.next(destination, intake).zip(current) {
+                Some(next) => break next,
+                None if self.make_way(queue, intake) => {}
+                None => return None,
+            }
+        };
+        let extent = &mut self.extents[index];
+        self.unacknowledged_slots += entry.count();
+        self.in_flight.push_back(Sent { first: extent.take(&entry, now), sent_at: now, entry });
+        self.in_flight.back().map(|sent| (sent, extent))
+    }
+
+    fn destination(&mut self, index: usize, queue: &Queue, now: Instant) -> Destination {
+        let (extent, unacknowledged) = (&mut self.extents[index], self.unacknowledged_slots);
+        let most = match extent.copies.is_window_full(now) {
+            // More than this may have been sent before the node's window filled.
+            true => MIN_WINDOW_SLOTS.saturating_sub(unacknowledged),
+            false if unacknowledged + MAX_APPEND_SLOTS <= WINDOW_SLOTS => MAX_APPEND_SLOTS,
+            false => 0,
+        };
+        let slots = extent.choose_lane(|| queue.slots_up_to(Lane::MAX_URGENT_SLOTS + 1));
+        Destination { grade: extent.grade, slots: slots.min(most) }
+    }
+
+    /// Leaves an extent that new blocks may not use, if the next will take them, or if its room may be what they
+    /// are waiting for. Returns whether it did.
+    fn make_way(&mut self, queue: &Queue, intake: Intake) -> bool {
+        if intake != Intake::Overwrites || !queue.is_held_up(self.current_grade(), intake) {
+            return false;
+        }
+        let is_worthwhile = self.room_for(Grade::NewBlocks) > 0 || self.refusals > 0;
+        let current = self.extents.iter_mut().find(|extent| extent.room() > 0);
+        current.filter(|_| is_worthwhile).map(OpenExtent::close).is_some()
+    }
+
+    /// Every copy has the oldest append in flight.
+    pub fn acknowledge(&mut self, now: Instant) -> Acknowledgement {
+        let sent = self.in_flight.pop_front().expect("only an append in flight is answered");
+        let index = self.index_of(&sent);
+        self.extents[index].acknowledge(sent.entry.count());
+        self.unacknowledged_slots -= sent.entry.count();
+        (self.progressed_at, self.failures) = (now, 0);
+        self.blamed.clear();
+        Acknowledgement(sent)
+    }
+
+    /// Gives up on all appends in flight, and on every extent that has a copy on one of the `culprits`.
+    pub fn abandon_appends(&mut self, queue: &mut Queue, culprits: Vec<NodeId>) {
+        self.extents.iter_mut().for_each(OpenExtent::abandon_appends);
+        self.close_where(|extent| extent.uses_any(&culprits));
+        queue.put_back(self.in_flight.drain(..).map(|sent| sent.entry));
+        self.unacknowledged_slots = 0;
+        self.failures += 1;
+        self.blamed = culprits;
+    }
+
+    /// Removes the first extent if it has ended. No record will ever again be put in it, or before it.
+    pub fn take_finished(&mut self) -> Option<OpenExtent<C>> {
+        self.extents.pop_front_if(|extent| extent.is_finished())
+    }
+
+    /// Removes an extent that was closed before it took anything, wherever it is. Until it is sealed such an extent
+    /// cannot be repaired, and the ones before it may take minutes to fill.
+    pub fn take_unused_preallocation(&mut self) -> Option<OpenExtent<C>> {
+        let is_unused = |extent: &OpenExtent<C>| extent.is_finished() && extent.acknowledged() == 0;
+        self.extents.remove(self.extents.iter().position(is_unused)?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use weir_core::ExtentNumber;
+    use weir_core::slot::SLOT_BYTES;
+
+    use super::super::queue::{Need, Submission};
+    use super::*;
+
+    const NOW: Instant = Instant(0);
+
+    impl Copies for [u32; 2] {
+        fn uses(&self, node: NodeId) -> bool {
+            self.contains(&node.0)
+        }
+
+        fn is_window_full(&self, _: Instant) -> bool {
+            false
+        }
+    }
+
+    /// Returns a log with an extent of four slots on each pair of nodes, and a queue with writes of these sizes.
+    fn log_with(nodes: &[[u32; 2]], writes: &[u32]) -> (LogState<[u32; 2]>, Queue) {
+        let (mut log, mut queue) = (LogState::default(), Queue::default());
+        for (number, &copies) in (1..).zip(nodes) {
+            log.add_extent(OpenExtent::new(ExtentNumber(number), Grade::NewBlocks, 4, copies, NOW));
+        }
+        for &count in writes {
+            let (slots, submission) =
+                (vec![0; count as usize * SLOT_BYTES].into(), Submission::new(None, count));
+            queue.push(Entry { slots, heat: Vec::new(), need: Need::Overwrite, submission, was_sent: false });
+        }
+        (log, queue)
+    }
+
+    /// Returns the extent, the first slot and the count of each append.
+    fn send_all(log: &mut LogState<[u32; 2]>, queue: &mut Queue) -> Vec<(u64, u32, u32)> {
+        let describe = |sent: &Sent| (sent.first.extent().0, sent.first.slot(), sent.entry.count());
+        std::iter::from_fn(|| Some(describe(log.next_append(queue, Intake::Everything, NOW)?.0))).collect()
+    }
+
+    #[test]
+    fn a_write_goes_on_in_the_next_extent_and_a_full_one_ends_once_it_is_acknowledged() {
+        let (mut log, mut queue) = log_with(&[[0, 1], [2, 3]], &[3, 2]);
+        assert_eq!(send_all(&mut log, &mut queue), [(1, 0, 3), (1, 3, 1), (2, 0, 1)]);
+        assert_eq!(log.acknowledge(NOW).first(), Location::new(ExtentNumber(1), 0));
+        assert!(log.take_finished().is_none());
+        log.acknowledge(NOW);
+        assert_eq!(log.take_finished().map(|extent| extent.acknowledged()), Some(4));
+        assert_eq!(log.unacknowledged_slots(), 1);
+    }
+
+    #[test]
+    fn abandoned_records_go_first_into_an_extent_without_the_culprit() {
+        let (mut log, mut queue) = log_with(&[[0, 1], [1, 2], [2, 3]], &[1, 2, 1]);
+        send_all(&mut log, &mut queue);
+        log.acknowledge(NOW);
+        log.abandon_appends(&mut queue, vec![NodeId(1)]);
+        assert_eq!(send_all(&mut log, &mut queue), [(3, 0, 2), (3, 2, 1)]);
+        let ends = std::iter::from_fn(|| log.take_finished()).map(|extent| extent.acknowledged());
+        assert_eq!(ends.collect::<Vec<_>>(), [1, 0]);
+    }
+
+    #[test]
+    fn an_unused_preallocation_is_given_up_even_between_two_good_extents() {
+        let (mut log, mut queue) = log_with(&[[0, 1], [2, 3], [4, 5]], &[1]);
+        send_all(&mut log, &mut queue);
+        log.close_where(|extent| extent.uses_any(&[NodeId(2)]));
+        let unused = std::iter::from_fn(|| log.take_unused_preallocation()).map(|extent| extent.number.0);
+        assert_eq!((unused.collect::<Vec<_>>(), log.extents().len()), (vec![2], 2));
+    }
+}
