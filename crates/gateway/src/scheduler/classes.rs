@@ -4,7 +4,7 @@ use std::time::Duration;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Class {
-    /// Recovering a volume that has just been granted.
+    /// Recovering a volume whose last owner has failed.
     ///
     /// When a gateway dies, its volumes arrive together, each with seconds of requests to catch up on. The first to
     /// be recovered would fill the network, and every round trip of the other recoveries would wait in that queue.

@@ -56,7 +56,14 @@ pub async fn recover_and_serve(
     warm: WarmPages,
 ) -> Result<(), RecoveryError> {
     let ownership = volume.ownership.clone();
-    let recovered = volume.scheduler.run_first(Class::Recovery, recover(&volume, grant, warm)).await;
+    // An owner that hands over in good order seals its log. Its clients have not waited long, and have little to catch up on.
+    let follows_a_failure =
+        grant.extents.iter().any(|extent| matches!(extent.state, ExtentState::Open { .. }));
+    let recovery = recover(&volume, grant, warm);
+    let recovered = match follows_a_failure {
+        true => volume.scheduler.run_first(Class::Recovery, recovery).await,
+        false => recovery.await,
+    };
     if let Err(error @ (RecoveryError::Lost | RecoveryError::Malformed | RecoveryError::Broken(_))) =
         &recovered
     {
