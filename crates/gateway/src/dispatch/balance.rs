@@ -1,9 +1,9 @@
 //! Deciding how many shards there should be, and which volumes should move between them. Nothing here does I/O.
 //!
-//! Fewer threads batch more, and keep fewer connections, so a shard is added only when one is nearly full. A move holds
-//! a volume's requests up for some milliseconds, so the busiest volumes move, which takes the fewest moves.
+//! Fewer threads batch more, and keep fewer connections, so a shard is added only when requests have begun to queue for
+//! one. A move holds a volume's requests up for some milliseconds, so the busiest volumes move, which takes the fewest moves.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -14,15 +14,20 @@ use super::ShardId;
 use crate::shard::Load;
 
 /// Above this share of a core, requests begin to queue for the thread. It must be seen in two reviews in a row.
-const OVERLOADED: f32 = 0.8;
+const OVERLOADED: f32 = 0.6;
+/// A shard this busy hides how much more its clients want, so it gets several new shards at once. A thread that has to
+/// wait for a core never comes this high, so a machine that is short of cores does not answer with many more threads.
+const SATURATED: f32 = 0.9;
+const MAX_NEW_SHARDS_PER_SPLIT: usize = 3;
 /// An overloaded shard shares with another if both would then be below this. Otherwise a new one is started.
-const COMFORTABLE: f32 = 0.65;
+const COMFORTABLE: f32 = 0.52;
 /// Shards whose loads differ by less are as good as equal.
 const LEAST_DIFFERENCE: f32 = 0.15;
 /// A shard is stopped once the others could have carried everything at this load, for this long.
-const UNDERLOADED: f32 = 0.35;
+const UNDERLOADED: f32 = 0.38;
 const UNDERLOADED_FOR: Duration = Duration::from_secs(20);
-/// A volume that has been told to move is left alone for this long, whether or not it could.
+/// A volume that has been told to move is left alone for this long, whether or not it could. Only a saturated shard
+/// disregards this, since it moves volumes to new shards alone and so cannot pass them back and forth.
 const BETWEEN_MOVES: Duration = Duration::from_secs(5);
 const MAX_MOVES_PER_STEP: usize = 64;
 
@@ -63,39 +68,45 @@ impl Balancer {
             return vec![Step::Retire(*by_load[0].0)];
         }
 
-        let (mut steps, mut shards) = (Vec::new(), loads.len());
-        let mut receivers = by_load.iter().filter(|(_, load)| load.busy <= OVERLOADED).peekable();
-        for (from, giver) in
-            by_load.iter().rev().filter(|(id, load)| load.busy > OVERLOADED && before.contains(id))
-        {
-            let may_add = shards < *self.threads.end();
-            let receiver =
-                receivers.peek().filter(|(_, load)| !may_add || giver.busy + load.busy <= 2.0 * COMFORTABLE);
-            let (to, taker) = match receiver {
-                Some((id, load)) => (Some(**id), Some(*load)),
-                None if may_add => (None, None),
-                None => break,
-            };
-            let difference = giver.busy - taker.map_or(0.0, |load| load.busy);
-            let (volumes, back) = match (self.pick(giver, difference), taker) {
-                ((volumes, left), Some(taker)) if left > difference - LEAST_DIFFERENCE => {
-                    self.exchange(giver, taker).unwrap_or((volumes, Vec::new()))
-                }
-                ((volumes, _), _) => (volumes, Vec::new()),
-            };
-            self.moved_at.extend(volumes.iter().chain(&back).map(|&volume| (volume, now)));
-            if !volumes.is_empty() {
-                match to {
-                    Some(_) => _ = receivers.next(),
-                    None => shards += 1,
-                }
-                steps.push(Step::Move { volumes, to });
+        let needs_relief = |(id, load): &(&ShardId, &Load)| load.busy > OVERLOADED && before.contains(id);
+        let saturated =
+            by_load.iter().copied().filter(needs_relief).filter(|(_, load)| load.busy > SATURATED);
+        let (mut steps, mut unused_threads) = (Vec::new(), self.threads.end() - loads.len());
+        let new_shards_each = unused_threads.div_ceil(saturated.count().max(1)).min(MAX_NEW_SHARDS_PER_SPLIT);
+        // The busiest shards are taken from the back, and the least busy from the front to relieve them.
+        let mut by_load = VecDeque::from(by_load);
+        while let Some((&from, giver)) = by_load.pop_back() {
+            if !needs_relief(&(&from, giver)) {
+                continue;
             }
-            if !back.is_empty() {
-                steps.push(Step::Move { volumes: back, to: Some(**from) });
+            let has_room = |taker: &Load| unused_threads == 0 || giver.busy + taker.busy <= 2.0 * COMFORTABLE;
+            let moves = if let Some(&(&to, taker)) = by_load.front().filter(|(_, taker)| has_room(taker)) {
+                let (there, back) = self.even_out(giver, taker);
+                by_load.pop_front_if(|_| !there.is_empty());
+                vec![(there, Some(to)), (back, Some(from))]
+            } else if unused_threads > 0 && giver.busy > SATURATED {
+                let parts = split(giver, new_shards_each.min(unused_threads));
+                parts.into_iter().map(|volumes| (volumes, None)).collect()
+            } else if unused_threads > 0 {
+                vec![(self.pick(giver, giver.busy).0, None)]
+            } else {
+                break;
+            };
+            for (volumes, to) in moves.into_iter().filter(|(volumes, _)| !volumes.is_empty()) {
+                self.moved_at.extend(volumes.iter().map(|&volume| (volume, now)));
+                unused_threads -= usize::from(to.is_none());
+                steps.push(Step::Move { volumes, to });
             }
         }
         steps
+    }
+
+    /// Returns the volumes that should go from `giver` to `taker`, and those that should go the other way.
+    fn even_out(&self, giver: &Load, taker: &Load) -> (Vec<VolumeId>, Vec<VolumeId>) {
+        let difference = giver.busy - taker.busy;
+        let (volumes, left) = self.pick(giver, difference);
+        let exchange = if left > difference - LEAST_DIFFERENCE { self.exchange(giver, taker) } else { None };
+        exchange.unwrap_or((volumes, Vec::new()))
     }
 
     /// Returns the shard's volumes that may move, the busiest first.
@@ -126,6 +137,32 @@ impl Balancer {
         let (back, left) = self.pick(taker, 2.0 * busy - difference);
         (!back.is_empty() && left < difference - LEAST_DIFFERENCE / 2.0).then_some((vec![hot], back))
     }
+}
+
+/// Divides a shard's volumes evenly between it and as many as `new_shards` others, and returns the volumes for those.
+/// The busiest volume stays. A shard is not started for volumes that hardly work, unless it is the only new one.
+fn split(giver: &Load, new_shards: usize) -> Vec<Vec<VolumeId>> {
+    let mut volumes = giver.volumes.clone();
+    volumes.sort_by(|(_, one), (_, other)| other.total_cmp(one));
+    let Some(&(_, busiest)) = volumes.first() else { return Vec::new() };
+    let worthwhile = ((giver.busy - busiest) / LEAST_DIFFERENCE) as usize;
+    let mut parts = vec![(0.0, Vec::new()); worthwhile.clamp(1, new_shards)];
+    let (mut kept, mut remaining) = (busiest, giver.busy);
+    for &(volume, busy) in &volumes[1..] {
+        let (taken, part) =
+            parts.iter_mut().min_by(|one, other| f32::total_cmp(&one.0, &other.0)).expect("one");
+        // The many volumes that work least are left where they are, once the shares are nearly equal.
+        if remaining - *taken < LEAST_DIFFERENCE || part.len() == MAX_MOVES_PER_STEP {
+            break;
+        }
+        if kept < *taken {
+            kept += busy;
+        } else {
+            (*taken, remaining) = (*taken + busy, remaining - busy);
+            part.push(volume);
+        }
+    }
+    parts.into_iter().map(|(_, volumes)| volumes).collect()
 }
 
 #[cfg(test)]
@@ -163,7 +200,8 @@ mod tests {
 
     #[test]
     fn two_hot_volumes_are_parted() {
-        assert_eq!(steps(4, &[&[0.5, 0.5]]), [moving(&[0], None)]);
+        assert_eq!(steps(4, &[&[0.4, 0.4]]), [moving(&[0], None)]);
+        assert_eq!(steps(4, &[&[0.5, 0.5]]), [moving(&[1], None)]);
         assert_eq!(steps(2, &[&[0.5, 0.5], &[0.3]]), [moving(&[0], Some(1))]);
     }
 
@@ -183,8 +221,28 @@ mod tests {
     fn a_thread_is_added_only_if_none_has_room_and_never_beyond_the_limit() {
         assert_eq!(steps(4, &[&[0.45, 0.22, 0.22], &[0.1]]), [moving(&[0], Some(1))]);
         assert_eq!(steps(4, &[&[0.45, 0.22, 0.22], &[0.6]]), [moving(&[0], None)]);
-        assert_eq!(steps(3, &[&[0.5, 0.5], &[0.45, 0.45]]), [moving(&[0], None)]);
+        assert_eq!(steps(3, &[&[0.5, 0.5], &[0.45, 0.45]]), [moving(&[1], None)]);
         assert_eq!(steps(1, &[&[0.5, 0.5]]), []);
+    }
+
+    #[test]
+    fn a_saturated_thread_is_split_several_ways_and_its_parts_may_be_split_again_at_once() {
+        let mut balancer = Balancer::new(1..=6);
+        let mut review = |loads: &BTreeMap<_, _>| {
+            balancer.review(Instant(0), loads);
+            balancer.review(Instant(0), loads)
+        };
+        let parts = [moving(&[1, 4], None), moving(&[2, 5], None), moving(&[3, 6], None)];
+        assert_eq!(review(&loads(&[&[0.125; 8]])), parts);
+
+        let mut after = loads(&[&[0.5], &[], &[0.5], &[0.5]]);
+        after.insert(ShardId(1), Load { busy: 1.0, volumes: vec![(volume(1), 0.5), (volume(4), 0.5)] });
+        assert_eq!(review(&after), [moving(&[4], None)]);
+    }
+
+    #[test]
+    fn with_every_thread_in_use_and_overloaded_the_busiest_still_gives_to_the_least_busy() {
+        assert_eq!(steps(2, &[&[0.5, 0.3, 0.15], &[0.65]]), [moving(&[2], Some(1))]);
     }
 
     #[test]
