@@ -16,10 +16,11 @@ mod thread;
 mod time;
 pub mod tls;
 
+use std::future::poll_fn;
 use std::io;
 use std::ops::Deref;
 use std::rc::Rc;
-use std::task::Waker;
+use std::task::{Poll, Waker};
 use std::time::Duration;
 
 pub use alarms::{AlarmId, Alarms};
@@ -137,6 +138,19 @@ impl Host {
         let (done, outcome) = futures::channel::oneshot::channel();
         self.offload(Box::new(move || drop(done.send(work()))));
         outcome.await.expect("the platform does all that it is given")
+    }
+
+    /// Lets the messages and timers that are waiting go first. Long background work calls it between its steps.
+    pub async fn yield_now(&self) {
+        let mut has_yielded = false;
+        poll_fn(|cx| {
+            if std::mem::replace(&mut has_yielded, true) {
+                return Poll::Ready(());
+            }
+            self.yield_to_io(cx.waker());
+            Poll::Pending
+        })
+        .await
     }
 
     pub fn rng(&self) -> SmallRng {

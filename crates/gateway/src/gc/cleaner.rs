@@ -34,6 +34,8 @@ const READS_AT_ONCE: usize = 4;
 /// Survivors are gathered to about this many, and sorted by address, before they are written.
 const BATCH_SLOTS: usize = 1024;
 const ADOPTIONS_AT_ONCE: usize = 512;
+/// Clients' requests go first after this many slots have been looked at or copied, which takes about 50 µs.
+const SLOTS_PER_STEP: u32 = 64;
 
 pub struct Cleaner {
     pub(super) ownership: Rc<Ownership>,
@@ -187,6 +189,12 @@ impl Cleaner {
         }
     }
 
+    async fn make_way_after(&self, slot: Location) {
+        if (slot.slot() + 1).is_multiple_of(SLOTS_PER_STEP) {
+            self.ownership.host.yield_now().await;
+        }
+    }
+
     /// When room is short, it is the cleaners that clients are waiting for.
     fn urgency(&self) -> Urgency {
         if self.ownership.cell.space().pressed { Urgency::ClientsAreWaiting } else { Urgency::CanWait }
@@ -256,6 +264,7 @@ impl Round<'_> {
                 Some(Record::Pages) => self.evacuate_pages(from, &slot[..BLOCK_BYTES]).await?,
                 _ => {}
             }
+            cleaner.make_way_after(from).await;
         }
         Ok(())
     }
@@ -304,6 +313,7 @@ impl Round<'_> {
         for Survivor { block, from, slot, heat } in batch {
             let to = output.push(&slot, heat).await.map_err(|_| Stop::Failed)?;
             self.moves.push((Move { block, from, to }, heat > Heat::COLD));
+            cleaner.make_way_after(to).await;
         }
         Ok(())
     }

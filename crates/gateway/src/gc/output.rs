@@ -52,8 +52,13 @@ impl Output {
 
     pub async fn push(&mut self, slot: &[u8], heat: Heat) -> Result<Location, Unwritten> {
         // A full row waits for the next slot, because the last one must say that it is.
-        if self.heat.len() == self.scheme.data_pieces() * Geometry::UNIT_SLOTS as usize {
+        let row_slots = self.scheme.data_pieces() * Geometry::UNIT_SLOTS as usize;
+        if self.heat.len() == row_slots {
             self.write_row(false).await?;
+        }
+        if self.row.is_empty() {
+            // Growing the row step by step would copy it again and again.
+            self.row.reserve(row_slots.min(self.room() as usize) * slot.len());
         }
         let at = Location::new(self.number, self.slots());
         self.row.extend_from_slice(slot);
@@ -74,7 +79,10 @@ impl Output {
                 let nearest = (0..self.pieces.len()).min_by_key(|&index| self.pieces[index].1.rank());
                 (vec![row; copies.into()], nearest.unwrap_or(0))
             }
-            Scheme::Stripe(stripe) => (weir_erasure::cut_row(stripe, row), 0),
+            Scheme::Stripe(stripe) => {
+                let host = self.pieces[0].1.host();
+                (host.offload_if_large(row.len(), move || weir_erasure::cut_row(stripe, row)).await, 0)
+            }
         };
         let (capacity_slots, at) =
             (self.scheme.piece_slots(self.capacity_slots), self.scheme.piece_slots(self.written_slots));
