@@ -7,21 +7,24 @@ use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::Duration;
 
 use futures::future::LocalBoxFuture;
-use rustls::client::{Resumption, WebPkiServerVerifier};
+use rustls::client::{Resumption, UnbufferedClientConnection, WebPkiServerVerifier};
 use rustls::crypto::CryptoProvider;
 use rustls::crypto::aws_lc_rs::{self, cipher_suite};
 use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
-use rustls::server::{NoServerSessionStorage, VerifierBuilderError, WebPkiClientVerifier};
-use rustls::{ClientConfig, ClientConnection, RootCertStore, ServerConfig, ServerConnection};
+use rustls::server::{
+    NoServerSessionStorage, UnbufferedServerConnection, VerifierBuilderError, WebPkiClientVerifier,
+};
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use weir_core::{Identity, Role};
 use weir_host::Host;
 use weir_host::net::Stream;
 use weir_host::tls::{Credentials, Tls, host_name};
 
 use crate::certificate;
+use crate::handshake::{Handshake, Side};
+use crate::refusal::{PEER_IS_REVOKED, denied};
 use crate::revocation::{Peer, Revocations};
-use crate::stream::{self, Handshake};
 
 /// Anybody can make a server sign, on the thread that serves everybody else. This caps the share of its time.
 const BETWEEN_HANDSHAKES: Duration = Duration::from_micros(500);
@@ -115,6 +118,7 @@ impl Parsed {
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_client_cert_verifier(of_clients.build()?)
             .with_single_cert(vec![certificate.clone()], key.clone_key())?;
+        (client.enable_secret_extraction, server.enable_secret_extraction) = (true, true);
         server.ignore_client_order = true;
         server.send_tls13_tickets = 0;
         server.session_storage = Arc::new(NoServerSessionStorage {});
@@ -161,12 +165,12 @@ impl Endpoint {
         self.shared.trust.lock().expect("nothing that holds the lock panics")
     }
 
-    async fn shake_hands(&self, handshake: Handshake) -> io::Result<Rc<dyn Stream>> {
+    async fn shake_hands(&self, handshake: Handshake<impl Side>) -> io::Result<Rc<dyn Stream>> {
         let stream = handshake.finish().await?;
         let Trust { terms, peers } = &mut *self.trust();
         // A handshake goes by the list that there was when it began.
         if terms.revocations.include(&stream.peer.certificate) {
-            return Err(stream::denied(stream::PEER_IS_REVOKED));
+            return Err(denied(PEER_IS_REVOKED));
         }
         if peers.len() == peers.capacity() {
             peers.retain(|peer| peer.strong_count() > 0);
@@ -193,16 +197,16 @@ impl Tls for Endpoint {
         Box::pin(async move {
             let name = ServerName::try_from(host_name(server)).map_err(io::Error::other)?;
             let config = self.trust().terms.client.clone();
-            let session = ClientConnection::new(config, name).map_err(io::Error::other)?;
-            self.shake_hands(Handshake::new(stream, session.into())).await
+            let session = UnbufferedClientConnection::new(config, name).map_err(io::Error::other)?;
+            self.shake_hands(Handshake::new(stream, session)).await
         })
     }
 
     fn answer(&self, stream: Rc<dyn Stream>) -> LocalBoxFuture<'_, io::Result<Rc<dyn Stream>>> {
         Box::pin(async move {
             let config = self.trust().terms.server.clone();
-            let session = ServerConnection::new(config).map_err(io::Error::other)?;
-            let secured = Handshake::new(stream.clone(), session.into());
+            let session = UnbufferedServerConnection::new(config).map_err(io::Error::other)?;
+            let mut secured = Handshake::new(stream.clone(), session);
             // Connections that say nothing take no turn.
             secured.until_spoken_to().await?;
             let turn = self.turn.lock().await;

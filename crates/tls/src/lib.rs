@@ -6,8 +6,12 @@
 mod authority;
 mod certificate;
 mod endpoint;
+mod handshake;
+mod record;
+mod refusal;
 mod revocation;
 mod secured;
+mod session;
 mod stream;
 
 pub use authority::{Authority, AuthorityError};

@@ -4,8 +4,7 @@
 //! and a writer that is told to wait is, in effect, the task that flushes.
 
 use std::cell::{Cell, RefCell};
-use std::future::poll_fn;
-use std::io::{self, BufRead, IoSlice, Write};
+use std::io::{self, IoSlice};
 use std::net::IpAddr;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -13,95 +12,115 @@ use std::task::{Context, Poll, Waker, ready};
 
 use bytes::{Buf, BytesMut};
 use futures::task::AtomicWaker;
-use rustls::{AlertDescription, CertificateError, Connection, Error};
 use weir_core::Identity;
 use weir_host::net::{Detached, Stream, sole_owner};
 
-use crate::certificate;
+use crate::record::MAX_RECORD_BYTES;
+use crate::refusal::{PEER_IS_REVOKED, denied, explain};
 use crate::revocation::Peer;
+use crate::session::Session;
 
 /// Taken from the stream below at a time, and encrypted ahead of it.
 const BATCH_BYTES: usize = 128 << 10;
-/// The session may have taken about this much of the records that follow the one that it has decrypted.
-const MAX_READ_AHEAD_BYTES: usize = 4 << 10;
-/// Several times what a handshake needs. It is all that a stranger can make us hold.
-const MAX_HANDSHAKE_BYTES: usize = 16 << 10;
+const SHARED_BUFFER_BYTES: usize = BATCH_BYTES + MAX_RECORD_BYTES;
 
 thread_local! {
-    /// Records are decrypted as soon as they arrive, so the streams of a thread can take turns with one buffer, which
-    /// stays in the processor's cache.
-    static SPARE_BUFFER: Cell<BytesMut> = Cell::default();
+    /// Records are decrypted as soon as they arrive, and sent as soon as they are encrypted. So the streams of a thread
+    /// can take turns with one buffer, which stays in the processor's cache.
+    static SHARED_BUFFER: Cell<BytesMut> = Cell::default();
 }
 
-/// An idle stream holds no buffer.
-fn release_if_empty(records: &mut BytesMut) {
-    if records.is_empty() {
-        let mut buffer = std::mem::take(records);
-        if buffer.try_reclaim(BATCH_BYTES) {
-            SPARE_BUFFER.set(buffer);
+/// Moves `records` into the shared buffer, to make room for a batch behind them.
+fn borrow_buffer(records: &mut BytesMut) {
+    let mut buffer = SHARED_BUFFER.take();
+    buffer.reserve(SHARED_BUFFER_BYTES);
+    buffer.extend_from_slice(records);
+    *records = buffer;
+}
+
+/// Unless much is left of `records`, moves that out of the shared buffer. So an idle stream holds next to no memory.
+fn return_buffer(records: &mut BytesMut) {
+    if records.len() <= MAX_RECORD_BYTES {
+        let rest = BytesMut::from(&records[..]);
+        let mut buffer = std::mem::replace(records, rest);
+        buffer.clear();
+        if buffer.try_reclaim(SHARED_BUFFER_BYTES) {
+            SHARED_BUFFER.set(buffer);
         }
     }
 }
 
-pub const PEER_IS_REVOKED: &str = "the peer's certificate has been revoked";
-
-/// `P` is the peer, once the handshake has shown who that is.
-pub struct TlsStream<P = Arc<Peer>> {
+pub struct TlsStream {
     below: Rc<dyn Stream>,
-    session: RefCell<Connection>,
-    /// Arrived, and not yet given to the session.
-    records: RefCell<BytesMut>,
-    /// How much of what the writer is offering has been encrypted already.
-    encrypted_bytes: Cell<usize>,
-    pub peer: P,
+    state: RefCell<State>,
+    pub peer: Arc<Peer>,
 }
 
-pub type Handshake = TlsStream<()>;
+struct State {
+    session: Session,
+    /// Arrived, and not yet read.
+    incoming: BytesMut,
+    /// Encrypted, and not yet sent.
+    outgoing: BytesMut,
+    /// How much of what the writer is offering has been encrypted already.
+    encrypted_bytes: usize,
+    has_said_goodbye: bool,
+}
 
-impl Handshake {
-    pub fn new(below: Rc<dyn Stream>, mut session: Connection) -> Self {
-        session.set_buffer_limit(Some(BATCH_BYTES));
-        Self {
-            below,
-            session: session.into(),
-            records: RefCell::default(),
-            encrypted_bytes: 0.into(),
-            peer: (),
-        }
-    }
-
-    /// Waits for more of the handshake, and returns how much has come.
-    pub async fn until_spoken_to(&self) -> io::Result<usize> {
-        match poll_fn(|cx| self.poll_receive(cx, MAX_HANDSHAKE_BYTES / 4)).await? {
-            0 => Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the peer hung up in the TLS handshake")),
-            bytes => Ok(bytes),
-        }
-    }
-
-    pub async fn finish(self) -> io::Result<TlsStream> {
-        let mut received_bytes = 0;
+impl State {
+    /// Appends data that has arrived, and returns how much.
+    fn decrypt_into(&mut self, into: &mut BytesMut, wanted_bytes: usize) -> usize {
+        let before = into.len();
         loop {
-            poll_fn(|cx| self.poll_send(cx)).await?;
-            if !self.session.borrow().is_handshaking() {
-                break;
+            let arrived_bytes = self.incoming.len();
+            let data = self.session.next_data(&mut self.incoming);
+            if into.len() == before && !data.is_empty() {
+                // A new buffer is made for what has arrived, and not for the most that could come.
+                let is_new = into.capacity() == 0;
+                into.reserve(if is_new { wanted_bytes.min(arrived_bytes) } else { wanted_bytes }.max(1));
             }
-            if received_bytes > MAX_HANDSHAKE_BYTES {
-                return Err(denied("the TLS handshake is too long"));
+            // Growing the buffer would copy all that is in it, so the rest waits for the next call.
+            let fits = data.len().min(into.capacity() - into.len());
+            if fits == 0 {
+                return into.len() - before;
             }
-            if self.records.borrow().is_empty() {
-                self.until_spoken_to().await?;
-            }
-            received_bytes += self.decrypt_some()?;
+            into.extend_from_slice(&data[..fits]);
+            self.session.consume(&mut self.incoming, fits);
         }
-        let Self { below, session, records, encrypted_bytes, .. } = self;
-        let shown = session.borrow().peer_certificates().and_then(<[_]>::first).cloned();
-        let peer = shown.and_then(|shown| Some(Peer::new(certificate::identity(&shown)?, shown)));
-        let peer = peer.ok_or_else(|| denied("the peer's certificate names no role"))?.into();
-        Ok(TlsStream { below, session, records, encrypted_bytes, peer })
+    }
+
+    /// Ready once all that has been encrypted has been sent.
+    fn poll_send(&mut self, cx: &mut Context<'_>, below: &dyn Stream) -> Poll<io::Result<()>> {
+        while !self.outgoing.is_empty() {
+            let sent = ready!(below.poll_write(cx, &[IoSlice::new(&self.outgoing)]))?;
+            self.outgoing.advance(sent);
+        }
+        return_buffer(&mut self.outgoing);
+        Poll::Ready(Ok(()))
+    }
+
+    /// Sends the last alert if that needs no waiting. A writer that is waiting must not lose its wake-up to this.
+    fn say_goodbye(&mut self, below: &dyn Stream) {
+        if self.outgoing.is_empty() && !std::mem::replace(&mut self.has_said_goodbye, true) {
+            self.session.say_goodbye(&mut self.outgoing);
+            let _ = self.poll_send(&mut Context::from_waker(Waker::noop()), below);
+        }
     }
 }
 
 impl TlsStream {
+    /// `incoming` is what has arrived behind the handshake.
+    pub fn new(below: Rc<dyn Stream>, session: Session, incoming: BytesMut, peer: Arc<Peer>) -> Self {
+        let state = State {
+            session,
+            incoming,
+            outgoing: BytesMut::new(),
+            encrypted_bytes: 0,
+            has_said_goodbye: false,
+        };
+        Self { below, state: state.into(), peer }
+    }
+
     /// Closes the stream if its peer has been revoked. Otherwise `waiter` is told if that happens.
     fn check_peer(&self, waiter: &AtomicWaker, cx: &Context<'_>) -> io::Result<()> {
         waiter.register(cx.waker());
@@ -113,53 +132,6 @@ impl TlsStream {
     }
 }
 
-impl<P> TlsStream<P> {
-    fn poll_receive(&self, cx: &mut Context<'_>, wanted_bytes: usize) -> Poll<io::Result<usize>> {
-        let mut records = self.records.borrow_mut();
-        if wanted_bytes == BATCH_BYTES && records.capacity() == 0 {
-            *records = SPARE_BUFFER.take();
-            records.reserve(BATCH_BYTES);
-        }
-        let received = self.below.poll_read(cx, &mut records, wanted_bytes);
-        release_if_empty(&mut records);
-        received
-    }
-
-    /// Returns how many bytes of records the session took.
-    fn decrypt_some(&self) -> io::Result<usize> {
-        let (mut session, mut records) = (self.session.borrow_mut(), self.records.borrow_mut());
-        let taken = session.read_tls(&mut &records[..])?;
-        records.advance(taken);
-        release_if_empty(&mut records);
-        if let Err(error) = session.process_new_packets() {
-            drop(session);
-            self.send_last_words();
-            return Err(denied(explain(&error)));
-        }
-        // A session that has been closed takes nothing more.
-        if taken == 0 { Err(io::ErrorKind::UnexpectedEof.into()) } else { Ok(taken) }
-    }
-
-    /// Ready once the session has nothing left to send.
-    fn poll_send(&self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        let mut session = self.session.borrow_mut();
-        while session.wants_write() {
-            match session.write_tls(&mut Polled(&*self.below, cx)) {
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Poll::Pending,
-                written => written?,
-            };
-        }
-        Poll::Ready(Ok(()))
-    }
-
-    /// Sends an alert if that needs no waiting. A writer that is waiting must not lose its wake-up to this.
-    fn send_last_words(&self) {
-        if self.encrypted_bytes.get() == 0 {
-            let _ = self.poll_send(&mut Context::from_waker(Waker::noop()));
-        }
-    }
-}
-
 impl Stream for TlsStream {
     fn poll_read(
         &self,
@@ -168,55 +140,45 @@ impl Stream for TlsStream {
         wanted_bytes: usize,
     ) -> Poll<io::Result<usize>> {
         self.check_peer(&self.peer.reader, cx)?;
-        let mut read = 0;
+        let state = &mut *self.state.borrow_mut();
         loop {
-            let mut session = self.session.borrow_mut();
-            let mut reader = session.reader();
-            match reader.fill_buf() {
-                Ok([]) => return Poll::Ready(Ok(read)),
-                Ok(plain) => {
-                    if read == 0 {
-                        // A new buffer is made for what has arrived, and not for the most that could come.
-                        let arrived_bytes = plain.len() + self.records.borrow().len() + MAX_READ_AHEAD_BYTES;
-                        let is_new = into.capacity() == 0;
-                        into.reserve(
-                            if is_new { wanted_bytes.min(arrived_bytes) } else { wanted_bytes }.max(1),
-                        );
-                    }
-                    // Growing the buffer would copy all that is in it, so the rest waits for the next call.
-                    let fits = plain.len().min(into.capacity() - into.len());
-                    into.extend_from_slice(&plain[..fits]);
-                    reader.consume(fits);
-                    read += fits;
-                    if into.len() == into.capacity() {
-                        return Poll::Ready(Ok(read));
-                    }
-                    continue;
+            let read = state.decrypt_into(into, wanted_bytes);
+            return_buffer(&mut state.incoming);
+            match state.session.end() {
+                // The session remembers its end, for the call after this.
+                _ if read > 0 => return Poll::Ready(Ok(read)),
+                Some(Ok(())) => return Poll::Ready(Ok(0)),
+                Some(Err(error)) => {
+                    let refusal = denied(explain(error));
+                    state.say_goodbye(&*self.below);
+                    return Poll::Ready(Err(refusal));
                 }
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => drop(session),
-                Err(error) => return Poll::Ready(Err(error)),
+                None => borrow_buffer(&mut state.incoming),
             }
-            if self.records.borrow().is_empty() {
+            match self.below.poll_read(cx, &mut state.incoming, BATCH_BYTES) {
+                Poll::Ready(Ok(1..)) => {}
                 // Every message gives its length, so a stream that is cut short passes for nothing else.
-                if read > 0 || ready!(self.poll_receive(cx, BATCH_BYTES))? == 0 {
-                    return Poll::Ready(Ok(read));
+                nothing => {
+                    return_buffer(&mut state.incoming);
+                    return nothing;
                 }
             }
-            match self.decrypt_some() {
-                // The session remembers its error, for the call after this.
-                Err(_) if read > 0 => return Poll::Ready(Ok(read)),
-                taken => taken?,
-            };
         }
     }
 
     fn poll_write(&self, cx: &mut Context<'_>, parts: &[IoSlice<'_>]) -> Poll<io::Result<usize>> {
         self.check_peer(&self.peer.writer, cx)?;
-        if self.encrypted_bytes.get() == 0 {
-            self.encrypted_bytes.set(self.session.borrow_mut().writer().write_vectored(parts)?);
+        let state = &mut *self.state.borrow_mut();
+        if state.has_said_goodbye {
+            return Poll::Ready(Err(io::ErrorKind::BrokenPipe.into()));
         }
-        ready!(self.poll_send(cx))?;
-        Poll::Ready(Ok(self.encrypted_bytes.take()))
+        if state.encrypted_bytes == 0 {
+            borrow_buffer(&mut state.outgoing);
+            let encrypted = state.session.encrypt(parts, BATCH_BYTES, &mut state.outgoing);
+            state.encrypted_bytes = encrypted.map_err(io::Error::other)?;
+        }
+        ready!(state.poll_send(cx, &*self.below))?;
+        Poll::Ready(Ok(std::mem::take(&mut state.encrypted_bytes)))
     }
 
     fn is_behind(&self) -> bool {
@@ -232,17 +194,14 @@ impl Stream for TlsStream {
     }
 
     fn close(&self) {
-        self.session.borrow_mut().send_close_notify();
-        self.send_last_words();
+        self.state.borrow_mut().say_goodbye(&*self.below);
         self.below.close();
     }
 
     fn detach(self: Rc<Self>) -> io::Result<Detached> {
-        let Self { below, session, records, encrypted_bytes, peer } = sole_owner(self)?;
+        let Self { below, state, peer } = sole_owner(self)?;
         let below = below.detach()?;
-        Ok(Detached::new(move || {
-            Ok(Rc::new(Self { below: below.attach()?, session, records, encrypted_bytes, peer }))
-        }))
+        Ok(Detached::new(move || Ok(Rc::new(Self { below: below.attach()?, state, peer }))))
     }
 
     fn origin(&self) -> Option<IpAddr> {
@@ -251,50 +210,5 @@ impl Stream for TlsStream {
 
     fn peer(&self) -> Option<&Identity> {
         Some(&self.peer.identity)
-    }
-}
-
-/// A stream as the non-blocking writer that rustls expects.
-struct Polled<'a, 'b>(&'a dyn Stream, &'a mut Context<'b>);
-
-impl Write for Polled<'_, '_> {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.write_vectored(&[IoSlice::new(bytes)])
-    }
-
-    fn write_vectored(&mut self, parts: &[IoSlice<'_>]) -> io::Result<usize> {
-        match self.0.poll_write(self.1, parts) {
-            Poll::Ready(written) => written,
-            Poll::Pending => Err(io::ErrorKind::WouldBlock.into()),
-        }
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
-    }
-}
-
-pub fn denied(why: impl Into<String>) -> io::Error {
-    io::Error::new(io::ErrorKind::PermissionDenied, why.into())
-}
-
-fn explain(error: &Error) -> String {
-    match error {
-        Error::InvalidCertificate(CertificateError::UnknownIssuer) => {
-            "the peer's certificate is from another authority".into()
-        }
-        Error::InvalidCertificate(CertificateError::NotValidForNameContext { expected, .. }) => {
-            let name = expected.to_str();
-            format!("the peer is not a {}", name.split('.').next().unwrap_or_default())
-        }
-        Error::AlertReceived(AlertDescription::UnknownCA) => {
-            "the peer does not trust the authority of our certificate".into()
-        }
-        Error::InvalidCertificate(CertificateError::Revoked) => PEER_IS_REVOKED.into(),
-        Error::AlertReceived(AlertDescription::CertificateRevoked) => {
-            "our certificate has been revoked".into()
-        }
-        Error::InvalidMessage(_) => "the peer does not speak TLS".into(),
-        other => format!("TLS failed: {other}"),
     }
 }

@@ -1,0 +1,155 @@
+//! TLS 1.3's record protection (RFC 8446, section 5), under keys that rustls has agreed on.
+//!
+//! Each interface that rustls has for records allocates and copies every byte two or three times, which costs several
+//! times what the cipher does. So it hands over its keys after the handshake, as it would to a kernel, and records are
+//! sealed and opened in place here. `journal/security.md` has the figures.
+//!
+//! ```text
+//! | 23 | 3 | 3 | length of the rest (16 bits) | encrypted: content, its type, any zeros | tag (16 bytes) |
+//! ```
+
+use aws_lc_rs::aead::{self, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use bytes::{BufMut, BytesMut};
+use rustls::{ConnectionTrafficSecrets, ContentType, Error, InvalidMessage};
+
+pub const HEADER_BYTES: usize = 5;
+pub const MAX_CONTENT_BYTES: usize = 1 << 14;
+const MAX_BODY_BYTES: usize = MAX_CONTENT_BYTES + 256;
+pub const MAX_RECORD_BYTES: usize = HEADER_BYTES + MAX_BODY_BYTES;
+const TAG_BYTES: usize = 16;
+/// Every protected record poses as application data of TLS 1.2.
+const HEADER_START: [u8; 3] = [23, 3, 3];
+/// AES-GCM is safe for 2^24.5 records under one key (section 5.5), and the other ciphers for longer.
+const RECORDS_PER_KEY: u64 = 1 << 23;
+
+/// Returns the size of the record at the front of `records`, header included, once its header has arrived.
+pub fn announced_bytes(records: &[u8]) -> Option<usize> {
+    let &[.., high, low] = records.first_chunk::<HEADER_BYTES>()?;
+    Some(HEADER_BYTES + usize::from(u16::from_be_bytes([high, low])))
+}
+
+/// A record that has been decrypted where it lay. Its content follows its header.
+#[derive(Debug, PartialEq)]
+pub struct Opened {
+    pub kind: ContentType,
+    pub content_bytes: usize,
+    /// What is left of the record behind the content.
+    pub trailer_bytes: usize,
+}
+
+/// Protects the records of one direction. No nonce is used twice, because only this type counts them.
+pub struct TrafficKey {
+    key: LessSafeKey,
+    iv: [u8; NONCE_LEN],
+    sequence: u64,
+}
+
+impl TrafficKey {
+    pub fn new((sequence, secrets): (u64, ConnectionTrafficSecrets)) -> Result<Self, Error> {
+        let unsupported = || Error::General("the cipher is not supported".into());
+        let (algorithm, key, iv) = match secrets {
+            ConnectionTrafficSecrets::Aes128Gcm { key, iv } => (&aead::AES_128_GCM, key, iv),
+            ConnectionTrafficSecrets::Aes256Gcm { key, iv } => (&aead::AES_256_GCM, key, iv),
+            ConnectionTrafficSecrets::Chacha20Poly1305 { key, iv } => (&aead::CHACHA20_POLY1305, key, iv),
+            _ => return Err(unsupported()),
+        };
+        let key = LessSafeKey::new(UnboundKey::new(algorithm, key.as_ref()).map_err(|_| unsupported())?);
+        Ok(Self { key, iv: iv.as_ref().try_into().map_err(|_| unsupported())?, sequence })
+    }
+
+    pub fn is_worn_out(&self) -> bool {
+        self.sequence >= RECORDS_PER_KEY
+    }
+
+    /// Adds a record to `out`, whose content is what `write` appends.
+    pub fn seal(&mut self, kind: ContentType, out: &mut BytesMut, write: impl FnOnce(&mut BytesMut)) {
+        let start = out.len();
+        out.put_bytes(0, HEADER_BYTES);
+        write(out);
+        out.put_u8(kind.into());
+        let (header, inner) = out[start..].split_at_mut(HEADER_BYTES);
+        assert!(inner.len() <= MAX_CONTENT_BYTES + 1, "the content does not fit in a record");
+        header[..3].copy_from_slice(&HEADER_START);
+        header[3..].copy_from_slice(&((inner.len() + TAG_BYTES) as u16).to_be_bytes());
+        let nonce = self.next_nonce();
+        let tag = self.key.seal_in_place_separate_tag(nonce, Aad::from(header), inner);
+        out.put_slice(tag.expect("only gigabytes are too much to seal").as_ref());
+    }
+
+    /// Decrypts the record at the front of `records`, if all of it has arrived. Any error must end the connection.
+    pub fn open(&mut self, records: &mut [u8]) -> Result<Option<Opened>, Error> {
+        let Some(record_bytes) = announced_bytes(records) else { return Ok(None) };
+        if records[0] != HEADER_START[0] {
+            return Err(InvalidMessage::InvalidContentType.into());
+        }
+        if record_bytes > MAX_RECORD_BYTES {
+            return Err(Error::PeerSentOversizedRecord);
+        }
+        let Some(record) = records.get_mut(..record_bytes) else { return Ok(None) };
+        let ((header, body), nonce) = (record.split_at_mut(HEADER_BYTES), self.next_nonce());
+        let inner =
+            self.key.open_in_place(nonce, Aad::from(header), body).map_err(|_| Error::DecryptError)?;
+        if inner.len() > MAX_CONTENT_BYTES + 1 {
+            return Err(Error::PeerSentOversizedRecord);
+        }
+        let content_bytes =
+            inner.iter().rposition(|&byte| byte != 0).ok_or(InvalidMessage::InvalidContentType)?;
+        let trailer_bytes = record_bytes - HEADER_BYTES - content_bytes;
+        Ok(Some(Opened { kind: inner[content_bytes].into(), content_bytes, trailer_bytes }))
+    }
+
+    fn next_nonce(&mut self) -> Nonce {
+        let mut nonce = self.iv;
+        nonce.iter_mut().rev().zip(self.sequence.to_le_bytes()).for_each(|(byte, count)| *byte ^= count);
+        self.sequence = self.sequence.checked_add(1).expect("2^64 records would take centuries");
+        Nonce::assume_unique_for_key(nonce)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn key() -> TrafficKey {
+        let secrets = ConnectionTrafficSecrets::Aes256Gcm { key: [7; 32].into(), iv: [9; NONCE_LEN].into() };
+        TrafficKey::new((0, secrets)).unwrap()
+    }
+
+    fn sealed(contents: &[&[u8]]) -> BytesMut {
+        let (mut key, mut records) = (key(), BytesMut::new());
+        for content in contents {
+            key.seal(ContentType::ApplicationData, &mut records, |out| out.put_slice(content));
+        }
+        records
+    }
+
+    #[test]
+    fn a_record_opens_once_it_is_whole_and_keeps_zeros_at_the_end_of_its_content() {
+        let (mut record, mut key) = (sealed(&[b"ab\0\0"]), key());
+        (0..record.len()).for_each(|bytes| assert_eq!(key.open(&mut record[..bytes]), Ok(None)));
+        let opened = Opened { kind: ContentType::ApplicationData, content_bytes: 4, trailer_bytes: 17 };
+        assert_eq!(key.open(&mut record), Ok(Some(opened)));
+        assert_eq!(&record[HEADER_BYTES..][..4], b"ab\0\0");
+    }
+
+    #[test]
+    fn no_record_opens_that_has_been_changed_replayed_or_moved() {
+        let records = sealed(&[b"same", b"same"]);
+        let (first, second) = records.split_at(records.len() / 2);
+        for bit in 0..8 * first.len() {
+            let mut changed = records.clone();
+            changed[bit / 8] ^= 1 << (bit % 8);
+            assert!(!matches!(key().open(&mut changed), Ok(Some(_))), "bit {bit}");
+        }
+        assert_eq!(key().open(&mut second.to_vec()), Err(Error::DecryptError));
+        let mut key = key();
+        assert!(key.open(&mut first.to_vec()).is_ok());
+        assert_eq!(key.open(&mut first.to_vec()), Err(Error::DecryptError));
+    }
+
+    #[test]
+    fn a_record_that_is_too_short_or_too_long_is_refused() {
+        assert_eq!(key().open(&mut [23, 3, 3, 0, 0]), Err(Error::DecryptError));
+        assert_eq!(key().open(&mut [23, 3, 3, 0xff, 0xff]), Err(Error::PeerSentOversizedRecord));
+    }
+}

@@ -1,0 +1,157 @@
+//! A session after its handshake: data, alerts and changes of key, in both directions. Nothing here does I/O.
+
+use std::io::IoSlice;
+
+use bytes::{Buf, BufMut, BytesMut};
+use rustls::kernel::KernelConnection;
+use rustls::{AlertDescription, ContentType, Error, ExtractedSecrets, InvalidMessage};
+
+use crate::record::{HEADER_BYTES, MAX_CONTENT_BYTES, Opened, TrafficKey};
+
+/// These are the two whole `KeyUpdate` messages. The second asks the peer to change its key too.
+const KEY_UPDATE: [u8; 5] = [24, 0, 0, 1, 0];
+const KEY_UPDATE_WITH_REQUEST: [u8; 5] = [24, 0, 0, 1, 1];
+/// The type of a `NewSessionTicket` message. Sessions are never resumed, so tickets are dropped.
+const NEW_SESSION_TICKET: u8 = 4;
+const WARNING: u8 = 1;
+const FATAL: u8 = 2;
+
+/// The secrets from which rustls derives the next key of each direction.
+pub trait KeySchedule: Send {
+    fn next_sending_key(&mut self) -> Result<TrafficKey, Error>;
+    fn next_receiving_key(&mut self) -> Result<TrafficKey, Error>;
+}
+
+impl<Side: Send> KeySchedule for KernelConnection<Side> {
+    fn next_sending_key(&mut self) -> Result<TrafficKey, Error> {
+        TrafficKey::new(self.update_tx_secret()?)
+    }
+
+    fn next_receiving_key(&mut self) -> Result<TrafficKey, Error> {
+        TrafficKey::new(self.update_rx_secret()?)
+    }
+}
+
+pub struct Session {
+    sending: TrafficKey,
+    receiving: TrafficKey,
+    schedule: Box<dyn KeySchedule>,
+    is_key_update_requested: bool,
+    /// The records begin with this much data that has been decrypted, and then with the trailer of its record.
+    data_bytes: usize,
+    trailer_bytes: usize,
+    /// Once the peer has closed the session or broken it, nothing more is decrypted.
+    end: Option<Result<(), Error>>,
+}
+
+impl Session {
+    pub fn new(secrets: ExtractedSecrets, schedule: Box<dyn KeySchedule>) -> Result<Self, Error> {
+        Ok(Self {
+            sending: TrafficKey::new(secrets.tx)?,
+            receiving: TrafficKey::new(secrets.rx)?,
+            schedule,
+            is_key_update_requested: false,
+            data_bytes: 0,
+            trailer_bytes: 0,
+            end: None,
+        })
+    }
+
+    /// Encrypts the first `most_bytes` of `parts` into `records`. Returns how many there were.
+    pub fn encrypt(
+        &mut self,
+        parts: &[IoSlice<'_>],
+        most_bytes: usize,
+        records: &mut BytesMut,
+    ) -> Result<usize, Error> {
+        if std::mem::take(&mut self.is_key_update_requested) || self.sending.is_worn_out() {
+            self.sending.seal(ContentType::Handshake, records, |out| out.put_slice(&KEY_UPDATE));
+            self.sending = self.schedule.next_sending_key()?;
+        }
+        let all_bytes = parts.iter().map(|part| part.len()).sum::<usize>().min(most_bytes);
+        let (mut parts, mut part) = (parts.iter(), &[][..]);
+        for start in (0..all_bytes).step_by(MAX_CONTENT_BYTES) {
+            self.sending.seal(ContentType::ApplicationData, records, |out| {
+                let end = out.len() + MAX_CONTENT_BYTES.min(all_bytes - start);
+                while out.len() < end {
+                    if part.is_empty() {
+                        part = parts.next().expect("their bytes have been counted");
+                    }
+                    let (taken, rest) = part.split_at(part.len().min(end - out.len()));
+                    out.put_slice(taken);
+                    part = rest;
+                }
+            });
+        }
+        Ok(all_bytes)
+    }
+
+    /// Adds the alert that ends the session: a complaint if the peer has sent something wrong, and otherwise a goodbye.
+    pub fn say_goodbye(&mut self, records: &mut BytesMut) {
+        let (level, description) = match self.end {
+            Some(Err(Error::AlertReceived(_))) => return,
+            Some(Err(Error::DecryptError)) => (FATAL, AlertDescription::BadRecordMac),
+            Some(Err(Error::PeerSentOversizedRecord)) => (FATAL, AlertDescription::RecordOverflow),
+            Some(Err(_)) => (FATAL, AlertDescription::UnexpectedMessage),
+            Some(Ok(())) | None => (WARNING, AlertDescription::CloseNotify),
+        };
+        self.sending.seal(ContentType::Alert, records, |out| out.put_slice(&[level, description.into()]));
+    }
+
+    /// Decrypts until `records` begins with data, and returns that. It is empty if more must arrive first, or if the
+    /// session has [ended](Self::end).
+    pub fn next_data<'a>(&mut self, records: &'a mut BytesMut) -> &'a [u8] {
+        while self.data_bytes == 0 && self.end.is_none() {
+            match self.open_record(records) {
+                Ok(true) => {}
+                Ok(false) => break,
+                Err(error) => self.end = Some(Err(error)),
+            }
+        }
+        &records[..self.data_bytes]
+    }
+
+    /// Drops the first `bytes` of what [`Self::next_data`] has returned.
+    pub fn consume(&mut self, records: &mut BytesMut, bytes: usize) {
+        self.data_bytes = self.data_bytes.checked_sub(bytes).expect("only decrypted data is consumed");
+        records
+            .advance(bytes + if self.data_bytes == 0 { std::mem::take(&mut self.trailer_bytes) } else { 0 });
+    }
+
+    pub fn end(&self) -> Option<&Result<(), Error>> {
+        self.end.as_ref()
+    }
+
+    /// Returns whether a whole record had arrived.
+    fn open_record(&mut self, records: &mut BytesMut) -> Result<bool, Error> {
+        let Some(Opened { kind, content_bytes, trailer_bytes }) = self.receiving.open(records)? else {
+            return Ok(false);
+        };
+        records.advance(HEADER_BYTES);
+        if kind == ContentType::ApplicationData && content_bytes > 0 {
+            (self.data_bytes, self.trailer_bytes) = (content_bytes, trailer_bytes);
+        } else {
+            self.take_message(kind, &records[..content_bytes])?;
+            records.advance(content_bytes + trailer_bytes);
+        }
+        Ok(true)
+    }
+
+    /// A message that is spread over several records is refused. No library spreads the short ones that matter here.
+    fn take_message(&mut self, kind: ContentType, content: &[u8]) -> Result<(), Error> {
+        match (kind, content) {
+            (ContentType::ApplicationData, []) | (ContentType::Handshake, [NEW_SESSION_TICKET, ..]) => {}
+            (ContentType::Handshake, _) if content == KEY_UPDATE || content == KEY_UPDATE_WITH_REQUEST => {
+                self.receiving = self.schedule.next_receiving_key()?;
+                self.is_key_update_requested |= content == KEY_UPDATE_WITH_REQUEST;
+            }
+            (ContentType::Alert, &[_, description]) => match description.into() {
+                AlertDescription::CloseNotify => self.end = Some(Ok(())),
+                AlertDescription::UserCanceled => {}
+                complaint => return Err(Error::AlertReceived(complaint)),
+            },
+            _ => return Err(InvalidMessage::UnexpectedMessage("after the handshake").into()),
+        }
+        Ok(())
+    }
+}
