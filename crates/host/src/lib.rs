@@ -56,6 +56,11 @@ pub trait Platform: net::Network {
     /// The processor time that this thread has used.
     fn busy_time(&self) -> Duration;
 
+    /// How long this thread has had tasks to run. That includes any time for which its core was taken from it.
+    fn working_time(&self) -> Duration {
+        self.busy_time()
+    }
+
     /// Says how many independent streams of requests the role has been serving. If they are many, the platform may
     /// add a fraction of a millisecond to each request to spend less processor time on all.
     fn note_streams(&self, _streams: usize) {}

@@ -35,6 +35,8 @@ pub struct EventLoop {
     pub coalescer: RefCell<Coalescer>,
     /// An answer is expected by then, so the loop polls for it and does not sleep.
     pub awake_until: Cell<Instant>,
+    /// The sum of all turns, by the clock.
+    pub working_time: Cell<Duration>,
 }
 
 impl EventLoop {
@@ -42,10 +44,10 @@ impl EventLoop {
     pub fn new() -> io::Result<Rc<Self>> {
         let (mailbox, clock) = (Mailbox::new()?, Clock::new()?);
         let poller = Rc::new(Poller::new([mailbox.doorbell(), clock.doorbell()])?);
-        let (tasks, coalescer, awake_until) = Default::default();
+        let (tasks, coalescer, awake_until, working_time) = Default::default();
         rustix::thread::set_current_timer_slack(NonZero::new(TIMER_SLACK_NANOS))?;
         wake::adopt(mailbox.owner);
-        let events = Rc::new(Self { tasks, mailbox, poller, clock, coalescer, awake_until });
+        let events = Rc::new(Self { tasks, mailbox, poller, clock, coalescer, awake_until, working_time });
         CURRENT.set(Rc::downgrade(&events));
         Ok(events)
     }
@@ -92,6 +94,7 @@ impl EventLoop {
     /// Follows the turn that `began` then, and returns when the next begins.
     fn find_work(&self, began: Instant) -> Instant {
         let now = clock::now();
+        self.working_time.update(|time| time + (now - began));
         let is_idle = !wake::any_ready() && !self.poller.has_yielded_tasks() && now >= self.awake_until.get();
         let pause = self.coalescer.borrow_mut().end_turn(began, now, self.clock.earliest());
         if let Some(pause) = pause.filter(|_| is_idle) {

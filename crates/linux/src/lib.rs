@@ -102,4 +102,8 @@ impl Platform for Linux {
     fn busy_time(&self) -> Duration {
         clock::thread_time()
     }
+
+    fn working_time(&self) -> Duration {
+        self.events.working_time.get()
+    }
 }

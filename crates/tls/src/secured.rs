@@ -72,6 +72,10 @@ impl Platform for Secured {
         self.plain.busy_time()
     }
 
+    fn working_time(&self) -> Duration {
+        self.plain.working_time()
+    }
+
     fn note_streams(&self, streams: usize) {
         self.plain.note_streams(streams);
     }

@@ -15,6 +15,10 @@ use crate::shard::Load;
 
 /// Above this share of a core, requests begin to queue for the thread. It must be seen in two reviews in a row.
 const OVERLOADED: f32 = 0.6;
+/// On a machine that is short of cores, a shard may get less than that and yet have work nearly all the time. More
+/// threads then get it more of the machine, but they also cost more, so no thread is split that gets very little.
+const OVERLOADED_IF_WORKING: f32 = 0.8;
+const LEAST_BUSY_TO_SPLIT: f32 = 0.4;
 /// A shard this busy hides how much more its clients want, so it gets several new shards at once. A thread that has to
 /// wait for a core never comes this high, so a machine that is short of cores does not answer with many more threads.
 const SATURATED: f32 = 0.9;
@@ -54,7 +58,7 @@ impl Balancer {
 
     pub fn review(&mut self, now: Instant, loads: &BTreeMap<ShardId, Load>) -> Vec<Step> {
         self.moved_at.retain(|_, at| now - *at < BETWEEN_MOVES);
-        let overloaded = loads.iter().filter(|(_, load)| load.busy > OVERLOADED).map(|(&id, _)| id).collect();
+        let overloaded = loads.iter().filter(|(_, load)| is_overloaded(load)).map(|(&id, _)| id).collect();
         let before = std::mem::replace(&mut self.overloaded, overloaded);
         let mut by_load: Vec<_> = loads.iter().collect();
         by_load.sort_by(|(_, one), (_, other)| one.busy.total_cmp(&other.busy));
@@ -68,7 +72,7 @@ impl Balancer {
             return vec![Step::Retire(*by_load[0].0)];
         }
 
-        let needs_relief = |(id, load): &(&ShardId, &Load)| load.busy > OVERLOADED && before.contains(id);
+        let needs_relief = |(id, load): &(&ShardId, &Load)| is_overloaded(load) && before.contains(id);
         let saturated =
             by_load.iter().copied().filter(needs_relief).filter(|(_, load)| load.busy > SATURATED);
         let (mut steps, mut unused_threads) = (Vec::new(), self.threads.end() - loads.len());
@@ -79,7 +83,13 @@ impl Balancer {
             if !needs_relief(&(&from, giver)) {
                 continue;
             }
-            let has_room = |taker: &Load| unused_threads == 0 || giver.busy + taker.busy <= 2.0 * COMFORTABLE;
+            let has_room = |taker: &Load| {
+                let is_much_less_busy = giver.busy - taker.busy > LEAST_DIFFERENCE;
+                unused_threads == 0
+                    || (is_much_less_busy
+                        && !is_overloaded(taker)
+                        && giver.busy + taker.busy <= 2.0 * COMFORTABLE)
+            };
             let moves = if let Some(&(&to, taker)) = by_load.front().filter(|(_, taker)| has_room(taker)) {
                 let (there, back) = self.even_out(giver, taker);
                 by_load.pop_front_if(|_| !there.is_empty());
@@ -139,6 +149,10 @@ impl Balancer {
     }
 }
 
+fn is_overloaded(load: &Load) -> bool {
+    load.busy > OVERLOADED || (load.working > OVERLOADED_IF_WORKING && load.busy > LEAST_BUSY_TO_SPLIT)
+}
+
 /// Divides a shard's volumes evenly between it and as many as `new_shards` others, and returns the volumes for those.
 /// The busiest volume stays. A shard is not started for volumes that hardly work, unless it is the only new one.
 fn split(giver: &Load, new_shards: usize) -> Vec<Vec<VolumeId>> {
@@ -179,7 +193,7 @@ mod tests {
     fn loads(shards: &[&[f32]]) -> BTreeMap<ShardId, Load> {
         let load = |(shard, volumes): (usize, &&[f32])| {
             let numbered = (10 * shard as u32..).map(volume).zip(volumes.iter().copied());
-            (ShardId(shard), Load { busy: volumes.iter().sum(), volumes: numbered.collect() })
+            (ShardId(shard), Load { working: 0.0, busy: volumes.iter().sum(), volumes: numbered.collect() })
         };
         shards.iter().enumerate().map(load).collect()
     }
@@ -236,13 +250,28 @@ mod tests {
         assert_eq!(review(&loads(&[&[0.125; 8]])), parts);
 
         let mut after = loads(&[&[0.5], &[], &[0.5], &[0.5]]);
-        after.insert(ShardId(1), Load { busy: 1.0, volumes: vec![(volume(1), 0.5), (volume(4), 0.5)] });
+        after.insert(
+            ShardId(1),
+            Load { working: 1.0, busy: 1.0, volumes: vec![(volume(1), 0.5), (volume(4), 0.5)] },
+        );
         assert_eq!(review(&after), [moving(&[4], None)]);
     }
 
     #[test]
     fn with_every_thread_in_use_and_overloaded_the_busiest_still_gives_to_the_least_busy() {
         assert_eq!(steps(2, &[&[0.5, 0.3, 0.15], &[0.65]]), [moving(&[2], Some(1))]);
+    }
+
+    #[test]
+    fn a_thread_that_never_rests_for_want_of_a_core_is_split_unless_it_gets_very_little() {
+        let steps = |volumes: &[f32]| {
+            let (mut balancer, mut loads) = (Balancer::new(1..=4), loads(&[volumes]));
+            loads.values_mut().for_each(|load| load.working = 0.95);
+            balancer.review(Instant(0), &loads);
+            balancer.review(Instant(0), &loads)
+        };
+        assert_eq!(steps(&[0.25, 0.25]), [moving(&[0], None)]);
+        assert_eq!(steps(&[0.15, 0.15]), []);
     }
 
     #[test]

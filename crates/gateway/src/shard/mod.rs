@@ -31,14 +31,29 @@ pub struct Shard {
     pub routes: Rc<Routes>,
     cells: RefCell<BTreeMap<CellId, KnownCell>>,
     map_cache: MapCacheShare,
-    /// When the load was last measured, and the thread's processor time then.
-    measured: Cell<(Instant, Duration)>,
+    /// As they were when the load was last measured.
+    clocks: Cell<Clocks>,
+}
+
+#[derive(Clone, Copy)]
+struct Clocks {
+    now: Instant,
+    busy_time: Duration,
+    working_time: Duration,
+}
+
+impl Clocks {
+    fn read(host: &Host) -> Self {
+        Self { now: host.now(), busy_time: host.busy_time(), working_time: host.working_time() }
+    }
 }
 
 /// How busy a shard has been, in shares of one core.
 #[derive(Clone, Debug, Default)]
 pub struct Load {
     pub busy: f32,
+    /// The share of the time in which it had work. It is above `busy` if the thread has to wait for a core.
+    pub working: f32,
     /// The volumes that have been used, each with its part of `busy` as estimated from its requests.
     pub volumes: Vec<(VolumeId, f32)>,
 }
@@ -51,7 +66,7 @@ impl Shard {
             routes: Rc::new(Routes::new(host, Resources::new(host, config.map_cache_bytes))),
             cells: RefCell::default(),
             map_cache: map_cache.share(),
-            measured: Cell::new((host.now(), host.busy_time())),
+            clocks: Clocks::read(host).into(),
         });
         host.spawn(housekeeping::keep_house(shard.clone()));
         shard
@@ -59,13 +74,15 @@ impl Shard {
 
     /// Returns the load since the last call.
     pub fn take_load(&self) -> Load {
-        let (now, busy_time) = (self.host.now(), self.host.busy_time());
-        let (since, busy_before) = self.measured.replace((now, busy_time));
-        let busy = (busy_time - busy_before).div_duration_f32((now - since).max(Duration::from_millis(1)));
+        let clocks = Clocks::read(&self.host);
+        let before = self.clocks.replace(clocks);
+        let elapsed = (clocks.now - before.now).max(Duration::from_millis(1));
+        let busy = (clocks.busy_time - before.busy_time).div_duration_f32(elapsed);
+        let working = (clocks.working_time - before.working_time).div_duration_f32(elapsed);
         let work = self.routes.take_work();
         let all_work: u64 = work.iter().map(|&(_, work)| work).sum();
         let share = |(volume, work): (VolumeId, u64)| (volume, busy * work as f32 / all_work as f32);
-        Load { busy, volumes: work.into_iter().map(share).collect() }
+        Load { busy, working, volumes: work.into_iter().map(share).collect() }
     }
 
     /// Takes over a volume, with its clients, that another shard has given up.
