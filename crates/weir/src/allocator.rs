@@ -19,6 +19,16 @@ const PURGE_DELAY: mi_option_t = 15;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
+/// The allocator turns huge pages off for the whole process. Since Linux 6.18, memory that asks for them can be exempt.
+pub fn allow_huge_pages_on_request() {
+    /// This is `PR_THP_DISABLE_EXCEPT_ADVISED`.
+    const EXCEPT_ADVISED: libc::c_ulong = 1 << 1;
+    const ON: libc::c_ulong = 1;
+    const UNUSED: libc::c_ulong = 0;
+    // SAFETY: the call passes no memory. An older kernel refuses it, and nothing changes.
+    unsafe { libc::prctl(libc::PR_SET_THP_DISABLE, ON, EXCEPT_ADVISED, UNUSED, UNUSED) };
+}
+
 /// It must be called before any other thread is started.
 pub fn keep_returning_free_memory() {
     // SAFETY: options may be set while there is only one thread.

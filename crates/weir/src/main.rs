@@ -112,6 +112,7 @@ enum NodeAction {
 }
 
 fn main() -> ExitCode {
+    allocator::allow_huge_pages_on_request();
     allocator::keep_returning_free_memory();
     let cli = match Cli::try_parse() {
         Ok(cli) => cli,

@@ -6,6 +6,7 @@
 
 mod open;
 mod polling_threads;
+mod read_buffers;
 mod request;
 mod ring;
 #[cfg(test)]
@@ -26,6 +27,7 @@ use weir_host::{Host, MAX_INLINE_BYTES};
 
 use self::open::{Backing, OpenDevice};
 use self::polling_threads::PollingThreads;
+use self::read_buffers::ReadBuffers;
 use self::request::Request;
 use self::ring::{Ring, Submitter};
 use self::write_queue::WriteQueue;
@@ -50,7 +52,7 @@ pub fn devices(host: &Host, engine: IoEngine) -> Rc<dyn Devices> {
             .map(|own| Rc::new(Rings { own, others: PollingThreads::new(host, io_threads) })),
         IoEngine::ThreadPool => None,
     };
-    Rc::new(RealDevices { rings, opened: Cell::new(0) })
+    Rc::new(RealDevices { rings, opened: Cell::new(0), read_buffers: Rc::default() })
 }
 
 struct Rings {
@@ -61,15 +63,23 @@ struct Rings {
 struct RealDevices {
     rings: Option<Rc<Rings>>,
     opened: Cell<usize>,
+    read_buffers: Rc<ReadBuffers>,
 }
 
 impl Devices for RealDevices {
     fn open(&self, path: &str, file_bytes: Option<u64>) -> Completion<Rc<dyn BlockDevice>> {
         let (path, rings, nth) =
             (path.to_owned(), self.rings.clone(), self.opened.replace(self.opened.get() + 1));
+        let read_buffers = self.read_buffers.clone();
         let opening = in_pool(move || open::open(path.as_ref(), file_bytes));
         Box::pin(opening.map_ok(move |device| {
-            Rc::new(RealDevice { device: Arc::new(device), rings, nth, writes: WriteQueue::default() }) as _
+            Rc::new(RealDevice {
+                device: Arc::new(device),
+                rings,
+                nth,
+                read_buffers,
+                writes: WriteQueue::default(),
+            }) as _
         }))
     }
 }
@@ -78,6 +88,7 @@ struct RealDevice {
     device: Arc<OpenDevice>,
     rings: Option<Rc<Rings>>,
     nth: usize,
+    read_buffers: Rc<ReadBuffers>,
     writes: WriteQueue,
 }
 
@@ -130,8 +141,17 @@ impl BlockDevice for RealDevice {
         let sectors = covering(offset, bytes, self.device.physical_sector_bytes);
         let (skipped_bytes, sector_bytes) =
             ((offset - sectors.start) as usize, (sectors.end - sectors.start) as usize);
-        let request = self.request_to_read(sectors.start, sector_bytes, aligned_buffer(sector_bytes));
-        self.start(request, move |request| trim(request.into_buffer(), skipped_bytes, bytes))
+        let Some(lent) = self.read_buffers.take(sector_bytes) else {
+            let request = self.request_to_read(sectors.start, sector_bytes, aligned_buffer(sector_bytes));
+            return self.start(request, move |request| trim(request.into_buffer(), skipped_bytes, bytes));
+        };
+        let buffers = self.read_buffers.clone();
+        self.start(self.request_to_read(sectors.start, sector_bytes, lent), move |request| {
+            let lent = request.into_buffer();
+            let wanted = BytesMut::from(&lent[skipped_bytes..][..bytes]);
+            buffers.give_back(lent);
+            wanted
+        })
     }
 
     fn read_into(&self, offset: u64, bytes: usize, into: BytesMut) -> Completion<BytesMut> {
