@@ -3,6 +3,7 @@
 //! It lies above the store, and holds only second copies of slots, so losing any of it costs time and nothing else.
 //! Each flash device has a `shard` of its own, with its own index, and a piece is cached in one of them.
 
+mod benefit;
 mod journaled;
 mod layout;
 mod saving;
@@ -15,6 +16,7 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
+use benefit::Benefit;
 use bytes::Bytes;
 use futures::future::select;
 use journaled::JournaledHeat;
@@ -35,6 +37,7 @@ pub struct FlashCache {
     host: Host,
     shards: RefCell<Vec<(Rc<Shard>, Task)>>,
     journaled: RefCell<JournaledHeat>,
+    pub benefit: RefCell<Benefit>,
     pub hits: Cell<u64>,
     pub misses: Cell<u64>,
     /// What reads have brought to flash. Slots that keep their place when they are rewritten or moved do not count.
@@ -47,6 +50,7 @@ impl FlashCache {
             host: host.clone(),
             shards: RefCell::default(),
             journaled: RefCell::default(),
+            benefit: RefCell::default(),
             hits: Cell::new(0),
             misses: Cell::new(0),
             promoted_bytes: Cell::new(0),
@@ -105,7 +109,9 @@ impl FlashCache {
 
     /// Remembers the heat of slots that are in the journal, or are about to be, until they leave it.
     pub fn note_journaled(&self, piece: PieceId, first: u32, heat: impl ExactSizeIterator<Item = Heat>) {
-        self.journaled.borrow_mut().raise(piece, first, heat);
+        if self.benefit.borrow().is_worth_filling() {
+            self.journaled.borrow_mut().raise(piece, first, heat);
+        }
     }
 
     /// Keeps those of `slots` that deserve it. There is a `heat` for each, or none at all. Returns what it kept.
@@ -119,7 +125,8 @@ impl FlashCache {
 
     /// Like [`FlashCache::offer`], for slots that the store has written. Only those that it keeps are copied.
     pub fn offer_stored(&self, slots: &SaltedSlots, indices: Range<u32>, heat: &[Heat]) {
-        let Some(shard) = self.shard_for(slots.piece).filter(|_| heat.len() == indices.len()) else { return };
+        let is_offered = heat.len() == indices.len() && self.benefit.borrow().is_worth_filling();
+        let Some(shard) = self.shard_for(slots.piece).filter(|_| is_offered) else { return };
         let reserved = shard.cache.borrow_mut().offer(slots.piece, indices.start, heat);
         reserved.iter().for_each(|&run| shard.fill(&[run], run.first, Some(&slots.plain(run.indices()))));
     }

@@ -92,7 +92,11 @@ impl Reader<'_> {
             fetched
         };
         let slots = self.answer(&plan, fetched).await?;
-        Ok((slots, Served { used_spindle: plan.is_miss, took: self.host.now() - arrived }))
+        let took = self.host.now() - arrived;
+        if read.class == Class::Client {
+            self.cache.benefit.borrow_mut().note_read(read.count, plan.is_miss, took);
+        }
+        Ok((slots, Served { used_spindle: plan.is_miss, took }))
     }
 
     /// Brings slots to flash that a reader is likely to want next, if the cache has room for them.
@@ -101,7 +105,7 @@ impl Reader<'_> {
         else {
             return;
         };
-        if first >= destaged {
+        if first >= destaged || !self.cache.benefit.borrow().is_worth_filling() {
             return;
         }
         let reserved = shard.cache.borrow_mut().prefetch(piece, first, after, 0..destaged);
@@ -162,7 +166,7 @@ impl Reader<'_> {
         let (Some(promotion), Some(shard)) = (promotion, &plan.shard) else { return };
         let journaled = stored.start.max(destaged)..stored.end;
         self.cache.note_journaled(read.piece, journaled.start, journaled.map(|_| promotion.heat));
-        if !needs_spindle {
+        if !needs_spindle || !self.cache.benefit.borrow_mut().take_turn_to_promote(self.host.now()) {
             return;
         }
         let wanted = Wanted::new(&slots_of(read), &promotion, &(0..destaged));
