@@ -59,8 +59,7 @@ impl Catalog {
         if frame.header.membership.is_some() {
             segments.membership_segment = Some(frame.segment);
         }
-        let end_bytes =
-            (frame.offset - segments.geometry.segment_offset(frame.segment)) as usize + frame.bytes;
+        let end_bytes = frame.end_in_segment(&segments.geometry);
         let head = segments.head.as_mut().expect("the frame's segment is the head");
         head.contents.add(frame.header.clone(), frame.first_slot, end_bytes, |_, _| true);
         closed
@@ -126,6 +125,13 @@ impl Catalog {
         self.backlog.review(id, may_grow);
         self.record(id);
         destaged - slots.start
+    }
+
+    /// Frees the room of slots that no durable record needs any more.
+    pub fn release_slots(&mut self, released: Vec<(DeviceId, Address)>) {
+        if let Some(segments) = &mut self.segments {
+            released.into_iter().for_each(|(_, address)| segments.release(address));
+        }
     }
 
     /// The live slots of a segment, in the order of their addresses.

@@ -13,7 +13,7 @@ use weir_wire::rpc::Responder;
 
 use super::append_queue::Waiting;
 use super::{Store, receive};
-use crate::catalog::State;
+use crate::catalog::{Catalog, State};
 
 /// A smaller append may share its buffer with other messages, which it would keep in memory too.
 const MIN_UNCOPIED_BYTES: usize = 16 * SLOT_BYTES;
@@ -47,6 +47,13 @@ pub(super) struct StagedCall {
     pub staged: Staged,
     pub appender: Appender,
     pub arrived: Instant,
+}
+
+impl Staged {
+    /// False once the piece has been deleted, or sealed short of these slots.
+    pub fn is_wanted(&self, catalog: &Catalog) -> bool {
+        self.piece.is_none_or(|id| catalog.piece(id).is_some_and(|piece| self.indices.end <= piece.accepted))
+    }
 }
 
 impl Waiting for StagedCall {

@@ -281,7 +281,7 @@ impl Store {
             self.disks_changed
                 .until(|| self.journal().is_some_and(|it| it.is_draining.get() && it.is_working()))
                 .await;
-            if self.catalog.borrow().backlog.slots() == 0 && !self.commits.has_appends() {
+            if self.catalog.borrow().backlog.slots() == 0 && self.commits.is_idle() {
                 self.move_journal().await;
             }
             self.destage_older_than(Duration::ZERO);

@@ -1,41 +1,44 @@
 //! Group commit. One task puts all waiting appends, the records that have changed and the stamps into one durable write
 //! to the journal. Whatever arrives meanwhile makes up the next batch.
 //!
+//! Where a durable write is slow, a second commit may begin halfway through the first, so that an append does not
+//! wait for two whole writes. Commits still end in order, and the second fails if the first does.
+//!
 //! A full journal holds up appends only. If it has no room even for records, or has failed, they are committed to the
 //! spindles' tables instead.
 
+mod finish;
+mod plan;
+
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
 use std::io;
+use std::pin::{Pin, pin};
 use std::rc::Rc;
 use std::time::Duration;
 
-use bytes::{Buf, Bytes};
-use futures::future::join_all;
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{Either, LocalBoxFuture, MaybeDone, maybe_done, select, try_join_all};
 use tokio::sync::{Mutex, oneshot};
 use weir_core::PieceId;
-use weir_core::slot::{self, SLOT_BYTES};
-use weir_device::Device;
-use weir_host::Signal;
-use weir_wire::node::{Appended, Class, Flow, NodeError};
+use weir_host::{Instant, Signal};
+use weir_wire::node::{Class, Flow, NodeError};
 
-use super::append::{Staged, StagedCall};
-use super::append_queue::{AppendQueue, Room};
+use self::plan::Contents;
+use super::append::StagedCall;
+use super::append_queue::AppendQueue;
 use super::disk::Disk;
-use super::health::zeros;
 use super::{Phase, Store};
-use crate::catalog::{
-    Batch, Catalog, EncodedFrame, JournalSlot, RESERVE_FOR_COMPACTION, RESERVE_FROM_APPENDS, Segments,
-};
-use crate::format::{Address, DeviceId, Frames, JournalHeader, SegmentContents};
+use crate::catalog::{BatchStart, EncodedFrame, JournalSlot};
+use crate::format::Frames;
 
-/// Client reads of flash queue behind a batch, so it is kept to a few milliseconds. With less, a device whose syncs
-/// have slowed to 30 ms could not keep up with a large node's appends.
-const MAX_BATCH_SLOTS: u32 = 1024;
+/// A commit begins no sooner after one that is still under way. On a device that is quicker than this, the wait is not
+/// worth another write.
+const MIN_COMMIT_GAP: Duration = Duration::from_micros(200);
 
 #[derive(Default)]
 pub struct Commits {
-    /// Held during a commit, and while the journal is being changed in any other way.
+    /// Held while commits are under way, and while the journal is being changed in any other way.
     pub lock: Mutex<()>,
     pub membership_is_unlogged: Cell<bool>,
     /// Raised after each commit, and when the journal's device fails or works again.
@@ -49,6 +52,8 @@ pub struct Commits {
     /// Whether the next commit's records will free a segment.
     frees_segments: Cell<bool>,
     work: Signal,
+    /// A moving average of how long commits take.
+    usual_time: Cell<Duration>,
     begun_count: Cell<u64>,
     ended_count: Cell<u64>,
     last_durable_count: Cell<u64>,
@@ -70,17 +75,15 @@ pub struct RewriteCopy {
     pub done: oneshot::Sender<()>,
 }
 
-/// What a batch holds. Its runs are the moves and the copies for rewrites, of one slot each, and then the appended ones.
-#[derive(Default)]
-struct Contents {
-    has_all_records: bool,
-    has_membership: bool,
-    records: Vec<(PieceId, DeviceId)>,
-    released: Vec<(DeviceId, Address)>,
-    moves: Vec<Address>,
-    rewrites: Vec<oneshot::Sender<()>>,
-    /// The calls whose last slot is in this batch or an earlier one.
-    calls: Vec<StagedCall>,
+/// A commit whose frames are being written.
+struct Commit {
+    journal: Rc<Disk>,
+    frames: Vec<EncodedFrame>,
+    contents: Contents,
+    /// Its place in the count of commits.
+    number: u64,
+    began: Instant,
+    written: MaybeDone<LocalBoxFuture<'static, io::Result<()>>>,
 }
 
 impl Commits {
@@ -98,8 +101,8 @@ impl Commits {
         self.durable_sequence.get()
     }
 
-    pub fn has_appends(&self) -> bool {
-        !self.appends.borrow().is_empty()
+    pub fn is_idle(&self) -> bool {
+        self.appends.borrow().is_empty() && self.begun_count.get() == self.ended_count.get()
     }
 
     pub fn admits(&self, piece: Option<PieceId>) -> bool {
@@ -124,6 +127,12 @@ impl Commits {
     pub fn ask(&self) {
         self.is_asked.set(true);
         self.work.raise();
+    }
+
+    fn count_beginning(&self) -> u64 {
+        self.is_asked.set(false);
+        self.begun_count.update(|count| count + 1);
+        self.begun_count.get()
     }
 
     pub fn forget_journal(&self) {
@@ -157,7 +166,7 @@ impl Store {
     /// Whether the appends that are waiting might wait for ever.
     fn is_journal_stopped(&self) -> bool {
         !self.journal_is_writable()
-            || self.commits.has_appends() && self.catalog.borrow().journal_is_blocked()
+            || !self.commits.appends.borrow().is_empty() && self.catalog.borrow().journal_is_blocked()
     }
 
     /// To be called when the journal's device may have failed or come back.
@@ -170,45 +179,91 @@ impl Store {
         self.commits.ended.raise();
     }
 
-    pub(super) fn refuse_staged(&self) {
-        self.commits.moves.take();
-        self.commits.rewrites.take();
-        let calls = self.commits.appends.borrow_mut().take_all();
-        self.refuse(calls);
-        self.commits.ended.raise();
-    }
-
-    /// Makes sure that recovery will not find the frames of a commit that failed. They may be readable without being
-    /// durable.
-    pub(super) async fn erase_failed_frames(&self, disk: &Disk, device: &Device) -> io::Result<()> {
-        let _no_commit = self.commits.lock.lock().await;
-        if self.membership.borrow().journal == Some(disk.id) {
-            let frames = self.commits.failed_frames.borrow().clone();
-            for (offset, bytes) in frames {
-                device.write_durably(Class::Client, offset, vec![zeros(bytes)]).await?;
-            }
-            self.commits.failed_frames.take();
-        }
-        Ok(())
-    }
-
     pub(super) async fn commit_for_ever(self: Rc<Self>) {
         let commits = &self.commits;
         loop {
-            commits.work.until(|| commits.is_asked.get() || self.has_slots_to_log()).await;
+            commits.work.until(|| commits.is_asked.get() || self.has_slots_to_log(BatchStart::AtHead)).await;
             let _lock = commits.lock.lock().await;
-            commits.is_asked.set(false);
-            commits.begun_count.update(|count| count + 1);
-            if self.commit_to_journal().await || self.commit_to_tables().await {
-                commits.last_durable_count.set(commits.begun_count.get());
+            let first = self.begin_commit(commits.count_beginning(), BatchStart::AtHead);
+            if !self.see_through(first).await {
+                let is_durable = self.commit_to_tables().await;
+                self.end_commit(commits.begun_count.get(), is_durable);
             }
-            if self.is_journal_stopped() {
-                self.refuse_staged();
-            }
-            self.tend_journal();
-            commits.ended_count.set(commits.begun_count.get());
-            commits.ended.raise();
         }
+    }
+
+    /// Ends a commit, and each that begins while another is under way. Returns false if the last of them have failed or
+    /// lack some records, in which case they have not been ended.
+    async fn see_through(&self, first: Option<Commit>) -> bool {
+        let Some(mut commit) = first else { return false };
+        loop {
+            let mut next = self.begin_next_during(&mut commit).await;
+            let is_written = commit.wait(next.as_mut()).await.is_ok();
+            let (number, has_all_records) = (commit.number, commit.contents.has_all_records);
+            self.note_commit_time(self.host.now() - commit.began);
+            if !is_written {
+                if let Some(next) = &mut next {
+                    let _ = next.wait(None).await;
+                }
+                next.into_iter().chain([commit]).for_each(|failed| self.undo(failed));
+                return false;
+            }
+            self.apply(commit);
+            if !has_all_records {
+                return false;
+            }
+            self.end_commit(number, true);
+            let Some(next) = next else { return true };
+            commit = next;
+        }
+    }
+
+    /// Returns None if there is no journal that can take a commit.
+    fn begin_commit(&self, number: u64, start: BatchStart) -> Option<Commit> {
+        let journal = self.journal()?;
+        let device = journal.for_writing(journal.permit().ok()?).ok()?.clone();
+        let (batch, contents) = self.next_batch(start)?;
+        let frames = batch.encode(Frames(journal.id));
+        frames.last().inspect(|frame| self.commits.last_sequence.set(frame.header.sequence));
+        let writes: Vec<_> = frames.iter().map(|frame| (frame.offset, frame.parts.clone())).collect();
+        let written = async move {
+            let write = |(offset, parts)| device.write_durably(Class::Client, offset, parts);
+            try_join_all(writes.into_iter().map(write)).await.map(drop)
+        };
+        let written = maybe_done(written.boxed_local());
+        Some(Commit { journal, frames, contents, number, began: self.host.now(), written })
+    }
+
+    /// Waits until `commit` has been written, unless an append arrives for which the next can begin before that.
+    async fn begin_next_during(&self, commit: &mut Commit) -> Option<Commit> {
+        let (commits, Commit { frames, contents, began, written, .. }) = (&self.commits, commit);
+        let start = commits.work.until_some(|| {
+            let is_due = self.host.now() - *began >= MIN_COMMIT_GAP.max(commits.usual_time.get() / 2);
+            let waiting_slots = commits.appends.borrow().slots();
+            (is_due && contents.has_all_records)
+                .then(|| BatchStart::after(frames, self.catalog.borrow().segments.as_ref()?, waiting_slots))?
+                .filter(|&start| self.has_slots_to_log(start))
+        });
+        let Either::Right((start, _)) = select(written, pin!(start)).await else { return None };
+        let next = self.begin_commit(commits.count_beginning(), start);
+        Some(next.expect("a journal that has room for appends takes a commit"))
+    }
+
+    fn note_commit_time(&self, took: Duration) {
+        self.commits.usual_time.update(|usual| (usual * 7 + took) / 8);
+        self.commits.appends.borrow_mut().note_commit(took);
+    }
+
+    fn end_commit(&self, number: u64, is_durable: bool) {
+        if is_durable {
+            self.commits.last_durable_count.set(number);
+        }
+        if self.is_journal_stopped() && number == self.commits.begun_count.get() {
+            self.refuse_staged();
+        }
+        self.tend_journal();
+        self.commits.ended_count.set(number);
+        self.commits.ended.raise();
     }
 
     /// The caller holds the lock. Returns whether the stamps, and the records of the spindles that work, are durable.
@@ -218,7 +273,7 @@ impl Store {
         let saved = self.checkpoint_all(Class::Client).await;
         let (free, kept) = released.into_iter().partition(|(spindle, _)| saved.contains(spindle));
         let mut catalog = self.catalog.borrow_mut();
-        release(&mut catalog, free);
+        catalog.release_slots(free);
         catalog.unsaved.released.extend::<Vec<_>>(kept);
         catalog.prune_unlogged();
         let is_durable = keeper.is_some_and(|keeper| saved.contains(&keeper));
@@ -227,230 +282,15 @@ impl Store {
         }
         is_durable
     }
-
-    fn has_slots_to_log(&self) -> bool {
-        let (commits, catalog) = (&self.commits, self.catalog.borrow());
-        let Some(segments) = &catalog.segments else { return false };
-        commits.appends.borrow().can_go_on(Self::room_in(segments), self.host.now())
-            && self.journal_is_writable()
-    }
-
-    /// Returns whether the stamps and all records are durable.
-    async fn commit_to_journal(&self) -> bool {
-        let Some(journal) = self.journal() else { return false };
-        let Ok(permit) = journal.permit() else { return false };
-        let stamps_revision = self.stamps.get().revision;
-        let Some((batch, contents)) = self.next_batch() else { return false };
-        let encoded = batch.encode(Frames(journal.id));
-        encoded.last().inspect(|frame| self.commits.last_sequence.set(frame.header.sequence));
-
-        let write = async |frame: &EncodedFrame| {
-            journal.for_writing(permit)?.write_durably(Class::Client, frame.offset, frame.parts.clone()).await
-        };
-        let began = self.host.now();
-        let outcomes = join_all(encoded.iter().map(write)).await;
-        self.commits.appends.borrow_mut().note_commit(self.host.now() - began);
-        if outcomes.iter().any(Result::is_err) {
-            self.commits.failed_frames.borrow_mut().extend(encoded.iter().map(|it| (it.offset, it.bytes)));
-            self.undo(contents);
-            return false;
-        }
-
-        if let Some(frame) = encoded.last() {
-            self.commits.durable_sequence.set(frame.header.sequence);
-            self.commits.saved_stamps_revision.set(stamps_revision);
-        }
-        let has_all_records = contents.has_all_records;
-        self.apply(&journal, &encoded, contents);
-        has_all_records
-    }
-
-    /// Returns None if the room that is left must be kept for compaction.
-    fn next_batch(&self) -> Option<(Batch, Contents)> {
-        let (commits, mut catalog) = (&self.commits, self.catalog.borrow_mut());
-        let (moves, rewrites) = (commits.moves.take(), commits.rewrites.take());
-        let segments = catalog.segments.as_ref()?;
-        if !commits.frees_segments.take()
-            && moves.is_empty()
-            && segments.free().len() < RESERVE_FOR_COMPACTION
-        {
-            return None;
-        }
-        let sequence = commits.last_sequence.get() + 1;
-        let is_confirmed = self.unconfirmed_slots.borrow().is_empty();
-        let first_unconfirmed = if is_confirmed { sequence } else { commits.recovered_unconfirmed.get() };
-        let header =
-            JournalHeader { sequence, first_unconfirmed, stamps: self.stamps.get(), ..Default::default() };
-        let (mut batch, mut contents) = (Batch::new(segments, header), Contents::default());
-        let room = Self::room_in(segments);
-
-        self.add_records(&mut catalog, &mut batch, &mut contents);
-        for (JournalSlot { address, piece, index }, slot) in moves {
-            let is_live = catalog.backlog.address(piece, index) == Some(address);
-            if is_live && batch.push_slots(piece, index, &slot, 0) == 1 {
-                contents.moves.push(address);
-            }
-        }
-        // The other slots depend on records: that their piece exists, or that it is being rewritten.
-        if contents.has_all_records {
-            for RewriteCopy { piece, index, slot, done } in rewrites {
-                if batch.push_slots(piece, index, &slot, RESERVE_FOR_COMPACTION) == 1 {
-                    contents.rewrites.push(done);
-                }
-            }
-            contents.calls = self.add_appends(&catalog, room, &mut batch);
-        }
-        Some((batch, contents))
-    }
-
-    fn add_records(&self, catalog: &mut Catalog, batch: &mut Batch, contents: &mut Contents) {
-        let unlogged = &self.commits.membership_is_unlogged;
-        contents.has_membership = unlogged.get() && batch.push_membership(&self.membership.borrow());
-        unlogged.update(|is_unlogged| is_unlogged && !contents.has_membership);
-        while let Some((&piece, &spindle)) = catalog.unsaved.unlogged.first_key_value()
-            && batch.push_change(spindle, catalog.change_of(piece, spindle))
-        {
-            contents.records.extend(catalog.unsaved.unlogged.pop_first());
-        }
-        contents.has_all_records = !unlogged.get()
-            && catalog.unsaved.unlogged.is_empty()
-            && (self.stamps_are_saved() || batch.push_stamps());
-        if contents.has_all_records {
-            contents.released = std::mem::take(&mut catalog.unsaved.released);
-        }
-    }
-
-    /// An append that is larger than the room there is goes in over several batches.
-    fn add_appends(&self, catalog: &Catalog, room: Room, batch: &mut Batch) -> Vec<StagedCall> {
-        self.commits.appends.borrow_mut().fill_batch(
-            room,
-            self.host.now(),
-            |StagedCall { staged, .. }, most| {
-                // Even a call without slots waits for a real write, which is the point of a probe.
-                if !batch.push_stamps() {
-                    return false;
-                }
-                let mut taken = staged.indices.len() as u32;
-                if let Some(piece) = staged.piece.filter(|_| is_wanted(catalog, staged)) {
-                    let slots = slot::slice(&staged.slots, 0, taken.min(most));
-                    taken = batch.push_slots(piece, staged.indices.start, &slots, RESERVE_FROM_APPENDS);
-                    staged.slots.advance(taken as usize * SLOT_BYTES);
-                }
-                staged.indices.start += taken;
-                true
-            },
-        )
-    }
-
-    fn room_in(segments: &Segments) -> Room {
-        Room {
-            batch_slots: MAX_BATCH_SLOTS,
-            free_slots: segments.room_for_appends(),
-            limit_slots: segments.nominal_slots(),
-        }
-    }
-
-    fn apply(&self, journal: &Rc<Disk>, frames: &[EncodedFrame], contents: Contents) {
-        let (mut catalog, now) = (self.catalog.borrow_mut(), self.host.now());
-        release(&mut catalog, contents.released);
-        let (mut moves, mut rewrites) = (contents.moves.into_iter(), contents.rewrites.into_iter());
-        for frame in frames {
-            if let Some(closed) = catalog.frame_written(frame) {
-                self.write_summary(journal, closed.segment, closed.contents);
-            }
-            for (run, address, slots) in frame.runs() {
-                let slot = JournalSlot { address, piece: run.piece, index: run.first };
-                if let Some(from) = moves.next() {
-                    catalog.moved(from, slot);
-                } else if let Some(done) = rewrites.next() {
-                    if catalog.copied_for_rewrite(slot, now) {
-                        let _ = done.send(());
-                    }
-                } else {
-                    catalog.appended(run, address, slots, now);
-                }
-            }
-        }
-        for StagedCall { staged, appender, arrived } in contents.calls {
-            appender.reply(if is_wanted(&catalog, &staged) {
-                Ok(Appended { room: catalog.journal_room(), took: now - arrived })
-            } else {
-                Err(NodeError::Closed)
-            });
-        }
-    }
-
-    /// Puts back what a failed commit had taken, and refuses every append, since later ones would leave a gap.
-    fn undo(&self, contents: Contents) {
-        let mut catalog = self.catalog.borrow_mut();
-        let newer = std::mem::replace(&mut catalog.unsaved.unlogged, BTreeMap::from_iter(contents.records));
-        catalog.unsaved.unlogged.extend(newer);
-        catalog.unsaved.released.extend(contents.released);
-        drop(catalog);
-        self.commits.membership_is_unlogged.update(|is_unlogged| is_unlogged || contents.has_membership);
-        self.refuse(contents.calls);
-        self.refuse_staged();
-    }
-
-    fn refuse(&self, calls: Vec<StagedCall>) {
-        for StagedCall { staged, appender, .. } in calls {
-            staged.piece.inspect(|&piece| self.catalog.borrow_mut().abandon_appends(piece));
-            appender.reply(Err(NodeError::DiskFailed));
-        }
-    }
-
-    /// A summary only saves time, so nobody waits for it. Recovery scans a segment that lacks one.
-    fn write_summary(&self, journal: &Rc<Disk>, segment: u32, contents: SegmentContents) {
-        let Some(geometry) = journal.flash_geometry().filter(|geometry| geometry.summary_bytes > 0) else {
-            return;
-        };
-        let (journal, summary) = (journal.clone(), Frames(journal.id).encode(&contents));
-        if summary.len() <= geometry.summary_bytes {
-            self.host.spawn(async move {
-                if let Ok(device) = journal.permit().and_then(|permit| journal.for_writing(permit)) {
-                    let _ = device
-                        .write_durably(Class::Destage, geometry.segment_offset(segment), vec![summary])
-                        .await;
-                }
-            });
-        }
-    }
-
-    /// After a commit, frees segments and starts the work that will free more.
-    fn tend_journal(&self) {
-        let mut catalog = self.catalog.borrow_mut();
-        let (has_relog, relogs_membership) = catalog.reclaim_segments();
-        self.commits.membership_is_unlogged.update(|is_unlogged| is_unlogged || relogs_membership);
-        let Some(segments) = &catalog.segments else { return };
-        let has_room = !segments.free().is_empty();
-        self.commits.frees_segments.set(has_relog);
-        if has_relog && has_room && segments.is_short_of_segments() && self.journal_is_writable() {
-            self.commits.ask();
-        }
-        let (disks, fill) = (self.disks.borrow(), segments.fill());
-        let dirty_records: usize = disks.iter().map(|disk| catalog.unsaved.dirty_records(disk.id)).sum();
-        for disk in disks.iter() {
-            disk.device.iter().for_each(|device| device.set_journal_fill(fill.min(1.0)));
-            if dirty_records > segments.max_records() {
-                disk.ask_for_checkpoint();
-            }
-        }
-        self.host.note_streams(catalog.backlog.pieces());
-        drop((catalog, disks));
-        if self.host.nudge() {
-            self.destage_older_than(Duration::ZERO);
-        }
-        self.dispatch_destages();
-    }
 }
 
-fn release(catalog: &mut Catalog, released: Vec<(DeviceId, Address)>) {
-    if let Some(segments) = &mut catalog.segments {
-        released.into_iter().for_each(|(_, address)| segments.release(address));
+impl Commit {
+    /// Returns the outcome of its writes. Those of the `next` commit go on meanwhile.
+    async fn wait(&mut self, next: Option<&mut Commit>) -> io::Result<()> {
+        if let Some(next) = next {
+            select(&mut next.written, &mut self.written).await;
+        }
+        (&mut self.written).await;
+        Pin::new(&mut self.written).take_output().expect("a commit is waited for once")
     }
-}
-
-/// False once the piece has been deleted, or sealed short of these slots.
-fn is_wanted(catalog: &Catalog, staged: &Staged) -> bool {
-    staged.piece.is_none_or(|id| catalog.piece(id).is_some_and(|piece| staged.indices.end <= piece.accepted))
 }

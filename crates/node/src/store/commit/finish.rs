@@ -1,0 +1,142 @@
+//! What follows a commit: its answers if it is durable, putting things back if it is not, and making room for the next.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::rc::Rc;
+use std::time::Duration;
+
+use weir_device::Device;
+use weir_wire::node::{Appended, Class, NodeError};
+
+use super::Commit;
+use crate::catalog::JournalSlot;
+use crate::format::{Frames, JournalHeader, SegmentContents};
+use crate::store::Store;
+use crate::store::append::StagedCall;
+use crate::store::disk::Disk;
+use crate::store::health::zeros;
+
+impl Store {
+    pub(super) fn apply(&self, Commit { journal, frames, contents, .. }: Commit) {
+        if let Some(JournalHeader { sequence, stamps, .. }) = frames.last().map(|frame| &frame.header) {
+            self.commits.durable_sequence.set(*sequence);
+            self.commits.saved_stamps_revision.set(stamps.revision);
+        }
+        let (mut catalog, now) = (self.catalog.borrow_mut(), self.host.now());
+        catalog.release_slots(contents.released);
+        let (mut moves, mut rewrites) = (contents.moves.into_iter(), contents.rewrites.into_iter());
+        for frame in &frames {
+            if let Some(closed) = catalog.frame_written(frame) {
+                self.write_summary(&journal, closed.segment, closed.contents);
+            }
+            for (run, address, slots) in frame.runs() {
+                let slot = JournalSlot { address, piece: run.piece, index: run.first };
+                if let Some(from) = moves.next() {
+                    catalog.moved(from, slot);
+                } else if let Some(done) = rewrites.next() {
+                    if catalog.copied_for_rewrite(slot, now) {
+                        let _ = done.send(());
+                    }
+                } else {
+                    catalog.appended(run, address, slots, now);
+                }
+            }
+        }
+        for StagedCall { staged, appender, arrived } in contents.calls {
+            appender.reply(if staged.is_wanted(&catalog) {
+                Ok(Appended { room: catalog.journal_room(), took: now - arrived })
+            } else {
+                Err(NodeError::Closed)
+            });
+        }
+    }
+
+    /// Puts back what a failed commit had taken, and refuses every append, since later ones would leave a gap.
+    pub(super) fn undo(&self, Commit { frames, contents, .. }: Commit) {
+        self.commits
+            .failed_frames
+            .borrow_mut()
+            .extend(frames.iter().map(|frame| (frame.offset, frame.bytes)));
+        let mut catalog = self.catalog.borrow_mut();
+        let newer = std::mem::replace(&mut catalog.unsaved.unlogged, BTreeMap::from_iter(contents.records));
+        catalog.unsaved.unlogged.extend(newer);
+        catalog.unsaved.released.extend(contents.released);
+        drop(catalog);
+        self.commits.membership_is_unlogged.update(|is_unlogged| is_unlogged || contents.has_membership);
+        self.refuse(contents.calls);
+        self.refuse_staged();
+    }
+
+    pub(in crate::store) fn refuse_staged(&self) {
+        self.commits.moves.take();
+        self.commits.rewrites.take();
+        let calls = self.commits.appends.borrow_mut().take_all();
+        self.refuse(calls);
+        self.commits.ended.raise();
+    }
+
+    /// Makes sure that recovery will not find the frames of a commit that failed. They may be readable without being
+    /// durable.
+    pub(in crate::store) async fn erase_failed_frames(&self, disk: &Disk, device: &Device) -> io::Result<()> {
+        let _no_commit = self.commits.lock.lock().await;
+        if self.membership.borrow().journal == Some(disk.id) {
+            let frames = self.commits.failed_frames.borrow().clone();
+            for (offset, bytes) in frames {
+                device.write_durably(Class::Client, offset, vec![zeros(bytes)]).await?;
+            }
+            self.commits.failed_frames.take();
+        }
+        Ok(())
+    }
+
+    /// After a commit, frees segments and starts the work that will free more.
+    pub(super) fn tend_journal(&self) {
+        let mut catalog = self.catalog.borrow_mut();
+        let (has_relog, relogs_membership) = catalog.reclaim_segments();
+        self.commits.membership_is_unlogged.update(|is_unlogged| is_unlogged || relogs_membership);
+        let Some(segments) = &catalog.segments else { return };
+        let has_room = !segments.free().is_empty();
+        self.commits.frees_segments.set(has_relog);
+        if has_relog && has_room && segments.is_short_of_segments() && self.journal_is_writable() {
+            self.commits.ask();
+        }
+        let (disks, fill) = (self.disks.borrow(), segments.fill());
+        let dirty_records: usize = disks.iter().map(|disk| catalog.unsaved.dirty_records(disk.id)).sum();
+        for disk in disks.iter() {
+            disk.device.iter().for_each(|device| device.set_journal_fill(fill.min(1.0)));
+            if dirty_records > segments.max_records() {
+                disk.ask_for_checkpoint();
+            }
+        }
+        self.host.note_streams(catalog.backlog.pieces());
+        drop((catalog, disks));
+        if self.host.nudge() {
+            self.destage_older_than(Duration::ZERO);
+        }
+        self.dispatch_destages();
+    }
+
+    fn refuse(&self, calls: Vec<StagedCall>) {
+        for StagedCall { staged, appender, .. } in calls {
+            staged.piece.inspect(|&piece| self.catalog.borrow_mut().abandon_appends(piece));
+            appender.reply(Err(NodeError::DiskFailed));
+        }
+    }
+
+    /// A summary only saves time, so nobody waits for it. Recovery scans a segment that lacks one.
+    fn write_summary(&self, journal: &Rc<Disk>, segment: u32, contents: SegmentContents) {
+        let Some(geometry) = journal.flash_geometry().filter(|geometry| geometry.summary_bytes > 0) else {
+            return;
+        };
+        let (journal, summary) = (journal.clone(), Frames(journal.id).encode(&contents));
+        if summary.len() <= geometry.summary_bytes {
+            self.host.spawn(async move {
+                if let Ok(device) = journal.permit().and_then(|permit| journal.for_writing(permit)) {
+                    let _ = device
+                        .write_durably(Class::Destage, geometry.segment_offset(segment), vec![summary])
+                        .await;
+                }
+            });
+        }
+    }
+}

@@ -1,0 +1,127 @@
+//! Decides what the next commit holds.
+
+use bytes::Buf;
+use tokio::sync::oneshot;
+use weir_core::PieceId;
+use weir_core::slot::{self, SLOT_BYTES};
+
+use super::RewriteCopy;
+use crate::catalog::{
+    Batch, BatchStart, Catalog, JournalSlot, RESERVE_FOR_COMPACTION, RESERVE_FROM_APPENDS, Segments,
+};
+use crate::format::{Address, DeviceId, JournalHeader};
+use crate::store::Store;
+use crate::store::append::StagedCall;
+use crate::store::append_queue::Room;
+
+/// Client reads of flash queue behind a batch, so it is kept to a few milliseconds. With less, a device whose syncs
+/// have slowed to 30 ms could not keep up with a large node's appends.
+const MAX_BATCH_SLOTS: u32 = 1024;
+
+/// What a batch holds. Its runs are the moves and the copies for rewrites, of one slot each, and then the appended ones.
+#[derive(Default)]
+pub struct Contents {
+    pub has_all_records: bool,
+    pub has_membership: bool,
+    pub records: Vec<(PieceId, DeviceId)>,
+    pub released: Vec<(DeviceId, Address)>,
+    pub moves: Vec<Address>,
+    pub rewrites: Vec<oneshot::Sender<()>>,
+    /// The calls whose last slot is in this batch or an earlier one.
+    pub calls: Vec<StagedCall>,
+}
+
+impl Store {
+    pub(super) fn has_slots_to_log(&self, start: BatchStart) -> bool {
+        let (commits, catalog) = (&self.commits, self.catalog.borrow());
+        let Some(segments) = &catalog.segments else { return false };
+        commits.appends.borrow().can_go_on(room_in(segments, start), self.host.now())
+            && self.journal_is_writable()
+    }
+
+    /// Returns None if the room that is left must be kept for compaction.
+    pub(super) fn next_batch(&self, start: BatchStart) -> Option<(Batch, Contents)> {
+        let (commits, mut catalog) = (&self.commits, self.catalog.borrow_mut());
+        let (moves, rewrites) = (commits.moves.take(), commits.rewrites.take());
+        let segments = catalog.segments.as_ref()?;
+        if !commits.frees_segments.take()
+            && moves.is_empty()
+            && segments.free().len() < RESERVE_FOR_COMPACTION
+        {
+            return None;
+        }
+        let sequence = commits.last_sequence.get() + 1;
+        let is_confirmed = self.unconfirmed_slots.borrow().is_empty();
+        let first_unconfirmed =
+            if is_confirmed { commits.durable_sequence() + 1 } else { commits.recovered_unconfirmed.get() };
+        let header =
+            JournalHeader { sequence, first_unconfirmed, stamps: self.stamps.get(), ..Default::default() };
+        let (mut batch, mut contents) = (Batch::new(segments, start, header), Contents::default());
+        let room = room_in(segments, start);
+
+        self.add_records(&mut catalog, &mut batch, &mut contents);
+        for (JournalSlot { address, piece, index }, slot) in moves {
+            let is_live = catalog.backlog.address(piece, index) == Some(address);
+            if is_live && batch.push_slots(piece, index, &slot, 0) == 1 {
+                contents.moves.push(address);
+            }
+        }
+        // The other slots depend on records: that their piece exists, or that it is being rewritten.
+        if contents.has_all_records {
+            for RewriteCopy { piece, index, slot, done } in rewrites {
+                if batch.push_slots(piece, index, &slot, RESERVE_FOR_COMPACTION) == 1 {
+                    contents.rewrites.push(done);
+                }
+            }
+            contents.calls = self.add_appends(&catalog, room, &mut batch);
+        }
+        Some((batch, contents))
+    }
+
+    fn add_records(&self, catalog: &mut Catalog, batch: &mut Batch, contents: &mut Contents) {
+        let unlogged = &self.commits.membership_is_unlogged;
+        contents.has_membership = unlogged.get() && batch.push_membership(&self.membership.borrow());
+        unlogged.update(|is_unlogged| is_unlogged && !contents.has_membership);
+        while let Some((&piece, &spindle)) = catalog.unsaved.unlogged.first_key_value()
+            && batch.push_change(spindle, catalog.change_of(piece, spindle))
+        {
+            contents.records.extend(catalog.unsaved.unlogged.pop_first());
+        }
+        contents.has_all_records = !unlogged.get()
+            && catalog.unsaved.unlogged.is_empty()
+            && (self.stamps_are_saved() || batch.push_stamps());
+        if contents.has_all_records {
+            contents.released = std::mem::take(&mut catalog.unsaved.released);
+        }
+    }
+
+    /// An append that is larger than the room there is goes in over several batches.
+    fn add_appends(&self, catalog: &Catalog, room: Room, batch: &mut Batch) -> Vec<StagedCall> {
+        self.commits.appends.borrow_mut().fill_batch(
+            room,
+            self.host.now(),
+            |StagedCall { staged, .. }, most| {
+                // Even a call without slots waits for a real write, which is the point of a probe.
+                if !batch.push_stamps() {
+                    return false;
+                }
+                let mut taken = staged.indices.len() as u32;
+                if let Some(piece) = staged.piece.filter(|_| staged.is_wanted(catalog)) {
+                    let slots = slot::slice(&staged.slots, 0, taken.min(most));
+                    taken = batch.push_slots(piece, staged.indices.start, &slots, RESERVE_FROM_APPENDS);
+                    staged.slots.advance(taken as usize * SLOT_BYTES);
+                }
+                staged.indices.start += taken;
+                true
+            },
+        )
+    }
+}
+
+fn room_in(segments: &Segments, start: BatchStart) -> Room {
+    Room {
+        batch_slots: MAX_BATCH_SLOTS,
+        free_slots: segments.room_for_appends(start.taken_segments()),
+        limit_slots: segments.nominal_slots(),
+    }
+}
