@@ -18,7 +18,7 @@ impl Node {
         match call {
             NodeCall::Append(append, responder) => {
                 if append.heat.len() == slot::count(&payload) as usize {
-                    self.cache.note_journaled(append.piece, append.at, append.heat.iter().copied());
+                    self.cache.note_appended(append.piece, append.at, &append.heat);
                 }
                 store.append(&append, payload, Appender::Append(responder))
             }

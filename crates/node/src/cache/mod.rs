@@ -4,6 +4,7 @@
 //! Each flash device has a `shard` of its own, with its own index, and a piece is cached in one of them.
 
 mod benefit;
+mod bulk_budget;
 mod journaled;
 mod layout;
 mod saving;
@@ -17,6 +18,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use benefit::Benefit;
+use bulk_budget::BulkBudget;
 use bytes::Bytes;
 use futures::future::select;
 use journaled::JournaledHeat;
@@ -38,6 +40,7 @@ pub struct FlashCache {
     shards: RefCell<Vec<(Rc<Shard>, Task)>>,
     journaled: RefCell<JournaledHeat>,
     pub benefit: RefCell<Benefit>,
+    bulk_budget: RefCell<BulkBudget>,
     pub hits: Cell<u64>,
     pub misses: Cell<u64>,
     /// What reads have brought to flash. Slots that keep their place when they are rewritten or moved do not count.
@@ -51,6 +54,7 @@ impl FlashCache {
             shards: RefCell::default(),
             journaled: RefCell::default(),
             benefit: RefCell::default(),
+            bulk_budget: RefCell::default(),
             hits: Cell::new(0),
             misses: Cell::new(0),
             promoted_bytes: Cell::new(0),
@@ -105,6 +109,13 @@ impl FlashCache {
     pub fn count_promotion(&self, reserved: &Reserved) {
         self.promoted_bytes
             .update(|bytes| bytes + reserved.iter().map(|run| bytes_of(run.slots)).sum::<u64>());
+    }
+
+    /// Remembers the heat that an append has brought, unless the node is getting too many large ones.
+    pub fn note_appended(&self, piece: PieceId, first: u32, heat: &[Heat]) {
+        if !heat.is_empty() && self.bulk_budget.borrow_mut().allows(heat.len() as u32, self.host.now()) {
+            self.note_journaled(piece, first, heat.iter().copied());
+        }
     }
 
     /// Remembers the heat of slots that are in the journal, or are about to be, until they leave it.
