@@ -18,38 +18,6 @@ const RUN_BYTES: usize = 16;
 /// No commit takes more new segments.
 const MAX_SEGMENTS: usize = 64;
 
-/// Where a batch goes in the journal.
-#[derive(Clone, Copy)]
-pub enum BatchStart {
-    /// No other commit is under way.
-    AtHead,
-    /// In the head segment, after a frame that is being written and ends here.
-    InHeadAt(usize),
-    /// In the free segment that follows this many, which a commit under way has taken.
-    AfterSegments(usize),
-}
-
-impl BatchStart {
-    /// Where a batch of about `slots` can go while these frames are being written, if anywhere.
-    ///
-    /// Recovery knows a segment by its first frame, so no other is written to it before that one is durable.
-    pub fn after(frames: &[EncodedFrame], segments: &Segments, slots: u32) -> Option<Self> {
-        let is_in_head =
-            |frame: &EncodedFrame| segments.head.as_ref().is_some_and(|it| it.segment == frame.segment);
-        let last = frames.last()?;
-        if is_in_head(last) {
-            return Some(Self::InHeadAt(last.end_in_segment(&segments.geometry)));
-        }
-        // Leaving the rest of a segment empty is cheap only if the batch fills more than that.
-        (slots >= segments.segment_slots() && !segments.is_short_of_segments())
-            .then(|| Self::AfterSegments(frames.iter().filter(|frame| !is_in_head(frame)).count()))
-    }
-
-    pub fn taken_segments(self) -> usize {
-        if let Self::AfterSegments(taken) = self { taken } else { 0 }
-    }
-}
-
 pub struct Batch {
     geometry: FlashGeometry,
     /// The header of the next frame, before anything is added to it.
@@ -101,18 +69,13 @@ impl EncodedFrame {
 }
 
 impl Batch {
-    pub fn new(segments: &Segments, start: BatchStart, template: JournalHeader) -> Self {
+    pub fn new(segments: &Segments, template: JournalHeader) -> Self {
         let head = segments.head.as_ref().filter(|head| !head.contents.fills_summary(&segments.geometry));
-        let head = head.and_then(|head| match start {
-            BatchStart::AtHead => Some((head.segment, head.contents.end_bytes)),
-            BatchStart::InHeadAt(end_bytes) => Some((head.segment, end_bytes)),
-            BatchStart::AfterSegments(_) => None,
-        });
-        let free = segments.free().range(start.taken_segments()..).copied();
+        let free = segments.free().iter().copied();
         Self {
             geometry: segments.geometry,
             template,
-            head,
+            head: head.map(|head| (head.segment, head.contents.end_bytes)),
             free_segments: free.len(),
             next_segments: free.take(MAX_SEGMENTS).collect::<Vec<_>>().into_iter(),
             frames: Vec::new(),

@@ -20,7 +20,7 @@ use std::ops::Bound;
 
 use backlog::Backlog;
 pub use backlog::MAX_STEP_SLOTS;
-pub use batch::{Batch, BatchStart, EncodedFrame};
+pub use batch::{Batch, EncodedFrame};
 pub use journal::JournalSlot;
 use piece::pages_for;
 pub use piece::{Piece, State, shares_page};

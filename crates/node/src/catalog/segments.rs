@@ -112,9 +112,9 @@ impl Segments {
         self.live_slots as f32 / self.nominal_slots() as f32
     }
 
-    /// How many slots the free segments that appends may use would take, if a commit under way has `taken` some.
-    pub fn room_for_appends(&self, taken: usize) -> u32 {
-        self.free.len().saturating_sub(RESERVE_FROM_APPENDS + taken) as u32 * self.segment_slots()
+    /// How many slots the free segments that appends may use would take.
+    pub fn room_for_appends(&self) -> u32 {
+        self.free.len().saturating_sub(RESERVE_FROM_APPENDS) as u32 * self.segment_slots()
     }
 
     /// Makes `segment` the head, and returns the one before.

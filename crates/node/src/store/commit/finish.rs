@@ -8,8 +8,8 @@ use std::time::Duration;
 use weir_device::Device;
 use weir_wire::node::{Appended, Class, NodeError};
 
-use super::Commit;
-use crate::catalog::JournalSlot;
+use super::plan::Contents;
+use crate::catalog::{EncodedFrame, JournalSlot};
 use crate::format::{Frames, JournalHeader, SegmentContents};
 use crate::store::Store;
 use crate::store::append::StagedCall;
@@ -17,7 +17,7 @@ use crate::store::disk::Disk;
 use crate::store::health::zeros;
 
 impl Store {
-    pub(super) fn apply(&self, Commit { journal, frames, contents, .. }: Commit) {
+    pub(super) fn apply(&self, journal: &Rc<Disk>, frames: &[EncodedFrame], contents: Contents) {
         if let Some(JournalHeader { sequence, stamps, .. }) = frames.last().map(|frame| &frame.header) {
             self.commits.durable_sequence.set(*sequence);
             self.commits.saved_stamps_revision.set(stamps.revision);
@@ -25,9 +25,9 @@ impl Store {
         let (mut catalog, now) = (self.catalog.borrow_mut(), self.host.now());
         catalog.release_slots(contents.released);
         let (mut moves, mut rewrites) = (contents.moves.into_iter(), contents.rewrites.into_iter());
-        for frame in &frames {
+        for frame in frames {
             if let Some(closed) = catalog.frame_written(frame) {
-                self.write_summary(&journal, closed.segment, closed.contents);
+                self.write_summary(journal, closed.segment, closed.contents);
             }
             for (run, address, slots) in frame.runs() {
                 let slot = JournalSlot { address, piece: run.piece, index: run.first };
@@ -52,7 +52,7 @@ impl Store {
     }
 
     /// Puts back what a failed commit had taken, and refuses every append, since later ones would leave a gap.
-    pub(super) fn undo(&self, Commit { frames, contents, .. }: Commit) {
+    pub(super) fn undo(&self, frames: &[EncodedFrame], contents: Contents) {
         self.commits
             .failed_frames
             .borrow_mut()

@@ -1,9 +1,6 @@
 //! Group commit. One task puts all waiting appends, the records that have changed and the stamps into one durable write
 //! to the journal. Whatever arrives meanwhile makes up the next batch.
 //!
-//! Where a durable write is slow, a second commit may begin halfway through the first, so that an append does not
-//! wait for two whole writes. Commits still end in order, and the second fails if the first does.
-//!
 //! A full journal holds up appends only. If it has no room even for records, or has failed, they are committed to the
 //! spindles' tables instead.
 
@@ -11,34 +8,24 @@ mod finish;
 mod plan;
 
 use std::cell::{Cell, RefCell};
-use std::io;
-use std::pin::{Pin, pin};
 use std::rc::Rc;
-use std::time::Duration;
 
 use bytes::Bytes;
-use futures::FutureExt;
-use futures::future::{Either, LocalBoxFuture, MaybeDone, maybe_done, select, try_join_all};
+use futures::future::join_all;
 use tokio::sync::{Mutex, oneshot};
 use weir_core::PieceId;
-use weir_host::{Instant, Signal};
+use weir_host::Signal;
 use weir_wire::node::{Class, Flow, NodeError};
 
-use self::plan::Contents;
 use super::append::StagedCall;
 use super::append_queue::AppendQueue;
-use super::disk::Disk;
 use super::{Phase, Store};
-use crate::catalog::{BatchStart, EncodedFrame, JournalSlot};
+use crate::catalog::{EncodedFrame, JournalSlot};
 use crate::format::Frames;
-
-/// A commit begins no sooner after one that is still under way. On a device that is quicker than this, the wait is not
-/// worth another write.
-const MIN_COMMIT_GAP: Duration = Duration::from_micros(200);
 
 #[derive(Default)]
 pub struct Commits {
-    /// Held while commits are under way, and while the journal is being changed in any other way.
+    /// Held during a commit, and while the journal is being changed in any other way.
     pub lock: Mutex<()>,
     pub membership_is_unlogged: Cell<bool>,
     /// Raised after each commit, and when the journal's device fails or works again.
@@ -52,8 +39,6 @@ pub struct Commits {
     /// Whether the next commit's records will free a segment.
     frees_segments: Cell<bool>,
     work: Signal,
-    /// A moving average of how long commits take.
-    usual_time: Cell<Duration>,
     begun_count: Cell<u64>,
     ended_count: Cell<u64>,
     last_durable_count: Cell<u64>,
@@ -73,17 +58,6 @@ pub struct RewriteCopy {
     pub index: u32,
     pub slot: Bytes,
     pub done: oneshot::Sender<()>,
-}
-
-/// A commit whose frames are being written.
-struct Commit {
-    journal: Rc<Disk>,
-    frames: Vec<EncodedFrame>,
-    contents: Contents,
-    /// Its place in the count of commits.
-    number: u64,
-    began: Instant,
-    written: MaybeDone<LocalBoxFuture<'static, io::Result<()>>>,
 }
 
 impl Commits {
@@ -127,12 +101,6 @@ impl Commits {
     pub fn ask(&self) {
         self.is_asked.set(true);
         self.work.raise();
-    }
-
-    fn count_beginning(&self) -> u64 {
-        self.is_asked.set(false);
-        self.begun_count.update(|count| count + 1);
-        self.begun_count.get()
     }
 
     pub fn forget_journal(&self) {
@@ -182,88 +150,45 @@ impl Store {
     pub(super) async fn commit_for_ever(self: Rc<Self>) {
         let commits = &self.commits;
         loop {
-            commits.work.until(|| commits.is_asked.get() || self.has_slots_to_log(BatchStart::AtHead)).await;
+            commits.work.until(|| commits.is_asked.get() || self.has_slots_to_log()).await;
             let _lock = commits.lock.lock().await;
-            let first = self.begin_commit(commits.count_beginning(), BatchStart::AtHead);
-            if !self.see_through(first).await {
-                let is_durable = self.commit_to_tables().await;
-                self.end_commit(commits.begun_count.get(), is_durable);
+            commits.is_asked.set(false);
+            commits.begun_count.update(|count| count + 1);
+            if self.commit_to_journal().await || self.commit_to_tables().await {
+                commits.last_durable_count.set(commits.begun_count.get());
             }
+            if self.is_journal_stopped() {
+                self.refuse_staged();
+            }
+            self.tend_journal();
+            commits.ended_count.set(commits.begun_count.get());
+            commits.ended.raise();
         }
     }
 
-    /// Ends a commit, and each that begins while another is under way. Returns false if the last of them have failed or
-    /// lack some records, in which case they have not been ended.
-    async fn see_through(&self, first: Option<Commit>) -> bool {
-        let Some(mut commit) = first else { return false };
-        loop {
-            let mut next = self.begin_next_during(&mut commit).await;
-            let is_written = commit.wait(next.as_mut()).await.is_ok();
-            let (number, has_all_records) = (commit.number, commit.contents.has_all_records);
-            self.note_commit_time(self.host.now() - commit.began);
-            if !is_written {
-                if let Some(next) = &mut next {
-                    let _ = next.wait(None).await;
-                }
-                next.into_iter().chain([commit]).for_each(|failed| self.undo(failed));
-                return false;
-            }
-            self.apply(commit);
-            if !has_all_records {
-                return false;
-            }
-            self.end_commit(number, true);
-            let Some(next) = next else { return true };
-            commit = next;
-        }
-    }
-
-    /// Returns None if there is no journal that can take a commit.
-    fn begin_commit(&self, number: u64, start: BatchStart) -> Option<Commit> {
-        let journal = self.journal()?;
-        let device = journal.for_writing(journal.permit().ok()?).ok()?.clone();
-        let (batch, contents) = self.next_batch(start)?;
-        let frames = batch.encode(Frames(journal.id));
-        frames.last().inspect(|frame| self.commits.last_sequence.set(frame.header.sequence));
-        let writes: Vec<_> = frames.iter().map(|frame| (frame.offset, frame.parts.clone())).collect();
-        let written = async move {
-            let write = |(offset, parts)| device.write_durably(Class::Client, offset, parts);
-            try_join_all(writes.into_iter().map(write)).await.map(drop)
+    /// Returns whether the stamps and all records are durable.
+    async fn commit_to_journal(&self) -> bool {
+        let Some(journal) = self.journal() else { return false };
+        let Ok(device) = journal.permit().and_then(|permit| journal.for_writing(permit)) else {
+            return false;
         };
-        let written = maybe_done(written.boxed_local());
-        Some(Commit { journal, frames, contents, number, began: self.host.now(), written })
-    }
-
-    /// Waits until `commit` has been written, unless an append arrives for which the next can begin before that.
-    async fn begin_next_during(&self, commit: &mut Commit) -> Option<Commit> {
-        let (commits, Commit { frames, contents, began, written, .. }) = (&self.commits, commit);
-        let start = commits.work.until_some(|| {
-            let is_due = self.host.now() - *began >= MIN_COMMIT_GAP.max(commits.usual_time.get() / 2);
-            let waiting_slots = commits.appends.borrow().slots();
-            (is_due && contents.has_all_records)
-                .then(|| BatchStart::after(frames, self.catalog.borrow().segments.as_ref()?, waiting_slots))?
-                .filter(|&start| self.has_slots_to_log(start))
-        });
-        let Either::Right((start, _)) = select(written, pin!(start)).await else { return None };
-        let next = self.begin_commit(commits.count_beginning(), start);
-        Some(next.expect("a journal that has room for appends takes a commit"))
-    }
-
-    fn note_commit_time(&self, took: Duration) {
-        self.commits.usual_time.update(|usual| (usual * 7 + took) / 8);
-        self.commits.appends.borrow_mut().note_commit(took);
-    }
-
-    fn end_commit(&self, number: u64, is_durable: bool) {
-        if is_durable {
-            self.commits.last_durable_count.set(number);
+        let Some((batch, contents)) = self.next_batch() else { return false };
+        let (frames, began) = (batch.encode(Frames(journal.id)), self.host.now());
+        frames.last().inspect(|frame| self.commits.last_sequence.set(frame.header.sequence));
+        let write =
+            |frame: &EncodedFrame| device.write_durably(Class::Client, frame.offset, frame.parts.clone());
+        let outcome = match &frames[..] {
+            [only] => write(only).await,
+            _ => join_all(frames.iter().map(write)).await.into_iter().collect(),
+        };
+        self.commits.appends.borrow_mut().note_commit(self.host.now() - began);
+        if outcome.is_err() {
+            self.undo(&frames, contents);
+            return false;
         }
-        if self.is_journal_stopped() && number == self.commits.begun_count.get() {
-            self.refuse_staged();
-        }
-        self.tend_journal();
-        self.commits.ended_count.set(number);
-        self.commits.ended.raise();
+        let has_all_records = contents.has_all_records;
+        self.apply(&journal, &frames, contents);
+        has_all_records
     }
 
     /// The caller holds the lock. Returns whether the stamps, and the records of the spindles that work, are durable.
@@ -281,16 +206,5 @@ impl Store {
             self.commits.saved_stamps_revision.set(stamps_revision);
         }
         is_durable
-    }
-}
-
-impl Commit {
-    /// Returns the outcome of its writes. Those of the `next` commit go on meanwhile.
-    async fn wait(&mut self, next: Option<&mut Commit>) -> io::Result<()> {
-        if let Some(next) = next {
-            select(&mut next.written, &mut self.written).await;
-        }
-        (&mut self.written).await;
-        Pin::new(&mut self.written).take_output().expect("a commit is waited for once")
     }
 }

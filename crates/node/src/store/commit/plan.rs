@@ -6,9 +6,7 @@ use weir_core::PieceId;
 use weir_core::slot::{self, SLOT_BYTES};
 
 use super::RewriteCopy;
-use crate::catalog::{
-    Batch, BatchStart, Catalog, JournalSlot, RESERVE_FOR_COMPACTION, RESERVE_FROM_APPENDS, Segments,
-};
+use crate::catalog::{Batch, Catalog, JournalSlot, RESERVE_FOR_COMPACTION, RESERVE_FROM_APPENDS, Segments};
 use crate::format::{Address, DeviceId, JournalHeader};
 use crate::store::Store;
 use crate::store::append::StagedCall;
@@ -32,15 +30,14 @@ pub struct Contents {
 }
 
 impl Store {
-    pub(super) fn has_slots_to_log(&self, start: BatchStart) -> bool {
+    pub(super) fn has_slots_to_log(&self) -> bool {
         let (commits, catalog) = (&self.commits, self.catalog.borrow());
         let Some(segments) = &catalog.segments else { return false };
-        commits.appends.borrow().can_go_on(room_in(segments, start), self.host.now())
-            && self.journal_is_writable()
+        commits.appends.borrow().can_go_on(room_in(segments), self.host.now()) && self.journal_is_writable()
     }
 
     /// Returns None if the room that is left must be kept for compaction.
-    pub(super) fn next_batch(&self, start: BatchStart) -> Option<(Batch, Contents)> {
+    pub(super) fn next_batch(&self) -> Option<(Batch, Contents)> {
         let (commits, mut catalog) = (&self.commits, self.catalog.borrow_mut());
         let (moves, rewrites) = (commits.moves.take(), commits.rewrites.take());
         let segments = catalog.segments.as_ref()?;
@@ -52,12 +49,11 @@ impl Store {
         }
         let sequence = commits.last_sequence.get() + 1;
         let is_confirmed = self.unconfirmed_slots.borrow().is_empty();
-        let first_unconfirmed =
-            if is_confirmed { commits.durable_sequence() + 1 } else { commits.recovered_unconfirmed.get() };
+        let first_unconfirmed = if is_confirmed { sequence } else { commits.recovered_unconfirmed.get() };
         let header =
             JournalHeader { sequence, first_unconfirmed, stamps: self.stamps.get(), ..Default::default() };
-        let (mut batch, mut contents) = (Batch::new(segments, start, header), Contents::default());
-        let room = room_in(segments, start);
+        let (mut batch, mut contents) = (Batch::new(segments, header), Contents::default());
+        let room = room_in(segments);
 
         self.add_records(&mut catalog, &mut batch, &mut contents);
         for (JournalSlot { address, piece, index }, slot) in moves {
@@ -118,10 +114,10 @@ impl Store {
     }
 }
 
-fn room_in(segments: &Segments, start: BatchStart) -> Room {
+fn room_in(segments: &Segments) -> Room {
     Room {
         batch_slots: MAX_BATCH_SLOTS,
-        free_slots: segments.room_for_appends(start.taken_segments()),
+        free_slots: segments.room_for_appends(),
         limit_slots: segments.nominal_slots(),
     }
 }
