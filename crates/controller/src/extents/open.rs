@@ -155,7 +155,7 @@ impl Cell {
 
     /// Cold data goes into a stripe, unless room is tight and copies would leave more of it.
     fn best_homes(&mut self, policy: Policy, slots: u32, open: &Open, limits: &Limits) -> Option<Homes> {
-        let is_cold = open.purpose == Purpose::Cleaning { cold: true };
+        let is_cold = matches!(open.purpose, Purpose::Cleaning { cold } if cold || self.room.is_tight());
         let stripe = self.stripe_for(policy, slots).filter(|_| is_cold);
         let striped = stripe.and_then(|stripe| self.place(stripe, slots, open, limits));
         if striped.is_some() && !self.room.is_tight() {

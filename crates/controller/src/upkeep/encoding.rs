@@ -180,7 +180,10 @@ impl Cell {
         let &(sealed_at, id) = queue.waiting.first()?;
         let is_cold = sealed_at == Instant::default() || self.now - sealed_at >= self.config.encode_after;
         let is_calm = self.jobs.running(Kind::Repair) + self.jobs.running(Kind::Move) == 0;
-        let is_due = level.is_tight() || (is_cold && is_calm);
+        let is_due = match level.is_tight() {
+            true => !self.is_cleaning_cheaper(),
+            false => is_cold && is_calm,
+        };
         if !is_due || self.now < queue.not_before || self.encoding.pointless.contains_key(&policy) {
             return None;
         }
@@ -190,6 +193,12 @@ impl Cell {
         let concurrency =
             self.nodes.iter().filter(|(_, node)| node.is_up()).map(|(id, _)| self.encode_concurrency(id));
         (has_room && 2 * running < concurrency.sum()).then_some(id)
+    }
+
+    /// With much garbage, a spindle's time frees several times as much room in cleaning as in encoding, and the
+    /// cleaners write stripes themselves. The two share the same part of that time.
+    fn is_cleaning_cheaper(&self) -> bool {
+        self.volumes.garbage_bytes > self.extents.raw_bytes / 4
     }
 
     /// How many encodings a node runs at once.

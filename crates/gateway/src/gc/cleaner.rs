@@ -3,7 +3,7 @@
 //! The moves are in no log. Until a checkpoint commits them, a crash leaves the victims as they were, and the
 //! new extent as garbage.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::pin::pin;
 use std::rc::Rc;
@@ -48,6 +48,8 @@ pub struct Cleaner {
     pub(super) scheduler: Rc<Scheduler>,
     /// These extents could not be read, so the others are cleaned first.
     failed_reads: RefCell<BTreeSet<ExtentNumber>>,
+    /// Whether the garbage was well over its allowance when this round began.
+    is_behind: Cell<bool>,
 }
 
 struct Survivor {
@@ -109,8 +111,18 @@ impl Cleaner {
         checkpointer: Rc<Checkpointer>,
         scheduler: Rc<Scheduler>,
     ) -> Self {
-        let failed_reads = RefCell::default();
-        Self { ownership, extents, extent_reader, map, reader, checkpointer, scheduler, failed_reads }
+        let (failed_reads, is_behind) = Default::default();
+        Self {
+            ownership,
+            extents,
+            extent_reader,
+            map,
+            reader,
+            checkpointer,
+            scheduler,
+            failed_reads,
+            is_behind,
+        }
     }
 
     pub(super) fn failed_to_read(&self, extent: ExtentNumber) -> bool {
@@ -123,7 +135,13 @@ impl Cleaner {
 
     /// Returns whether a checkpoint should follow. It should even after a failure, if anything was done before it: the
     /// room that the rest lacks may be what the checkpoint gives back.
-    pub(super) async fn clean(&self, victims: &[Candidate], most_slots: u32) -> Result<bool, IoError> {
+    pub(super) async fn clean(
+        &self,
+        victims: &[Candidate],
+        most_slots: u32,
+        is_behind: bool,
+    ) -> Result<bool, IoError> {
+        self.is_behind.set(is_behind);
         let (mut runs, mut has_begun) = (by_output(victims, most_slots).into_iter().peekable(), false);
         while let Some(run) = runs.peek() {
             match self.fill_extent(run, most_slots).await? {
@@ -195,9 +213,14 @@ impl Cleaner {
         }
     }
 
-    /// When room is short, it is the cleaners that clients are waiting for.
+    /// When room is short, it is the cleaners that clients are waiting for. A cleaner that is behind is treated
+    /// alike, because they would be waiting for it as soon as a node was lost.
     fn urgency(&self) -> Urgency {
-        if self.ownership.cell.space().pressed { Urgency::ClientsAreWaiting } else { Urgency::CanWait }
+        if self.ownership.cell.space().pressed || self.is_behind.get() {
+            Urgency::ClientsAreWaiting
+        } else {
+            Urgency::CanWait
+        }
     }
 }
 

@@ -149,6 +149,11 @@ impl Collector {
         after.min(self.ownership.cell.settings().encode_after)
     }
 
+    /// The garbage for each live byte that the cell has room for in this volume.
+    fn share_of_allowance(&self) -> f64 {
+        f64::from(self.ownership.cell.space().garbage_allowance * self.extents.garbage_weight())
+    }
+
     /// Works out how much garbage may stay, given the raw bytes that are `live`.
     fn params(&self, live: f64) -> GcParams {
         let Ownership { host, cell, info, .. } = &*self.ownership;
@@ -160,7 +165,7 @@ impl Collector {
         } else {
             let recent_bytes = f64::from(self.log.slots_in(KEEP_WRITES_FOR)) * BLOCK_BYTES as f64;
             let most = 1.0 + recent_bytes * f64::from(info.policy.copies()) / live.max(1.0);
-            f64::from(space.garbage_allowance * self.extents.garbage_weight()).min(most)
+            self.share_of_allowance().min(most)
         };
         GcParams {
             allowance,
@@ -212,7 +217,8 @@ impl Collector {
                 true => Some(self.scheduler.admit(Class::Compaction, 1, Urgency::CanWait).await),
                 false => None,
             };
-            if !self.cleaner.clean(&victims, params.most_slots).await? {
+            let is_behind = stats.has_overrun(self.share_of_allowance());
+            if !self.cleaner.clean(&victims, params.most_slots, is_behind).await? {
                 return Ok(Step::Failed);
             }
         }

@@ -22,6 +22,8 @@ const MANY_SMALL_EXTENTS: usize = 16;
 const DYING_SHARE: f64 = 0.3;
 /// The least share of garbage that is ever worth moving the rest for.
 const LEAST_SHARE: f64 = 0.015;
+/// The cell's allowance fills four fifths of its spare room, so this many times the allowance fills all of it.
+const OVERRUN: f64 = 1.25;
 
 /// A settled extent.
 #[derive(Clone, Copy, Debug)]
@@ -90,6 +92,11 @@ impl GcStats {
     /// What is left over the `allowance` once the dead extents are gone.
     fn excess(&self, allowance: f64) -> f64 {
         self.scattered - allowance * self.live - self.floor
+    }
+
+    /// Whether the cleaner has fallen so far behind that garbage takes room which the cell keeps for a loss.
+    pub fn has_overrun(&self, allowance: f64) -> bool {
+        self.excess(allowance * OVERRUN) > 0.0
     }
 
     pub fn reclaimable(&self) -> u64 {
