@@ -45,7 +45,7 @@ impl Cell {
         let next = open.number.0.checked_add(1).filter(|&next| open.slots > 0 && next <= MAX_NUMBER);
         let next = next.ok_or_else(|| Refusal::Invalid(format!("extent {id} is empty or out of range")))?;
         let policy = self.volumes[id.volume].record.info.policy;
-        let garbage_weight = self.room.garbage_shares.weight_of(self.volumes[id.volume].write_history());
+        let garbage_weight = self.garbage_weight(id.volume);
         if let Some(extent) = self.extents.all.get(&id).cloned() {
             // If it may have been borrowed, it takes no more than it was asked for.
             let grade = Some(self.grade(policy, &open)).filter(|&grade| grade > Grade::Trims);

@@ -18,12 +18,10 @@ use weir_core::{Policy, Scheme};
 use weir_host::Instant;
 use weir_placement::less_block_maps;
 use weir_wire::control::{Intake, Settings, Space};
-use weir_wire::status::NodeState;
 
-use super::garbage::{CellCondition, GarbageAllowance, GarbageShares, SpareRoom};
+use super::garbage::GarbagePlan;
 use super::reserve::Loan;
 use crate::cell::Cell;
-use crate::ownership::Volume;
 
 /// Writes wait this long before they are refused, in case the shortage is only the moment's.
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -33,8 +31,6 @@ const PATIENCE_WHILE_MENDING: Duration = Duration::from_secs(60);
 const RESERVE_LOST_AFTER: Duration = Duration::from_secs(2);
 /// A writer that was told to wait is taken to be waiting for this long.
 const WAITING_FOR: Duration = Duration::from_millis(300);
-/// How often the garbage allowance is divided among the volumes anew.
-const SHARE_GARBAGE_EVERY: Duration = Duration::from_secs(1);
 /// An extent that is larger takes much longer to read than to seek to, even as a stripe.
 const SEEK_BOUND_SLOTS: u32 = 4096;
 /// A controller holds this many extents in under 2 GiB, and a standby loads them in seconds.
@@ -49,7 +45,7 @@ pub struct Level {
     pub growth_bytes: u64,
     pub upkeep_bytes: u64,
     /// What the cell could hold above its growth reserve after losing its largest failure domain, and its two largest.
-    capacity_after_losses: [u64; 2],
+    pub(super) capacity_after_losses: [u64; 2],
     pub intake: Intake,
     /// Since when headroom has been short without getting better, and by how much.
     shortage: Option<(Instant, u64)>,
@@ -124,9 +120,7 @@ pub struct Room {
     drift_bytes: u64,
     is_tight: bool,
     waiting_until: Instant,
-    garbage_allowance: GarbageAllowance,
-    pub(super) garbage_shares: GarbageShares,
-    share_garbage_at: Instant,
+    pub(super) garbage: GarbagePlan,
 }
 
 impl Default for Room {
@@ -165,9 +159,7 @@ impl Default for Room {
             drift_bytes: 0,
             is_tight: false,
             waiting_until: Instant::default(),
-            garbage_allowance: GarbageAllowance::default(),
-            garbage_shares: GarbageShares::default(),
-            share_garbage_at: Instant::default(),
+            garbage: GarbagePlan::default(),
         }
     }
 }
@@ -216,13 +208,7 @@ impl Cell {
     }
 
     pub fn watch_room(&mut self) {
-        let room = &mut self.room;
-        room.garbage_allowance.tick(self.now < room.waiting_until);
-        if self.now >= room.share_garbage_at {
-            room.share_garbage_at = self.now + SHARE_GARBAGE_EVERY;
-            self.volumes.age_write_histories();
-            room.garbage_shares = GarbageShares::among(self.volumes.all.values().map(Volume::write_history));
-        }
+        self.watch_garbage(self.now < self.room.waiting_until);
         self.read_levels();
     }
 
@@ -279,38 +265,6 @@ impl Cell {
         room.loan = room.loan.filter(|_| is_tight);
     }
 
-    fn decide_garbage_allowance(&mut self, mut is_short_of_room: bool) -> f64 {
-        // An owner reports its garbage late, so the figure may still count extents that have shrunk or gone.
-        let live_bytes = self.extents.raw_bytes.saturating_sub(self.volumes.garbage_bytes);
-        let suspect_bytes = self.at_risk_bytes();
-        let mut rooms = Vec::new();
-        for copies in self.volumes.copies_in_use() {
-            let level = self.room.level(copies);
-            let raw = |bytes: u64| bytes.saturating_mul(copies.into());
-            let mut kept_bytes = raw(level.upkeep_bytes);
-            // If losing the suspects would make writes wait for the cleaners, the cleaners begin now.
-            if suspect_bytes > 0 && raw(level.free_bytes) < raw(level.tight_bytes()) + suspect_bytes {
-                is_short_of_room = true;
-                kept_bytes += suspect_bytes;
-            }
-            let reachable_bytes = raw(level.free_bytes).saturating_add(self.returning_bytes());
-            let tolerated_losses = usize::from(copies) - 1;
-            let mut capacities = level.capacity_after_losses[..tolerated_losses].iter().rev();
-            rooms.push(SpareRoom {
-                now_bytes: reachable_bytes.saturating_sub(kept_bytes),
-                after_loss_bytes: capacities.find_map(|&bytes| raw(bytes).checked_sub(live_bytes)),
-            });
-        }
-        let condition = match (is_short_of_room, self.repairs.degraded_bytes) {
-            (true, _) => CellCondition::ShortOfRoom,
-            (false, 1..) => CellCondition::Repairing,
-            (false, 0) => CellCondition::Healthy,
-        };
-        // Owners apply the allowance to what is live in their sealed extents.
-        let sealed_live_bytes = live_bytes.saturating_sub(self.extents.open_raw_bytes);
-        self.room.garbage_allowance.decide(self.now, &rooms, sealed_live_bytes, condition)
-    }
-
     /// Merging extents moves data that may never be written again, so it is done only where it saves seeks, or as
     /// far as the number of extents has become a burden to the controller.
     fn small_extent_slots(&self) -> u32 {
@@ -339,16 +293,8 @@ impl Cell {
         writable(level).min(writable(wider) / 2 * if are_in_step { 3 } else { 1 })
     }
 
-    /// The capacity of the suspects. None counts if they are many, since that is probably the network.
-    fn at_risk_bytes(&self) -> u64 {
-        let suspects = self.nodes.iter().filter(|(_, node)| node.state == NodeState::Suspect);
-        let (count, bytes) = suspects
-            .fold((0, 0), |(count, bytes), (_, node)| (count + 1, bytes + node.record.profile.usable_bytes));
-        if 3 * count > self.nodes.ids().count() { 0 } else { bytes }
-    }
-
     /// Raw bytes that are in use, and will be free without any data being given up or encoded.
-    fn returning_bytes(&self) -> u64 {
+    pub(super) fn returning_bytes(&self) -> u64 {
         self.volumes.garbage_bytes + self.room.unsettled_bytes + self.encoding.building_bytes
     }
 

@@ -44,6 +44,7 @@ impl Volume {
     pub fn write_history(&self) -> WriteHistory {
         WriteHistory {
             live_bytes: self.live_raw_bytes(),
+            garbage_bytes: self.record.garbage.0,
             recently_written_bytes: self.recently_written_bytes,
         }
     }

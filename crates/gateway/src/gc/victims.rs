@@ -12,8 +12,8 @@ use super::merging;
 const BLOCK: f64 = BLOCK_BYTES as f64;
 /// A round costs a checkpoint of a few slots, so less garbage than this is left alone, and never reported.
 const FLOOR_SLOTS: f64 = 16.0;
-/// A round goes on beyond need until it has this much to write, so that its output is a decent extent.
-const WORTHWHILE_SLOTS: u32 = 256;
+/// A round goes on beyond need until it has this much to write, since each piece of its output costs two seeks.
+const WORTHWHILE_SLOTS: u32 = 768;
 pub const MAX_VICTIMS: usize = 256;
 const MAX_OUTPUTS: u32 = 8;
 /// A volume that has this many small extents to merge does not wait for its turn.

@@ -1,10 +1,4 @@
-//! How much garbage the cell keeps, and which volumes keep it. `journal/garbage-allowance.md` has the measurements.
-//!
-//! More garbage makes cleaning cheaper, but garbage must not take the room that a rebuild would need. So the
-//! allowance is sized for the cell as it would be after the worst loss that its policies survive. It is then divided
-//! among the volumes so that all together clean the least, which gives the hot ones the larger part.
-//!
-//! Nothing here is durable. A new controller starts by treating all volumes alike.
+//! How much garbage the cell keeps in all. It is pure.
 
 use std::time::Duration;
 
@@ -19,8 +13,6 @@ const MAX_ALLOWANCE: f64 = 4.0;
 /// While there is room, the allowance falls by no more than a factor of e in this long, so that volumes do not all
 /// begin to clean at the same moment.
 const DECAY_TIME: Duration = Duration::from_secs(20);
-/// Every volume is treated as if it had rewritten this share of its data lately, so that none is allowed nothing.
-const LEAST_REWRITTEN_SHARE: f64 = 1.0 / 16.0;
 
 /// The room that garbage could have, for one number of copies. All sizes are raw bytes.
 #[derive(Clone, Copy, Debug)]
@@ -88,42 +80,6 @@ impl GarbageAllowance {
     }
 }
 
-/// What one volume holds and has written lately, in raw bytes.
-#[derive(Clone, Copy, Debug)]
-pub struct WriteHistory {
-    pub live_bytes: u64,
-    pub recently_written_bytes: u64,
-}
-
-impl WriteHistory {
-    /// Cleaning a volume costs about its write rate times its live bytes over its garbage. For a given total of
-    /// garbage, the sum of those costs is least when each volume's allowance follows this root.
-    fn need(self) -> f64 {
-        (self.recently_written_bytes as f64 / self.live_bytes.max(1) as f64 + LEAST_REWRITTEN_SHARE).sqrt()
-    }
-}
-
-/// Divides the cell's allowance among its volumes.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct GarbageShares {
-    /// The mean need of the cell's live bytes. None while it has none.
-    mean_need: Option<f64>,
-}
-
-impl GarbageShares {
-    pub fn among(volumes: impl Iterator<Item = WriteHistory>) -> Self {
-        let (live_bytes, needs) = volumes.fold((0.0, 0.0), |(live_bytes, needs), volume| {
-            (live_bytes + volume.live_bytes as f64, needs + volume.live_bytes as f64 * volume.need())
-        });
-        Self { mean_need: (live_bytes > 0.0).then(|| needs / live_bytes) }
-    }
-
-    /// The factor by which this volume multiplies the cell's allowance.
-    pub fn weight_of(self, volume: WriteHistory) -> f32 {
-        self.mean_need.filter(|_| volume.live_bytes > 0).map_or(1.0, |mean| volume.need() / mean) as f32
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -162,17 +118,5 @@ mod tests {
         assert_eq!(decide(allowance, 100, room, CellCondition::Repairing), 1.0);
         assert!(decide(allowance, 101, room, CellCondition::Healthy) > 0.9);
         assert_eq!(decide(allowance, 102, room, CellCondition::ShortOfRoom), 0.25);
-    }
-
-    #[test]
-    fn hot_volumes_get_the_larger_part_and_the_parts_add_up_to_the_whole() {
-        let volumes = [(1000, 0), (1000, 4000), (50, 4000)]
-            .map(|(live_bytes, recently_written_bytes)| WriteHistory { live_bytes, recently_written_bytes });
-        let shares = GarbageShares::among(volumes.into_iter());
-        let weights = volumes.map(|volume| shares.weight_of(volume));
-        assert!(0.0 < weights[0] && weights[0] < 1.0 && 1.0 < weights[1] && weights[1] < weights[2]);
-        let total: f32 =
-            volumes.iter().zip(weights).map(|(volume, weight)| volume.live_bytes as f32 * weight).sum();
-        assert!((total - 2050.0).abs() < 0.1, "{total}");
     }
 }
