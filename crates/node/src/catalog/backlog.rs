@@ -20,9 +20,9 @@ use crate::format::{Address, DeviceId};
 /// Above this fill, pieces are scheduled until the lower one is reached. The rest of the journal absorbs bursts.
 const HIGH_FILL: f32 = 0.72;
 const LOW_FILL: f32 = 0.6;
-/// Above this fill, however it came about, each spindle should have a few pieces to destage.
+/// Above this fill, however it came about, each spindle should have a piece or two to destage. More would be
+/// destaged while they were still small, and their seeks would keep the journal full.
 const TIGHT_FILL: f32 = 0.9;
-const FEW_PIECES: usize = 4;
 /// A piece is destaged along with another on its spindle if it is worth this much of what that one is.
 const COMPANION_PERCENT: u128 = 50;
 /// A piece with this many slots in the journal gains little by waiting for more.
@@ -229,7 +229,7 @@ impl Backlog {
         let is_above = |backlog: &Self, mark: f32| {
             backlog.slots > backlog.scheduled_slots + (backlog.nominal_slots as f32 * mark) as u32
         };
-        if !is_above(self, HIGH_FILL) && !wants_more(self, FEW_PIECES) {
+        if !is_above(self, HIGH_FILL) && !wants_more(self, 1) {
             return;
         }
         let worth = |tail: &Tail| tail.addresses.len() as u128 * (now - tail.since).as_nanos().max(1);
@@ -240,7 +240,7 @@ impl Backlog {
         // Each round on a spindle ends with a sync, which costs a seek too. So the pieces that come next on the same
         // spindle are taken along.
         for &(Reverse(leader_worth), leader, spindle) in &ranked {
-            if !is_above(self, LOW_FILL) && !wants_more(self, 2 * FEW_PIECES) {
+            if !is_above(self, LOW_FILL) && !wants_more(self, 2) {
                 break;
             } else if self.tails[&leader].scheduled.is_none() {
                 let close = ranked
