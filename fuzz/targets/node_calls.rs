@@ -55,7 +55,12 @@ fuzz_target!(|steps: Vec<Step>| {
         }),
         model(&Fence { piece, incarnation }),
         model(&Mend { piece, capacity_slots, at: 0 }),
-        model(&Warm { piece, at: 0, heat }),
+        model(&Rewarm {
+            read: Read { piece, at: 0, count: 1, class, flow: Flow::default(), promotion: Some(Promotion::alone(heat)) },
+            hot: vec![HotRun { slots: 1..2, heat }],
+            source: Some(source(stripe)),
+        }),
+        model(&Demote { pieces: vec![piece] }),
         model(&Invalidate { ranges: vec![(piece, 0..1)] }),
         model(&Prefetch { piece, first: 0, after: 3 }),
         model(&ListHeat { piece }),

@@ -20,8 +20,10 @@ const OUT_OF_FAVOUR: Level = -2 * TICKS_PER_HALF_LIFE;
 pub enum Newcomer {
     /// A client's read has missed them.
     Missed(Heat),
-    /// They were being read before they were rewritten, moved or lost.
+    /// They were being read before they were rewritten or moved, and their old version gives up its room.
     Carried(Heat),
+    /// They were being read on a node that is out of reach.
+    TakenOver(Heat),
     Written,
     Prefetched,
     /// They are part of a large write.
@@ -41,7 +43,7 @@ impl Newcomer {
 
     pub fn origin(self) -> Origin {
         match self {
-            Self::Missed(_) | Self::Carried(_) => Origin::Read,
+            Self::Missed(_) | Self::Carried(_) | Self::TakenOver(_) => Origin::Read,
             Self::Written | Self::Bulk => Origin::Written,
             Self::Prefetched => Origin::Prefetched,
         }
@@ -49,7 +51,9 @@ impl Newcomer {
 
     pub fn level(self) -> Level {
         match self {
-            Self::Missed(heat) | Self::Carried(heat) => priority::level_of(heat.reads().into()),
+            Self::Missed(heat) | Self::Carried(heat) | Self::TakenOver(heat) => {
+                priority::level_of(heat.reads().into())
+            }
             Self::Written | Self::Bulk => WRITTEN_LEVEL,
             Self::Prefetched => PREFETCHED_LEVEL,
         }
@@ -84,8 +88,9 @@ impl Rules<'_> {
         match newcomer {
             Newcomer::Bulk => false,
             Newcomer::Carried(_) => newcomer.level() > victim_level,
+            Newcomer::TakenOver(_) if self.probes.favours(Origin::Read) => newcomer.level() > victim_level,
             _ if self.probes.favours(newcomer.origin()) => true,
-            Newcomer::Missed(heat) => {
+            Newcomer::Missed(heat) | Newcomer::TakenOver(heat) => {
                 victim.origin != Origin::Read
                     || victim_level <= LOWEST_LEVEL
                     || f32::from(heat.reads()) > 2.0 * priority::reads_at(victim_level) + 2.0

@@ -103,8 +103,14 @@ impl Cache {
         reserved
     }
 
-    /// Decides what to keep of slots that were hot on another node, or before they were rewritten. They need only be
-    /// hotter than what they evict.
+    /// Decides what to keep of slots that were hot on a node that is out of reach. Fetching them takes seeks, so under
+    /// a flat load, where they are no better than what they would evict, it keeps none.
+    pub fn take_over(&mut self, piece: PieceId, slots: Range<u32>, heat: Heat) -> Reserved {
+        self.admit(piece, &[slots], Newcomer::TakenOver(heat))
+    }
+
+    /// Decides what to keep of slots that were hot before they were rewritten. They need only be hotter than what
+    /// they evict.
     pub fn rewarm(&mut self, piece: PieceId, wanted: &Wanted, heat: Heat) -> Reserved {
         self.admit(piece, &wanted.granules, Newcomer::Carried(heat))
     }

@@ -23,11 +23,17 @@ impl<K> Default for SingleFlight<K> {
 impl<K: Ord + Copy> SingleFlight<K> {
     /// Returns the right to do the work. If another task is doing it, waits for that to end and returns none.
     pub async fn begin_or_await(&self, key: K) -> Option<Leader<'_, K>> {
-        if self.keys.borrow_mut().insert(key) {
-            return Some(Leader(self, key));
+        let leader = self.try_begin(key);
+        if leader.is_none() {
+            self.ended.until(|| !self.keys.borrow().contains(&key)).await;
         }
-        self.ended.until(|| !self.keys.borrow().contains(&key)).await;
-        None
+        leader
+    }
+
+    /// Returns the right to do the work, unless another task is doing it.
+    pub fn try_begin(&self, key: K) -> Option<Leader<'_, K>> {
+        let is_free = self.keys.borrow_mut().insert(key);
+        is_free.then(|| Leader(self, key))
     }
 }
 

@@ -1,4 +1,5 @@
 //! What a node runs for the controller: building pieces, which is both repair and encoding, and checking parity.
+//! It also reads parts of other nodes' pieces, for the flash cache.
 //!
 //! A job reaches every node, its own too, by ordinary calls, and keeps nothing durable. It works through an
 //! extent a row at a time, so its memory does not grow with the extent. Dropping its future ends it, and what
@@ -13,14 +14,18 @@ mod source;
 mod target;
 mod validate;
 
+use std::ops::Range;
 use std::rc::Rc;
 
+use bytes::Bytes;
+use futures::future::try_join_all;
 use weir_core::PieceId;
 use weir_host::Host;
-use weir_wire::node::{Build, CheckParity, JobError};
+use weir_wire::node::{Build, CheckParity, JobError, Read, Source};
 
 use crate::compute::Compute;
 use crate::peers::Peers;
+use crate::source::Reader;
 
 /// A cheap handle to what the jobs of one node share.
 #[derive(Clone)]
@@ -41,6 +46,20 @@ impl Jobs {
     pub async fn build(&self, build: &Build) -> Result<(), JobError> {
         validate::build(build)?;
         build::run(&self.0, build).await
+    }
+
+    /// Returns these `spans` of the piece that `read` names, in its class and flow. They are decoded if need be.
+    pub async fn read_spans(
+        &self,
+        source: &Source,
+        read: &Read,
+        spans: &[Range<u32>],
+    ) -> Result<Vec<Bytes>, JobError> {
+        let place = validate::place_of(source, read.piece)?;
+        let reader = Reader::for_flow(&self.0, source, read.class, read.flow);
+        // The reads of all spans reach each spindle together, where they share a seek.
+        let read_span = async |span: &Range<u32>| Ok(reader.pieces(&[place], span.clone()).await?.remove(0));
+        try_join_all(spans.iter().map(read_span)).await
     }
 
     /// Lists the parity pieces that are wrong. It takes every slot of every piece: with one out of reach the

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use weir_core::slot::MAX_EXTENT_SLOTS;
-use weir_core::{Scheme, Stripe};
+use weir_core::{PieceId, Scheme, Stripe};
 use weir_wire::node::{Build, CheckParity, NodeError, Source};
 
 pub fn build(build: &Build) -> Result<(), NodeError> {
@@ -24,6 +24,12 @@ pub fn check_parity(check: &CheckParity) -> Result<Stripe, NodeError> {
         Scheme::Stripe(stripe) if is_sound(&check.source) => Ok(stripe),
         _ => Err(NodeError::Invalid),
     }
+}
+
+/// Returns the place of a piece in the source's layout.
+pub fn place_of(source: &Source, piece: PieceId) -> Result<usize, NodeError> {
+    let place = source.pieces.iter().position(|&(other, _)| other == piece);
+    place.filter(|_| is_sound(source)).ok_or(NodeError::Invalid)
 }
 
 fn is_sound(source: &Source) -> bool {

@@ -7,6 +7,7 @@
 //! | `store` | The I/O around it: commit, destage, checkpoint, read, recovery, and disks that fail |
 //! | `cache` | Second copies of hot slots on flash, above the store |
 //! | `reads` | Reads, from the cache or the store |
+//! | `rewarm` | Taking over the hot slots of a node that is out of reach |
 
 mod cache;
 mod catalog;
@@ -17,11 +18,12 @@ mod heartbeat;
 mod jobs;
 mod load;
 mod reads;
+mod rewarm;
 mod serve;
 mod stamps;
 mod store;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
 use std::rc::Rc;
 use std::time::Duration;
@@ -55,6 +57,8 @@ struct Node {
     /// Apart from the other jobs, which get less of the disks and may hold their turns for long.
     repair_queue: JobQueue,
     job_queue: JobQueue,
+    /// The slots that calls to rewarm are fetching just now.
+    rewarming_slots: Cell<u32>,
     last_beat: RefCell<LastBeat>,
 }
 
@@ -99,6 +103,7 @@ pub async fn run_monitored(
         jobs: Jobs::new(&host),
         repair_queue: JobQueue::new(&host),
         job_queue: JobQueue::new(&host),
+        rewarming_slots: Cell::new(0),
         last_beat: RefCell::default(),
     });
     let monitored = node.clone();

@@ -53,8 +53,14 @@ impl Node {
                 });
             }
             NodeCall::Fence(fence, responder) => self.answer_later(responder, store.fence(fence)),
-            NodeCall::Warm(warm, responder) => {
-                self.cache.warm(warm, &payload.freeze());
+            NodeCall::Rewarm(rewarm, responder) => self.host.spawn(async move {
+                match node.rewarm(&rewarm).await {
+                    Ok(slots) => responder.reply_with(Ok(()), slots),
+                    Err(error) => responder.reply(Err(error)),
+                }
+            }),
+            NodeCall::Demote(demote, responder) => {
+                demote.pieces.into_iter().for_each(|piece| self.cache.demote(piece));
                 responder.reply(());
             }
             NodeCall::Invalidate(Invalidate { ranges }, responder) => {

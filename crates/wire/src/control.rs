@@ -240,6 +240,8 @@ pub struct NodeView {
     pub forgotten: bool,
     /// It is being emptied, or is about to be stopped. Seal the open extents that it has a piece of.
     pub stands_aside: bool,
+    /// It may be stopped at any moment, so its hot blocks should be on other nodes' flash too.
+    pub in_maintenance: bool,
 }
 
 /// How much room the cell has.

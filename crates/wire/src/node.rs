@@ -21,11 +21,12 @@ crate::service! {
         105: Probe by Gateway => Result<(), NodeError>,
         106: Gather by Gateway => Result<Served, NodeError>,
         107: ReadTags by Gateway => Result<Vec<Tag>, NodeError>,
-        110: Warm by Gateway => (),
+        110: Rewarm by Gateway => Result<(), JobError>,
         111: Invalidate by Gateway => Vec<Heat>,
         112: TakeHeat by Node => Vec<(u32, Heat)>,
         113: ListHeat by Gateway => Vec<(u32, Heat)>,
         114: Prefetch by Gateway => (),
+        115: Demote by Gateway => (),
         120: Inventory by Controller => Result<Holdings, NodeError>,
         121: Settle by Controller => Result<Vec<PieceId>, NodeError>,
         122: Build by Controller => Result<(), JobError>,
@@ -212,12 +213,32 @@ pub enum Probe {
     Read,
 }
 
-/// Offers decoded slots of a piece that is out of reach, for this node's flash to stand in for it.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Warm {
-    pub piece: PieceId,
-    pub at: u32,
+/// Has a node keep on its flash what was hot on another node, which is out of reach or is about to be.
+/// The payload of the reply is the slots of `read`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Rewarm {
+    /// It names the piece and the class of the whole call. Its count is zero unless a client is waiting for slots.
+    pub read: Read,
+    /// Together with `read`, these may span no more than [`Rewarm::MAX_SLOTS`].
+    pub hot: Vec<HotRun>,
+    /// The extent from which to copy or decode the slots. Without it, the node reads its own piece.
+    pub source: Option<Source>,
+}
+
+impl Rewarm {
+    pub const MAX_SLOTS: u32 = MAX_CALL_SLOTS / 2;
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HotRun {
+    pub slots: Range<u32>,
     pub heat: Heat,
+}
+
+/// These pieces are being read from other nodes again, so their slots should be the first to leave this node's flash.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Demote {
+    pub pieces: Vec<PieceId>,
 }
 
 /// A reader is likely to want these slots next. The node may bring them to flash.

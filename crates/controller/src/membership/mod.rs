@@ -170,6 +170,7 @@ impl Nodes {
             incarnation: node.record.incarnation,
             forgotten: node.record.forgotten,
             stands_aside: node.stands_aside() || node.disks.refuses_new_data,
+            in_maintenance: node.record.maintenance.is_some(),
         };
         self.iter().map(view).collect()
     }

@@ -92,17 +92,24 @@ impl Nodes {
         Some(format!("reaches {names} only through other nodes. Mend the network between them."))
     }
 
-    /// Waits until some nodes have been ejected for more than a moment. Each ejection is announced once.
-    pub async fn next_newly_down(&self) -> Vec<NodeId> {
-        let newly_down =
-            || self.known.borrow().values().filter(|node| node.is_newly_down()).cloned().collect::<Vec<_>>();
-        let is_gone = |node: &Rc<Node>| node.health().is_disconnected() || !node.is_up();
+    /// Waits until some nodes have been ejected for more than a moment, or have gone into maintenance. Each such change
+    /// is announced once.
+    pub async fn next_newly_away(&self) -> Vec<NodeId> {
+        let newly_away =
+            || self.known.borrow().values().filter(|node| node.is_newly_away()).cloned().collect::<Vec<_>>();
+        let is_certain =
+            |node: &Rc<Node>| node.health().is_disconnected() || !node.is_up() || node.is_in_maintenance();
         let suspects =
-            self.ejections.until_some(|| Some(newly_down()).filter(|nodes| !nodes.is_empty())).await;
-        if !suspects.iter().all(is_gone) {
+            self.ejections.until_some(|| Some(newly_away()).filter(|nodes| !nodes.is_empty())).await;
+        if !suspects.iter().all(is_certain) {
             self.host.sleep(BRIEF_EJECTION).await;
         }
-        suspects.iter().filter(|node| node.announce_down()).map(|node| node.id).collect()
+        suspects.iter().filter(|node| node.announce_away()).map(|node| node.id).collect()
+    }
+
+    /// Returns the nodes that have come back since the last call.
+    pub fn take_returned(&self) -> Vec<NodeId> {
+        self.known.borrow().values().filter(|node| node.announce_return()).map(|node| node.id).collect()
     }
 
     /// Returns the nodes that new extents should not be on.

@@ -7,19 +7,19 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{Either, select};
-use weir_core::{Heat, Layout, Scheme};
+use weir_core::{Heat, Scheme};
 use weir_wire::node::Class;
 use weir_wire::slow::Stage;
 
 use super::{ExtentReader, Failure, PieceRead};
-use crate::extents::Location;
+use crate::extents::{ExtentLayout, Location};
 use crate::stopwatch;
 
 /// Of the reads that miss flash under a skewed load, five in six are no hotter.
 const HARDLY_READ: Heat = Heat::of_reads(2);
 /// After this long, a node that is ejected is not waited for any more in this attempt.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(2);
-const STUCK_AFTER: Duration = Duration::from_millis(400);
+pub(super) const STUCK_AFTER: Duration = Duration::from_millis(400);
 
 impl ExtentReader {
     /// Goes on with a read that is under way and late. It is hedged if the budget allows, or else once its node is
@@ -30,7 +30,7 @@ impl ExtentReader {
         piece_read: &PieceRead,
         direct: Pin<&mut impl Future<Output = Result<Bytes, Failure>>>,
     ) -> Result<Bytes, Failure> {
-        let cost = self.layout_for(first, piece_read)?.scheme().data_pieces();
+        let cost = self.extent_for(first, piece_read)?.layout.scheme().data_pieces();
         let is_time = async {
             if piece_read.read.class == Class::Client && self.nodes().hedges.spend(cost) {
                 piece_read.node.suspect();
@@ -53,8 +53,9 @@ impl ExtentReader {
     /// Whether to ask a second copy at once. A granule that is hardly ever read is probably not on flash, and the
     /// quicker of two spindles is slow far less often than either.
     pub(super) fn is_worth_an_immediate_hedge(&self, first: Location, piece_read: &PieceRead) -> bool {
-        let has_copies =
-            || self.layout_for(first, piece_read).is_ok_and(|layout| layout.scheme().data_pieces() == 1);
+        let has_copies = || {
+            self.extent_for(first, piece_read).is_ok_and(|extent| extent.layout.scheme().data_pieces() == 1)
+        };
         piece_read
             .read
             .promotion
@@ -85,7 +86,7 @@ impl ExtentReader {
             }
             Either::Right((Err(other), _)) => {
                 // The extent may have been cleaned or moved meanwhile, and then the late piece is not worth waiting for.
-                self.layout_for(first, piece_read)?;
+                self.extent_for(first, piece_read)?;
                 self.final_wait(piece_read, direct).await.map_err(|failure| other.max(failure))
             }
         }
@@ -123,11 +124,14 @@ impl ExtentReader {
     }
 
     /// Fails if the layout has changed since the read was made, so that the read starts again.
-    fn layout_for(&self, first: Location, piece_read: &PieceRead) -> Result<Layout, Failure> {
-        let layout = self.extents.get(first.extent()).ok_or(Failure::Gone)?.layout;
-        let is_current =
-            layout.pieces().get(piece_read.index).is_some_and(|piece| piece.id == piece_read.read.piece);
-        if is_current { Ok(layout) } else { Err(Failure::Gone) }
+    fn extent_for(&self, first: Location, piece_read: &PieceRead) -> Result<ExtentLayout, Failure> {
+        let extent = self.extents.get(first.extent()).ok_or(Failure::Gone)?;
+        let piece = extent.layout.pieces().get(piece_read.index);
+        if piece.is_some_and(|piece| piece.id == piece_read.read.piece) {
+            Ok(extent)
+        } else {
+            Err(Failure::Gone)
+        }
     }
 
     /// Gets the read's slots without its piece.
@@ -136,18 +140,18 @@ impl ExtentReader {
         first: Location,
         piece_read: &PieceRead,
     ) -> Result<Bytes, Failure> {
-        let (layout, began) = (self.layout_for(first, piece_read)?, self.host().now());
-        let slots = stopwatch::time(began, self.ask_peers(&layout, piece_read)).await?;
+        let (extent, began) = (self.extent_for(first, piece_read)?, self.host().now());
+        let slots = stopwatch::time(began, self.ask_peers(&extent, piece_read)).await?;
         // The laps are taken only now, because the first piece might have answered after all.
-        let is_decoded = layout.scheme().data_pieces() > 1;
+        let is_decoded = extent.layout.scheme().data_pieces() > 1;
         stopwatch::lap(Stage::Retry, began);
         stopwatch::lap(if is_decoded { Stage::Decode } else { Stage::Retry }, self.host().now());
         Ok(slots)
     }
 
-    async fn ask_peers(&self, layout: &Layout, piece_read: &PieceRead) -> Result<Bytes, Failure> {
-        let mut peers = self.peers_of(layout, piece_read);
-        match layout.scheme() {
+    async fn ask_peers(&self, extent: &ExtentLayout, piece_read: &PieceRead) -> Result<Bytes, Failure> {
+        let mut peers = self.peers_of(&extent.layout, piece_read);
+        match extent.layout.scheme() {
             Scheme::Copies(_) => {
                 // A hedge must not leave a second copy on flash.
                 let promotion = piece_read.read.promotion.filter(|_| piece_read.node.is_ejected());
@@ -160,7 +164,7 @@ impl ExtentReader {
                     && piece_read.node.is_ejected()
                     && !self.nodes().are_overloaded() =>
             {
-                self.read_from_reconstruction_cache(stripe, piece_read, peers).await
+                self.read_from_reconstruction_cache((extent, stripe), piece_read, peers).await
             }
             Scheme::Stripe(stripe) if piece_read.only_tags => {
                 let have = self.run_until_enough(peers, stripe.data()).await?;

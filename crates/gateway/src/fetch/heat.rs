@@ -25,12 +25,14 @@ impl ExtentReader {
 
     /// Frees the flash that a dead slot may have.
     pub fn invalidate(&self, dead: Location, listening: Listening) {
-        let extent = self.extents.get(dead.extent());
-        if let Some(preferred) =
-            extent.and_then(|extent| preferred_piece(&extent, dead.slot(), 0, self.nodes()))
-        {
-            preferred.node.invalidate(preferred.piece, preferred.at, listening);
+        let Some(extent) = self.extents.get(dead.extent()) else { return };
+        let Some(preferred) = preferred_piece(&extent, dead.slot(), 0, self.nodes()) else { return };
+        let mut node = preferred.node;
+        if let (Scheme::Stripe(_), true) = (extent.layout.scheme(), node.is_ejected()) {
+            let keeper = self.peer_places(&extent.layout, preferred.index, preferred.at)[0];
+            node = self.nodes().get(extent.layout.pieces()[keeper].node);
         }
+        node.invalidate(preferred.piece, preferred.at, listening);
     }
 
     /// The heat of each slot of an extent, by the word of the nodes that it is read from. It may be empty.

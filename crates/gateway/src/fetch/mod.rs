@@ -2,7 +2,7 @@
 //!
 //! A healthy read touches only its [`preferred`] piece. At any trouble, [`degraded`] decides when to turn to that
 //! piece's [`peers`], or to the [`reconstruction_cache`] that one of them keeps. If those fail too, the caller
-//! [retries](retry).
+//! [retries](retry). [`rewarming`] brings the hot slots of a node that is away to other nodes' flash.
 
 mod degraded;
 mod heat;
@@ -11,22 +11,24 @@ mod preferred;
 mod reconstruction_cache;
 mod recovery;
 mod retry;
+mod rewarming;
 
-use std::cell::OnceCell;
+use std::cell::RefCell;
 use std::future::ready;
 use std::ops::Range;
 use std::pin::pin;
-use std::rc::{Rc, Weak};
+use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{Either, try_join_all};
 use preferred::{PreferredPiece, preferred_piece};
-pub use reconstruction_cache::{HotBlocks, WORTH_A_READ};
 pub use retry::Retry;
+use rewarming::HotStretches;
+pub use rewarming::Stretch;
 use weir_core::slot::are_intact;
-use weir_core::{ExtentNumber, Geometry, Heat, PieceId, Promotion};
+use weir_core::{ExtentNumber, Geometry, Heat, Promotion};
 use weir_host::Host;
 use weir_wire::node::{Class, NodeError, Read, ReadTags};
 use weir_wire::rpc::{Call, LinkError, Pending};
@@ -57,8 +59,6 @@ pub struct ReadOptions {
     pub class: Class,
     /// Its neighbours are slots of the extent, wherever they lie. Without one, the read promotes nothing.
     promotion: Option<Promotion>,
-    /// Where in the volume it is, if it is a block that may be promoted.
-    block: u64,
     /// Which copy to read, counting on from the nearest. It spreads a long read over them all.
     rotation: u32,
     only_tags: bool,
@@ -66,7 +66,7 @@ pub struct ReadOptions {
 
 impl ReadOptions {
     pub fn plain(class: Class) -> Self {
-        Self { class, promotion: None, block: 0, rotation: 0, only_tags: false }
+        Self { class, promotion: None, rotation: 0, only_tags: false }
     }
 
     pub fn rotated(rotation: u32) -> Self {
@@ -82,8 +82,8 @@ impl ReadOptions {
         Self { only_tags: self.only_tags, ..Self::plain(Class::Repair) }
     }
 
-    pub fn promoting(promotion: Promotion, block: u64) -> Self {
-        Self { promotion: Some(promotion), block, ..Self::plain(Class::Client) }
+    pub fn promoting(promotion: Promotion) -> Self {
+        Self { promotion: Some(promotion), ..Self::plain(Class::Client) }
     }
 
     pub fn in_class(self, class: Class) -> Self {
@@ -109,7 +109,6 @@ pub struct PieceRead {
     pub read: Read,
     pub lane: Lane,
     /// This is copied from its [`ReadOptions`].
-    pub block: u64,
     pub only_tags: bool,
 }
 
@@ -162,13 +161,13 @@ pub struct ExtentReader {
     ownership: Rc<Ownership>,
     extents: Rc<Extents>,
     /// The stretches of unreachable pieces that are being decoded, and whether for a client.
-    decoding: SingleFlight<(PieceId, u32, bool)>,
-    hot_blocks: OnceCell<Weak<dyn HotBlocks>>,
+    decoding: SingleFlight<(Stretch, bool)>,
+    hot_stretches: RefCell<HotStretches>,
 }
 
 impl ExtentReader {
     pub fn new(ownership: Rc<Ownership>, extents: Rc<Extents>) -> Self {
-        Self { ownership, extents, decoding: SingleFlight::default(), hot_blocks: OnceCell::new() }
+        Self { ownership, extents, decoding: SingleFlight::default(), hot_stretches: RefCell::default() }
     }
 
     fn host(&self) -> &Host {
@@ -246,7 +245,6 @@ impl ExtentReader {
                 promotion,
             },
             lane: if options.class == Class::Client { self.ownership.lane_for(count) } else { Lane::Bulk },
-            block: options.block,
             only_tags: options.only_tags,
         })
     }

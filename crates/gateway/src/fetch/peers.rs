@@ -1,49 +1,43 @@
 //! Asking the other pieces of an extent until enough of them have answered: one copy, or k pieces of a stripe.
 //!
-//! There are two ways, for two situations. An ordinary degraded read must succeed if it can, and add little load, so
-//! `run_until_enough` asks another peer only in place of one that fails. A reconstruction cache is filled while a dead
-//! node's readers crowd the spindles, so `decode_spans` also asks around a peer that is merely slow, and at any
-//! failure leaves the read to the first way.
-
-use std::ops::Range;
-use std::time::Duration;
+//! A degraded read must succeed if it can, and add little load, so another peer is asked only in place of one that fails.
 
 use bytes::Bytes;
 use futures::future::LocalBoxFuture;
 use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt, TryStreamExt};
-use weir_core::slot::are_intact;
+use futures::{FutureExt, StreamExt};
+use smallvec::SmallVec;
 use weir_core::{Layout, Scheme, Stripe};
-use weir_wire::node::{Gather, Read};
+use weir_wire::node::Read;
 
+use super::rewarming::STRETCH_SLOTS;
 use super::{ExtentReader, Failure, PieceRead};
 
-/// A lost piece's hot slots are spread over its peers in stretches of this many.
-pub const STRETCH_SLOTS: u32 = 256;
-/// A decode that has waited this long asks the peers that it could do without, too.
-const HEDGE_AFTER: Duration = Duration::from_millis(80);
-
 impl ExtentReader {
+    /// Returns the places of the other pieces, in the order in which to ask them for slot `at` of the one at `place`.
+    /// The stretches of a stripe's piece take turns among its peers, which spreads both the seeks and the flash.
+    pub(super) fn peer_places(&self, layout: &Layout, place: usize, at: u32) -> SmallVec<[usize; 8]> {
+        let pieces = layout.pieces();
+        let mut places: SmallVec<[usize; 8]> = (0..pieces.len()).filter(|&other| other != place).collect();
+        let node_at = |place: usize| self.nodes().get(pieces[place].node);
+        if let Scheme::Stripe(_) = layout.scheme() {
+            let rotation = (pieces[place].id.0 + u64::from(at / STRETCH_SLOTS)) % places.len() as u64;
+            places.rotate_left(rotation as usize);
+            places.sort_by_key(|&place| node_at(place).is_ejected());
+        } else {
+            places.sort_by_key(|&place| node_at(place).rank());
+        }
+        places
+    }
+
     /// Returns the same read for each of the other pieces, in the order in which to try them.
     pub(super) fn peers_of(&self, layout: &Layout, piece_read: &PieceRead) -> Vec<PieceRead> {
-        let mut peers: Vec<PieceRead> = (layout.pieces().iter().enumerate())
-            .filter(|(index, _)| *index != piece_read.index)
-            .map(|(index, piece)| PieceRead {
-                index,
-                node: self.nodes().get(piece.node),
-                read: Read { piece: piece.id, ..piece_read.read },
-                ..*piece_read
-            })
-            .collect();
-        if let Scheme::Stripe(_) = layout.scheme() {
-            let rotation = (piece_read.read.piece.0 + u64::from(piece_read.read.at / STRETCH_SLOTS))
-                % peers.len() as u64;
-            peers.rotate_left(rotation as usize);
-            peers.sort_by_key(|peer| peer.node.is_ejected());
-        } else {
-            peers.sort_by_key(|copy| copy.node.rank());
-        }
-        peers
+        let peer_at = |index: usize| {
+            let piece = layout.pieces()[index];
+            let read = Read { piece: piece.id, ..piece_read.read };
+            PieceRead { index, node: self.nodes().get(piece.node), read, ..*piece_read }
+        };
+        self.peer_places(layout, piece_read.index, piece_read.read.at).into_iter().map(peer_at).collect()
     }
 
     pub(super) async fn decode(
@@ -53,47 +47,8 @@ impl ExtentReader {
         mut peers: Vec<PieceRead>,
     ) -> Result<Bytes, Failure> {
         peers.iter_mut().for_each(|peer| peer.read.promotion = None);
-        self.decode_from(stripe, &self.run_until_enough(peers, stripe.data()).await?, lost)
-    }
-
-    /// Makes one call to each peer, and gives up at any trouble.
-    pub(super) async fn decode_spans(
-        &self,
-        stripe: Stripe,
-        lost: usize,
-        peers: &[PieceRead],
-        spans: &[Range<u32>],
-    ) -> Option<Bytes> {
-        let slots = spans.iter().map(|span| span.len() as u32).sum();
-        let gather = async |PieceRead { index, node, read, .. }: &PieceRead| {
-            let read_of = |span: &Range<u32>| Read {
-                at: span.start,
-                count: span.len() as u32,
-                promotion: None,
-                ..*read
-            };
-            let call = Gather { reads: spans.iter().map(read_of).collect() };
-            match node.while_responsive(node.call(&call, Bytes::new())).await {
-                Some(Ok((Ok(_), all))) if are_intact(&all, slots) => Ok((*index, all)),
-                _ => Err(()),
-            }
-        };
-        // Where so many decodes are asked for at once, some spindle's queue grows far longer than the others'.
-        let after_a_while = async |(nth, peer): (usize, &PieceRead)| {
-            if nth >= stripe.data() {
-                self.host().sleep(HEDGE_AFTER).await;
-            }
-            gather(peer).await
-        };
-        let asked =
-            peers.iter().enumerate().filter(|(nth, peer)| *nth < stripe.data() || !peer.node.is_ejected());
-        let answers: FuturesUnordered<_> = asked.map(after_a_while).collect();
-        let have: Vec<_> = answers.take(stripe.data()).try_collect().await.ok()?;
-        self.decode_from(stripe, &have, lost).ok()
-    }
-
-    fn decode_from(&self, stripe: Stripe, have: &[(usize, Bytes)], lost: usize) -> Result<Bytes, Failure> {
-        let decoded = weir_erasure::rebuild(stripe, have, lost).map_err(|_| Failure::Damaged)?;
+        let have = self.run_until_enough(peers, stripe.data()).await?;
+        let decoded = weir_erasure::rebuild(stripe, &have, lost).map_err(|_| Failure::Damaged)?;
         self.ownership.cell.counters.borrow_mut().decoded_reads += 1;
         Ok(decoded)
     }
@@ -130,7 +85,7 @@ impl ExtentReader {
             if unanswered.is_empty() {
                 return Err(worst);
             }
-            match events.next().await.expect("an piece_read is unanswered") {
+            match events.next().await.expect("a read is unanswered") {
                 Event::Stalled(index) => to_start = unanswered.contains(&index).into(),
                 Event::Answered(index, answer) => {
                     unanswered.retain(|&other| other != index);

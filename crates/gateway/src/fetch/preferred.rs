@@ -3,11 +3,10 @@
 use std::ops::Range;
 use std::rc::Rc;
 
-use weir_core::{Geometry, NodeId, PieceId, Scheme};
+use weir_core::{Geometry, PieceId, Scheme};
 
-use super::ExtentReader;
 use crate::cell::{Node, Nodes};
-use crate::extents::{ExtentLayout, Location};
+use crate::extents::ExtentLayout;
 
 /// The piece that this gateway reads a slot from, where the slot is in it, and the slots of the extent that
 /// lie in order around it there.
@@ -25,12 +24,27 @@ pub(super) fn preferred_piece(
     rotation: u32,
     nodes: &Nodes,
 ) -> Option<PreferredPiece> {
+    piece_by_rank(extent, slot, rotation, nodes, Node::rank)
+}
+
+/// Returns the piece that a slot is read from when all is well.
+pub(super) fn usual_piece(extent: &ExtentLayout, slot: u32, nodes: &Nodes) -> Option<PreferredPiece> {
+    piece_by_rank(extent, slot, 0, nodes, Node::distance)
+}
+
+fn piece_by_rank<R: Ord>(
+    extent: &ExtentLayout,
+    slot: u32,
+    rotation: u32,
+    nodes: &Nodes,
+    rank: impl Fn(&Node) -> R,
+) -> Option<PreferredPiece> {
     let (layout, scheme) = (&extent.layout, extent.layout.scheme());
     let (index, at, in_order) = match scheme {
         _ if slot >= extent.slots => return None,
         Scheme::Copies(_) => {
             let nearest =
-                (0..scheme.width()).min_by_key(|&index| nodes.get(layout.pieces()[index].node).rank())?;
+                (0..scheme.width()).min_by_key(|&index| rank(&nodes.get(layout.pieces()[index].node)))?;
             ((nearest + rotation as usize) % scheme.width(), slot, 0..extent.slots)
         }
         Scheme::Stripe(stripe) => {
@@ -40,17 +54,4 @@ pub(super) fn preferred_piece(
     };
     let piece = layout.pieces()[index];
     Some(PreferredPiece { index, piece: piece.id, node: nodes.get(piece.node), at, in_order })
-}
-
-impl ExtentReader {
-    /// Returns the node that a slot is read from when all is well.
-    pub fn usual_node(&self, at: Location) -> Option<NodeId> {
-        let extent = self.extents.get(at.extent()).filter(|extent| at.slot() < extent.slots)?;
-        match extent.layout.scheme() {
-            Scheme::Copies(_) => extent.layout.nodes().min_by_key(|&node| self.nodes().get(node).distance()),
-            Scheme::Stripe(stripe) => {
-                extent.layout.nodes().nth(Geometry::new(stripe, extent.slots).run_from(at.slot()).piece)
-            }
-        }
-    }
 }

@@ -1,93 +1,72 @@
-//! Reading a stripe's piece whose node is ejected. One of its peers keeps its hot slots on flash, once they are decoded.
-//!
-//! Just after a node has died its readers ask for more decodes than the spindles can do. So each decode also
-//! takes in the other hot granules of its stretch, for no more seeks.
+//! Reading a stripe's piece that is out of reach. One of its peers, the **keeper**, decodes the piece's hot slots and
+//! keeps them on its flash, so that each is decoded once and not for every read.
 
-use std::ops::Range;
-use std::rc::Weak;
+use std::pin::pin;
+use std::time::Duration;
 
 use bytes::Bytes;
-use weir_core::slot::{self, SLOT_BYTES};
-use weir_core::{Heat, NodeId, Promotion, Stripe};
-use weir_wire::node::{Class, Read, Warm};
+use futures::FutureExt;
+use futures::future::{Either, select, select_all};
+use weir_core::Stripe;
+use weir_wire::node::Class;
 
-use super::peers::STRETCH_SLOTS;
-use super::{ExtentReader, Failure, PieceRead, ReadOptions};
-use crate::extents::Location;
+use super::rewarming::Stretch;
+use super::{ExtentReader, Failure, PieceRead};
+use crate::extents::ExtentLayout;
 
-/// A granule that was read once or twice is not worth a read on speculation.
-pub const WORTH_A_READ: Heat = Heat::of_reads(3);
-const MAX_NEIGHBOURS: usize = 15;
-
-/// Slots of the piece that is being decoded.
-type Span = (Range<u32>, Heat);
-
-/// Whoever knows which blocks are being read, and where they are.
-pub trait HotBlocks {
-    /// Returns how to read each hot granule near `block` that is usually read from `node`.
-    fn near(&self, block: u64, node: NodeId) -> Vec<(Location, ReadOptions)>;
-}
+/// If the keeper has not answered by then, the gateway decodes too, so long as its budget for hedges lasts.
+const HEDGE_AFTER: Duration = Duration::from_millis(80);
 
 impl ExtentReader {
-    pub fn take_hints_from(&self, hot_blocks: Weak<dyn HotBlocks>) {
-        self.hot_blocks.get_or_init(|| hot_blocks);
-    }
-
-    /// The first of the `peers` keeps the cache.
+    /// The first of the `peers` is the keeper.
     pub(super) async fn read_from_reconstruction_cache(
         &self,
-        stripe: Stripe,
+        (extent, stripe): (&ExtentLayout, Stripe),
         piece_read: &PieceRead,
         peers: Vec<PieceRead>,
     ) -> Result<Bytes, Failure> {
-        let Read { piece, at, count, class, .. } = piece_read.read;
-        let ask = PieceRead { node: peers[0].node.clone(), ..piece_read.clone() };
-        let from_flash = async || ask.node.while_responsive(ask.run()).await?.ok();
+        let (keeper, read) = (peers[0].node.clone(), piece_read.read);
+        let ask = PieceRead { node: keeper.clone(), ..piece_read.clone() };
+        let from_flash = async || keeper.while_responsive(ask.run()).await?.ok();
         if let Some(slots) = from_flash().await {
             return Ok(slots);
         }
         // The readers of a hot stretch would otherwise all queue at the same few spindles. A client does not wait
         // for a decode in the background, which is itself waiting for clients.
-        let leader = self.decoding.begin_or_await((piece, at / STRETCH_SLOTS, class == Class::Client)).await;
+        let stretch = Stretch::around(read.piece, read.at);
+        let leader = self.decoding.begin_or_await((stretch, read.class == Class::Client)).await;
         if leader.is_none()
             && let Some(slots) = from_flash().await
         {
             return Ok(slots);
         }
-        let mut spans = vec![span_of(piece_read)];
-        spans.extend(leader.iter().flat_map(|_| self.hot_neighbours(piece_read)));
-        let ranges: Vec<_> = spans.iter().map(|(span, _)| span.clone()).collect();
-        let Some(mut decoded) = self.decode_spans(stripe, piece_read.index, &peers, &ranges).await else {
-            return self.decode(stripe, piece_read.index, peers).await;
+        // The other hot slots of the stretch cost no more seeks.
+        let hot = self.take_hot_runs(stretch);
+        let source = self.source_of(extent, |place| place != piece_read.index);
+        let decoded = pin!(self.call_keeper(&keeper, read, hot, Some(source)));
+        let instead = self.decode(stripe, piece_read.index, peers.clone());
+        let decoded = match select(decoded, pin!(self.until_keeper_is_late(stripe, &peers))).await {
+            Either::Left((Some(slots), _)) => return Ok(slots),
+            Either::Left((None, _)) => return instead.await,
+            Either::Right(((), decoded)) => decoded,
         };
-        let wanted = slot::slice(&decoded, at - spans[0].0.start, count);
-        for (span, heat) in spans {
-            let slots = decoded.split_to(span.len() * SLOT_BYTES);
-            drop(ask.node.call(&Warm { piece, at: span.start, heat }, slots));
+        match select(decoded, pin!(instead)).await {
+            Either::Left((Some(slots), _)) => Ok(slots),
+            Either::Left((None, instead)) => instead.await,
+            Either::Right((outcome, _)) => outcome,
         }
-        Ok(wanted)
     }
 
-    /// Returns nothing for a granule that is not hot itself: the others may well have been decoded already.
-    fn hot_neighbours(&self, piece_read: &PieceRead) -> Vec<Span> {
-        let (own, heat) = span_of(piece_read);
-        if heat < WORTH_A_READ {
-            return Vec::new();
-        }
-        let stretch_of = |piece_read: &PieceRead| (piece_read.read.piece, piece_read.read.at / STRETCH_SLOTS);
-        let hot_blocks = self.hot_blocks.get().and_then(Weak::upgrade);
-        let near = hot_blocks.iter().flat_map(|hot| hot.near(piece_read.block, piece_read.node.id));
-        let near = near.filter_map(|(at, options)| self.piece_read(at, 1, options).ok());
-        near.filter(|other| stretch_of(other) == stretch_of(piece_read) && !own.contains(&other.read.at))
-            .map(|other| span_of(&other))
-            .take(MAX_NEIGHBOURS)
-            .collect()
+    /// The keeper would wait for seconds for a peer that has stopped answering.
+    async fn until_keeper_is_late(&self, stripe: Stripe, peers: &[PieceRead]) {
+        let time_is_up = async {
+            self.host().sleep(HEDGE_AFTER).await;
+            if !self.nodes().hedges.spend(stripe.data()) {
+                self.until_stuck().await;
+            }
+        };
+        let asked = peers.iter().filter(|peer| !peer.node.is_ejected());
+        let failures = asked.map(|peer| peer.node.while_responsive(std::future::pending::<()>()).map(drop));
+        select_all(failures.map(FutureExt::boxed_local).chain([time_is_up.boxed_local()])).await;
     }
-}
-
-/// Returns the span from the first to the last slot that it reads, or of the rest of their granules.
-fn span_of(piece_read: &PieceRead) -> Span {
-    let Read { at, count, promotion, .. } = piece_read.read;
-    let Promotion { heat, granule_reach: (before, after), .. } = promotion.unwrap_or_default();
-    (at - u32::from(before)..at + count + u32::from(after), heat)
 }

@@ -78,7 +78,7 @@ impl Reader {
         let alone = Promotion { is_repeat: caching == Caching::Repeat, ..Promotion::alone(heat) };
         let promotion =
             promotion_for(alone, run.blocks(), at.slot(), self.locality.borrow().prefetch(), slot_of);
-        ReadOptions::promoting(promotion, run.block)
+        ReadOptions::promoting(promotion)
     }
 
     /// Frees the flash that a block's old version may have. If it is `rewritten`, the new version takes its place.
@@ -90,7 +90,7 @@ impl Reader {
     }
 
     /// Has the node that serves these blocks keep them on flash. It waits behind all other work.
-    pub(super) async fn warm(&self, blocks: Range<u64>) {
+    async fn warm(&self, blocks: Range<u64>) {
         let found = self.map.borrow().locate(blocks.start);
         if let (Ok(Some(at)), false) = (found, self.ownership.is_closed()) {
             let follows =

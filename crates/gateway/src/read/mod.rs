@@ -10,14 +10,14 @@ mod rewarm;
 
 use std::cell::{Cell, RefCell};
 use std::ops::Range;
-use std::rc::{Rc, Weak};
+use std::rc::Rc;
 use std::sync::Arc;
 
 pub use ahead::MAX_BLOCKS_AHEAD;
 use ahead::ReadAhead;
 use bytes::Bytes;
 pub use hints::Caching;
-pub use rewarm::rewarm;
+pub use rewarm::{rewarm, undo_rewarming};
 use smallvec::SmallVec;
 use tokio::sync::Semaphore;
 use weir_cache::volume::{Locality, ReadCounts, is_bulk};
@@ -91,18 +91,15 @@ impl Reader {
         read_counts: Rc<RefCell<ReadCounts>>,
         blocks_ahead: Arc<Semaphore>,
     ) -> Rc<Self> {
-        Rc::new_cyclic(|reader: &Weak<Self>| {
-            extent_reader.take_hints_from(reader.clone());
-            Self {
-                ownership,
-                map,
-                extent_reader,
-                read_ahead: ReadAhead::default(),
-                locality: RefCell::default(),
-                read_counts,
-                carrying_reads: Cell::new(0),
-                blocks_ahead,
-            }
+        Rc::new(Self {
+            ownership,
+            map,
+            extent_reader,
+            read_ahead: ReadAhead::default(),
+            locality: RefCell::default(),
+            read_counts,
+            carrying_reads: Cell::new(0),
+            blocks_ahead,
         })
     }
 

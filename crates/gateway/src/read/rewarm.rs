@@ -1,84 +1,121 @@
-//! Bringing a fallen node's hot blocks back to flash before their readers miss them.
+//! Bringing the hot blocks of a node that is away to other nodes' flash, before their readers miss them.
+//!
+//! A dead node cannot say what it had, so the gateway goes by its own read counts and the part of its maps that is in
+//! memory. It does not wait for the node to be declared lost.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::{StreamExt, stream};
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use weir_cache::volume::GRANULE_BLOCKS;
 use weir_core::{Heat, NodeId};
+use weir_host::Host;
+use weir_wire::node::{Class, Demote};
 
-use super::{Caching, Reader, Run};
-use crate::extents::Location;
-use crate::fetch::{HotBlocks, ReadOptions, WORTH_A_READ};
+use super::Reader;
+use crate::fetch::Stretch;
 use crate::map::{PageKey, page};
 
-/// For this long the readers of the hottest blocks keep the spindles busy by themselves.
-const READERS_FIRST: Duration = Duration::from_millis(100);
-const MAX_READS: usize = 1 << 20;
-const READS_AT_ONCE: usize = 24;
-const LEAVES_BETWEEN_PAUSES: usize = 64;
-const PAUSE: Duration = Duration::from_micros(200);
+/// A granule that was read once or twice is not worth a read on speculation.
+const WORTH_A_READ: Heat = Heat::of_reads(3);
+/// This bounds the memory of the plan, to about 50 MiB if no two slots are neighbours.
+const MAX_SLOTS: usize = 1 << 22;
+/// The thread goes through this many leaves of the map, and then serves clients for a moment.
+const LEAVES_BETWEEN_PAUSES: usize = 32;
+const PAUSE: Duration = Duration::from_micros(100);
+/// For this long, stretches are rewarmed in the clients' own class. Those are the hottest, for which clients would
+/// ask in a moment anyway. The rest wait behind all other work.
+const URGENT_FOR: Duration = Duration::from_millis(300);
+/// One more stretch is rewarmed at once for each that was quicker than this, and one fewer for each that was not. That
+/// keeps the spindles busy however many gateways share them, and their queues so short that the hottest do go first.
+const PROMPT: Duration = Duration::from_millis(60);
+const FIRST_WINDOW: usize = 16;
+const WINDOWS: (usize, usize) = (2, 128);
+const DEMOTED_PER_CALL: usize = 256;
 
-/// Reads the hottest first, behind all other work. The read itself promotes, on whichever node now serves the block.
-pub async fn rewarm(readers: Vec<Rc<Reader>>, fallen: Vec<NodeId>) {
-    let Some(any) = readers.first() else { return };
-    any.ownership.host.sleep(READERS_FIRST).await;
-    let mut hot = Vec::new();
+/// Rewarms what the `readers`' volumes were reading from the nodes that are `away`.
+pub async fn rewarm(host: Host, readers: Vec<Rc<Reader>>, away: Vec<NodeId>) {
+    let began = host.now();
+    let stretches = plan(&host, &readers, &away).await;
+    let rewarm_one = async |(reader, stretch): (&Reader, Stretch)| {
+        let started = host.now();
+        let class = if started - began < URGENT_FOR { Class::Client } else { Class::Warming };
+        reader.extent_reader.rewarm(stretch, class).await;
+        host.now() - started
+    };
+    let (mut running, mut window) = (FuturesUnordered::new(), FIRST_WINDOW);
+    for next in stretches {
+        while running.len() >= window {
+            let took: Duration = running.next().await.expect("the window is not empty");
+            // One that needed no seek says nothing about the spindles.
+            if took > PROMPT {
+                window = WINDOWS.0.max(window - 1);
+            } else if took > PROMPT / 10 {
+                window = WINDOWS.1.min(window + 1);
+            }
+        }
+        running.push(rewarm_one(next));
+    }
+    running.count().await;
+}
+
+/// Returns the stretches with the most reads for a seek first.
+async fn plan<'a>(host: &Host, readers: &'a [Rc<Reader>], away: &[NodeId]) -> Vec<(&'a Reader, Stretch)> {
     let leaves = readers.iter().flat_map(|reader| {
         reader.map.borrow().leaves_in_memory().into_iter().map(move |leaf| (reader, leaf))
     });
-    for (seen, (reader, leaf)) in leaves.enumerate() {
-        if hot.len() < MAX_READS {
-            hot.extend(
-                reader.hot_blocks_on(&fallen, leaf).into_iter().map(|(heat, block, _)| (heat, reader, block)),
-            );
-        }
-        if seen.is_multiple_of(LEAVES_BETWEEN_PAUSES) {
-            reader.ownership.host.sleep(PAUSE).await;
+    let mut slots = 0;
+    for (seen, (reader, leaf)) in (1usize..).zip(leaves) {
+        slots += reader.note_hot_slots(leaf, away);
+        if slots >= MAX_SLOTS {
+            break;
+        } else if seen.is_multiple_of(LEAVES_BETWEEN_PAUSES) {
+            host.sleep(PAUSE).await;
         }
     }
-    hot.sort_by_key(|&(heat, ..)| Reverse(heat));
-    let read = async |(_, reader, block): (Heat, &Rc<Reader>, u64)| {
-        if !reader.ownership.cell.nodes.are_overloaded() {
-            reader.warm(block..block + 1).await;
-        }
+    let of_reader = |reader: &'a Rc<Reader>| {
+        let stretches = reader.extent_reader.hot_stretches().into_iter();
+        stretches.map(move |(stretch, worth)| (worth, &**reader, stretch))
     };
-    stream::iter(hot).for_each_concurrent(READS_AT_ONCE, read).await;
+    let mut stretches: Vec<_> = readers.iter().flat_map(of_reader).collect();
+    stretches.sort_by_key(|&(worth, ..)| Reverse(worth));
+    stretches.into_iter().map(|(_, reader, stretch)| (reader, stretch)).collect()
 }
 
-impl HotBlocks for Reader {
-    fn near(&self, block: u64, node: NodeId) -> Vec<(Location, ReadOptions)> {
-        let hot = self.hot_blocks_on(&[node], block / page::FANOUT).into_iter();
-        let options =
-            |block, at| self.options_for(&Run { block, count: 1, location: Some(at) }, at, Caching::Repeat);
-        hot.map(|(_, block, at)| (at, options(block, at))).collect()
+/// Has other nodes give up what they kept for the nodes that are `back`, so that each block is on flash only once.
+pub async fn undo_rewarming(host: Host, readers: Vec<Rc<Reader>>, back: Vec<NodeId>) {
+    let mut by_keeper = BTreeMap::new();
+    for reader in readers {
+        for (keeper, piece) in reader.extent_reader.pieces_kept_for(&back) {
+            by_keeper.entry(keeper.id).or_insert_with(|| (keeper, Vec::new())).1.push(piece);
+        }
+        host.sleep(PAUSE).await;
+    }
+    for (keeper, pieces) in by_keeper.into_values().filter(|(keeper, _)| !keeper.is_ejected()) {
+        for pieces in pieces.chunks(DEMOTED_PER_CALL) {
+            keeper.while_responsive(keeper.call(&Demote { pieces: pieces.to_vec() }, Bytes::new())).await;
+        }
     }
 }
 
 impl Reader {
-    /// One block for each stretch of a hot granule that was being read from one of `nodes`.
-    pub(super) fn hot_blocks_on(&self, nodes: &[NodeId], leaf: u64) -> Vec<(Heat, u64, Location)> {
-        let (map, mut hot) = (self.map.borrow(), Vec::new());
-        let Ok(Some(entries)) = map.page(PageKey::Leaf(leaf)) else { return hot };
-        for (first, granule) in (leaf * page::FANOUT..)
-            .step_by(GRANULE_BLOCKS as usize)
-            .zip(entries.chunks(GRANULE_BLOCKS as usize))
-        {
-            let heat = self.heat_of(first);
-            let mut last_extent = None;
-            for (block, at) in (first..)
-                .zip(granule)
-                .filter(|_| heat >= WORTH_A_READ)
-                .filter_map(|(block, at)| Some((block, (*at)?)))
-            {
-                if self.extent_reader.usual_node(at).is_some_and(|node| nodes.contains(&node))
-                    && last_extent.replace(at.extent()) != Some(at.extent())
-                {
-                    hot.push((heat, block, at));
-                }
-            }
-        }
-        hot
+    /// Notes the hot blocks of a leaf that are usually read from `nodes`, and returns how many there are.
+    fn note_hot_slots(&self, leaf: u64, nodes: &[NodeId]) -> usize {
+        let map = self.map.borrow();
+        let Ok(Some(entries)) = map.page(PageKey::Leaf(leaf)) else { return 0 };
+        let firsts = (leaf * page::FANOUT..).step_by(GRANULE_BLOCKS as usize);
+        let note = |(first, granule): (u64, &[Option<_>])| match self.heat_of(first) {
+            heat if heat < WORTH_A_READ => 0,
+            heat => granule
+                .iter()
+                .flatten()
+                .filter(|&&at| self.extent_reader.note_hot_slot(at, heat, nodes))
+                .count(),
+        };
+        firsts.zip(entries.chunks(GRANULE_BLOCKS as usize)).map(note).sum()
     }
 }

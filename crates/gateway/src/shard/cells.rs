@@ -11,7 +11,7 @@ use weir_wire::control::{NodeView, Renew, Settings, Space};
 
 use super::Shard;
 use crate::cell::{CellClient, Lease, SharedCell};
-use crate::read::rewarm;
+use crate::read::{Reader, rewarm, undo_rewarming};
 use crate::route::Routes;
 
 /// The gateway's standing in a cell. Every shard is sent each new one, in order.
@@ -98,13 +98,24 @@ impl Shard {
     }
 }
 
-/// Brings the hot blocks of each node that goes down back to flash elsewhere.
+/// Brings the hot blocks of each node that goes away to flash elsewhere.
 async fn keep_warm(routes: Rc<Routes>, cell: Rc<CellClient>) {
     loop {
-        let down = cell.nodes.next_newly_down().await;
-        if !down.is_empty() {
-            let readers = routes.owned_within(&cell).into_iter().map(|volume| volume.reader.clone());
-            routes.host.spawn(rewarm(readers.collect(), down));
+        let away = cell.nodes.next_newly_away().await;
+        if !away.is_empty() {
+            routes.host.spawn(rewarm(routes.host.clone(), readers_in(&routes, &cell), away));
         }
     }
+}
+
+/// Frees the flash that other nodes have given to the hot blocks of nodes that are now back.
+pub(super) fn notice_returns(routes: &Routes, cell: &Rc<CellClient>) {
+    let back = cell.nodes.take_returned();
+    if !back.is_empty() {
+        routes.host.spawn(undo_rewarming(routes.host.clone(), readers_in(routes, cell), back));
+    }
+}
+
+fn readers_in(routes: &Routes, cell: &Rc<CellClient>) -> Vec<Rc<Reader>> {
+    routes.owned_within(cell).into_iter().map(|volume| volume.reader.clone()).collect()
 }

@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use super::Shard;
+use super::cells::notice_returns;
 use super::map_cache::Usage;
 use crate::scheduler::Class;
 use crate::volume::Volume;
@@ -31,9 +32,12 @@ pub async fn keep_house(shard: Rc<Shard>) {
             .read_counts
             .borrow_mut()
             .age(TICK.div_duration_f64(half_life.unwrap_or(Duration::MAX)));
-        cells.iter().for_each(|cell| cell.nodes.send_invalidations());
         let volumes = routes.owned();
         volumes.iter().for_each(|volume| volume.tick());
+        for cell in &cells {
+            cell.nodes.send_invalidations();
+            notice_returns(routes, cell);
+        }
         host.note_streams(volumes.iter().filter(|volume| volume.unused_for() < TICK).count());
 
         let resident_bytes = volumes.iter().map(|volume| volume.resident_bytes()).sum();

@@ -14,7 +14,7 @@ use futures::future::join_all;
 use weir_core::slot;
 use weir_core::{Geometry, Scheme};
 use weir_host::Backoff;
-use weir_wire::node::{Class, JobError, MAX_CALL_SLOTS, NodeError, Read, Source};
+use weir_wire::node::{Class, Flow, JobError, MAX_CALL_SLOTS, NodeError, Read, Source};
 
 use self::choice::{Candidate, PieceState, ReadError};
 use crate::Shared;
@@ -32,6 +32,7 @@ pub struct Reader<'a> {
     shared: &'a Shared,
     source: &'a Source,
     class: Class,
+    flow: Flow,
     states: RefCell<Vec<PieceState>>,
     /// Drawn at random, which spreads jobs over the pieces.
     first_turn: usize,
@@ -56,6 +57,11 @@ impl Run {
 impl<'a> Reader<'a> {
     pub fn new(shared: &'a Shared, source: &'a Source, class: Class) -> Self {
         shared.peers.use_relays(&source.relays);
+        Self::for_flow(shared, source, class, Flow::default())
+    }
+
+    /// It keeps the relays that the controller has named.
+    pub fn for_flow(shared: &'a Shared, source: &'a Source, class: Class, flow: Flow) -> Self {
         let state = |(_, address): &(_, Option<String>)| {
             let mut state = PieceState::new(address.is_some());
             state.failures = address.as_ref().is_some_and(|address| shared.peers.is_avoided(address)).into();
@@ -63,7 +69,7 @@ impl<'a> Reader<'a> {
         };
         let states = source.pieces.iter().map(state).collect();
         let first_turn = (shared.host.random() % source.pieces.len() as u64) as usize;
-        Self { shared, source, class, states: RefCell::new(states), first_turn }
+        Self { shared, source, class, flow, states: RefCell::new(states), first_turn }
     }
 
     /// Slots of the extent, whatever its scheme.
@@ -193,14 +199,8 @@ impl<'a> Reader<'a> {
             (LAST_LIMIT, ReadError::Gone)
         };
         let count = range.end - range.start;
-        let read = Read {
-            piece,
-            at: range.start,
-            count,
-            class: self.class,
-            flow: Default::default(),
-            promotion: None,
-        };
+        let read =
+            Read { piece, at: range.start, count, class: self.class, flow: self.flow, promotion: None };
         match peers.call(address, &read, Bytes::new(), limit).await {
             Ok((Ok(_), slots)) if slots.len() as u64 == slot::bytes_of(count) => {
                 match compute.first_damaged(&slots).await {

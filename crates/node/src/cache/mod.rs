@@ -24,10 +24,9 @@ use futures::future::select;
 use journaled::JournaledHeat;
 pub use shard::Shard;
 use weir_cache::Reserved;
-use weir_core::slot::{self, MAX_EXTENT_SLOTS, bytes_of};
+use weir_core::slot::{self, bytes_of};
 use weir_core::{Heat, PieceId};
 use weir_host::{Host, Task};
-use weir_wire::node::{MAX_CALL_SLOTS, Warm};
 
 use crate::format::SaltedSlots;
 use crate::store::{Observer, Store};
@@ -142,14 +141,6 @@ impl FlashCache {
         reserved.iter().for_each(|&run| shard.fill(&[run], run.first, Some(&slots.plain(run.indices()))));
     }
 
-    /// Keeps slots of a piece that is on another node.
-    pub fn warm(&self, Warm { piece, at, heat }: Warm, slots: &Bytes) {
-        let count = slot::count(slots);
-        if at <= MAX_EXTENT_SLOTS && count <= MAX_CALL_SLOTS && slot::are_intact(slots, count) {
-            self.count_promotion(&self.offer(piece, at, slots, &vec![heat; count as usize]));
-        }
-    }
-
     /// Gives up the room of dead slots. Returns the heat of the hottest.
     pub fn invalidate(&self, piece: PieceId, slots: Range<u32>) -> Heat {
         if slots.is_empty() {
@@ -176,8 +167,13 @@ impl FlashCache {
     /// Like [`FlashCache::list_heat`], and makes the slots the first to be evicted.
     pub fn take_heat(&self, piece: PieceId) -> Vec<(u32, Heat)> {
         let listed = self.list_heat(piece);
-        self.shard_for(piece).inspect(|shard| shard.cache.borrow_mut().demote(piece));
+        self.demote(piece);
         listed
+    }
+
+    /// Makes a piece's slots the first to be evicted.
+    pub fn demote(&self, piece: PieceId) {
+        self.shard_for(piece).inspect(|shard| shard.cache.borrow_mut().demote(piece));
     }
 }
 

@@ -30,6 +30,8 @@ use crate::terminal::{Output, Standing, Unit};
 const MAINTENANCE: Duration = Duration::from_secs(300);
 /// A node may falter just after the cluster was seen to be whole, and then no other can be spared until it is back.
 const MAX_REFUSALS: u32 = 10;
+/// When a node goes into maintenance, gateways have its hot blocks copied to other nodes' flash, hottest first.
+const REWARMING: Duration = Duration::from_millis(500);
 const POLL: Duration = Duration::from_millis(50);
 
 #[derive(clap::Args)]
@@ -148,6 +150,7 @@ impl Round<'_> {
             if let Err(refusal) = self.client.cell_of_node(&name).await?.ask(&call).await? {
                 return Ok(Err(refusal));
             }
+            self.client.host().sleep(REWARMING).await;
         }
         Ok(Ok(Turn { member, node, is_excused }))
     }

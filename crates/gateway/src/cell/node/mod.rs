@@ -1,6 +1,7 @@
 //! One node as this gateway sees it: what the controller says of it, the links to it, and whether to read from it
 //! or append to it. The gateway's own judgement is its [`health`].
 
+mod absence;
 pub(super) mod health;
 mod invalidations;
 mod probing;
@@ -10,6 +11,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
+use absence::Absence;
 use bytes::Bytes;
 use health::Health;
 use invalidations::DeadRange;
@@ -61,8 +63,7 @@ pub struct Node {
     health: Cell<Health>,
     /// How many times somebody has found it late.
     times_late: Cell<u64>,
-    /// Whether [`Nodes::next_newly_down`] has named it since it was ejected.
-    is_announced_down: Cell<bool>,
+    absence: Absence,
     is_dismissed: Cell<bool>,
     /// How often it had been heard from when it was found to [seem frozen](Self::seems_frozen).
     frozen_after_hearing: Cell<Option<u64>>,
@@ -117,7 +118,7 @@ impl Node {
             appended_at: Cell::default(),
             above_watermark_until: Cell::default(),
             unanswered_slots: Cell::new(0),
-            is_announced_down: Cell::new(false),
+            absence: Absence::default(),
             is_dismissed: Cell::new(false),
             frozen_after_hearing: Cell::new(None),
             last_up_as: Cell::new(None),
@@ -164,6 +165,10 @@ impl Node {
 
     pub fn name(&self) -> String {
         self.view.borrow().as_ref().map_or_else(|| format!("node {}", self.id), |view| view.name.clone())
+    }
+
+    pub fn address(&self) -> Option<String> {
+        self.view.borrow().as_ref().map(|view| view.address.clone())
     }
 
     pub fn is_up(&self) -> bool {
@@ -261,16 +266,6 @@ impl Node {
     /// The heartbeats of a slow node may well be late too, so in panic mode the controller is not believed about it.
     fn is_spared_by_panic_mode(&self) -> bool {
         self.is_slow() && self.reference.is_panic_mode()
-    }
-
-    pub(super) fn is_newly_down(&self) -> bool {
-        self.is_announced_down.update(|is_announced| is_announced && self.is_ejected());
-        self.is_ejected() && !self.is_announced_down.get()
-    }
-
-    /// Returns whether it is newly down, and has it be so no longer.
-    pub(super) fn announce_down(&self) -> bool {
-        self.is_newly_down() && !self.is_announced_down.replace(true)
     }
 
     pub fn distance(&self) -> Distance {

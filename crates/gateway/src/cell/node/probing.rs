@@ -81,7 +81,7 @@ impl Node {
             tracing::info!(node = self.name(), ?event, "going around a node that does not answer in time");
             self.ejections.raise();
         } else if before.is_unresponsive() && !after.is_unresponsive() {
-            self.is_announced_down.set(false);
+            self.note_responsive_again();
         }
     }
 

@@ -1,0 +1,68 @@
+//! When a node's hot blocks should be brought to other nodes' flash, and when those may give them up again.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use weir_host::Instant;
+
+use super::Node;
+
+/// A node that keeps coming and going is not taken to be back in between.
+const BACK_AFTER: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub struct Absence {
+    /// Whether it has been announced since it was ejected, and since its maintenance began.
+    is_announced_down: Cell<bool>,
+    is_announced_in_maintenance: Cell<bool>,
+    /// When it was last seen to be away, until its return has been announced.
+    seen_away_at: Cell<Option<Instant>>,
+}
+
+impl Node {
+    /// Whether it is ejected, or may be stopped at any moment.
+    pub fn is_away(&self) -> bool {
+        self.is_ejected() || self.is_in_maintenance()
+    }
+
+    pub(in crate::cell) fn is_in_maintenance(&self) -> bool {
+        self.viewed(|view| view.in_maintenance)
+    }
+
+    pub(in crate::cell) fn is_newly_away(&self) -> bool {
+        let Absence { is_announced_down, is_announced_in_maintenance, .. } = &self.absence;
+        let (is_down, is_in_maintenance) = (self.is_ejected(), self.is_in_maintenance());
+        is_announced_down.update(|is_announced| is_announced && is_down);
+        is_announced_in_maintenance.update(|is_announced| is_announced && is_in_maintenance);
+        self.watch_absence();
+        (is_down, is_in_maintenance) != (is_announced_down.get(), is_announced_in_maintenance.get())
+    }
+
+    /// Returns whether it is newly away, and has it be so no longer.
+    pub(in crate::cell) fn announce_away(&self) -> bool {
+        let is_news = self.is_newly_away();
+        self.absence.is_announced_down.set(self.is_ejected());
+        self.absence.is_announced_in_maintenance.set(self.is_in_maintenance());
+        is_news
+    }
+
+    /// Returns true once for each absence that has ended. It must be called a few times a second.
+    pub(in crate::cell) fn announce_return(&self) -> bool {
+        self.watch_absence();
+        let is_back = self.absence.seen_away_at.get().is_some_and(|at| self.host.now() - at >= BACK_AFTER);
+        if is_back {
+            self.absence.seen_away_at.set(None);
+        }
+        is_back
+    }
+
+    pub(super) fn note_responsive_again(&self) {
+        self.absence.is_announced_down.set(false);
+    }
+
+    fn watch_absence(&self) {
+        if self.is_away() {
+            self.absence.seen_away_at.set(Some(self.host.now()));
+        }
+    }
+}

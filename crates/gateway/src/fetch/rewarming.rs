@@ -1,0 +1,158 @@
+//! Having other nodes take over the hot slots of a node that is away, and give them up when it is back.
+//!
+//! The unit is a [`Stretch`] of a piece, because all of its hot slots can be had for one seek on each spindle that is
+//! read. Its **keeper** is the node that will be asked for them: the next copy, or one of a stripe's other pieces.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use bytes::Bytes;
+use weir_core::slot::are_intact;
+use weir_core::{ExtentNumber, Heat, NodeId, PieceId, Scheme};
+use weir_wire::node::{Class, HotRun, Read, Rewarm, Source};
+
+use super::ExtentReader;
+use super::preferred::usual_piece;
+use crate::cell::Node;
+use crate::extents::{ExtentLayout, Location};
+
+pub(super) const STRETCH_SLOTS: u32 = 256;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Stretch {
+    piece: PieceId,
+    number: u32,
+}
+
+impl Stretch {
+    pub(super) fn around(piece: PieceId, at: u32) -> Self {
+        Self { piece, number: at / STRETCH_SLOTS }
+    }
+}
+
+/// The hot slots of a stretch.
+struct HotStretch {
+    extent: ExtentNumber,
+    runs: Vec<HotRun>,
+    /// How many spindles must be read for it.
+    seeks: u32,
+}
+
+/// The stretches of one volume that nobody has begun to rewarm.
+#[derive(Default)]
+pub struct HotStretches(BTreeMap<Stretch, HotStretch>);
+
+impl ExtentReader {
+    /// Notes a hot slot for rewarming, if it is usually read from one of `nodes`. Returns whether it is.
+    pub fn note_hot_slot(&self, at: Location, heat: Heat, nodes: &[NodeId]) -> bool {
+        let extent = self.extents.get(at.extent());
+        let Some(extent) = extent.filter(|extent| extent.layout.nodes().any(|node| nodes.contains(&node)))
+        else {
+            return false;
+        };
+        let usual = usual_piece(&extent, at.slot(), self.nodes());
+        let Some(usual) = usual.filter(|usual| nodes.contains(&usual.node.id)) else { return false };
+        let seeks = extent.layout.scheme().data_pieces() as u32;
+        let mut stretches = self.hot_stretches.borrow_mut();
+        let stretch = stretches.0.entry(Stretch::around(usual.piece, usual.at));
+        let runs =
+            &mut stretch.or_insert_with(|| HotStretch { extent: at.extent(), runs: Vec::new(), seeks }).runs;
+        let has_room = runs.len() < STRETCH_SLOTS as usize;
+        match runs.last_mut() {
+            Some(last) if (last.slots.end, last.heat) == (usual.at, heat) => last.slots.end += 1,
+            _ if has_room => runs.push(HotRun { slots: usual.at..usual.at + 1, heat }),
+            _ => {}
+        }
+        true
+    }
+
+    /// Lists the stretches that have been noted, each with the reads that a seek for it would save.
+    pub fn hot_stretches(&self) -> Vec<(Stretch, u32)> {
+        let reads_of = |run: &HotRun| u32::from(run.heat.reads()) * (run.slots.end - run.slots.start);
+        let worth = |hot: &HotStretch| hot.runs.iter().map(reads_of).sum::<u32>() / hot.seeks;
+        self.hot_stretches.borrow().0.iter().map(|(&stretch, hot)| (stretch, worth(hot))).collect()
+    }
+
+    pub(super) fn take_hot_runs(&self, stretch: Stretch) -> Vec<HotRun> {
+        self.hot_stretches.borrow_mut().0.remove(&stretch).map_or(Vec::new(), |hot| hot.runs)
+    }
+
+    /// Does nothing if a reader has seen to the stretch, if its piece has been replaced, or if its node is back.
+    pub async fn rewarm(&self, stretch: Stretch, class: Class) -> Option<()> {
+        let HotStretch { extent, runs, .. } = self.hot_stretches.borrow_mut().0.remove(&stretch)?;
+        let extent = self.extents.get(extent).filter(|_| !self.ownership.is_closed())?;
+        let (pieces, scheme) = (extent.layout.pieces(), extent.layout.scheme());
+        let place = pieces.iter().position(|piece| piece.id == stretch.piece)?;
+        let (usual, at) = (self.nodes().get(pieces[place].node), stretch.number * STRETCH_SLOTS);
+        let kept = pieces[*self.peer_places(&extent.layout, place, at).first()?];
+        let keeper = self.nodes().get(kept.node);
+        if !usual.is_away() || keeper.is_ejected() || self.nodes().are_overloaded() {
+            return None;
+        }
+        // A node that is still there has the slots on its flash, so no spindle is needed.
+        let is_there = !usual.is_ejected();
+        let (piece, source) = match scheme {
+            Scheme::Copies(_) => (kept.id, is_there.then(|| self.source_of(&extent, |other| other == place))),
+            Scheme::Stripe(_) => {
+                (stretch.piece, Some(self.source_of(&extent, |other| (other == place) == is_there)))
+            }
+        };
+        let class = if is_there { Class::Warming } else { class };
+        let flow = self.ownership.info.id.into();
+        let read = Read { piece, at, count: 0, class, flow, promotion: None };
+        let _leader = self.decoding.try_begin((stretch, class == Class::Client));
+        let done = keeper.while_responsive(self.call_keeper(&keeper, read, runs, source));
+        // Readers may be waiting for the stretch, and have better ways round a disk that hangs.
+        self.host().timeout(super::degraded::STUCK_AFTER, done).await.ok()??.map(drop)
+    }
+
+    /// Returns the slots of `read`.
+    pub(super) async fn call_keeper(
+        &self,
+        keeper: &Node,
+        read: Read,
+        hot: Vec<HotRun>,
+        source: Option<Source>,
+    ) -> Option<Bytes> {
+        let (Ok(()), slots) = keeper.call(&Rewarm { read, hot, source }, Bytes::new()).await.ok()? else {
+            return None;
+        };
+        self.ownership.cell.counters.borrow_mut().decoded_reads += u64::from(read.count > 0);
+        are_intact(&slots, read.count).then_some(slots)
+    }
+
+    /// Describes an extent to a keeper, which may read the pieces whose place `is_offered` if their nodes answer.
+    pub(super) fn source_of(&self, extent: &ExtentLayout, is_offered: impl Fn(usize) -> bool) -> Source {
+        let pieces = extent.layout.pieces().iter().enumerate().map(|(place, piece)| {
+            let node = self.nodes().get(piece.node);
+            (piece.id, node.address().filter(|_| is_offered(place) && !node.is_ejected()))
+        });
+        Source {
+            scheme: extent.layout.scheme(),
+            slots: extent.slots,
+            pieces: pieces.collect(),
+            relays: Vec::new(),
+        }
+    }
+
+    /// Lists each piece whose slots a keeper may have on flash for one of the nodes that are `back`, with that keeper.
+    pub fn pieces_kept_for(&self, back: &[NodeId]) -> Vec<(Rc<Node>, PieceId)> {
+        let (extents, mut kept) = (self.extents.all(), Vec::new());
+        for extent in extents.entries().filter_map(|entry| extents.get(entry.number)) {
+            let (pieces, scheme) = (extent.layout.pieces(), extent.layout.scheme());
+            let read_from = match scheme {
+                Scheme::Copies(_) => {
+                    usual_piece(&extent, 0, self.nodes()).map_or(0..0, |copy| copy.index..copy.index + 1)
+                }
+                Scheme::Stripe(stripe) => 0..stripe.data(),
+            };
+            for usual in pieces[read_from].iter().filter(|piece| back.contains(&piece.node)) {
+                for other in pieces.iter().filter(|other| other.id != usual.id) {
+                    let piece = if let Scheme::Copies(_) = scheme { other.id } else { usual.id };
+                    kept.push((self.nodes().get(other.node), piece));
+                }
+            }
+        }
+        kept
+    }
+}
