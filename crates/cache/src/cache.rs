@@ -80,17 +80,21 @@ impl Cache {
         self.index.overlapping(piece, slots)
     }
 
-    /// Like [`Cache::find`], and counts a read of the slots.
+    /// Like [`Cache::find`], and counts a read of the slots' whole granules. Rewrites and scattered free room cut a
+    /// granule into several runs, and each would otherwise see only its own share of the reads and be evicted early.
     pub fn read(&mut self, piece: PieceId, slots: Range<u32>, promotion: &Promotion) -> Runs {
         self.probes.note_read(piece, slots.clone());
-        let now = self.clock.now;
-        self.index.update(piece, slots, |run| {
-            let earlier =
-                if run.origin == Origin::Read { priority::reads_at(run.priority.level(now)) } else { 0.0 };
-            let reads = earlier + f32::from(!promotion.is_repeat);
-            let level = priority::level_of(reads.max(f32::from(promotion.heat.reads())));
-            (run.origin, run.priority) = (Origin::Read, Priority::new(level, now));
-        })
+        let (now, mut found) = (self.clock.now, Runs::new());
+        self.index.update(piece, promotion.granules_of(&slots), |run| {
+            let is_read = run.first < slots.end && slots.start < run.end();
+            if is_read || run.indices().any(|index| promotion.is_neighbour(&slots, index)) {
+                let earlier = (run.origin == Origin::Read).then(|| run.priority.level(now));
+                (run.origin, run.priority) =
+                    (Origin::Read, Priority::new(priority::level_after_read(earlier, promotion), now));
+            }
+            found.extend(is_read.then_some(*run));
+        });
+        found
     }
 
     /// Decides what a read that has missed brings to flash.
@@ -184,9 +188,10 @@ impl Cache {
     pub fn demote(&mut self, piece: PieceId) {
         self.probes.forget(piece, 0..u32::MAX);
         let lowest = Priority::new(LOWEST_LEVEL, self.clock.now);
-        for run in self.index.update(piece, 0..u32::MAX, |run| run.priority = lowest) {
-            self.victims.demote(run);
-        }
+        self.index.update(piece, 0..u32::MAX, |run| {
+            run.priority = lowest;
+            self.victims.demote(*run);
+        });
     }
 
     fn heat_of(&self, run: &Run) -> Heat {

@@ -5,14 +5,15 @@
 //! at which they will be worth one read, so it needs no updating as time passes, and with single reads the order is
 //! that of LRU. (This is Lee et al.'s LRFU, kept as a logarithm.)
 
-use weir_core::Heat;
+use weir_core::{Heat, Promotion};
 
 /// A reading of the cache's clock. Only its lowest [`Priority::BITS`] bits matter.
 pub type Tick = u32;
 
 pub const TICKS_PER_HALF_LIFE: i32 = 64;
 /// Sixteen reads are worth as much as any more, so that data which is no longer hot does not linger.
-const MAX_LEVEL: Level = 4 * TICKS_PER_HALF_LIFE;
+const MAX_READS: u8 = 16;
+const MAX_LEVEL: Level = MAX_READS.ilog2() as Level * TICKS_PER_HALF_LIFE;
 
 /// The worth of a run's reads at some moment. Zero is one read just now, and each half-life above it doubles that.
 pub type Level = i32;
@@ -46,6 +47,16 @@ pub fn reads_at(level: Level) -> f32 {
 /// Anything less than one read counts as one.
 pub fn level_of(reads: f32) -> Level {
     (reads.max(1.0).log2() * TICKS_PER_HALF_LIFE as f32).round() as Level
+}
+
+/// The level of a run that is being read, given its `earlier` one if it had been read before.
+pub fn level_after_read(earlier: Option<Level>, promotion: &Promotion) -> Level {
+    // Most reads are of very hot blocks, and need no logarithm.
+    if promotion.heat.reads() >= MAX_READS {
+        return MAX_LEVEL;
+    }
+    let reads = earlier.map_or(0.0, reads_at) + f32::from(!promotion.is_repeat);
+    level_of(reads.max(promotion.heat.reads().into()))
 }
 
 pub fn heat_at(level: Level) -> Heat {

@@ -23,8 +23,7 @@ impl Wanted {
         let slots = (before.filter_map(|bit| read.start.checked_sub(bit + 1)))
             .chain(read.clone())
             .chain(after.map(|bit| read.end + bit));
-        let (reach_before, reach_after) = promotion.granule_reach;
-        let granules = read.start.saturating_sub(reach_before.into())..read.end + u32::from(reach_after);
+        let granules = promotion.granules_of(read);
 
         let mut wanted = Self { granules: Ranges::new(), prefetched: Ranges::new() };
         for index in slots.filter(|index| available.contains(index)) {

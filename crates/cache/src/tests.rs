@@ -262,8 +262,10 @@ fn the_index_agrees_with_a_map_of_single_slots_and_draws_fairly() {
                 model.retain(|&(other, index), _| other != piece || !slots.contains(&index));
             }
             1 => {
-                let runs = index.update(piece, slots, |run| run.priority = priority);
-                model.extend(runs.into_iter().flat_map(singles).map(|slot| (slot.key(), slot)));
+                index.update(piece, slots, |run| {
+                    run.priority = priority;
+                    model.extend(singles(*run).map(|slot| (slot.key(), slot)));
+                });
             }
             _ => {
                 let slots = slots.take_while(|&slot| !model.contains_key(&(piece, slot))).count() as u32;

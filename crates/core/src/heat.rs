@@ -1,5 +1,7 @@
 //! The hints that tell a node which slots are worth keeping on flash.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
 /// A slot's claim to flash: none, only that it is new, or a count of recent reads.
@@ -46,6 +48,21 @@ impl Promotion {
     /// For slots that have no neighbours.
     pub fn alone(heat: Heat) -> Self {
         Self { heat, ..Self::default() }
+    }
+
+    /// The slots from the first to the last of those that are in the granules of a `read`.
+    pub fn granules_of(&self, read: &Range<u32>) -> Range<u32> {
+        let (before, after) = self.granule_reach;
+        read.start.saturating_sub(before.into())..read.end + u32::from(after)
+    }
+
+    /// Whether it names the slot at `index` as a neighbour of a `read`.
+    pub fn is_neighbour(&self, read: &Range<u32>, index: u32) -> bool {
+        if index < read.start {
+            self.before.unbounded_shr(read.start - 1 - index) & 1 == 1
+        } else {
+            index >= read.end && self.after.unbounded_shr(index - read.end) & 1 == 1
+        }
     }
 
     /// Keeps only the neighbours that lie within so many slots before and after the read.

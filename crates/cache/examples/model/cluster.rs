@@ -17,7 +17,7 @@ use weir_host::Instant;
 
 use crate::{Load, Request, Score};
 
-const NODES_TB: [u64; 10] = [48, 48, 32, 24, 24, 16, 16, 12, 8, 8];
+const NODES_TB: [u64; 16] = [48, 48, 48, 48, 48, 32, 24, 24, 16, 16, 12, 12, 8, 8, 4, 4];
 const EXTENT_SLOTS: u32 = 256;
 const DATA_PIECES: u32 = 4;
 const UNIT_SLOTS: u32 = EXTENT_SLOTS / DATA_PIECES;
@@ -119,9 +119,9 @@ impl Cluster {
         }
     }
 
-    /// A node is chosen in proportion to its size, but has no more than its sixth of the stripes.
-    fn new_piece(&mut self, is_in_stripe: bool) -> (PieceId, usize) {
-        let weight = |&node: &usize| if is_in_stripe { NODES_TB[node].min(35) } else { NODES_TB[node] };
+    /// A node is chosen in proportion to its size.
+    fn new_piece(&mut self) -> (PieceId, usize) {
+        let weight = |&node: &usize| NODES_TB[node];
         let nodes: Vec<_> = (0..NODES_TB.len()).collect();
         (PieceId(self.rng.random()), *nodes.choose_weighted(&mut self.rng, weight).expect("there are nodes"))
     }
@@ -171,7 +171,7 @@ impl Cluster {
         {
             return extent;
         }
-        let pieces = vec![self.new_piece(false)];
+        let pieces = vec![self.new_piece()];
         self.unencoded.push_back((self.extents.len(), self.now));
         self.extents.push(Extent { pieces, slots: 0, journaled: Vec::new() });
         *self.volumes[volume].open_extent.insert(self.extents.len() - 1)
@@ -199,7 +199,7 @@ impl Cluster {
         let mut heat = vec![Heat::COLD; EXTENT_SLOTS as usize];
         self.nodes[node].cache.list_heat(copy).into_iter().for_each(|(at, taken)| heat[at as usize] = taken);
         self.nodes[node].cache.demote(copy);
-        self.extents[extent].pieces = (0..DATA_PIECES).map(|_| self.new_piece(true)).collect();
+        self.extents[extent].pieces = (0..DATA_PIECES).map(|_| self.new_piece()).collect();
         for ((piece, node), heat) in
             self.extents[extent].pieces.clone().into_iter().zip(heat.chunks(UNIT_SLOTS as usize))
         {

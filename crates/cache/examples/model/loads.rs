@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rand::distr::weighted::WeightedIndex;
 use rand::rngs::SmallRng;
-use rand::seq::SliceRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_distr::Zipf;
 use weir_cache::volume::GRANULE_BLOCKS;
@@ -13,12 +13,28 @@ use crate::{Load, Request};
 
 const BLOCKS_PER_MIB: u64 = 256;
 
+/// The requests of a main job.
+struct Mix {
+    /// In blocks. Each is as likely as the others.
+    sizes: &'static [u64],
+    /// Popularity is by groups of this many blocks.
+    group_blocks: u64,
+    /// How often each volume gets a new hottest group, and the others move down a rank.
+    shift_every: Duration,
+}
+
+const SMALL: Mix = Mix { sizes: &[1], group_blocks: GRANULE_BLOCKS, shift_every: Duration::MAX };
+const MIXED: Mix =
+    Mix { sizes: &[1, 1, 1, 1, 1, 1, 2, 4, 4, 16], group_blocks: 16, shift_every: Duration::from_secs(30) };
+
 pub fn named(name: &str) -> Option<Load> {
     let mut rng = SmallRng::seed_from_u64(1);
     let (name, skew) =
         name.split_once('@').map_or(Some((name, 1.4)), |(name, skew)| Some((name, skew.parse().ok()?)))?;
-    if name == "main-job" {
-        return Some(main_job(skew, &mut rng));
+    match name {
+        "main-job" => return Some(main_job(skew, SMALL, &mut rng)),
+        "mixed" => return Some(main_job(skew, MIXED, &mut rng)),
+        _ => {}
     }
     // The rest use ten volumes of 128 MiB, a working set of 346 MiB in scattered granules, and 266 MiB of flash.
     let (volumes, volume_blocks, set) = (10, 128 * BLOCKS_PER_MIB, 346 * BLOCKS_PER_MIB / GRANULE_BLOCKS);
@@ -54,34 +70,43 @@ pub fn named(name: &str) -> Option<Load> {
 
 /// A quarter of the main job: 750 volumes of 8 MiB, 70% reads, and a working set of 1.3 times flash. A fifth of the
 /// writes go where the reads go, and the rest to a set that is never read.
-fn main_job(skew: f64, rng: &mut SmallRng) -> Load {
+/// Whatever the sizes, it moves the bytes of 75,000 requests of 4 KiB a second.
+fn main_job(skew: f64, Mix { sizes, group_blocks, shift_every }: Mix, rng: &mut SmallRng) -> Load {
     const VOLUMES: u32 = 750;
-    const GRANULES: u64 = 256;
-    let (read_set, write_set) = (71, 38);
+    const VOLUME_BLOCKS: u64 = 8 * BLOCKS_PER_MIB;
+    let (groups, read_set, write_set) =
+        (VOLUME_BLOCKS / group_blocks, 568 / group_blocks, 304 / group_blocks);
     let layout = |_| {
-        let mut granules: Vec<_> = (0..GRANULES).collect();
-        granules.shuffle(rng);
-        granules
+        let mut groups: Vec<_> = (0..groups).collect();
+        groups.shuffle(rng);
+        groups
     };
     let layouts: Vec<_> = (0..VOLUMES).map(layout).collect();
     // No volume has more than about 4% of the requests.
     let volumes = WeightedIndex::new((1..=VOLUMES).map(|rank| f64::from(rank).powf(-1.3).min(0.062)));
     let volumes = volumes.expect("the weights are positive");
-    let reads = Zipf::new(f64::from(read_set), skew).expect("the skew is valid");
-    let writes = Zipf::new(f64::from(write_set), 1.0).expect("it is valid");
-    let request = |_| {
+    let reads = Zipf::new(read_set as f64, skew).expect("the skew is valid");
+    let writes = Zipf::new(write_set as f64, 1.0).expect("it is valid");
+    let per_second = 75_000 * sizes.len() as u32 / sizes.iter().sum::<u64>() as u32;
+    let gap = Duration::from_secs(1) / per_second;
+    let request = |nth: u32| {
         let (volume, is_write) = (rng.sample(&volumes), rng.random_bool(0.3));
-        let rank =
-            if is_write && rng.random_bool(0.8) { 128.0 + rng.sample(writes) } else { rng.sample(reads) };
-        let block = layouts[volume][rank as usize] * GRANULE_BLOCKS + rng.random_range(0..GRANULE_BLOCKS);
-        Request { volume: volume as u32, is_write, blocks: block..block + 1 }
+        let is_unread = is_write && rng.random_bool(0.8);
+        let rank = if is_unread { groups / 2 + rng.sample(writes) as u64 } else { rng.sample(reads) as u64 };
+        let shifts = (gap * nth).div_duration_f64(shift_every) as u64;
+        let (group, size) = (
+            layouts[volume][((rank + groups - shifts) % groups) as usize],
+            *sizes.choose(rng).expect("there are sizes"),
+        );
+        let block = group * group_blocks + rng.random_range(0..group_blocks / size) * size;
+        Request { volume: volume as u32, is_write, blocks: block..block + size }
     };
     Load {
         volumes: VOLUMES,
-        volume_blocks: GRANULES * GRANULE_BLOCKS,
+        volume_blocks: VOLUME_BLOCKS,
         flash_blocks: 1280 * BLOCKS_PER_MIB,
-        gap: Duration::from_secs(1) / 75_000,
-        first_counted: 3_600_000,
-        requests: (0..6_000_000).map(request).collect(),
+        gap,
+        first_counted: 48 * per_second as usize,
+        requests: (0..80 * per_second).map(request).collect(),
     }
 }

@@ -22,7 +22,7 @@ const CACHE_SHARE: f64 = 0.83;
 
 #[derive(Parser)]
 struct Args {
-    /// `main-job`, `main-job@SKEW`, `flat`, `loop`, `sweeps`, `drift`, `backup`, or the path of a trace. A trace has
+    /// `main-job` or `mixed`, each also with `@SKEW`, `flat`, `loop`, `sweeps`, `drift`, `backup`, or the path of a trace. A trace has
     /// lines of `R` or `W`, a sector and a count, and may be compressed with xz. `PATH+N` shifts it by N sectors.
     loads: Vec<String>,
     /// Also run LRU, ARC, S3-FIFO and W-TinyLFU, as one cache of 32 KiB lines in the same room.
@@ -74,7 +74,7 @@ impl Score {
         let percent = |count: f64| 100.0 * count / self.reads as f64;
         let (misses, slow) = (percent(self.misses as f64), percent(self.slow_reads));
         let promoted = self.promoted_blocks as f64 / self.read_blocks as f64;
-        format!("{load:20} {policy:24} {misses:6.2}% miss {slow:6.2}% slow {promoted:7.3} promoted\n")
+        format!("{load:20} {policy:24} {misses:7.3}% miss {slow:6.2}% slow {promoted:7.3} promoted\n")
     }
 }
 

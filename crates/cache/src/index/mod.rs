@@ -79,19 +79,16 @@ impl Index {
         windows.flat_map(|window| window.overlapping(&slots).map(|nth| window.get(nth))).collect()
     }
 
-    /// The same, after `change` has been applied to each. It must leave their slots and addresses alone.
-    pub fn update(&mut self, piece: PieceId, slots: Range<u32>, mut change: impl FnMut(&mut Run)) -> Runs {
-        let mut runs = Runs::new();
+    /// Applies `change` to each of those runs. It must leave their slots and addresses alone.
+    pub fn update(&mut self, piece: PieceId, slots: Range<u32>, mut change: impl FnMut(&mut Run)) {
         for (_, position) in self.positions.overlapping(piece, &slots) {
             let window = &mut self.windows[position];
             for nth in window.overlapping(&slots) {
                 let mut run = window.get(nth);
                 change(&mut run);
                 window.set(nth, run);
-                runs.push(run);
             }
         }
-        runs
     }
 
     /// Every run that ends after `from`, in order.
