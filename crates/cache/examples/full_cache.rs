@@ -130,7 +130,7 @@ fn main() -> anyhow::Result<()> {
             let alone = Promotion::alone(counts.heat_of(VolumeId::default(), block));
             if cache.read(piece, at..at + 1, &alone).is_empty() {
                 let slot_of = |other: u64| at.checked_add_signed((other as i64 - block as i64) as i32);
-                let promotion = promotion_for(alone, block..block + 1, at, locality.prefetch(), slot_of);
+                let promotion = promotion_for(alone, block..block + 1, at, &locality, slot_of);
                 let reserved =
                     cache.promote(piece, &Wanted::new(&(at..at + 1), &promotion, &(0..u32::MAX)), alone.heat);
                 misses += 1.0;

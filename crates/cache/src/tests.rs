@@ -38,8 +38,11 @@ fn full_of(heat: Heat, granules: u32) -> Cache {
 
 /// Reads a granule through a gateway that remembers nothing. Returns whether it hit, and whether it was promoted.
 fn read(cache: &mut Cache, piece: PieceId, granule: u32) -> (bool, bool) {
-    let (slots, promotion) =
-        (granule * GRANULE..(granule + 1) * GRANULE, Promotion::alone(Heat::of_reads(1)));
+    read_with(cache, piece, granule, Heat::of_reads(1))
+}
+
+fn read_with(cache: &mut Cache, piece: PieceId, granule: u32, heat: Heat) -> (bool, bool) {
+    let (slots, promotion) = (granule * GRANULE..(granule + 1) * GRANULE, Promotion::alone(heat));
     if !cache.read(piece, slots.clone(), &promotion).is_empty() {
         return (true, false);
     }
@@ -72,8 +75,33 @@ fn a_flat_load_or_a_loop_that_is_larger_than_flash_does_not_churn() {
     }
 }
 
+/// The same through a gateway's counts, where each of 1,300 granules is read so often in a half-life on average.
+fn replay_counted(reads_per_half_life: u32, mut next: impl FnMut(u32) -> u32) -> (f32, f32) {
+    let (mut cache, mut counts, volume) = (cache(1000), ReadCounts::new(1 << 16), VolumeId::default());
+    let (period, mut hits, mut promotions) = (1300 * reads_per_half_life, 0, 0);
+    for nth in 0..12 * period {
+        if nth % period == 0 {
+            counts.age(1.0);
+        }
+        let granule = next(nth) % 1300;
+        counts.count_read(volume, granule.into()..u64::from(granule) + 1);
+        let (is_hit, is_promoted) =
+            read_with(&mut cache, PIECE, granule, counts.heat_of(volume, (granule * GRANULE).into()));
+        hits += u32::from(is_hit && nth >= 6 * period);
+        promotions += u32::from(is_promoted && nth >= 6 * period);
+    }
+    (hits as f32 / (6 * period) as f32, promotions as f32 / (6 * period) as f32)
+}
+
 #[test]
 fn a_skewed_load_finds_its_way_to_flash() {
+    let (mut rng, zipf) = (SmallRng::seed_from_u64(2), zipf());
+    let (hit_ratio, promotions) = replay_counted(15, |_| zipf.sample(&mut rng) as u32);
+    assert!(hit_ratio > 0.955 && promotions < 0.01, "{hit_ratio}, {promotions}");
+}
+
+#[test]
+fn a_skewed_load_finds_its_way_to_flash_even_if_its_gateway_remembers_nothing() {
     let (mut rng, zipf) = (SmallRng::seed_from_u64(2), zipf());
     let (hit_ratio, promotions) = replay(|_, _| zipf.sample(&mut rng) as u32);
     assert!(hit_ratio > 0.945 && promotions < 0.01, "{hit_ratio}, {promotions}");
@@ -126,6 +154,40 @@ fn carried_heat_only_needs_to_be_higher_than_the_victims() {
     let mut cache = full_of(Heat::of_reads(5), 100);
     assert!(!offer(&mut cache, PieceId(2), 0, Heat::of_reads(5)));
     assert!(offer(&mut cache, PieceId(2), 0, Heat::of_reads(6)));
+}
+
+#[test]
+fn a_read_counts_for_all_of_its_granule_but_not_for_strangers_in_between() {
+    let mut cache = full_of(Heat::of_reads(1), 1);
+    [1, 3, 5].into_iter().for_each(|index| _ = cache.forget(PIECE, index..index + 1));
+    let promotion =
+        Promotion { after: 0b10_0000, granule_reach: (0, 6), ..Promotion::alone(Heat::of_reads(9)) };
+    assert_eq!(cache.read(PIECE, 0..1, &promotion).len(), 1);
+    let reads: Vec<_> = cache.list_heat(PIECE).iter().map(|(index, heat)| (*index, heat.reads())).collect();
+    assert_eq!(reads, [(0, 9), (2, 1), (4, 1), (6, 9), (7, 9)]);
+}
+
+#[test]
+fn under_a_flat_load_nothing_is_taken_over_from_another_node_unless_it_is_far_hotter() {
+    let (mut cache, mut rng) = (cache(1000), SmallRng::seed_from_u64(2));
+    (0..30_000).for_each(|_| _ = read(&mut cache, PIECE, rng.random_range(0..1300)));
+    assert!(cache.take_over(PieceId(2), 0..GRANULE, Heat::of_reads(16)).is_empty());
+    assert!(!cache.take_over(PieceId(2), 0..GRANULE, Heat::HOTTEST).is_empty());
+}
+
+#[test]
+fn granules_are_grouped_as_far_as_a_volume_reads_them_together() {
+    let group_blocks_for = |granules: u64| {
+        let (mut locality, mut counts) = (Locality::default(), ReadCounts::new(1 << 20));
+        let mut rng = SmallRng::seed_from_u64(1);
+        let popular: Vec<u64> = (0..2000).map(|_| rng.random_range(0..8000) * granules).collect();
+        for _ in 0..3000 * granules {
+            let block = (popular[rng.random_range(0..2000)] + rng.random_range(0..granules)) * 8;
+            locality.count_read(&mut counts, VolumeId::default(), &(block..block + 1), Instant(0));
+        }
+        locality.group_blocks()
+    };
+    assert_eq!([1, 2, 4, 8].map(group_blocks_for), [8, 16, 32, 32]);
 }
 
 #[test]

@@ -144,12 +144,13 @@ impl Cluster {
     fn write(&mut self, volume: u32, blocks: Range<u64>) {
         for block in blocks.clone() {
             let extent = self.extent_for(volume as usize);
+            let heat = self.volumes[volume as usize].locality.heat_of(&self.counts, id_of(volume), block);
             let Extent { pieces, slots, journaled } = &mut self.extents[extent];
             let (node, new) = (&mut self.nodes[pieces[0].1], Location { extent, slot: *slots });
             if journaled.is_empty() {
                 node.journal.push_back(extent);
             }
-            journaled.push(heat_to_write(self.counts.heat_of(id_of(volume), block), &blocks));
+            journaled.push(heat_to_write(heat, &blocks));
             *slots += 1;
             node.journaled_slots += 1;
             if node.journaled_slots > node.journal_room {
@@ -274,9 +275,9 @@ impl Cluster {
             let (run, slots) = (blocks.start..blocks.start + u64::from(count), at..at + count);
             blocks.start = run.end;
             let promotion = is_repeat.map(|is_repeat| {
-                let heat = self.counts.heat_of(id_of(volume), run.start);
+                let heat = state.locality.heat_of(&self.counts, id_of(volume), run.start);
                 let bare = Promotion { is_repeat, ..Promotion::alone(heat) };
-                promotion_for(bare, run, at, state.locality.prefetch(), slot_of)
+                promotion_for(bare, run, at, &state.locality, slot_of)
             });
 
             let destaged = self.destaged_slots(first.extent);

@@ -7,10 +7,11 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use weir_core::VolumeId;
+use weir_core::{Heat, VolumeId};
 use weir_host::Instant;
 
-use super::{GRANULE_BLOCKS, ReadCounts, whole_granules};
+use super::clustering::Clustering;
+use super::{GRANULE_BLOCKS, ReadCounts, whole_groups};
 
 /// The blocks that may be prefetched after a read. A quarter as many are taken before it.
 const SIZES: [u64; 5] = [0, 16, 32, 64, 128];
@@ -55,6 +56,7 @@ pub struct Locality {
     requested: Stretches,
     trials: [Trial; SIZES.len()],
     prefetch: Prefetch,
+    clustering: Clustering,
     /// The block after the latest read.
     last_end: u64,
 }
@@ -75,6 +77,17 @@ impl Locality {
         self.prefetch
     }
 
+    /// The size of the aligned groups of blocks that are promoted and counted together, as if each were one granule.
+    pub fn group_blocks(&self) -> u64 {
+        self.clustering.group_blocks()
+    }
+
+    /// The heat of a block's group, which is at least [`Heat::UNREAD`].
+    pub fn heat_of(&self, counts: &ReadCounts, volume: VolumeId, block: u64) -> Heat {
+        let firsts = whole_groups(&(block..block + 1), self.group_blocks()).step_by(GRANULE_BLOCKS as usize);
+        Heat::of_reads(firsts.map(|first| counts.heat_of(volume, first).reads()).fold(0, u8::saturating_add))
+    }
+
     /// Counts a client's read, and learns from it.
     pub fn count_read(
         &mut self,
@@ -90,6 +103,10 @@ impl Locality {
         if granules.is_empty() {
             Counted::Repeat
         } else if counts.count_read(volume, granules.clone()) {
+            let mut all = counts.clustering;
+            let was_read = |granule| counts.heat_of(volume, granule * GRANULE_BLOCKS) > Heat::UNREAD;
+            self.clustering.note_first_read(&granules, &mut all, was_read);
+            counts.clustering = all;
             self.try_sizes(granules, now);
             Counted::First
         } else {
@@ -102,7 +119,7 @@ impl Locality {
         if self.prefetch == Prefetch::default() {
             return None;
         }
-        self.requested.fetch(&whole_granules(blocks), self.prefetch, now)
+        self.requested.fetch(&whole_groups(blocks, GRANULE_BLOCKS), self.prefetch, now)
     }
 
     fn try_sizes(&mut self, granules: Range<u64>, now: Instant) {

@@ -1,6 +1,7 @@
 //! A gateway's side of caching. Only a gateway knows which slots hold neighbouring blocks, and that a new slot holds
 //! the same block as an old one, so it tells the nodes. All of this is advice, and none of it survives a restart.
 
+mod clustering;
 mod locality;
 mod neighbours;
 mod read_counts;
@@ -28,6 +29,6 @@ pub fn heat_to_write(heat: Heat, write: &Range<u64>) -> Heat {
     if heat == Heat::UNREAD && is_bulk(write) { Heat::BULK } else { heat }
 }
 
-fn whole_granules(blocks: &Range<u64>) -> Range<u64> {
-    blocks.start - blocks.start % GRANULE_BLOCKS..blocks.end.next_multiple_of(GRANULE_BLOCKS)
+fn whole_groups(blocks: &Range<u64>, group_blocks: u64) -> Range<u64> {
+    blocks.start - blocks.start % group_blocks..blocks.end.next_multiple_of(group_blocks)
 }

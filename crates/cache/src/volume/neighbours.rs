@@ -8,7 +8,7 @@ use std::ops::Range;
 use smallvec::SmallVec;
 use weir_core::Promotion;
 
-use super::{GRANULE_BLOCKS, Prefetch, whole_granules};
+use super::{GRANULE_BLOCKS, Locality, whole_groups};
 
 /// One read causes no more seeks than these, beside its own.
 const MAX_PREFETCHES: usize = 2;
@@ -19,15 +19,17 @@ pub fn promotion_for(
     mut promotion: Promotion,
     blocks: Range<u64>,
     at: u32,
-    prefetch: Prefetch,
+    locality: &Locality,
     slot_of: impl Fn(u64) -> Option<u32>,
 ) -> Promotion {
     let end = at + (blocks.end - blocks.start) as u32;
-    let granules = whole_granules(&blocks);
-    let before = granules.start.saturating_sub(prefetch.before)..blocks.start;
+    let (prefetch, granules) = (locality.prefetch(), whole_groups(&blocks, locality.group_blocks()));
+    // Prefetching is counted from the read's own granule, which is how its size was chosen.
+    let own = whole_groups(&blocks, GRANULE_BLOCKS);
+    let before = granules.start.min(own.start.saturating_sub(prefetch.before))..blocks.start;
     // Without prefetching, a neighbour is not worth a long way round.
-    let max_distance = (2 * GRANULE_BLOCKS + 2 * prefetch.after) as u32;
-    for block in before.chain(blocks.end..granules.end + prefetch.after) {
+    let max_distance = (2 * locality.group_blocks() + 2 * prefetch.after) as u32;
+    for block in before.chain(blocks.end..granules.end.max(own.end + prefetch.after)) {
         let Some(slot) = slot_of(block) else { continue };
         let (distance, reach) = if slot < at {
             (at - slot, &mut promotion.granule_reach.0)

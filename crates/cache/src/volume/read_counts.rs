@@ -8,6 +8,7 @@ use std::ops::Range;
 use weir_core::{Heat, VolumeId};
 
 use super::GRANULE_BLOCKS;
+use super::clustering::Evidence;
 
 /// A granule may be in any entry of one set, and a set is one line of the processor's cache.
 const WAYS: usize = 16;
@@ -21,12 +22,18 @@ pub struct ReadCounts {
     sets: Vec<[Entry; WAYS]>,
     /// How far the halving has come, in sets.
     hand: f64,
+    /// What the counts have shown of all volumes together.
+    pub(super) clustering: Evidence,
 }
 
 impl ReadCounts {
     pub fn new(bytes: u64) -> Self {
         // Zeroed memory is not resident until it is written.
-        Self { sets: vec![[0; WAYS]; (bytes as usize / size_of::<[Entry; WAYS]>()).max(64)], hand: 0.0 }
+        Self {
+            sets: vec![[0; WAYS]; (bytes as usize / size_of::<[Entry; WAYS]>()).max(64)],
+            hand: 0.0,
+            clustering: Evidence::default(),
+        }
     }
 
     /// [`Heat::UNREAD`] if no read of the block's granule is remembered.

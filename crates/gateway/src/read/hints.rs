@@ -30,7 +30,7 @@ pub enum Caching {
 impl Reader {
     /// The heat of a block's granule, which is at least [`Heat::UNREAD`].
     pub fn heat_of(&self, block: u64) -> Heat {
-        self.read_counts.borrow().heat_of(self.ownership.info.id, block)
+        self.locality.borrow().heat_of(&self.read_counts.borrow(), self.ownership.info.id, block)
     }
 
     pub(super) fn count_read(&self, blocks: &Range<u64>) -> Caching {
@@ -76,8 +76,7 @@ impl Reader {
         };
         let heat = self.heat_of(run.block).max(Heat::of_reads(1));
         let alone = Promotion { is_repeat: caching == Caching::Repeat, ..Promotion::alone(heat) };
-        let promotion =
-            promotion_for(alone, run.blocks(), at.slot(), self.locality.borrow().prefetch(), slot_of);
+        let promotion = promotion_for(alone, run.blocks(), at.slot(), &self.locality.borrow(), slot_of);
         ReadOptions::promoting(promotion)
     }
 

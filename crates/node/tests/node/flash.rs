@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use weir_core::slot::bytes_of;
-use weir_core::{Heat, PieceId, Promotion};
+use weir_core::{Heat, PieceId, Promotion, Scheme};
 use weir_device::DeviceConfig;
 use weir_wire::node::*;
 
@@ -110,12 +110,39 @@ fn a_slot_that_is_written_warm_or_read_hot_stays_on_flash_unless_it_is_invalidat
     assert_eq!(rig.next_heartbeat().load.cached_bytes, 0);
 }
 
+/// Asks for slot 5 of a piece that is out of reach, whose only other copy is piece 2 on this very node.
+fn rewarm(rig: &Rig, hot: Range<u32>) -> (Result<(), JobError>, bytes::Bytes) {
+    let pieces = vec![(PieceId(1), None), (PieceId(2), Some("node:1".into()))];
+    let source = Source { scheme: Scheme::Copies(2), slots: 16, pieces, relays: Vec::new() };
+    let promotion = Some(Promotion { after: 1, granule_reach: (0, 1), ..Promotion::alone(HOT) });
+    let read = Read { piece: PieceId(1), at: 5, count: 1, class: Class::Client, flow: Flow(1), promotion };
+    let call = Rewarm { read, hot: vec![HotRun { slots: hot, heat: HOT }], source: Some(source) };
+    rig.world.block_on(rig.link.call_with(&call, bytes::Bytes::new())).unwrap()
+}
+
 #[test]
 fn flash_stands_in_for_a_piece_that_is_elsewhere() {
     let rig = throttled();
-    rig.wait(rig.link.call_with(&Warm { piece: PieceId(1), at: 5, heat: HOT }, slots(1, 5..7)));
-    rig.read(1, 5..7).unwrap();
+    let put = Put {
+        piece: PieceId(2),
+        capacity_slots: 16,
+        at: 0,
+        last: true,
+        class: Class::Upkeep,
+        heat: Vec::new(),
+    };
+    rig.wait(rig.link.call_with(&put, slots(1, 0..16))).unwrap();
+    assert_eq!(rewarm(&rig, 13..15), (Ok(()), slots(1, 5..6)));
+    assert!(is_on_flash(&rig, 1, 5..7) && is_on_flash(&rig, 1, 13..15));
     assert_eq!(rig.read(1, 6..8), Err(NodeError::Absent));
+}
+
+#[test]
+fn a_rewarming_that_fails_or_is_malformed_keeps_no_room() {
+    let rig = throttled();
+    assert_eq!(rewarm(&rig, 13..15).0, Err(JobError::Unreadable { at: 5 }));
+    assert_eq!(rewarm(&rig, 13..u32::MAX).0, Err(NodeError::Invalid.into()));
+    assert_eq!(rig.next_heartbeat().load.cached_bytes, 0);
 }
 
 #[test]
