@@ -73,10 +73,10 @@ pub enum Class {
     /// Rebuilding data that has no redundancy left.
     UrgentRepair,
     Repair,
-    /// Cleaning, encoding, and moving pieces that are still good.
-    Upkeep,
     /// Bringing hot blocks back to flash before anyone has asked for them.
     Warming,
+    /// Cleaning, encoding, and moving pieces that are still good.
+    Upkeep,
     Scrub,
 }
 

@@ -15,8 +15,8 @@ pub const CLASSES: [Class; 7] = [
     Class::Destage,
     Class::UrgentRepair,
     Class::Repair,
-    Class::Upkeep,
     Class::Warming,
+    Class::Upkeep,
     Class::Scrub,
 ];
 

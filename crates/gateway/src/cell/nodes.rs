@@ -22,8 +22,6 @@ const HEDGE_SHARE: f32 = 0.002;
 /// Reads that will probably miss flash may add this share, by asking two copies at once. Where many more miss,
 /// that could not save the p99.
 const IMMEDIATE_HEDGE_SHARE: f32 = 0.01;
-/// This is longer than it takes a node that has failed one probe to pass enough more.
-const BRIEF_EJECTION: Duration = Duration::from_millis(400);
 const RELAYS_TRIED: usize = 3;
 
 pub struct Nodes {
@@ -92,19 +90,12 @@ impl Nodes {
         Some(format!("reaches {names} only through other nodes. Mend the network between them."))
     }
 
-    /// Waits until some nodes have been ejected for more than a moment, or have gone into maintenance. Each such change
-    /// is announced once.
+    /// Waits until some nodes have been ejected, or have gone into maintenance. Each such change is announced once.
     pub async fn next_newly_away(&self) -> Vec<NodeId> {
-        let newly_away =
-            || self.known.borrow().values().filter(|node| node.is_newly_away()).cloned().collect::<Vec<_>>();
-        let is_certain =
-            |node: &Rc<Node>| node.health().is_disconnected() || !node.is_up() || node.is_in_maintenance();
-        let suspects =
-            self.ejections.until_some(|| Some(newly_away()).filter(|nodes| !nodes.is_empty())).await;
-        if !suspects.iter().all(is_certain) {
-            self.host.sleep(BRIEF_EJECTION).await;
-        }
-        suspects.iter().filter(|node| node.announce_away()).map(|node| node.id).collect()
+        let newly_away = || -> Vec<NodeId> {
+            self.known.borrow().values().filter(|node| node.announce_away()).map(|node| node.id).collect()
+        };
+        self.ejections.until_some(|| Some(newly_away()).filter(|nodes| !nodes.is_empty())).await
     }
 
     /// Returns the nodes that have come back since the last call.

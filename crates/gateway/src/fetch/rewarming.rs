@@ -78,7 +78,7 @@ impl ExtentReader {
     }
 
     /// Does nothing if a reader has seen to the stretch, if its piece has been replaced, or if its node is back.
-    pub async fn rewarm(&self, stretch: Stretch, class: Class) -> Option<()> {
+    pub async fn rewarm(&self, stretch: Stretch, is_urgent: bool) -> Option<()> {
         let HotStretch { extent, runs, .. } = self.hot_stretches.borrow_mut().0.remove(&stretch)?;
         let extent = self.extents.get(extent).filter(|_| !self.ownership.is_closed())?;
         let (pieces, scheme) = (extent.layout.pieces(), extent.layout.scheme());
@@ -97,7 +97,7 @@ impl ExtentReader {
                 (stretch.piece, Some(self.source_of(&extent, |other| (other == place) == is_there)))
             }
         };
-        let class = if is_there { Class::Warming } else { class };
+        let class = if is_urgent && usual.has_stopped() { Class::Client } else { Class::Warming };
         let flow = self.ownership.info.id.into();
         let read = Read { piece, at, count: 0, class, flow, promotion: None };
         let _leader = self.decoding.try_begin((stretch, class == Class::Client));

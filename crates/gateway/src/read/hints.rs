@@ -88,7 +88,7 @@ impl Reader {
         self.extent_reader.invalidate(old, listener);
     }
 
-    /// Has the node that serves these blocks keep them on flash. It waits behind all other work.
+    /// Has the node that serves these blocks keep them on flash. It waits behind clients, destaging and repair.
     async fn warm(&self, blocks: Range<u64>) {
         let found = self.map.borrow().locate(blocks.start);
         if let (Ok(Some(at)), false) = (found, self.ownership.is_closed()) {

@@ -14,7 +14,7 @@ use futures::stream::FuturesUnordered;
 use weir_cache::volume::GRANULE_BLOCKS;
 use weir_core::{Heat, NodeId};
 use weir_host::Host;
-use weir_wire::node::{Class, Demote};
+use weir_wire::node::Demote;
 
 use super::Reader;
 use crate::fetch::Stretch;
@@ -28,11 +28,12 @@ const MAX_SLOTS: usize = 1 << 22;
 const LEAVES_BETWEEN_PAUSES: usize = 32;
 const PAUSE: Duration = Duration::from_micros(100);
 /// For this long, stretches are rewarmed in the clients' own class. Those are the hottest, for which clients would
-/// ask in a moment anyway. The rest wait behind all other work.
-const URGENT_FOR: Duration = Duration::from_millis(300);
+/// ask in a moment anyway. Any longer, and journals would fill up because their spindles are kept from destaging.
+const URGENT_FOR: Duration = Duration::from_millis(150);
 /// One more stretch is rewarmed at once for each that was quicker than this, and one fewer for each that was not. That
 /// keeps the spindles busy however many gateways share them, and their queues so short that the hottest do go first.
-const PROMPT: Duration = Duration::from_millis(60);
+const PROMPT: Duration = Duration::from_millis(120);
+const SHORTEST_SEEK: Duration = Duration::from_millis(4);
 const FIRST_WINDOW: usize = 16;
 const WINDOWS: (usize, usize) = (2, 128);
 const DEMOTED_PER_CALL: usize = 256;
@@ -43,8 +44,7 @@ pub async fn rewarm(host: Host, readers: Vec<Rc<Reader>>, away: Vec<NodeId>) {
     let stretches = plan(&host, &readers, &away).await;
     let rewarm_one = async |(reader, stretch): (&Reader, Stretch)| {
         let started = host.now();
-        let class = if started - began < URGENT_FOR { Class::Client } else { Class::Warming };
-        reader.extent_reader.rewarm(stretch, class).await;
+        reader.extent_reader.rewarm(stretch, started - began < URGENT_FOR).await;
         host.now() - started
     };
     let (mut running, mut window) = (FuturesUnordered::new(), FIRST_WINDOW);
@@ -54,7 +54,7 @@ pub async fn rewarm(host: Host, readers: Vec<Rc<Reader>>, away: Vec<NodeId>) {
             // One that needed no seek says nothing about the spindles.
             if took > PROMPT {
                 window = WINDOWS.0.max(window - 1);
-            } else if took > PROMPT / 10 {
+            } else if took > SHORTEST_SEEK {
                 window = WINDOWS.1.min(window + 1);
             }
         }
@@ -71,7 +71,9 @@ async fn plan<'a>(host: &Host, readers: &'a [Rc<Reader>], away: &[NodeId]) -> Ve
     let mut slots = 0;
     for (seen, (reader, leaf)) in (1usize..).zip(leaves) {
         slots += reader.note_hot_slots(leaf, away);
-        if slots >= MAX_SLOTS {
+        let nodes = &reader.ownership.cell.nodes;
+        if slots >= MAX_SLOTS || nodes.are_overloaded() || !away.iter().any(|&node| nodes.get(node).is_away())
+        {
             break;
         } else if seen.is_multiple_of(LEAVES_BETWEEN_PAUSES) {
             host.sleep(PAUSE).await;

@@ -102,9 +102,7 @@ impl Shard {
 async fn keep_warm(routes: Rc<Routes>, cell: Rc<CellClient>) {
     loop {
         let away = cell.nodes.next_newly_away().await;
-        if !away.is_empty() {
-            routes.host.spawn(rewarm(routes.host.clone(), readers_in(&routes, &cell), away));
-        }
+        routes.host.spawn(rewarm(routes.host.clone(), readers_in(&routes, &cell), away));
     }
 }
 

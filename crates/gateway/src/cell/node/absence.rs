@@ -25,25 +25,21 @@ impl Node {
         self.is_ejected() || self.is_in_maintenance()
     }
 
-    pub(in crate::cell) fn is_in_maintenance(&self) -> bool {
+    fn is_in_maintenance(&self) -> bool {
         self.viewed(|view| view.in_maintenance)
     }
 
-    pub(in crate::cell) fn is_newly_away(&self) -> bool {
-        let Absence { is_announced_down, is_announced_in_maintenance, .. } = &self.absence;
-        let (is_down, is_in_maintenance) = (self.is_ejected(), self.is_in_maintenance());
-        is_announced_down.update(|is_announced| is_announced && is_down);
-        is_announced_in_maintenance.update(|is_announced| is_announced && is_in_maintenance);
-        self.watch_absence();
-        (is_down, is_in_maintenance) != (is_announced_down.get(), is_announced_in_maintenance.get())
+    /// Whether it is known to have stopped, and is not merely late.
+    pub fn has_stopped(&self) -> bool {
+        self.health().is_disconnected() || !self.is_up()
     }
 
-    /// Returns whether it is newly away, and has it be so no longer.
+    /// Returns true once for each ejection, and once for each maintenance.
     pub(in crate::cell) fn announce_away(&self) -> bool {
-        let is_news = self.is_newly_away();
-        self.absence.is_announced_down.set(self.is_ejected());
-        self.absence.is_announced_in_maintenance.set(self.is_in_maintenance());
-        is_news
+        self.watch_absence();
+        let is_news = |is_announced: &Cell<bool>, holds: bool| !is_announced.replace(holds) && holds;
+        is_news(&self.absence.is_announced_down, self.is_ejected())
+            | is_news(&self.absence.is_announced_in_maintenance, self.is_in_maintenance())
     }
 
     /// Returns true once for each absence that has ended. It must be called a few times a second.
