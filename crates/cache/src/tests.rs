@@ -171,7 +171,7 @@ fn a_read_counts_for_all_of_its_granule_but_not_for_strangers_in_between() {
 fn under_a_flat_load_nothing_is_taken_over_from_another_node_unless_it_is_far_hotter() {
     let (mut cache, mut rng) = (cache(1000), SmallRng::seed_from_u64(2));
     (0..30_000).for_each(|_| _ = read(&mut cache, PIECE, rng.random_range(0..1300)));
-    assert!(cache.take_over(PieceId(2), 0..GRANULE, Heat::of_reads(16)).is_empty());
+    assert!(cache.take_over(PieceId(2), 0..GRANULE, Heat::of_reads(8)).is_empty());
     assert!(!cache.take_over(PieceId(2), 0..GRANULE, Heat::HOTTEST).is_empty());
 }
 

@@ -8,10 +8,10 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use weir_cache::{Cache, Reserved, Wanted};
+use weir_cache::{Cache, Run, Wanted};
 use weir_core::slot::{self, MAX_EXTENT_SLOTS};
 use weir_device::Priority;
-use weir_wire::node::{Class, JobError, NodeError, Rewarm};
+use weir_wire::node::{Class, HotRun, JobError, NodeError, Rewarm};
 
 use crate::Node;
 
@@ -29,26 +29,25 @@ impl Node {
             return Err(NodeError::Busy.into());
         }
         let shard = self.cache.shard_for(read.piece);
-        let reserved =
-            shard.as_ref().map_or(Reserved::new(), |shard| reserve(&mut shard.cache.borrow_mut(), call));
-        self.cache.count_promotion(&reserved);
-        let spans = spans_covering(reserved.iter().map(|run| run.indices()).chain([wanted.clone()]));
+        let admitted = shard.as_ref().map_or(Vec::new(), |shard| admit(&mut shard.cache.borrow_mut(), call));
+        let ranges = admitted.iter().map(|run| run.slots.clone()).chain([wanted.clone()]);
+        let spans = spans_covering(ranges, if is_decoded(call) { MAX_GAP_SLOTS } else { 0 });
 
         let count: u32 = spans.iter().map(|span| span.end - span.start).sum();
         self.rewarming_slots.update(|slots| slots + count);
         let fetched = self.fetch_spans(call, &spans).await;
         self.rewarming_slots.update(|slots| slots - count);
+        let fetched = fetched?;
 
-        let span_of = |index: u32| spans.partition_point(|span| span.end <= index);
-        for (shard, run) in shard.iter().flat_map(|shard| reserved.iter().map(move |run| (shard, run))) {
-            let nth = span_of(run.first);
-            shard.fill(&[*run], spans[nth].start, fetched.as_ref().ok().map(|fetched| &fetched[nth]));
+        let slice = |slots: &Range<u32>| {
+            let nth = spans.partition_point(|span| span.end <= slots.start);
+            slot::slice(&fetched[nth], slots.start - spans[nth].start, slots.end - slots.start)
+        };
+        for HotRun { slots, heat } in &admitted {
+            let heat = vec![*heat; slots.len()];
+            self.cache.count_promotion(&self.cache.offer(read.piece, slots.start, &slice(slots), &heat));
         }
-        let (fetched, nth) = (fetched?, span_of(wanted.start));
-        Ok(match read.count {
-            0 => Bytes::new(),
-            count => slot::slice(&fetched[nth], wanted.start - spans[nth].start, count),
-        })
+        Ok(if wanted.is_empty() { Bytes::new() } else { slice(&wanted) })
     }
 
     async fn fetch_spans(&self, call: &Rewarm, spans: &[Range<u32>]) -> Result<Vec<Bytes>, JobError> {
@@ -77,28 +76,38 @@ fn validate(Rewarm { read, hot, source }: &Rewarm) -> Result<Range<u32>, NodeErr
     is_valid.then_some(wanted).ok_or(NodeError::Invalid)
 }
 
-fn reserve(cache: &mut Cache, Rewarm { read, hot, source }: &Rewarm) -> Reserved {
-    let (mut reserved, slots) = (Reserved::new(), read.at..read.at + read.count);
+/// Makes room for the slots that deserve it, and returns them. The room is not held while they are fetched, or readers
+/// would wait for this call, which may itself be waiting for them.
+fn admit(cache: &mut Cache, Rewarm { read, hot, source }: &Rewarm) -> Vec<HotRun> {
+    let mut reserved = Vec::new();
     if let (Some(promotion), Some(source)) = (read.promotion.filter(|_| read.count > 0), source) {
-        // The client has already waited in vain for these, so its call takes them from the one that reserved them.
-        for late in cache.find(read.piece, slots.clone()).into_iter().filter(|run| run.is_filling) {
-            cache.forget(read.piece, late.indices());
-        }
         // Prefetching would cost several spindles' time.
         let granules = promotion.within(promotion.granule_reach.0.into(), promotion.granule_reach.1.into());
-        let wanted = Wanted::new(&slots, &granules, &(0..source.scheme.piece_slots(source.slots)));
-        reserved = cache.promote(read.piece, &wanted, promotion.heat);
+        let available = 0..source.scheme.piece_slots(source.slots);
+        let wanted = Wanted::new(&(read.at..read.at + read.count), &granules, &available);
+        reserved.push((cache.promote(read.piece, &wanted, promotion.heat), promotion.heat));
     }
-    hot.iter().for_each(|run| reserved.extend(cache.take_over(read.piece, run.slots.clone(), run.heat)));
     reserved
+        .extend(hot.iter().map(|run| (cache.take_over(read.piece, run.slots.clone(), run.heat), run.heat)));
+    let runs = reserved.into_iter().flat_map(|(runs, heat)| runs.into_iter().map(move |run| (run, heat)));
+    let release = |(run, heat): (Run, _)| {
+        cache.filled(run, false);
+        HotRun { slots: run.indices(), heat }
+    };
+    runs.map(release).collect()
+}
+
+/// Otherwise the slots may be on flash where they are read, and those between them may not.
+fn is_decoded(call: &Rewarm) -> bool {
+    call.source.as_ref().is_some_and(|source| source.pieces.iter().filter(|(_, at)| at.is_some()).count() > 1)
 }
 
 /// Joins the ranges that overlap or lie close together. The spans are in order.
-fn spans_covering(ranges: impl Iterator<Item = Range<u32>>) -> Vec<Range<u32>> {
+fn spans_covering(ranges: impl Iterator<Item = Range<u32>>, max_gap: u32) -> Vec<Range<u32>> {
     let mut spans: Vec<_> = ranges.filter(|range| !range.is_empty()).collect();
     spans.sort_unstable_by_key(|span| span.start);
     spans.dedup_by(|next, span| {
-        let is_close = next.start <= span.end + MAX_GAP_SLOTS;
+        let is_close = next.start <= span.end + max_gap;
         if is_close {
             span.end = span.end.max(next.end);
         }

@@ -97,7 +97,7 @@ impl ExtentReader {
                 (stretch.piece, Some(self.source_of(&extent, |other| (other == place) == is_there)))
             }
         };
-        let class = if is_urgent && usual.has_stopped() { Class::Client } else { Class::Warming };
+        let class = if is_urgent && !is_there { Class::Client } else { Class::Warming };
         let flow = self.ownership.info.id.into();
         let read = Read { piece, at, count: 0, class, flow, promotion: None };
         let _leader = self.decoding.try_begin((stretch, class == Class::Client));
@@ -114,10 +114,13 @@ impl ExtentReader {
         hot: Vec<HotRun>,
         source: Option<Source>,
     ) -> Option<Bytes> {
+        let is_decoded = source.as_ref().is_some_and(|source| {
+            source.pieces.contains(&(read.piece, None)) && source.scheme.data_pieces() > 1
+        });
         let (Ok(()), slots) = keeper.call(&Rewarm { read, hot, source }, Bytes::new()).await.ok()? else {
             return None;
         };
-        self.ownership.cell.counters.borrow_mut().decoded_reads += u64::from(read.count > 0);
+        self.ownership.cell.counters.borrow_mut().decoded_reads += u64::from(is_decoded);
         are_intact(&slots, read.count).then_some(slots)
     }
 

@@ -36,10 +36,16 @@ const PROMPT: Duration = Duration::from_millis(120);
 const SHORTEST_SEEK: Duration = Duration::from_millis(4);
 const FIRST_WINDOW: usize = 16;
 const WINDOWS: (usize, usize) = (2, 128);
+/// A node in maintenance has passed on its hottest blocks before it stops. The rest are left for this long.
+const RESTART_TAKES: Duration = Duration::from_secs(2);
 const DEMOTED_PER_CALL: usize = 256;
 
 /// Rewarms what the `readers`' volumes were reading from the nodes that are `away`.
 pub async fn rewarm(host: Host, readers: Vec<Rc<Reader>>, away: Vec<NodeId>) {
+    let Some(nodes) = readers.first().map(|reader| &reader.ownership.cell.nodes) else { return };
+    if away.iter().map(|&node| nodes.get(node)).all(|node| node.is_in_maintenance() && node.is_ejected()) {
+        host.sleep(RESTART_TAKES).await;
+    }
     let began = host.now();
     let stretches = plan(&host, &readers, &away).await;
     let rewarm_one = async |(reader, stretch): (&Reader, Stretch)| {

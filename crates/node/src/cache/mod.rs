@@ -125,7 +125,7 @@ impl FlashCache {
     }
 
     /// Keeps those of `slots` that deserve it. There is a `heat` for each, or none at all. Returns what it kept.
-    fn offer(&self, piece: PieceId, first: u32, slots: &Bytes, heat: &[Heat]) -> Reserved {
+    pub fn offer(&self, piece: PieceId, first: u32, slots: &Bytes, heat: &[Heat]) -> Reserved {
         let shard = self.shard_for(piece).filter(|_| heat.len() == slot::count(slots) as usize);
         let Some(shard) = shard else { return Reserved::new() };
         let reserved = shard.cache.borrow_mut().offer(piece, first, heat);

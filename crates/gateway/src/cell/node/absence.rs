@@ -25,13 +25,8 @@ impl Node {
         self.is_ejected() || self.is_in_maintenance()
     }
 
-    fn is_in_maintenance(&self) -> bool {
+    pub fn is_in_maintenance(&self) -> bool {
         self.viewed(|view| view.in_maintenance)
-    }
-
-    /// Whether it is known to have stopped, and is not merely late.
-    pub fn has_stopped(&self) -> bool {
-        self.health().is_disconnected() || !self.is_up()
     }
 
     /// Returns true once for each ejection, and once for each maintenance.
