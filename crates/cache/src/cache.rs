@@ -84,6 +84,11 @@ impl Cache {
     /// granule into several runs, and each would otherwise see only its own share of the reads and be evicted early.
     pub fn read(&mut self, piece: PieceId, slots: Range<u32>, promotion: &Promotion) -> Runs {
         self.probes.note_read(piece, slots.clone());
+        self.raise(piece, slots, promotion)
+    }
+
+    /// The same for slots that no client is reading just now, but that have turned out to be hot.
+    pub fn raise(&mut self, piece: PieceId, slots: Range<u32>, promotion: &Promotion) -> Runs {
         let (now, mut found) = (self.clock.now, Runs::new());
         self.index.update(piece, promotion.granules_of(&slots), |run| {
             let is_read = run.first < slots.end && slots.start < run.end();

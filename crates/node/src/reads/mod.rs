@@ -120,9 +120,14 @@ impl Reader<'_> {
     async fn look_up(&self, read: &Read) -> Found {
         let Some(shard) = self.cache.shard_for(read.piece) else { return Found::default() };
         let find = || shard.cache.borrow().find(read.piece, slots_of(read));
-        let runs = match read.promotion.as_ref().filter(|_| read.class == Class::Client) {
-            Some(promotion) => shard.cache.borrow_mut().read(read.piece, slots_of(read), promotion),
-            None => find(),
+        let runs = match (&read.promotion, read.class) {
+            (Some(promotion), Class::Client) => {
+                shard.cache.borrow_mut().read(read.piece, slots_of(read), promotion)
+            }
+            (Some(promotion), Class::Warming) => {
+                shard.cache.borrow_mut().raise(read.piece, slots_of(read), promotion)
+            }
+            _ => find(),
         };
         let is_filling = |runs: &Runs| runs.iter().any(|run| run.is_filling);
         // Background work does not wait, because the other read may be at the back of the clients' queue.

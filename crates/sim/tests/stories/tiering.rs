@@ -4,6 +4,7 @@ use std::rc::Rc;
 
 use weir_core::Policy;
 use weir_sim::{Cluster, Machine, Shape, Volume};
+use weir_wire::admin::{MaintainNode, ResumeNode};
 
 use crate::{MILLISECOND, SECOND, replicated};
 
@@ -82,13 +83,53 @@ fn flash_is_still_warm_after_every_process_has_crashed() {
 
 #[test]
 fn a_hot_block_keeps_its_heat_when_a_gateway_that_never_saw_it_read_rewrites_it() {
-    let (cluster, volume) = hot_stripe(1);
-    cluster.stop_gateway(0);
-    let guest = cluster.attach(&volume, 1);
-    hot_blocks().for_each(|block| guest.write(block..block + 1));
+    for seed in 0..8 {
+        let (cluster, volume) = hot_stripe(seed);
+        cluster.stop_gateway(0);
+        let guest = cluster.attach(&volume, 1);
+        hot_blocks().for_each(|block| guest.write(block..block + 1));
+        cluster.world.run_for(2 * SECOND);
+        // These writes push out whatever is on flash only for having been written.
+        (4096..5696).step_by(32).for_each(|block| guest.write(block..block + 32));
+        cluster.world.run_for(30 * SECOND);
+        assert_eq!(misses_of_hot_blocks(&cluster, &volume, 1), 0, "seed {seed}");
+    }
+}
+
+/// The times that all nodes' flash has been missed.
+fn misses(cluster: &Cluster) -> u64 {
     cluster.world.run_for(2 * SECOND);
-    // These writes push out whatever is on flash only for having been written.
-    (4096..5696).step_by(32).for_each(|block| guest.write(block..block + 32));
-    cluster.world.run_for(30 * SECOND);
-    assert_eq!(misses_of_hot_blocks(&cluster, &volume, 1), 0);
+    cluster.status().counters.flash_misses
+}
+
+#[test]
+fn a_dead_nodes_hot_blocks_are_on_flash_again_before_anyone_reads_them() {
+    for node in 0..7 {
+        let (cluster, volume) = hot_stripe(1);
+        cluster.process(Machine::Node(node)).crash();
+        cluster.world.run_for(3 * SECOND);
+        assert_eq!(misses_of_hot_blocks(&cluster, &volume, 0), 0, "node {node}");
+    }
+}
+
+#[test]
+fn a_node_in_maintenance_passes_on_its_hot_blocks_before_it_stops_and_is_warm_when_it_is_back() {
+    let (cluster, volume) = hot_stripe(1);
+    let (node, decodes) = (cluster.first_homes()[0], cluster.status().counters.decoded_reads);
+    let name = format!("n{node}");
+    cluster.ask(&MaintainNode { name: name.clone(), period: 600 * SECOND }).unwrap();
+    cluster.world.run_for(SECOND);
+    cluster.process(Machine::Node(node)).crash();
+    cluster.world.run_for(100 * MILLISECOND);
+    let guest = cluster.attach(&volume, 0);
+    hot_blocks().for_each(|block| guest.verify(block..block + 1));
+    cluster.world.run_for(SECOND);
+    assert_eq!(cluster.status().counters.decoded_reads, decodes);
+
+    cluster.restart(Machine::Node(node));
+    cluster.settle();
+    cluster.ask(&ResumeNode { name }).unwrap();
+    let before = misses(&cluster);
+    hot_blocks().for_each(|block| guest.verify(block..block + 1));
+    assert_eq!(misses(&cluster), before);
 }

@@ -27,7 +27,7 @@ pub enum Health {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Suspicion {
     avoided_since: Option<Instant>,
-    ejection: Option<Ejection>,
+    is_ejected: bool,
     /// How many probes in a row have passed for reads, and how many for both reads and appends.
     reads_passed: u32,
     both_passed: u32,
@@ -37,12 +37,6 @@ pub struct Suspicion {
     are_reads_late: bool,
     /// Whether the node was slow and has since sent nothing at all. That ejects it even in panic mode.
     is_silent: bool,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Ejection {
-    FailedProbe,
-    Disconnected,
 }
 
 /// What came of a probe of reads.
@@ -98,7 +92,7 @@ impl Health {
             Event::Late => {}
             Event::Disconnected => {
                 node.avoided_since.get_or_insert(now);
-                node.ejection = Some(Ejection::Disconnected);
+                node.is_ejected = true;
             }
             Event::ReadProbeLate => node.are_reads_late = true,
             Event::Restarted => {
@@ -115,7 +109,7 @@ impl Health {
                 return node.after_probe(reads_passed, appends_passed, now);
             }
             Event::Timed { is_slow } => node.times_slow = if is_slow { node.times_slow + 1 } else { 0 },
-            Event::PanicMode => node.ejection = node.ejection.filter(|_| !self.is_slow()),
+            Event::PanicMode => node.is_ejected &= !self.is_slow(),
             Event::FellSilent => node.is_silent = true,
             Event::HeardAgain => node.is_silent = false,
         }
@@ -137,11 +131,7 @@ impl Health {
 
     /// Whether reads should go around the node.
     pub fn is_unresponsive(&self) -> bool {
-        self.suspicion().is_some_and(|node| node.ejection.is_some() || node.is_silent)
-    }
-
-    pub fn is_disconnected(&self) -> bool {
-        self.suspicion().is_some_and(|node| node.ejection == Some(Ejection::Disconnected))
+        self.suspicion().is_some_and(|node| node.is_ejected || node.is_silent)
     }
 
     pub fn is_late_with_reads(&self) -> bool {
@@ -162,8 +152,8 @@ impl Suspicion {
         self.reads_passed = if reads_passed { self.reads_passed + 1 } else { 0 };
         self.both_passed = if reads_passed && appends_passed { self.both_passed + 1 } else { 0 };
         match self.reads_passed {
-            0 => self.ejection = self.ejection.or(Some(Ejection::FailedProbe)),
-            PROBES_TO_RETURN.. => self.ejection = None,
+            0 => self.is_ejected = true,
+            PROBES_TO_RETURN.. => self.is_ejected = false,
             _ => {}
         }
         if self.both_passed == 0 {
@@ -207,7 +197,7 @@ mod tests {
     fn an_ejected_node_returns_only_after_three_probes_in_a_row() {
         let failure = probed(LaterThanOthers, true);
         assert!(after(&[Late, failure, PASS, PASS, failure, PASS, PASS]).is_unresponsive());
-        assert!(after(&[Disconnected, failure, PASS, PASS]).is_disconnected());
+        assert!(after(&[Disconnected, failure, PASS, PASS]).is_unresponsive());
         assert!(after(&[Disconnected, PASS, PASS, PASS]).is_healthy());
     }
 
