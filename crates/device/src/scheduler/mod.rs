@@ -133,7 +133,13 @@ impl<J: Merge> Scheduler<J> {
         if let (Op::Sync, Some(shared)) = (op, self.next_sync) {
             return self.join_sync(shared, priority, job, now);
         }
-        let position = self.queues[priority.class as usize].position_for(priority.flow, op, &range, now);
+        let position = self.queues[priority.class as usize].position_for(
+            priority.flow,
+            op,
+            &range,
+            self.window.is_seek_bound(),
+            now,
+        );
         let id = self.transfers.insert(Transfer {
             op,
             class: priority.class,
@@ -244,8 +250,13 @@ impl<J: Merge> Scheduler<J> {
         let sync = &mut self.transfers[id];
         sync.job.merge(job);
         if priority.class < sync.class {
-            let position =
-                self.queues[priority.class as usize].position_for(priority.flow, Op::Sync, &(0..0), now);
+            let position = self.queues[priority.class as usize].position_for(
+                priority.flow,
+                Op::Sync,
+                &(0..0),
+                false,
+                now,
+            );
             let (old_class, old_position) = (sync.class, sync.position);
             (sync.class, sync.position) = (priority.class, position);
             if !self.is_syncing {

@@ -11,12 +11,14 @@ use rustc_hash::FxHashMap;
 use weir_host::Instant;
 use weir_wire::node::Class;
 
-use super::Op;
+use super::{MAX_GAP_BYTES, Op};
 
 /// Background work that has waited this long is served in order of arrival.
 const DEADLINE: Duration = Duration::from_millis(100);
 /// What a request costs its flow besides its bytes.
 const REQUEST_COST_BYTES: u64 = 16 << 10;
+/// What it costs instead if it needs a seek of its own. A spindle transfers this much in the time of one.
+const SEEK_COST_BYTES: u64 = 2 * MAX_GAP_BYTES;
 /// The table of flows is pruned when it has this many more entries than there are requests.
 const SPARE_FLOWS: usize = 256;
 
@@ -25,6 +27,8 @@ const SPARE_FLOWS: usize = 256;
 pub struct Position {
     /// The virtual time at which its flow may go on.
     start_tag: u64,
+    /// What it costs besides its bytes, until its first slice has been served.
+    overhead: u64,
     serial: u64,
     arrived: Instant,
     /// Absent for a request that moves no data.
@@ -60,12 +64,22 @@ impl Queue {
         self.in_order.is_empty()
     }
 
-    pub fn position_for(&mut self, flow: u64, op: Op, range: &Range<u64>, now: Instant) -> Position {
+    pub fn position_for(
+        &mut self,
+        flow: u64,
+        op: Op,
+        range: &Range<u64>,
+        is_seek_bound: bool,
+        now: Instant,
+    ) -> Position {
         let offset = (!matches!(op, Op::Sync | Op::Discard)).then_some(range.start);
         let bytes = offset.map_or(0, |start| range.end - start);
-        let start_tag = if self.is_fair { self.take_tag(flow, REQUEST_COST_BYTES + bytes) } else { 0 };
+        let near = range.start.saturating_sub(MAX_GAP_BYTES)..=range.end + MAX_GAP_BYTES;
+        let seeks = is_seek_bound && self.starting_in(near).next().is_none();
+        let overhead = if seeks { SEEK_COST_BYTES } else { REQUEST_COST_BYTES };
+        let start_tag = if self.is_fair { self.take_tag(flow, overhead + bytes) } else { 0 };
         self.next_serial += 1;
-        Position { start_tag, serial: self.next_serial, arrived: now, offset }
+        Position { start_tag, overhead, serial: self.next_serial, arrived: now, offset }
     }
 
     pub fn insert(&mut self, position: Position, id: usize) {
@@ -98,8 +112,15 @@ impl Queue {
     pub fn advance(&mut self, position: Position, bytes: u64) -> Position {
         let offset = position.offset.map(|offset| offset + bytes);
         self.last_end = offset.unwrap_or(self.last_end);
-        self.virtual_time = self.virtual_time.max(position.start_tag);
-        Position { start_tag: position.start_tag + if self.is_fair { bytes } else { 0 }, offset, ..position }
+        if !self.is_fair {
+            return Position { offset, ..position };
+        }
+        // Virtual time goes on even while only first requests are served. Otherwise a stream of new flows would keep
+        // every flow's second request waiting for as long as it lasted.
+        let each_share = (position.overhead + bytes) / (self.in_order.len() as u64 + 1);
+        self.virtual_time =
+            self.virtual_time.max(position.start_tag) + if self.is_empty() { 0 } else { each_share };
+        Position { start_tag: position.start_tag + bytes, overhead: 0, offset, ..position }
     }
 
     fn take_tag(&mut self, flow: u64, cost: u64) -> u64 {

@@ -22,6 +22,8 @@ pub const CLASSES: [Class; 7] = [
 
 /// Whatever else waits, clients keep the rest.
 const MAX_BACKGROUND_SHARE: f32 = 0.85;
+/// A full journal stops clients' writes, and their reads wait behind those. Its destaging keeps this much beside any repair.
+const SURE_DESTAGE_SHARE: f32 = 0.35;
 
 /// Whose slice it is, and why.
 #[derive(Clone, Copy, Debug)]
@@ -106,7 +108,7 @@ impl Shares {
     pub fn shares(&self, is_active: impl Fn(Class) -> bool) -> [f32; CLASSES.len()] {
         let wanted = |class| match class {
             Class::Client => 0.0,
-            Class::Destage => 0.1 + 0.25 * ((self.journal_fill - 0.5) / 0.4).clamp(0.0, 1.0),
+            Class::Destage => 0.1 + 0.5 * ((self.journal_fill - 0.5) / 0.4).clamp(0.0, 1.0),
             Class::UrgentRepair => Urgency::Urgent.share() as f32,
             Class::Repair if is_active(Class::UrgentRepair) => 0.0,
             Class::Repair => Urgency::Normal.share() as f32,
@@ -114,8 +116,12 @@ impl Shares {
             Class::Warming | Class::Scrub => 0.02,
         };
         let mut shares = CLASSES.map(|class| if is_active(class) { wanted(class) } else { 0.0 });
-        // Urgent repair beside a full journal would leave clients too little. Cleaning and encoding give way.
-        shares[Class::Upkeep as usize] -= (shares.iter().sum::<f32>() - MAX_BACKGROUND_SHARE).max(0.0);
+        // Repair beside a full journal would leave clients too little. Destaging then gives up the last of its share,
+        // and after that cleaning and encoding give way.
+        for (class, least) in [(Class::Destage, SURE_DESTAGE_SHARE), (Class::Upkeep, 0.0)] {
+            let excess = (shares.iter().sum::<f32>() - MAX_BACKGROUND_SHARE).max(0.0);
+            shares[class as usize] -= excess.min((shares[class as usize] - least).max(0.0));
+        }
         shares
     }
 }
