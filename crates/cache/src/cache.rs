@@ -9,7 +9,7 @@ use weir_core::{Heat, PieceId, Promotion};
 
 use crate::admission::{Newcomer, Rules};
 use crate::index::{Index, Runs};
-use crate::priority::{self, Clock, LOWEST_LEVEL, Priority};
+use crate::priority::{self, Clock, LOWEST_LEVEL, Priority, TICKS_PER_HALF_LIFE};
 use crate::probes::{Probes, VICTIM_PROBES_PER_TICK};
 use crate::promotion::{Ranges, Wanted};
 use crate::run::{MAX_RUN_SLOTS, Origin, Run};
@@ -28,6 +28,9 @@ const SLOTS_PER_RESERVED_SLOT: u32 = 32;
 /// is what predicts its future. Otherwise it is how often, and that takes a long memory.
 const SHORT_HALF_LIFE: f64 = 1.0 / 3.0;
 const LONG_HALF_LIFE: f64 = 4.0;
+/// Writes that come while nobody reads show nothing about their own worth. They may replace what was read once or
+/// twice, but then time stands still, so that they never replace what was read often.
+const MAX_TICKS_WITHOUT_READS: u32 = 3 * TICKS_PER_HALF_LIFE as u32;
 
 /// Runs that have room but are not written yet. Each must be passed to [`Cache::filled`].
 pub type Reserved = Runs;
@@ -37,6 +40,7 @@ pub struct Cache {
     pub(crate) clock: Clock,
     /// Nothing is admitted while a saved index is being read, since it is not known yet which addresses are free.
     pub(crate) is_restoring: bool,
+    ticks_since_read: u32,
     probe_clock: Clock,
     slots: u32,
     probes: Probes,
@@ -58,6 +62,7 @@ impl Cache {
             index: Index::new(slots, max_runs),
             clock: Clock::new(slots),
             probe_clock: Clock::new(slots),
+            ticks_since_read: 0,
             is_restoring: false,
             slots,
             probes: Probes::new(slots),
@@ -84,6 +89,7 @@ impl Cache {
     /// granule into several runs, and each would otherwise see only its own share of the reads and be evicted early.
     pub fn read(&mut self, piece: PieceId, slots: Range<u32>, promotion: &Promotion) -> Runs {
         self.probes.note_read(piece, slots.clone());
+        self.ticks_since_read = 0;
         self.raise(piece, slots, promotion)
     }
 
@@ -282,7 +288,9 @@ impl Cache {
 
     fn pass_time(&mut self, offered_slots: u32, origin: Origin) {
         let half_life = if self.probes.favours(origin) { SHORT_HALF_LIFE } else { LONG_HALF_LIFE };
-        self.clock.advance(offered_slots, half_life);
+        if self.ticks_since_read < MAX_TICKS_WITHOUT_READS {
+            self.ticks_since_read += self.clock.advance(offered_slots, half_life);
+        }
         for _ in 0..self.probe_clock.advance(offered_slots, 1.0) {
             let now = self.clock.now;
             let level_if_read = |run: &Run| {
