@@ -151,18 +151,17 @@ impl ExtentReader {
 
     async fn ask_peers(&self, extent: &ExtentLayout, piece_read: &PieceRead) -> Result<Bytes, Failure> {
         let mut peers = self.peers_of(&extent.layout, piece_read);
+        let is_out = piece_read.node.is_ejected() || piece_read.node.seems_frozen();
         match extent.layout.scheme() {
             Scheme::Copies(_) => {
                 // A hedge must not leave a second copy on flash.
-                let promotion = piece_read.read.promotion.filter(|_| piece_read.node.is_ejected());
+                let promotion = piece_read.read.promotion.filter(|_| is_out);
                 peers.iter_mut().for_each(|copy| copy.read.promotion = promotion);
                 Ok(self.run_until_enough(peers, 1).await?.remove(0).1)
             }
             // A reconstruction cache is filled with far more than was asked for.
             Scheme::Stripe(stripe)
-                if piece_read.read.promotion.is_some()
-                    && piece_read.node.is_ejected()
-                    && !self.nodes().are_overloaded() =>
+                if piece_read.read.promotion.is_some() && is_out && !self.nodes().are_overloaded() =>
             {
                 self.read_from_reconstruction_cache((extent, stripe), piece_read, peers).await
             }

@@ -2,7 +2,6 @@
 //! keeps them on its flash, so that each is decoded once and not for every read.
 
 use std::pin::pin;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -13,9 +12,6 @@ use weir_wire::node::Class;
 use super::rewarming::Stretch;
 use super::{ExtentReader, Failure, PieceRead};
 use crate::extents::ExtentLayout;
-
-/// If the keeper has not answered by then, the gateway decodes too, so long as its budget for hedges lasts.
-const HEDGE_AFTER: Duration = Duration::from_millis(80);
 
 impl ExtentReader {
     /// The first of the `peers` is the keeper.
@@ -45,7 +41,7 @@ impl ExtentReader {
         let source = self.source_of(extent, |place| place != piece_read.index);
         let decoded = pin!(self.call_keeper(&keeper, read, hot, Some(source)));
         let instead = self.decode(stripe, piece_read.index, peers.clone());
-        let decoded = match select(decoded, pin!(self.until_keeper_is_late(stripe, &peers))).await {
+        let decoded = match select(decoded, pin!(self.until_keeper_is_late(&peers))).await {
             Either::Left((Some(slots), _)) => return Ok(slots),
             Either::Left((None, _)) => return instead.await,
             Either::Right(((), decoded)) => decoded,
@@ -57,16 +53,11 @@ impl ExtentReader {
         }
     }
 
-    /// The keeper would wait for seconds for a peer that has stopped answering.
-    async fn until_keeper_is_late(&self, stripe: Stripe, peers: &[PieceRead]) {
-        let time_is_up = async {
-            self.host().sleep(HEDGE_AFTER).await;
-            if !self.nodes().hedges.spend(stripe.data()) {
-                self.until_stuck().await;
-            }
-        };
+    /// The keeper would wait for seconds for a peer that has stopped answering. A keeper that is merely slow is
+    /// not hedged, because the spindles that it waits for are the ones that the gateway would ask.
+    async fn until_keeper_is_late(&self, peers: &[PieceRead]) {
         let asked = peers.iter().filter(|peer| !peer.node.is_ejected());
         let failures = asked.map(|peer| peer.node.while_responsive(std::future::pending::<()>()).map(drop));
-        select_all(failures.map(FutureExt::boxed_local).chain([time_is_up.boxed_local()])).await;
+        select_all(failures.map(FutureExt::boxed_local).chain([self.until_stuck().boxed_local()])).await;
     }
 }

@@ -34,7 +34,7 @@ const URGENT_FOR: Duration = Duration::from_millis(150);
 /// keeps the spindles busy however many gateways share them, and their queues so short that the hottest do go first.
 const PROMPT: Duration = Duration::from_millis(120);
 const SHORTEST_SEEK: Duration = Duration::from_millis(4);
-const FIRST_WINDOW: usize = 16;
+const FIRST_WINDOW: usize = 12;
 const WINDOWS: (usize, usize) = (2, 128);
 /// A node in maintenance has passed on its hottest blocks before it stops. The rest are left for this long.
 const RESTART_TAKES: Duration = Duration::from_secs(2);
@@ -60,7 +60,7 @@ pub async fn rewarm(host: Host, readers: Vec<Rc<Reader>>, away: Vec<NodeId>) {
             // One that needed no seek says nothing about the spindles.
             if took > PROMPT {
                 window = WINDOWS.0.max(window - 1);
-            } else if took > SHORTEST_SEEK {
+            } else if took > SHORTEST_SEEK && host.now() - began > URGENT_FOR {
                 window = WINDOWS.1.min(window + 1);
             }
         }

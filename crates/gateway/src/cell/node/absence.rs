@@ -52,7 +52,7 @@ impl Node {
     }
 
     fn watch_absence(&self) {
-        if self.is_away() {
+        if self.is_away() || self.seems_frozen() {
             self.absence.seen_away_at.set(Some(self.host.now()));
         }
     }
