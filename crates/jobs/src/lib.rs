@@ -11,6 +11,7 @@ mod compute;
 mod heat;
 mod peers;
 mod source;
+mod spans;
 mod target;
 mod validate;
 
@@ -18,14 +19,12 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use futures::future::try_join_all;
 use weir_core::PieceId;
 use weir_host::Host;
 use weir_wire::node::{Build, CheckParity, JobError, Read, Source};
 
 use crate::compute::Compute;
 use crate::peers::Peers;
-use crate::source::Reader;
 
 /// A cheap handle to what the jobs of one node share.
 #[derive(Clone)]
@@ -56,10 +55,10 @@ impl Jobs {
         spans: &[Range<u32>],
     ) -> Result<Vec<Bytes>, JobError> {
         let place = validate::place_of(source, read.piece)?;
-        let reader = Reader::for_flow(&self.0, source, read.class, read.flow);
-        // The reads of all spans reach each spindle together, where they share a seek.
-        let read_span = async |span: &Range<u32>| Ok(reader.pieces(&[place], span.clone()).await?.remove(0));
-        try_join_all(spans.iter().map(read_span)).await
+        if spans.is_empty() {
+            return Ok(Vec::new());
+        }
+        spans::read(&self.0, (source, place), read, spans).await
     }
 
     /// Lists the parity pieces that are wrong. It takes every slot of every piece: with one out of reach the

@@ -101,6 +101,14 @@ impl<'a> Reader<'a> {
         self.assemble(wanted, range, |candidates| choice::as_stored(wanted, &candidates)).await
     }
 
+    /// The places of the pieces that may be read, in the order in which to ask them.
+    pub fn offered_places(&self) -> Vec<usize> {
+        let mut candidates =
+            self.candidates(&Vec::from_iter(self.source.pieces.iter().map(|_| None)), &(0..1));
+        candidates.sort_by_key(|candidate| candidate.failures);
+        candidates.iter().map(|candidate| candidate.piece).collect()
+    }
+
     /// Where a piece is, unless its node has been slow to answer or cannot be called directly.
     pub fn prompt_address(&self, piece: usize) -> Option<&'a str> {
         self.source.pieces[piece].1.as_deref().filter(|address| !self.shared.peers.is_avoided(address))

@@ -1,0 +1,75 @@
+//! Reading a few spans of another node's piece, for the flash cache. Clients may be waiting for them.
+
+use std::ops::Range;
+use std::pin::pin;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::future::{Either, select, try_join_all};
+use futures::stream::FuturesUnordered;
+use weir_core::{Scheme, Stripe};
+use weir_wire::node::{JobError, Read, Source};
+
+use crate::Shared;
+use crate::source::Reader;
+
+/// Just after a node has died, some spindles' queues grow far longer than others. So a decode that has lacked only one
+/// piece for this long asks a spare one too.
+const HEDGE_AFTER: Duration = Duration::from_millis(30);
+
+/// Returns the `spans` of the piece at `place`. The reads of all spans reach a spindle together, and share a seek there.
+pub async fn read(
+    shared: &Shared,
+    (source, place): (&Source, usize),
+    read: &Read,
+    spans: &[Range<u32>],
+) -> Result<Vec<Bytes>, JobError> {
+    let reader = Reader::for_flow(shared, source, read.class, read.flow);
+    match source.scheme {
+        Scheme::Stripe(stripe) if source.pieces[place].1.is_none() => {
+            let have = read_enough(shared, &reader, stripe, spans).await?;
+            let decode = async |nth: usize| {
+                let have: Vec<_> = have.iter().map(|(peer, spans)| (*peer, spans[nth].clone())).collect();
+                shared.compute.rebuild(stripe, &have, place).await
+            };
+            try_join_all((0..spans.len()).map(decode)).await
+        }
+        _ => {
+            let copy = async |span: &Range<u32>| Ok(reader.pieces(&[place], span.clone()).await?.remove(0));
+            try_join_all(spans.iter().map(copy)).await
+        }
+    }
+}
+
+/// Returns the spans of k pieces, each with its place.
+async fn read_enough(
+    shared: &Shared,
+    reader: &Reader<'_>,
+    stripe: Stripe,
+    spans: &[Range<u32>],
+) -> Result<Vec<(usize, Vec<Bytes>)>, JobError> {
+    let read_peer = async |peer: usize| {
+        let read_span =
+            async |span: &Range<u32>| Ok(reader.as_stored(&[peer], span.clone()).await?.remove(0));
+        try_join_all(spans.iter().map(read_span)).await.map(|spans| (peer, spans))
+    };
+    let mut unasked = reader.offered_places().into_iter();
+    let mut asked: FuturesUnordered<_> = unasked.by_ref().take(stripe.data()).map(read_peer).collect();
+    let mut have = Vec::new();
+    while have.len() < stripe.data() {
+        let may_hedge = have.len() + 1 == stripe.data() && unasked.len() > 0;
+        let answer = match select(asked.next(), pin!(shared.host.sleep(HEDGE_AFTER))).await {
+            Either::Left((answer, _)) => answer,
+            Either::Right(_) => {
+                asked.extend(may_hedge.then(|| unasked.next()).flatten().map(read_peer));
+                continue;
+            }
+        };
+        match answer.ok_or(JobError::Unreadable { at: spans[0].start })? {
+            Ok(answer) => have.push(answer),
+            Err::<_, JobError>(_) => asked.extend(unasked.next().map(read_peer)),
+        }
+    }
+    Ok(have)
+}
