@@ -2,7 +2,7 @@
 
 Garbage used to fill 80% of all spare room, so that a loss of nodes stopped writes until it was cleaned.
 It is now sized for the cell as it would be after the worst loss that the policy survives, which costs much more cleaning on a half-empty cell.
-Dividing it by the square root of each volume's write rate wins back up to half of that.
+Dividing it by the square root of each volume's write rate, and lending what cold volumes do not use, wins most of that back under skewed loads.
 
 ## The problem
 
@@ -56,9 +56,53 @@ and 3.4 ms on 11.1 without. About 0.5% of reads were over 10 ms in both.
 The simulated figures are near the worst cases: two nodes are almost half of this cell, and uniform overwrites are the hardest to clean. On Harrowgate's fleet two largest
 nodes are 6% of the capacity, so the plan changes the allowance only when the cell is more than half full.
 
-## What is still missed
+## Cold volumes do not use their part
 
-`garbage-and-loss` does not pass. At 4debd44 on a quiet VM its longest stall was 721 ms, against 3.7 s before and a limit of 500 ms. But it carried only 9,540 of 10,000 op/s, so requests fell
-up to 10 s behind. The extra cleaning is the likely cause, and that has not been shown. One run on the node as it was before direct I/O, on a shared VM, kept the rate with a stall of 262 ms and a
-write p99 of 1 s. Others there, on an overloaded VM, were as bad as without the plan. Next: have the cleaner write its survivors as stripes when the allowance is low, which halves both their room
-and their writes.
+In a run shaped like `peak` (16 nodes, 750 volumes, 30,000 op/s, on an eight-core VM), the cell allowed about 1,250 MiB of garbage and held 400. The square-root rule is right once every
+volume has filled its part, but a cold volume takes hours to, and tidies up whenever it rests. Meanwhile the hot ones cleaned hard.
+
+The controller now searches once a second for the largest factor, up to four, at which the garbage that volumes have or will soon have still fits.
+
+| One run each | Clients write, MB/s | Cleaner moves, MB/s | Garbage, MiB |
+|---|---|---|---|
+| Square root alone | 37 | 19 to 21 | 360 to 590 |
+| **And unused parts lent to the others** | 37 | 6 to 11 | 815 to 1,180 |
+
+The 6 is from while the garbage was still building up, so 11 is the fairer figure. The repair had about as much to copy in both runs.
+
+## Why `garbage-and-loss` still fails
+
+Our first guess, that the extra cleaning was the cause, was only a quarter of it. We counted the spindles' time by class, on eight-core VMs, at the scenario's 10,000 op/s.
+The unit is one spindle kept busy. The cell has 76 before the loss and 52 after it.
+
+| | Client reads | Destage writes | Destage syncs | Cleaning | Repair and rewarming | All |
+|---|---|---|---|---|---|---|
+| Before the loss | 12 | 15 | 7 | 13 | | 47 |
+| During the repair, if all were served | about 22 | 15 | 7 | 13 | 5 to 8 | over 60 |
+
+So the spindles that are left cannot carry the load, whatever is done about room. The cause is the scenario's scale: its journals hold a quarter of a second of writes, so a destage moves 290 KB for its
+two seeks. On a true node it moves tens of megabytes. The scenario kept its rate on the node of 5a1a03f, whose syncs were free.
+
+Three things did make it worse than it had to be, and are mended:
+
+- **The encoder competed with the cleaner.** Under pressure it took 45 young extents a second, at 13 seeks each, and left the cleaner half its rate. Cleaning frees about four times as much for each seek while
+  garbage is plentiful. Now nothing is encoded under pressure while a quarter of the cell's bytes are garbage, and the cleaner writes stripes then.
+- **A busy gateway paced its cleaning until writes were already waiting.** By then the garbage had taken the room that is kept for a loss. A volume that is a quarter over its allowance is no longer paced.
+- **A nearly full journal destaged eight pieces on every spindle,** however small, and those seeks kept it full. It now takes one or two.
+
+| One run each, at 8,000 op/s, with the first two mended | Destages a second before the loss | Write p99 | Longest stall |
+|---|---|---|---|
+| Nothing more | 1,030 | 2.2 s | 414 ms |
+| Twelve reads at once in a round, not four | 1,060 | 2.2 s | 370 ms |
+| The same, and logs never leave a crowded journal | 920 | 6.2 s | 716 ms |
+| Twelve reads, and rounds of 3 MiB, not 1 | 1,010 | 1.8 s | 380 ms |
+| **Rounds of 3 MiB, and one or two destages for each spindle** | 820 | 0.9 s | 312 ms |
+| The same with none: flash is then the limit, because of compaction | 730 | 5.1 s | 764 ms |
+
+At the full rate, the build before these changes carried 9,411 op/s with a stall of 4.6 s, and the one after them 9,702 with 0.72 s. They ran on different VMs, and at 7,000 op/s with the VMs swapped they were about level (stalls of 412 and 421 ms, write p99 of 1.0 and 1.5 s).
+
+Two more designs were weighed and not built:
+
+- **A journal that borrows flash from the cache.** A fixed journal of 45% of flash, which is the most that it could gain, halved the destages' time. It carried 9,841 op/s and still failed, since degraded reads took the time that was freed.
+  It would do nothing for a node of true size.
+- **Syncs of the cleaner that wait for a destage's.** On full spindles most already share one, so it could save only 1.5 of the 52.

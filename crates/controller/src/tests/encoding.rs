@@ -1,7 +1,7 @@
 use weir_core::size::MIB;
 use weir_core::{ExtentId, NodeId, Scheme};
 use weir_placement::bound_bytes;
-use weir_wire::control::{Purpose, Renew};
+use weir_wire::control::{Garbage, Purpose, Renew};
 
 use super::rig::*;
 
@@ -137,4 +137,21 @@ fn under_pressure_age_does_not_matter_so_a_cluster_fills_as_stripes_and_keeps_it
     rig.kill(0);
     rig.run(10.0);
     rig.assert_at_rest();
+}
+
+#[test]
+fn under_pressure_young_extents_are_left_to_the_cleaner_while_there_is_much_garbage() {
+    let mut rig = Rig::new(&[64; 8]);
+    rig.cell.config.encode_after *= 1000;
+    let (_, owned) = rig.attach(striped(3));
+    rig.write(owned, 64);
+    while !rig.cell.room.is_tight() {
+        rig.cell.set_garbage(owned.volume, Garbage(rig.cell.extents.raw_bytes / 2));
+        rig.write(owned, 1);
+    }
+    rig.run(2.0);
+    assert_eq!(encoded(&mut rig), 0);
+    rig.cell.set_garbage(owned.volume, Garbage(0));
+    rig.run(2.0);
+    assert!(encoded(&mut rig) > 0);
 }

@@ -220,4 +220,10 @@ mod tests {
     fn an_old_extent_goes_before_a_young_one_that_is_a_little_emptier() {
         assert_eq!(chosen(&[(100, 1), (250, 100), (130, 100)], 0.1), [2, 0]);
     }
+
+    #[test]
+    fn a_cleaner_is_behind_only_once_the_garbage_is_well_over_its_allowance() {
+        let with = |scattered| GcStats { live: 1000.0, scattered, ..GcStats::default() }.has_overrun(0.4);
+        assert_eq!([with(450.0), with(550.0)], [false, true]);
+    }
 }
