@@ -2,7 +2,7 @@
 //!
 //! Much of what a small direct read costs is spent in the kernel, on the thread that submits it. A ring with `SQPOLL`
 //! has a thread of its own for that, which takes requests from shared memory, so handing one over costs the loop
-//! nothing. But the thread spins while it is in use. So these rings are used only when the loop is nearly full, and are
+//! nothing. But the thread spins while it is in use. So these rings are used only when the loop is mostly busy, and are
 //! left alone again once it could do their work itself. Their threads then sleep.
 
 use std::cell::{Cell, OnceCell};
@@ -16,8 +16,8 @@ use super::ring::{Ring, Submitter};
 /// Between decisions.
 const WINDOW: Duration = Duration::from_millis(20);
 /// The shares of its time for which the loop is running when it begins to hand requests over, and when it ceases to.
-const HAND_OVER_ABOVE: f32 = 0.9;
-const TAKE_BACK_BELOW: f32 = 0.45;
+const HAND_OVER_ABOVE: f32 = 0.7;
+const TAKE_BACK_BELOW: f32 = 0.35;
 /// With fewer requests in a window, it is not they that keep the loop busy.
 const LEAST_REQUESTS: u32 = 200;
 
@@ -87,7 +87,7 @@ mod tests {
             }
             load.is_handing_over
         };
-        let phases = [(10, 0.8), (10, 1.0), (10, 0.6), (10, 0.4), (1000, 1.0)];
+        let phases = [(10, 0.6), (10, 0.8), (10, 0.5), (10, 0.3), (1000, 1.0)];
         assert_eq!(
             phases.map(|(gap, share)| is_handing_over_after(gap, share)),
             [false, true, true, false, false]

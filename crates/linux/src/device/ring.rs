@@ -25,6 +25,8 @@ use crate::event_loop::EventLoop;
 const SUBMISSION_ENTRIES: u32 = 128;
 /// The kernel keeps any completions beyond this many until there is room.
 const COMPLETION_ENTRIES: u32 = 512;
+/// This many requests are submitted without waiting for the other tasks, so that the disks work while those run.
+const SUBMIT_EARLY_AT: usize = 8;
 /// A polling thread sleeps once it has had nothing to do for this long, which is the least that can be asked for.
 const POLLING_IDLE_MILLIS: u32 = 1;
 
@@ -89,6 +91,9 @@ impl Ring {
         let (done, outcome) = oneshot::channel();
         let key = self.operations.borrow_mut().insert(Operation { device, request, call: None, done });
         self.unsubmitted.borrow_mut().push(key);
+        if self.unsubmitted.borrow().len() == SUBMIT_EARLY_AT {
+            self.drive();
+        }
         self.driver.take().into_iter().for_each(Waker::wake);
         async { outcome.await.unwrap_or_else(|_| Err(io::Error::other("the loop has ended"))) }
     }
