@@ -26,15 +26,47 @@ A request is charged the time since the later of its issue and the previous comp
 time at any depth, so the same figure gives the window and pays the shares. It is averaged over 20 ms of busy time, so two seeks undo
 what a run of cached reads had taught.
 
-The rule cannot discover that a device with a latency over 1 ms works in parallel: a RAID set or a network disk given as one slow
-device is driven at depth one. Give each spindle by itself.
-
 At depth one a spindle would idle between the slices of a transfer for as long as the loop takes to turn, which is up to 0.3 ms in
 1.5. So the slice that continues the last one is issued early. A client then finds two slices ahead of it, 2.9 ms, and not one.
 
 **Flash has three windows:** clients' reads, clients' writes, and background work. With one, a few commits whose flushes take
 milliseconds would fill it, and reads would wait in the node for a device that could serve them. Each has a floor of 64 requests,
 because a loop that naps makes flash look slower than it is.
+
+## Many spindles behind one name
+
+That rule cannot discover that a device with a latency over 1 ms works in parallel, so a RAID set or a network disk was driven at depth one.
+
+| Option | Verdict |
+|---|---|
+| A flag for each device | One more thing to get wrong, and a network disk's parallelism is not known to its user either |
+| Rate times latency, with some headroom | On a spindle that is 1.25, which rounds to one, so it never finds out. With more headroom every spindle gets two seeks for ever |
+| Look for completions out of order | One spindle with a command queue shows that too, and gains only a tenth by it |
+| **Double or halve the depth for a short trial, and keep what pays** | Chosen: `scheduler/depth.rs` |
+
+A trial is 64 completions or a few more, counted only while requests wait. Twice the depth is kept if it gives 1.35 times the rate, and given up if it gives less than 1.2.
+Each trial that changes nothing doubles the wait for the next, so a single spindle that is always saturated is at depth two for under 2% of its requests. A trial runs only while
+clients are queued, whose requests would go first anyway, or when no client has come for a second. With 200 random reads outstanding on modelled spindles, one after another on the same scheduler:
+
+| Spindles | Reads a second, before | Now | Mean depth |
+|---|---|---|---|
+| 1 | 125 | 126 | 1.01 |
+| 12 | 125 | 1,021 | 19 |
+| 1 again | 125 | 125 | 1.02 |
+| 4 | 125 | 398, and 317 in a second run | 8, and 4 |
+
+It stops where a doubling gains little, and so leaves up to a third of an array's rate unused, in exchange for a short queue. It has not been run on a real array.
+
+A limping stand-in used to be occupied for its added latency only because it was given one request at a time. It would now have passed for an array, so the model itself charges the time.
+
+## Reads that need not wait
+
+Every request passed through two B-trees, a channel and the dispatcher's task, there and back, even if the device was idle. With that, and a buffer of twice the size, a read from
+a file in memory cost a node 20 µs where 5a1a03f had spent 15.
+
+Now a client's read goes to the device at once if nothing waits and the window has room, and the reader's own task waits for it (`dispatch/direct_read.rs`). It counts against
+the window like any other, and the scheduler would have issued it next anyway. Reads for a device that seeks are still queued, so that those made together are merged. Writes are
+too: one whose caller had stopped polling it could keep a failed device from ever being tried again, and commits are few.
 
 ## Shares
 

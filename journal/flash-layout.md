@@ -20,8 +20,24 @@ We expected the reads before a write not to matter. Under a load that keeps rewr
 each operation, and took 5% of all processor time. Now a short write reads both ends at once, and while a quarter of the cache is free, slots that arrive
 together are placed together. We have not measured that again.
 
-A read that crosses a page boundary costs some disks more: one gave 105,000 such reads a second against 175,000 aligned. A slot of exactly 4,096 bytes
-would mend that everywhere, but the tag and checksum would then have no place on a spindle either.
+**A wrong guess:** that a full cache's free room breaks up until every granule is written as several runs. In the model of the main job only 22% of runs are cut short by their hole,
+and 25% on a real VM's trace. Evicting on until a hole fits, while up to 1/256 or 1/64 of the cache is free, left that at 23 to 24% in the main job, and promoted a sixth more. It was not kept.
+Most short runs are single blocks that have been rewritten.
+
+We had thought that a read which crosses a page boundary costs some disks 1.6 times as much. Most of that was [something else](direct-io.md#what-a-slot-costs-a-disk).
+
+## When the slow devices are not slow
+
+On a node of SSDs a hit is no quicker than a miss, and each fill costs a read, a write and wear. In `compare`, whose tiers are both in memory, fills halved the rate of large writes over hot blocks.
+
+| Option | |
+|---|---|
+| A flag to turn the cache off | Wrong when those SSDs are saturated, and flash could take some of their load |
+| Stop only the fills that follow writes | Rewritten blocks then miss, and are promoted one by one, which costs more |
+| **Compare the times of hits and misses** | Chosen: `cache/benefit.rs` |
+
+While a miss takes less than 250 µs more than a hit, on average, writes are not offered to the cache and one miss in 32 ms is promoted. A node starts by assuming spindles, and two or three
+seeks bring it back to that. So nothing changes on a node with spindles, and this gain says nothing about one.
 
 ## Saving the index
 
