@@ -1,7 +1,6 @@
 //! Random reads of 4 KiB that all go to the disk, by fio and through the node, in turn and at the same depth.
 //!
-//! A slot is 4,112 bytes, so the node's reads are nine sectors that cross a page boundary. fio is run both with whole
-//! pages and with reads of that shape.
+//! A slot is 4,112 bytes, so it lies in two pages. fio is run both with single pages and with pairs of them.
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -49,17 +48,17 @@ impl Args {
         // fio gets a file of its own, because it would read the holes of the node's without going to the disk.
         run_fio(&["--rw=write", "--bs=1M", &format!("--size={}", self.data.0)], &slow.with_extension("fio"))?;
 
-        println!("depth  fio pages/s  fio slots/s  node op/s  processor/op  main thread's  cores");
+        println!("depth  fio pages/s  fio pairs/s  node op/s  processor/op  main thread's  cores");
         for &depth in &self.depths {
-            let pages = self.fio_rate(&slow.with_extension("fio"), depth, "4096", "4096")?;
-            let slots = self.fio_rate(&slow.with_extension("fio"), depth, "4608", "512")?;
+            let pages = self.fio_rate(&slow.with_extension("fio"), depth, "4096")?;
+            let pairs = self.fio_rate(&slow.with_extension("fio"), depth, "8192")?;
             let (before, began) = (rig.processor_seconds()?, host.now());
             let reads = self.read_through_node(host, &rig, depth).await? as f64;
             let (after, elapsed) = (rig.processor_seconds()?, (host.now() - began).as_secs_f64());
             let [all, main] = [0, 1].map(|nth| 1e6 * (after[nth] - before[nth]) / reads);
             let rate = reads / elapsed;
             println!(
-                "{depth:5} {pages:12.0} {slots:12.0} {rate:10.0} {all:10.1} µs {main:11.1} µs {:6.2}",
+                "{depth:5} {pages:12.0} {pairs:12.0} {rate:10.0} {all:10.1} µs {main:11.1} µs {:6.2}",
                 all * rate / 1e6
             );
         }
@@ -91,14 +90,14 @@ impl Args {
     }
 
     /// The better of one job and of as many as the node has connections.
-    fn fio_rate(&self, file: &Path, depth: usize, bytes: &str, alignment: &str) -> Result<f64> {
+    fn fio_rate(&self, file: &Path, depth: usize, bytes: &str) -> Result<f64> {
         let rate_with = |jobs: usize| {
             let shape = [
                 format!("--numjobs={jobs}"),
                 format!("--iodepth={}", depth / jobs),
                 format!("--runtime={}", self.seconds),
                 format!("--bs={bytes}"),
-                format!("--blockalign={alignment}"),
+                "--blockalign=4096".to_owned(),
             ];
             let fixed = ["--rw=randread", "--time_based", "--norandommap", "--group_reporting"];
             let report = run_fio(&[&fixed[..], &shape.each_ref().map(String::as_str)].concat(), file)?;

@@ -1,7 +1,7 @@
 //! Clients and a rebuild on a device that nbdkit makes slow, and nbdfuse shows as a file. The node is told nothing.
 //!
-//! The device does one request at a time, and each takes the same time. The rebuild is what a node sees of one: reads
-//! and puts of 4 MiB in the repair class.
+//! The device does one request at a time, or several as an array does, and each takes the same time. The rebuild is
+//! what a node sees of one: reads and puts of 4 MiB in the repair class.
 
 use std::cell::{Cell, RefCell};
 use std::path::Path;
@@ -19,7 +19,7 @@ use crate::rig::{PIECE_SLOTS, Process, Rig, put, read_anywhere, slots_of};
 
 const DEVICE: &str = "4G";
 const DATA_BYTES: u64 = 256 << 20;
-const SATURATING_CLIENTS: usize = 4;
+const CLIENTS_PER_SPINDLE: usize = 4;
 const REPAIRS_AT_ONCE: usize = 4;
 
 #[derive(clap::Args)]
@@ -27,6 +27,9 @@ pub struct Args {
     /// What each request to the device takes
     #[arg(long, default_value = "4ms")]
     delay: String,
+    /// How many requests the device works on at once
+    #[arg(long, default_value_t = 1)]
+    spindles: usize,
     #[arg(long, default_value_t = 10)]
     seconds: u64,
 }
@@ -43,7 +46,7 @@ enum Clients {
 impl Args {
     pub async fn run(self, host: &Host) -> Result<()> {
         let scratch = tempfile::tempdir()?;
-        let _mount = Mount::slow_device(host, scratch.path(), &self.delay).await?;
+        let _mount = Mount::slow_device(host, scratch.path(), &self.delay, self.spindles).await?;
         let device = scratch.path().join("mount/disk");
         let mut rig =
             Rig::start(host, &device.display().to_string(), &scratch.path().join("flash"), &[]).await?;
@@ -92,7 +95,7 @@ impl Args {
             (host.now() + Duration::from_secs(self.seconds), RefCell::new(Vec::new()), Cell::new(0.0));
         let (count, class, longest_pause) = match clients {
             Clients::None => (0, Class::Client, Duration::ZERO),
-            Clients::Saturating => (SATURATING_CLIENTS, Class::Client, Duration::ZERO),
+            Clients::Saturating => (CLIENTS_PER_SPINDLE * self.spindles, Class::Client, Duration::ZERO),
             Clients::Light(class) => (1, class, Duration::from_millis(100)),
         };
         let reading = (0..count).map(async |_| {
@@ -132,7 +135,7 @@ impl Args {
 struct Mount<'a>(&'a Path, Process);
 
 impl<'a> Mount<'a> {
-    async fn slow_device(host: &Host, scratch: &'a Path, delay: &str) -> Result<Self> {
+    async fn slow_device(host: &Host, scratch: &'a Path, delay: &str, spindles: usize) -> Result<Self> {
         std::fs::create_dir(scratch.join("mount"))?;
         let mut nbdfuse = Command::new("nbdfuse");
         nbdfuse.arg(scratch.join("mount/disk"));
@@ -141,7 +144,7 @@ impl<'a> Mount<'a> {
             "nbdkit",
             "-s",
             "--exit-with-parent",
-            "--filter=noparallel",
+            &format!("--threads={spindles}"),
             "--filter=delay",
         ]);
         nbdfuse.args(["memory", DEVICE, &format!("delay-read={delay}"), &format!("delay-write={delay}")]);
