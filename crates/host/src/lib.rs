@@ -78,6 +78,16 @@ pub trait Platform: net::Network {
         task.wake_by_ref();
     }
 
+    /// Whether this thread is behind with the work that it has, so that it should take in no more for now.
+    fn is_behind(&self) -> bool {
+        false
+    }
+
+    /// Wakes a task that would bring in new work, once the thread has time for it. Such tasks take turns.
+    fn wake_when_caught_up(&self, task: &Waker) {
+        task.wake_by_ref();
+    }
+
     /// Does `work`, which only computes, on another thread if there is one.
     fn offload(&self, work: Box<dyn FnOnce() + Send>) {
         work();
@@ -147,15 +157,12 @@ impl Host {
 
     /// Lets the messages and timers that are waiting go first. Long background work calls it between its steps.
     pub async fn yield_now(&self) {
-        let mut has_yielded = false;
-        poll_fn(|cx| {
-            if std::mem::replace(&mut has_yielded, true) {
-                return Poll::Ready(());
-            }
-            self.yield_to_io(cx.waker());
-            Poll::Pending
-        })
-        .await
+        wait_once(|task| self.yield_to_io(task)).await
+    }
+
+    /// Waits until this thread has time for new work, or until something else wakes the task.
+    pub async fn caught_up(&self) {
+        wait_once(|task| self.wake_when_caught_up(task)).await
     }
 
     pub fn rng(&self) -> SmallRng {
@@ -177,4 +184,17 @@ impl Deref for Host {
     fn deref(&self) -> &Self::Target {
         &*self.0
     }
+}
+
+/// Is pending once, after `arrange` has seen to it that the task will be woken.
+async fn wait_once(arrange: impl FnOnce(&Waker)) {
+    let mut arrange = Some(arrange);
+    poll_fn(|cx| match arrange.take() {
+        Some(arrange) => {
+            arrange(cx.waker());
+            Poll::Pending
+        }
+        None => Poll::Ready(()),
+    })
+    .await
 }

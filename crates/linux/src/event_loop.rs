@@ -5,12 +5,13 @@ use std::io;
 use std::num::NonZero;
 use std::pin::pin;
 use std::rc::{Rc, Weak};
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use futures::future::LocalBoxFuture;
 use weir_host::Instant;
 
+use crate::admission::Admission;
 use crate::affinity::Affinity;
 use crate::clock::{self, Clock};
 use crate::coalescing::Coalescer;
@@ -33,6 +34,7 @@ pub struct EventLoop {
     pub poller: Rc<Poller>,
     pub clock: Clock,
     pub coalescer: RefCell<Coalescer>,
+    pub admission: RefCell<Admission>,
     /// An answer is expected by then, so the loop polls for it and does not sleep.
     pub awake_until: Cell<Instant>,
     /// The sum of all turns, by the clock.
@@ -44,10 +46,11 @@ impl EventLoop {
     pub fn new() -> io::Result<Rc<Self>> {
         let (mailbox, clock) = (Mailbox::new()?, Clock::new()?);
         let poller = Rc::new(Poller::new([mailbox.doorbell(), clock.doorbell()])?);
-        let (tasks, coalescer, awake_until, working_time) = Default::default();
+        let (tasks, coalescer, admission, awake_until, working_time) = Default::default();
         rustix::thread::set_current_timer_slack(NonZero::new(TIMER_SLACK_NANOS))?;
         wake::adopt(mailbox.owner);
-        let events = Rc::new(Self { tasks, mailbox, poller, clock, coalescer, awake_until, working_time });
+        let events =
+            Rc::new(Self { tasks, mailbox, poller, clock, coalescer, admission, awake_until, working_time });
         CURRENT.set(Rc::downgrade(&events));
         Ok(events)
     }
@@ -95,6 +98,7 @@ impl EventLoop {
     fn find_work(&self, began: Instant) -> Instant {
         let now = clock::now();
         self.working_time.update(|time| time + (now - began));
+        self.admission.borrow_mut().end_turn(began, now, !wake::any_ready()).for_each(Waker::wake);
         let is_idle = !wake::any_ready() && !self.poller.has_yielded_tasks() && now >= self.awake_until.get();
         let pause = self.coalescer.borrow_mut().end_turn(began, now, self.clock.earliest());
         if let Some(pause) = pause.filter(|_| is_idle) {

@@ -1,5 +1,6 @@
 //! The real host: an event loop on each thread, with timers as fine as flash needs.
 
+mod admission;
 mod affinity;
 mod auxiliary;
 mod bulk_receive;
@@ -77,6 +78,14 @@ impl Platform for Linux {
 
     fn yield_to_io(&self, task: &Waker) {
         self.events.poller.wake_after_look(task);
+    }
+
+    fn is_behind(&self) -> bool {
+        self.events.admission.borrow().is_behind()
+    }
+
+    fn wake_when_caught_up(&self, task: &Waker) {
+        self.events.admission.borrow_mut().line_up(task.clone());
     }
 
     fn offload(&self, work: Box<dyn FnOnce() + Send>) {

@@ -92,6 +92,14 @@ impl Platform for Secured {
         self.plain.yield_to_io(task);
     }
 
+    fn is_behind(&self) -> bool {
+        self.plain.is_behind()
+    }
+
+    fn wake_when_caught_up(&self, task: &Waker) {
+        self.plain.wake_when_caught_up(task);
+    }
+
     fn offload(&self, work: Box<dyn FnOnce() + Send>) {
         self.plain.offload(work);
     }

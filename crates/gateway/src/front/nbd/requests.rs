@@ -8,6 +8,7 @@ use std::rc::Rc;
 use std::task::Poll;
 
 use bytes::{Bytes, BytesMut};
+use futures::future::{Either, select};
 use weir_host::Inbox;
 use weir_nbd::{Command, Errno, Parsed, REQUEST_HEADER_BYTES};
 use weir_wire::forward::Operation;
@@ -22,6 +23,8 @@ use crate::volume::{IoError, Reply, Request};
 const UNRESERVED_WRITE_BYTES: usize = REQUEST_HEADER_BYTES + (64 << 10);
 /// The longest reply to a request for block status.
 const STATUS_BYTES: u64 = 32 << 10;
+/// While the thread is behind, a connection takes this many requests at a time, and then lets the others go first.
+const REQUESTS_PER_TURN: u32 = 16;
 
 /// Why no more requests are being taken.
 enum Stop {
@@ -88,7 +91,13 @@ async fn take_requests(
     let reserve = |bytes| Reservation::wait_for(connection, &session.route().limits, bytes);
     // The room for a large write is reserved before its data is read.
     let mut reserved = None;
+    let mut taken_while_behind = 0;
     while !connection.is_disconnected() {
+        if taken_while_behind == REQUESTS_PER_TURN && !inbox.buffer.is_empty() {
+            taken_while_behind = 0;
+            wait_for_turn(connection).await?;
+            continue;
+        }
         let parsed = connection.admission.dialect.parse(&mut inbox.buffer);
         match parsed.map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))? {
             Parsed::NeedsBytes(bytes) if bytes <= UNRESERVED_WRITE_BYTES => {
@@ -114,6 +123,7 @@ async fn take_requests(
                     break;
                 }
                 connection.backlog.note_submitted(if writes { bytes } else { 0 });
+                taken_while_behind = if host.is_behind() { taken_while_behind + 1 } else { 0 };
                 let session = session.clone();
                 host.spawn(async move {
                     answer(&reservation.connection, &session, request).await;
@@ -130,6 +140,19 @@ async fn take_requests(
         }
     }
     Err(Stop::Failed(io::ErrorKind::ConnectionAborted.into()))
+}
+
+/// A move to another thread does not wait for this, since it may be what relieves this one.
+async fn wait_for_turn(connection: &Connection) -> Result<(), Stop> {
+    let (host, pause) = (connection.host(), &connection.pause);
+    if !host.is_behind() {
+        return Ok(());
+    }
+    connection.backlog.note_held_back();
+    match select(pin!(pause.changed.until(|| pause.is_wanted.get())), pin!(host.caught_up())).await {
+        Either::Left(_) => Err(Stop::Paused),
+        Either::Right(_) => Ok(()),
+    }
 }
 
 async fn fill(connection: &Connection, inbox: &mut Inbox, bytes: usize) -> Result<(), Stop> {
