@@ -13,7 +13,8 @@ use weir_host::Instant;
 use super::ShardId;
 use crate::shard::Load;
 
-/// Above this share of a core, requests begin to queue for the thread. It must be seen in two reviews in a row.
+/// Above this share of a core, requests begin to queue for the thread. It must be seen in two reviews in a row,
+/// unless shards have just been added.
 const OVERLOADED: f32 = 0.6;
 /// On a machine that is short of cores, a shard may get less than that and yet have work nearly all the time. More
 /// threads then get it more of the machine, but they also cost more, so no thread is split that gets very little.
@@ -30,8 +31,8 @@ const LEAST_DIFFERENCE: f32 = 0.15;
 /// A shard is stopped once the others could have carried everything at this load, for this long.
 const UNDERLOADED: f32 = 0.38;
 const UNDERLOADED_FOR: Duration = Duration::from_secs(20);
-/// A volume that has been told to move is left alone for this long, whether or not it could. Only a saturated shard
-/// disregards this, since it moves volumes to new shards alone and so cannot pass them back and forth.
+/// A volume that has been told to move is left alone for this long, whether or not it could. It may still go to
+/// a new shard, since that cannot pass it back and forth.
 const BETWEEN_MOVES: Duration = Duration::from_secs(5);
 const MAX_MOVES_PER_STEP: usize = 64;
 
@@ -45,15 +46,22 @@ pub enum Step {
 
 pub struct Balancer {
     threads: RangeInclusive<usize>,
-    /// As of the last review.
+    /// This and the next are as of the last review.
     overloaded: BTreeSet<ShardId>,
+    shards: usize,
     underloaded_since: Option<Instant>,
     moved_at: BTreeMap<VolumeId, Instant>,
 }
 
 impl Balancer {
     pub fn new(threads: RangeInclusive<usize>) -> Self {
-        Self { threads, overloaded: BTreeSet::new(), underloaded_since: None, moved_at: BTreeMap::new() }
+        Self {
+            shards: *threads.end(),
+            threads,
+            overloaded: BTreeSet::new(),
+            underloaded_since: None,
+            moved_at: BTreeMap::new(),
+        }
     }
 
     pub fn review(&mut self, now: Instant, loads: &BTreeMap<ShardId, Load>) -> Vec<Step> {
@@ -72,7 +80,9 @@ impl Balancer {
             return vec![Step::Retire(*by_load[0].0)];
         }
 
-        let needs_relief = |(id, load): &(&ShardId, &Load)| is_overloaded(load) && before.contains(id);
+        let has_just_grown = loads.len() > std::mem::replace(&mut self.shards, loads.len());
+        let needs_relief =
+            |(id, load): &(&ShardId, &Load)| is_overloaded(load) && (before.contains(id) || has_just_grown);
         let saturated =
             by_load.iter().copied().filter(needs_relief).filter(|(_, load)| load.busy > SATURATED);
         let (mut steps, mut unused_threads) = (Vec::new(), self.threads.end() - loads.len());
@@ -94,11 +104,9 @@ impl Balancer {
                 let (there, back) = self.even_out(giver, taker);
                 by_load.pop_front_if(|_| !there.is_empty());
                 vec![(there, Some(to)), (back, Some(from))]
-            } else if unused_threads > 0 && giver.busy > SATURATED {
-                let parts = split(giver, new_shards_each.min(unused_threads));
-                parts.into_iter().map(|volumes| (volumes, None)).collect()
             } else if unused_threads > 0 {
-                vec![(self.pick(giver, giver.busy).0, None)]
+                let new_shards = if giver.busy > SATURATED { new_shards_each.min(unused_threads) } else { 1 };
+                split(giver, new_shards).into_iter().map(|volumes| (volumes, None)).collect()
             } else {
                 break;
             };
@@ -214,7 +222,7 @@ mod tests {
 
     #[test]
     fn two_hot_volumes_are_parted() {
-        assert_eq!(steps(4, &[&[0.4, 0.4]]), [moving(&[0], None)]);
+        assert_eq!(steps(4, &[&[0.4, 0.4]]), [moving(&[1], None)]);
         assert_eq!(steps(4, &[&[0.5, 0.5]]), [moving(&[1], None)]);
         assert_eq!(steps(2, &[&[0.5, 0.5], &[0.3]]), [moving(&[0], Some(1))]);
     }
@@ -234,7 +242,7 @@ mod tests {
     #[test]
     fn a_thread_is_added_only_if_none_has_room_and_never_beyond_the_limit() {
         assert_eq!(steps(4, &[&[0.45, 0.22, 0.22], &[0.1]]), [moving(&[0], Some(1))]);
-        assert_eq!(steps(4, &[&[0.45, 0.22, 0.22], &[0.6]]), [moving(&[0], None)]);
+        assert_eq!(steps(4, &[&[0.45, 0.22, 0.22], &[0.6]]), [moving(&[1, 2], None)]);
         assert_eq!(steps(3, &[&[0.5, 0.5], &[0.45, 0.45]]), [moving(&[1], None)]);
         assert_eq!(steps(1, &[&[0.5, 0.5]]), []);
     }
@@ -242,10 +250,8 @@ mod tests {
     #[test]
     fn a_saturated_thread_is_split_several_ways_and_its_parts_may_be_split_again_at_once() {
         let mut balancer = Balancer::new(1..=6);
-        let mut review = |loads: &BTreeMap<_, _>| {
-            balancer.review(Instant(0), loads);
-            balancer.review(Instant(0), loads)
-        };
+        let mut review = |loads: &BTreeMap<_, _>| balancer.review(Instant(0), loads);
+        assert_eq!(review(&loads(&[&[0.125; 8]])), []);
         let parts = [moving(&[1, 4], None), moving(&[2, 5], None), moving(&[3, 6], None)];
         assert_eq!(review(&loads(&[&[0.125; 8]])), parts);
 
@@ -270,7 +276,7 @@ mod tests {
             balancer.review(Instant(0), &loads);
             balancer.review(Instant(0), &loads)
         };
-        assert_eq!(steps(&[0.25, 0.25]), [moving(&[0], None)]);
+        assert_eq!(steps(&[0.25, 0.25]), [moving(&[1], None)]);
         assert_eq!(steps(&[0.15, 0.15]), []);
     }
 
