@@ -13,9 +13,14 @@ use weir_host::Instant;
 
 /// These bound the time from the start of one turn to the start of the next.
 const SHORTEST_PERIOD: Duration = Duration::from_micros(120);
-const LONGEST_PERIOD: Duration = Duration::from_micros(400);
+const LONGEST_PERIOD: Duration = Duration::from_micros(800);
 /// The period grows by this many times the average by which pauses overrun.
-const PERIOD_PER_OVERRUN: u32 = 2;
+const PERIOD_PER_OVERRUN: u32 = 4;
+/// It grows no further once a turn takes this many messages. More would save little, and a volume with few requests in
+/// flight would be held back by its latency.
+const ENOUGH_MESSAGES: u32 = 6;
+/// A few long waits for a core must not pass for a machine that is full.
+const LONGEST_COUNTED_OVERRUN: Duration = Duration::from_micros(400);
 /// Sleeping for less than this costs more than it saves.
 const SHORTEST_PAUSE: Duration = Duration::from_micros(30);
 const MANY_STREAMS: usize = 12;
@@ -67,7 +72,7 @@ impl Coalescer {
     }
 
     pub fn note_overrun(&mut self, overrun: Duration) {
-        self.overrun = (self.overrun * 31 + overrun.min(LONGEST_PERIOD)) / 32;
+        self.overrun = (self.overrun * 31 + overrun.min(LONGEST_COUNTED_OVERRUN)) / 32;
     }
 
     /// Returns how long to pause if there is nothing to do, given the next `alarm`.
@@ -86,7 +91,8 @@ impl Coalescer {
         let elapsed = now - std::mem::replace(&mut self.decided_at, now);
         let gap = elapsed / std::mem::take(&mut self.messages).max(1);
         let load = std::mem::take(&mut self.worked).div_duration_f32(elapsed);
-        self.period = (SHORTEST_PERIOD + self.overrun * PERIOD_PER_OVERRUN).min(LONGEST_PERIOD);
+        let affordable = SHORTEST_PERIOD + self.overrun * PERIOD_PER_OVERRUN;
+        self.period = affordable.min(gap * ENOUGH_MESSAGES).clamp(SHORTEST_PERIOD, LONGEST_PERIOD);
         self.expects_messages = gap < self.period / 2;
         let limit = if self.is_saturated { RECOVERED_BELOW } else { SATURATED_ABOVE };
         self.is_saturated = self.has_many_streams() && gap < SATURATED_GAP && load > limit;
@@ -130,10 +136,14 @@ mod tests {
     }
 
     #[test]
-    fn pauses_grow_to_their_limit_while_cores_are_short() {
-        let mut coalescer = serving(500);
-        (0..200).for_each(|_| coalescer.note_overrun(SELDOM));
-        assert_eq!(run(&mut coalescer, OFTEN, WORK, SELDOM), Some(LONGEST_PERIOD - WORK));
+    fn while_cores_are_short_pauses_grow_until_they_gather_enough_or_reach_their_limit() {
+        let pause_for = |gap| {
+            let mut coalescer = serving(500);
+            (0..200).for_each(|_| coalescer.note_overrun(SELDOM));
+            run(&mut coalescer, gap, WORK, SELDOM)
+        };
+        assert_eq!(pause_for(OFTEN), Some(OFTEN * ENOUGH_MESSAGES - WORK));
+        assert_eq!(pause_for(4 * OFTEN), Some(LONGEST_PERIOD - WORK));
     }
 
     #[test]

@@ -1,7 +1,7 @@
 //! Deciding how many shards there should be, and which volumes should move between them. Nothing here does I/O.
 //!
 //! Fewer threads batch more, and keep fewer connections, so a shard is added only when requests have begun to queue for
-//! one. A move holds a volume's requests up for some milliseconds, so the busiest volumes move, which takes the fewest moves.
+//! one. A move holds a volume's requests up for some milliseconds, so busy volumes move, which takes the fewest moves.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
@@ -26,6 +26,8 @@ const SATURATED: f32 = 0.9;
 const MAX_NEW_SHARDS_PER_SPLIT: usize = 3;
 /// An overloaded shard shares with another if both would then be below this. Otherwise a new one is started.
 const COMFORTABLE: f32 = 0.52;
+/// Once every thread is in use, a move only shifts the queue elsewhere, and is worth its pause only above this.
+const CROWDED: f32 = 0.8;
 /// Shards whose loads differ by less are as good as equal.
 const LEAST_DIFFERENCE: f32 = 0.15;
 /// A shard is stopped once the others could have carried everything at this load, for this long.
@@ -95,7 +97,7 @@ impl Balancer {
             }
             let has_room = |taker: &Load| {
                 let is_much_less_busy = giver.busy - taker.busy > LEAST_DIFFERENCE;
-                unused_threads == 0
+                (unused_threads == 0 && giver.busy.max(giver.working) > CROWDED)
                     || (is_much_less_busy
                         && !is_overloaded(taker)
                         && giver.busy + taker.busy <= 2.0 * COMFORTABLE)
@@ -108,7 +110,7 @@ impl Balancer {
                 let new_shards = if giver.busy > SATURATED { new_shards_each.min(unused_threads) } else { 1 };
                 split(giver, new_shards).into_iter().map(|volumes| (volumes, None)).collect()
             } else {
-                break;
+                continue;
             };
             for (volumes, to) in moves.into_iter().filter(|(volumes, _)| !volumes.is_empty()) {
                 self.moved_at.extend(volumes.iter().map(|&volume| (volume, now)));
@@ -127,16 +129,14 @@ impl Balancer {
         exchange.unwrap_or((volumes, Vec::new()))
     }
 
-    /// Returns the shard's volumes that may move, the busiest first.
+    /// Returns the shard's volumes that may move, the busiest first. The busiest of all stays, since it would take the
+    /// longest to catch up after a pause.
     fn movable(&self, load: &Load) -> Vec<(VolumeId, f32)> {
-        let mut volumes = load.volumes.clone();
-        volumes.retain(|(volume, _)| !self.moved_at.contains_key(volume));
-        volumes.sort_by(|(_, one), (_, other)| other.total_cmp(one));
-        volumes
+        let others = busiest_first(load).into_iter().skip(1);
+        others.filter(|(volume, _)| !self.moved_at.contains_key(volume)).collect()
     }
 
-    /// Picks volumes that would even out a `difference` in load, and returns what would be left of it. A volume that
-    /// has nearly all of it stays, and then its neighbours leave.
+    /// Picks volumes that would even out a `difference` in load, and returns what would be left of it.
     fn pick(&self, giver: &Load, mut difference: f32) -> (Vec<VolumeId>, f32) {
         let mut picked = Vec::new();
         for (volume, busy) in self.movable(giver) {
@@ -151,10 +151,16 @@ impl Balancer {
 
     /// Where hot volumes share a shard and no other has room for one, one of them changes places with cooler volumes.
     fn exchange(&self, giver: &Load, taker: &Load) -> Option<(Vec<VolumeId>, Vec<VolumeId>)> {
-        let (difference, &(hot, busy)) = (giver.busy - taker.busy, self.movable(giver).get(1)?);
+        let (difference, &(hot, busy)) = (giver.busy - taker.busy, self.movable(giver).first()?);
         let (back, left) = self.pick(taker, 2.0 * busy - difference);
         (!back.is_empty() && left < difference - LEAST_DIFFERENCE / 2.0).then_some((vec![hot], back))
     }
+}
+
+fn busiest_first(load: &Load) -> Vec<(VolumeId, f32)> {
+    let mut volumes = load.volumes.clone();
+    volumes.sort_by(|(_, one), (_, other)| other.total_cmp(one));
+    volumes
 }
 
 fn is_overloaded(load: &Load) -> bool {
@@ -164,8 +170,7 @@ fn is_overloaded(load: &Load) -> bool {
 /// Divides a shard's volumes evenly between it and as many as `new_shards` others, and returns the volumes for those.
 /// The busiest volume stays. A shard is not started for volumes that hardly work, unless it is the only new one.
 fn split(giver: &Load, new_shards: usize) -> Vec<Vec<VolumeId>> {
-    let mut volumes = giver.volumes.clone();
-    volumes.sort_by(|(_, one), (_, other)| other.total_cmp(one));
+    let volumes = busiest_first(giver);
     let Some(&(_, busiest)) = volumes.first() else { return Vec::new() };
     let worthwhile = ((giver.busy - busiest) / LEAST_DIFFERENCE) as usize;
     let mut parts = vec![(0.0, Vec::new()); worthwhile.clamp(1, new_shards)];
@@ -224,13 +229,13 @@ mod tests {
     fn two_hot_volumes_are_parted() {
         assert_eq!(steps(4, &[&[0.4, 0.4]]), [moving(&[1], None)]);
         assert_eq!(steps(4, &[&[0.5, 0.5]]), [moving(&[1], None)]);
-        assert_eq!(steps(2, &[&[0.5, 0.5], &[0.3]]), [moving(&[0], Some(1))]);
+        assert_eq!(steps(2, &[&[0.5, 0.5], &[0.3]]), [moving(&[1], Some(1))]);
     }
 
     #[test]
     fn a_hot_volume_changes_places_with_cooler_ones_if_no_thread_has_room_for_it() {
         let shards: &[&[f32]] = &[&[0.5, 0.45], &[0.2, 0.15, 0.15, 0.15]];
-        assert_eq!(steps(2, shards), [moving(&[1], Some(1)), moving(&[10], Some(0))]);
+        assert_eq!(steps(2, shards), [moving(&[1], Some(1)), moving(&[11, 12], Some(0))]);
     }
 
     #[test]
@@ -241,7 +246,7 @@ mod tests {
 
     #[test]
     fn a_thread_is_added_only_if_none_has_room_and_never_beyond_the_limit() {
-        assert_eq!(steps(4, &[&[0.45, 0.22, 0.22], &[0.1]]), [moving(&[0], Some(1))]);
+        assert_eq!(steps(4, &[&[0.45, 0.22, 0.22], &[0.1]]), [moving(&[1, 2], Some(1))]);
         assert_eq!(steps(4, &[&[0.45, 0.22, 0.22], &[0.6]]), [moving(&[1, 2], None)]);
         assert_eq!(steps(3, &[&[0.5, 0.5], &[0.45, 0.45]]), [moving(&[1], None)]);
         assert_eq!(steps(1, &[&[0.5, 0.5]]), []);
@@ -266,6 +271,7 @@ mod tests {
     #[test]
     fn with_every_thread_in_use_and_overloaded_the_busiest_still_gives_to_the_least_busy() {
         assert_eq!(steps(2, &[&[0.5, 0.3, 0.15], &[0.65]]), [moving(&[2], Some(1))]);
+        assert_eq!(steps(2, &[&[0.3, 0.3, 0.15], &[0.45]]), []);
     }
 
     #[test]
