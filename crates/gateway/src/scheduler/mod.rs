@@ -9,6 +9,7 @@ mod pacer;
 
 use std::cell::{Cell, RefCell};
 use std::pin::pin;
+use std::time::Duration;
 
 pub use classes::Class;
 use pacer::Pacer;
@@ -34,6 +35,8 @@ struct Queue {
     /// How many pieces of work are preempting clients.
     preempting: Cell<usize>,
     is_backlogged: Cell<bool>,
+    /// No work that can wait starts before this.
+    put_off_until: Cell<Instant>,
 }
 
 /// The work counts as running until this is dropped.
@@ -71,6 +74,7 @@ impl Scheduler {
             pacer: Pacer::new(class.rule().pacing).into(),
             preempting: Cell::new(0),
             is_backlogged: Cell::new(false),
+            put_off_until: Cell::default(),
         };
         Self { host: host.clone(), queues: Class::ALL.map(queue), eased: Signal::default() }
     }
@@ -85,6 +89,7 @@ impl Scheduler {
         if urgency == Urgency::CanWait {
             let now = host.now();
             let start = queue.pacer.borrow_mut().book(now, cost, host.is_saturated());
+            let start = start.max(queue.put_off_until.get());
             if start > now {
                 host.sleep_until(start).await;
             }
@@ -96,6 +101,15 @@ impl Scheduler {
             None => acquire.await.ok(),
         };
         Permit { host, queue, started_at: host.now(), _capacity }
+    }
+
+    /// Holds back the work of a class that can wait. So that it cannot be starved, this does nothing until it has had
+    /// four times as long to catch up from the last time.
+    pub fn put_off(&self, class: Class, period: Duration) {
+        let (until, now) = (&self.queue(class).put_off_until, self.host.now());
+        if until.get() == Instant::default() || now >= until.get() + 4 * period {
+            until.set(now + period);
+        }
     }
 
     /// Admits work whose cost grows with the size of its volume.

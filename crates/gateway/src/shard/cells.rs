@@ -13,6 +13,10 @@ use super::Shard;
 use crate::cell::{CellClient, Lease, SharedCell};
 use crate::read::{Reader, rewarm, undo_rewarming};
 use crate::route::Routes;
+use crate::scheduler::Class;
+
+/// For this long after a node has failed, its readers need all the time that the spindles can spare.
+const CLEANING_PUT_OFF_FOR: Duration = Duration::from_millis(1500);
 
 /// The gateway's standing in a cell. Every shard is sent each new one, in order.
 #[derive(Clone)]
@@ -102,6 +106,11 @@ impl Shard {
 async fn keep_warm(routes: Rc<Routes>, cell: Rc<CellClient>) {
     loop {
         let away = cell.nodes.next_newly_away().await;
+        if away.iter().any(|&node| !cell.nodes.get(node).is_in_maintenance()) {
+            for class in [Class::Cleaning, Class::CleaningRead] {
+                routes.resources.scheduler.put_off(class, CLEANING_PUT_OFF_FOR);
+            }
+        }
         routes.host.spawn(rewarm(routes.host.clone(), readers_in(&routes, &cell), away));
     }
 }
