@@ -58,7 +58,7 @@ fuzz_target!(|steps: Vec<Step>| {
         model(&Rewarm {
             read: Read { piece, at: 0, count: 1, class, flow: Flow::default(), promotion: Some(Promotion::alone(heat)) },
             hot: vec![HotRun { slots: 1..2, heat }],
-            source: Some(source(stripe)),
+            source: source(stripe),
         }),
         model(&Demote { pieces: vec![piece] }),
         model(&Invalidate { ranges: vec![(piece, 0..1)] }),

@@ -8,13 +8,13 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::{Either, select, try_join_all};
 use futures::stream::FuturesUnordered;
-use weir_core::{Scheme, Stripe};
+use weir_core::Scheme;
 use weir_wire::node::{JobError, Read, Source};
 
 use crate::Shared;
 use crate::source::Reader;
 
-/// Just after a node has died, some spindles' queues grow far longer than others. So a decode that has lacked only one
+/// Just after a node has died, some spindles' queues grow far longer than others. So a read that has lacked only one
 /// piece for this long asks a spare one too.
 const HEDGE_AFTER: Duration = Duration::from_millis(30);
 
@@ -26,27 +26,25 @@ pub async fn read(
     spans: &[Range<u32>],
 ) -> Result<Vec<Bytes>, JobError> {
     let reader = Reader::for_flow(shared, source, read.class, read.flow);
-    match source.scheme {
-        Scheme::Stripe(stripe) if source.pieces[place].1.is_none() => {
-            let have = read_enough(shared, &reader, stripe, spans).await?;
-            let decode = async |nth: usize| {
-                let have: Vec<_> = have.iter().map(|(peer, spans)| (*peer, spans[nth].clone())).collect();
-                shared.compute.rebuild(stripe, &have, place).await
-            };
-            try_join_all((0..spans.len()).map(decode)).await
-        }
-        _ => {
-            let copy = async |span: &Range<u32>| Ok(reader.pieces(&[place], span.clone()).await?.remove(0));
-            try_join_all(spans.iter().map(copy)).await
-        }
-    }
+    let (Scheme::Stripe(stripe), None) = (source.scheme, &source.pieces[place].1) else {
+        let mut copies = reader.offered_places();
+        copies.retain(|&other| other == place || matches!(source.scheme, Scheme::Copies(_)));
+        return Ok(read_enough(shared, &reader, copies, 1, spans).await?.remove(0).1);
+    };
+    let have = read_enough(shared, &reader, reader.offered_places(), stripe.data(), spans).await?;
+    let decode = async |nth: usize| {
+        let have: Vec<_> = have.iter().map(|(peer, spans)| (*peer, spans[nth].clone())).collect();
+        shared.compute.rebuild(stripe, &have, place).await
+    };
+    try_join_all((0..spans.len()).map(decode)).await
 }
 
-/// Returns the spans of k pieces, each with its place.
+/// Returns the spans of as many pieces as are `needed`, each with its place. It asks the `places` in order.
 async fn read_enough(
     shared: &Shared,
     reader: &Reader<'_>,
-    stripe: Stripe,
+    places: Vec<usize>,
+    needed: usize,
     spans: &[Range<u32>],
 ) -> Result<Vec<(usize, Vec<Bytes>)>, JobError> {
     let read_peer = async |peer: usize| {
@@ -54,11 +52,11 @@ async fn read_enough(
             async |span: &Range<u32>| Ok(reader.as_stored(&[peer], span.clone()).await?.remove(0));
         try_join_all(spans.iter().map(read_span)).await.map(|spans| (peer, spans))
     };
-    let mut unasked = reader.offered_places().into_iter();
-    let mut asked: FuturesUnordered<_> = unasked.by_ref().take(stripe.data()).map(read_peer).collect();
+    let mut unasked = places.into_iter();
+    let mut asked: FuturesUnordered<_> = unasked.by_ref().take(needed).map(read_peer).collect();
     let mut have = Vec::new();
-    while have.len() < stripe.data() {
-        let may_hedge = have.len() + 1 == stripe.data() && unasked.len() > 0;
+    while have.len() < needed {
+        let may_hedge = have.len() + 1 == needed && unasked.len() > 0;
         let answer = match select(asked.next(), pin!(shared.host.sleep(HEDGE_AFTER))).await {
             Either::Left((answer, _)) => answer,
             Either::Right(_) => {

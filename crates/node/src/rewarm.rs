@@ -7,10 +7,8 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use futures::future::try_join_all;
 use weir_cache::{Cache, Run, Wanted};
 use weir_core::slot::{self, MAX_EXTENT_SLOTS};
-use weir_device::Priority;
 use weir_wire::node::{Class, HotRun, JobError, NodeError, Rewarm};
 
 use crate::Node;
@@ -31,11 +29,13 @@ impl Node {
         let shard = self.cache.shard_for(read.piece);
         let admitted = shard.as_ref().map_or(Vec::new(), |shard| admit(&mut shard.cache.borrow_mut(), call));
         let ranges = admitted.iter().map(|run| run.slots.clone()).chain([wanted.clone()]);
-        let spans = spans_covering(ranges, if is_decoded(call) { MAX_GAP_SLOTS } else { 0 });
+        // A node that is about to stop is the only source, and has the slots on flash but not those between them.
+        let sources = call.source.pieces.iter().filter(|(_, address)| address.is_some()).count();
+        let spans = spans_covering(ranges, if sources > 1 { MAX_GAP_SLOTS } else { 0 });
 
         let count: u32 = spans.iter().map(|span| span.end - span.start).sum();
         self.rewarming_slots.update(|slots| slots + count);
-        let fetched = self.fetch_spans(call, &spans).await;
+        let fetched = self.jobs.read_spans(&call.source, read, &spans).await;
         self.rewarming_slots.update(|slots| slots - count);
         let fetched = fetched?;
 
@@ -49,18 +49,6 @@ impl Node {
         }
         Ok(if wanted.is_empty() { Bytes::new() } else { slice(&wanted) })
     }
-
-    async fn fetch_spans(&self, call: &Rewarm, spans: &[Range<u32>]) -> Result<Vec<Bytes>, JobError> {
-        let (store, read) = (self.store(), &call.read);
-        match &call.source {
-            Some(source) => self.jobs.read_spans(source, read, spans).await,
-            None => {
-                let priority = Priority { class: read.class, flow: read.flow.0.into() };
-                let reads = spans.iter().map(|span| store.read(read.piece, span.clone(), priority));
-                Ok(try_join_all(reads).await?)
-            }
-        }
-    }
 }
 
 /// Returns the slots that the call's read asks for.
@@ -69,7 +57,7 @@ fn validate(Rewarm { read, hot, source }: &Rewarm) -> Result<Range<u32>, NodeErr
     let bounds = hot.iter().flat_map(|run| [run.slots.start, run.slots.end]);
     let (first, end) =
         bounds.fold((wanted.start, wanted.end), |(first, end), at| (first.min(at), end.max(at)));
-    let is_valid = source.as_ref().is_none_or(|source| source.slots <= MAX_EXTENT_SLOTS)
+    let is_valid = source.slots <= MAX_EXTENT_SLOTS
         && end <= MAX_EXTENT_SLOTS
         && end - first <= Rewarm::MAX_SLOTS
         && hot.len() <= Rewarm::MAX_SLOTS as usize;
@@ -80,7 +68,7 @@ fn validate(Rewarm { read, hot, source }: &Rewarm) -> Result<Range<u32>, NodeErr
 /// would wait for this call, which may itself be waiting for them.
 fn admit(cache: &mut Cache, Rewarm { read, hot, source }: &Rewarm) -> Vec<HotRun> {
     let mut reserved = Vec::new();
-    if let (Some(promotion), Some(source)) = (read.promotion.filter(|_| read.count > 0), source) {
+    if let Some(promotion) = read.promotion.filter(|_| read.count > 0) {
         // Prefetching would cost several spindles' time.
         let granules = promotion.within(promotion.granule_reach.0.into(), promotion.granule_reach.1.into());
         let available = 0..source.scheme.piece_slots(source.slots);
@@ -95,11 +83,6 @@ fn admit(cache: &mut Cache, Rewarm { read, hot, source }: &Rewarm) -> Vec<HotRun
         HotRun { slots: run.indices(), heat }
     };
     runs.map(release).collect()
-}
-
-/// Otherwise the slots may be on flash where they are read, and those between them may not.
-fn is_decoded(call: &Rewarm) -> bool {
-    call.source.as_ref().is_some_and(|source| source.pieces.iter().filter(|(_, at)| at.is_some()).count() > 1)
 }
 
 /// Joins the ranges that overlap or lie close together. The spans are in order.

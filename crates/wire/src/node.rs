@@ -221,8 +221,8 @@ pub struct Rewarm {
     pub read: Read,
     /// Together with `read`, these may span no more than [`Rewarm::MAX_SLOTS`].
     pub hot: Vec<HotRun>,
-    /// The extent from which to copy or decode the slots. Without it, the node reads its own piece.
-    pub source: Option<Source>,
+    /// The extent from which to copy or decode the slots.
+    pub source: Source,
 }
 
 impl Rewarm {

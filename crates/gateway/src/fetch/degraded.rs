@@ -21,6 +21,14 @@ const HARDLY_READ: Heat = Heat::of_reads(2);
 const GIVE_UP_AFTER: Duration = Duration::from_secs(2);
 pub(super) const STUCK_AFTER: Duration = Duration::from_millis(400);
 
+/// Why a piece is read around. Other nodes keep its slots on flash only if it is out.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Trouble {
+    Late,
+    /// Its node is ejected, or has answered with an error, as one does that has lost a disk or has come back empty.
+    Out,
+}
+
 impl ExtentReader {
     /// Goes on with a read that is under way and late. It is hedged if the budget allows, or else once its node is
     /// unresponsive or the read is stuck.
@@ -75,14 +83,16 @@ impl ExtentReader {
     ) -> Result<Bytes, Failure> {
         let instead = Box::pin(async {
             is_time.await;
-            self.read_from_peers(first, piece_read).await
+            self.read_from_peers(first, piece_read, Trouble::Late).await
         });
         match select(&mut direct, instead).await {
             Either::Left((Ok(slots), _)) | Either::Right((Ok(slots), _)) => Ok(slots),
             Either::Left((Err(failure), instead)) => {
                 // It may have the right to decode, for which the next attempt would wait for ever.
                 drop(instead);
-                self.read_from_peers(first, piece_read).await.map_err(|other| other.max(failure))
+                self.read_from_peers(first, piece_read, Trouble::Out)
+                    .await
+                    .map_err(|other| other.max(failure))
             }
             Either::Right((Err(other), _)) => {
                 // The extent may have been cleaned or moved meanwhile, and then the late piece is not worth waiting for.
@@ -98,7 +108,7 @@ impl ExtentReader {
         first: Location,
         piece_read: &PieceRead,
     ) -> Result<Bytes, Failure> {
-        match self.read_from_peers(first, piece_read).await {
+        match self.read_from_peers(first, piece_read, Trouble::Out).await {
             Ok(slots) => Ok(slots),
             Err(other) => {
                 self.final_wait(piece_read, piece_read.run()).await.map_err(|failure| other.max(failure))
@@ -139,9 +149,10 @@ impl ExtentReader {
         &self,
         first: Location,
         piece_read: &PieceRead,
+        trouble: Trouble,
     ) -> Result<Bytes, Failure> {
         let (extent, began) = (self.extent_for(first, piece_read)?, self.host().now());
-        let slots = stopwatch::time(began, self.ask_peers(&extent, piece_read)).await?;
+        let slots = stopwatch::time(began, self.ask_peers(&extent, piece_read, trouble)).await?;
         // The laps are taken only now, because the first piece might have answered after all.
         let is_decoded = extent.layout.scheme().data_pieces() > 1;
         stopwatch::lap(Stage::Retry, began);
@@ -149,9 +160,15 @@ impl ExtentReader {
         Ok(slots)
     }
 
-    async fn ask_peers(&self, extent: &ExtentLayout, piece_read: &PieceRead) -> Result<Bytes, Failure> {
+    async fn ask_peers(
+        &self,
+        extent: &ExtentLayout,
+        piece_read: &PieceRead,
+        trouble: Trouble,
+    ) -> Result<Bytes, Failure> {
         let mut peers = self.peers_of(&extent.layout, piece_read);
-        let is_out = piece_read.node.is_ejected() || piece_read.node.seems_frozen();
+        let is_out =
+            trouble == Trouble::Out || piece_read.node.is_ejected() || piece_read.node.seems_frozen();
         match extent.layout.scheme() {
             Scheme::Copies(_) => {
                 // A hedge must not leave a second copy on flash.

@@ -39,7 +39,7 @@ impl ExtentReader {
         // The other hot slots of the stretch cost no more seeks.
         let hot = self.take_hot_runs(stretch);
         let source = self.source_of(extent, |place| place != piece_read.index);
-        let decoded = pin!(self.call_keeper(&keeper, read, hot, Some(source)));
+        let decoded = pin!(self.call_keeper(&keeper, read, hot, source));
         let instead = self.decode(stripe, piece_read.index, peers.clone());
         let decoded = match select(decoded, pin!(self.until_keeper_is_late(&peers))).await {
             Either::Left((Some(slots), _)) => return Ok(slots),

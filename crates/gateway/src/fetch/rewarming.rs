@@ -91,12 +91,8 @@ impl ExtentReader {
         }
         // A node that is still there has the slots on its flash, so no spindle is needed.
         let is_there = !usual.is_ejected();
-        let (piece, source) = match scheme {
-            Scheme::Copies(_) => (kept.id, is_there.then(|| self.source_of(&extent, |other| other == place))),
-            Scheme::Stripe(_) => {
-                (stretch.piece, Some(self.source_of(&extent, |other| (other == place) == is_there)))
-            }
-        };
+        let source = self.source_of(&extent, |other| (other == place) == is_there);
+        let piece = if let Scheme::Copies(_) = scheme { kept.id } else { stretch.piece };
         let class = if is_urgent && !is_there { Class::Client } else { Class::Warming };
         let flow = self.ownership.info.id.into();
         let read = Read { piece, at, count: 0, class, flow, promotion: None };
@@ -112,11 +108,9 @@ impl ExtentReader {
         keeper: &Node,
         read: Read,
         hot: Vec<HotRun>,
-        source: Option<Source>,
+        source: Source,
     ) -> Option<Bytes> {
-        let is_decoded = source.as_ref().is_some_and(|source| {
-            source.pieces.contains(&(read.piece, None)) && source.scheme.data_pieces() > 1
-        });
+        let is_decoded = source.scheme.data_pieces() > 1 && source.pieces.contains(&(read.piece, None));
         let (Ok(()), slots) = keeper.call(&Rewarm { read, hot, source }, Bytes::new()).await.ok()? else {
             return None;
         };
