@@ -133,3 +133,23 @@ fn a_node_in_maintenance_passes_on_its_hot_blocks_before_it_stops_and_is_warm_wh
     hot_blocks().for_each(|block| guest.verify(block..block + 1));
     assert_eq!(misses(&cluster), before);
 }
+
+#[test]
+fn a_hot_block_whose_node_has_come_back_empty_is_decoded_once_and_not_for_every_read() {
+    let shape = Shape { encode_after: SECOND, rebuild_after: 600 * SECOND, ..Shape::roomy(6) };
+    let cluster = Cluster::new(1, shape);
+    let volume = cluster.create_volume("disk", 1024, Policy::with_usual_stripe(3).unwrap(), false);
+    let guest = cluster.attach(&volume, 0);
+    guest.write(0..64);
+    cluster.world.run_for(10 * SECOND);
+    let node = cluster.first_homes()[0];
+    cluster.destroy(node);
+    cluster.restart(Machine::Node(node));
+    for _ in 0..1000 {
+        guest.verify(0..1);
+        cluster.world.run_for(MILLISECOND);
+    }
+    cluster.world.run_for(2 * SECOND);
+    let decodes = cluster.status().counters.decoded_reads;
+    assert!(decodes <= 1, "{decodes} decodes");
+}
