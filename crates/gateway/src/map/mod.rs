@@ -13,6 +13,7 @@
 
 mod deferred;
 mod invariants;
+mod neighbours;
 pub mod page;
 mod paged;
 mod partial;
@@ -27,6 +28,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 pub use invariants::BrokenInvariant;
+pub use neighbours::SparePages;
 use page::{Entries, FANOUT, StoredPage};
 pub use page::{Malformed, PageKey};
 pub use paged::PagedMap;

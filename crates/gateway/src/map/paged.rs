@@ -6,14 +6,16 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use weir_core::Heat;
-use weir_core::slot::BLOCK_BYTES;
+use weir_core::slot::{self, BLOCK_BYTES};
+use weir_core::{ExtentNumber, Heat};
 use weir_host::Signal;
 use weir_wire::node::Class;
 use weir_wire::slow::Stage;
 
-use super::{BlockMap, LeafPin, Malformed, Missing, PageKey, leaves_of, page};
+use super::neighbours::stretch_of;
+use super::{BlockMap, LeafPin, Malformed, Missing, PageKey, SparePages, leaves_of, page};
 use crate::error::IoError;
 use crate::extents::Location;
 use crate::fetch::{ExtentReader, ReadOptions, Retry};
@@ -26,11 +28,19 @@ const MAX_LOADS_AT_ONCE: usize = 32;
 const MERGES_AT_ONCE: usize = 16;
 const RETRY_UNREADABLE_AFTER: Duration = Duration::from_secs(10);
 
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Load {
+    Page(PageKey),
+    /// A leaf with its [neighbours](super::neighbours).
+    Stretch((ExtentNumber, u32)),
+}
+
 pub struct PagedMap {
     ownership: Rc<Ownership>,
     extent_reader: Rc<ExtentReader>,
     map: RefCell<BlockMap>,
-    loading: SingleFlight<PageKey>,
+    spare_pages: Rc<SparePages>,
+    loading: SingleFlight<Load>,
     for_merger: Signal,
     /// Whether pages have been evicted to make room, and so are likely to be read back.
     is_under_pressure: Cell<bool>,
@@ -39,11 +49,16 @@ pub struct PagedMap {
 }
 
 impl PagedMap {
-    pub fn new(ownership: Rc<Ownership>, extent_reader: Rc<ExtentReader>) -> Self {
+    pub fn new(
+        ownership: Rc<Ownership>,
+        extent_reader: Rc<ExtentReader>,
+        spare_pages: Rc<SparePages>,
+    ) -> Self {
         Self {
             ownership,
             extent_reader,
             map: RefCell::default(),
+            spare_pages,
             loading: SingleFlight::default(),
             for_merger: Signal::default(),
             is_under_pressure: Cell::new(false),
@@ -101,31 +116,64 @@ impl PagedMap {
 
     /// Returns when it is worth looking at the map again.
     pub async fn load(&self, missing: Missing) -> Result<(), IoError> {
-        let Some(_leader) = self.loading.begin_or_await(missing.key).await else { return Ok(()) };
+        let takes_neighbours = matches!(missing.key, PageKey::Leaf(_)) && self.spare_pages.are_left();
+        let load = if takes_neighbours {
+            Load::Stretch(stretch_of(missing.location))
+        } else {
+            Load::Page(missing.key)
+        };
+        let Some(_leader) = self.loading.begin_or_await(load).await else { return Ok(()) };
+        let mut neighbours = if takes_neighbours { self.borrow().neighbours_of(missing) } else { Vec::new() };
+        self.spare_pages.admit(&mut neighbours);
         let mut retry = Retry::default();
         while self.borrow().page(missing.key).err() == Some(missing) {
+            // A slot that cannot be read must not keep the wanted page from being read, so they are tried only once.
+            let neighbours = std::mem::take(&mut neighbours);
+            let (first, last) =
+                neighbours.iter().fold((missing.location, missing.location), |(first, last), page| {
+                    (first.min(page.location), last.max(page.location))
+                });
             let options = ReadOptions::map_page(self.page_heat(), Class::Client);
-            match self.extent_reader.fetch_metadata(missing.location, 1, options).await {
-                Ok(slot) => {
+            match self.extent_reader.fetch_metadata(first, last.slot() - first.slot() + 1, options).await {
+                Ok(slots) => {
                     let is_serving = self.ownership.phase() == Phase::Serving;
                     if !is_serving && self.counted_as_progress.borrow_mut().insert(missing.key) {
                         self.ownership.note_progress();
                     }
-                    return self.install(missing, &slot[..BLOCK_BYTES]).map_err(|error| {
+                    return self.install(missing, neighbours, first, &slots).map_err(|error| {
                         tracing::error!(volume = self.ownership.info.name, ?missing, "{error}");
                         IoError::Unreadable
                     });
                 }
+                Err(_) if first != last => {}
                 Err(failure) => retry.after(&self.extent_reader, missing.location, failure).await?,
             }
         }
         Ok(())
     }
 
-    fn install(&self, missing: Missing, block: &[u8]) -> Result<(), Malformed> {
-        let pages = page::unpack(block)?;
-        let page = pages.iter().find(|page| page.key == missing.key).ok_or(Malformed)?;
-        self.borrow_mut().install(page, missing.location)
+    /// Takes in pages from the `slots` that begin at `first`. A neighbour that is malformed is left for whoever needs it.
+    fn install(
+        &self,
+        wanted: Missing,
+        mut pages: Vec<Missing>,
+        first: Location,
+        slots: &Bytes,
+    ) -> Result<(), Malformed> {
+        pages.push(wanted);
+        pages.sort_by_key(|page| page.location);
+        for in_slot in pages.chunk_by(|one, next| one.location == next.location) {
+            let location = in_slot[0].location;
+            let stored = page::unpack(&slot::slice(slots, location.slot() - first.slot(), 1)[..BLOCK_BYTES]);
+            for missing in in_slot {
+                let page = stored.iter().flatten().find(|page| page.key == missing.key).ok_or(Malformed);
+                let installed = page.and_then(|page| self.borrow_mut().install(page, location));
+                if *missing == wanted {
+                    installed?;
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Has the leaves of deferred blocks read soon, if there are any.

@@ -18,6 +18,7 @@ const TICKS_PER_SWEEP: u64 = 240;
 
 pub async fn keep_house(shard: Rc<Shard>) {
     let (host, routes, mut hand) = (&shard.host, &shard.routes, 0);
+    routes.resources.spare_pages.renew(0, shard.map_cache.most_pages(Usage::default()));
     for tick in 1.. {
         host.sleep(TICK).await;
         let cells = shard.all_cells();
@@ -43,6 +44,7 @@ pub async fn keep_house(shard: Rc<Shard>) {
         let resident_bytes = volumes.iter().map(|volume| volume.resident_bytes()).sum();
         let most_pages =
             shard.map_cache.most_pages(Usage { resident_bytes, pages: pages_of(&volumes) as u64 });
+        routes.resources.spare_pages.renew(pages_of(&volumes) as u64, most_pages);
         shrink_maps(&volumes, most_pages, &mut hand);
         // What is left over is changed pages, which only checkpoints can make evictable.
         let is_backlogged = pages_of(&volumes) as u64 > most_pages + most_pages / 2;

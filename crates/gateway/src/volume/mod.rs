@@ -45,8 +45,8 @@ use crate::extents::Extents;
 use crate::fetch::ExtentReader;
 use crate::gc::{Accounting, Checkpointer, Cleaner, Collector};
 use crate::log::Log;
-use crate::map::PagedMap;
 pub use crate::map::WarmPages;
+use crate::map::{PagedMap, SparePages};
 pub use crate::ownership::VolumeLimits;
 use crate::ownership::{Ownership, Phase};
 use crate::read::{MAX_BLOCKS_AHEAD, Reader};
@@ -62,6 +62,7 @@ pub struct Resources {
     host: Host,
     pub scheduler: Rc<Scheduler>,
     pub read_counts: Rc<RefCell<ReadCounts>>,
+    pub spare_pages: Rc<SparePages>,
     blocks_ahead: Arc<Semaphore>,
     /// The memory that the fragments of partial blocks take.
     partial_bytes: Rc<Cell<u64>>,
@@ -73,6 +74,7 @@ impl Resources {
             host: host.clone(),
             scheduler: Rc::new(Scheduler::new(host)),
             read_counts: Rc::new(ReadCounts::new(map_cache_bytes / MAP_BYTES_PER_READ_COUNT_BYTE).into()),
+            spare_pages: Rc::default(),
             blocks_ahead: Arc::new(Semaphore::new(MAX_BLOCKS_AHEAD)),
             partial_bytes: Rc::default(),
         }
@@ -124,11 +126,11 @@ impl Volume {
     }
 
     fn assemble(resources: &Resources, ownership: Rc<Ownership>, grant: &Grant) -> Self {
-        let Resources { host, scheduler, read_counts, blocks_ahead, partial_bytes } = resources;
+        let Resources { host, scheduler, read_counts, spare_pages, blocks_ahead, partial_bytes } = resources;
         let extents = Rc::new(Extents::new(ownership.clone(), grant));
         let extent_reader = Rc::new(ExtentReader::new(ownership.clone(), extents.clone()));
         let log = Rc::new(Log::new(host));
-        let map = Rc::new(PagedMap::new(ownership.clone(), extent_reader.clone()));
+        let map = Rc::new(PagedMap::new(ownership.clone(), extent_reader.clone(), spare_pages.clone()));
         let reader = Reader::new(
             ownership.clone(),
             map.clone(),

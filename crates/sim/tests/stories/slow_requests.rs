@@ -77,7 +77,8 @@ fn slow_reads_tell_a_spindle_from_a_decode() {
 
 #[test]
 fn a_read_that_waits_for_a_page_of_the_map_says_so() {
-    let cluster = Cluster::new(1, Shape { flash_bytes: 1 << 20, ..Shape::roomy(4) });
+    // With room in its cache, the gateway would take in all the leaves with the first.
+    let cluster = Cluster::new(1, Shape { flash_bytes: 1 << 20, map_cache_bytes: 4096, ..Shape::roomy(4) });
     let volume = replicated(&cluster, 2, 4000);
     cluster.attach(&volume, 0).write(0..4000);
     cluster.stop_gateway(0);

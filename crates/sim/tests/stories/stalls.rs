@@ -132,3 +132,23 @@ fn a_node_that_has_restarted_is_read_from_as_soon_as_the_controller_lists_it_as_
     guest.verify(0..BLOCKS);
     assert_eq!(decodes(), before);
 }
+
+#[test]
+fn a_volume_that_comes_to_another_gateway_reads_the_leaves_of_its_map_together() {
+    const LEAVES: u32 = 32;
+    let cluster = Cluster::new(1, Shape::roomy(4));
+    let volume = replicated(&cluster, 3, 256 * LEAVES);
+    let guest = cluster.attach(&volume, 0);
+    (0..LEAVES).for_each(|leaf| guest.write(256 * leaf..256 * leaf + 1));
+    cluster.stop_gateway(0);
+    let node_reads = || {
+        cluster.world.run_for(2 * SECOND);
+        let counters = cluster.status().counters;
+        counters.flash_hits + counters.flash_misses
+    };
+    let (before, guest) = (node_reads(), cluster.attach(&volume, 1));
+    // These are holes, so only the map is read.
+    (0..LEAVES).for_each(|leaf| guest.verify(256 * leaf + 1..256 * leaf + 2));
+    let reads = node_reads() - before;
+    assert!((1..8).contains(&reads), "{reads} reads");
+}
