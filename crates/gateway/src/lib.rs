@@ -18,6 +18,7 @@
 //! | `fetch` | Reading slots from the nearest piece, or around it |
 //! | `extents` | A volume's extents, and opening and sealing them |
 //! | `ownership` | One volume's epoch, phase and limits |
+//! | `floods` | The rate to which floods are held while they delay quiet volumes |
 //! | `scheduler` | When background work may run |
 //! | `cell` | The client of one cell: the lease, and each node's health |
 //!
@@ -32,6 +33,7 @@ mod dispatch;
 mod error;
 mod extents;
 mod fetch;
+mod floods;
 mod front;
 mod gc;
 mod log;

@@ -59,6 +59,15 @@ pub async fn lap_over<T>(host: &Host, stage: Stage, work: impl Future<Output = T
     outcome
 }
 
+/// Whether the request has spent at least that long in the network, which is all the time that no other stage claims.
+pub fn has_been_in_network_for(least: Duration, now: Instant) -> bool {
+    let in_network = |watch: &Stopwatch| {
+        Duration::from_micros(watch.micros[Stage::Network as usize].get().into())
+            + (now - watch.last_lap.get())
+    };
+    STOPWATCH.try_with(in_network).is_ok_and(|time| time >= least)
+}
+
 /// Returns the request's stages, or None if it was not slow.
 pub fn stop(now: Instant) -> Option<SlowRequests> {
     STOPWATCH.try_with(|watch| now - watch.started >= SLOW).ok().filter(|&is_slow| is_slow)?;

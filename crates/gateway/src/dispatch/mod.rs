@@ -25,6 +25,7 @@ use weir_host::{Host, Remote, Signal};
 use weir_wire::control::VolumeInfo;
 
 use crate::config::Config;
+use crate::floods::FloodControl;
 use crate::route::Route;
 use crate::shard::{CellState, MapCache, Shard};
 
@@ -37,6 +38,7 @@ pub struct Dispatcher {
     host: Host,
     config: Arc<Config>,
     map_cache: MapCache,
+    flood_control: FloodControl,
     shards: RefCell<BTreeMap<ShardId, ShardHandle>>,
     placements: RefCell<BTreeMap<VolumeId, Placement>>,
     /// What every shard has been told, and a new one must be.
@@ -67,6 +69,7 @@ impl Dispatcher {
         let dispatcher = Self {
             host: host.clone(),
             map_cache: MapCache::new(config.map_cache_bytes),
+            flood_control: FloodControl::default(),
             config,
             shards: RefCell::default(),
             placements: RefCell::default(),
@@ -83,9 +86,11 @@ impl Dispatcher {
     fn start_shard(&self) -> io::Result<ShardId> {
         let mut shards = self.shards.borrow_mut();
         let id = (0..).map(ShardId).find(|id| !shards.contains_key(id)).expect("shards are few");
-        let (config, map_cache) = (self.config.clone(), self.map_cache.clone());
+        let (config, map_cache, floods) =
+            (self.config.clone(), self.map_cache.clone(), self.flood_control.clone());
         let name = format!("shard-{}", id.0);
-        let thread = self.host.start_thread(&name, move |host| Shard::start(host, &config, &map_cache))?;
+        let thread =
+            self.host.start_thread(&name, move |host| Shard::start(host, &config, &map_cache, &floods))?;
         for state in self.cells.borrow().values().cloned() {
             thread.send(move |shard| shard.update_cell(state));
         }

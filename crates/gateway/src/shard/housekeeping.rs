@@ -39,6 +39,7 @@ pub async fn keep_house(shard: Rc<Shard>) {
             cell.nodes.send_invalidations();
             notice_returns(routes, cell);
         }
+        shard.flood_control.review(volumes.iter().map(|volume| &volume.meter), host.now());
         host.note_streams(volumes.iter().filter(|volume| volume.unused_for() < TICK).count());
 
         let resident_bytes = volumes.iter().map(|volume| volume.resident_bytes()).sum();

@@ -22,6 +22,7 @@ use weir_core::{CellId, Labels, VolumeId};
 use weir_host::{Host, Instant};
 
 use crate::config::Config;
+use crate::floods::{FloodControl, FloodControlShare};
 use crate::route::{Routes, Transfer};
 use crate::volume::Resources;
 
@@ -31,6 +32,7 @@ pub struct Shard {
     pub routes: Rc<Routes>,
     cells: RefCell<BTreeMap<CellId, KnownCell>>,
     map_cache: MapCacheShare,
+    flood_control: FloodControlShare,
     /// As they were when the load was last measured.
     clocks: Cell<Clocks>,
 }
@@ -59,13 +61,19 @@ pub struct Load {
 }
 
 impl Shard {
-    pub fn start(host: &Host, config: &Config, map_cache: &MapCache) -> Rc<Self> {
+    pub fn start(
+        host: &Host,
+        config: &Config,
+        map_cache: &MapCache,
+        flood_control: &FloodControl,
+    ) -> Rc<Self> {
         let shard = Rc::new(Self {
             host: host.clone(),
             labels: config.labels.clone(),
             routes: Rc::new(Routes::new(host, Resources::new(host, config.map_cache_bytes))),
             cells: RefCell::default(),
             map_cache: map_cache.share(),
+            flood_control: flood_control.share(),
             clocks: Clocks::read(host).into(),
         });
         host.spawn(housekeeping::keep_house(shard.clone()));

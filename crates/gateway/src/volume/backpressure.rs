@@ -1,4 +1,4 @@
-//! Slowing a volume's requests for background work that [outranks](crate::scheduler::Scheduler::outranks_clients) them.
+//! Slowing a volume's requests for work that [outranks](crate::scheduler::Scheduler::outranks_clients) them.
 //!
 //! While other volumes are being recovered, one that has only just been recovered runs a few requests at a time.
 //! Among many volumes that still keeps the network busy.
@@ -6,6 +6,8 @@
 //! While the maps' pages change faster than checkpoints store them, writes wait. A changed page cannot be evicted, so
 //! nothing else would bound their memory. A volume waits only for its own checkpoint to begin, so one that is stuck
 //! stops no other.
+//!
+//! While a volume [floods](crate::floods) the gateway at the expense of quiet ones, its requests are spaced out.
 
 use std::pin::pin;
 use std::time::Duration;
@@ -29,6 +31,7 @@ pub(super) struct Backpressure {
     behind_recoveries: WaitQueue,
     running_beside_recoveries: Semaphore,
     behind_checkpoint: WaitQueue,
+    behind_flood_limit: WaitQueue,
 }
 
 impl Default for Backpressure {
@@ -37,6 +40,7 @@ impl Default for Backpressure {
             behind_recoveries: WaitQueue::default(),
             running_beside_recoveries: Semaphore::new(REQUESTS_AT_ONCE),
             behind_checkpoint: WaitQueue::default(),
+            behind_flood_limit: WaitQueue::default(),
         }
     }
 }
@@ -65,6 +69,17 @@ impl Volume {
             }
         };
         backpressure.behind_recoveries.go_through(wait).await
+    }
+
+    /// Whether a request must [wait](Self::keep_to_flood_limit), if only not to overtake those that do.
+    pub(super) fn is_flood_limited(&self) -> bool {
+        self.meter.is_limited() || !self.backpressure.behind_flood_limit.is_empty()
+    }
+
+    pub(super) async fn keep_to_flood_limit(&self, network_bytes: u64) {
+        let host = &self.ownership.host;
+        let turn = async { host.sleep_until(self.meter.take_turn(network_bytes, host.now())).await };
+        self.backpressure.behind_flood_limit.go_through(turn).await;
     }
 
     /// Whether a write must [wait](Self::let_checkpoints_catch_up), if only not to overtake those that do.

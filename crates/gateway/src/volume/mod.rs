@@ -43,6 +43,7 @@ use crate::cell::CellClient;
 pub use crate::error::IoError;
 use crate::extents::Extents;
 use crate::fetch::ExtentReader;
+use crate::floods::Meter;
 use crate::gc::{Accounting, Checkpointer, Cleaner, Collector};
 use crate::log::Log;
 pub use crate::map::WarmPages;
@@ -100,6 +101,7 @@ pub struct Volume {
     /// This is raised when partial blocks may have become due to be filled out.
     for_filler: Signal,
     pub stats: IoStats,
+    pub meter: Meter,
     used_at: Cell<Instant>,
 }
 
@@ -164,6 +166,7 @@ impl Volume {
             partial_budget: PartialBudget::new(partial_bytes.clone()),
             for_filler: Signal::default(),
             stats: IoStats::default(),
+            meter: Meter::new(host.now()),
             used_at: host.now().into(),
             scheduler: scheduler.clone(),
             ownership,

@@ -17,6 +17,7 @@ use super::range_locks::Place;
 use crate::blocks::Parts;
 use crate::caller::Caller;
 use crate::error::IoError;
+use crate::floods::Meter;
 use crate::stopwatch;
 
 /// It lies within the volume, and is not empty.
@@ -113,6 +114,12 @@ impl Volume {
             Some(bytes) => Box::pin(self.wait_for_caps(bytes, &*caller)).await?,
             None => false,
         };
+        let copies = if request.operation.writes() { self.ownership.info.policy.copies() } else { 1 };
+        let network_bytes = moved_bytes.unwrap_or(0) * u64::from(copies);
+        if self.is_flood_limited() {
+            let mut turn = Box::pin(self.keep_to_flood_limit(network_bytes));
+            caller.while_waiting(&self.ownership.host, turn.as_mut()).await?;
+        }
         if request.operation.writes() && self.holds_writes_back() {
             caller
                 .while_waiting(&self.ownership.host, Box::pin(self.let_checkpoints_catch_up()).as_mut())
@@ -138,14 +145,17 @@ impl Volume {
         self.ownership.leased_or_closed().await;
         self.map.check_sound()?;
         if let Some(bytes) = moved_bytes.filter(|_| outcome.is_ok()) {
-            let (latency, is_read) = (&self.ownership.cell.latency, request.operation == Operation::Read);
-            let slow = stopwatch::stop(latency.last_reading());
+            let (now, is_read) =
+                (self.ownership.cell.latency.last_reading(), request.operation == Operation::Read);
+            let was_delayed = stopwatch::has_been_in_network_for(Meter::DELAYED_AFTER, now);
+            self.meter.count(bytes, network_bytes, now - arrived, was_delayed);
+            let slow = stopwatch::stop(now);
             if let Some(slow) = &slow {
-                let (volume, took) = (&self.ownership.info.name, latency.last_reading() - arrived);
+                let (volume, took) = (&self.ownership.info.name, now - arrived);
                 tracing::debug!(target: "slow_requests", volume, is_read, bytes, ?took, micros = ?slow.micros);
-                latency.record_slow(is_read, slow);
+                self.ownership.cell.latency.record_slow(is_read, slow);
             }
-            self.stats.count(is_read, bytes, latency.last_reading() - arrived, slow, was_capped);
+            self.stats.count(is_read, bytes, now - arrived, slow, was_capped);
         }
         outcome
     }

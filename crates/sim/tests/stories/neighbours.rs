@@ -94,13 +94,17 @@ fn beside_floods(spindles: u32, flood: Flood) {
         map_cache_bytes: 64 * MIB,
         ..Shape::of_mebibytes(&[1024; 6])
     };
-    let cluster = Cluster::new(1, shape);
+    share(&Cluster::new(1, shape), flood, SECOND / 2);
+}
+
+/// The floods run for `lead_time` before anything is measured.
+fn share(cluster: &Cluster, flood: Flood, lead_time: Duration) {
     let (host, figures) = (cluster.world.host(), Rc::new(Figures::default()));
     let quiet: Vec<_> = (0..QUIET_VOLUMES)
-        .map(|nth| open_filled(&cluster, format!("quiet{nth}"), QUIET_BLOCKS * 4096))
+        .map(|nth| open_filled(cluster, format!("quiet{nth}"), QUIET_BLOCKS * 4096))
         .collect();
     let greedy: Vec<_> =
-        (0..4).map(|nth| open_filled(&cluster, format!("greedy{nth}"), FLOOD_BYTES)).collect();
+        (0..4).map(|nth| open_filled(cluster, format!("greedy{nth}"), FLOOD_BYTES)).collect();
     let mut load: Vec<Task> = quiet
         .iter()
         .map(|client| host.spawn_scoped(use_quietly(host.clone(), client.clone(), figures.clone())))
@@ -115,7 +119,7 @@ fn beside_floods(spindles: u32, flood: Flood) {
             figures.clone(),
         )));
     }
-    cluster.world.run_for(SECOND / 2);
+    cluster.world.run_for(lead_time);
     let Figures { quiet_reads, quiet_writes, flood_read_bytes, flood_written_bytes } = &*figures;
     _ = (quiet_reads.take(), quiet_writes.take(), flood_read_bytes.take(), flood_written_bytes.take());
     cluster.world.run_for(MEASURED_FOR);
@@ -158,4 +162,28 @@ fn quiet_volumes_stay_quick_beside_random_floods() {
         2,
         Flood { request_bytes: 4096, depth: 128, is_sequential: false, least_mb_per_second: [2.0, 20.0] },
     );
+}
+
+/// The disks are far quicker than the link, which carries 5 Gbit/s in both directions together.
+#[test]
+fn quiet_volumes_stay_quick_beside_floods_that_fill_the_gateways_network() {
+    let shape = Shape {
+        throttle: false,
+        flash_bytes: 256 * MIB,
+        max_extent_slots: 2048,
+        gateways: 1,
+        map_cache_bytes: 64 * MIB,
+        ..Shape::of_mebibytes(&[1024; 6])
+    };
+    let cluster = Cluster::new(1, shape);
+    // Linux lets a busy connection have this much under way.
+    cluster.world.adjust(|conditions| conditions.socket_buffer_bytes = 4 << 20);
+    cluster.world.narrow(&Gateway(0).to_string(), 625_000_000);
+    let flood = Flood {
+        request_bytes: 256 << 10,
+        depth: 64,
+        is_sequential: true,
+        least_mb_per_second: [150.0, 50.0],
+    };
+    share(&cluster, flood, 3 * SECOND);
 }

@@ -1,0 +1,130 @@
+//! The rate that each flood may have. It falls while quiet volumes are delayed, and creeps up otherwise. No I/O.
+//!
+//! Rates are in bytes a second to and from nodes, so a write counts once for each copy.
+
+use std::iter::Sum;
+use std::time::Duration;
+
+use weir_host::Instant;
+
+/// Shards report at different moments, so this is a little less than the time between one shard's reports.
+const BETWEEN_STEPS: Duration = Duration::from_millis(240);
+/// The path is congested if more than one quiet request in this many is delayed, and more than just one.
+const QUIET_PER_DELAYED: u32 = 20;
+const DECREASE: f64 = 0.88;
+const INCREASE: f64 = 1.01;
+/// After this many steps in a row without congestion, the limit rises faster, since more room has probably appeared.
+const STEPS_UNTIL_HASTE: u32 = 40;
+const INCREASE_IN_HASTE: f64 = 1.1;
+/// The floods together keep at least this much of what they had. Delays that outlast that have some other cause.
+const LEAST_SHARE_KEPT: f64 = 2.0 / 3.0;
+/// A limit that no flood comes near is lifted.
+const NEEDLESS_BELOW: f64 = 0.6;
+
+/// What some volumes have done lately.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Report {
+    pub floods: u32,
+    /// The rate of all floods together, and of the heaviest.
+    pub total_rate: f64,
+    pub heaviest_rate: f64,
+    pub quiet_requests: u32,
+    pub delayed_requests: u32,
+}
+
+impl Sum for Report {
+    fn sum<I: Iterator<Item = Self>>(reports: I) -> Self {
+        reports.fold(Self::default(), |sum, report| Self {
+            floods: sum.floods + report.floods,
+            total_rate: sum.total_rate + report.total_rate,
+            heaviest_rate: sum.heaviest_rate.max(report.heaviest_rate),
+            quiet_requests: sum.quiet_requests + report.quiet_requests,
+            delayed_requests: sum.delayed_requests + report.delayed_requests,
+        })
+    }
+}
+
+#[derive(Default)]
+pub struct RateLimit {
+    in_force: Option<InForce>,
+    last: Report,
+    stepped_at: Instant,
+}
+
+#[derive(Clone, Copy)]
+struct InForce {
+    rate: f64,
+    /// The most that the floods have moved together, since their number last changed.
+    best_total_rate: f64,
+    calm_steps: u32,
+}
+
+impl RateLimit {
+    pub fn heaviest_rate(&self) -> f64 {
+        self.last.heaviest_rate
+    }
+
+    /// Takes the latest report on all of the gateway's volumes, and returns the limit if there is one.
+    pub fn review(&mut self, report: Report, now: Instant) -> Option<f64> {
+        if now - self.stepped_at >= BETWEEN_STEPS {
+            self.in_force = self.after(report);
+            (self.last, self.stepped_at) = (report, now);
+        }
+        self.in_force.map(|limit| limit.rate)
+    }
+
+    fn after(&self, report: Report) -> Option<InForce> {
+        let Report { floods, total_rate, heaviest_rate, quiet_requests, delayed_requests } = report;
+        let is_congested = delayed_requests > (quiet_requests / QUIET_PER_DELAYED).max(1);
+        let unlimited = InForce { rate: heaviest_rate, best_total_rate: total_rate, calm_steps: 0 };
+        let mut limit = self.in_force.or(is_congested.then_some(unlimited)).filter(|_| floods > 0)?;
+        limit.best_total_rate =
+            if floods == self.last.floods { limit.best_total_rate.max(total_rate) } else { total_rate };
+        limit.calm_steps = if is_congested { 0 } else { limit.calm_steps + 1 };
+        limit.rate = match limit.calm_steps {
+            0 if total_rate * DECREASE < LEAST_SHARE_KEPT * limit.best_total_rate => limit.rate,
+            0 => limit.rate.min(heaviest_rate) * DECREASE,
+            1..STEPS_UNTIL_HASTE if quiet_requests > 0 => limit.rate * INCREASE,
+            _ => limit.rate * INCREASE_IN_HASTE,
+        };
+        Some(limit).filter(|limit| is_congested || heaviest_rate > NEEDLESS_BELOW * limit.rate)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Two floods share a path that carries 1,000. Returns what they move at each step.
+    fn run(limit: &mut RateLimit, steps: std::ops::Range<u32>, is_delayed: impl Fn(f64) -> bool) -> Vec<f64> {
+        let step = |nth| {
+            let each = limit.in_force.map_or(500.0, |limit| limit.rate.min(500.0));
+            let delayed_requests = if is_delayed(2.0 * each) { 50 } else { 0 };
+            let report = Report {
+                floods: 2,
+                total_rate: 2.0 * each,
+                heaviest_rate: each,
+                quiet_requests: 100,
+                delayed_requests,
+            };
+            limit.review(report, Instant(0) + BETWEEN_STEPS * (nth + 1));
+            2.0 * each
+        };
+        steps.map(step).collect()
+    }
+
+    #[test]
+    fn floods_are_kept_a_little_below_what_the_path_carries() {
+        let moved = run(&mut RateLimit::default(), 0..200, |total| total > 950.0);
+        assert!(moved.iter().filter(|&&total| total > 950.0).count() < 20, "{moved:?}");
+        assert!(moved.iter().sum::<f64>() / 200.0 > 850.0, "{moved:?}");
+    }
+
+    #[test]
+    fn delays_of_another_cause_cost_floods_a_third_at_most_and_nothing_once_they_end() {
+        let limit = &mut RateLimit::default();
+        assert!(run(limit, 0..100, |_| true).iter().all(|&total| total > 666.0));
+        run(limit, 100..160, |_| false);
+        assert!(limit.in_force.is_none());
+    }
+}
