@@ -42,7 +42,7 @@ a piece has 64 runs. The scheduler orders the requests that it has.
 
 Ten nodes of one stand-in spindle, 1.5 GiB of data in pieces of 4 MiB, and readers that all miss flash. Each piece is one run, so
 seeks count for slightly more than at true size. Times are from when the node was declared lost. The work is what the bound gives
-without its fixed 5 s. The command is `cargo test -p weir-sim under_every_policy_and_load -- --ignored --nocapture`.
+without its fixed 5 s. The command is `cargo bench -p weir-sim --bench repair_pace`.
 
 | Policy | Work, as promised | No clients | 10% busy | 45% busy | Saturated | Saturated clients keep |
 |---|---|---|---|---|---|---|

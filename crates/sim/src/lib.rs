@@ -19,6 +19,7 @@ mod check;
 mod cluster;
 mod dead_links;
 mod guest;
+mod rebuild_trial;
 mod run;
 mod storm;
 
@@ -26,4 +27,5 @@ pub use cells::run_cells;
 pub use cluster::{Cluster, Machine, Shape};
 pub use dead_links::DeadLink;
 pub use guest::{Guest, Orchestrator, Outcome, Roamer, Tally, Uri, Volume};
+pub use rebuild_trial::{RebuildFigures, RebuildTrial};
 pub use run::{Report, replay_command, run};
