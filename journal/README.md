@@ -21,9 +21,11 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [gateway-threads](gateway-threads.md): shards under one session, and moving a volume with its clients
 - [overload](overload.md): why lateness everywhere is not taken for failure
 - [slow-nodes](slow-nodes.md): what clients' requests do when a node is slow
+- [frozen-nodes](frozen-nodes.md): finding a frozen node by its silence, and what a rolling restart waited for
 - [abandoned-writes](abandoned-writes.md): keeping a write that was given up on from landing late
 - [one-writer](one-writer.md): one connection writes at a time, and attachments
 - [neighbours](neighbours.md): sharing a cluster fairly, and saying where a slow request's time went
+- [floods](floods.md): sharing a gateway's network and threads, by holding floods to a rate
 - [hand-over](hand-over.md): an owner that is asked for its volume while it recovers it, and stalls after a partition
 - [large-requests](large-requests.md): long reads and writes on a fragmented volume
 

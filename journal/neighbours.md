@@ -50,8 +50,7 @@ volumes with much in flight, now use the link that cleaning had to itself, so th
 must stay in order, so a log changes links only when it has nothing in flight, and pauses for one round trip if it must.
 The simulator's links have no bandwidth in these runs, so this part rests on reasoning alone.
 
-**Not shared yet.** A gateway's network card and each of its threads serve in order of arrival. Busy volumes are moved to
-other threads, but nothing paces a flood that fills the card.
+A gateway's network card and threads are shared [in another way](floods.md).
 
 ## The stopwatch
 

@@ -52,3 +52,15 @@ Its checker used to excuse a late write on a connection that had been cut off, o
 not shared it now excuses none, and a write that is sent after its connection was superseded or fenced must never be
 read, whether or not it was answered. In a third of such volumes the clients attach, migrate, force and detach at
 random through all the faults, and reuse old URIs.
+
+## Two holes that were closed later
+
+**Zeroing a part of a block that is a hole** was answered at once, so a write that an older connection had sent to the nodes could become visible after it.
+We had believed the same of whole blocks, but those already logged a trim unless the log was quiet. Now both do.
+
+**`weir volume delete` checked for clients and then deleted,** in two calls. Now the controller asks the gateways, and deletes in the step that reads their answers.
+A gateway lists a client from before its lookup, and the controller notes the lookups that come after it has asked.
+
+With several cells, our first design had each cell check and delete by itself. The simulator's seeds at once found calls that had deleted only some of their volumes.
+So it is a commit in two phases: each cell marks its volumes, and the directory records the deletion or has the marks taken off. The seeds then found a mark
+that had arrived after the directory gave up, and stayed. A mark now needs the permit of a census, as every other change does.

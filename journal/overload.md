@@ -84,7 +84,6 @@ We chose the last, because the third would also wait 3 s for a hung journal on a
 
 - No load that we tried now stays stuck, though one took over 10 s to drain, and not all run at full speed. With queues of over a second at the gateway, some stretches of 10 s carried a third to a half,
   and once a seventh. With nodes of 512 KiB/s they carried as little as 4%, even with a short queue. A cleaner's burst seems to start that, and going around the first few nodes to prolong it.
-- A log still leaves its extent after 700 ms without asking a witness, so a queue that long from any other cause still has records sent twice. Cleaning for garbage is not spaced out.
-  A takeover through a narrow network can therefore still stall a client for 10 s, since logs move before the overload has been noticed.
+- Cleaning for garbage is not spaced out. Logs used to move before an overload had been noticed, which [has been mended](frozen-nodes.md#waiting-for-the-network).
 - A node that freezes *during* an overload can still hold readers for over a second. Limping nodes are waited for, if they are over a third.
 - On [64 machines](many-machines.md#the-overload-again-on-fewer-machines) it held where the old build collapsed. It has not been run on 250 again.

@@ -1,0 +1,45 @@
+# Sharing a gateway's network and threads
+
+Two volumes that flood a gateway's link made a quiet volume's p99 122 ms, since links and threads serve in order of arrival.
+Now floods are held to one common rate for as long as quiet volumes find their requests delayed on the way, and the p99 is 5 to 6 ms.
+While that lasts the floods move a quarter less. With no quiet volume, or none that is delayed, they lose nothing.
+
+## The problem
+
+[Nodes share their journals and disks fairly](neighbours.md), and small requests have connections of their own. But all connections share a
+card and a switch's port, where TCP keeps megabytes queued for each flood. A queue that we do not own cannot be reordered. It can only be kept empty.
+
+| Option | |
+|---|---|
+| A fixed limit on each volume's bytes in flight | Not built. A flood that reads spindles needs tens of megabytes in flight, and 4 MiB already fills a 10 Gbit link for 3 ms |
+| A window that shrinks while quiet volumes are delayed | Not built. If the delay has another cause, such as a busy hypervisor, the window shrinks to one request, and the flood loses nearly everything |
+| Tell the gateway its link's speed | The bottleneck may be a switch, a node's link or a thread |
+| **One rate for every flood, which falls while quiet volumes are delayed** | Chosen. It takes from the heaviest first, and the loss can be bounded |
+
+Linux's `io.latency` and LEDBAT work in the same way. The signal is the share of quiet requests that spend over 4 ms outside the nodes.
+Time at a node does not count, since slowing a flood of reads would not empty a journal.
+
+Two guards keep it from doing harm:
+
+- **A flood keeps 4 MiB in flight.** A connection has at most 128 requests, so a volume of small requests is never held back. Otherwise a hot volume with a fixed
+  rate, once slowed by mistake, would fall ever further behind.
+- **The floods together keep two thirds of what they had.** Delays beyond that are not theirs.
+
+## Figures
+
+In the simulator: a link of 625 MB/s for both directions together, quick disks, eight quiet volumes, and two floods each of reads and of writes, with 64 requests of 256 KiB.
+Measured from 3 to 5 s after the floods began, with one seed.
+
+| Each connection may have under way | | Quiet read and write p99, ms | Floods read and write, MB/s | Of the link |
+|---|---|---|---|---|
+| 4 MiB, as on Linux | No limit | 122, 122 | 341, 87 | 96% |
+| | **With the limit** | 5.1, 5.6 | 222, 74 | 71% |
+| 256 KiB | No limit | 9.8, 9.7 | 252, 121 | 98% |
+| | With a limit that acts at 3 ms | 3.6, 3.9 | 226, 75 | 72% |
+
+The price is higher than it need be. The limit goes on falling while the first long queue drains, and then rises by only 4% a second.
+
+On a shared, busy 32-core VM, quiet requests are delayed by other tenants of the machine, and the limit cannot tell. In `neighbours` the reading floods
+there fell from about 1,500 op/s to 830, and the quiet volumes gained nothing. On a quiet VM they kept 1,465.
+
+It has not been tried on a real link that is the bottleneck. A single request of many megabytes is not spread out in time.
