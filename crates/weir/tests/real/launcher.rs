@@ -44,6 +44,18 @@ fn down_ends_paused_processes_too_and_keeps_the_data_and_the_addresses() {
 }
 
 #[test]
+fn no_process_panics_when_it_is_asked_to_stop() {
+    let cluster = Cluster::start(&spec("", &[64; 3]));
+    let logs =
+        cluster.directory("n0").ancestors().map(|parent| parent.join("logs")).find(|logs| logs.is_dir());
+    cluster.run("down");
+    for name in ALL {
+        let log = fs::read_to_string(logs.as_ref().unwrap().join(format!("{name}.log"))).unwrap();
+        assert!(!log.contains("panicked"), "{log}");
+    }
+}
+
+#[test]
 fn in_the_foreground_ctrl_c_stops_everything() {
     let cluster = Cluster::unstarted(&spec("", &[64; 3]));
     let mut command = cluster.command("up --spec");
