@@ -86,7 +86,7 @@ two seeks. On a true node it moves tens of megabytes. The scenario kept its rate
 Three things did make it worse than it had to be, and are mended:
 
 - **The encoder competed with the cleaner.** Under pressure it took 45 young extents a second, at 13 seeks each, and left the cleaner half its rate. Cleaning frees about four times as much for each seek while
-  garbage is plentiful. Now nothing is encoded under pressure while a quarter of the cell's bytes are garbage, and the cleaner writes stripes then.
+  garbage is plentiful. Now [young extents are left alone](when-data-is-cold.md) while that is so, and the cleaner writes stripes.
 - **A busy gateway paced its cleaning until writes were already waiting.** By then the garbage had taken the room that is kept for a loss. A volume that is a quarter over its allowance is no longer paced.
 - **A nearly full journal destaged eight pieces on every spindle,** however small, and those seeks kept it full. It now takes one or two.
 

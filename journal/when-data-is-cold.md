@@ -15,6 +15,9 @@ has fewer than 32 slots. These were chosen by argument. None of the alternatives
 - **Under pressure, age is ignored.** That is when free space falls below one and a half times the growth reserve. An
   overwrite turns 1.5 raw bytes into 3, and waiting would refuse writes that there is room for. With `encode_after`
   at hours, 48 + 10x4 still filled to 0.938 of the 4+1 bound with its headroom intact.
+- **Unless there is more garbage than encoding could free.** On a well-filled cell, garbage alone brings that pressure about. In the main job on 16 nodes that were 96% full,
+  nearly every hot extent was then encoded as soon as it was sealed: 180 a second, which took the slow tier from 3.4 bytes for each client byte to 5. Our first rule, which held back once a quarter of all bytes were garbage, did not cover that.
+  With this one, the same job on a cell that was 82% full encoded about 10 a second under pressure, and passed through the loss of a largest node.
 - **Otherwise encoding waits while any repair runs**, and an extent that needs repair loses its encoding job.
 - **The ledger counts both the copies and the stripe** while it is built. That is stricter than needed, and means that
   no later admission can take the room that the switch relies on.

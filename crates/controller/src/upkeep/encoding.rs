@@ -174,14 +174,14 @@ impl Cell {
         }
     }
 
-    /// Under pressure, age does not matter and encoding does not yield to repair.
+    /// Under pressure, encoding does not yield to repair, and takes young extents too unless cleaning is better.
     fn next_to_encode(&self, policy: Policy) -> Option<ExtentId> {
         let (queue, level) = (&self.encoding.queues[&policy], self.room.level(policy.copies()));
         let &(sealed_at, id) = queue.waiting.first()?;
         let is_cold = sealed_at == Instant::default() || self.now - sealed_at >= self.config.encode_after;
         let is_calm = self.jobs.running(Kind::Repair) + self.jobs.running(Kind::Move) == 0;
         let is_due = match level.is_tight() {
-            true => !self.is_cleaning_cheaper(),
+            true => is_cold || !self.is_cleaning_better(),
             false => is_cold && is_calm,
         };
         if !is_due || self.now < queue.not_before || self.encoding.pointless.contains_key(&policy) {
@@ -195,10 +195,10 @@ impl Cell {
         (has_room && 2 * running < concurrency.sum()).then_some(id)
     }
 
-    /// With much garbage, a spindle's time frees several times as much room in cleaning as in encoding, and the
-    /// cleaners write stripes themselves. The two share the same part of that time.
-    fn is_cleaning_cheaper(&self) -> bool {
-        self.volumes.garbage_bytes > self.extents.raw_bytes / 4
+    /// Whether the cleaners can make more room than the encoder. Young extents are then left alone, because many will
+    /// die soon, and each seek frees several times as much in cleaning. Thin garbage is too costly to count.
+    fn is_cleaning_better(&self) -> bool {
+        self.volumes.garbage_bytes > self.encoding.gain_bytes().max(self.extents.raw_bytes / 32)
     }
 
     /// How many encodings a node runs at once.
