@@ -23,7 +23,8 @@ Two guards keep it from doing harm:
 
 - **A flood keeps 4 MiB in flight.** A connection has at most 128 requests, so a volume of small requests is never held back. Otherwise a hot volume with a fixed
   rate, once slowed by mistake, would fall ever further behind.
-- **The floods together keep two thirds of what they had.** Delays beyond that are not theirs.
+- **The floods together keep two thirds of what they had.** Delays beyond that are not theirs. If three seconds at that rate have not halved
+  the delays, the floods are left alone for 30 s.
 
 ## Figures
 
@@ -40,6 +41,6 @@ Measured from 3 to 5 s after the floods began, with one seed.
 The price is higher than it need be. The limit goes on falling while the first long queue drains, and then rises by only 4% a second.
 
 On a shared, busy 32-core VM, quiet requests are delayed by other tenants of the machine, and the limit cannot tell. In `neighbours` the reading floods
-there fell from about 1,500 op/s to 830, and the quiet volumes gained nothing. On a quiet VM they kept 1,465.
+there fell from about 1,500 op/s to 830, and the quiet volumes gained nothing. That was before a useless limit was lifted. On a quiet VM they kept 1,465.
 
 It has not been tried on a real link that is the bottleneck. A single request of many megabytes is not spread out in time.

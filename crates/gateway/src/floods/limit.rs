@@ -18,6 +18,11 @@ const STEPS_UNTIL_HASTE: u32 = 40;
 const INCREASE_IN_HASTE: f64 = 1.1;
 /// The floods together keep at least this much of what they had. Delays that outlast that have some other cause.
 const LEAST_SHARE_KEPT: f64 = 2.0 / 3.0;
+/// A limit that has been as low as it may go for this many steps, with the quiet volumes no better off, is of no use.
+/// Even a long queue has drained by then.
+const STEPS_UNTIL_USELESS: u32 = 12;
+/// After that the floods are left alone for this long.
+const LEFT_ALONE_FOR: Duration = Duration::from_secs(30);
 /// A limit that no flood comes near is lifted.
 const NEEDLESS_BELOW: f64 = 0.6;
 
@@ -30,6 +35,12 @@ pub struct Report {
     pub heaviest_rate: f64,
     pub quiet_requests: u32,
     pub delayed_requests: u32,
+}
+
+impl Report {
+    fn delayed_share(&self) -> f64 {
+        f64::from(self.delayed_requests) / f64::from(self.quiet_requests.max(1))
+    }
 }
 
 impl Sum for Report {
@@ -49,6 +60,7 @@ pub struct RateLimit {
     in_force: Option<InForce>,
     last: Report,
     stepped_at: Instant,
+    left_alone_until: Instant,
 }
 
 #[derive(Clone, Copy)]
@@ -57,6 +69,9 @@ struct InForce {
     /// The most that the floods have moved together, since their number last changed.
     best_total_rate: f64,
     calm_steps: u32,
+    /// The share of quiet requests that were delayed before the limit, and for how many steps it has failed to halve that.
+    delayed_share_before: f64,
+    useless_steps: u32,
 }
 
 impl RateLimit {
@@ -67,7 +82,10 @@ impl RateLimit {
     /// Takes the latest report on all of the gateway's volumes, and returns the limit if there is one.
     pub fn review(&mut self, report: Report, now: Instant) -> Option<f64> {
         if now - self.stepped_at >= BETWEEN_STEPS {
-            self.in_force = self.after(report);
+            self.in_force = self.after(report).filter(|_| now >= self.left_alone_until);
+            if self.in_force.take_if(|limit| limit.useless_steps >= STEPS_UNTIL_USELESS).is_some() {
+                self.left_alone_until = now + LEFT_ALONE_FOR;
+            }
             (self.last, self.stepped_at) = (report, now);
         }
         self.in_force.map(|limit| limit.rate)
@@ -76,13 +94,22 @@ impl RateLimit {
     fn after(&self, report: Report) -> Option<InForce> {
         let Report { floods, total_rate, heaviest_rate, quiet_requests, delayed_requests } = report;
         let is_congested = delayed_requests > (quiet_requests / QUIET_PER_DELAYED).max(1);
-        let unlimited = InForce { rate: heaviest_rate, best_total_rate: total_rate, calm_steps: 0 };
+        let unlimited = InForce {
+            rate: heaviest_rate,
+            best_total_rate: total_rate,
+            calm_steps: 0,
+            delayed_share_before: report.delayed_share(),
+            useless_steps: 0,
+        };
         let mut limit = self.in_force.or(is_congested.then_some(unlimited)).filter(|_| floods > 0)?;
         limit.best_total_rate =
             if floods == self.last.floods { limit.best_total_rate.max(total_rate) } else { total_rate };
         limit.calm_steps = if is_congested { 0 } else { limit.calm_steps + 1 };
+        let is_lowest = total_rate * DECREASE < LEAST_SHARE_KEPT * limit.best_total_rate;
+        let has_helped = report.delayed_share() < limit.delayed_share_before / 2.0;
+        limit.useless_steps = if has_helped { 0 } else { limit.useless_steps + u32::from(is_lowest) };
         limit.rate = match limit.calm_steps {
-            0 if total_rate * DECREASE < LEAST_SHARE_KEPT * limit.best_total_rate => limit.rate,
+            0 if is_lowest => limit.rate,
             0 => limit.rate.min(heaviest_rate) * DECREASE,
             1..STEPS_UNTIL_HASTE if quiet_requests > 0 => limit.rate * INCREASE,
             _ => limit.rate * INCREASE_IN_HASTE,
@@ -121,10 +148,18 @@ mod tests {
     }
 
     #[test]
-    fn delays_of_another_cause_cost_floods_a_third_at_most_and_nothing_once_they_end() {
+    fn delays_of_another_cause_cost_floods_a_third_at_most_and_not_for_long() {
+        let moved = run(&mut RateLimit::default(), 0..1000, |_| true);
+        assert!(moved.iter().all(|&total| total > 666.0));
+        assert!(moved.iter().sum::<f64>() / 1000.0 > 950.0, "{moved:?}");
+    }
+
+    #[test]
+    fn the_limit_is_lifted_once_the_delays_have_ended() {
         let limit = &mut RateLimit::default();
-        assert!(run(limit, 0..100, |_| true).iter().all(|&total| total > 666.0));
-        run(limit, 100..160, |_| false);
+        run(limit, 0..8, |_| true);
+        assert!(limit.in_force.is_some());
+        run(limit, 8..70, |_| false);
         assert!(limit.in_force.is_none());
     }
 }
