@@ -14,8 +14,8 @@ const ROUND_REQUESTS: u32 = 64;
 const GAIN_TO_DEEPEN: f32 = 1.35;
 /// It is given up again if it gives less than this.
 const GAIN_TO_STAY: f32 = 1.2;
-/// Rounds are compared only if the mean sizes of their requests are within this factor.
-const SIMILAR_SIZES: f32 = 1.25;
+/// Rounds are compared only if the mean costs of their requests are within this factor.
+const SIMILAR_COSTS: f32 = 1.25;
 /// Each trial that changes nothing doubles the rounds before the next, up to this many.
 const MAX_ROUNDS_BETWEEN_TRIALS: u32 = 64;
 
@@ -38,7 +38,7 @@ struct Trial {
 #[derive(Clone, Copy, Default)]
 struct Round {
     requests: u32,
-    bytes: u64,
+    cost_bytes: u64,
     time: Duration,
 }
 
@@ -65,10 +65,11 @@ impl Depth {
         self.trial.map_or(self.kept, |trial| trial.depth)
     }
 
-    /// Counts a request that has completed while others waited for room at [`Depth::on_trial`].
-    pub fn count(&mut self, bytes: u64, service: Duration) {
+    /// Counts a request that has completed while others waited for room at [`Depth::on_trial`]. Its cost is its
+    /// size, and more if it needed a seek.
+    pub fn count(&mut self, cost_bytes: u64, service: Duration) {
         self.round.requests += 1;
-        self.round.bytes += bytes;
+        self.round.cost_bytes += cost_bytes;
         self.round.time += service;
         if self.round.requests < ROUND_REQUESTS + 4 * (self.on_trial() - 1) {
             return;
@@ -107,11 +108,11 @@ impl Depth {
 
 impl Round {
     fn rate(self) -> f32 {
-        self.requests as f32 / self.time.as_secs_f32()
+        self.cost_bytes as f32 / self.time.as_secs_f32()
     }
 
     fn is_like(self, other: Self) -> bool {
-        let [one, other] = [self, other].map(|round| round.bytes as f32 / round.requests as f32);
-        one <= SIMILAR_SIZES * other && other <= SIMILAR_SIZES * one
+        let [one, other] = [self, other].map(|round| round.cost_bytes as f32 / round.requests as f32);
+        one <= SIMILAR_COSTS * other && other <= SIMILAR_COSTS * one
     }
 }

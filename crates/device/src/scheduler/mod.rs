@@ -33,6 +33,8 @@ use self::window::Window;
 pub const SLICE_BYTES: u64 = 256 << 10;
 /// A spindle passes over this much in half the time of a seek, so reading it is cheaper than seeking past it.
 const MAX_GAP_BYTES: u64 = 720 << 10;
+/// A spindle transfers this much in the time of a seek.
+const SEEK_COST_BYTES: u64 = 2 * MAX_GAP_BYTES;
 const MAX_MERGED_BYTES: u64 = 2 << 20;
 /// Background work is used to try other depths only if no client has come for this long.
 const CLIENTS_ABSENT_AFTER: Duration = Duration::from_secs(1);
@@ -78,6 +80,8 @@ pub struct Slice {
     transfer: usize,
     turn: Turn,
     issued_at: Instant,
+    /// It begins where the slice before it ended.
+    is_sequential: bool,
 }
 
 struct Transfer<J> {
@@ -208,7 +212,7 @@ impl<J: Merge> Scheduler<J> {
         if !is_started {
             self.merge_neighbours(id, is_seek_bound, is_sequential);
         }
-        let slice = self.cut_slice(id, turn, now);
+        let slice = self.cut_slice(id, turn, is_sequential, now);
         Some((slice, &mut self.transfers[id].job))
     }
 
@@ -220,7 +224,8 @@ impl<J: Merge> Scheduler<J> {
     pub fn complete(&mut self, slice: &Slice, now: Instant) -> Option<J> {
         let service = self.window.complete(slice.transferred_bytes(), slice.issued_at, now);
         if self.may_try_depths(now) {
-            self.window.learn_depth(slice.transferred_bytes(), service);
+            let seek_bytes = if slice.is_sequential { 0 } else { SEEK_COST_BYTES };
+            self.window.learn_depth(seek_bytes + slice.transferred_bytes(), service);
         }
         self.shares.charge(slice.turn, service, |class| !self.queues[class as usize].is_empty());
         if slice.op == Op::Sync {
@@ -305,7 +310,7 @@ impl<J: Merge> Scheduler<J> {
     }
 
     /// Takes the next slice of a transfer that is in no queue, and queues the rest.
-    fn cut_slice(&mut self, id: usize, turn: Turn, now: Instant) -> Slice {
+    fn cut_slice(&mut self, id: usize, turn: Turn, is_sequential: bool, now: Instant) -> Slice {
         let transfer = &mut self.transfers[id];
         let (op, whole) = (transfer.op, transfer.range.clone());
         let start = transfer.position.offset.unwrap_or(whole.start);
@@ -318,7 +323,7 @@ impl<J: Merge> Scheduler<J> {
         if op == Op::Sync {
             (self.next_sync, self.is_syncing) = (None, true);
         }
-        let slice = Slice { op, range: start..end, whole, transfer: id, turn, issued_at: now };
+        let slice = Slice { op, range: start..end, whole, transfer: id, turn, issued_at: now, is_sequential };
         self.window.issue(slice.transferred_bytes());
         slice
     }

@@ -11,14 +11,12 @@ use rustc_hash::FxHashMap;
 use weir_host::Instant;
 use weir_wire::node::Class;
 
-use super::{MAX_GAP_BYTES, Op};
+use super::{MAX_GAP_BYTES, Op, SEEK_COST_BYTES};
 
 /// Background work that has waited this long is served in order of arrival.
 const DEADLINE: Duration = Duration::from_millis(100);
-/// What a request costs its flow besides its bytes.
+/// What a request costs its flow besides its bytes, unless it needs a seek of its own.
 const REQUEST_COST_BYTES: u64 = 16 << 10;
-/// What it costs instead if it needs a seek of its own. A spindle transfers this much in the time of one.
-const SEEK_COST_BYTES: u64 = 2 * MAX_GAP_BYTES;
 /// The table of flows is pruned when it has this many more entries than there are requests.
 const SPARE_FLOWS: usize = 256;
 

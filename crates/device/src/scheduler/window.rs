@@ -101,10 +101,10 @@ impl Window {
     }
 
     /// Learns from a request that has completed while others waited for room, and depths could be tried.
-    pub fn learn_depth(&mut self, bytes: u64, service: Duration) {
+    pub fn learn_depth(&mut self, cost_bytes: u64, service: Duration) {
         // A device that is given more than any trial would give it, because it is fast, has nothing to show.
         if self.requests_for_speed() < 2 * self.depth.kept() {
-            self.depth.count(bytes, service);
+            self.depth.count(cost_bytes, service);
         }
     }
 
