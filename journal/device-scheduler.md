@@ -2,7 +2,7 @@
 
 Priority, shares, slicing and merging used to be part of the stand-in's timing model, so a deployed node had none of them.
 Now one scheduler sits above every device, learns from completions how much it may issue, and the stand-in is a device below it.
-On a device slowed through FUSE, repair takes 31% from saturating clients, and a light client waits 11 ms where it would wait 279.
+On a device slowed through FUSE, repair takes 28% from saturating clients, and a light client waits 11 ms where it would wait 250.
 
 ## The problem
 
@@ -57,6 +57,10 @@ clients are queued, whose requests would go first anyway, or when no client has 
 
 It stops where a doubling gains little, and so leaves up to a third of an array's rate unused, in exchange for a short queue. It has not been run on a real array.
 
+Two rounds are compared only if their requests cost about the same, where a seek counts as 1.4 MB. Comparing their sizes was a mistake, which the model did not show: on a FUSE device that does
+about 650 reads a second for fio at depth 16, a few merged reads made every pair of rounds look unlike, and the node stayed at 239. It now reaches 586 beside a rebuild
+(`shares --spindles 8`). It took about 8 s to get there, because filling that device had gained nothing from depth, and trials had become rare.
+
 A limping stand-in used to be occupied for its added latency only because it was given one request at a time. It would now have passed for an array, so the model itself charges the time.
 
 ## Reads that need not wait
@@ -101,10 +105,10 @@ spindle idle; a read is charged for whole sectors; and a limping disk is occupie
 
 | | Client reads/s | p50, ms | p99, ms | Repair, MB/s |
 |---|---|---|---|---|
-| Saturating clients alone | 212 | 17.9 | 29.5 | |
-| Repair alone | | | | 43.5 |
-| Both | 141 (67%) | 19.2 | 83.2 | 13.3 (31%) |
-| Both, with urgent repair | 103 (49%) | 22.5 | 107.7 | 18.2 (42%) |
-| A light client alone | 20 | 4.7 | 10.6 | |
-| A light client and repair | 16 | 11.3 | 20.2 | 43.5 |
-| The same, with the client in repair's class | 4 | 279 | 340 | 47.0 |
+| Saturating clients alone | 226 | 17.3 | 26.4 | |
+| Repair alone | | | | 50.5 |
+| Both | 155 (69%) | 17.8 | 73.1 | 14.0 (28%) |
+| Both, with urgent repair | 122 (54%) | 18.2 | 86.6 | 21.8 (43%) |
+| A light client alone | 19 | 4.7 | 5.4 | |
+| A light client and repair | 17 | 10.6 | 17.4 | 46.3 |
+| The same, with the client in repair's class | 4 | 250 | 330 | 47.7 |

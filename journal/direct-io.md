@@ -9,7 +9,7 @@ Sixteen nodes at a quarter of the main job ask more of one shared disk than it c
 - **One ring for each loop, driven by an ordinary task.** The task is woken by the first request of a turn and runs after the tasks that were
   already ready, so one system call submits them all. The loop needed no hook: the ring's eventfd is watched like a socket.
   With `DEFER_TASKRUN`, completions do not interrupt the loop's naps. Older kernels get a plain ring, and those that refuse io_uring a pool.
-- **Files in memory** (tmpfs) are read and written on the spot, unless the request is a whole slice. Figures taken under `/dev/shm` use
+- **Files in memory** (tmpfs) are read on the spot, and written on the spot unless the request is a whole slice. Figures taken under `/dev/shm` use
   that path, and so leave out the cost of the kernel's block layer.
 - **No holes are made.** A local cluster's files are sparse, and the file system lays them out as it likes. A file that is given a whole file
   system is preallocated.
@@ -27,32 +27,54 @@ fio jobs at the same total depth. On a quiet 32-core VM with a virtio disk under
 | 128 | 179,000 | 96,800 | 0.54 | 10.0 µs | 97,200 at 11.6 µs |
 | 256 | 162,000 | 97,300 | 0.60 | 9.5 µs | 87,100 at 13.9 µs |
 
-**The goal was 80%, and it is missed.** The first guess was the node's one core, which was 96% busy. But more threads gained nothing. The second
-guess was that a buffer of nine sectors is two segments in memory, and huge pages would make it one. They changed little. It is the disk: on a shared, busy
-VM, with a small C program at depth 128,
+Those were the first figures, and the goal is 80%. The next two sections say what was done about them.
 
-| Read | Reads a second, best of three |
+## What a slot costs a disk
+
+The first guess was the node's one core, but more threads gained nothing. The second was that a buffer of nine sectors is two segments in memory, and the third that a read which touches two
+pages costs 1.6 times as much. A C program at depth 128 then varied one thing at a time, on a shared, busy VM whose disk has logical sectors of 512 bytes and physical ones of 4,096.
+
+| Bytes | Starts on the disk at | Buffer | Reads a second, best of three |
+|---|---|---|---|
+| 4,096 | a page | one page | 167,000 |
+| 4,096 | a page | two pages | 145,000 |
+| 4,096 | a sector | one page | 113,000 |
+| 4,608, as a slot was read | a sector | two pages | 105,000 |
+| 4,608 | a sector | contiguous | 110,000 |
+| 8,192 | a page | two pages | 133,000 |
+| **8,192** | **a page** | **contiguous** | **145,000** |
+
+**So the third guess was wrong too.** What costs most is asking for a part of a physical sector, and reading more is quicker. The second page and the second segment each cost about a tenth.
+
+| Option | Verdict |
 |---|---|
-| 4,096 bytes, aligned to a page | 175,000 |
-| 4,096 bytes, aligned to a sector | 110,000 |
-| 4,608 bytes, aligned to a sector, as a slot is | 106,000 |
-| The same, into huge pages | 122,000 |
-
-A read that touches two of the disk's pages costs 1.6 times as much, and every slot does, because it carries its own tag and checksum. SSDs map in units of 4 KiB, so they
-should behave alike. Blocks on page boundaries would need their checksums in a second read, which costs more, or in memory, which at 4 bytes
-a cached block is 50 MB for each TB. Formatting NVMe with 16 bytes of metadata for each sector would avoid both, and has not been tried.
+| **Read whole physical sectors** | Chosen. It is what the device reports, so one with sectors of 512 bytes is still asked for 4.5 KiB. A spindle reads them anyway. On a SATA SSD that reports 4,096, the link would carry 60,000 slots a second where it could carry 110,000 |
+| **Lend such reads a part of one huge page, and copy the slot out** | Chosen: `linux/device/read_buffers.rs`. It takes 2 MiB once a node has made 10,000 of them, and needs Linux 6.18 beside this allocator |
+| Blocks on page boundaries, checksums in a second read | Two requests cost more than the 13% that is left |
+| The same, with checksums in memory | 50 MB for each TB, of a budget of 16 |
+| NVMe formatted with 16 bytes of metadata for each sector | Would leave nothing, on the drives that can. Not tried |
 
 ## More than one core
 
 | Option | Verdict |
 |---|---|
 | A store for each group of devices, each on its own thread | The journal and the cache are shared by all spindles, and would have to be cut up. Not built |
-| `SQPOLL` | A kernel thread that spins whenever there is any load, for each of many nodes on a machine. Not built |
-| **Decide on one thread, and let others submit when it is full** | Built: `linux/device/io_threads.rs`. Checksums of large transfers, erasure coding and large sends were on other threads already |
+| Threads of our own, each with a ring | Last in d2df8c6, and removed in c770d3d. They never gained: a request crossed over as a boxed closure and came back through a channel, with two wake-ups, which cost the loop about what submitting does |
+| `SQPOLL` always | A kernel thread that spins whenever there is any load, for each of many nodes on a machine |
+| **A second ring with `SQPOLL`, used while the loop is over 70% busy** | Chosen: `linux/device/polling_threads.rs`. A hand-over is a write to shared memory, and the thread sleeps a millisecond after its last request |
 
-Handing over from 70% busy lost a quarter of the rate at depth 32, because each request then waits for two more wake-ups, so it now starts at 90%.
-The one disk here runs out just as the core does, so **a gain from these threads has not been shown.** Submitting and completing is about a quarter of the profile, which
-bounds it. The rest of a small request, sockets and TLS included, is still on one thread.
+A loop also used to submit only after all its ready tasks had run, so requests went round in a few large batches, and the disk and the node took turns. It now submits every eight.
+One run of 1 s each, on eight cores of a shared VM, where fio got 173,000 to 232,000:
+
+| Submits after | Hands over at | Depth 64 | 128 | 256 | Cores at 256 |
+|---|---|---|---|---|---|
+| All tasks | 90% | 90,000 | 140,000 | 108,000 | 0.8 |
+| All tasks | 65% | 80,000 | 119,000 | 138,000 | 1.8 |
+| 8 requests | 90% | 83,000 | 110,000 | 133,000 | 1.7 |
+| **8 requests** | **65%** | 92,000 | 150,000 | 164,000 | 1.8 |
+| 2 requests | 65% | 95,000 | 125,000 | 162,000 | 1.7 |
+
+Such runs differ by a fifth, so only the last column of rates is clear. Sockets and TLS are still on the one loop, which spends 4 to 5 µs on a read and so stops at about 200,000.
 
 ## Sixteen nodes on one disk
 
@@ -79,4 +101,4 @@ only in a scaled-down test.
 ## Threads at a start
 
 `thousand` could not start at 4debd44: the kernel ran out of thread numbers. Recovery asked for dozens of large reads together, and for files in memory each took a thread of the pool,
-38 to 51 on a node with twelve spindles. Four such reads now run at once, and that node starts with 13.
+38 to 51 on a node with twelve spindles. Reads of such files are now done on the loop, which also saved a quarter of a node's processor time in large reads.

@@ -174,3 +174,24 @@ else, in turn, with every thread of the pool so treated. The first run on a new 
 So the guess was right, and worth about a sixth for writes. **It was not kept.** The same pool does the syncs of the main job, and we could not show that it does them no harm: both runs
 of `quarter-peak` with it failed (1.6 and 1.4% slow from the kill), but in both the host took cores, for 102 and 247 s. `peak` at half rate passed once with it and once without, and failed once each way.
 Batching the nodes' loops too could not be judged either. **Try next:** a pool of its own for large copies, so that syncs are left as they are.
+
+## Reading further ahead
+
+After the nodes were rebuilt for real disks, sequential reads ran at 0.73 of 5a1a03f's rate. No thread was full: the client and the gateway's loop each used 0.6 of a core. Settings were switched on one running
+cluster, in runs of 2 s, on a 32-core VM that ran nothing else but whose host was short of cores.
+
+| | MiB/s | Nodes' µs for a MiB |
+|---|---|---|
+| 8 MiB ahead, as it was | 1,282 to 1,701 | 1,852 to 2,730 |
+| 16, 24 and 32 MiB ahead | 1,522; 1,866; 1,834 | |
+| 24 MiB, and reading ahead sooner after the reader wraps round | 2,212 | 1,554 |
+| The same on another cluster, with nodes reading files in memory and checking slots on their loops | 2,026 | 1,381 |
+| And sending on their loops too | 2,032 | 1,417 |
+| Calls of 128 slots; handing off receives and checks from 64 KiB; sends of 512 KiB or 2 MiB | 1,672 to 1,874 | |
+
+A stretch of a volume that lies in one extent comes from one node, more slowly than a client can take it, so 8 MiB ahead kept too few nodes at work. A fast sweep is now read ahead of by half of what it has read, from 8 to
+24 MiB, so a sweep that stops wastes no more than about half. A reader that jumps after a fast sweep is taken to be fast at once, but only for one jump. Counting a sweep as fast after 4 MiB would do the same for a
+wrap, but the first eight requests of a deep queue always arrive at once, whatever the disks.
+
+**The bound is now the one thread that sends to the client.** With enough read ahead, the gateway used 2.7 to 2.8 cores in every run, whatever the rate, and a third of its profile is that send: the kernel clears a page and
+copies a cold block into it. The client is then three quarters busy. Zero-copy sends do not help on loopback, where the kernel copies anyway, and `vmsplice` never says when a buffer may be used again.
