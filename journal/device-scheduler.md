@@ -72,6 +72,9 @@ Now a client's read goes to the device at once if nothing waits and the window h
 the window like any other, and the scheduler would have issued it next anyway. Reads for a device that seeks are still queued, so that those made together are merged. Writes are
 too: one whose caller had stopped polling it could keep a failed device from ever being tried again, and commits are few.
 
+A slow-tier SSD has one window, so a read could wait in the node for milliseconds behind writes that the device would have let it pass. While clients' short reads take under 1 ms on average,
+one now goes ahead of a window that background work has filled, until that work is overdue.
+
 ## Shares
 
 The old rule let a class go ahead of clients once it was owed 20 ms. But a class also ran up that debt while it waited behind

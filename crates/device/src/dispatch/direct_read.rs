@@ -1,4 +1,4 @@
-//! A client's read that goes to the device at once, because nothing waits and the device has room for it.
+//! A client's read that goes to the device at once, because no other client waits and the device has room for it.
 //!
 //! The scheduler would issue it next anyway. This way it is in no queue, and the reader's own task waits for the
 //! device, where a queued read passes through the dispatcher's task on its way down and again on its way back.

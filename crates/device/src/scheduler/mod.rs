@@ -169,11 +169,17 @@ impl<J: Merge> Scheduler<J> {
     ///
     /// Reads for a device that seeks are always pushed, so that those which are made together can be merged.
     pub fn try_issue_direct(&mut self, class: Class, bytes: u64) -> bool {
-        let is_admitted = class == Class::Client
-            && bytes <= SLICE_BYTES
-            && !self.has_waiting()
-            && !self.window.is_seek_bound()
-            && self.window.admits(false, false);
+        if class != Class::Client || bytes > SLICE_BYTES {
+            return false;
+        }
+        let is_admitted = if self.has_waiting() {
+            self.queues[Class::Client as usize].is_empty()
+                && !self.shares.is_background_overdue()
+                && self.window.lets_read_overtake(bytes)
+        } else {
+            !self.window.is_seek_bound() && self.window.admits(false, false)
+                || self.window.lets_read_overtake(bytes)
+        };
         if is_admitted {
             self.window.issue(bytes);
             self.head = None;
@@ -183,6 +189,7 @@ impl<J: Merge> Scheduler<J> {
 
     pub fn complete_direct(&mut self, bytes: u64, issued_at: Instant, now: Instant) {
         let service = self.window.complete(bytes, issued_at, now);
+        self.window.learn_read_time(bytes, now - issued_at);
         if self.has_waiting() {
             self.shares.charge(Turn::CLIENT, service, |class| !self.queues[class as usize].is_empty());
         }
@@ -223,6 +230,9 @@ impl<J: Merge> Scheduler<J> {
     /// Returns the job if this was the last of its slices to complete.
     pub fn complete(&mut self, slice: &Slice, now: Instant) -> Option<J> {
         let service = self.window.complete(slice.transferred_bytes(), slice.issued_at, now);
+        if (slice.op, slice.turn.class) == (Op::Read, Class::Client) && !slice.is_sequential {
+            self.window.learn_read_time(slice.transferred_bytes(), now - slice.issued_at);
+        }
         if self.may_try_depths(now) {
             let seek_bytes = if slice.is_sequential { 0 } else { SEEK_COST_BYTES };
             self.window.learn_depth(seek_bytes + slice.transferred_bytes(), service);

@@ -75,11 +75,16 @@ impl Shares {
         }
         // A seek is paid for once for each transfer, so a turn that is guaranteed may overdraw a little to finish one.
         let may_finish = self.last_was_guaranteed && self.owed_by_clients > -self.grace / 2.0;
-        let is_overdue = self.owed_by_clients >= self.grace;
+        let is_overdue = self.is_background_overdue();
         match holder.filter(|_| may_finish || is_overdue).or_else(|| is_overdue.then(most_owed)?) {
             Some(class) => turn(class, true),
             None => Some(Turn::CLIENT),
         }
+    }
+
+    /// Whether background work goes ahead of clients now.
+    pub fn is_background_overdue(&self) -> bool {
+        self.owed_by_clients >= self.grace
     }
 
     pub fn begin(&mut self, turn: Turn) {

@@ -253,3 +253,23 @@ fn an_array_of_spindles_is_given_many_seeks_at_once_and_only_one_if_it_ceases_to
         }
     }
 }
+
+#[test]
+fn quick_reads_overtake_slow_writes_until_those_are_overdue_but_never_on_a_spindle() {
+    for (seek, overtakes) in [(SEEK, false), (Duration::from_micros(100), true)] {
+        let mut bench = Bench { seek, ..Bench::spindle() };
+        (0..100).for_each(|name| bench.read_somewhere(Class::Client, 4096, name));
+        bench.finish();
+        bench.push(Op::Write, Class::Destage, 0, 64 * MIB, 0);
+        bench.issue();
+        let mut overtaking = 0;
+        while overtaking < 10_000 && bench.scheduler.try_issue_direct(Class::Client, 4096) {
+            bench.scheduler.complete_direct(4096, bench.now, bench.now + seek);
+            (bench.now, overtaking) = (bench.now + seek, overtaking + 1);
+        }
+        assert!(
+            if overtakes { (1_000..3_000).contains(&overtaking) } else { overtaking == 0 },
+            "{overtaking}"
+        );
+    }
+}

@@ -17,6 +17,15 @@ const AVERAGING_SECONDS: f32 = 0.02;
 const LONGEST_SERVICE: Duration = Duration::from_millis(250);
 /// The slice that continues a transfer is issued before the last has completed, so that a spindle keeps streaming.
 const SEQUENTIAL_REQUESTS: u32 = 2;
+/// Reads up to this size show how quickly the device answers, and may overtake what it has been given.
+const SHORT_READ_BYTES: u64 = 64 << 10;
+/// No spindle answers random reads this soon on average, and no device that makes them wait for long transfers.
+const QUICK_READ_SECONDS: f32 = 0.001;
+/// A device is taken to be a spindle until about 40 reads have shown otherwise.
+const FIRST_READ_SECONDS: f32 = 0.01;
+const AVERAGED_READS: f32 = 16.0;
+/// A device whose reads are quick is given this many requests, however slow its writes make it seem.
+const REQUESTS_BESIDE_SLOW_WRITES: u32 = 16;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
@@ -54,6 +63,8 @@ pub struct Window {
     completed_requests: f32,
     completed_bytes: f32,
     depth: Depth,
+    /// The mean time from issue to completion of clients' short random reads.
+    read_seconds: f32,
 }
 
 impl Window {
@@ -66,6 +77,7 @@ impl Window {
             completed_requests: 0.0,
             completed_bytes: 0.0,
             depth: Depth::default(),
+            read_seconds: FIRST_READ_SECONDS,
         }
     }
 
@@ -75,6 +87,21 @@ impl Window {
             (self.limits.min_bytes * u64::from(depth)).max(self.within_target(self.completed_bytes) as u64);
         self.requests < self.requests_for_speed().max(depth) && self.bytes < most_bytes
             || is_sequential && self.requests < SEQUENTIAL_REQUESTS
+    }
+
+    /// Whether a read would be answered at once even though the device is busy with writes, as on an SSD.
+    pub fn lets_read_overtake(&self, bytes: u64) -> bool {
+        bytes <= SHORT_READ_BYTES
+            && self.read_seconds < QUICK_READ_SECONDS
+            && self.requests < self.requests_for_speed().max(REQUESTS_BESIDE_SLOW_WRITES)
+    }
+
+    /// Learns from a client's read that did not continue the request before it.
+    pub fn learn_read_time(&mut self, bytes: u64, took: Duration) {
+        if bytes <= SHORT_READ_BYTES {
+            self.read_seconds +=
+                (took.as_secs_f32().min(FIRST_READ_SECONDS) - self.read_seconds) / AVERAGED_READS;
+        }
     }
 
     /// Whether the device behaves like spindles, for which each request is costly whatever its size.
