@@ -38,6 +38,8 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [device-scheduler](device-scheduler.md): priority and shares on a device that is known only by its completions
 - [single-disks](single-disks.md): what the cell does about a disk that dies, hangs or is drained
 - [flash-policy](flash-policy.md): what goes to flash, in what size, and who keeps the heat, tried on real traces
+- [flash-granules](flash-granules.md): granules that stay together, groups of granules, and what short runs cost at true size
+- [rewarming](rewarming.md): bringing an absent node's hot blocks back to flash, and where slow reads come from
 - [flash-layout](flash-layout.md): packed slots on aligned devices, and an index that survives a crash
 - [flash-admission](flash-admission.md): the first policy, by frequency alone, which real traces overturned
 - [flash-index](flash-index.md): indexing terabytes of flash in eight bytes a granule

@@ -60,7 +60,7 @@ It watches slots that it refused as well, so a verdict does not feed on itself. 
 | No hints from the gateway | The main job 1.03% against 0.93%, and 2.5% against 2.0% at Zipf 1.0 |
 
 The verdict is for a whole node. A tenant whose writes are read back loses them on a node where most tenants' are not. And writes that come while nobody reads at all give no
-evidence, so they are kept, and after about twice the cache's size they have replaced everything. Requests of 256 KiB or more evict nothing, which covers copies and restores.
+evidence, so they are kept, and after about twice the cache's size they have replaced everything. Requests of 256 KiB or more evict nothing, which covers copies and restores. (They no longer replace [what was read often](flash-granules.md#writes-while-nobody-reads).)
 
 ## Prefetching
 
@@ -87,10 +87,11 @@ What it has forgotten, the node tells it when the old version is invalidated.
 | 1.4 | 0.0079% | 1.10 | 0.86 |
 
 The start is worse than LRU because all runs begin equal, so the first evictions are random. Peak memory was 14.2 MiB for each TB of the node. A read took 4.6 µs on a shared, busy 32-core VM,
-nearly all of it waiting for memory. This load only reads. Rewrites split granules into short runs, and then the index fills before flash does. We have not measured how soon.
+nearly all of it waiting for memory. This load only reads. Rewrites split granules into short runs, and then the index fills before flash does. [flash-granules](flash-granules.md) has measured that.
 
 **One unit test lost ground.** Under Zipf 0.99 the old policy had to hit more than 95.5% of reads. The new one hits 95.2%, in a test that no longer gives it a gateway's counts, and the
 limit was lowered to 94.5% after it failed. That is at least 7% more misses on a steady skewed load, and is the price of admitting by recency as well.
+The test has since been given a gateway's counts again, and passes at 95.5%. The one without them is kept beside it.
 
 ## On a cluster
 

@@ -1,0 +1,67 @@
+# Bringing an absent node's hot blocks back to flash
+
+An eighth of the hot blocks die with a largest node, and each costs four seeks to decode. A rolling restart did the same sixteen times.
+Now the node that will keep them decodes them, a stretch at a time and hottest first, and a node in maintenance hands them over before it stops.
+Most of the harm was not the misses themselves, but what the decodes did to destaging and to the busiest volumes' turn at a spindle.
+
+## Where the slow reads came from
+
+We recorded every read that missed or was slow, with its granule's history, and every spindle's time by class. The load was an eighth
+of the main job: 15 nodes with 50 spindles, at 37,500 op/s. Misses, in % of reads:
+
+| | First read of the granule | Second | Third or fourth | Hotter | Slow, of these | Spindles busy |
+|---|---|---|---|---|---|---|
+| Before the kill, at d2df8c6 | 0.35 | 0.23 | 0.20 | 0.16 | | |
+| Before the kill, now | 0.35 | 0.37 | 0.10 | 0.02 | 55% | 36% |
+| 10 to 20 s after it, now | 0.21 | 0.32 | 0.41 | 0.08 | 67% | 64% |
+
+Blocks that were lost by cleaning, encoding or repair are in those figures, and are 0.02% before the kill and 0.1% after it. So heat is carried well.
+The hotter misses at d2df8c6 were [parts of granules that had been evicted by themselves](flash-granules.md). What is left is close to what exact
+counts with no ageing would give: a model of that misses 0.68% before the kill, and 0.91% with an eighth less room.
+
+Destaging takes 23% of the spindles' time, cleaning 10%, repair 17% and the clients' own misses 4%. The journal is 16% of flash at this scale. By calculation, a quarter
+less of it would save 9% of the misses and make 7% more of them slow, so we left it. At true size it is 0.3%.
+
+## The design
+
+| Before | Now | Why |
+|---|---|---|
+| The gateway read four pieces, decoded, and sent the slots to a keeper | The keeper does it all | The gateway's one thread and its network took five times the hot data at the worst moment |
+| Everything was decoded, and then the keeper's cache might refuse it | The cache decides first | Under a flat load the spindles read ten times as much after a kill, for nothing |
+| Rewarming began 100 to 500 ms after the kill, a block at a time, 24 at once | It begins at the ejection, a stretch at a time, in order of reads saved for each seek. How many run at once follows their latency | A killed process keeps its sockets for 70 ms, so it looked frozen, and those were given 400 ms more |
+| Copies were rewarmed by single reads | By stretches too | They have the hottest blocks, dozens to a stretch |
+| The keepers' copies stayed when the node came back | They are demoted | They were as hot as any, so they stayed for several turnovers of the cache |
+| A node that answered with errors had every read decoded | It has keepers too | |
+| Nothing was done before a planned restart | Hot blocks go from flash to flash | It takes no seek |
+
+## What went wrong on the way
+
+- **The keeper reserved its room before it fetched.** Readers of those slots then waited 40 ms for a background call, read the spindle themselves, and could not promote,
+  while their reads starved that call. Very hot blocks missed for three seconds. Room is now made first, and taken afterwards.
+- **Spans were joined across small gaps,** which saves calls. The gaps were not on the flash of a node in maintenance, so its hand-over needed its spindles and did not finish.
+- **Saturated spindles filled the journals.** Writes then waited, a busy volume's 128 requests in flight were soon all writes, and its reads waited in the client. The gateway saw 7% of reads slow in
+  the second of the kill, and the client 29%. A full journal's destaging now gets up to 60% of a spindle and not 35%.
+- **Fair queueing starved the busiest volumes.** Virtual time stood still while only flows' first requests were served, and after a kill hundreds of volumes each have one. It now advances with every request,
+  and a seek is charged as what it costs.
+
+## The settings
+
+On a quiet 32-core VM, two such clusters each lost a largest node twelve times, for three seconds, with the settings changed between kills. Slow reads in the second of the kill, in %:
+
+| Setting | Four kills | Slowest 1% of the slow reads of cold blocks |
+|---|---|---|
+| **Rewarming is clients' work for 150 ms, and cleaning is put off for 1.5 s** | 3.0, 3.4, 3.5, 4.0 | 230 to 280 ms |
+| Cleaning goes on | 2.9, 3.1, 5.0, 8.5 | 270 to 320 ms |
+| Destaging's share is at most 35% | 11.4, 12.2, 13.2, 13.4 | 190 to 230 ms |
+| Rewarming is always background work | 4.6, 4.8, 5.0, 6.3 | 190 to 230 ms |
+| It is clients' work for 400 ms | 3.2, 3.5, 4.2, 9.8 | 280 to 380 ms |
+| Readers of cool blocks decode in the background class | 3.1, 3.1, 3.9, 4.0 | 420 to 430 ms |
+
+**The goal that no volume stalls for 100 ms is missed.** In the first 400 ms readers ask for about 250 stretches, which is 1,100 seeks, and the spindles have time for about that many. So a quiet
+volume's one read can wait 200 to 500 ms. Only a second copy on flash would avoid it, and we keep one.
+
+## At true size
+
+The same happens more slowly. A gateway plans at most four million slots, from its read counts and the map pages that it has in memory. A stretch seldom has more than two or three hot granules, so
+20,000 spare seeks a second bring back about 400 MB/s. Readers bring back the hottest first, and the plan the next 16 GB for each of a gateway's threads, within minutes. The rest comes back as it is read.
+That is calculation, and has not been measured.
