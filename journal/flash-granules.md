@@ -49,5 +49,5 @@ The index has memory for one run in every 7.5 slots of a large node. We gave the
 | Twice that | 42% | 3.1 |
 | The true proportion, evicting short runs first | 43% | 15.1 |
 
-**So if most of a large node's hot blocks are rewritten one by one, it can use only 300 to 400 GB of its 2.4 TB.** The scaled-down job does that within a minute. At true size the same skew puts over 99.9% of the reads
+**So if most of a large node's hot blocks are rewritten one by one, it can use only 300 to 400 GB of its 2.4 TB.** The scaled-down job does that within a minute. At true size the same skew puts about 99.9% of the reads
 in the hottest 300 GB, and the cleaner puts neighbours side by side again. A flat load of small rewrites would meet the limit. The cure is an index that is paged to flash, and it has not been built.

@@ -15,7 +15,7 @@ of the main job: 15 nodes with 50 spindles, at 37,500 op/s. Misses, in % of read
 | Before the kill, now | 0.35 | 0.37 | 0.10 | 0.02 | 55% | 36% |
 | 10 to 20 s after it, now | 0.21 | 0.32 | 0.41 | 0.08 | 67% | 64% |
 
-Blocks that were lost by cleaning, encoding or repair are in those figures, and are 0.02% before the kill and 0.1% after it. So heat is carried well.
+Readers that only waited a moment for a write to flash are left out. Blocks that were lost by cleaning, encoding or repair are in those figures, and are 0.02% before the kill and 0.1% after it. So heat is carried well.
 The hotter misses at d2df8c6 were [parts of granules that had been evicted by themselves](flash-granules.md). What is left is close to what exact
 counts with no ageing would give: a model of that misses 0.68% before the kill, and 0.91% with an eighth less room.
 
