@@ -44,6 +44,9 @@ less of it would save 9% of the misses and make 7% more of them slow, so we left
 - **Fair queueing starved the busiest volumes.** Virtual time stood still while only flows' first requests were served, and after a kill hundreds of volumes each have one. It now advances with every request,
   and a seek is charged as what it costs.
 
+Apart from failures, 0.3% of reads were of hot blocks that had just left the journal and were still being written to the cache, and a tenth of those took over 10 ms. Slots are now offered to the cache when their
+write to the spindle begins.
+
 ## The settings
 
 On a quiet 32-core VM, two such clusters each lost a largest node twelve times, for three seconds, with the settings changed between kills. Slow reads in the second of the kill, in %:
@@ -62,6 +65,6 @@ volume's one read can wait 200 to 500 ms. Only a second copy on flash would avoi
 
 ## At true size
 
-The same happens more slowly. A gateway plans at most four million slots, from its read counts and the map pages that it has in memory. A stretch seldom has more than two or three hot granules, so
-20,000 spare seeks a second bring back about 400 MB/s. Readers bring back the hottest first, and the plan the next 16 GB for each of a gateway's threads, within minutes. The rest comes back as it is read.
+The same happens more slowly. A gateway plans at most a million slots, from its read counts and the map pages that it has in memory. A stretch seldom has more than two or three hot granules, so
+20,000 spare seeks a second bring back about 400 MB/s. Readers bring back the hottest first, and the plan the next 4 GB for each of a gateway's threads, within minutes. The rest comes back as it is read.
 That is calculation, and has not been measured.

@@ -22,8 +22,8 @@ use crate::map::{PageKey, page};
 
 /// A granule that was read once or twice is not worth a read on speculation.
 const WORTH_A_READ: Heat = Heat::of_reads(3);
-/// This bounds the memory of the plan, to about 50 MiB if no two slots are neighbours.
-const MAX_SLOTS: usize = 1 << 22;
+/// This bounds the memory of the plan, to about 15 MiB if each stretch has one hot granule.
+const MAX_SLOTS: usize = 1 << 20;
 /// The thread goes through this many leaves of the map, and then serves clients for a moment.
 const LEAVES_BETWEEN_PAUSES: usize = 32;
 const PAUSE: Duration = Duration::from_micros(100);

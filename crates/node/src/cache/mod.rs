@@ -178,7 +178,7 @@ impl FlashCache {
 }
 
 impl Observer for FlashCache {
-    fn destaged(self: Rc<Self>, slots: &SaltedSlots, kept: Range<u32>) {
+    fn destaging(self: Rc<Self>, slots: &SaltedSlots, kept: Range<u32>) {
         let heat = self.journaled.borrow_mut().take(slots.piece, kept.clone());
         self.offer_stored(slots, kept, &heat);
     }

@@ -131,10 +131,13 @@ impl Reader<'_> {
         };
         let is_filling = |runs: &Runs| runs.iter().any(|run| run.is_filling);
         // Background work does not wait, because the other read may be at the back of the clients' queue.
-        // Nor does a read that needs a seek of its own anyway.
+        // Nor does a read that needs a seek of its own anyway, or one that the journal can still answer.
         let are_all_here =
             || runs.iter().map(|run| run.within(slots_of(read)).slots).sum::<u32>() == read.count;
-        let has_waited = read.class == Class::Client && is_filling(&runs) && are_all_here();
+        let is_in_journal =
+            || self.store.destaged_slots(read.piece).is_some_and(|destaged| read.at >= destaged);
+        let has_waited =
+            read.class == Class::Client && is_filling(&runs) && are_all_here() && !is_in_journal();
         if has_waited {
             let _ =
                 Box::pin(self.host.timeout(FILL_AWAITED, shard.filled.until(|| !is_filling(&find())))).await;

@@ -132,6 +132,9 @@ impl Store {
             let piece = catalog.piece(step.piece).filter(|piece| step.slots.end <= piece.length);
             PageWrite::new(piece.ok_or(NodeError::Closed)?, &slot_before, &gathered.slots, LastPage::Pad)
         };
+        if let Some(observer) = self.observer().filter(|_| gathered.are_intact) {
+            observer.destaging(&gathered.slots, step.slots.clone());
+        }
         let saved = needs_spare_page.then(|| write.first_page());
         let writing = write.perform((disk, permit), Class::Destage);
         let written = match saved {
@@ -237,7 +240,7 @@ impl Store {
             last_slots.extend(gathered.slots.last_slot().map(|last| (id, (slots.end - 1, last))));
         }
         if let Some(observer) = self.observer().filter(|_| gathered.are_intact) {
-            observer.destaged(&gathered.slots, slots.start..slots.start + kept_slots);
+            observer.destaging(&gathered.slots, slots.start..slots.start + kept_slots);
         }
     }
 }

@@ -58,8 +58,9 @@ const SMALL_READ_SLOTS: u32 = 32;
 
 /// Is told what happens to pieces, in the same step in which it happens.
 pub trait Observer {
-    /// The `kept` ones of these slots have left the journal for a spindle.
-    fn destaged(self: Rc<Self>, slots: &SaltedSlots, kept: Range<u32>);
+    /// The `kept` ones of these slots are leaving the journal for a spindle. This is said when their write begins, so
+    /// that hot ones can be in the cache by the time that it ends, and again then, for any that were read meanwhile.
+    fn destaging(self: Rc<Self>, slots: &SaltedSlots, kept: Range<u32>);
     fn deleted(self: Rc<Self>, piece: PieceId);
 }
 
