@@ -2,7 +2,7 @@
 
 The cache held runs of 1.6 slots on average, and each aged by itself, so hot granules lost parts. Loads with 64 KiB of locality paid for two first reads.
 A read now counts for every run of its granule, and each volume shows whether its granules come in groups of 64 or 128 KiB.
-The main job misses 15% less, and a load of mixed sizes 27% less. Short runs still limit the index at true size, if most hot blocks are rewritten.
+The main job misses 15% less, and a load of mixed sizes 29% less. Short runs still limit the index at true size, if most hot blocks are rewritten.
 
 All figures are misses in % from `crates/cache/examples/model`, one seed each. `mixed` is the main job at the same bytes a second, with requests of 4 to 64 KiB, popularity by
 64 KiB, and a new hottest group in every volume twice a minute.
@@ -11,7 +11,7 @@ All figures are misses in % from `crates/cache/examples/model`, one seed each. `
 |---|---|---|---|---|---|
 | Before | 0.94 | | 7.36 | 4.55 | 6.70 |
 | A read counts for its whole granule | 0.80 | 1.85 | 7.38 | 4.47 | 6.70 |
-| **And groups** | **0.79** | **1.34** | **6.93** | **4.48** | **6.65** |
+| **And groups** | **0.79** | **1.31** | **6.93** | **4.48** | **6.65** |
 
 ## Why runs are short
 
@@ -23,6 +23,9 @@ their dead slots unused, and each 1% of room is 2.5% of the misses. So the runs 
 Prefetching looks two seconds back, and what it fetches is the first to be evicted. Neither suits a page whose halves are read minutes apart. So at each first read, the gateway's counts are asked whether the neighbouring granule has been read,
 and whether one 2 MiB away has. The difference is the share of first reads that a group would have saved. Most volumes make too few first reads to tell, so each starts from what all have shown. Forcing
 groups of 64 KiB on `mixed` gave 1.32.
+
+A group's heat was at first the sum of its granules' reads. A node counts only to sixteen, so under a flat load in stretches of 256 KiB every miss seemed far hotter than every victim, and a real cluster promoted 2.3 bytes for
+each that it read. The model had no such load, and now has `flat-wide`. Above sixteen, the heat is now the mean, and the model promotes 0.002.
 
 ## Tried, and not kept
 

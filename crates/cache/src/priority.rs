@@ -12,7 +12,7 @@ pub type Tick = u32;
 
 pub const TICKS_PER_HALF_LIFE: i32 = 64;
 /// Sixteen reads are worth as much as any more, so that data which is no longer hot does not linger.
-const MAX_READS: u8 = 16;
+pub const MAX_READS: u8 = 16;
 const MAX_LEVEL: Level = MAX_READS.ilog2() as Level * TICKS_PER_HALF_LIFE;
 
 /// The worth of a run's reads at some moment. Zero is one read just now, and each half-life above it doubles that.

@@ -191,6 +191,17 @@ fn granules_are_grouped_as_far_as_a_volume_reads_them_together() {
 }
 
 #[test]
+fn a_group_of_granules_seems_no_hotter_than_its_granules_once_a_node_could_not_count_so_high() {
+    let (mut locality, mut counts, volume) =
+        (Locality::default(), ReadCounts::new(1 << 20), VolumeId::default());
+    for nth in 0..20 * 4000 {
+        let block = (nth % 4000 / 4 * 1001 * 4 + nth % 4) * 8;
+        locality.count_read(&mut counts, volume, &(block..block + 1), Instant(0));
+    }
+    assert_eq!((locality.group_blocks(), locality.heat_of(&counts, volume, 0).reads()), (32, 20));
+}
+
+#[test]
 fn slots_that_are_demoted_serve_on_and_go_first() {
     let mut cache = full_of(Heat::of_reads(9), 100);
     cache.forget(PIECE, 0..GRANULE);

@@ -48,6 +48,10 @@ pub fn named(name: &str) -> Option<Load> {
     let zipf = Zipf::new(set as f64, 0.99).expect("it is valid");
     let mut next: Box<dyn FnMut(u64) -> Request> = match name {
         "flat" => Box::new(|_| read(rng.random_range(0..set))),
+        // The working set is in stretches of 256 KiB.
+        "flat-wide" => {
+            Box::new(|_| at(rng.random_range(0..set / 8) * 3 * 64 + rng.random_range(0..16) * 4, 4, false))
+        }
         "loop" => Box::new(|nth| read(nth % set)),
         // The hot set is replaced three times over while it is counted.
         "drift" => Box::new(|nth| read(rng.sample(zipf) as u64 + set * 40 - nth * set / 50_000)),

@@ -12,6 +12,7 @@ use weir_host::Instant;
 
 use super::clustering::Clustering;
 use super::{GRANULE_BLOCKS, ReadCounts, whole_groups};
+use crate::priority::MAX_READS;
 
 /// The blocks that may be prefetched after a read. A quarter as many are taken before it.
 const SIZES: [u64; 5] = [0, 16, 32, 64, 128];
@@ -85,7 +86,10 @@ impl Locality {
     /// The heat of a block's group, which is at least [`Heat::UNREAD`].
     pub fn heat_of(&self, counts: &ReadCounts, volume: VolumeId, block: u64) -> Heat {
         let firsts = whole_groups(&(block..block + 1), self.group_blocks()).step_by(GRANULE_BLOCKS as usize);
-        Heat::of_reads(firsts.map(|first| counts.heat_of(volume, first).reads()).fold(0, u8::saturating_add))
+        let reads: u64 = firsts.map(|first| u64::from(counts.heat_of(volume, first).reads())).sum();
+        // A node's own counts stop at this, so a larger sum would make any group seem far hotter than its equals.
+        let for_each_granule = reads * GRANULE_BLOCKS / self.group_blocks();
+        Heat::of_reads(reads.min(MAX_READS.into()).max(for_each_granule) as u8)
     }
 
     /// Counts a client's read, and learns from it.
