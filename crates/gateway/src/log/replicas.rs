@@ -4,9 +4,10 @@ use std::rc::Rc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use bytes::{Bytes, BytesMut};
 use futures::FutureExt;
 use smallvec::SmallVec;
-use weir_core::{NodeId, Stamp};
+use weir_core::{Heat, NodeId, Stamp};
 use weir_host::Instant;
 use weir_wire::control::ExtentState;
 use weir_wire::node::{Append, Flow};
@@ -64,7 +65,9 @@ impl OpenExtent<Replicas> {
         })
     }
 
-    pub fn send(&mut self, Sent { first, entry, .. }: &Sent, flow: Flow) -> Answers {
+    /// Sends consecutive entries as one append.
+    pub fn send(&mut self, entries: &[Sent], flow: Flow) -> Answers {
+        let slots = slots_of(entries);
         let (opened, copies) = (self.copies.stamp.take(), &self.copies.copies);
         // Only the copy that this gateway will read from is told what is hot.
         let reader = copies.iter().enumerate().min_by_key(|(_, copy)| copy.node.rank()).map(|(at, _)| at);
@@ -74,22 +77,47 @@ impl OpenExtent<Replicas> {
                 flow,
                 incarnation: copy.incarnation,
                 capacity_slots: self.capacity,
-                at: first.slot(),
+                at: entries[0].first.slot(),
                 acknowledged_slots: self.acknowledged(),
                 opened,
-                heat: if Some(index) == reader { entry.heat.clone() } else { Vec::new() },
+                heat: if Some(index) == reader { heat_of(entries) } else { Vec::new() },
             };
-            copy.node.append(self.lane(), &call, entry.slots.clone())
+            copy.node.append(self.lane(), &call, slots.clone())
         };
         Answers {
+            entries: entries.len(),
             unanswered: copies.iter().enumerate().map(append).collect(),
             longest_at_node: Duration::ZERO,
         }
     }
 }
 
+fn slots_of(entries: &[Sent]) -> Bytes {
+    if let [only] = entries {
+        return only.entry.slots.clone();
+    }
+    let mut slots = BytesMut::with_capacity(entries.iter().map(|sent| sent.entry.slots.len()).sum());
+    entries.iter().for_each(|sent| slots.extend_from_slice(&sent.entry.slots));
+    slots.freeze()
+}
+
+fn heat_of(entries: &[Sent]) -> Vec<Heat> {
+    let mut heat = Vec::new();
+    if entries.iter().all(|sent| sent.entry.heat.is_empty()) {
+        return heat;
+    }
+    for Sent { entry, .. } in entries {
+        let end = heat.len() + entry.count() as usize;
+        heat.extend(&entry.heat);
+        heat.resize(end, Heat::COLD);
+    }
+    heat
+}
+
 /// The answers that every copy owes for one append.
 pub struct Answers {
+    /// How many of the log's entries the append carries.
+    pub entries: usize,
     unanswered: SmallVec<[Appending; 3]>,
     longest_at_node: Duration,
 }

@@ -17,6 +17,8 @@ use crate::cell::Lane;
 use crate::extents::Location;
 
 const MAX_APPEND_SLOTS: u32 = 256;
+/// Writes that are ready together share an append up to this size. A longer one is not worth the copy.
+const MAX_SHARED_APPEND_SLOTS: u32 = 32;
 /// A volume may have this much in flight to a node whose window is full. Quiet volumes need no more, so they do not
 /// queue behind the busy ones.
 const MIN_WINDOW_SLOTS: u32 = 8;
@@ -139,13 +141,8 @@ impl<C: Copies> LogState<C> {
         self.extents.iter_mut().filter(|extent| is_unwanted(extent)).for_each(OpenExtent::close);
     }
 
-    /// Gives the next records their place, if any may go now. The caller sends them to every copy of the extent.
-    pub fn next_append(
-        &mut self,
-        queue: &mut Queue,
-        intake: Intake,
-        now: Instant,
-    ) -> Option<(&Sent, &mut OpenExtent<C>)> {
+    /// Gives the next records their place, if any may go now. The caller must send them to every copy of the extent.
+    pub fn next_append(&mut self, queue: &mut Queue, intake: Intake, now: Instant) -> Option<&Sent> {
         let (entry, index) = loop {
             let current = self.extents.iter().position(|extent| extent.room() > 0);
             let destination = current.map(|index| self.destination(index, queue, now));
@@ -158,7 +155,23 @@ impl<C: Copies> LogState<C> {
         let extent = &mut self.extents[index];
         self.unacknowledged_slots += entry.count();
         self.in_flight.push_back(Sent { first: extent.take(&entry, now), sent_at: now, entry });
-        self.in_flight.back().map(|sent| (sent, extent))
+        self.in_flight.back()
+    }
+
+    /// Groups the last `count` entries that [`LogState::next_append`] has placed into appends, and gives each to `send`.
+    pub fn group_last(&mut self, count: usize, mut send: impl FnMut(&[Sent], &mut OpenExtent<C>)) {
+        self.in_flight.make_contiguous();
+        let mut rest = &self.in_flight.as_slices().0[self.in_flight.len() - count..];
+        while let [first, others @ ..] = rest {
+            let mut slots = first.entry.count();
+            let joins = |other: &&Sent| {
+                slots += other.entry.count();
+                other.first.extent() == first.first.extent() && slots <= MAX_SHARED_APPEND_SLOTS
+            };
+            let (index, length) = (self.index_of(first), 1 + others.iter().take_while(joins).count());
+            send(&rest[..length], &mut self.extents[index]);
+            rest = &rest[length..];
+        }
     }
 
     fn destination(&mut self, index: usize, queue: &Queue, now: Instant) -> Destination {
@@ -184,7 +197,7 @@ impl<C: Copies> LogState<C> {
         current.filter(|_| is_worthwhile).map(OpenExtent::close).is_some()
     }
 
-    /// Every copy has the oldest append in flight.
+    /// Every copy has the oldest entry in flight.
     pub fn acknowledge(&mut self, now: Instant) -> Acknowledgement {
         let sent = self.in_flight.pop_front().expect("only an append in flight is answered");
         let index = self.index_of(&sent);
@@ -255,7 +268,7 @@ mod tests {
     /// Returns the extent, the first slot and the count of each append.
     fn send_all(log: &mut LogState<[u32; 2]>, queue: &mut Queue) -> Vec<(u64, u32, u32)> {
         let describe = |sent: &Sent| (sent.first.extent().0, sent.first.slot(), sent.entry.count());
-        std::iter::from_fn(|| Some(describe(log.next_append(queue, Intake::Everything, NOW)?.0))).collect()
+        std::iter::from_fn(|| Some(describe(log.next_append(queue, Intake::Everything, NOW)?))).collect()
     }
 
     #[test]
@@ -267,6 +280,15 @@ mod tests {
         log.acknowledge(NOW);
         assert_eq!(log.take_finished().map(|extent| extent.acknowledged()), Some(4));
         assert_eq!(log.unacknowledged_slots(), 1);
+    }
+
+    #[test]
+    fn small_writes_that_are_placed_together_share_an_append_within_their_extent() {
+        let (mut log, mut queue) = log_with(&[[0, 1]], &[1, 2, 1, 1, 31, 1, 40, 1]);
+        log.add_extent(OpenExtent::new(ExtentNumber(2), Grade::NewBlocks, 100, [2, 3], NOW));
+        let (placed, mut appends) = (send_all(&mut log, &mut queue).len(), Vec::new());
+        log.group_last(placed - 1, |entries, extent| appends.push((extent.number.0, entries.len())));
+        assert_eq!(appends, [(1, 2), (2, 2), (2, 1), (2, 1), (2, 1)]);
     }
 
     #[test]

@@ -39,7 +39,7 @@ pub struct Writer {
     extents: Rc<Extents>,
     log: Rc<Log>,
     state: LogState<Replicas>,
-    /// There is one for each append that the state has in flight, in the same order.
+    /// These cover the entries that the state has in flight, in the same order.
     answers: VecDeque<Answers>,
     openings: Openings,
     timer: Option<(Instant, Sleep)>,
@@ -114,18 +114,20 @@ impl Writer {
                 Ok(took) => took,
                 Err(node) => return self.abandon_appends(queue, vec![node]),
             };
-            self.answers.pop_front();
+            let entries = self.answers.pop_front().expect("it has just answered").entries;
             self.state.awaited().inspect(|&(_, since)| self.nodes().note_append(now - since));
             if self.state.failures() > 0 {
                 // It was set with more patience than the next append is owed.
                 self.timer = None;
             }
-            let records = self.state.acknowledge(now);
-            let Acknowledgement(sent) = &records;
-            sent.entry.submission.last_append.set((sent.sent_at, longest_at_node));
-            self.log.applied.set(sent.first.plus(sent.entry.count()));
+            for _ in 0..entries {
+                let records = self.state.acknowledge(now);
+                let Acknowledgement(sent) = &records;
+                sent.entry.submission.last_append.set((sent.sent_at, longest_at_node));
+                self.log.applied.set(sent.first.plus(sent.entry.count()));
+                self.events.push(Event::Acknowledged(records));
+            }
             self.ownership.note_progress();
-            self.events.push(Event::Acknowledged(records));
         }
     }
 
@@ -149,13 +151,13 @@ impl Writer {
 
     /// Returns whether it has sent anything.
     fn send(&mut self, queue: &mut Queue, now: Instant) -> bool {
-        let (intake, flow, before) =
-            (self.ownership.intake(), self.ownership.info.id.into(), self.answers.len());
-        while let Some((sent, extent)) = self.state.next_append(queue, intake, now) {
+        let (intake, flow, mut placed) = (self.ownership.intake(), self.ownership.info.id.into(), 0);
+        while let Some(sent) = self.state.next_append(queue, intake, now) {
             self.log.rate.borrow_mut().note(now, sent.entry.count(), sent.entry.need == Need::NewBlocks);
-            self.answers.push_back(extent.send(sent, flow));
+            placed += 1;
         }
-        self.answers.len() > before
+        self.state.group_last(placed, |entries, extent| self.answers.push_back(extent.send(entries, flow)));
+        placed > 0
     }
 
     fn retire_finished(&mut self, queue: &Queue) {
