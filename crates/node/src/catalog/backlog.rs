@@ -68,7 +68,7 @@ pub struct Backlog {
 
 impl Backlog {
     pub fn new(nominal_slots: u32) -> Self {
-        Self { nominal_slots, write_buffer: WriteBuffer::for_journal_of(nominal_slots), ..Self::default() }
+        Self { nominal_slots, ..Self::default() }
     }
 
     pub fn pieces(&self) -> usize {

@@ -10,9 +10,8 @@ use rustc_hash::FxHashMap;
 use weir_core::PieceId;
 use weir_core::slot;
 
-/// The buffer holds 16 MiB, or this part of a larger journal. That is 40 MiB on a node of 48 TB.
-const MIN_LIMIT_SLOTS: u32 = 4096;
-const JOURNAL_SLOTS_PER_SLOT: u32 = 128;
+/// About 16 MiB. The runs that arrive large take the buffers that they came in, and small ones are copied.
+const MAX_SLOTS: u32 = 4096;
 
 /// Consecutive salted slots of a piece.
 struct BufferedRun {
@@ -27,7 +26,6 @@ pub struct WriteBuffer {
     /// Each piece's runs are in order, and may have gaps between them.
     pieces: FxHashMap<PieceId, VecDeque<BufferedRun>>,
     slots: u32,
-    limit_slots: u32,
     taken_slots: u64,
 }
 
@@ -38,10 +36,6 @@ impl BufferedRun {
 }
 
 impl WriteBuffer {
-    pub fn for_journal_of(journal_slots: u32) -> Self {
-        Self { limit_slots: MIN_LIMIT_SLOTS.max(journal_slots / JOURNAL_SLOTS_PER_SLOT), ..Self::default() }
-    }
-
     /// Keeps a run that follows all others of its piece. The oldest runs make room for it.
     pub fn push(&mut self, piece: PieceId, first: u32, slots: Bytes) {
         let (count, runs) = (slot::count(&slots), self.pieces.entry(piece).or_default());
@@ -49,7 +43,7 @@ impl WriteBuffer {
         runs.push_back(BufferedRun { first, slots, age_mark: self.taken_slots });
         self.slots += count;
         self.taken_slots += u64::from(count);
-        if self.slots > self.limit_slots {
+        if self.slots > MAX_SLOTS {
             self.evict();
         }
     }
@@ -85,7 +79,7 @@ impl WriteBuffer {
 
     /// Leaves an eighth of the buffer free, so that the pieces are not gone through for every run.
     fn evict(&mut self) {
-        let oldest_kept = self.taken_slots - u64::from(self.limit_slots / 8 * 7);
+        let oldest_kept = self.taken_slots - u64::from(MAX_SLOTS / 8 * 7);
         self.pieces.retain(|_, runs| {
             while let Some(run) = runs.pop_front_if(|run| run.age_mark < oldest_kept) {
                 self.slots -= slot::count(&run.slots);
@@ -107,7 +101,7 @@ mod tests {
     }
 
     fn holding(runs: impl IntoIterator<Item = Range<u32>>) -> WriteBuffer {
-        let mut buffer = WriteBuffer::for_journal_of(0);
+        let mut buffer = WriteBuffer::default();
         runs.into_iter().for_each(|indices| buffer.push(PIECE, indices.start, slots(indices)));
         buffer
     }
