@@ -27,8 +27,8 @@ const LITTLE_SLOTS: u32 = 32;
 /// A light flow waits for the batch that is being written, and then for its own. So while there is one, the heavy flows
 /// together get only this much of a batch, which flash writes in half a millisecond.
 const HEAVY_SLOTS_BESIDE_LIGHT: u32 = 60;
-/// Where even the quickest commit is slow, small batches would gain little and could not keep up. They then get this
-/// much for each millisecond that it takes.
+/// Where commits are slow, small batches would gain little and could not keep up. They then get this much for each
+/// millisecond that the last one took. Flash transfers it in a third of that time, so large batches soon shrink again.
 const HEAVY_SLOTS_PER_MILLISECOND: u128 = 40;
 
 /// A call that waits for the journal.
@@ -62,8 +62,7 @@ pub struct AppendQueue<T> {
     given_slots: FxHashMap<Flow, u32>,
     halved_at: Instant,
     light_flow_seen_at: Option<Instant>,
-    /// The quickest commit in this half-life, and in the one before.
-    quickest_commits: [Option<Duration>; 2],
+    last_commit_time: Duration,
 }
 
 impl<T> Default for AppendQueue<T> {
@@ -74,7 +73,7 @@ impl<T> Default for AppendQueue<T> {
             given_slots: FxHashMap::default(),
             halved_at: Instant::default(),
             light_flow_seen_at: None,
-            quickest_commits: [None; 2],
+            last_commit_time: Duration::ZERO,
         }
     }
 }
@@ -164,12 +163,11 @@ impl<T: Waiting> AppendQueue<T> {
     }
 
     pub fn note_commit(&mut self, took: Duration) {
-        self.quickest_commits[0] = Some(self.quickest_commits[0].map_or(took, |quickest| quickest.min(took)));
+        self.last_commit_time = took;
     }
 
     fn most_heavy_slots_beside_light(&self) -> u32 {
-        let quickest = self.quickest_commits.into_iter().flatten().min().unwrap_or_default();
-        let slots = quickest.as_micros() * HEAVY_SLOTS_PER_MILLISECOND / 1000;
+        let slots = self.last_commit_time.as_micros() * HEAVY_SLOTS_PER_MILLISECOND / 1000;
         u32::try_from(slots).unwrap_or(u32::MAX).max(HEAVY_SLOTS_BESIDE_LIGHT)
     }
 
@@ -182,7 +180,6 @@ impl<T: Waiting> AppendQueue<T> {
             ((now - self.halved_at).as_millis() / HALF_LIFE.as_millis()).min(u32::BITS.into()) as u32;
         if halvings > 0 {
             self.halved_at = now;
-            self.quickest_commits = [None, self.quickest_commits[0]];
             self.given_slots.retain(|_, given| {
                 *given = given.checked_shr(halvings).unwrap_or(0);
                 *given > 0
@@ -278,6 +275,11 @@ mod tests {
         assert_eq!(batch(&mut queue, AMPLE), [60, 0, 1]);
         queue.note_commit(Duration::from_millis(30));
         assert_eq!(batch(&mut queue, AMPLE), [1024, 0, 0]);
+        queue.note_commit(Duration::from_millis(1));
+        assert_eq!(batch(&mut queue, AMPLE), [60, 0, 0]);
+        // One quick commit says nothing about a device whose queue is usually long.
+        queue.note_commit(Duration::from_millis(8));
+        assert_eq!(batch(&mut queue, AMPLE), [320, 0, 0]);
     }
 
     #[test]
