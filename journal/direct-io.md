@@ -49,7 +49,7 @@ pages costs 1.6 times as much. A C program at depth 128 then varied one thing at
 | Option | Verdict |
 |---|---|
 | **Read whole physical sectors** | Chosen. It is what the device reports, so one with sectors of 512 bytes is still asked for 4.5 KiB. A spindle reads them anyway. On a SATA SSD that reports 4,096, the link would carry 60,000 slots a second where it could carry 110,000 |
-| **Lend such reads a part of one huge page, and copy the slot out** | Chosen: `linux/device/read_buffers.rs`. It takes 2 MiB once a node has made 10,000 of them, and needs Linux 6.18 beside this allocator |
+| **Lend such reads a part of one huge page, and copy the slot out** | Chosen: `linux/device/huge_pages.rs`. It takes 2 MiB once a node has made 10,000 of them, and needs Linux 6.18 beside this allocator |
 | Blocks on page boundaries, checksums in a second read | Two requests cost more than the 13% that is left |
 | The same, with checksums in memory | 50 MB for each TB, of a budget of 16 |
 | NVMe formatted with 16 bytes of metadata for each sector | Would leave nothing, on the drives that can. Not tried |

@@ -4,9 +4,9 @@
 //! threads if it does not, so the loop never waits for a disk. A file in memory (tmpfs) has no disk to wait for, and
 //! its reads and small writes are done on the spot.
 
+mod huge_pages;
 mod open;
 mod polling_threads;
-mod read_buffers;
 mod request;
 mod ring;
 #[cfg(test)]
@@ -25,9 +25,9 @@ use weir_host::device::{
 };
 use weir_host::{Host, MAX_INLINE_BYTES};
 
+use self::huge_pages::{ReadBuffers, WriteBuffers};
 use self::open::{Backing, OpenDevice};
 use self::polling_threads::PollingThreads;
-use self::read_buffers::ReadBuffers;
 use self::request::Request;
 use self::ring::{Ring, Submitter};
 use self::write_queue::WriteQueue;
@@ -52,7 +52,12 @@ pub fn devices(host: &Host, engine: IoEngine) -> Rc<dyn Devices> {
             .map(|own| Rc::new(Rings { own, others: PollingThreads::new(host, io_threads) })),
         IoEngine::ThreadPool => None,
     };
-    Rc::new(RealDevices { rings, opened: Cell::new(0), read_buffers: Rc::default() })
+    Rc::new(RealDevices {
+        rings,
+        opened: Cell::new(0),
+        read_buffers: Rc::default(),
+        write_buffers: Rc::default(),
+    })
 }
 
 struct Rings {
@@ -64,13 +69,14 @@ struct RealDevices {
     rings: Option<Rc<Rings>>,
     opened: Cell<usize>,
     read_buffers: Rc<ReadBuffers>,
+    write_buffers: Rc<WriteBuffers>,
 }
 
 impl Devices for RealDevices {
     fn open(&self, path: &str, file_bytes: Option<u64>) -> Completion<Rc<dyn BlockDevice>> {
         let (path, rings, nth) =
             (path.to_owned(), self.rings.clone(), self.opened.replace(self.opened.get() + 1));
-        let read_buffers = self.read_buffers.clone();
+        let (read_buffers, write_buffers) = (self.read_buffers.clone(), self.write_buffers.clone());
         let opening = in_pool(move || open::open(path.as_ref(), file_bytes));
         Box::pin(opening.map_ok(move |device| {
             Rc::new(RealDevice {
@@ -78,6 +84,7 @@ impl Devices for RealDevices {
                 rings,
                 nth,
                 read_buffers,
+                write_buffers,
                 writes: WriteQueue::default(),
             }) as _
         }))
@@ -89,6 +96,7 @@ struct RealDevice {
     rings: Option<Rc<Rings>>,
     nth: usize,
     read_buffers: Rc<ReadBuffers>,
+    write_buffers: Rc<WriteBuffers>,
     writes: WriteQueue,
 }
 
@@ -161,9 +169,7 @@ impl BlockDevice for RealDevice {
     fn write(&self, offset: u64, mut parts: Vec<Bytes>, durability: Durability) -> Completion<()> {
         parts.retain(|part| !part.is_empty());
         if self.device.backing != Backing::Memory && !parts.iter().all(|part| is_aligned(part)) {
-            let mut copy = aligned_buffer(parts.iter().map(Bytes::len).sum());
-            parts.drain(..).for_each(|part| copy.extend_from_slice(&part));
-            parts.push(copy.freeze());
+            parts = vec![self.write_buffers.join(&parts)];
         }
         self.start(Request::Write { offset, parts: parts.into(), durability }, drop)
     }
