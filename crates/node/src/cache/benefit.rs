@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use weir_host::Instant;
 
-/// A miss must take this much longer than a hit, on average, for the cache to be worth filling.
+/// A miss must take this much longer than two hits, on average, for the cache to be worth filling.
 const LEAST_GAIN_SECONDS: f32 = 250e-6;
 /// Until reads show otherwise, the slow devices are taken to be spindles. That takes about 240 misses.
 const SEEK_SECONDS: f32 = 10e-3;
@@ -40,9 +40,9 @@ impl Benefit {
         }
     }
 
-    /// Slow flash is no reason to stop filling, because it may be only a queue that passes.
+    /// Flash that is so busy that a hit takes half as long as a miss would only be made slower by fills.
     pub fn is_worth_filling(&self) -> bool {
-        self.miss_seconds > self.hit_seconds.min(LEAST_GAIN_SECONDS) + LEAST_GAIN_SECONDS
+        self.miss_seconds > 2.0 * self.hit_seconds + LEAST_GAIN_SECONDS
     }
 
     /// Whether a miss may be promoted now.
