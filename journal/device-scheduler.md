@@ -68,7 +68,7 @@ A limping stand-in used to be occupied for its added latency only because it was
 Every request passed through two B-trees, a channel and the dispatcher's task, there and back, even if the device was idle. With that, and a buffer of twice the size, a read from
 a file in memory cost a node 20 µs where 5a1a03f had spent 15.
 
-Now a client's read goes to the device at once if nothing waits and the window has room, and the reader's own task waits for it (`dispatch/direct_read.rs`). It counts against
+Now a client's read goes to the device at once if nothing waits and the window has room, and the reader's own task waits for it (`dispatch/direct.rs`). It counts against
 the window like any other, and the scheduler would have issued it next anyway. Reads for a device that seeks are still queued, so that those made together are merged. Writes are
 too: one whose caller had stopped polling it could keep a failed device from ever being tried again, and commits are few.
 

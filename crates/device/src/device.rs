@@ -5,14 +5,17 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use bytes::{Bytes, BytesMut};
-use weir_host::device::{Devices, PAGE_BYTES, covering};
+use weir_host::device::{BlockDevice, Devices, Durability, PAGE_BYTES, covering};
 use weir_host::{Host, Task};
 
-use crate::dispatch::{DirectRead, Dispatcher};
+use crate::dispatch::{DirectRequest, Dispatcher};
 use crate::job::Outcome;
 use crate::scheduler::{Op, SLICE_BYTES};
 use crate::stand_in::StandIn;
-use crate::{DeviceConfig, DeviceStats, ErrorCounts, InjectedFaults, Priority, watchdog};
+use crate::{DeviceConfig, DeviceStats, ErrorCounts, InjectedFaults, Priority, Tier, watchdog};
+
+/// A longer durable write passes through the dispatcher, which lets the loop look at its sockets between such writes.
+const MAX_DIRECT_WRITE_BYTES: u64 = 64 << 10;
 
 /// A cheap handle to a device.
 ///
@@ -69,7 +72,8 @@ impl Device {
         if wanted.is_empty() {
             return Ok(BytesMut::new());
         }
-        match DirectRead::try_issue(&self.0.dispatcher, who.class, offset, bytes) {
+        let start = |target: &dyn BlockDevice| target.read(offset, bytes);
+        match DirectRequest::try_issue(&self.0.dispatcher, Op::Read, who.class, bytes, start) {
             Some(read) => read.await,
             // It is boxed so that the futures of all the reads that do not wait stay small.
             None => Box::pin(self.read_in_turn(who, wanted)).await,
@@ -100,9 +104,21 @@ impl Device {
         &self,
         who: impl Into<Priority>,
         offset: u64,
-        parts: Vec<Bytes>,
+        mut parts: Vec<Bytes>,
     ) -> io::Result<()> {
         let (who, bytes) = (who.into(), bytes_in(&parts));
+        if self.config().tier == Tier::Flash && (1..=MAX_DIRECT_WRITE_BYTES).contains(&bytes) {
+            self.pages(offset, bytes)?;
+            let start = |target: &dyn BlockDevice| {
+                target.write(offset, std::mem::take(&mut parts), Durability::OnCompletion)
+            };
+            let dispatcher = &self.0.dispatcher;
+            if let Some(write) =
+                DirectRequest::try_issue(dispatcher, Op::DurableWrite, who.class, bytes as usize, start)
+            {
+                return write.await;
+            }
+        }
         if bytes <= SLICE_BYTES {
             return self.change_pages(Op::DurableWrite, who, offset, bytes, parts).await;
         }
@@ -192,6 +208,15 @@ impl Device {
         }
     }
 
+    fn pages(&self, offset: u64, bytes: u64) -> io::Result<Range<u64>> {
+        let page = PAGE_BYTES as u64;
+        assert!(
+            offset.is_multiple_of(page) && bytes.is_multiple_of(page),
+            "{bytes} bytes at {offset} are not whole pages"
+        );
+        self.range(offset, bytes)
+    }
+
     async fn change_pages(
         &self,
         op: Op,
@@ -200,15 +225,10 @@ impl Device {
         bytes: u64,
         parts: Vec<Bytes>,
     ) -> io::Result<()> {
-        let page = PAGE_BYTES as u64;
-        assert!(
-            offset.is_multiple_of(page) && bytes.is_multiple_of(page),
-            "{bytes} bytes at {offset} are not whole pages"
-        );
         if bytes == 0 {
             return self.0.dispatcher.health.check();
         }
-        self.change(op, who, self.range(offset, bytes)?, parts).await
+        self.change(op, who, self.pages(offset, bytes)?, parts).await
     }
 
     async fn change(&self, op: Op, who: Priority, range: Range<u64>, parts: Vec<Bytes>) -> io::Result<()> {

@@ -4,7 +4,7 @@
 //! its own window: clients' reads then never wait here for a slow sync, and background work holds only a small part
 //! of the device's own queue.
 
-mod direct_read;
+mod direct;
 
 use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
@@ -23,7 +23,7 @@ use weir_host::device::{BlockDevice, Durability};
 use weir_host::{Host, Instant, Signal};
 use weir_wire::node::Class;
 
-pub use self::direct_read::DirectRead;
+pub use self::direct::DirectRequest;
 use crate::health::Health;
 use crate::job::{Job, Outcome};
 use crate::scheduler::{Limits, Op, Priority, Scheduler, Slice};
@@ -61,8 +61,8 @@ pub struct Dispatcher {
     pub in_flight: Cell<usize>,
     /// The time up to which the statistics count the device's busy time, while anything is in flight.
     busy_since: Cell<Instant>,
-    /// The tasks that wait for a [`DirectRead`], which must hear of it if the device fails.
-    direct_readers: RefCell<Slab<Waker>>,
+    /// The tasks that wait for a [`DirectRequest`], which must hear of it if the device fails.
+    direct_callers: RefCell<Slab<Waker>>,
     tier: Tier,
     /// Absent once the device has been closed.
     target: RefCell<Option<Rc<dyn BlockDevice>>>,
@@ -81,7 +81,7 @@ impl Dispatcher {
             stats: Cell::default(),
             in_flight: Cell::new(0),
             busy_since: Cell::default(),
-            direct_readers: RefCell::default(),
+            direct_callers: RefCell::default(),
             tier,
             target: RefCell::new(Some(target)),
             schedulers: RefCell::new(schedulers_for(tier)),
@@ -126,7 +126,7 @@ impl Dispatcher {
     pub fn fail(&self, reason: &str) {
         self.health.fail(reason);
         self.schedulers.take();
-        self.direct_readers.borrow().iter().for_each(|(_, reader)| reader.wake_by_ref());
+        self.direct_callers.borrow().iter().for_each(|(_, caller)| caller.wake_by_ref());
     }
 
     pub fn close(&self) {
@@ -205,9 +205,6 @@ impl Dispatcher {
 
     fn complete(&self, lane: usize, slice: &Slice, result: io::Result<BytesMut>, now: Instant) {
         self.count_completion(slice.op, slice.transferred_bytes(), &result, now);
-        if let (Err(error), Op::Write | Op::DurableWrite | Op::Sync) = (&result, slice.op) {
-            self.fail(&format!("a write failed: {error}"));
-        }
         match self.schedulers.borrow_mut().get_mut(lane) {
             Some(scheduler) => {
                 scheduler.job_of(slice).record(slice, result);
@@ -224,7 +221,8 @@ impl Dispatcher {
         }
     }
 
-    fn count_completion(&self, op: Op, bytes: u64, result: &io::Result<BytesMut>, now: Instant) {
+    /// A write that has failed fails the device.
+    fn count_completion<T>(&self, op: Op, bytes: u64, result: &io::Result<T>, now: Instant) {
         self.in_flight.update(|count| count - 1);
         let (mut stats, errors) = (self.stats.get(), &self.health.errors);
         stats.busy += now - self.busy_since.replace(now);
@@ -237,7 +235,10 @@ impl Dispatcher {
                 errors.update(|errors| ErrorCounts { read: errors.read + 1, ..errors });
                 self.health.changed.raise();
             }
-            (_, Err(_)) => errors.update(|errors| ErrorCounts { write: errors.write + 1, ..errors }),
+            (_, Err(error)) => {
+                errors.update(|errors| ErrorCounts { write: errors.write + 1, ..errors });
+                self.fail(&format!("a write failed: {error}"));
+            }
         }
         self.stats.set(stats);
     }

@@ -165,7 +165,7 @@ impl<J: Merge> Scheduler<J> {
         !self.transfers.is_empty() && self.queues.iter().any(|queue| !queue.is_empty())
     }
 
-    /// Whether a read may be issued at once, without being pushed. If so, it is counted as issued.
+    /// Whether a request may be issued at once, without being pushed. If so, it is counted as issued.
     ///
     /// Reads for a device that seeks are always pushed, so that those which are made together can be merged.
     pub fn try_issue_direct(&mut self, class: Class, bytes: u64) -> bool {

@@ -1,60 +1,62 @@
-//! A client's read that goes to the device at once, because no other client waits and the device has room for it.
+//! A client's read or short commit that goes to the device at once, because no other client waits and the device has
+//! room for it.
 //!
-//! The scheduler would issue it next anyway. This way it is in no queue, and the reader's own task waits for the
-//! device, where a queued read passes through the dispatcher's task on its way down and again on its way back.
+//! The scheduler would issue it next anyway. This way it is in no queue, and the caller's own task waits for the
+//! device, where a queued request passes through the dispatcher's task on its way down and again on its way back.
 
 use std::io;
 use std::pin::Pin;
 use std::rc::Rc;
 use std::task::{Context, Poll};
 
-use bytes::BytesMut;
 use futures::FutureExt;
 use weir_host::Instant;
-use weir_host::device::Completion;
+use weir_host::device::{BlockDevice, Completion};
 use weir_wire::node::Class;
 
 use super::Dispatcher;
 use crate::scheduler::Op;
 
-pub struct DirectRead<'a> {
+pub struct DirectRequest<'a, T: 'static> {
     dispatcher: &'a Rc<Dispatcher>,
     issue: Issue,
     /// Absent once it has completed.
-    completion: Option<Completion<BytesMut>>,
-    /// Its key among the dispatcher's `direct_readers`, once it has had to wait.
-    reader: Option<usize>,
+    completion: Option<Completion<T>>,
+    /// Its key among the dispatcher's `direct_callers`, once it has had to wait.
+    caller: Option<usize>,
 }
 
 #[derive(Clone, Copy)]
 struct Issue {
+    op: Op,
     lane: usize,
     bytes: u64,
     at: Instant,
 }
 
-impl<'a> DirectRead<'a> {
-    /// Returns nothing if the read must be queued.
+impl<'a, T> DirectRequest<'a, T> {
+    /// Returns nothing if the request must be queued, and then does not call `start`.
     pub fn try_issue(
         dispatcher: &'a Rc<Dispatcher>,
+        op: Op,
         class: Class,
-        offset: u64,
         bytes: usize,
+        start: impl FnOnce(&dyn BlockDevice) -> Completion<T>,
     ) -> Option<Self> {
-        let lane = dispatcher.lane_for(Op::Read, class);
+        let lane = dispatcher.lane_for(op, class);
         if !dispatcher.schedulers.borrow_mut().get_mut(lane)?.try_issue_direct(class, bytes as u64) {
             return None;
         }
-        let issue = Issue { lane, bytes: bytes as u64, at: dispatcher.host.now() };
+        let issue = Issue { op, lane, bytes: bytes as u64, at: dispatcher.host.now() };
         dispatcher.count_issue(issue.at);
         let target = dispatcher.target.borrow();
-        let completion = target.as_ref().expect("a closed device has no scheduler").read(offset, bytes);
-        Some(Self { dispatcher, issue, completion: Some(completion), reader: None })
+        let completion = start(target.as_deref().expect("a closed device has no scheduler"));
+        Some(Self { dispatcher, issue, completion: Some(completion), caller: None })
     }
 }
 
-impl Future for DirectRead<'_> {
-    type Output = io::Result<BytesMut>;
+impl<T> Future for DirectRequest<'_, T> {
+    type Output = io::Result<T>;
 
     fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Self::Output> {
         let dispatcher = self.dispatcher;
@@ -65,20 +67,20 @@ impl Future for DirectRead<'_> {
             self.issue.complete(dispatcher, &result);
             return Poll::Ready(result);
         }
-        let mut readers = dispatcher.direct_readers.borrow_mut();
-        match self.reader {
-            Some(key) => readers[key].clone_from(cx.waker()),
-            None => self.reader = Some(readers.insert(cx.waker().clone())),
+        let mut callers = dispatcher.direct_callers.borrow_mut();
+        match self.caller {
+            Some(key) => callers[key].clone_from(cx.waker()),
+            None => self.caller = Some(callers.insert(cx.waker().clone())),
         }
         Poll::Pending
     }
 }
 
-impl Drop for DirectRead<'_> {
-    /// A read that is given up is still at the device, and keeps its place in the window until it has completed.
+impl<T> Drop for DirectRequest<'_, T> {
+    /// A request that is given up is still at the device, and keeps its place in the window until it has completed.
     fn drop(&mut self) {
-        if let Some(key) = self.reader {
-            self.dispatcher.direct_readers.borrow_mut().remove(key);
+        if let Some(key) = self.caller {
+            self.dispatcher.direct_callers.borrow_mut().remove(key);
         }
         if let Some(completion) = self.completion.take() {
             let (dispatcher, issue) = (self.dispatcher.clone(), self.issue);
@@ -88,9 +90,9 @@ impl Drop for DirectRead<'_> {
 }
 
 impl Issue {
-    fn complete(self, dispatcher: &Dispatcher, result: &io::Result<BytesMut>) {
+    fn complete<T>(self, dispatcher: &Dispatcher, result: &io::Result<T>) {
         let now = dispatcher.host.now();
-        dispatcher.count_completion(Op::Read, self.bytes, result, now);
+        dispatcher.count_completion(self.op, self.bytes, result, now);
         match dispatcher.schedulers.borrow_mut().get_mut(self.lane) {
             Some(scheduler) => {
                 scheduler.complete_direct(self.bytes, self.at, now);
