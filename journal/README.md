@@ -32,6 +32,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 ## Nodes
 
 - [node-store](node-store.md): whole pages, a journal that is compacted, and disks that fail alone
+- [write-path](write-path.md): what a write costs a node, the spare page, and a journal full of a missing spindle's slots
 - [destage-copies](destage-copies.md): what a large write costs a node, and destaging from memory
 - [node-disk-layout](node-disk-layout.md): the store before that, with its table on flash
 - [direct-io](direct-io.md): io_uring, reads against fio, and sixteen nodes on one disk

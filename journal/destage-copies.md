@@ -4,6 +4,8 @@ After the store was rewritten, a MiB written cost the nodes twice the processor 
 Large appends are now destaged from the bytes that arrived, which saves about a fifth of that time where the journal is small. Elsewhere one copy is saved.
 Small requests and reads are no cheaper than before, and writes still cost half as much again as at 5a1a03f.
 
+[A later entry](write-path.md) has replaced this design.
+
 **The problem.** [A comparison](gateway-threads.md) gave 13 ms for each MiB written in place of 5. In a profile of the nodes, copies in user space
 were 15%, where the old store had next to none. Reading the journal back, checking it a second time, and the wake-ups for both came to about as much.
 

@@ -61,7 +61,7 @@ slot and its padding, because simulated flash is fast enough to commit almost ev
 at the cost of every write's latency. That has not been tried.
 
 Keeping the journal's live slots in memory would save a read of flash for each destaged slot. At test sizes 32 MiB would hold them all, and at true size
-almost none, so the gain would exist only in the tests. It was not built.
+almost none, so the gain would exist only in the tests. It was not built then, but [a buffer of 16 MiB](write-path.md#copies-and-reads) was later.
 
 **A wrong first design.** Appends stopped at the number of slots that the journal is sure to take however they are scattered, and a semaphore kept room for the
 copies above. In a journal of 1 MiB that number is 110 of 280 pages, and `overwrite` ran at 66% of the old store's rate. A copy that finds no room is now dropped and its
@@ -121,6 +121,8 @@ nodes recovered but unable to take appends. We did not have the stuck node's dis
 | Give up the slots in the emptiest segments | A certain loss of acknowledged slots |
 | Keep the copy in a spare place on the spindle | No risk at all, but a change of format. It is the next step if the risk below ever matters |
 | **Rewrite the page without a copy, only while the journal has been overfull since the start** | It costs a slot only if power fails during that very write, and the next start then reports the piece as damaged |
+
+The second option has since [replaced the third](write-path.md#a-rewrite-in-an-overfull-journal).
 
 Records of unsealed pieces can keep every segment in use in the same way. One segment whose records are all in their tables is then freed before they are logged again.
 Without that rule, a history of many seals leaves the node unable to take appends. The three kinds of history now pass, on 180, 500 and 150 seeds. Slots of a spindle that is missing cannot be destaged, so they still keep their segments until it returns or is given up.
