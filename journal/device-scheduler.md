@@ -73,7 +73,8 @@ the window like any other, and the scheduler would have issued it next anyway. R
 too: one whose caller had stopped polling it could keep a failed device from ever being tried again, and commits are few.
 
 A slow-tier SSD has one window, so a read could wait in the node for milliseconds behind writes that the device would have let it pass. While clients' short reads take under 1 ms on average,
-one now goes ahead of a window that background work has filled, until that work is overdue.
+one now goes ahead of a window that background work has filled, until that work is overdue. With `compare`'s cluster at 100,000 op/s on a VM so busy that writes waited long for their threads, the median
+read fell from 35 to 68 ms to 3 to 4.5 ms, in three pairs of runs.
 
 ## Shares
 

@@ -1,7 +1,7 @@
 # Direct I/O through io_uring
 
-Nodes now bypass the page cache, and no disk access blocks their loop. A direct read costs a node 10 µs of processor time, where it cost 162.
-A node gets 97,000 reads a second from a disk that gives fio 180,000, because a slot crosses a page boundary and fio's reads do not.
+Nodes now bypass the page cache, and no disk access blocks their loop. A direct read costs a node 8 to 14 µs of processor time, where it cost 162.
+At depth 256 a node gets 77 to 83% of fio's reads a second, which is as many as fio gets when it reads two pages, as a node must.
 Sixteen nodes at a quarter of the main job ask more of one shared disk than it can do.
 
 ## The design
@@ -74,7 +74,16 @@ One run of 1 s each, on eight cores of a shared VM, where fio got 173,000 to 232
 | **8 requests** | **65%** | 92,000 | 150,000 | 164,000 | 1.8 |
 | 2 requests | 65% | 95,000 | 125,000 | 162,000 | 1.7 |
 
-Such runs differ by a fifth, so only the last column of rates is clear. Sockets and TLS are still on the one loop, which spends 4 to 5 µs on a read and so stops at about 200,000.
+Such runs differ by a fifth, so only the last column of rates is clear. The result, on a quiet 32-core VM, in runs of 1 s:
+
+| Depth | fio, one page | fio, two pages | The node | Ratio | Processor time for each | Cores |
+|---|---|---|---|---|---|---|
+| 128 | 182,000 | 136,000 | 131,000 | 0.72 | 13.0 µs | 1.7 |
+| 256 | 159,000; 153,000; 173,000 | 130,000; 122,000; 139,000 | 127,000; 118,000; 143,000 | 0.80, 0.77, 0.83 | 12.4 to 14.4 µs | 1.7 to 1.8 |
+| 256, with no polling thread | 178,000 | 134,000 | 127,000 | 0.71 | 8.1 µs | 1.0 |
+
+**The goal is met only just, and only at depth 256.** At lower depths, too many of the requests are in sockets and not at the disk. The second core buys about a tenth here, where the disk runs out.
+Sockets and TLS are still on the one loop, which spends 4 to 6 µs on a read and so stops at about 200,000.
 
 ## Sixteen nodes on one disk
 

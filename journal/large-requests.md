@@ -195,3 +195,7 @@ wrap, but the first eight requests of a deep queue always arrive at once, whatev
 
 **The bound is now the one thread that sends to the client.** With enough read ahead, the gateway used 2.7 to 2.8 cores in every run, whatever the rate, and a third of its profile is that send: the kernel clears a page and
 copies a cold block into it. The client is then three quarters busy. Zero-copy sends do not help on loopback, where the kernel copies anyway, and `vmsplice` never says when a buffer may be used again.
+
+Against 5a1a03f, in turn on a quiet 32-core VM: 1,817, 2,220, 2,421 and 2,518 MiB/s, where it had 1,536, 1,792, 2,061 and 2,275. **That is 1.11 to 1.24 times, and the aim was 1.3.** Random reads of 1 MiB are level, at 2,054
+against 2,040, for 27% less of the nodes' time. Small reads beside the sweep had a p99 of 5.1 ms against 3.7, in one run. On a machine whose cores are all busy the gain is lost, and runs were up to a third slower than 5a1a03f's:
+the pool's threads do not preempt, and so wait out other threads' slices.
