@@ -65,3 +65,8 @@ piece picks its device by a weighted hash. A device that fails takes its index w
 A journal of 25 GB on a large node could hold minutes of writes. But a piece is destaged whole, dead slots included, so a larger journal saves no writes to
 spindles once they are large. And it holds a recent block three times, where the cache holds it once. So recent writes are kept by the cache, and the journal should be as
 small as large destages allow.
+
+## Memory at true size
+
+A full index of 2.4 TB takes 682 MiB. The rest of a 48 TB node, three seconds after a restart with its journal at its fullest, takes 104 to 126 MiB, where it took 80 before it had a write buffer.
+**Together that is 16.4 to 16.8 MiB for each TB, and the budget is 16.** The two were measured apart, by the examples `full_cache` and `true_size`. A smaller index would leave flash unused.
