@@ -89,11 +89,16 @@ impl Class {
 /// On whose behalf a call is made. A node shares its journal and its devices equally among the flows that wait for
 /// them. Gateways make each volume a flow, and what is not done for a client belongs to the default flow.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Flow(pub u32);
+pub struct Flow {
+    pub id: u32,
+    /// The volume makes few requests. Its guest is probably waiting for this one, and it adds little to anybody's
+    /// wait, so it goes ahead of the busy flows at a device.
+    pub is_quiet: bool,
+}
 
 impl From<VolumeId> for Flow {
     fn from(volume: VolumeId) -> Self {
-        Self(volume.serial.wrapping_add(1))
+        Self { id: volume.serial.wrapping_add(1), is_quiet: false }
     }
 }
 

@@ -22,7 +22,7 @@ use std::time::Duration;
 
 use slab::Slab;
 use weir_host::Instant;
-use weir_wire::node::Class;
+use weir_wire::node::{Class, Flow};
 
 use self::queue::{Position, Queue};
 use self::shares::{CLASSES, Shares, Turn};
@@ -44,12 +44,12 @@ const CLIENTS_ABSENT_AFTER: Duration = Duration::from_secs(1);
 pub struct Priority {
     pub class: Class,
     /// The clients' flows, such as volumes, get equal shares of the device while they wait for it.
-    pub flow: u64,
+    pub flow: Flow,
 }
 
 impl From<Class> for Priority {
     fn from(class: Class) -> Self {
-        Self { class, flow: 0 }
+        Self { class, flow: Flow::default() }
     }
 }
 

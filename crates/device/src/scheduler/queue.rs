@@ -1,6 +1,7 @@
 //! The waiting requests of one class, and their order.
 //!
 //! Clients are served by start-time fair queueing: in order of arrival within a flow, and in equal shares among flows.
+//! A quiet flow has a head start of one round, so it does not wait for each of a crowd of busy ones, and starves none.
 //! Background work is served in ascending order of offset, which saves seeks, unless the oldest has waited long.
 
 use std::collections::BTreeMap;
@@ -9,7 +10,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use weir_host::Instant;
-use weir_wire::node::Class;
+use weir_wire::node::{Class, Flow};
 
 use super::{MAX_GAP_BYTES, Op, SEEK_COST_BYTES};
 
@@ -25,6 +26,8 @@ const SPARE_FLOWS: usize = 256;
 pub struct Position {
     /// The virtual time at which its flow may go on.
     start_tag: u64,
+    /// How much later than its start tag it is ranked, because its flow is not quiet.
+    handicap: u64,
     /// What it costs besides its bytes, until its first slice has been served.
     overhead: u64,
     serial: u64,
@@ -33,12 +36,18 @@ pub struct Position {
     pub offset: Option<u64>,
 }
 
+impl Position {
+    fn rank(&self) -> (u64, u64) {
+        (self.start_tag + self.handicap, self.serial)
+    }
+}
+
 pub struct Queue {
     is_fair: bool,
     in_order: BTreeMap<(u64, u64), (usize, Position)>,
     by_offset: BTreeMap<(u64, u64), usize>,
     /// The start tag of each flow's next request, where that is still ahead of the virtual time.
-    next_tags: FxHashMap<u64, u64>,
+    next_tags: FxHashMap<u32, u64>,
     virtual_time: u64,
     next_serial: u64,
     /// Where this class's last slice ended.
@@ -64,7 +73,7 @@ impl Queue {
 
     pub fn position_for(
         &mut self,
-        flow: u64,
+        flow: Flow,
         op: Op,
         range: &Range<u64>,
         is_seek_bound: bool,
@@ -75,18 +84,19 @@ impl Queue {
         let near = range.start.saturating_sub(MAX_GAP_BYTES)..=range.end + MAX_GAP_BYTES;
         let seeks = is_seek_bound && self.starting_in(near).next().is_none();
         let overhead = if seeks { SEEK_COST_BYTES } else { REQUEST_COST_BYTES };
-        let start_tag = if self.is_fair { self.take_tag(flow, overhead + bytes) } else { 0 };
+        let start_tag = if self.is_fair { self.take_tag(flow.id, overhead + bytes) } else { 0 };
+        let handicap = if self.is_fair && is_seek_bound && !flow.is_quiet { SEEK_COST_BYTES } else { 0 };
         self.next_serial += 1;
-        Position { start_tag, overhead, serial: self.next_serial, arrived: now, offset }
+        Position { start_tag, handicap, overhead, serial: self.next_serial, arrived: now, offset }
     }
 
     pub fn insert(&mut self, position: Position, id: usize) {
-        self.in_order.insert((position.start_tag, position.serial), (id, position));
+        self.in_order.insert(position.rank(), (id, position));
         self.by_offset.extend(position.offset.map(|offset| ((offset, position.serial), id)));
     }
 
     pub fn remove(&mut self, position: Position) {
-        self.in_order.remove(&(position.start_tag, position.serial)).expect("the request is in this queue");
+        self.in_order.remove(&position.rank()).expect("the request is in this queue");
         if let Some(offset) = position.offset {
             self.by_offset.remove(&(offset, position.serial));
         }
@@ -121,7 +131,7 @@ impl Queue {
         Position { start_tag: position.start_tag + bytes, overhead: 0, offset, ..position }
     }
 
-    fn take_tag(&mut self, flow: u64, cost: u64) -> u64 {
+    fn take_tag(&mut self, flow: u32, cost: u64) -> u64 {
         if self.is_empty() {
             // Nobody is waiting, so no flow has anything to make up for.
             self.next_tags.clear();

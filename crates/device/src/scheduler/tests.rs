@@ -186,10 +186,32 @@ fn nearby_reads_share_a_seek_but_writes_only_if_they_are_adjacent() {
 #[test]
 fn a_flow_with_a_long_queue_does_not_hold_up_another() {
     let mut bench = Bench::spindle();
-    (0..100).for_each(|_| bench.read_somewhere(Priority { class: Class::Client, flow: 1 }, 4096, 1));
+    (0..100).for_each(|_| {
+        bench.read_somewhere(
+            Priority { class: Class::Client, flow: Flow { id: 1, is_quiet: false } },
+            4096,
+            1,
+        )
+    });
     (0..10).for_each(|_| drop(bench.step()));
-    bench.read_somewhere(Priority { class: Class::Client, flow: 2 }, 4096, 2);
+    bench.read_somewhere(Priority { class: Class::Client, flow: Flow { id: 2, is_quiet: false } }, 4096, 2);
     assert!((0..2).any(|_| bench.step() == [2]));
+}
+
+#[test]
+fn a_quiet_flow_goes_ahead_of_a_crowd_of_busy_ones_but_cannot_starve_them() {
+    let (mut bench, client) =
+        (Bench::spindle(), |id, is_quiet| Priority { class: Class::Client, flow: Flow { id, is_quiet } });
+    (1..=40).for_each(|id| bench.read_somewhere(client(id, false), 4096, 1));
+    (0..5).for_each(|_| drop(bench.step()));
+    bench.read_somewhere(client(41, true), 4096, 2);
+    assert!((0..2).any(|_| bench.step() == [2]));
+
+    let beside_another_quiet_flow = |id| {
+        bench.read_somewhere(client(id, true), 4096, 2);
+        bench.step().contains(&1)
+    };
+    assert!((42..200).map(beside_another_quiet_flow).filter(|&was_busy| was_busy).count() >= 30);
 }
 
 #[test]

@@ -242,7 +242,7 @@ impl ExtentReader {
                 at,
                 count,
                 class: options.class,
-                flow: self.ownership.info.id.into(),
+                flow: self.ownership.flow_of_reads(),
                 promotion,
             },
             lane: if options.class == Class::Client { self.ownership.lane_for(count) } else { Lane::Bulk },

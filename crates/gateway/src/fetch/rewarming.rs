@@ -94,7 +94,7 @@ impl ExtentReader {
         let source = self.source_of(&extent, |other| (other == place) == is_there);
         let piece = if let Scheme::Copies(_) = scheme { kept.id } else { stretch.piece };
         let class = if is_urgent && !is_there { Class::Client } else { Class::Warming };
-        let flow = self.ownership.info.id.into();
+        let flow = self.ownership.flow_of_reads();
         let read = Read { piece, at, count: 0, class, flow, promotion: None };
         let _leader = self.decoding.try_begin((stretch, class == Class::Client));
         let done = keeper.while_responsive(self.call_keeper(&keeper, read, runs, source));

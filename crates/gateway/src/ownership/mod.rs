@@ -3,6 +3,7 @@
 //! Every part of a volume holds this, and any of them may close it. Once closed it stays closed, and to own the volume
 //! again the gateway must claim and recover it afresh.
 
+mod activity;
 mod bucket;
 mod limits;
 mod progress;
@@ -14,12 +15,14 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
+use activity::RecentRequests;
 use futures::future::{Either, select};
 pub use limits::VolumeLimits;
 use weir_core::slot::{BLOCK_BYTES, MAX_EXTENT_SLOTS};
 use weir_core::{Epoch, SessionId};
 use weir_host::{Host, Instant, Signal, Task};
 use weir_wire::control::{Answer, Intake, Refusal, VolumeInfo};
+use weir_wire::node::Flow;
 use weir_wire::rpc::Call;
 use weir_wire::slow::Stage;
 
@@ -54,6 +57,7 @@ pub struct Ownership {
     pub early_requests: tokio::sync::RwLock<()>,
     /// What the reads in progress have asked for.
     pub reading_bytes: Cell<u64>,
+    pub recent_requests: RecentRequests,
     session: SessionId,
     phase: Cell<Phase>,
     phase_changed: Signal,
@@ -80,6 +84,7 @@ impl Ownership {
             epoch,
             early_requests: Default::default(),
             reading_bytes: Cell::new(0),
+            recent_requests: RecentRequests::default(),
             session,
             phase: Phase::Recovering.into(),
             phase_changed: Signal::default(),
@@ -201,6 +206,10 @@ impl Ownership {
     pub fn lane_for(&self, slots: u32) -> Lane {
         let share_of_all = self.reading_bytes.get() / (4 * BLOCK_BYTES as u64);
         Lane::for_slots(slots.max(u32::try_from(share_of_all).unwrap_or(u32::MAX)))
+    }
+
+    pub fn flow_of_reads(&self) -> Flow {
+        Flow { is_quiet: self.recent_requests.are_few(), ..self.info.id.into() }
     }
 
     pub fn blocks(&self) -> u64 {

@@ -223,6 +223,7 @@ impl Volume {
 
     /// Does what is due through the passing of time alone. It is called a few times a second.
     pub fn tick(&self) {
+        self.ownership.recent_requests.decay(self.ownership.host.now());
         self.reader.expire_read_ahead();
         let superseded = self.map.borrow_mut().take_superseded();
         superseded.into_iter().for_each(|(block, old)| self.reader.invalidate(block, old, true));

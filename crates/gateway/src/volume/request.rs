@@ -129,6 +129,7 @@ impl Volume {
             return Err(IoError::Closed);
         }
         self.used_at.set(arrived);
+        self.ownership.recent_requests.note(request.bytes);
         let range = request.range();
         let outcome = match request.operation {
             Operation::Read => {

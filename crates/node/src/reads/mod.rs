@@ -64,7 +64,7 @@ fn slots_of(read: &Read) -> Range<u32> {
 }
 
 fn priority_of(read: &Read) -> Priority {
-    Priority { class: read.class, flow: read.flow.0.into() }
+    Priority { class: read.class, flow: read.flow }
 }
 
 /// Returns the place of the first slot that fails its checksum.

@@ -243,7 +243,12 @@ mod tests {
     }
 
     fn push(queue: &mut AppendQueue<Call>, flow: u32, slots: u32) {
-        queue.push(Some(PieceId(flow.into())), Flow(flow), Call(flow, slots), Instant(0));
+        queue.push(
+            Some(PieceId(flow.into())),
+            Flow { id: flow, is_quiet: false },
+            Call(flow, slots),
+            Instant(0),
+        );
     }
 
     /// Returns the slots that each of three flows gets.

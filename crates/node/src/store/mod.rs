@@ -39,7 +39,7 @@ use weir_core::{DiskId, Incarnation, PieceId, Stamp};
 use weir_device::Priority;
 use weir_host::{Host, Signal, Task};
 use weir_wire::control::{Heartbeat, Welcome};
-use weir_wire::node::{Class, MAX_CALL_SLOTS, NodeError};
+use weir_wire::node::{Class, Flow, MAX_CALL_SLOTS, NodeError};
 
 use self::commit::Commits;
 use self::disk::Disk;
@@ -216,7 +216,7 @@ impl Store {
         let (count, limit) = if who.class.is_repair() {
             let spindles = self.catalog.borrow().space.writable_spindles() as u32;
             (&pending.repair, MAX_PENDING_SLOTS.max(spindles * (MAX_PENDING_SLOTS / 2)))
-        } else if who.class == Class::Client && who.flow != 0 && slots <= SMALL_READ_SLOTS {
+        } else if who.class == Class::Client && who.flow != Flow::default() && slots <= SMALL_READ_SLOTS {
             // Volumes that flood the node with large reads must not have the small ones of others refused.
             (&pending.other, MAX_PENDING_SLOTS + MAX_PENDING_SLOTS / 4)
         } else {

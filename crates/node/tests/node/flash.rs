@@ -115,7 +115,14 @@ fn rewarm(rig: &Rig, hot: Range<u32>) -> (Result<(), JobError>, bytes::Bytes) {
     let pieces = vec![(PieceId(1), None), (PieceId(2), Some("node:1".into()))];
     let source = Source { scheme: Scheme::Copies(2), slots: 16, pieces, relays: Vec::new() };
     let promotion = Some(Promotion { after: 1, granule_reach: (0, 1), ..Promotion::alone(HOT) });
-    let read = Read { piece: PieceId(1), at: 5, count: 1, class: Class::Client, flow: Flow(1), promotion };
+    let read = Read {
+        piece: PieceId(1),
+        at: 5,
+        count: 1,
+        class: Class::Client,
+        flow: Flow { id: 1, is_quiet: false },
+        promotion,
+    };
     let call = Rewarm { read, hot: vec![HotRun { slots: hot, heat: HOT }], source };
     rig.world.block_on(rig.link.call_with(&call, bytes::Bytes::new())).unwrap()
 }

@@ -150,7 +150,7 @@ impl Rig {
         let (incarnation, at, heat) = (self.incarnation(), indices.start, vec![heat; indices.len()]);
         let append = Append {
             // Each piece is another volume's, as most open pieces on a node are.
-            flow: weir_wire::node::Flow(piece as u32 + 1),
+            flow: weir_wire::node::Flow { id: piece as u32 + 1, is_quiet: false },
             piece: PieceId(piece),
             incarnation,
             capacity_slots,
