@@ -58,7 +58,7 @@ impl Sum for Report {
 #[derive(Default)]
 pub struct RateLimit {
     in_force: Option<InForce>,
-    last: Report,
+    heaviest_rate: f64,
     stepped_at: Instant,
     left_alone_until: Instant,
 }
@@ -66,7 +66,7 @@ pub struct RateLimit {
 #[derive(Clone, Copy)]
 struct InForce {
     rate: f64,
-    /// The most that the floods have moved together, since their number last changed.
+    /// The most that the floods have moved together, since just before the limit began.
     best_total_rate: f64,
     calm_steps: u32,
     /// The share of quiet requests that were delayed before the limit, and for how many steps it has failed to halve that.
@@ -76,7 +76,7 @@ struct InForce {
 
 impl RateLimit {
     pub fn heaviest_rate(&self) -> f64 {
-        self.last.heaviest_rate
+        self.heaviest_rate
     }
 
     /// Takes the latest report on all of the gateway's volumes, and returns the limit if there is one.
@@ -86,7 +86,7 @@ impl RateLimit {
             if self.in_force.take_if(|limit| limit.useless_steps >= STEPS_UNTIL_USELESS).is_some() {
                 self.left_alone_until = now + LEFT_ALONE_FOR;
             }
-            (self.last, self.stepped_at) = (report, now);
+            (self.heaviest_rate, self.stepped_at) = (report.heaviest_rate, now);
         }
         self.in_force.map(|limit| limit.rate)
     }
@@ -102,8 +102,7 @@ impl RateLimit {
             useless_steps: 0,
         };
         let mut limit = self.in_force.or(is_congested.then_some(unlimited)).filter(|_| floods > 0)?;
-        limit.best_total_rate =
-            if floods == self.last.floods { limit.best_total_rate.max(total_rate) } else { total_rate };
+        limit.best_total_rate = limit.best_total_rate.max(total_rate);
         limit.calm_steps = if is_congested { 0 } else { limit.calm_steps + 1 };
         let is_lowest = total_rate * DECREASE < LEAST_SHARE_KEPT * limit.best_total_rate;
         let has_helped = report.delayed_share() < limit.delayed_share_before / 2.0;
@@ -128,7 +127,8 @@ mod tests {
             let each = limit.in_force.map_or(500.0, |limit| limit.rate.min(500.0));
             let delayed_requests = if is_delayed(2.0 * each) { 50 } else { 0 };
             let report = Report {
-                floods: 2,
+                // A further volume passes for a flood now and then.
+                floods: 2 + nth % 2,
                 total_rate: 2.0 * each,
                 heaviest_rate: each,
                 quiet_requests: 100,
