@@ -34,6 +34,23 @@ Under the main job's skew, the longest write in the second of a freeze took 75 m
 no longer adds to it, and a pause of 50 ms moves no log. The wait used to stretch with the usual time of appends. It no longer does, since
 silence is better evidence than lateness.
 
+## What is left of the stall is reads
+
+Writes now stall for 35 to 93 ms at a kill or a freeze, mostly 61. But the goal of 100 ms for every volume is **not met** on sixteen nodes with thirty spindles.
+The failed node's hot blocks must be decoded, which keeps the other spindles full for most of a second. A busy volume goes on being answered from flash meanwhile.
+A quiet one whose hottest blocks were on that node has nothing else to be answered, and stalls until its turn comes among dozens of volumes.
+
+So a volume with under 50 requests a second now has a head start of one round in each spindle's fair queue.
+
+| | Requests over 170 ms, of volumes with at most two over 120 | Longest stall, ms |
+|---|---|---|
+| A freeze, without the head start | 75 | 268 |
+| With it | 25 | 262 |
+| A kill, without (a freeze follows in the same run) | 72 | 345 |
+| With it | 32 | 340 |
+
+It spares most quiet volumes, and not the unluckiest. Under this skew about half of all volumes are quiet, and they still queue behind one another.
+
 ## Waiting for the network
 
 One seed in 240 of the story of volumes that catch up through a narrow network stalled for 10.03 s. [The overload's entry](overload.md) had the
@@ -52,6 +69,16 @@ Over the same 240 seeds the longest stall is 9.04 s, and only that one is over 9
 | Each leaf of each map cost a seek, though dozens share a slot. Reads waited up to 260 ms for them | While the cache is under half full, a leaf brings in its neighbours within 32 slots |
 
 Keeping all stored pages on flash was not tried. Every checkpoint would push hot blocks out for pages that are seldom read.
+
+## Slow seconds with nothing failing
+
+We looked for them again, with each slow request's stages. At ordinary priority on the busy VM, whole seconds were slow, and nearly all of that time was
+outside the nodes, waiting for a processor. At real-time priority on the same VM they were gone: in two runs of 30 s, each second had 50 to 100 slow reads, nearly all
+of them misses. The active controller was killed in both, and that second had 60 to 80.
+
+We suspected that a new controller forgets the garbage allowance's history, and so has the busiest volumes all clean at once. That would fit
+[the 64 machines](many-machines.md), where the busiest gateways suffered most. It is not so today: in three simulated cells, no more was cleaned after a failover than before.
+That leaves the processor, which three of those gateways shared with a controller. It is shown for one VM, and inferred for the 64.
 
 ## The writer as a state machine
 
