@@ -60,7 +60,7 @@ The allocator keeps freed memory for ten seconds. The old figures were presumabl
 We expected full journals. Counters in the commit showed that appends hardly ever waited for room. There were two other causes, and neither was the cleaner.
 
 - **The cache's fills were half of the disk's requests:** 6,000 reads and 7,000 small writes a second, for 3,300 client writes. Both tiers are the same disk there, so they bought nothing.
-  Fills now stop while a hit takes half as long as a miss. Appends of 256 KiB or more may bring at most 32 MB/s to a node's cache, since fills in runs of eight slots had halved the rate of sequential writes, from 1,035 to 550 MiB/s.
+  Fills now stop while a hit takes half as long as a miss, unless misses take as long as seeks. Appends of 256 KiB or more may bring at most 32 MB/s to a node's cache, since fills in runs of eight slots had halved the rate of sequential writes, from 1,035 to 550 MiB/s.
 - **A flood got 60 slots of each commit,** because the limit followed the quickest commit lately seen, and one in hundreds was quick. With commits of 7.6 ms a node took 6,000 slots a second, and an append waited 75 ms. The limit now follows the last commit.
 
 ## What did not help

@@ -10,6 +10,8 @@ use weir_host::Instant;
 
 /// A miss must take this much longer than two hits, on average, for the cache to be worth filling.
 const LEAST_GAIN_SECONDS: f32 = 250e-6;
+/// A hit counts as no slower, so that a queue on flash never stops the fills of a node whose misses are seeks.
+const LONGEST_HIT_SECONDS: f32 = 2e-3;
 /// Until reads show otherwise, the slow devices are taken to be spindles. That takes about 240 misses.
 const SEEK_SECONDS: f32 = 10e-3;
 const AVERAGED_READS: f32 = 64.0;
@@ -42,7 +44,7 @@ impl Benefit {
 
     /// Flash that is so busy that a hit takes half as long as a miss would only be made slower by fills.
     pub fn is_worth_filling(&self) -> bool {
-        self.miss_seconds > 2.0 * self.hit_seconds + LEAST_GAIN_SECONDS
+        self.miss_seconds > 2.0 * self.hit_seconds.min(LONGEST_HIT_SECONDS) + LEAST_GAIN_SECONDS
     }
 
     /// Whether a miss may be promoted now.
@@ -75,5 +77,13 @@ mod tests {
         assert!(promoted_of(1000, 150) < 300);
         assert_eq!(promoted_of(3200, 150), 100);
         assert!(promoted_of(1000, 8000) > 995);
+    }
+
+    #[test]
+    fn busy_flash_stops_the_fills_unless_misses_take_as_long_as_seeks() {
+        let fills = |hit_seconds, miss_seconds| {
+            Benefit { hit_seconds, miss_seconds, ..Benefit::default() }.is_worth_filling()
+        };
+        assert_eq!([fills(1.5e-3, 3e-3), fills(6e-3, 7e-3)], [false, true]);
     }
 }
