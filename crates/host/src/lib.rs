@@ -65,11 +65,6 @@ pub trait Platform: net::Network {
     /// add a fraction of a millisecond to each request to spend less processor time on all.
     fn note_streams(&self, _streams: usize) {}
 
-    /// Whether many streams are leaving this thread little time to spare, so that work which can wait should.
-    fn is_saturated(&self) -> bool {
-        false
-    }
-
     /// Says that a message is expected by then, and is worth polling for.
     fn stay_awake_until(&self, _until: Instant) {}
 

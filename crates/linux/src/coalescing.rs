@@ -12,10 +12,11 @@ use std::time::Duration;
 use weir_host::Instant;
 
 /// These bound the time from the start of one turn to the start of the next.
-const SHORTEST_PERIOD: Duration = Duration::from_micros(120);
+const SHORTEST_PERIOD: Duration = Duration::from_micros(100);
 const LONGEST_PERIOD: Duration = Duration::from_micros(800);
-/// The period grows by this many times the average by which pauses overrun.
-const PERIOD_PER_OVERRUN: u32 = 4;
+/// A pause overruns by about this much even on an idle core. The period grows by a multiple of the rest.
+const USUAL_OVERRUN: Duration = Duration::from_micros(60);
+const PERIOD_PER_OVERRUN: u32 = 6;
 /// It grows no further once a turn takes this many messages. More would save little, and a volume with few requests in
 /// flight would be held back by its latency.
 const ENOUGH_MESSAGES: u32 = 6;
@@ -25,25 +26,17 @@ const LONGEST_COUNTED_OVERRUN: Duration = Duration::from_micros(400);
 const SHORTEST_PAUSE: Duration = Duration::from_micros(30);
 const MANY_STREAMS: usize = 12;
 const BETWEEN_DECISIONS: Duration = Duration::from_millis(10);
-/// A loop becomes saturated when it works more than the first share of its time, and recovers below the second.
-const SATURATED_ABOVE: f32 = 0.8;
-const RECOVERED_BELOW: f32 = 0.65;
-/// With messages further apart than this, a long turn was spent waiting for a core and not working.
-const SATURATED_GAP: Duration = Duration::from_micros(60);
 
 pub struct Coalescer {
     /// How many independent streams of requests the thread is serving.
     pub streams: usize,
-    /// Whether the loop is working nearly all the time.
-    pub is_saturated: bool,
     period: Duration,
     /// A moving average of how late pauses end, which is mostly the wait for a core.
     overrun: Duration,
     /// Whether a pause is likely to gather a message.
     expects_messages: bool,
-    /// The last three are counted since the last decision.
+    /// The messages are counted since then.
     decided_at: Instant,
-    worked: Duration,
     messages: u32,
 }
 
@@ -51,12 +44,10 @@ impl Default for Coalescer {
     fn default() -> Self {
         Self {
             streams: 0,
-            is_saturated: false,
             period: SHORTEST_PERIOD,
             overrun: Duration::ZERO,
             expects_messages: false,
             decided_at: Instant::default(),
-            worked: Duration::ZERO,
             messages: 0,
         }
     }
@@ -77,7 +68,6 @@ impl Coalescer {
 
     /// Returns how long to pause if there is nothing to do, given the next `alarm`.
     pub fn end_turn(&mut self, began: Instant, now: Instant, alarm: Option<Instant>) -> Option<Duration> {
-        self.worked += now - began;
         if now - self.decided_at >= BETWEEN_DECISIONS {
             self.decide(now);
         }
@@ -90,12 +80,9 @@ impl Coalescer {
     fn decide(&mut self, now: Instant) {
         let elapsed = now - std::mem::replace(&mut self.decided_at, now);
         let gap = elapsed / std::mem::take(&mut self.messages).max(1);
-        let load = std::mem::take(&mut self.worked).div_duration_f32(elapsed);
-        let affordable = SHORTEST_PERIOD + self.overrun * PERIOD_PER_OVERRUN;
+        let affordable = SHORTEST_PERIOD + self.overrun.saturating_sub(USUAL_OVERRUN) * PERIOD_PER_OVERRUN;
         self.period = affordable.min(gap * ENOUGH_MESSAGES).clamp(SHORTEST_PERIOD, LONGEST_PERIOD);
         self.expects_messages = gap < self.period / 2;
-        let limit = if self.is_saturated { RECOVERED_BELOW } else { SATURATED_ABOVE };
-        self.is_saturated = self.has_many_streams() && gap < SATURATED_GAP && load > limit;
     }
 }
 
@@ -103,7 +90,7 @@ impl Coalescer {
 mod tests {
     use super::*;
 
-    const OFTEN: Duration = Duration::from_micros(50);
+    const OFTEN: Duration = Duration::from_micros(40);
     const SELDOM: Duration = Duration::from_millis(2);
     const WORK: Duration = Duration::from_micros(20);
 
@@ -143,19 +130,6 @@ mod tests {
             run(&mut coalescer, gap, WORK, SELDOM)
         };
         assert_eq!(pause_for(OFTEN), Some(OFTEN * ENOUGH_MESSAGES - WORK));
-        assert_eq!(pause_for(4 * OFTEN), Some(LONGEST_PERIOD - WORK));
-    }
-
-    #[test]
-    fn a_loop_is_saturated_only_by_many_streams_that_leave_it_little_time() {
-        let is_saturated = |streams, work| {
-            let mut coalescer = serving(streams);
-            run(&mut coalescer, OFTEN, work, SELDOM);
-            coalescer.is_saturated
-        };
-        assert_eq!(
-            [is_saturated(500, OFTEN), is_saturated(500, WORK), is_saturated(8, OFTEN)],
-            [true, false, false]
-        );
+        assert_eq!(pause_for(5 * OFTEN), Some(LONGEST_PERIOD - WORK));
     }
 }

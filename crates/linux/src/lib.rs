@@ -68,10 +68,6 @@ impl Platform for Linux {
         self.events.coalescer.borrow_mut().streams = streams;
     }
 
-    fn is_saturated(&self) -> bool {
-        self.events.coalescer.borrow().is_saturated
-    }
-
     fn stay_awake_until(&self, until: Instant) {
         self.events.awake_until.set(until);
     }

@@ -80,10 +80,6 @@ impl Platform for Secured {
         self.plain.note_streams(streams);
     }
 
-    fn is_saturated(&self) -> bool {
-        self.plain.is_saturated()
-    }
-
     fn stay_awake_until(&self, until: Instant) {
         self.plain.stay_awake_until(until);
     }

@@ -26,8 +26,6 @@ const SATURATED: f32 = 0.9;
 const MAX_NEW_SHARDS_PER_SPLIT: usize = 3;
 /// An overloaded shard shares with another if both would then be below this. Otherwise a new one is started.
 const COMFORTABLE: f32 = 0.52;
-/// Once every thread is in use, a move only shifts the queue elsewhere, and is worth its pause only above this.
-const CROWDED: f32 = 0.8;
 /// Shards whose loads differ by less are as good as equal.
 const LEAST_DIFFERENCE: f32 = 0.15;
 /// A shard is stopped once the others could have carried everything at this load, for this long.
@@ -97,7 +95,7 @@ impl Balancer {
             }
             let has_room = |taker: &Load| {
                 let is_much_less_busy = giver.busy - taker.busy > LEAST_DIFFERENCE;
-                (unused_threads == 0 && giver.busy.max(giver.working) > CROWDED)
+                unused_threads == 0
                     || (is_much_less_busy
                         && !is_overloaded(taker)
                         && giver.busy + taker.busy <= 2.0 * COMFORTABLE)
@@ -110,7 +108,7 @@ impl Balancer {
                 let new_shards = if giver.busy > SATURATED { new_shards_each.min(unused_threads) } else { 1 };
                 split(giver, new_shards).into_iter().map(|volumes| (volumes, None)).collect()
             } else {
-                continue;
+                break;
             };
             for (volumes, to) in moves.into_iter().filter(|(volumes, _)| !volumes.is_empty()) {
                 self.moved_at.extend(volumes.iter().map(|&volume| (volume, now)));
@@ -271,7 +269,6 @@ mod tests {
     #[test]
     fn with_every_thread_in_use_and_overloaded_the_busiest_still_gives_to_the_least_busy() {
         assert_eq!(steps(2, &[&[0.5, 0.3, 0.15], &[0.65]]), [moving(&[2], Some(1))]);
-        assert_eq!(steps(2, &[&[0.3, 0.3, 0.15], &[0.45]]), []);
     }
 
     #[test]

@@ -25,6 +25,7 @@ pub enum Urgency {
 pub struct Scheduler {
     host: Host,
     queues: [Queue; Class::ALL.len()],
+    is_thread_busy: Cell<bool>,
     /// This is raised when clients that are held back may be able to go on.
     pub eased: Signal,
 }
@@ -76,7 +77,17 @@ impl Scheduler {
             is_backlogged: Cell::new(false),
             put_off_until: Cell::default(),
         };
-        Self { host: host.clone(), queues: Class::ALL.map(queue), eased: Signal::default() }
+        Self {
+            host: host.clone(),
+            queues: Class::ALL.map(queue),
+            is_thread_busy: Cell::new(false),
+            eased: Signal::default(),
+        }
+    }
+
+    /// Says whether clients are keeping this thread so busy that work which can wait should be paced.
+    pub fn set_thread_busy(&self, is_busy: bool) {
+        self.is_thread_busy.set(is_busy);
     }
 
     fn queue(&self, class: Class) -> &Queue {
@@ -88,7 +99,7 @@ impl Scheduler {
         let (host, queue, rule) = (&self.host, self.queue(class), class.rule());
         if urgency == Urgency::CanWait {
             let now = host.now();
-            let start = queue.pacer.borrow_mut().book(now, cost, host.is_saturated());
+            let start = queue.pacer.borrow_mut().book(now, cost, self.is_thread_busy.get());
             let start = start.max(queue.put_off_until.get());
             if start > now {
                 host.sleep_until(start).await;

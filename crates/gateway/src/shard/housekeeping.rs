@@ -7,6 +7,7 @@ use std::time::Duration;
 use super::Shard;
 use super::cells::notice_returns;
 use super::map_cache::Usage;
+use super::traffic::Traffic;
 use crate::scheduler::Class;
 use crate::volume::Volume;
 
@@ -19,6 +20,7 @@ const TICKS_PER_SWEEP: u64 = 240;
 pub async fn keep_house(shard: Rc<Shard>) {
     let (host, routes, mut hand) = (&shard.host, &shard.routes, 0);
     routes.resources.spare_pages.renew(0, shard.map_cache.most_pages(Usage::default()));
+    let mut working_time = host.working_time();
     for tick in 1.. {
         host.sleep(TICK).await;
         let cells = shard.all_cells();
@@ -40,7 +42,11 @@ pub async fn keep_house(shard: Rc<Shard>) {
             notice_returns(routes, cell);
         }
         shard.flood_control.review(volumes.iter().map(|volume| &volume.meter), host.now());
-        host.note_streams(volumes.iter().filter(|volume| volume.unused_for() < TICK).count());
+        let traffic = Traffic::of(volumes.iter().map(|volume| volume.take_request_count()));
+        host.note_streams(traffic.streams);
+        let before = std::mem::replace(&mut working_time, host.working_time());
+        let worked = working_time - before;
+        routes.resources.scheduler.set_thread_busy(traffic.keeps_thread_busy(worked.div_duration_f32(TICK)));
 
         let resident_bytes = volumes.iter().map(|volume| volume.resident_bytes()).sum();
         let most_pages =

@@ -7,6 +7,7 @@ mod cells;
 mod housekeeping;
 mod map_cache;
 mod news;
+mod traffic;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;

@@ -103,6 +103,7 @@ pub struct Volume {
     pub stats: IoStats,
     pub meter: Meter,
     used_at: Cell<Instant>,
+    request_count: Cell<u64>,
 }
 
 impl Volume {
@@ -168,6 +169,7 @@ impl Volume {
             stats: IoStats::default(),
             meter: Meter::new(host.now()),
             used_at: host.now().into(),
+            request_count: Cell::new(0),
             scheduler: scheduler.clone(),
             ownership,
             extents,
@@ -210,6 +212,11 @@ impl Volume {
     /// Returns the size of what stays in memory however many of the map's pages are evicted.
     pub fn resident_bytes(&self) -> u64 {
         (self.extents.all().memory_bytes() + self.map.borrow().summary().memory_bytes()) as u64
+    }
+
+    /// Returns how many requests it has begun since the last call.
+    pub fn take_request_count(&self) -> u64 {
+        self.request_count.take()
     }
 
     pub fn unused_for(&self) -> Duration {

@@ -130,6 +130,7 @@ impl Volume {
         }
         self.used_at.set(arrived);
         self.ownership.recent_requests.note(request.bytes);
+        self.request_count.update(|count| count + 1);
         let range = request.range();
         let outcome = match request.operation {
             Operation::Read => {

@@ -1,0 +1,50 @@
+//! How a shard's recent requests are spread over its volumes, and what follows from that. It is pure.
+
+/// Above this share of its time, a thread paces the work that can wait.
+const BUSY_ABOVE: f32 = 0.4;
+/// With fewer volumes in use, one of them may be writing far more than a paced cleaner could follow.
+const LEAST_VOLUMES_TO_PACE: usize = 4;
+
+pub struct Traffic {
+    used_volumes: usize,
+    /// As many equally busy volumes would be as likely to have any two requests in common. It is small where one
+    /// volume makes most of the requests. The thread then does not pause between its turns, since such a volume, with
+    /// its fixed number of requests in flight, is held back by every microsecond.
+    pub streams: usize,
+}
+
+impl Traffic {
+    pub fn of(requests_by_volume: impl Iterator<Item = u64>) -> Self {
+        let (mut used_volumes, mut sum, mut sum_of_squares) = (0, 0.0, 0.0);
+        for requests in requests_by_volume.filter(|&requests| requests > 0).map(|requests| requests as f64) {
+            used_volumes += 1;
+            sum += requests;
+            sum_of_squares += requests * requests;
+        }
+        Self { used_volumes, streams: (sum * sum / f64::max(sum_of_squares, 1.0)).round() as usize }
+    }
+
+    /// `working` is the share of its time in which the thread had work.
+    pub fn keeps_thread_busy(&self, working: f32) -> bool {
+        working > BUSY_ABOVE && self.used_volumes >= LEAST_VOLUMES_TO_PACE
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_hot_volume_among_many_quiet_ones_counts_as_few_streams() {
+        let streams = |hot, quiet| Traffic::of([hot].into_iter().chain([quiet; 29])).streams;
+        assert_eq!([streams(50, 50), streams(3000, 50), streams(9, 0), streams(0, 0)], [30, 2, 1, 0]);
+    }
+
+    #[test]
+    fn background_work_is_paced_only_on_a_busy_thread_with_several_volumes() {
+        let is_busy =
+            |requests: &[u64], working| Traffic::of(requests.iter().copied()).keeps_thread_busy(working);
+        assert!(is_busy(&[3000, 9, 9, 9], 0.6));
+        assert!(!is_busy(&[3000, 9, 9, 9], 0.2) && !is_busy(&[3000, 0, 0, 0], 1.0));
+    }
+}
