@@ -43,6 +43,8 @@ check for [abandoned writes](abandoned-writes.md) counts silence from the handsh
 
 ## When
 
+[Busy gateways](busy-gateways.md) has since changed these rules.
+
 Fewer threads batch more, so they are added late: above 80% of a core, measured as processor time. Time spent waiting for a core does not
 count, or a machine that is short of cores would answer with more threads. The hottest volumes move, which takes the fewest moves. One that
 fills a thread by itself stays, and its neighbours leave.

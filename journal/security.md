@@ -49,6 +49,19 @@ decrypts every byte once and encrypts it again for the client or for each copy.
 Not measured: what the new accounting costs in plaintext. It adds a third counter to each request, and an alarm to each large
 write or unread reply, and this machine was too noisy to show that.
 
+### Records in place
+
+On a quiet VM, TLS later cost 21 to 24% of the op/s for each core, of which the cipher was about 4. rustls reads 4 KiB at a time into a buffer
+for each connection, which it grows and shrinks for every block, and then copies the plaintext into a new vector. Its unbuffered interface still makes
+that vector, and copies twice more when it encrypts, so that was read and not built. The kernels here have no TLS.
+
+So rustls now does the handshake and derives the keys, and hands them over through the interface that it has for kernels. Weir seals and opens
+the records in one buffer for each thread, with the same cipher library. The price is about 250 lines of our own on which secrecy depends
+(`tls/src/record` and `session`). They are tested against rustls's own records, with every cipher and through changes of key, and against QEMU and libnbd.
+
+Two gateways and four nodes ran with and without TLS at the same time, on the same eight cores of a shared, busy VM, at 4 KiB and depth 32.
+TLS cost 7, 11 and 12%. Before the change it had cost 24% on that cluster, in one pair of runs in turn.
+
 ## Revoking
 
 At first the only answer to a leaked key was a new authority, with three rounds of restarts.
