@@ -11,7 +11,7 @@ about 72 MiB by not reading, and connections had no bound.
   Wrapping `connect` and `listen` instead would not do: NBD starts in plaintext, and they do not know the role.
 - **No flush.** rustls buffers, and streams have no flush. A task to flush each connection was the obvious way. Instead a
   write counts only once its records have left, so the writer that is told to wait is that task.
-- **rustls's buffered interface**, not the unbuffered one, which would save a copy but leaves key updates and partial messages
+- **At first, rustls's buffered interface** ([since replaced](#records-in-place)), not the unbuffered one, which would save a copy but leaves key updates and partial messages
   to the caller. The two were not measured against each other. I began on `ring` for its quicker build, found that rustls
   has deprecated it, and moved to `aws-lc-rs`.
 - **The table of callers is in the list of calls.** A separate `match` would have needed a default, or a test to keep it whole.

@@ -13,6 +13,10 @@ const KEY_UPDATE: [u8; 5] = [24, 0, 0, 1, 0];
 const KEY_UPDATE_WITH_REQUEST: [u8; 5] = [24, 0, 0, 1, 1];
 /// The type of a `NewSessionTicket` message. Sessions are never resumed, so tickets are dropped.
 const NEW_SESSION_TICKET: u8 = 4;
+/// A record without data may cost a derivation of keys. So a peer may send only a few, and earns one more with each
+/// 4 KiB of data.
+const MESSAGE_COST_BYTES: usize = 4 << 10;
+const MAX_CREDIT_BYTES: usize = 32 * MESSAGE_COST_BYTES;
 const WARNING: u8 = 1;
 const FATAL: u8 = 2;
 
@@ -37,6 +41,7 @@ pub struct Session {
     receiving: TrafficKey,
     schedule: Box<dyn KeySchedule>,
     is_key_update_requested: bool,
+    credit_bytes: usize,
     /// The records begin with this much data that has been decrypted, and then with the trailer of its record.
     data_bytes: usize,
     trailer_bytes: usize,
@@ -51,6 +56,7 @@ impl Session {
             receiving: TrafficKey::new(secrets.rx)?,
             schedule,
             is_key_update_requested: false,
+            credit_bytes: MAX_CREDIT_BYTES,
             data_bytes: 0,
             trailer_bytes: 0,
             end: None,
@@ -130,6 +136,7 @@ impl Session {
         records.advance(HEADER_BYTES);
         if kind == ContentType::ApplicationData && content_bytes > 0 {
             (self.data_bytes, self.trailer_bytes) = (content_bytes, trailer_bytes);
+            self.credit_bytes = (self.credit_bytes + content_bytes).min(MAX_CREDIT_BYTES);
         } else {
             self.take_message(kind, &records[..content_bytes])?;
             records.advance(content_bytes + trailer_bytes);
@@ -139,6 +146,10 @@ impl Session {
 
     /// A message that is spread over several records is refused. No library spreads the short ones that matter here.
     fn take_message(&mut self, kind: ContentType, content: &[u8]) -> Result<(), Error> {
+        if kind != ContentType::Alert || content.get(1) == Some(&AlertDescription::UserCanceled.into()) {
+            let credit_bytes = self.credit_bytes.checked_sub(MESSAGE_COST_BYTES);
+            self.credit_bytes = credit_bytes.ok_or(Error::General("too many records without data".into()))?;
+        }
         match (kind, content) {
             (ContentType::ApplicationData, []) | (ContentType::Handshake, [NEW_SESSION_TICKET, ..]) => {}
             (ContentType::Handshake, _) if content == KEY_UPDATE || content == KEY_UPDATE_WITH_REQUEST => {

@@ -144,3 +144,18 @@ fn nothing_is_read_after_a_record_that_has_been_tampered_with_and_its_sender_is_
         assert_eq!(client.receive().await, Err(Error::AlertReceived(AlertDescription::BadRecordMac)));
     });
 }
+
+#[test]
+fn a_peer_that_keeps_changing_its_key_and_sends_next_to_no_data_is_cut_off() {
+    let world = World::new(1);
+    let (mut client, server) = connect(&world, aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256, b"");
+    let mut inbox = Inbox::new(server);
+    world.block_on(async {
+        for nth in 0..=32 {
+            client.session.refresh_traffic_keys().unwrap();
+            client.session.writer().write_all(b"x").unwrap();
+            client.flush().await;
+            assert_eq!(inbox.take(1).await.is_ok(), nth < 32);
+        }
+    });
+}
