@@ -68,9 +68,12 @@ Pausing or polling for the few streams of `peers/compare` made its closed loop s
 ## Long turns
 
 Timing every poll showed that over half of the cleaner's time was in polls of more than 500 µs. It now yields every 64 slots, and encodes
-rows on another thread. A checkpoint encoded all its leaves at once, which may be 16,384. It now takes 16 at a time, and a leaf that is about
-to change is encoded first. The brake on cleaning waited for a load of 80%, which a shard no longer reaches. It now applies above 40%.
-With cleaning always paced, `one-gateway` had a few hundred reads over 10 ms inside the gateway in most of its bad seconds, and fewer of those.
+rows on another thread. The brake on cleaning waited for a load of 80%, which a shard no longer reaches. It now applies above 40%.
+With cleaning always paced, `one-gateway` had under half as many reads that took over 10 ms inside the gateway (two runs against one).
+
+**Still open:** a checkpoint encodes all its leaves in one poll, and they may be 16,384. The cleaner's task still had polls of 2 ms on volumes of
+256 MiB, which are probably those. Encoding 16 at a time, and any leaf first that is about to change, was built and left out. With it, the story of quiet
+volumes beside sequential floods had a write p99 of 11.1 ms against its limit of 10, on its own seed and on none of five others.
 
 ## What is missed
 
