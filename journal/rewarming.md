@@ -63,6 +63,20 @@ On a quiet 32-core VM, two such clusters each lost a largest node twelve times, 
 **The goal that no volume stalls for 100 ms is missed.** In the first 400 ms readers ask for about 250 stretches, which is 1,100 seeks, and the spindles have time for about that many. So a quiet
 volume's one read can wait 200 to 500 ms. Only a second copy on flash would avoid it, and we keep one.
 
+## The scenarios
+
+One run each of f6854b9 on a quiet 32-core VM, but two at a time, so that the host kept the processors waiting for 119 s in all. Slow reads in %:
+
+| | Before the kill | From it | Afterwards | Second of the kill | Longest stall |
+|---|---|---|---|---|---|
+| `quarter-peak` | 1.04 | 1.94 | 1.42 | 12.0 | 319 ms |
+| At Zipf 1.0 | 1.26 | 2.43 | 1.71 | 8.8 | 343 ms |
+| With requests of 4 to 64 KiB in batches, and a hot set that moves every 20 s | 0.85 | 1.64 | 1.80 | 6.0 | 272 ms |
+| `long-rebuild` with 2 copies and 4+1, on the real disk | 0.60 | 0.93 | 0.44 | 3.7 | 725 ms |
+
+**None of them passes.** The last meets its goal for slow reads, but not that for stalls, and had one later second of 4.5%. The first ran beside it, and had seconds of 2 to 5% at all times, with slow writes too. Its other
+seconds had about 0.5% before the kill and 0.8% during repair. So even without the second of the kill, the goal of 0.8% would be met only just. That would take fewer seeks for destaging, or a smaller journal.
+
 ## At true size
 
 The same happens more slowly. A gateway plans at most a million slots, from its read counts and the map pages that it has in memory. A stretch seldom has more than two or three hot granules, so

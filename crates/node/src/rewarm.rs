@@ -57,7 +57,7 @@ fn validate(Rewarm { read, hot, source }: &Rewarm) -> Result<Range<u32>, NodeErr
     let bounds = hot.iter().flat_map(|run| [run.slots.start, run.slots.end]);
     let (first, end) =
         bounds.fold((wanted.start, wanted.end), |(first, end), at| (first.min(at), end.max(at)));
-    let is_valid = source.slots <= MAX_EXTENT_SLOTS
+    let is_valid = (1..=MAX_EXTENT_SLOTS).contains(&source.slots)
         && end <= MAX_EXTENT_SLOTS
         && end - first <= Rewarm::MAX_SLOTS
         && hot.len() <= Rewarm::MAX_SLOTS as usize;

@@ -83,7 +83,7 @@ fn flash_is_still_warm_after_every_process_has_crashed() {
 
 #[test]
 fn a_hot_block_keeps_its_heat_when_a_gateway_that_never_saw_it_read_rewrites_it() {
-    for seed in 0..8 {
+    for seed in 0..32 {
         let (cluster, volume) = hot_stripe(seed);
         cluster.stop_gateway(0);
         let guest = cluster.attach(&volume, 1);
