@@ -43,4 +43,7 @@ The price is higher than it need be. The limit goes on falling while the first l
 On a shared, busy 32-core VM, quiet requests are delayed by other tenants of the machine, and the limit cannot tell. In `neighbours` the reading floods
 there fell from about 1,500 op/s to 830, and the quiet volumes gained nothing. That was before a useless limit was lifted. On a quiet VM they kept 1,465.
 
+**`neighbours` does not pass reliably.** A shortened run, alone on a quiet 32-core VM, had a quiet write p99 of 7.4 ms. As written at 49aedd4, on half of such a VM
+beside another cluster, it had 13.4 ms. Three quarters of its slow writes' time was at the nodes, which this limit does not see.
+
 It has not been tried on a real link that is the bottleneck. A single request of many megabytes is not spread out in time.

@@ -70,6 +70,17 @@ Over the same 240 seeds the longest stall is 9.04 s, and only that one is over 9
 
 Keeping all stored pages on flash was not tried. Every checkpoint would push hot blocks out for pages that are seldom read.
 
+## The outside checks
+
+As written, at 49aedd4, one run each, side by side on two halves of a quiet 32-core VM.
+
+| | Before, at 4debd44 | Now |
+|---|---|---|
+| `restart --under /dev/shm` | Failed: write p99 61 ms, 2.12% of reads slow | Passed: 10.1 ms, 1.32% |
+| `long-rebuild` | Failed: write p99 42 ms, longest stall 297 ms | **Failed:** 9.6 ms, but a longest stall of **463 ms** |
+
+Nodes and rewarming changed between those builds too. That stall was not traced, but in every run in memory that was, the long requests were reads.
+
 ## Slow seconds with nothing failing
 
 We looked for them again, with each slow request's stages. At ordinary priority on the busy VM, whole seconds were slow, and nearly all of that time was
