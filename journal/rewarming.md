@@ -77,6 +77,9 @@ One run each of f6854b9 on a quiet 32-core VM, but two at a time, so that the ho
 **None of them passes.** The last meets its goal for slow reads, but not that for stalls, and had one later second of 4.5%. The first ran beside it, and had seconds of 2 to 5% at all times, with slow writes too. Its other
 seconds had about 0.5% before the kill and 0.8% during repair. So even without the second of the kill, the goal of 0.8% would be met only just. That would take fewer seeks for destaging, or a smaller journal.
 
+At 49aedd4, side by side on the same kind of VM, `restart` passed with 1.32% of reads slow, where it had been 2.12%, and 0.71% after the crash. `long-rebuild` as written had 0.45% before the kill
+and 0.73% from it, where it had been 1.47%, but failed on a stall of 463 ms.
+
 ## At true size
 
 The same happens more slowly. A gateway plans at most a million slots, from its read counts and the map pages that it has in memory. A stretch seldom has more than two or three hot granules, so
