@@ -73,7 +73,8 @@ With cleaning always paced, `one-gateway` had under half as many reads that took
 
 **Still open:** a checkpoint encodes all its leaves in one poll, and they may be 16,384. The cleaner's task still had polls of 2 ms on volumes of
 256 MiB, which are probably those. Encoding 16 at a time, and any leaf first that is about to change, was built and left out. With it, the story of quiet
-volumes beside sequential floods had a write p99 of 11.1 ms against its limit of 10, on its own seed and on none of five others.
+volumes beside sequential floods had a write p99 of 11.1 ms against its limit of 10, on the story's own seed. The change is probably not the cause:
+twelve other seeds gave 4.9 to 9.2 ms with it, and 5.9 to 11.1 without. That tail should be mended first.
 
 ## What is missed
 
