@@ -79,7 +79,9 @@ twelve other seeds gave 4.9 to 9.2 ms with it, and 5.9 to 11.1 without. That tai
 ## What is missed
 
 `one-gateway` failed all four runs on a quiet VM, with a read p99 of 0.9 to 5.7 s. Those came before the last changes above: the rules for
-pauses, the brake, and undoing the wrong turn. In 3 s runs after it had caught up, the p99 was 2.6 to 6 ms.
+pauses, the brake, and undoing the wrong turn. The last changes were run only on a shared, busy VM, at 90,000 op/s. That failed too,
+with a p99 of 2.9 s: it caught up by the ninth second, and fell behind again at the tenth, which is when all its volumes begin to clean.
+In 3 s runs of the earlier build that had caught up, the p99 was 2.6 to 6 ms. `peak` itself, with its failure, was not run, and nor was TCP alone.
 
-**Try next.** For `one-gateway`, let the front tell the balancer which connections are always at their depth. For the peak, only fewer
+**Try next.** For `one-gateway`, have volumes begin to clean at different times, and let the front tell the balancer which connections are always at their depth. For the peak, only fewer
 messages would help much: a write is six, and passing it along its copies would make it four.
