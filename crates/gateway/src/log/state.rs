@@ -18,7 +18,7 @@ use crate::extents::Location;
 
 const MAX_APPEND_SLOTS: u32 = 256;
 /// Writes that are ready together share an append up to this size. A longer one is not worth the copy.
-const MAX_SHARED_APPEND_SLOTS: u32 = 32;
+pub const MAX_SHARED_APPEND_SLOTS: u32 = 32;
 /// A volume may have this much in flight to a node whose window is full. Quiet volumes need no more, so they do not
 /// queue behind the busy ones.
 const MIN_WINDOW_SLOTS: u32 = 8;

@@ -17,7 +17,7 @@ use super::open_extent::OpenExtent;
 use super::openings::Openings;
 use super::queue::{Need, Queue};
 use super::replicas::{Answers, Replicas};
-use super::state::{Acknowledgement, LogState};
+use super::state::{Acknowledgement, LogState, MAX_SHARED_APPEND_SLOTS, Sent};
 use crate::cell::{Node, Nodes};
 use crate::error::IoError;
 use crate::extents::{Extents, OpenError, Placed};
@@ -151,13 +151,22 @@ impl Writer {
 
     /// Returns whether it has sent anything.
     fn send(&mut self, queue: &mut Queue, now: Instant) -> bool {
-        let (intake, flow, mut placed) = (self.ownership.intake(), self.ownership.info.id.into(), 0);
-        while let Some(sent) = self.state.next_append(queue, intake, now) {
-            self.log.rate.borrow_mut().note(now, sent.entry.count(), sent.entry.need == Need::NewBlocks);
-            placed += 1;
+        let (intake, flow, before) =
+            (self.ownership.intake(), self.ownership.info.id.into(), self.answers.len());
+        loop {
+            // A node's window counts only what has been sent, so no more than one shared append is placed unsent.
+            let (mut entries, mut slots) = (0, 0);
+            while slots < MAX_SHARED_APPEND_SLOTS
+                && let Some(Sent { entry, .. }) = self.state.next_append(queue, intake, now)
+            {
+                self.log.rate.borrow_mut().note(now, entry.count(), entry.need == Need::NewBlocks);
+                (entries, slots) = (entries + 1, slots + entry.count());
+            }
+            self.state.group_last(entries, |group, extent| self.answers.push_back(extent.send(group, flow)));
+            if slots < MAX_SHARED_APPEND_SLOTS {
+                return self.answers.len() > before;
+            }
         }
-        self.state.group_last(placed, |entries, extent| self.answers.push_back(extent.send(entries, flow)));
-        placed > 0
     }
 
     fn retire_finished(&mut self, queue: &Queue) {
