@@ -2,7 +2,7 @@
 
 A slot is now salted once where it arrives, and the journal and the spindle are both written from that buffer. Nothing is read back unless 16 MiB of buffer run out.
 A page that is written again is protected even in an overfull journal, and slots for a missing spindle can no longer leave appends without an answer.
-Small writes and large ones cost about what they did before the store was rebuilt for direct I/O. The goals of 1.3 and 1.8 times that build are missed.
+`overwrite` passes again on a real disk, and `encode-race` still misses its rate. Sequential writes are at best level with 5a1a03f, and the goal was 1.8 times.
 
 Unless a table says otherwise, figures are from a shared, busy 32-core VM, where the same binary's processor time for a request varies by a quarter from one minute to the next.
 This entry follows [a store for real disks](node-store.md), and replaces [destaging large appends from memory](destage-copies.md).
@@ -62,6 +62,28 @@ We expected full journals. Counters in the commit showed that appends hardly eve
 - **The cache's fills were half of the disk's requests:** 6,000 reads and 7,000 small writes a second, for 3,300 client writes. Both tiers are the same disk there, so they bought nothing.
   Fills now stop while a hit takes half as long as a miss, unless misses take as long as seeks. Appends of 256 KiB or more may bring at most 32 MB/s to a node's cache, since fills in runs of eight slots had halved the rate of sequential writes, from 1,035 to 550 MiB/s.
 - **A flood got 60 slots of each commit,** because the limit followed the quickest commit lately seen, and one in hundreds was quick. With commits of 7.6 ms a node took 6,000 slots a second, and an append waited 75 ms. The limit now follows the last commit.
+
+As written, at 1dd5942 on a quiet 32-core VM, one run each: `overwrite` **passed** at 11,461 op/s, where it needs about 5,300. `encode-race` **failed** on its rate alone, with 24,786 op/s and a backlog of 2.6 s.
+The disk also carries the encoder's reads, which the page cache once served. We have no figures by second, so we do not know whether it fell behind before the two nodes were wiped.
+
+`quarter-peak` on the busy VM's disk, which had other users, failed twice at 30,000 op/s, with 7,000 to 10,000 carried and no wrong answer. That build could stop a node's fills behind any queue on flash,
+which has since been mended. **The highest rate that passes on a real disk is still not known.**
+
+## Against 5a1a03f
+
+Three of `compare`'s loads, shortened, on 16 cores at a load average of 75 to 100. Both builds have link-time optimisation, and took turns three times. The later one is 1dd5942, so it has other work on nodes too.
+
+| | 5a1a03f | Now |
+|---|---|---|
+| Nodes' processor time for a request of the mixed load, µs | 32.3, 40.0, 32.1 | 22.5, 29.9, 30.0 |
+| One write, ms | 0.172, 0.115, 0.109 | 0.160, 0.134, 0.222 |
+| Sequential writes, MiB/s | 976, 330, 354 | 549, 306, 417 |
+| Nodes' processor time for a MiB, ms | 7.9, 8.7, 8.2 | 7.3, 7.3, 7.8 |
+
+These are too noisy for a verdict. With real-time priority and no link-time optimisation, sequential writes were 1,070 to 1,350 MiB/s against 1,260 to 1,400, and one write was 10 to 40% slower, of which a node holds it for 18 µs.
+
+**Small writes that are ready together share an append.** In the mixed load a node gets a quarter of the calls, but its processor time fell by only 0 to 8%, which is within the noise. Wake-ups and system calls are half of it, and are as many as before.
+The first version placed all waiting writes before it sent any, and so overran a lagging node's window. A review found that.
 
 ## What did not help
 
