@@ -67,7 +67,8 @@ As written, at 1dd5942 on a quiet 32-core VM, one run each: `overwrite` **passed
 The disk also carries the encoder's reads, which the page cache once served. We have no figures by second, so we do not know whether it fell behind before the two nodes were wiped.
 
 `quarter-peak` on the busy VM's disk, which had other users, failed twice at 30,000 op/s, with 7,000 to 10,000 carried and no wrong answer. That build could stop a node's fills behind any queue on flash,
-which has since been mended. **The highest rate that passes on a real disk is still not known.**
+which has since been mended. At 1dd5942 it carried the 30,000 op/s, with under 1% of reads slow until the kill, and then fell up to 13 s behind during the rebuild.
+In all three runs a request of the fill waited 11 to 32 s, which we have not explained. **The highest rate that passes on a real disk is still not known.**
 
 ## Against 5a1a03f
 
