@@ -69,8 +69,8 @@ Every request passed through two B-trees, a channel and the dispatcher's task, t
 a file in memory cost a node 20 µs where 5a1a03f had spent 15.
 
 Now a client's read goes to the device at once if nothing waits and the window has room, and the reader's own task waits for it (`dispatch/direct.rs`). It counts against
-the window like any other, and the scheduler would have issued it next anyway. Reads for a device that seeks are still queued, so that those made together are merged. Writes are
-too: one whose caller had stopped polling it could keep a failed device from ever being tried again, and commits are few.
+the window like any other, and the scheduler would have issued it next anyway. Reads for a device that seeks are still queued, so that those made together are merged. So are writes,
+except durable ones of up to 64 KiB to flash. One whose caller had stopped polling it could keep a failed device from ever being tried again, but the commit's task always waits for its own.
 
 A slow-tier SSD has one window, so a read could wait in the node for milliseconds behind writes that the device would have let it pass. While clients' short reads take under 1 ms on average,
 one now goes ahead of a window that background work has filled, until that work is overdue. With `compare`'s cluster at 100,000 op/s on a VM so busy that writes waited long for their threads, the median

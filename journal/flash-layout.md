@@ -37,7 +37,7 @@ On a node of SSDs a hit is no quicker than a miss, and each fill costs a read, a
 | **Compare the times of hits and misses** | Chosen: `cache/benefit.rs` |
 
 While a miss takes less than 250 µs more than a hit, on average, writes are not offered to the cache and one miss in 32 ms is promoted. A node starts by assuming spindles, and two or three
-seeks bring it back to that. So nothing changes on a node with spindles, and this gain says nothing about one.
+seeks bring it back to that. So nothing changes on a node with spindles, and this gain says nothing about one. The bound has since been [raised for busy flash](write-path.md), to twice a hit plus 250 µs.
 
 ## Saving the index
 
