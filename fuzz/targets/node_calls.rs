@@ -56,7 +56,14 @@ fuzz_target!(|steps: Vec<Step>| {
         model(&Fence { piece, incarnation }),
         model(&Mend { piece, capacity_slots, at: 0 }),
         model(&Rewarm {
-            read: Read { piece, at: 0, count: 1, class, flow: Flow::default(), promotion: Some(Promotion::alone(heat)) },
+            read: Read {
+                piece,
+                at: 0,
+                count: 1,
+                class,
+                flow: Flow::default(),
+                promotion: Some(Promotion::alone(heat)),
+            },
             hot: vec![HotRun { slots: 1..2, heat }],
             source: source(stripe),
         }),
