@@ -26,17 +26,17 @@ less of it would save 9% of the misses and make 7% more of them slow, so we left
 
 | Before | Now | Why |
 |---|---|---|
-| The gateway read four pieces, decoded, and sent the slots to a keeper | The keeper does it all | The gateway's one thread and its network took five times the hot data at the worst moment |
-| Everything was decoded, and then the keeper's cache might refuse it | The cache decides first | Under a flat load the spindles read ten times as much after a kill, for nothing |
+| The gateway read four pieces, decoded, and sent the slots to a substitute | The substitute does it all | The gateway's one thread and its network took five times the hot data at the worst moment |
+| Everything was decoded, and then the substitute's cache might refuse it | The cache decides first | Under a flat load the spindles read ten times as much after a kill, for nothing |
 | Rewarming began 100 to 500 ms after the kill, a block at a time, 24 at once | It begins at the ejection, a stretch at a time, in order of reads saved for each seek. How many run at once follows their latency | A killed process keeps its sockets for 70 ms, so it looked frozen, and those were given 400 ms more |
 | Copies were rewarmed by single reads | By stretches too | They have the hottest blocks, dozens to a stretch |
-| The keepers' copies stayed when the node came back | They are demoted | They were as hot as any, so they stayed for several turnovers of the cache |
-| A node that answered with errors had every read decoded | It has keepers too | |
+| The substitutes' copies stayed when the node came back | They are demoted | They were as hot as any, so they stayed for several turnovers of the cache |
+| A node that answered with errors had every read decoded | It has substitutes too | |
 | Nothing was done before a planned restart | Hot blocks go from flash to flash | It takes no seek |
 
 ## What went wrong on the way
 
-- **The keeper reserved its room before it fetched.** Readers of those slots then waited 40 ms for a background call, read the spindle themselves, and could not promote,
+- **The substitute reserved its room before it fetched.** Readers of those slots then waited 40 ms for a background call, read the spindle themselves, and could not promote,
   while their reads starved that call. Very hot blocks missed for three seconds. Room is now made first, and taken afterwards.
 - **Spans were joined across small gaps,** which saves calls. The gaps were not on the flash of a node in maintenance, so its hand-over needed its spindles and did not finish.
 - **Saturated spindles filled the journals.** Writes then waited, a busy volume's 128 requests in flight were soon all writes, and its reads waited in the client. The gateway saw 7% of reads slow in

@@ -36,7 +36,7 @@ pub struct EmbeddedStore {
     _thread: Joined,
 }
 
-type Request = Box<dyn FnOnce(&mut Keeper) + Send>;
+type Request = Box<dyn FnOnce(&mut Worker) + Send>;
 
 struct Joined(Option<JoinHandle<()>>);
 
@@ -46,13 +46,13 @@ impl Drop for Joined {
     }
 }
 
-struct Keeper {
+struct Worker {
     path: PathBuf,
     /// None after a failure. Opening the file again checks it, and goes back to its last whole commit.
     database: Option<Database>,
 }
 
-impl Keeper {
+impl Worker {
     fn with<T>(&mut self, work: impl FnOnce(&Database) -> Result<T, redb::Error>) -> Result<T, redb::Error> {
         let database = self.database.take().map_or_else(|| open(&self.path), Ok)?;
         let done = work(&database)?;
@@ -68,9 +68,9 @@ impl EmbeddedStore {
             redb::Error::DatabaseAlreadyOpen => OpenError::InUse(path.into()),
             error => OpenError::Failed(path.into(), Box::new(error)),
         };
-        let mut keeper = Keeper { path: path.into(), database: Some(open(path).map_err(failed)?) };
+        let mut worker = Worker { path: path.into(), database: Some(open(path).map_err(failed)?) };
         let (requests, waiting) = mpsc::sync_channel::<Request>(MAX_WAITING_REQUESTS);
-        let serve = move || waiting.into_iter().for_each(|request| request(&mut keeper));
+        let serve = move || waiting.into_iter().for_each(|request| request(&mut worker));
         let thread = thread::Builder::new().name("metastore".into()).spawn(serve);
         Ok(Self { requests, _thread: Joined(Some(thread.map_err(|error| failed(error.into()))?)) })
     }
@@ -91,7 +91,7 @@ impl EmbeddedStore {
         work: impl FnOnce(&Database) -> Result<T, redb::Error> + Send + 'static,
     ) -> Reply<'_, T> {
         let (answer, answered) = oneshot::channel();
-        let sent = self.requests.try_send(Box::new(|keeper| drop(answer.send(keeper.with(work)))));
+        let sent = self.requests.try_send(Box::new(|worker| drop(answer.send(worker.with(work)))));
         Box::pin(async {
             sent.map_err(|error| StoreError(error.to_string()))?;
             let outcome = answered.await.map_err(|_| StoreError("its thread has ended".into()))?;

@@ -29,8 +29,8 @@ impl ExtentReader {
         let Some(preferred) = preferred_piece(&extent, dead.slot(), 0, self.nodes()) else { return };
         let mut node = preferred.node;
         if let (Scheme::Stripe(_), true) = (extent.layout.scheme(), node.is_ejected()) {
-            let keeper = self.peer_places(&extent.layout, preferred.index, preferred.at)[0];
-            node = self.nodes().get(extent.layout.pieces()[keeper].node);
+            let substitute = self.peer_places(&extent.layout, preferred.index, preferred.at)[0];
+            node = self.nodes().get(extent.layout.pieces()[substitute].node);
         }
         node.invalidate(preferred.piece, preferred.at, listening);
     }

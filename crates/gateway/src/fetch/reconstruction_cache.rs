@@ -1,4 +1,4 @@
-//! Reading a stripe's piece that is out of reach. One of its peers, the **keeper**, decodes the piece's hot slots and
+//! Reading a stripe's piece that is out of reach. One of its peers, the **substitute**, decodes the piece's hot slots and
 //! keeps them on its flash, so that each is decoded once and not for every read.
 
 use std::pin::pin;
@@ -14,16 +14,16 @@ use super::{ExtentReader, Failure, PieceRead};
 use crate::extents::ExtentLayout;
 
 impl ExtentReader {
-    /// The first of the `peers` is the keeper.
+    /// The first of the `peers` is the substitute.
     pub(super) async fn read_from_reconstruction_cache(
         &self,
         (extent, stripe): (&ExtentLayout, Stripe),
         piece_read: &PieceRead,
         peers: Vec<PieceRead>,
     ) -> Result<Bytes, Failure> {
-        let (keeper, read) = (peers[0].node.clone(), piece_read.read);
-        let ask = PieceRead { node: keeper.clone(), ..piece_read.clone() };
-        let from_flash = async || keeper.while_responsive(ask.run()).await?.ok();
+        let (substitute, read) = (peers[0].node.clone(), piece_read.read);
+        let ask = PieceRead { node: substitute.clone(), ..piece_read.clone() };
+        let from_flash = async || substitute.while_responsive(ask.run()).await?.ok();
         if let Some(slots) = from_flash().await {
             return Ok(slots);
         }
@@ -39,9 +39,9 @@ impl ExtentReader {
         // The other hot slots of the stretch cost no more seeks.
         let hot = self.take_hot_runs(stretch);
         let source = self.source_of(extent, |place| place != piece_read.index);
-        let decoded = pin!(self.call_keeper(&keeper, read, hot, source));
+        let decoded = pin!(self.call_substitute(&substitute, read, hot, source));
         let instead = self.decode(stripe, piece_read.index, peers.clone());
-        let decoded = match select(decoded, pin!(self.until_keeper_is_late(&peers))).await {
+        let decoded = match select(decoded, pin!(self.until_substitute_is_late(&peers))).await {
             Either::Left((Some(slots), _)) => return Ok(slots),
             Either::Left((None, _)) => return instead.await,
             Either::Right(((), decoded)) => decoded,
@@ -53,9 +53,9 @@ impl ExtentReader {
         }
     }
 
-    /// The keeper would wait for seconds for a peer that has stopped answering. A keeper that is merely slow is
+    /// The substitute would wait for seconds for a peer that has stopped answering. A substitute that is merely slow is
     /// not hedged, because the spindles that it waits for are the ones that the gateway would ask.
-    async fn until_keeper_is_late(&self, peers: &[PieceRead]) {
+    async fn until_substitute_is_late(&self, peers: &[PieceRead]) {
         let asked = peers.iter().filter(|peer| !peer.node.is_ejected());
         let failures = asked.map(|peer| peer.node.while_responsive(std::future::pending::<()>()).map(drop));
         select_all(failures.map(FutureExt::boxed_local).chain([self.until_stuck().boxed_local()])).await;

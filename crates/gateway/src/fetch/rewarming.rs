@@ -1,7 +1,7 @@
 //! Having other nodes take over the hot slots of a node that is away, and give them up when it is back.
 //!
 //! The unit is a [`Stretch`] of a piece, because all of its hot slots can be had for one seek on each spindle that is
-//! read. Its **keeper** is the node that will be asked for them: the next copy, or one of a stripe's other pieces.
+//! read. Its **substitute** is the node that will be asked for them: the next copy, or one of a stripe's other pieces.
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -85,8 +85,8 @@ impl ExtentReader {
         let place = pieces.iter().position(|piece| piece.id == stretch.piece)?;
         let (usual, at) = (self.nodes().get(pieces[place].node), stretch.number * STRETCH_SLOTS);
         let kept = pieces[*self.peer_places(&extent.layout, place, at).first()?];
-        let keeper = self.nodes().get(kept.node);
-        if !usual.is_away() || keeper.is_ejected() || self.nodes().are_overloaded() {
+        let substitute = self.nodes().get(kept.node);
+        if !usual.is_away() || substitute.is_ejected() || self.nodes().are_overloaded() {
             return None;
         }
         // A node that is still there has the slots on its flash, so no spindle is needed.
@@ -97,28 +97,28 @@ impl ExtentReader {
         let flow = self.ownership.flow_of_reads();
         let read = Read { piece, at, count: 0, class, flow, promotion: None };
         let _leader = self.decoding.try_begin((stretch, class == Class::Client));
-        let done = keeper.while_responsive(self.call_keeper(&keeper, read, runs, source));
+        let done = substitute.while_responsive(self.call_substitute(&substitute, read, runs, source));
         // Readers may be waiting for the stretch, and have better ways round a disk that hangs.
         self.host().timeout(super::degraded::STUCK_AFTER, done).await.ok()??.map(drop)
     }
 
     /// Returns the slots of `read`.
-    pub(super) async fn call_keeper(
+    pub(super) async fn call_substitute(
         &self,
-        keeper: &Node,
+        substitute: &Node,
         read: Read,
         hot: Vec<HotRun>,
         source: Source,
     ) -> Option<Bytes> {
         let is_decoded = source.scheme.data_pieces() > 1 && source.pieces.contains(&(read.piece, None));
-        let (Ok(()), slots) = keeper.call(&Rewarm { read, hot, source }, Bytes::new()).await.ok()? else {
+        let (Ok(()), slots) = substitute.call(&Rewarm { read, hot, source }, Bytes::new()).await.ok()? else {
             return None;
         };
         self.ownership.cell.counters.borrow_mut().decoded_reads += u64::from(is_decoded);
         are_intact(&slots, read.count).then_some(slots)
     }
 
-    /// Describes an extent to a keeper, which may read the pieces whose place `is_offered` if their nodes answer.
+    /// Describes an extent to a substitute, which may read the pieces whose place `is_offered` if their nodes answer.
     pub(super) fn source_of(&self, extent: &ExtentLayout, is_offered: impl Fn(usize) -> bool) -> Source {
         let pieces = extent.layout.pieces().iter().enumerate().map(|(place, piece)| {
             let node = self.nodes().get(piece.node);
@@ -132,7 +132,7 @@ impl ExtentReader {
         }
     }
 
-    /// Lists each piece whose slots a keeper may have on flash for one of the nodes that are `back`, with that keeper.
+    /// Lists each piece whose slots a substitute may have on flash for one of the nodes that are `back`, with that substitute.
     pub fn pieces_kept_for(&self, back: &[NodeId]) -> Vec<(Rc<Node>, PieceId)> {
         let (extents, mut kept) = (self.extents.all(), Vec::new());
         for extent in extents.entries().filter_map(|entry| extents.get(entry.number)) {

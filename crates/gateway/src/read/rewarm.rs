@@ -96,16 +96,19 @@ async fn plan<'a>(host: &Host, readers: &'a [Rc<Reader>], away: &[NodeId]) -> Ve
 
 /// Has other nodes give up what they kept for the nodes that are `back`, so that each block is on flash only once.
 pub async fn undo_rewarming(host: Host, readers: Vec<Rc<Reader>>, back: Vec<NodeId>) {
-    let mut by_keeper = BTreeMap::new();
+    let mut by_substitute = BTreeMap::new();
     for reader in readers {
-        for (keeper, piece) in reader.extent_reader.pieces_kept_for(&back) {
-            by_keeper.entry(keeper.id).or_insert_with(|| (keeper, Vec::new())).1.push(piece);
+        for (substitute, piece) in reader.extent_reader.pieces_kept_for(&back) {
+            by_substitute.entry(substitute.id).or_insert_with(|| (substitute, Vec::new())).1.push(piece);
         }
         host.sleep(PAUSE).await;
     }
-    for (keeper, pieces) in by_keeper.into_values().filter(|(keeper, _)| !keeper.is_ejected()) {
+    for (substitute, pieces) in by_substitute.into_values().filter(|(substitute, _)| !substitute.is_ejected())
+    {
         for pieces in pieces.chunks(DEMOTED_PER_CALL) {
-            keeper.while_responsive(keeper.call(&Demote { pieces: pieces.to_vec() }, Bytes::new())).await;
+            substitute
+                .while_responsive(substitute.call(&Demote { pieces: pieces.to_vec() }, Bytes::new()))
+                .await;
         }
     }
 }

@@ -55,7 +55,7 @@ impl Store {
     }
 
     /// The stamps change all the time. They go to every table that is written anyway, and otherwise only to this one.
-    pub(super) fn stamp_keeper(&self) -> Option<DeviceId> {
+    pub(super) fn stamp_device(&self) -> Option<DeviceId> {
         self.disks
             .borrow()
             .iter()
@@ -65,7 +65,7 @@ impl Store {
 
     async fn checkpoint(&self, disk: &Disk, class: Class) -> io::Result<()> {
         let permit = disk.permit()?;
-        let keeps_stamps = self.stamp_keeper() == Some(disk.id);
+        let keeps_stamps = self.stamp_device() == Some(disk.id);
         let is_current = {
             let cursor = disk.table.lock().await;
             cursor.end_bytes.is_some()

@@ -88,14 +88,14 @@ fn a_rolled_back_store_is_refused_and_deletes_nothing() {
     cluster.verify("g0", "late");
 }
 
-fn survives_the_loss_of_its_store(cluster: Cluster, keepers: &[&str]) {
+fn survives_the_loss_of_its_store(cluster: Cluster, holders: &[&str]) {
     let backup = cluster.path("backup").display().to_string();
     cluster.run(&format!("metadata backup {backup}"));
     cluster.store("late", 8, "--copies 2");
     cluster.run("down");
-    keepers.iter().for_each(|name| fs::remove_dir_all(cluster.directory(name)).unwrap());
-    if keepers != ["c0"] {
-        cluster.run(&format!("up --detach {}", keepers.join(" ")));
+    holders.iter().for_each(|name| fs::remove_dir_all(cluster.directory(name)).unwrap());
+    if holders != ["c0"] {
+        cluster.run(&format!("up --detach {}", holders.join(" ")));
     }
 
     assert!(refuse(&mut cluster.command(&format!("metadata restore {backup}"))).contains("--yes"));

@@ -193,7 +193,7 @@ impl Store {
 
     /// The caller holds the lock. Returns whether the stamps, and the records of the spindles that work, are durable.
     pub(super) async fn commit_to_tables(&self) -> bool {
-        let (keeper, stamps_revision) = (self.stamp_keeper(), self.stamps.get().revision);
+        let (stamp_device, stamps_revision) = (self.stamp_device(), self.stamps.get().revision);
         let released = std::mem::take(&mut self.catalog.borrow_mut().unsaved.released);
         let saved = self.checkpoint_all(Class::Client).await;
         let (free, kept) = released.into_iter().partition(|(spindle, _)| saved.contains(spindle));
@@ -201,7 +201,7 @@ impl Store {
         catalog.release_slots(free);
         catalog.unsaved.released.extend::<Vec<_>>(kept);
         catalog.prune_unlogged();
-        let is_durable = keeper.is_some_and(|keeper| saved.contains(&keeper));
+        let is_durable = stamp_device.is_some_and(|device| saved.contains(&device));
         if is_durable {
             self.commits.saved_stamps_revision.set(stamps_revision);
         }
