@@ -86,6 +86,7 @@ fuzz_target!(|steps: Vec<Step>| {
             checkpoint: vec![],
             delete: vec![number],
             garbage,
+            holding: Default::default(),
             stored_bytes: 0,
         }),
         model(&Describe { extent }),

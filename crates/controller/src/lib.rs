@@ -7,6 +7,7 @@
 //! - `membership`: nodes, their health, and their inventories.
 //! - `ownership`: volumes, sessions, leases and claims.
 //! - `extents`: opening, sealing and deleting, and the room that is left.
+//! - `versions`: snapshots and clones, and which of them keeps each extent.
 //! - `upkeep`: repair, encoding and scrub.
 //! - `status`: what operators are told.
 //!
@@ -24,7 +25,9 @@ mod status;
 #[cfg(test)]
 mod tests;
 mod upkeep;
+mod versions;
 
 pub use config::{Config, FailureDomain, UnknownFailureDomain};
 pub use records::{Key, RecordError, restore};
 pub use shell::{StartError, run, run_monitored};
+pub use versions::{Inheritance, Misfit, Outcome, Version, VersionKind, VersionTree};

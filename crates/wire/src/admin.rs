@@ -10,13 +10,17 @@ use weir_core::{CellId, ExtentId, Identity, Policy, Role, VolumeId, is_plain_nam
 
 use crate::control::{Answer, VolumeInfo};
 use crate::disk::DiskCommand;
+use crate::snapshots::{
+    CloneSnapshot, CreateSnapshots, Creation, DeleteSnapshots, FindSnapshots, FlattenVolume, ListSnapshots,
+    RollBack, SnapshotReport,
+};
 use crate::status::Status;
 use crate::usage::{Caps, Usage};
 use crate::writers::{Attachment, Attachments, ClientList};
 
 const MAX_VOLUME_BYTES: u64 = 64 * TIB;
-const MAX_NAME_BYTES: usize = 128;
-const MAX_NAMES_PER_CALL: usize = 100_000;
+pub(crate) const MAX_NAME_BYTES: usize = 128;
+pub(crate) const MAX_NAMES_PER_CALL: usize = 100_000;
 
 crate::service! {
     AdminCall at Controller {
@@ -39,6 +43,13 @@ crate::service! {
         426: ResumeNode by Operator => Outcome<()>,
         427: CommandDisk by Operator => Outcome<()>,
         430: StartScrub by Operator => Answer<u64>,
+        440: CreateSnapshots by Operator => Outcome<Creation>,
+        441: ListSnapshots by Operator => Outcome<Vec<SnapshotReport>>,
+        442: FindSnapshots by Operator => Outcome<Vec<SnapshotReport>>,
+        443: DeleteSnapshots by Operator => Outcome<()>,
+        444: RollBack by Operator => Outcome<()>,
+        445: CloneSnapshot by Operator => Outcome<()>,
+        446: FlattenVolume by Operator => Outcome<()>,
     }
 }
 
@@ -89,9 +100,7 @@ impl CreateVolumes {
     /// Whether it makes sense in any cluster.
     pub fn check(&self) -> Result<(), String> {
         check_names(&self.names)?;
-        if let Some(tenant) = &self.tenant {
-            Identity::new(Role::Tenant, tenant).map_err(|error| error.to_string())?;
-        }
+        check_tenant(self.tenant.as_deref())?;
         check_size(self.size_bytes)
     }
 }
@@ -104,7 +113,12 @@ pub fn check_size(size_bytes: u64) -> Result<(), String> {
     Err(format!("a volume's size is a multiple of 4 KiB up to {largest}, not {size_bytes} bytes"))
 }
 
-fn check_names(names: &[String]) -> Result<(), String> {
+pub(crate) fn check_tenant(tenant: Option<&str>) -> Result<(), String> {
+    let identity = tenant.map(|tenant| Identity::new(Role::Tenant, tenant));
+    identity.transpose().map(drop).map_err(|error| error.to_string())
+}
+
+pub(crate) fn check_names(names: &[String]) -> Result<(), String> {
     if !(1..=MAX_NAMES_PER_CALL).contains(&names.len()) {
         return Err(format!("one call creates 1 to {MAX_NAMES_PER_CALL} volumes"));
     }
@@ -134,10 +148,18 @@ pub struct VolumeReport {
     pub attachments: Attachments,
     /// As of the last checkpoint.
     pub stored_bytes: u64,
+    /// Of the extents that it keeps, as are the next three. Its snapshots keep the others.
     pub raw_bytes: u64,
     pub garbage_bytes: u64,
     pub extents: u64,
     pub striped_extents: u64,
+    /// What it shares with snapshots, as of the last checkpoint. Flattening brings this down to zero.
+    pub inherited_bytes: u64,
+    /// The name of the snapshot that it was cloned from, until it is flattened. That snapshot may have been deleted.
+    pub origin: Option<String>,
+    pub snapshots: u64,
+    /// The raw bytes of the extents that its snapshots keep.
+    pub snapshot_raw_bytes: u64,
     /// None while it is idle.
     pub usage: Option<Usage>,
 }

@@ -48,6 +48,7 @@ impl Status {
             latencies: self.latencies.plus(&other.latencies),
             load: self.load.plus(&other.load),
             volumes: self.volumes + other.volumes,
+            snapshots: self.snapshots.plus(other.snapshots),
             extents: self.extents + other.extents,
             gateways: self.gateways,
             nodes: self.nodes,

@@ -7,14 +7,17 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use weir_core::{
-    CellId, DiskId, Epoch, ExtentId, ExtentNumber, Incarnation, Labels, Layout, NodeId, PieceId, Policy,
-    SessionId, Stamp, Term, Ticket, VolumeId,
+    CellId, DiskId, Epoch, ExtentId, ExtentNumber, Incarnation, Labels, Layout, Lineage, NodeId, PieceId,
+    Policy, SessionId, Stamp, Term, Ticket, VolumeId,
 };
 
 use crate::disk::Disks;
 use crate::latency::Latencies;
 use crate::status::{Counters, NodeLoad, NodeState};
 use crate::usage::{Caps, Usage};
+use crate::versions::{
+    CommitCut, CutCommitted, CutOrder, FinishFlatten, Holding, Keeping, Meet, Met, Review,
+};
 use crate::writers::{Attachments, ConnectionId, OpenClient, ShutOuts, WriteRefusal};
 
 crate::service! {
@@ -35,6 +38,10 @@ crate::service! {
         331: Seal by Gateway => Answer<Result<(), Refusal>>,
         332: Commit by Gateway => Answer<Result<(), Refusal>>,
         333: Describe by Gateway => Answer<Option<Extent>>,
+        340: Meet by Gateway => Answer<Result<Met, Refusal>>,
+        341: CommitCut by Gateway => Answer<Result<CutCommitted, Refusal>>,
+        342: Review by Gateway => Answer<Result<(), Refusal>>,
+        343: FinishFlatten by Gateway => Answer<Result<VolumeInfo, Refusal>>,
     }
 }
 
@@ -273,8 +280,14 @@ pub enum Intake {
 /// A hint. None is needed for a right answer, and a failover may lose any.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum News {
-    /// An extent of a volume that the session owns has been repaired or encoded.
+    /// An extent that is kept by a head which the session owns has been repaired or encoded.
     Moved(VolumeId, Extent),
+    /// The same for an extent that a snapshot keeps. It comes with its creator, once for all of the session's volumes.
+    SharedMoved(VolumeId, Extent),
+    Cut(CutOrder),
+    /// The version has inherited extents, or is to be flattened: [`Claim`] it, unless you own it, and act on the info.
+    /// This is repeated until a [`Holding`] that was measured by this info has been reported, and flattening is over.
+    Review(VolumeInfo),
     /// Another gateway wants the volume: stop serving it, and [`Release`] this epoch.
     HandOver(VolumeId, Epoch),
     /// The volume has open extents or garbage, and perhaps nobody serves it: [`Claim`] it, unless you do.
@@ -309,10 +322,15 @@ pub struct VolumeInfo {
     pub policy: Policy,
     pub shared: bool,
     pub caps: Caps,
-    /// Rises with each change of size or caps.
+    /// Rises with each change of any other field.
     pub revision: u64,
     /// Over TLS, only this tenant and operators can see and open it.
     pub tenant: Option<String>,
+    /// A snapshot is named `VOLUME@NAME`, and is never written.
+    pub is_snapshot: bool,
+    pub keeping: Keeping,
+    /// Its owner is to copy all that it does not keep, and then to call [`FinishFlatten`].
+    pub is_flattening: bool,
 }
 
 /// Made for each client connection.
@@ -376,6 +394,9 @@ pub struct Grant {
     pub epoch: Epoch,
     /// As last committed. Empty for a new volume.
     pub checkpoint: Vec<u8>,
+    /// Who created each of the extents, and will create those that the owner opens.
+    pub lineage: Lineage,
+    /// All that exist in the lineage, whoever keeps them.
     pub extents: Vec<Extent>,
     /// Higher than that of any extent that the volume has ever had, and at least 1.
     pub next_extent: ExtentNumber,
@@ -454,6 +475,9 @@ pub enum Purpose {
     Growth,
     /// The log has trims to take. As [`Purpose::Upkeep`], but they are many, and must leave room for that.
     Trims,
+    /// The checkpoint of a cut, out of the same reserves as [`Purpose::Upkeep`]. It is never replayed. Its number may be
+    /// one that the owner has skipped, if it is above those of all earlier extents with this purpose.
+    Cut,
 }
 
 /// What a log extent may take. Each grade includes those before it.
@@ -507,6 +531,7 @@ pub struct Commit {
     pub garbage: Garbage,
     /// The size of the blocks that the volume holds, for people.
     pub stored_bytes: u64,
+    pub holding: Holding,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -11,8 +11,10 @@ pub mod latency;
 pub mod node;
 pub mod rpc;
 pub mod slow;
+pub mod snapshots;
 pub mod status;
 pub mod usage;
+pub mod versions;
 pub mod vitals;
 pub mod writers;
 

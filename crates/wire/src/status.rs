@@ -37,11 +37,35 @@ pub struct Status {
     pub latencies: Latencies,
     pub load: ClientLoad,
     pub volumes: u64,
+    pub snapshots: SnapshotsReport,
     pub extents: u64,
     pub gateways: Vec<String>,
     pub nodes: Vec<NodeReport>,
     /// What is wrong or being waited for, and what would help, in plain words.
     pub warnings: Vec<String>,
+}
+
+/// What snapshots hold.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SnapshotsReport {
+    pub count: u64,
+    /// Snapshots that have been deleted, but whose data several other versions still share.
+    pub hidden: u64,
+    /// The raw bytes of the extents that snapshots keep, hidden ones too. Volumes may share them.
+    pub raw_bytes: u64,
+    /// The sum of what deleting each snapshot alone would free. Deleting several may free more.
+    pub frees_raw_bytes: u64,
+}
+
+impl SnapshotsReport {
+    pub fn plus(self, other: Self) -> Self {
+        Self {
+            count: self.count + other.count,
+            hidden: self.hidden + other.hidden,
+            raw_bytes: self.raw_bytes + other.raw_bytes,
+            frees_raw_bytes: self.frees_raw_bytes + other.frees_raw_bytes,
+        }
+    }
 }
 
 /// What clients have asked for, and how long it took, over the last few seconds.

@@ -34,7 +34,7 @@ fn least_grade(purpose: Purpose) -> Grade {
         Purpose::Growth => Grade::NewBlocks,
         Purpose::Writes => Grade::Overwrites,
         Purpose::Trims => Grade::Trims,
-        Purpose::Upkeep | Purpose::Cleaning { .. } => Grade::Upkeep,
+        Purpose::Upkeep | Purpose::Cut | Purpose::Cleaning { .. } => Grade::Upkeep,
     }
 }
 

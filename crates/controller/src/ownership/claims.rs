@@ -137,6 +137,7 @@ impl Cell {
             info: record.info.clone(),
             epoch: record.epoch,
             checkpoint: record.checkpoint.clone(),
+            lineage: weir_core::Lineage::of_new(id),
             extents: self.extents.of(id).map(|(_, extent)| extent.clone()).collect(),
             next_extent: record.next_extent,
         };

@@ -144,6 +144,9 @@ impl Cell {
                     caps: Caps::default(),
                     revision: 0,
                     tenant: tenant.clone(),
+                    is_snapshot: false,
+                    keeping: Default::default(),
+                    is_flattening: false,
                 },
                 request,
                 epoch: Epoch(0),
@@ -238,6 +241,10 @@ impl Cell {
             garbage_bytes: volume.record.garbage.0,
             extents: volume.extents,
             striped_extents: volume.striped_extents,
+            inherited_bytes: 0,
+            origin: None,
+            snapshots: 0,
+            snapshot_raw_bytes: 0,
             usage: self.usage_of(id),
         }
     }

@@ -22,7 +22,7 @@ use crate::membership::DiskErrors;
 
 use crate::ownership::Writers;
 
-const VERSION: u8 = 3;
+const VERSION: u8 = 4;
 /// No stored counter is higher, which leaves every term room to count on.
 pub const MAX_NUMBER: u64 = u64::MAX - (1 << 48);
 

@@ -46,6 +46,13 @@ pub fn serve(desk: &Desk, call: AdminCall) {
         AdminCall::MaintainNode(call, to) => answer(desk, to, |cell| cell.maintain_node(call)),
         AdminCall::ResumeNode(call, to) => answer(desk, to, |cell| cell.resume_node(&call.name)),
         AdminCall::ForgetNode(call, to) => answer(desk, to, |cell| cell.forget_node(&call.name)),
+        AdminCall::CreateSnapshots(..)
+        | AdminCall::ListSnapshots(..)
+        | AdminCall::FindSnapshots(..)
+        | AdminCall::DeleteSnapshots(..)
+        | AdminCall::RollBack(..)
+        | AdminCall::CloneSnapshot(..)
+        | AdminCall::FlattenVolume(..) => {}
         AdminCall::StartScrub(_, to) => answer(desk, to, Cell::start_scrub),
     }
 }

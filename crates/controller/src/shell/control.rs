@@ -81,6 +81,10 @@ pub fn serve(desk: &Desk, call: ControlCall) {
         ControlCall::Commit(call, to) => {
             desk.answer(to, |office| office.confirmed(office.decide(|cell| cell.commit(call))));
         }
+        ControlCall::Meet(..)
+        | ControlCall::CommitCut(..)
+        | ControlCall::Review(..)
+        | ControlCall::FinishFlatten(..) => {}
         ControlCall::Describe(call, to) => desk.answer(to, |office| {
             office.confirmed(office.look(|cell| cell.extents.all.get(&call.extent).cloned()))
         }),

@@ -41,6 +41,20 @@ pub fn screen(desk: &Desk, call: ControlCall) -> Option<ControlCall> {
         ControlCall::Commit(call, to) if is_anothers(desk, &to, Owner(call.volume, call.epoch)) => {
             refuse(desk, to, Err(Refusal::NotOwner));
         }
+        ControlCall::Meet(call, to) if is_anothers(desk, &to, Owner(call.volume, call.epoch)) => {
+            refuse(desk, to, Err(Refusal::NotOwner));
+        }
+        ControlCall::CommitCut(call, to)
+            if is_anothers(desk, &to, Owner(call.commit.volume, call.commit.epoch)) =>
+        {
+            refuse(desk, to, Err(Refusal::NotOwner));
+        }
+        ControlCall::Review(call, to) if is_anothers(desk, &to, Owner(call.volume, call.epoch)) => {
+            refuse(desk, to, Err(Refusal::NotOwner));
+        }
+        ControlCall::FinishFlatten(call, to) if is_anothers(desk, &to, Owner(call.volume, call.epoch)) => {
+            refuse(desk, to, Err(Refusal::NotOwner));
+        }
         honest => return Some(honest),
     }
     None

@@ -51,6 +51,7 @@ impl Cell {
             latencies: self.latencies.clone(),
             load,
             volumes: self.volumes.all.len() as u64,
+            snapshots: Default::default(),
             extents: self.extents.all.len() as u64,
             gateways: gateways.into_iter().cloned().collect(),
             nodes: listed.map(|(id, node)| self.node_report(id, node, space_of(id))).collect(),

@@ -436,7 +436,16 @@ impl Rig {
     pub fn commit_call(&mut self, Owned { volume, epoch }: Owned, delete: Vec<ExtentNumber>) -> Commit {
         self.last_number += 1;
         let (serial, checkpoint) = (self.last_number, self.last_number.to_le_bytes().into());
-        Commit { volume, epoch, serial, checkpoint, delete, garbage: Garbage(0), stored_bytes: 0 }
+        Commit {
+            volume,
+            epoch,
+            serial,
+            checkpoint,
+            delete,
+            garbage: Garbage(0),
+            stored_bytes: 0,
+            holding: Default::default(),
+        }
     }
 
     pub fn delete(&mut self, owned: Owned, numbers: Vec<ExtentNumber>) {

@@ -154,6 +154,7 @@ impl Checkpointer {
             delete,
             garbage: self.extents.garbage(),
             stored_bytes,
+            holding: Default::default(),
         };
         ownership.change(&commit).await?;
         self.is_unfinished.set(was_unfinished);

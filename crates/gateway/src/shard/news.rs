@@ -2,6 +2,7 @@
 
 use weir_core::CellId;
 use weir_wire::control::News;
+use weir_wire::versions::CutOrder;
 
 use super::Shard;
 
@@ -9,7 +10,7 @@ impl Shard {
     pub fn hear(&self, cell: CellId, news: News) {
         let (host, routes, cell) = (&self.host, &self.routes, self.cell(cell));
         match news {
-            News::Moved(id, extent) => {
+            News::Moved(id, extent) | News::SharedMoved(id, extent) => {
                 routes.owner_of(id).into_iter().for_each(|volume| volume.extents.update(&extent))
             }
             News::Close(extent) => {
@@ -21,7 +22,7 @@ impl Shard {
                 }
             }
             News::HandOver(id, epoch) => host.spawn(routes.hand_over(cell, id, epoch)),
-            News::Adopt(info) => {
+            News::Adopt(info) | News::Review(info) | News::Cut(CutOrder { info, .. }) => {
                 let route = routes.to(&cell, info);
                 host.spawn(async move { route.adopt().await });
             }

@@ -35,8 +35,16 @@ fn a_map_that_counts_too_little_closes_its_own_volume_and_deletes_nothing() {
     let at = |extent, slot| Location::new(ExtentNumber(extent), slot);
     let checkpoint = Root { replay_from: at(2, 0), summary: vec![at(1, 2)] }.encode();
     let (volume, garbage) = (cluster.report_on(&broken).info.id, Garbage(0));
-    let commit =
-        Commit { volume, epoch: Epoch(1), serial: 99, checkpoint, delete: vec![], garbage, stored_bytes: 0 };
+    let commit = Commit {
+        volume,
+        epoch: Epoch(1),
+        serial: 99,
+        checkpoint,
+        delete: vec![],
+        garbage,
+        stored_bytes: 0,
+        holding: Default::default(),
+    };
     cluster.ask(&commit).unwrap();
 
     let neighbour = cluster.attach(&sound, 1);

@@ -110,8 +110,16 @@ impl Owner<'_> {
 
     pub async fn commit(&self, checkpoint: Vec<u8>, delete: Vec<ExtentNumber>) -> Result<()> {
         let (volume, epoch, serial) = (self.volume, self.epoch, self.next.0);
-        let commit =
-            Commit { volume, epoch, serial, checkpoint, delete, garbage: Garbage(0), stored_bytes: 0 };
+        let commit = Commit {
+            volume,
+            epoch,
+            serial,
+            checkpoint,
+            delete,
+            garbage: Garbage(0),
+            stored_bytes: 0,
+            holding: Default::default(),
+        };
         Ok(self.rig.controllers.call(&commit).await?)
     }
 

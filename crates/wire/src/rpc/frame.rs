@@ -18,7 +18,7 @@ use weir_host::{Inbox, Outbox, QuotaExceeded};
 
 use super::Forbidden;
 
-pub const VERSION: u8 = 6;
+pub const VERSION: u8 = 7;
 pub const HEADER_BYTES: usize = 24;
 pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
 pub const MAX_PAYLOAD_BYTES: usize = 40 << 20;

@@ -1,0 +1,258 @@
+//! The tree of versions, which alone decides who keeps each extent and what a deletion frees. It is pure.
+//!
+//! A head is a leaf. A snapshot's *cut* is an extent number: it can refer only to extents below that, and its children
+//! create extents only from there on. So along any path from a root, the versions divide the numbers among themselves:
+//!
+//! ```text
+//!   extent numbers   0 ........ 10 ........ 25 ........
+//!   keeper           | vol@mon  | vol@tue   | vol
+//!                               | a clone of vol@mon
+//! ```
+//!
+//! A child refers to no more of an extent than its parent does. The keeper's map therefore covers all that its
+//! descendants need of the extents that it keeps.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use weir_core::{ExtentId, ExtentNumber, ExtentSpan, Lineage, VolumeId};
+use weir_wire::versions::Keeping;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum VersionKind {
+    Head,
+    Snapshot,
+    /// A snapshot that has been deleted, but has several children. None of them could decide for the others.
+    Hidden,
+}
+
+/// One version's place in the tree, as it is recorded.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Version {
+    kind: VersionKind,
+    parent: Option<VolumeId>,
+    /// The parent's cut, if it has a parent.
+    kept_from: ExtentNumber,
+    /// [`ExtentNumber::END`] for a head.
+    cut: ExtentNumber,
+    lineage: Lineage,
+}
+
+impl Version {
+    pub fn kind(&self) -> VersionKind {
+        self.kind
+    }
+
+    pub fn parent(&self) -> Option<VolumeId> {
+        self.parent
+    }
+
+    pub fn kept_from(&self) -> ExtentNumber {
+        self.kept_from
+    }
+
+    pub fn cut(&self) -> ExtentNumber {
+        self.cut
+    }
+
+    /// Covers every extent that the version can refer to.
+    pub fn lineage(&self) -> &Lineage {
+        &self.lineage
+    }
+
+    pub fn kept_spans(&self) -> impl Iterator<Item = ExtentSpan> + '_ {
+        self.lineage.spans_within(self.kept_from..self.cut)
+    }
+}
+
+/// What a step has done to the tree, besides adding a version.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Outcome {
+    /// This version has left the tree, and nothing can refer to the extents in these spans any more.
+    pub freed: Option<(VolumeId, Vec<ExtentSpan>)>,
+    pub inheritance: Option<Inheritance>,
+}
+
+/// A version has left the tree, and its only child keeps its extents now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Inheritance {
+    pub from: VolumeId,
+    pub heir: VolumeId,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("version {0} does not fit into the tree")]
+pub struct Misfit(pub VolumeId);
+
+/// Its steps panic if they are given a version that does not exist or is of the wrong kind.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct VersionTree {
+    versions: BTreeMap<VolumeId, Version>,
+    /// Each parent with each of its children.
+    edges: BTreeSet<(VolumeId, VolumeId)>,
+    /// For the first identifier of each kept span, the end of the span and its keeper.
+    keepers: BTreeMap<ExtentId, (ExtentNumber, VolumeId)>,
+}
+
+impl VersionTree {
+    /// Builds the tree from its records, and checks that they fit together.
+    pub fn restore(versions: &BTreeMap<VolumeId, Version>) -> Result<Self, Misfit> {
+        let mut tree = Self::default();
+        for (&id, version) in versions {
+            if version.kept_spans().any(|span| tree.has_keeper_within(span)) {
+                return Err(Misfit(id));
+            }
+            tree.insert(id, version.clone());
+        }
+        let roots = versions.iter().filter(|(_, version)| version.parent.is_none());
+        let rooted: BTreeSet<VolumeId> = roots.flat_map(|(&root, _)| tree.subtree(root)).collect();
+        match versions.keys().find(|&&id| !rooted.contains(&id) || !tree.fits(id)) {
+            Some(&id) => Err(Misfit(id)),
+            None => Ok(tree),
+        }
+    }
+
+    fn has_keeper_within(&self, span: ExtentSpan) -> bool {
+        self.keeper_of(span.ids().start).is_some() || self.keepers.range(span.ids()).next().is_some()
+    }
+
+    fn fits(&self, id: VolumeId) -> bool {
+        let version = &self[id];
+        let is_shaped_for_its_kind = match version.kind {
+            VersionKind::Head => version.cut == ExtentNumber::END && self.children(id).next().is_none(),
+            VersionKind::Snapshot => version.cut < ExtentNumber::END,
+            VersionKind::Hidden => version.cut < ExtentNumber::END && self.children(id).nth(1).is_some(),
+        };
+        is_shaped_for_its_kind
+            && version.kept_from <= version.cut
+            && version.parent.is_none_or(|parent| self[parent].cut == version.kept_from)
+    }
+
+    pub fn get(&self, id: VolumeId) -> Option<&Version> {
+        self.versions.get(&id)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (VolumeId, &Version)> {
+        self.versions.iter().map(|(&id, version)| (id, version))
+    }
+
+    pub fn children(&self, id: VolumeId) -> impl Iterator<Item = VolumeId> + '_ {
+        let edges = self.edges.range((id, VolumeId::default())..);
+        edges.take_while(move |&&(parent, _)| parent == id).map(|&(_, child)| child)
+    }
+
+    pub fn only_child(&self, id: VolumeId) -> Option<VolumeId> {
+        let mut children = self.children(id);
+        children.next().filter(|_| children.next().is_none())
+    }
+
+    /// Returns the version and all its descendants, which are those that can refer to the extents that it keeps.
+    pub fn subtree(&self, id: VolumeId) -> impl Iterator<Item = VolumeId> + '_ {
+        let mut unvisited = vec![id];
+        std::iter::from_fn(move || unvisited.pop().inspect(|&next| unvisited.extend(self.children(next))))
+    }
+
+    /// Returns None if no version can refer to the extent.
+    pub fn keeper_of(&self, extent: ExtentId) -> Option<VolumeId> {
+        let (first, &(until, keeper)) = self.keepers.range(..=extent).next_back()?;
+        (first.volume == extent.volume && extent.number < until).then_some(keeper)
+    }
+
+    pub fn keeping(&self, id: VolumeId) -> Keeping {
+        let Version { parent, kept_from: from, .. } = self[id];
+        Keeping { from, parent_from: parent.map_or(from, |parent| self[parent].kept_from) }
+    }
+
+    /// Adds an empty volume.
+    pub fn create(&mut self, head: VolumeId) {
+        let (kept_from, cut, lineage) = (ExtentNumber(0), ExtentNumber::END, Lineage::of_new(head));
+        self.insert(head, Version { kind: VersionKind::Head, parent: None, kept_from, cut, lineage });
+    }
+
+    /// Returns the lowest number at which the head may be cut. The extents below it are not the head's own work.
+    pub fn lowest_cut(&self, head: VolumeId) -> ExtentNumber {
+        let version = &self[head];
+        version.lineage.spans().last().map_or(version.kept_from, |own| own.from.max(version.kept_from))
+    }
+
+    /// Puts a new snapshot between a head and its parent. It takes over the head's extents below the `cut`.
+    pub fn snapshot(&mut self, head: VolumeId, snapshot: VolumeId, cut: ExtentNumber) {
+        assert!((self.lowest_cut(head)..ExtentNumber::END).contains(&cut), "cuts never go back");
+        let version = self.remove(head);
+        assert_eq!(version.kind, VersionKind::Head);
+        let lineage = version.lineage.limited_to(ExtentNumber(0)..cut);
+        self.insert(snapshot, Version { kind: VersionKind::Snapshot, cut, lineage, ..version });
+        self.insert(head, Version { parent: Some(snapshot), kept_from: cut, ..version });
+    }
+
+    /// Adds a head that starts as the snapshot. Spans without extents are left out of its lineage, so that lineages do
+    /// not grow with every rollback for ever.
+    pub fn branch(
+        &mut self,
+        snapshot: VolumeId,
+        head: VolumeId,
+        has_extents: impl FnMut(ExtentSpan) -> bool,
+    ) {
+        let Version { kind, cut: kept_from, ref lineage, .. } = self[snapshot];
+        assert_eq!(kind, VersionKind::Snapshot);
+        let lineage = lineage.filtered(has_extents).continued_by(head, kept_from);
+        let (kind, parent, cut) = (VersionKind::Head, Some(snapshot), ExtentNumber::END);
+        self.insert(head, Version { kind, parent, kept_from, cut, lineage });
+    }
+
+    /// Deletes a head or a snapshot. With no child its extents are freed, and with one they pass to that child. With
+    /// more, it is hidden until only one is left.
+    pub fn delete(&mut self, id: VolumeId) -> Outcome {
+        let mut version = self.remove(id);
+        assert_ne!(version.kind, VersionKind::Hidden, "a version is deleted once");
+        if self.children(id).next().is_none() {
+            let inheritance = version.parent.and_then(|parent| self.dissolve_if_needless(parent));
+            return Outcome { freed: Some((id, version.kept_spans().collect())), inheritance };
+        }
+        version.kind = VersionKind::Hidden;
+        self.insert(id, version);
+        Outcome { freed: None, inheritance: self.dissolve_if_needless(id) }
+    }
+
+    /// Makes a head the root of a tree of its own. It must refer only to extents that it keeps.
+    pub fn detach(&mut self, head: VolumeId) -> Outcome {
+        let version = self.remove(head);
+        assert_eq!(version.kind, VersionKind::Head);
+        let lineage = version.lineage.limited_to(version.kept_from..version.cut);
+        self.insert(head, Version { parent: None, lineage, ..version });
+        Outcome {
+            freed: None,
+            inheritance: version.parent.and_then(|parent| self.dissolve_if_needless(parent)),
+        }
+    }
+
+    /// Passes the extents of a hidden version to its child, if it has only one.
+    fn dissolve_if_needless(&mut self, id: VolumeId) -> Option<Inheritance> {
+        let heir = self.only_child(id).filter(|_| self[id].kind == VersionKind::Hidden)?;
+        let (Version { parent, kept_from, .. }, child) = (self.remove(id), self.remove(heir));
+        self.insert(heir, Version { parent, kept_from, ..child });
+        Some(Inheritance { from: id, heir })
+    }
+
+    fn insert(&mut self, id: VolumeId, version: Version) {
+        self.edges.extend(version.parent.map(|parent| (parent, id)));
+        self.keepers.extend(version.kept_spans().map(|span| (span.ids().start, (span.until, id))));
+        assert!(self.versions.insert(id, version).is_none(), "identifiers are not reused");
+    }
+
+    /// Its children go on naming it as their parent.
+    fn remove(&mut self, id: VolumeId) -> Version {
+        let version = self.versions.remove(&id).expect("the version exists");
+        version.parent.inspect(|&parent| _ = self.edges.remove(&(parent, id)));
+        version.kept_spans().for_each(|span| _ = self.keepers.remove(&span.ids().start));
+        version
+    }
+}
+
+impl std::ops::Index<VolumeId> for VersionTree {
+    type Output = Version;
+
+    fn index(&self, id: VolumeId) -> &Version {
+        &self.versions[&id]
+    }
+}

@@ -1,0 +1,145 @@
+//! What a controller answers for operators about snapshots and clones.
+//!
+//! Calls that destroy something name it by identifier, so a repeat that arrives late cannot hit a later namesake.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use weir_core::{VolumeId, is_plain_name};
+
+use crate::admin::{MAX_NAME_BYTES, MAX_NAMES_PER_CALL, check_names, check_tenant};
+use crate::control::VolumeInfo;
+
+/// Splits `VOLUME@NAME`.
+pub fn parse_snapshot_name(name: &str) -> Result<(&str, &str), String> {
+    let is_plain = |part| is_plain_name(part, MAX_NAME_BYTES);
+    name.split_once('@').filter(|&(volume, own)| is_plain(volume) && is_plain(own)).ok_or_else(|| {
+        format!(
+            "{name:?} is not a snapshot's name: write VOLUME@NAME, each with up to {MAX_NAME_BYTES} letters, \
+             digits, '-', '_' and '.', starting with a letter or digit"
+        )
+    })
+}
+
+/// Returns the volume's part of a snapshot's name, or all of a volume's name.
+pub fn volume_name_of(name: &str) -> &str {
+    name.split_once('@').map_or(name, |(volume, _)| volume)
+}
+
+/// Takes all of the snapshots or none. The caller repeats this until they are [`Creation::Done`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CreateSnapshots {
+    /// Drawn at random, so that a repeat is not mistaken for a clash of names.
+    pub request: u64,
+    /// Each is `VOLUME@NAME`.
+    pub names: Vec<String>,
+    /// Whether all are to be taken at one instant.
+    pub together: bool,
+    /// The caller's time, in seconds since 1970. It is kept only to show the snapshots' age.
+    pub unix_seconds: u64,
+}
+
+impl CreateSnapshots {
+    /// Whether it makes sense in any cluster.
+    pub fn check(&self) -> Result<(), String> {
+        if !(1..=MAX_NAMES_PER_CALL).contains(&self.names.len()) {
+            return Err(format!("one call takes 1 to {MAX_NAMES_PER_CALL} snapshots"));
+        }
+        let mut seen = BTreeSet::new();
+        self.names.iter().try_for_each(|name| {
+            parse_snapshot_name(name)?;
+            seen.insert(name).then_some(()).ok_or_else(|| format!("snapshot '{name}' is named twice"))
+        })
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Creation {
+    Done,
+    /// Ask again. A request that is not repeated, or that gets nowhere, is called off and leaves nothing behind.
+    Pending,
+}
+
+/// Lists snapshots by volume, and then from oldest to newest. It is refused if one of the volumes does not exist.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListSnapshots {
+    /// With none, it lists those of all volumes.
+    pub volumes: Vec<String>,
+}
+
+/// Reports on each snapshot in turn. It is refused if one of them does not exist.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindSnapshots {
+    pub names: Vec<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SnapshotReport {
+    pub info: VolumeInfo,
+    /// The volume under whose name it is listed.
+    pub volume: VolumeId,
+    pub unix_seconds: u64,
+    /// The size of the blocks that it holds.
+    pub stored_bytes: u64,
+    /// The raw bytes of the extents that it keeps, which later versions may share.
+    pub raw_bytes: u64,
+    /// The data that deleting this snapshot alone would free. What a volume has overwritten counts from its next checkpoint.
+    pub frees_bytes: u64,
+    /// The same with its copies and parity.
+    pub frees_raw_bytes: u64,
+    /// Whether those two are out of date, because a neighbouring snapshot has just been deleted.
+    pub is_being_measured: bool,
+    /// How many other volumes were cloned from it, and have not been flattened.
+    pub clones: u64,
+}
+
+/// Deletes all of the snapshots or none. Those that have been deleted already are skipped.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DeleteSnapshots {
+    pub snapshots: Vec<VolumeId>,
+    /// Without it, the call is refused if one of the snapshots has a client.
+    pub force: bool,
+}
+
+/// Rolls back all of the volumes or none. It is refused if one of them is attached or has a client.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RollBack {
+    /// Drawn at random, so that a repeat is recognised.
+    pub request: u64,
+    pub targets: Vec<RollbackTarget>,
+}
+
+/// Both are from one [`SnapshotReport`]. A rollback gives the volume a new identifier.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct RollbackTarget {
+    pub volume: VolumeId,
+    pub snapshot: VolumeId,
+}
+
+/// Creates all of the clones or none, in the snapshot's cell.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CloneSnapshot {
+    /// Drawn at random, so that a repeat is not mistaken for a clash of names.
+    pub request: u64,
+    /// `VOLUME@NAME`.
+    pub snapshot: String,
+    pub names: Vec<String>,
+    pub shared: bool,
+    /// By default, the clones belong to the snapshot's tenant.
+    pub tenant: Option<String>,
+}
+
+impl CloneSnapshot {
+    /// Whether it makes sense in any cluster.
+    pub fn check(&self) -> Result<(), String> {
+        parse_snapshot_name(&self.snapshot)?;
+        check_names(&self.names)?;
+        check_tenant(self.tenant.as_deref())
+    }
+}
+
+/// Starts to copy all that the volume shares with snapshots. Its report shows the progress.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FlattenVolume {
+    pub name: String,
+}

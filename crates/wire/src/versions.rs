@@ -1,0 +1,131 @@
+//! What owners and the controller say to each other about snapshots and clones.
+//!
+//! A *version* is a snapshot, or a writable *head*. Versions form a tree, and each extent has one *keeper* in it: the
+//! oldest version that can refer to the extent. Only the keeper decides what is live there.
+
+use serde::{Deserialize, Serialize};
+use weir_core::{Epoch, ExtentNumber, VolumeId};
+
+use crate::control::{Commit, Garbage, VolumeInfo};
+
+/// Which extents a version keeps.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Keeping {
+    /// It keeps the extents with this number or a higher one. This rises only by the owner's own [`CommitCut`], and
+    /// falls when an ancestor is deleted.
+    pub from: ExtentNumber,
+    /// Its parent keeps the extents from this number up to `from`. This serves only to measure a [`Holding`].
+    pub parent_from: ExtentNumber,
+}
+
+/// How many bytes a version's map refers to, as blocks or as its own pages, and in whose extents.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holding {
+    /// The bounds by which it was measured.
+    pub keeping: Keeping,
+    pub kept_bytes: u64,
+    /// In all extents that it does not keep.
+    pub inherited_bytes: u64,
+    /// The part of those in the extents that its parent keeps.
+    pub parent_bytes: u64,
+}
+
+impl Holding {
+    /// Adds up the live bytes of each extent.
+    pub fn measure(keeping: Keeping, usage: impl IntoIterator<Item = (ExtentNumber, u64)>) -> Self {
+        let mut holding = Self { keeping, ..Self::default() };
+        for (number, live_bytes) in usage {
+            if number >= keeping.from {
+                holding.kept_bytes += live_bytes;
+            } else {
+                holding.inherited_bytes += live_bytes;
+                holding.parent_bytes += if number >= keeping.parent_from { live_bytes } else { 0 };
+            }
+        }
+        holding
+    }
+}
+
+/// Drawn at random for each attempt to take some snapshots.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct CutId(pub u64);
+
+/// Tells a gateway to claim a volume unless it owns it, and to take a snapshot. The snapshot must hold every write
+/// that was acknowledged before the order arrived. The order is repeated until [`CommitCut`] answers it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CutOrder {
+    pub id: CutId,
+    pub info: VolumeInfo,
+    /// Other volumes are to be cut at the same instant, so their owners must [`Meet`].
+    pub together: bool,
+}
+
+/// Waits for the owners of all the volumes that are cut together to reach a stage.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Meet {
+    pub cut: CutId,
+    pub volume: VolumeId,
+    pub epoch: Epoch,
+    pub stage: CutStage,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum CutStage {
+    /// The owner could fix its cut without delay.
+    Ready,
+    /// The owner has fixed its cut. No later write is acknowledged or visible until it hears [`Met::All`].
+    Fixed,
+    /// The owner could not wait any longer, and will not commit this cut.
+    GaveUp,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Met {
+    All,
+    /// Ask again.
+    NotYet,
+    CalledOff,
+}
+
+/// Commits a head's checkpoint, and makes a snapshot of it, in one step.
+///
+/// If the order has been called off, only the checkpoint is committed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CommitCut {
+    /// Its deletions and its holding go by what the head kept before the cut. Its garbage is what lies above the cut.
+    pub commit: Commit,
+    pub cut: CutId,
+    /// The checkpoint refers only to extents below this number, and has every record that is in them.
+    pub at: ExtentNumber,
+    /// What deleting and squeezing could give back of the extents that pass to the snapshot.
+    pub snapshot_garbage: Garbage,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum CutCommitted {
+    /// The info says what the head keeps now.
+    Done(VolumeInfo),
+    /// Nothing was committed, because these extents lie below the cut and are not sealed.
+    StillOpen(Vec<ExtentNumber>),
+}
+
+/// Deletes kept extents that neither the committed checkpoint nor its log needs, and reports on the rest. It takes no
+/// space, and it is all that a snapshot's owner ever commits.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Review {
+    pub volume: VolumeId,
+    pub epoch: Epoch,
+    pub delete: Vec<ExtentNumber>,
+    /// What is left after the deletions.
+    pub garbage: Garbage,
+    pub holding: Holding,
+}
+
+/// Cuts a head loose from its parent. The reply is its info, which is still flattening if it has been cut since.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct FinishFlatten {
+    pub volume: VolumeId,
+    pub epoch: Epoch,
+    /// Neither the committed checkpoint nor the map in memory refers to an extent below this number.
+    pub refers_from: ExtentNumber,
+}
