@@ -11,11 +11,13 @@
 //! - Copies are interchangeable, so states that differ only in their order are one.
 //!
 //! That is [`Takeover`]. [`Cut`] has what follows when a copy stays out of reach, for a log of several extents.
+//! [`versions`] has snapshots and clones, and the rules by which their extents are deleted.
 
 mod copy;
 mod cut;
 mod promise;
 mod takeover;
+pub mod versions;
 
 pub use cut::{Cut, KEEPS_BLOCKS, KEEPS_CHECKPOINT, Spares};
 pub use promise::{KEEPS_ACKNOWLEDGED, NOTHING_ACKNOWLEDGED_LATER, SEALED_SLOTS_SURVIVE};
