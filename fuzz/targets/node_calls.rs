@@ -76,6 +76,7 @@ fuzz_target!(|steps: Vec<Step>| {
         model(&Scrub { after: None, budget_bytes: 100 }),
         model(&Build {
             source: source(Scheme::Copies(2)),
+            selection: None,
             scheme: stripe,
             targets: targets.collect(),
             class,

@@ -65,6 +65,14 @@ impl Promotion {
         }
     }
 
+    /// The same neighbours of a `read`, once the slots for which `remains` is false have been squeezed out.
+    pub fn among(self, read: &Range<u32>, remains: impl Fn(u32) -> bool) -> Self {
+        let remains_before = |nth: u32| read.start.checked_sub(nth + 1).is_some_and(&remains);
+        let (before, reach_before) = close_up(self.before.into(), self.granule_reach.0, remains_before);
+        let (after, reach_after) = close_up(self.after, self.granule_reach.1, |nth| remains(read.end + nth));
+        Self { before: before as u32, after, granule_reach: (reach_before, reach_after), ..self }
+    }
+
     /// Keeps only the neighbours that lie within so many slots before and after the read.
     pub fn within(self, before: u32, after: u32) -> Self {
         let shorten = |reach: u8, limit: u32| u8::try_from(limit).map_or(reach, |limit| reach.min(limit));
@@ -74,5 +82,26 @@ impl Promotion {
             granule_reach: (shorten(self.granule_reach.0, before), shorten(self.granule_reach.1, after)),
             ..self
         }
+    }
+}
+
+/// Takes the bits and the reach of one side of a read, and removes the positions for which `remains` is false.
+fn close_up(bits: u128, reach: u8, remains: impl Fn(u32) -> bool) -> (u128, u8) {
+    let remaining = (0..u128::BITS - bits.leading_zeros()).filter(|&nth| remains(nth));
+    let closed_up = remaining.zip(0..).map(|(old, new)| (bits >> old & 1) << new).sum();
+    (closed_up, (0..reach).filter(|&nth| remains(nth.into())).count() as u8)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn neighbours_move_closer_when_the_slots_between_them_are_squeezed_out() {
+        let promotion =
+            |before, after, granule_reach| Promotion { before, after, granule_reach, ..Promotion::default() };
+        let remaining = [0, 2, 3, 6, 7];
+        let squeezed = promotion(0b101, 0b1001, (3, 1)).among(&(3..4), |slot| remaining.contains(&slot));
+        assert_eq!(squeezed, promotion(0b11, 0b10, (2, 0)));
     }
 }

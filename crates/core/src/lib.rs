@@ -1,5 +1,6 @@
 //! The words that every other crate uses. No I/O, no time, no randomness.
 
+mod bitmap;
 mod heat;
 mod identity;
 mod ids;
@@ -13,6 +14,7 @@ pub mod spindle;
 mod stripe;
 mod urgency;
 
+pub use bitmap::{MalformedBitmap, SlotBitmap, SlotBitmapBuilder};
 pub use heat::{Heat, Promotion};
 pub use identity::{Identity, IdentityError, Role, is_plain_name};
 pub use ids::*;

@@ -10,6 +10,7 @@ use weir_core::{Geometry, Row, Scheme, Stripe};
 use weir_wire::node::{Build, JobError, MAX_CALL_SLOTS, Put};
 
 use crate::compute::Compute;
+use crate::contents::Contents;
 use crate::heat::Warmth;
 use crate::source::Reader;
 use crate::{Shared, target};
@@ -25,30 +26,37 @@ struct Units {
 
 pub async fn run(shared: &Shared, build: &Build) -> Result<(), JobError> {
     let reader = Reader::new(shared, &build.source, build.class);
-    let made = stream::iter(rows(build)).map(|row| make(&shared.compute, build, &reader, row));
+    let contents = Contents::of(build, &reader).await?;
+    let rows = rows(build, contents.slots());
+    let made = stream::iter(rows).map(|row| make(&shared.compute, build, (&contents, &reader), row));
     let mut made = pin!(made.buffered(if is_encoding(build) { ENCODED_ROWS_AHEAD } else { 1 }));
     let mut next = made.try_next().await?;
     // Not sooner: a job that cannot read should leave the old pieces' flash alone.
-    let warmth = Warmth::take(shared, build, &reader).await;
+    let warmth = Warmth::take(shared, build, &contents, &reader).await;
+    let capacity_slots = build.scheme.piece_slots(contents.slots());
     while let Some(row) = next {
-        ((), next) = try_join(write(shared, build, &warmth, row), made.try_next()).await?;
+        let written = write(shared, build, capacity_slots, &warmth, row);
+        ((), next) = try_join(written, made.try_next()).await?;
     }
     Ok(())
 }
 
+/// Whether the new pieces are the same as old ones, so that the job replaces only its targets.
+pub fn is_repair(build: &Build) -> bool {
+    build.scheme == build.source.scheme && build.selection.is_none()
+}
+
 fn is_encoding(build: &Build) -> bool {
-    matches!(build.scheme, Scheme::Stripe(_)) && build.scheme != build.source.scheme
+    matches!(build.scheme, Scheme::Stripe(_)) && !is_repair(build)
 }
 
 /// An encoding follows the rows of the new stripe. Any other job takes as much of a piece as one call can carry,
 /// since each call may cost a seek. The bound on the time of a repair counts on that.
-fn rows(build: &Build) -> Vec<Row> {
+fn rows(build: &Build, slots: u32) -> Vec<Row> {
     match build.scheme {
-        Scheme::Stripe(stripe) if is_encoding(build) => {
-            Geometry::new(stripe, build.source.slots).rows().collect()
-        }
+        Scheme::Stripe(stripe) if is_encoding(build) => Geometry::new(stripe, slots).rows().collect(),
         _ => {
-            let slots = build.scheme.piece_slots(build.source.slots);
+            let slots = build.scheme.piece_slots(slots);
             let runs =
                 (0..slots).step_by(MAX_CALL_SLOTS as usize).map(|at| at..slots.min(at + MAX_CALL_SLOTS));
             runs.map(|run| Row { extent_slots: run.clone(), piece_slots: run }).collect()
@@ -56,13 +64,19 @@ fn rows(build: &Build) -> Vec<Row> {
     }
 }
 
-async fn make(compute: &Compute, build: &Build, reader: &Reader<'_>, row: Row) -> Result<Units, JobError> {
+async fn make(
+    compute: &Compute,
+    build: &Build,
+    (contents, reader): (&Contents, &Reader<'_>),
+    row: Row,
+) -> Result<Units, JobError> {
     let wanted: Vec<usize> = build.targets.iter().map(|target| target.index.into()).collect();
     let units = match build.scheme {
-        Scheme::Copies(_) => vec![reader.extent(row.extent_slots).await?; wanted.len()],
-        same if same == build.source.scheme => reader.pieces(&wanted, row.piece_slots.clone()).await?,
+        Scheme::Copies(_) => vec![contents.read(row.extent_slots, reader, compute).await?; wanted.len()],
+        _ if is_repair(build) => reader.pieces(&wanted, row.piece_slots.clone()).await?,
         Scheme::Stripe(stripe) => {
-            let all = encode(compute, stripe, reader.extent(row.extent_slots).await?).await?;
+            let slots = contents.read(row.extent_slots, reader, compute).await?;
+            let all = encode(compute, stripe, slots).await?;
             wanted.iter().map(|&piece| all[piece].1.clone()).collect()
         }
     };
@@ -84,8 +98,13 @@ async fn encode(compute: &Compute, stripe: Stripe, row: Bytes) -> Result<Vec<(us
     Ok(units)
 }
 
-async fn write(shared: &Shared, build: &Build, warmth: &Warmth, row: Units) -> Result<(), JobError> {
-    let capacity_slots = build.scheme.piece_slots(build.source.slots);
+async fn write(
+    shared: &Shared,
+    build: &Build,
+    capacity_slots: u32,
+    warmth: &Warmth,
+    row: Units,
+) -> Result<(), JobError> {
     let puts = build.targets.iter().zip(row.units).map(|(target, unit)| {
         let put = Put {
             piece: target.piece,

@@ -9,6 +9,8 @@ use weir_core::{Geometry, Heat, Scheme};
 use weir_wire::node::{Build, TakeHeat};
 
 use crate::Shared;
+use crate::build::is_repair;
+use crate::contents::Contents;
 use crate::source::Reader;
 
 /// Heat only saves time, so it is not waited for long, and a failure to get it is ignored.
@@ -18,27 +20,33 @@ const SLOTS_PER_TURN: usize = 1024;
 /// For each place in the new layout, the heat of its slots as far as the last warm one. Copies share the first.
 pub struct Warmth {
     scheme: Scheme,
+    slots: u32,
     pieces: Vec<Vec<Heat>>,
 }
 
 impl Warmth {
-    pub async fn take(shared: &Shared, build: &Build, reader: &Reader<'_>) -> Self {
+    pub async fn take(shared: &Shared, build: &Build, contents: &Contents, reader: &Reader<'_>) -> Self {
         let ask = async |(node, piece): (usize, usize)| {
             let call = TakeHeat { piece: build.source.pieces[piece].0 };
             let answer = shared.peers.call(reader.prompt_address(node)?, &call, Bytes::new(), LIMIT).await;
             Some((piece, answer.ok()?.0))
         };
-        let mut warmth = Self { scheme: build.scheme, pieces: vec![Vec::new(); build.scheme.data_pieces()] };
+        let pieces = vec![Vec::new(); build.scheme.data_pieces()];
+        let mut warmth = Self { scheme: build.scheme, slots: contents.slots(), pieces };
+        let mut hottest = Heat::COLD;
         for (piece, warm) in join_all(questions(build).into_iter().map(ask)).await.into_iter().flatten() {
             for slice in warm.chunks(SLOTS_PER_TURN) {
                 shared.compute.turn().await;
                 for &(at, heat) in slice {
-                    if let Some((piece, at)) = new_place(build, piece, at) {
-                        warmth.raise(piece, at as usize, heat);
+                    if let Some(slot) = old_slot(build, piece, at).and_then(|old| contents.new_place(old)) {
+                        warmth.raise(slot, heat);
+                        hottest = hottest.max(heat);
                     }
                 }
             }
         }
+        // Every reader of the extent needs its bitmap first.
+        (0..contents.bitmap_slots()).for_each(|slot| warmth.raise(slot, hottest));
         warmth
     }
 
@@ -50,7 +58,14 @@ impl Warmth {
         if heat.clone().all(|heat| heat == Heat::COLD) { Vec::new() } else { heat.collect() }
     }
 
-    fn raise(&mut self, piece: usize, at: usize, heat: Heat) {
+    fn raise(&mut self, slot: u32, heat: Heat) {
+        let (piece, at) = match self.scheme {
+            Scheme::Copies(_) => (0, slot as usize),
+            Scheme::Stripe(stripe) => {
+                let run = Geometry::new(stripe, self.slots).run_from(slot);
+                (run.piece, run.at as usize)
+            }
+        };
         let known = &mut self.pieces[piece];
         known.resize(known.len().max(at + 1), Heat::COLD);
         known[at] = known[at].max(heat);
@@ -63,7 +78,7 @@ fn questions(build: &Build) -> Vec<(usize, usize)> {
     let old = build.source.scheme;
     let replaced = build.targets.iter().map(|target| usize::from(target.index));
     match old {
-        _ if old != build.scheme => (0..old.width()).map(|piece| (piece, piece)).collect(),
+        _ if !is_repair(build) => (0..old.width()).map(|piece| (piece, piece)).collect(),
         Scheme::Copies(_) => replaced.map(|piece| (piece, piece)).collect(),
         // Any sibling's flash may be standing in for a data piece that is out of reach.
         Scheme::Stripe(stripe) => replaced
@@ -73,18 +88,11 @@ fn questions(build: &Build) -> Vec<(usize, usize)> {
     }
 }
 
-/// Where a slot of an old piece lies in the new layout. None for parity, padding and nonsense.
-fn new_place(build: &Build, piece: usize, at: u32) -> Option<(usize, u32)> {
+/// The slot of the source that lies `at` in one of its pieces. None for parity, padding and nonsense.
+fn old_slot(build: &Build, piece: usize, at: u32) -> Option<u32> {
     let slots = build.source.slots;
-    let slot = match build.source.scheme {
-        Scheme::Copies(_) => Some(at).filter(|&at| at < slots)?,
-        Scheme::Stripe(stripe) => Geometry::new(stripe, slots).extent_slot(piece, at)?,
-    };
-    Some(match build.scheme {
-        Scheme::Copies(_) => (0, slot),
-        Scheme::Stripe(stripe) => {
-            let run = Geometry::new(stripe, slots).run_from(slot);
-            (run.piece, run.at)
-        }
-    })
+    match build.source.scheme {
+        Scheme::Copies(_) => Some(at).filter(|&at| at < slots),
+        Scheme::Stripe(stripe) => Geometry::new(stripe, slots).extent_slot(piece, at),
+    }
 }

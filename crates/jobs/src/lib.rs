@@ -1,5 +1,5 @@
-//! What a node runs for the controller: building pieces, which is both repair and encoding, and checking parity.
-//! It also reads parts of other nodes' pieces, for the flash cache.
+//! What a node runs for the controller: building pieces, which is repair, encoding and squeezing, and checking
+//! parity. It also reads parts of other nodes' pieces, for the flash cache.
 //!
 //! A job reaches every node, its own too, by ordinary calls, and keeps nothing durable. It works through an
 //! extent a row at a time, so its memory does not grow with the extent. Dropping its future ends it, and what
@@ -8,6 +8,7 @@
 mod build;
 mod check_parity;
 mod compute;
+mod contents;
 mod heat;
 mod peers;
 mod source;

@@ -4,13 +4,14 @@ use std::collections::BTreeSet;
 
 use weir_core::slot::MAX_EXTENT_SLOTS;
 use weir_core::{PieceId, Scheme, Stripe};
-use weir_wire::node::{Build, CheckParity, NodeError, Source};
+use weir_wire::node::{Build, CheckParity, NodeError, Selection, Source};
 
 pub fn build(build: &Build) -> Result<(), NodeError> {
-    let Build { source, scheme, targets, .. } = build;
+    let Build { source, selection, scheme, targets, .. } = build;
     let indexes = targets.iter().map(|target| usize::from(target.index));
     let pieces = source.pieces.iter().map(|&(piece, _)| piece).chain(targets.iter().map(|new| new.piece));
     let valid = is_sound(source)
+        && selection.as_ref().is_none_or(|selection| suits(selection, source))
         && !targets.is_empty()
         && indexes.clone().all(|index| index < scheme.width())
         && are_distinct(indexes)
@@ -36,6 +37,11 @@ fn is_sound(source: &Source) -> bool {
     (1..=MAX_EXTENT_SLOTS).contains(&source.slots)
         && !source.pieces.is_empty()
         && source.pieces.len() == source.scheme.width()
+}
+
+fn suits(Selection { live, is_source_squeezed }: &Selection, source: &Source) -> bool {
+    let is_shorter = live.stored_slots() < source.slots;
+    is_shorter && (*is_source_squeezed || live.original_slots() == source.slots)
 }
 
 fn are_distinct<T: Ord>(mut items: impl Iterator<Item = T>) -> bool {

@@ -421,6 +421,9 @@ pub struct Extent {
     /// Rises with each change of layout.
     pub version: u32,
     pub layout: Layout,
+    /// The length that it was sealed at, if it has been squeezed since. Its pieces then begin with a
+    /// [`SlotBitmap`](weir_core::SlotBitmap), and the length in its state is what they hold now, with that bitmap.
+    pub squeezed_from: Option<u32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

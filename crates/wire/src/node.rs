@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use weir_core::slot::Tag;
-use weir_core::{DiskId, Heat, Incarnation, PieceId, Promotion, Scheme, Stamp, VolumeId};
+use weir_core::{DiskId, Heat, Incarnation, PieceId, Promotion, Scheme, SlotBitmap, Stamp, VolumeId};
 
 use crate::disk::DiskCommand;
 
@@ -321,14 +321,24 @@ pub struct Source {
     pub relays: Vec<String>,
 }
 
-/// Makes pieces of `scheme` from an extent: a repair if the scheme is the same, and otherwise an encoding.
+/// Makes pieces of `scheme` from an extent: a squeeze if there is a selection, a repair if the scheme is the same,
+/// and otherwise an encoding.
 /// The reply means that they are durable and have been checked. The job ends if its caller goes away.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Build {
     pub source: Source,
+    pub selection: Option<Selection>,
     pub scheme: Scheme,
     pub targets: Vec<Target>,
     pub class: Class,
+}
+
+/// The slots that a squeeze keeps. The new pieces hold this bitmap, and then those slots.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Selection {
+    pub live: SlotBitmap,
+    /// The source has been squeezed before, and so begins with a bitmap of its own.
+    pub is_source_squeezed: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -88,6 +88,7 @@ impl Cell {
             state: ExtentState::Open { capacity_slots: slots, incarnations },
             version: 0,
             layout: self.new_layout(scheme, &nodes),
+            squeezed_from: None,
         };
         self.put_extent(id, extent.clone());
         self.counters.extents_opened += 1;

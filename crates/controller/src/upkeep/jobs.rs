@@ -161,7 +161,8 @@ impl Cell {
             None => Class::Upkeep,
         };
         let extent = &self.extents.all[&id];
-        let build = Build { source: self.source(extent), scheme: layout.scheme(), targets, class };
+        let build =
+            Build { source: self.source(extent), selection: None, scheme: layout.scheme(), targets, class };
         let piece_bytes = slot::piece_bytes(layout.scheme().piece_slots(slots(extent)));
         let job = Job {
             kind,

@@ -36,8 +36,8 @@ fn entry_of(extent: &Extent, written_at: Instant) -> Entry {
         ExtentState::Open { capacity_slots, .. } => (Stage::Filling, capacity_slots),
         ExtentState::Sealed { slots } => (Stage::Sealed, slots),
     };
-    let Extent { number, origin, version, .. } = *extent;
-    Entry { number, origin, stage, slots, version, scheme: extent.layout.scheme(), written_at }
+    let Extent { number, origin, version, squeezed_from, .. } = *extent;
+    Entry { number, origin, stage, slots, squeezed_from, version, scheme: extent.layout.scheme(), written_at }
 }
 
 impl Extents {
@@ -76,6 +76,10 @@ impl Extents {
         self.last_opening_was_refused.get()
     }
 
+    pub fn id_of(&self, number: ExtentNumber) -> weir_core::ExtentId {
+        weir_core::ExtentId { volume: self.ownership.info.id, number }
+    }
+
     pub fn next_number(&self) -> ExtentNumber {
         self.next.get()
     }
@@ -93,6 +97,7 @@ impl Extents {
         self.change(extent.number, |entry, layout| {
             if let (true, ExtentState::Sealed { slots }) = (extent.version > entry.version, &extent.state) {
                 (*layout, entry.version, entry.slots) = (extent.layout.clone(), extent.version, *slots);
+                entry.squeezed_from = extent.squeezed_from;
             }
         });
     }

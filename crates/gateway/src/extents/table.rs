@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use weir_core::{ExtentNumber, Layout, NodeId, Piece, PieceId, Scheme, Stripe};
+use weir_core::{ExtentNumber, Layout, NodeId, Piece, PieceId, Scheme, SlotBitmap, Stripe};
 use weir_host::Instant;
 use weir_wire::control::Origin;
 
@@ -16,7 +16,7 @@ const MAX_PIECES: usize = Stripe::MAX_WIDTH;
 const TIME_UNIT: u64 = Duration::from_millis(1).as_nanos() as u64;
 
 // These are the columns. Those of an entry come first.
-const FIRST_PIECE: usize = 8;
+const FIRST_PIECE: usize = 9;
 /// This has a bit for each piece that is an exception.
 const EXCEPTIONS: usize = FIRST_PIECE + 1;
 const NODES: usize = EXCEPTIONS + 1;
@@ -38,6 +38,8 @@ pub struct Entry {
     pub stage: Stage,
     /// Its length, or its capacity until it is sealed.
     pub slots: u32,
+    /// Its length before it was first squeezed.
+    pub squeezed_from: Option<u32>,
     /// The version of its layout.
     pub version: u32,
     pub scheme: Scheme,
@@ -50,6 +52,7 @@ pub struct Entry {
 pub struct ExtentLayout {
     /// Its length, or its capacity until it is sealed.
     pub slots: u32,
+    pub squeezed_from: Option<u32>,
     pub layout: Layout,
 }
 
@@ -87,7 +90,7 @@ impl ExtentTable {
 
     pub fn get(&self, number: ExtentNumber) -> Option<ExtentLayout> {
         let row = self.extents.get(number.0)?;
-        let (Entry { slots, scheme, .. }, first, exceptions) =
+        let (Entry { slots, squeezed_from, scheme, .. }, first, exceptions) =
             (Entry::unpack(row), row.get(FIRST_PIECE), row.get(EXCEPTIONS));
         let piece = |index: usize| {
             let id = match exceptions >> index & 1 {
@@ -97,7 +100,11 @@ impl ExtentTable {
             Piece { id: PieceId(id), node: NodeId(row.get(NODES + index) as u32) }
         };
         let layout = Layout::new(scheme, (0..scheme.width()).map(piece));
-        Some(ExtentLayout { slots, layout: layout.expect("it was a layout when it was packed") })
+        Some(ExtentLayout {
+            slots,
+            squeezed_from,
+            layout: layout.expect("it was a layout when it was packed"),
+        })
     }
 
     /// Replaces any extent of the same number.
@@ -142,12 +149,18 @@ fn pack(entry: Entry, layout: &Layout, mut list_exception: impl FnMut([u64; 2]))
 }
 
 impl Entry {
+    /// Its length without the bitmap that a squeeze has put in front.
+    pub fn record_slots(self) -> u32 {
+        self.slots.saturating_sub(self.squeezed_from.map_or(0, SlotBitmap::slots_needed))
+    }
+
     fn pack(self) -> [u64; FIRST_PIECE] {
         [
             self.number.0,
             (self.origin == Origin::Cleaner).into(),
             (self.stage == Stage::Sealed).into(),
             self.slots.into(),
+            self.squeezed_from.unwrap_or(0).into(),
             self.version.into(),
             self.scheme.data_pieces() as u64,
             self.scheme.width() as u64,
@@ -156,7 +169,7 @@ impl Entry {
     }
 
     fn unpack(row: Row<'_, COLUMNS>) -> Self {
-        let [number, by_cleaner, sealed, slots, version, data, width, written_at] =
+        let [number, by_cleaner, sealed, slots, squeezed_from, version, data, width, written_at] =
             std::array::from_fn(|column| row.get(column));
         let stripe = || Stripe::new(data as u8, (width - data) as u8).expect("it was a stripe");
         Self {
@@ -164,6 +177,7 @@ impl Entry {
             origin: if by_cleaner == 1 { Origin::Cleaner } else { Origin::Log },
             stage: if sealed == 1 { Stage::Sealed } else { Stage::Filling },
             slots: slots as u32,
+            squeezed_from: Some(squeezed_from as u32).filter(|&slots| slots > 0),
             version: version as u32,
             scheme: if data == 1 { Scheme::Copies(width as u8) } else { Scheme::Stripe(stripe()) },
             written_at: Instant(written_at * TIME_UNIT),
@@ -194,6 +208,7 @@ mod tests {
             origin: if rng.random() { Origin::Cleaner } else { Origin::Log },
             stage: if rng.random() { Stage::Sealed } else { Stage::Filling },
             slots: rng.random_range(1..1 << 18),
+            squeezed_from: None,
             version: rng.random_range(0..4),
             scheme,
             written_at: Instant(rng.random_range(0..365 * 86_400_000) * TIME_UNIT),
@@ -210,13 +225,15 @@ mod tests {
         for &scheme in schemes.iter().cycle().take(3000) {
             let number = rng.random_range(1..1000);
             let (entry, layout) = old_extent(rng, number, scheme, 0.3);
+            let entry = Entry { squeezed_from: rng.random::<bool>().then_some(entry.slots + 9), ..entry };
             table.put(entry, &layout);
             model.insert(entry.number, (entry, layout));
         }
         assert!(table.entries().eq(model.values().map(|(entry, _)| *entry)));
         let numbers: Vec<_> = model.keys().copied().collect();
         for (number, (entry, layout)) in model {
-            assert_eq!(table.get(number), Some(ExtentLayout { slots: entry.slots, layout }));
+            let Entry { slots, squeezed_from, .. } = entry;
+            assert_eq!(table.get(number), Some(ExtentLayout { slots, squeezed_from, layout }));
         }
         table.remove(&numbers);
         assert_eq!(table.memory_bytes(), 0);
@@ -231,7 +248,10 @@ mod tests {
                 [(7, 1), (6, 2), last].map(|(id, node)| Piece { id: PieceId(id), node: NodeId(node) });
             let layout = Layout::new(entry.scheme, pieces).unwrap();
             table.put(entry, &layout);
-            assert_eq!(table.get(entry.number), Some(ExtentLayout { slots: entry.slots, layout }));
+            assert_eq!(
+                table.get(entry.number),
+                Some(ExtentLayout { slots: entry.slots, squeezed_from: None, layout })
+            );
         }
     }
 

@@ -19,14 +19,15 @@ const HEAT_AWAITED: Duration = Duration::from_millis(100);
 impl ExtentReader {
     /// The piece that a slot is read from, its node, and the slot's index there.
     pub fn place_of(&self, at: Location) -> Option<((PieceId, NodeId), u32)> {
-        let preferred = preferred_piece(&self.extents.get(at.extent())?, at.slot(), 0, self.nodes())?;
+        let (extent, place) = self.find_place(at)?;
+        let preferred = preferred_piece(&extent, place, 0, self.nodes())?;
         Some(((preferred.piece, preferred.node.id), preferred.at))
     }
 
     /// Frees the flash that a dead slot may have.
     pub fn invalidate(&self, dead: Location, listening: Listening) {
-        let Some(extent) = self.extents.get(dead.extent()) else { return };
-        let Some(preferred) = preferred_piece(&extent, dead.slot(), 0, self.nodes()) else { return };
+        let Some((extent, place)) = self.find_place(dead) else { return };
+        let Some(preferred) = preferred_piece(&extent, place, 0, self.nodes()) else { return };
         let mut node = preferred.node;
         if let (Scheme::Stripe(_), true) = (extent.layout.scheme(), node.is_ejected()) {
             let substitute = self.peer_places(&extent.layout, preferred.index, preferred.at)[0];
@@ -60,6 +61,6 @@ impl ExtentReader {
                 slot.and_then(|slot| heat.get_mut(slot as usize)).into_iter().for_each(|heat| *heat = listed);
             }
         }
-        heat
+        self.by_original_slot(number, &extent, heat)
     }
 }

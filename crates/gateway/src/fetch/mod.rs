@@ -3,7 +3,9 @@
 //! A healthy read touches only its [`preferred`] piece. At any trouble, [`degraded`] decides when to turn to that
 //! piece's [`peers`], or to the [`reconstruction_cache`] that one of them keeps. If those fail too, the caller
 //! [retries](retry). [`rewarming`] brings the hot slots of a node that is away to other nodes' flash.
+//! In a [`squeezed`] extent, a slot's number is first translated to its place.
 
+mod bitmap_cache;
 mod degraded;
 mod heat;
 mod peers;
@@ -12,14 +14,15 @@ mod reconstruction_cache;
 mod recovery;
 mod retry;
 mod rewarming;
+mod squeezed;
 
 use std::cell::RefCell;
 use std::future::ready;
-use std::ops::Range;
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
+pub use bitmap_cache::BitmapCache;
 use bytes::Bytes;
 use degraded::Trouble;
 use futures::FutureExt;
@@ -28,8 +31,9 @@ use preferred::{PreferredPiece, preferred_piece};
 pub use retry::Retry;
 use rewarming::HotStretches;
 pub use rewarming::Stretch;
+use squeezed::Numbering;
 use weir_core::slot::are_intact;
-use weir_core::{ExtentNumber, Geometry, Heat, Promotion};
+use weir_core::{Geometry, Heat, Promotion};
 use weir_host::Host;
 use weir_wire::node::{Class, NodeError, Read, ReadTags};
 use weir_wire::rpc::{Call, LinkError, Pending};
@@ -43,7 +47,7 @@ use crate::stopwatch;
 /// A read is late after the time of two of the slowest seeks.
 pub const LATE_AFTER: Duration = Duration::from_millis(30);
 /// Long reads are cut up at multiples of this, which a full row of a stripe is too.
-const SLICE_SLOTS: u32 = Geometry::UNIT_SLOTS;
+pub const SLICE_SLOTS: u32 = Geometry::UNIT_SLOTS;
 
 /// The later a failure is in this order, the more hope there is for another attempt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -63,11 +67,12 @@ pub struct ReadOptions {
     /// Which copy to read, counting on from the nearest. It spreads a long read over them all.
     rotation: u32,
     only_tags: bool,
+    numbering: Numbering,
 }
 
 impl ReadOptions {
     pub fn plain(class: Class) -> Self {
-        Self { class, promotion: None, rotation: 0, only_tags: false }
+        Self { class, promotion: None, rotation: 0, only_tags: false, numbering: Numbering::Original }
     }
 
     pub fn rotated(rotation: u32) -> Self {
@@ -79,8 +84,12 @@ impl ReadOptions {
         Self { only_tags: true, ..self }
     }
 
+    fn by_place(self, stored_slots: u32) -> Self {
+        Self { numbering: Numbering::Places { stored_slots }, ..self }
+    }
+
     fn as_repair(self) -> Self {
-        Self { only_tags: self.only_tags, ..Self::plain(Class::Repair) }
+        Self { only_tags: self.only_tags, numbering: self.numbering, ..Self::plain(Class::Repair) }
     }
 
     pub fn promoting(promotion: Promotion) -> Self {
@@ -151,24 +160,24 @@ fn failure_of<T>(node: &Rc<Node>, answer: Result<(Result<T, NodeError>, Bytes), 
     }
 }
 
-pub fn slices_of(extent: ExtentNumber, slots: Range<u32>) -> impl Iterator<Item = (Location, u32)> {
-    slots
-        .clone()
-        .step_by(SLICE_SLOTS as usize)
-        .map(move |at| (Location::new(extent, at), SLICE_SLOTS.min(slots.end - at)))
-}
-
 pub struct ExtentReader {
     ownership: Rc<Ownership>,
     extents: Rc<Extents>,
+    bitmaps: Rc<BitmapCache>,
     /// The stretches of unreachable pieces that are being decoded, and whether for a client.
     decoding: SingleFlight<(Stretch, bool)>,
     hot_stretches: RefCell<HotStretches>,
 }
 
 impl ExtentReader {
-    pub fn new(ownership: Rc<Ownership>, extents: Rc<Extents>) -> Self {
-        Self { ownership, extents, decoding: SingleFlight::default(), hot_stretches: RefCell::default() }
+    pub fn new(ownership: Rc<Ownership>, extents: Rc<Extents>, bitmaps: Rc<BitmapCache>) -> Self {
+        Self {
+            ownership,
+            extents,
+            bitmaps,
+            decoding: SingleFlight::default(),
+            hot_stretches: RefCell::default(),
+        }
     }
 
     fn host(&self) -> &Host {
@@ -181,7 +190,13 @@ impl ExtentReader {
 
     /// Makes one attempt, by every way that there is. The checksums of the slots that it returns are right.
     pub async fn fetch(&self, first: Location, count: u32, options: ReadOptions) -> Result<Bytes, Failure> {
-        let piece_read = self.piece_read(first, count, options)?;
+        let piece_read = match self.piece_read(first, count, options) {
+            Err(_) if options.numbering == Numbering::Original => {
+                Box::pin(self.load_bitmap(first.extent())).await?;
+                self.piece_read(first, count, options)?
+            }
+            planned => planned?,
+        };
         if piece_read.read.count < count {
             return Box::pin(self.fetch_in_two(first, piece_read.read.count, count, options)).await;
         }
@@ -229,11 +244,11 @@ impl ExtentReader {
         options: ReadOptions,
     ) -> Result<PieceRead, Failure> {
         let extent = self.extents.get(first.extent()).ok_or(Failure::Gone)?;
+        let (place, options) = self.translate(&extent, first, count, options)?;
         let PreferredPiece { index, piece, node, at, in_order } =
-            preferred_piece(&extent, first.slot(), options.rotation, self.nodes()).ok_or(Failure::Gone)?;
-        let count = count.min(in_order.end - first.slot());
-        let promotion =
-            options.within(first.slot() - in_order.start, in_order.end - first.slot() - count).promotion;
+            preferred_piece(&extent, place, options.rotation, self.nodes()).ok_or(Failure::Gone)?;
+        let count = count.min(in_order.end - place);
+        let promotion = options.within(place - in_order.start, in_order.end - place - count).promotion;
         Ok(PieceRead {
             index,
             node,

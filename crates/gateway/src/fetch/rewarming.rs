@@ -45,12 +45,11 @@ pub struct HotStretches(BTreeMap<Stretch, HotStretch>);
 impl ExtentReader {
     /// Notes a hot slot for rewarming, if it is usually read from one of `nodes`. Returns whether it is.
     pub fn note_hot_slot(&self, at: Location, heat: Heat, nodes: &[NodeId]) -> bool {
-        let extent = self.extents.get(at.extent());
-        let Some(extent) = extent.filter(|extent| extent.layout.nodes().any(|node| nodes.contains(&node)))
-        else {
+        let Some((extent, place)) = self.find_place(at) else { return false };
+        if !extent.layout.nodes().any(|node| nodes.contains(&node)) {
             return false;
-        };
-        let usual = usual_piece(&extent, at.slot(), self.nodes());
+        }
+        let usual = usual_piece(&extent, place, self.nodes());
         let Some(usual) = usual.filter(|usual| nodes.contains(&usual.node.id)) else { return false };
         let seeks = extent.layout.scheme().data_pieces() as u32;
         let mut stretches = self.hot_stretches.borrow_mut();

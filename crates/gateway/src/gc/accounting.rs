@@ -60,7 +60,7 @@ impl Accounting {
         let sealed = extents.entries().filter(|entry| entry.stage == Stage::Sealed);
         candidates.extend(sealed.map(|entry| Candidate {
             number: entry.number,
-            slots: entry.slots,
+            slots: entry.record_slots(),
             live_bytes: live_bytes(entry.number),
             expansion: entry.scheme.expansion(),
             age: now - entry.written_at,

@@ -12,7 +12,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::{Either, select};
 use futures::{StreamExt, stream};
-use weir_core::slot::{BLOCK_BYTES, SLOT_BYTES};
+use weir_core::slot::BLOCK_BYTES;
 use weir_core::{ExtentNumber, Heat};
 use weir_host::Instant;
 use weir_wire::control::Purpose;
@@ -23,7 +23,7 @@ use super::output::Output;
 use super::victims::{Candidate, by_output};
 use crate::error::IoError;
 use crate::extents::{Extents, Location, OpenError};
-use crate::fetch::{ExtentReader, ReadOptions, slices_of};
+use crate::fetch::{ExtentReader, ReadOptions, SLICE_SLOTS};
 use crate::log::Record;
 use crate::map::{Move, PagedMap, page};
 use crate::ownership::Ownership;
@@ -207,8 +207,13 @@ impl Cleaner {
         }
     }
 
-    async fn make_way_after(&self, slot: Location) {
-        if (slot.slot() + 1).is_multiple_of(SLOTS_PER_STEP) {
+    async fn give_up_reading(&self, victim: ExtentNumber) -> Stop {
+        self.failed_reads.borrow_mut().insert(victim);
+        self.extents.refresh(victim).await.map_or_else(Stop::from, |()| Stop::Failed)
+    }
+
+    async fn make_way_after(&self, nth_slot: u32) {
+        if (nth_slot + 1).is_multiple_of(SLOTS_PER_STEP) {
             self.ownership.host.yield_now().await;
         }
     }
@@ -230,23 +235,24 @@ impl Round<'_> {
         let holds_anything = |(first, _): &(Location, u32)| {
             cleaner.map.borrow().summary().usage.live_bytes(first.extent()) > 0
         };
-        let slices = victims
-            .iter()
-            .flat_map(|victim| slices_of(victim.number, 0..victim.slots))
-            .filter(holds_anything);
-        let read = async |(first, count)| {
+        let mut slices = Vec::new();
+        for victim in victims {
+            match cleaner.extent_reader.slices_of(victim.number).await {
+                Ok(of_victim) => slices.extend(of_victim),
+                Err(_) => return Err(cleaner.give_up_reading(victim.number).await),
+            }
+        }
+        let read = async |(first, count): (Location, u32)| {
+            let (cost, options) = (count.min(SLICE_SLOTS), ReadOptions::plain(Class::Upkeep));
             let _permit =
-                cleaner.scheduler.admit(scheduler::Class::CleaningRead, count, cleaner.urgency()).await;
-            (first, cleaner.extent_reader.fetch(first, count, ReadOptions::plain(Class::Upkeep)).await)
+                cleaner.scheduler.admit(scheduler::Class::CleaningRead, cost, cleaner.urgency()).await;
+            (first.extent(), cleaner.extent_reader.fetch_remaining(first, count, options).await)
         };
+        let slices = slices.into_iter().filter(holds_anything);
         let mut slices = stream::iter(slices).map(read).buffered(READS_AT_ONCE);
-        while let Some((first, fetched)) = slices.next().await {
-            let Ok(slots) = fetched else {
-                cleaner.failed_reads.borrow_mut().insert(first.extent());
-                cleaner.extents.refresh(first.extent()).await?;
-                return Err(Stop::Failed);
-            };
-            self.find_survivors(first, slots).await?;
+        while let Some((victim, fetched)) = slices.next().await {
+            let Ok(slots) = fetched else { return Err(cleaner.give_up_reading(victim).await) };
+            self.find_survivors(victim, slots).await?;
             if self.batch.len() >= BATCH_SLOTS {
                 self.write_batch().await?;
             }
@@ -264,20 +270,20 @@ impl Round<'_> {
         }
     }
 
-    async fn find_survivors(&mut self, first: Location, slots: Bytes) -> Result<(), IoError> {
+    async fn find_survivors(
+        &mut self,
+        victim: ExtentNumber,
+        slots: Vec<(Location, Bytes)>,
+    ) -> Result<(), IoError> {
         let cleaner = self.cleaner;
-        let records: Vec<_> = slots
-            .chunks(SLOT_BYTES)
-            .map(|slot| (Record::of(slot, cleaner.ownership.info.id), slot))
-            .collect();
-        let blocks = records
-            .iter()
-            .filter_map(|(record, _)| record.as_ref().filter(|r| matches!(r, Record::Block(_))));
-        if self.heat.as_ref().is_none_or(|(extent, _)| *extent != first.extent()) {
-            self.heat = Some((first.extent(), cleaner.extent_reader.heat_of_extent(first.extent()).await));
+        let records: Vec<_> =
+            slots.iter().map(|(_, slot)| Record::of(slot, cleaner.ownership.info.id)).collect();
+        let blocks = records.iter().flatten().filter(|record| matches!(record, Record::Block(_)));
+        if self.heat.as_ref().is_none_or(|(extent, _)| *extent != victim) {
+            self.heat = Some((victim, cleaner.extent_reader.heat_of_extent(victim).await));
         }
         let _pins = cleaner.map.pin_each(blocks.map(Record::blocks)).await?;
-        for (from, (record, slot)) in (0..).map(|index| first.plus(index)).zip(records) {
+        for (nth, (&(from, ref slot), record)) in (0..).zip(slots.iter().zip(records)) {
             match record {
                 Some(Record::Block(block)) if cleaner.map.borrow().locate(block) == Ok(Some(from)) => {
                     let heat = self.heat_of(block, from);
@@ -287,7 +293,7 @@ impl Round<'_> {
                 Some(Record::Pages) => self.evacuate_pages(from, &slot[..BLOCK_BYTES]).await?,
                 _ => {}
             }
-            cleaner.make_way_after(from).await;
+            cleaner.make_way_after(nth).await;
         }
         Ok(())
     }
@@ -336,7 +342,7 @@ impl Round<'_> {
         for Survivor { block, from, slot, heat } in batch {
             let to = output.push(&slot, heat).await.map_err(|_| Stop::Failed)?;
             self.moves.push((Move { block, from, to }, heat > Heat::COLD));
-            cleaner.make_way_after(to).await;
+            cleaner.make_way_after(to.slot()).await;
         }
         Ok(())
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use weir_core::slot::{self, BLOCK_BYTES};
+use weir_core::slot::BLOCK_BYTES;
 use weir_core::{ExtentNumber, Heat};
 use weir_host::Signal;
 use weir_wire::node::Class;
@@ -18,7 +18,7 @@ use super::neighbours::stretch_of;
 use super::{BlockMap, LeafPin, Malformed, Missing, PageKey, SparePages, leaves_of, page};
 use crate::error::IoError;
 use crate::extents::Location;
-use crate::fetch::{ExtentReader, ReadOptions, Retry};
+use crate::fetch::{ExtentReader, Failure, ReadOptions, Retry};
 use crate::ownership::{Ownership, Phase};
 use crate::scheduler::{self, Scheduler, Urgency};
 use crate::single_flight::SingleFlight;
@@ -134,13 +134,16 @@ impl PagedMap {
                     (first.min(page.location), last.max(page.location))
                 });
             let options = ReadOptions::map_page(self.page_heat(), Class::Client);
-            match self.extent_reader.fetch_metadata(first, last.slot() - first.slot() + 1, options).await {
+            match self.extent_reader.fetch_remaining(first, last.slot() - first.slot() + 1, options).await {
+                Ok(slots) if slots.iter().all(|&(at, _)| at != missing.location) => {
+                    retry.after(&self.extent_reader, missing.location, Failure::Gone).await?;
+                }
                 Ok(slots) => {
                     let is_serving = self.ownership.phase() == Phase::Serving;
                     if !is_serving && self.counted_as_progress.borrow_mut().insert(missing.key) {
                         self.ownership.note_progress();
                     }
-                    return self.install(missing, neighbours, first, &slots).map_err(|error| {
+                    return self.install(missing, neighbours, &slots).map_err(|error| {
                         tracing::error!(volume = self.ownership.info.name, ?missing, "{error}");
                         IoError::Unreadable
                     });
@@ -152,19 +155,19 @@ impl PagedMap {
         Ok(())
     }
 
-    /// Takes in pages from the `slots` that begin at `first`. A neighbour that is malformed is left for whoever needs it.
+    /// Takes in pages from the `slots`, which are in order. A neighbour that is malformed is left for whoever needs it.
     fn install(
         &self,
         wanted: Missing,
         mut pages: Vec<Missing>,
-        first: Location,
-        slots: &Bytes,
+        slots: &[(Location, Bytes)],
     ) -> Result<(), Malformed> {
         pages.push(wanted);
         pages.sort_by_key(|page| page.location);
         for in_slot in pages.chunk_by(|one, next| one.location == next.location) {
             let location = in_slot[0].location;
-            let stored = page::unpack(&slot::slice(slots, location.slot() - first.slot(), 1)[..BLOCK_BYTES]);
+            let found = slots.binary_search_by_key(&location, |&(at, _)| at).map_err(|_| Malformed);
+            let stored = found.and_then(|nth| page::unpack(&slots[nth].1[..BLOCK_BYTES]));
             for missing in in_slot {
                 let page = stored.iter().flatten().find(|page| page.key == missing.key).ok_or(Malformed);
                 let installed = page.and_then(|page| self.borrow_mut().install(page, location));

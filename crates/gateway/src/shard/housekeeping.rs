@@ -8,12 +8,15 @@ use super::Shard;
 use super::cells::notice_returns;
 use super::map_cache::Usage;
 use super::traffic::Traffic;
+use crate::map::PAGE_MEMORY_BYTES;
 use crate::scheduler::Class;
 use crate::volume::Volume;
 
 const TICK: Duration = Duration::from_millis(250);
 /// A checkpoint holds a second copy of its pages, so only one in this many is asked for in a tick.
 const CHANGED_PAGES_PER_STORED: usize = 4;
+/// A byte of a bitmap serves 64 times as many blocks as a byte of a page, so bitmaps may take up to a third of the cache.
+const PAGE_BYTES_PER_BITMAP_BYTE: u64 = 2;
 /// A connection is closed when it has not been used between two sweeps.
 const TICKS_PER_SWEEP: u64 = 240;
 
@@ -48,10 +51,13 @@ pub async fn keep_house(shard: Rc<Shard>) {
         let worked = working_time - before;
         routes.resources.scheduler.set_thread_busy(traffic.keeps_thread_busy(worked.div_duration_f32(TICK)));
 
-        let resident_bytes = volumes.iter().map(|volume| volume.resident_bytes()).sum();
+        let bitmaps = &routes.resources.bitmaps;
+        let resident_bytes =
+            volumes.iter().map(|volume| volume.resident_bytes()).sum::<u64>() + bitmaps.memory_bytes();
         let most_pages =
             shard.map_cache.most_pages(Usage { resident_bytes, pages: pages_of(&volumes) as u64 });
         routes.resources.spare_pages.renew(pages_of(&volumes) as u64, most_pages);
+        bitmaps.shrink_to(most_pages * PAGE_MEMORY_BYTES / PAGE_BYTES_PER_BITMAP_BYTE);
         shrink_maps(&volumes, most_pages, &mut hand);
         // What is left over is changed pages, which only checkpoints can make evictable.
         let is_backlogged = pages_of(&volumes) as u64 > most_pages + most_pages / 2;

@@ -42,7 +42,7 @@ pub use crate::caller::Caller;
 use crate::cell::CellClient;
 pub use crate::error::IoError;
 use crate::extents::Extents;
-use crate::fetch::ExtentReader;
+use crate::fetch::{BitmapCache, ExtentReader};
 use crate::floods::Meter;
 use crate::gc::{Accounting, Checkpointer, Cleaner, Collector};
 use crate::log::Log;
@@ -64,6 +64,7 @@ pub struct Resources {
     pub scheduler: Rc<Scheduler>,
     pub read_counts: Rc<RefCell<ReadCounts>>,
     pub spare_pages: Rc<SparePages>,
+    pub bitmaps: Rc<BitmapCache>,
     blocks_ahead: Arc<Semaphore>,
     /// The memory that the fragments of partial blocks take.
     partial_bytes: Rc<Cell<u64>>,
@@ -76,6 +77,7 @@ impl Resources {
             scheduler: Rc::new(Scheduler::new(host)),
             read_counts: Rc::new(ReadCounts::new(map_cache_bytes / MAP_BYTES_PER_READ_COUNT_BYTE).into()),
             spare_pages: Rc::default(),
+            bitmaps: Rc::default(),
             blocks_ahead: Arc::new(Semaphore::new(MAX_BLOCKS_AHEAD)),
             partial_bytes: Rc::default(),
         }
@@ -129,9 +131,10 @@ impl Volume {
     }
 
     fn assemble(resources: &Resources, ownership: Rc<Ownership>, grant: &Grant) -> Self {
-        let Resources { host, scheduler, read_counts, spare_pages, blocks_ahead, partial_bytes } = resources;
+        let Resources { host, scheduler, read_counts, spare_pages, bitmaps, blocks_ahead, partial_bytes } =
+            resources;
         let extents = Rc::new(Extents::new(ownership.clone(), grant));
-        let extent_reader = Rc::new(ExtentReader::new(ownership.clone(), extents.clone()));
+        let extent_reader = Rc::new(ExtentReader::new(ownership.clone(), extents.clone(), bitmaps.clone()));
         let log = Rc::new(Log::new(host));
         let map = Rc::new(PagedMap::new(ownership.clone(), extent_reader.clone(), spare_pages.clone()));
         let reader = Reader::new(

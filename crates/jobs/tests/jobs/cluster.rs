@@ -5,9 +5,9 @@ use std::rc::Rc;
 
 use bytes::{Bytes, BytesMut};
 use weir_core::slot::{self, BLOCK_BYTES, SLOT_BYTES, TAG_BYTES};
-use weir_core::{Geometry, Heat, PieceId, Scheme};
+use weir_core::{Geometry, Heat, PieceId, Scheme, SlotBitmap};
 use weir_jobs::Jobs;
-use weir_wire::node::{Build, CheckParity, Class, JobError, Source, Target};
+use weir_wire::node::{Build, CheckParity, Class, JobError, Selection, Source, Target};
 use weir_world::{Process, World};
 
 use crate::fake_node::FakeNode;
@@ -17,7 +17,9 @@ pub const NEW: usize = 20;
 pub struct Cluster {
     pub source: Source,
     pub jobs: Jobs,
+    /// The slots as they were before any squeeze.
     extent: Bytes,
+    is_squeezed: bool,
     nodes: Vec<(Process, Rc<RefCell<FakeNode>>)>,
     pub world: World,
 }
@@ -32,6 +34,17 @@ pub fn id(node: usize) -> PieceId {
 
 fn address(node: usize) -> String {
     format!("node{node}:1")
+}
+
+fn pieces_of(extent: &Bytes, scheme: Scheme) -> Vec<Vec<u8>> {
+    let Scheme::Stripe(stripe) = scheme else { return vec![extent.to_vec(); scheme.width()] };
+    let mut pieces = vec![Vec::new(); stripe.width()];
+    for row in extent.chunks(stripe.data() * Geometry::UNIT_SLOTS as usize * SLOT_BYTES) {
+        for (piece, unit) in pieces.iter_mut().zip(weir_erasure::cut_row(stripe, extent.slice_ref(row))) {
+            piece.extend_from_slice(&unit);
+        }
+    }
+    pieces
 }
 
 impl Cluster {
@@ -55,26 +68,14 @@ impl Cluster {
             source: Source { scheme, slots, pieces, relays: Vec::new() },
             jobs: Jobs::new(&world.host()),
             extent: extent.freeze(),
+            is_squeezed: false,
             nodes: (0..2 * NEW).map(start).collect(),
             world,
         };
-        for (index, piece) in cluster.pieces_as(scheme).into_iter().enumerate() {
+        for (index, piece) in pieces_of(&cluster.extent, scheme).into_iter().enumerate() {
             cluster.node(index).pieces.insert(id(index), piece);
         }
         cluster
-    }
-
-    fn pieces_as(&self, scheme: Scheme) -> Vec<Vec<u8>> {
-        let Scheme::Stripe(stripe) = scheme else { return vec![self.extent.to_vec(); scheme.width()] };
-        let mut pieces = vec![Vec::new(); stripe.width()];
-        for row in self.extent.chunks(stripe.data() * Geometry::UNIT_SLOTS as usize * SLOT_BYTES) {
-            for (piece, unit) in
-                pieces.iter_mut().zip(weir_erasure::cut_row(stripe, self.extent.slice_ref(row)))
-            {
-                piece.extend_from_slice(&unit);
-            }
-        }
-        pieces
     }
 
     pub fn node(&self, index: usize) -> RefMut<'_, FakeNode> {
@@ -115,13 +116,14 @@ impl Cluster {
         let target =
             |index| Target { index: index as u8, piece: id(NEW + index), address: address(NEW + index) };
         let targets = indexes.into_iter().map(target).collect();
-        Build { source: self.source.clone(), scheme, targets, class: Class::Repair }
+        Build { source: self.source.clone(), selection: None, scheme, targets, class: Class::Repair }
     }
 
     /// Whenever the job claims success, every new piece is compared with what it should be.
     pub fn build(&self, build: &Build) -> Result<(), JobError> {
         self.world.block_on(self.jobs.build(build))?;
-        let expected = self.pieces_as(build.scheme);
+        let squeezed = build.selection.as_ref().map(|selection| self.squeezed_to(&selection.live));
+        let expected = pieces_of(&squeezed.unwrap_or(self.extent.clone()), build.scheme);
         for index in build.targets.iter().map(|target| usize::from(target.index)) {
             assert!(*self.piece(NEW + index) == expected[index], "new piece {index} is wrong");
         }
@@ -134,6 +136,25 @@ impl Cluster {
 
     pub fn encode(&self, to: &str) -> Result<(), JobError> {
         self.build(&self.request(scheme(to), 0..scheme(to).width()))
+    }
+
+    pub fn squeeze(&self, to: &str, live: &SlotBitmap) -> Result<(), JobError> {
+        let selection = Some(Selection { live: live.clone(), is_source_squeezed: self.is_squeezed });
+        self.build(&Build { selection, ..self.request(scheme(to), 0..scheme(to).width()) })
+    }
+
+    /// Replaces the old pieces, as if an earlier job had squeezed them.
+    pub fn after_squeezing_to(mut self, live: &SlotBitmap) -> Self {
+        for (index, piece) in pieces_of(&self.squeezed_to(live), self.source.scheme).into_iter().enumerate() {
+            *self.piece(index) = piece;
+        }
+        (self.source.slots, self.is_squeezed) = (live.stored_slots(), true);
+        self
+    }
+
+    fn squeezed_to(&self, live: &SlotBitmap) -> Bytes {
+        let kept = live.slots().map(|at| slot::slice(&self.extent, at, 1));
+        std::iter::once(live.to_slots()).chain(kept).collect::<Vec<_>>().concat().into()
     }
 
     pub fn check_parity(&self) -> Result<Vec<PieceId>, JobError> {

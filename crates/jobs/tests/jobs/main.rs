@@ -6,3 +6,4 @@ mod fake_node;
 mod faults;
 mod heat;
 mod parity;
+mod squeezing;

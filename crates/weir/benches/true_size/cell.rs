@@ -95,7 +95,14 @@ fn stripes(
         let layout = draw(FIRST_PIECE + 6 * index);
         (
             volume,
-            Extent { number, origin: Origin::Log, state: ExtentState::Sealed { slots }, version: 1, layout },
+            Extent {
+                number,
+                origin: Origin::Log,
+                state: ExtentState::Sealed { slots },
+                version: 1,
+                layout,
+                squeezed_from: None,
+            },
         )
     }))
 }

@@ -115,7 +115,14 @@ async fn plant(rig: &Rc<Rig>, numbers: impl Iterator<Item = usize>, size: Size) 
         let layout = draw(Fragmented::first_piece(volume, number));
         (
             volume,
-            Extent { number, origin: Origin::Log, state: ExtentState::Sealed { slots }, version: 0, layout },
+            Extent {
+                number,
+                origin: Origin::Log,
+                state: ExtentState::Sealed { slots },
+                version: 0,
+                layout,
+                squeezed_from: None,
+            },
         )
     }))
 }

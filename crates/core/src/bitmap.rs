@@ -1,0 +1,258 @@
+//! The bitmap of a squeezed extent, which says which of its original slots it still has.
+//!
+//! ```text
+//! original    a b c d e f g h
+//! squeezed    [bitmap] b c f          slot f has the rank 2, and lies 2 places after the bitmap
+//! ```
+//!
+//! A slot keeps its number, so nothing that refers to it changes. The bitmap is the first slots of the very pieces that
+//! it describes. It is thus protected and repaired as they are, and it cannot be mistaken for that of other pieces.
+
+use std::fmt;
+use std::ops::Range;
+
+use bytes::{Bytes, BytesMut};
+use serde::{Deserialize, Serialize};
+
+use crate::slot::{self, BLOCK_BYTES, MAX_EXTENT_SLOTS, SLOT_BYTES, TAG_BYTES, Tag};
+
+const WORD_BITS: u32 = u64::BITS;
+/// A count is kept for every group of this many words, which is one line of the processor's cache.
+const GROUP_WORDS: usize = 8;
+const BITS_PER_SLOT: u32 = 8 * BLOCK_BYTES as u32;
+/// The first byte of a tag. No record of a volume has this kind.
+const KIND: u8 = 15;
+
+/// A set of the slots of one extent.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "(u32, Vec<u8>)", into = "(u32, Vec<u8>)")]
+pub struct SlotBitmap {
+    original_slots: u32,
+    words: Box<[u64]>,
+    /// The number of bits that are set before each group of words, and lastly in all of them.
+    counts: Box<[u32]>,
+}
+
+/// Collects the slots of a [`SlotBitmap`], in any order.
+pub struct SlotBitmapBuilder {
+    original_slots: u32,
+    words: Box<[u64]>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the bitmap of a squeezed extent is malformed, or belongs to other pieces")]
+pub struct MalformedBitmap;
+
+impl SlotBitmapBuilder {
+    pub fn new(original_slots: u32) -> Self {
+        Self { original_slots, words: vec![0; original_slots.div_ceil(WORD_BITS) as usize].into() }
+    }
+
+    /// Returns false, and changes nothing, if the extent never had that slot.
+    #[must_use]
+    pub fn insert(&mut self, slot: u32) -> bool {
+        let is_within = slot < self.original_slots;
+        if is_within {
+            self.words[(slot / WORD_BITS) as usize] |= 1 << (slot % WORD_BITS);
+        }
+        is_within
+    }
+
+    pub fn finish(self) -> SlotBitmap {
+        let Self { original_slots, words } = self;
+        let totals = words.chunks(GROUP_WORDS).scan(0, |total, group| {
+            *total += ones_in(group);
+            Some(*total)
+        });
+        SlotBitmap { original_slots, counts: std::iter::once(0).chain(totals).collect(), words }
+    }
+}
+
+fn ones_in(words: &[u64]) -> u32 {
+    words.iter().map(|word| word.count_ones()).sum()
+}
+
+impl SlotBitmap {
+    /// Leaves out any of the `slots` that the extent never had.
+    pub fn of(original_slots: u32, slots: impl IntoIterator<Item = u32>) -> Self {
+        let mut builder = SlotBitmapBuilder::new(original_slots);
+        slots.into_iter().for_each(|slot| _ = builder.insert(slot));
+        builder.finish()
+    }
+
+    /// How many slots the bitmap of an extent of this original length takes.
+    pub fn slots_needed(original_slots: u32) -> u32 {
+        original_slots.div_ceil(BITS_PER_SLOT)
+    }
+
+    pub fn original_slots(&self) -> u32 {
+        self.original_slots
+    }
+
+    /// The length of the squeezed extent, with its bitmap.
+    pub fn stored_slots(&self) -> u32 {
+        self.place_from(self.original_slots)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.counts.last() == Some(&0)
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        size_of::<Self>() + size_of_val(&*self.words) + size_of_val(&*self.counts)
+    }
+
+    pub fn contains(&self, slot: u32) -> bool {
+        self.words.get((slot / WORD_BITS) as usize).is_some_and(|word| word >> (slot % WORD_BITS) & 1 == 1)
+    }
+
+    /// Where a slot lies in the squeezed extent. None if it was left out.
+    pub fn place_of(&self, slot: u32) -> Option<u32> {
+        self.contains(slot).then(|| self.place_from(slot))
+    }
+
+    /// Where those of the `slots` lie that were not left out. They are side by side.
+    pub fn places_of(&self, slots: Range<u32>) -> Range<u32> {
+        self.place_from(slots.start)..self.place_from(slots.end)
+    }
+
+    /// The place of the first slot of the set that is not before `slot`.
+    fn place_from(&self, slot: u32) -> u32 {
+        let slot = slot.min(self.original_slots);
+        let word = (slot / WORD_BITS) as usize;
+        let group = word / GROUP_WORDS;
+        let in_word = self.words.get(word).map_or(0, |bits| bits & !(u64::MAX << (slot % WORD_BITS)));
+        let rank =
+            self.counts[group] + ones_in(&self.words[group * GROUP_WORDS..word]) + in_word.count_ones();
+        Self::slots_needed(self.original_slots) + rank
+    }
+
+    /// The slots of the set, in order.
+    pub fn slots(&self) -> impl Iterator<Item = u32> {
+        (0..).step_by(WORD_BITS as usize).zip(&self.words).flat_map(|(first, &word)| {
+            let without_lowest = |&bits: &u64| Some(bits & bits.wrapping_sub(1));
+            let remainders = std::iter::successors(Some(word), without_lowest).take_while(|&bits| bits != 0);
+            remainders.map(move |bits| first + bits.trailing_zeros())
+        })
+    }
+
+    /// Returns the first slots of the squeezed extent.
+    pub fn to_slots(&self) -> Bytes {
+        let mut slots = BytesMut::new();
+        for (nth, block) in (0..).zip(self.to_bytes().chunks(BLOCK_BYTES)) {
+            slot::push(&mut slots, block, self.tag(nth));
+        }
+        slots.freeze()
+    }
+
+    /// Reads the first `slots` of an extent whose record has these two lengths. Each squeeze shortens an extent, so the
+    /// lengths tell its present bitmap from any other that it has had.
+    pub fn from_slots(slots: &[u8], original_slots: u32, stored_slots: u32) -> Result<Self, MalformedBitmap> {
+        if !slot::are_intact(slots, Self::slots_needed(original_slots)) {
+            return Err(MalformedBitmap);
+        }
+        let mut bytes =
+            slots.chunks(SLOT_BYTES).map(|slot| &slot[..BLOCK_BYTES]).collect::<Vec<_>>().concat();
+        bytes.truncate(original_slots.div_ceil(WORD_BITS) as usize * size_of::<u64>());
+        let bitmap = Self::try_from((original_slots, bytes))?;
+        let are_tags_right = (0..).zip(slot::tags_of(slots)).all(|(nth, tag)| tag == bitmap.tag(nth));
+        if are_tags_right && bitmap.stored_slots() == stored_slots {
+            Ok(bitmap)
+        } else {
+            Err(MalformedBitmap)
+        }
+    }
+
+    fn tag(&self, nth: u8) -> Tag {
+        let mut tag = [0; TAG_BYTES];
+        tag[..2].copy_from_slice(&[KIND, nth]);
+        tag[4..8].copy_from_slice(&self.original_slots.to_le_bytes());
+        tag[8..].copy_from_slice(&self.stored_slots().to_le_bytes());
+        tag
+    }
+
+    fn to_bytes(&self) -> Vec<u8> {
+        self.words.iter().flat_map(|word| word.to_le_bytes()).collect()
+    }
+}
+
+impl TryFrom<(u32, Vec<u8>)> for SlotBitmap {
+    type Error = MalformedBitmap;
+
+    fn try_from((original_slots, bytes): (u32, Vec<u8>)) -> Result<Self, MalformedBitmap> {
+        let (words, rest) = bytes.as_chunks();
+        let words: Box<[u64]> = words.iter().copied().map(u64::from_le_bytes).collect();
+        let is_well_formed = (1..=MAX_EXTENT_SLOTS).contains(&original_slots)
+            && rest.is_empty()
+            && words.len() == original_slots.div_ceil(WORD_BITS) as usize
+            && words[words.len() - 1].unbounded_shr((original_slots - 1) % WORD_BITS + 1) == 0;
+        is_well_formed.then(|| SlotBitmapBuilder { original_slots, words }.finish()).ok_or(MalformedBitmap)
+    }
+}
+
+impl From<SlotBitmap> for (u32, Vec<u8>) {
+    fn from(bitmap: SlotBitmap) -> Self {
+        (bitmap.original_slots, bitmap.to_bytes())
+    }
+}
+
+impl fmt::Debug for SlotBitmap {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} slots squeezed into {}", self.original_slots, self.stored_slots())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LENGTHS: [u32; 8] = [1, 63, 64, 512, 513, BITS_PER_SLOT, BITS_PER_SLOT + 1, MAX_EXTENT_SLOTS];
+
+    fn scattered(original_slots: u32) -> Vec<u32> {
+        (0..original_slots).filter(|slot| slot.wrapping_mul(0x9e37_79b9) >> 30 != 1).collect()
+    }
+
+    #[test]
+    fn the_slots_that_are_kept_lie_in_order_behind_the_bitmap_and_the_others_nowhere() {
+        for original_slots in LENGTHS {
+            let kept = scattered(original_slots);
+            let (bitmap, first) =
+                (SlotBitmap::of(original_slots, kept.clone()), SlotBitmap::slots_needed(original_slots));
+            assert!(bitmap.slots().eq(kept.iter().copied()));
+            for slot in 0..original_slots + 70 {
+                let rank = kept.binary_search(&slot).ok();
+                assert_eq!(bitmap.place_of(slot), rank.map(|rank| first + rank as u32));
+            }
+            assert_eq!(bitmap.places_of(0..u32::MAX), first..first + kept.len() as u32);
+        }
+    }
+
+    #[test]
+    fn a_bitmap_is_read_back_only_for_the_lengths_that_it_was_stored_with() {
+        for original in LENGTHS {
+            let bitmap = SlotBitmap::of(original, scattered(original));
+            let (slots, stored) = (bitmap.to_slots(), bitmap.stored_slots());
+            assert_eq!(SlotBitmap::from_slots(&slots, original, stored), Ok(bitmap));
+            for (original, stored) in [(original, stored - 1), (original + 1, stored), (0, 0), (u32::MAX, 1)]
+            {
+                assert_eq!(SlotBitmap::from_slots(&slots, original, stored), Err(MalformedBitmap));
+            }
+        }
+    }
+
+    #[test]
+    fn a_bitmap_with_a_slot_beyond_its_extent_is_refused() {
+        let with = |original_slots, word: u64| {
+            SlotBitmap::try_from((original_slots, word.to_le_bytes().to_vec())).is_ok()
+        };
+        assert_eq!([with(3, 0b100), with(3, 0b1000), with(64, u64::MAX)], [true, false, true]);
+        assert_eq!([with(0, 0), with(65, 0)], [false, false]);
+    }
+
+    #[test]
+    fn the_stored_form_does_not_change() {
+        let slots = SlotBitmap::of(10, [0, 9]).to_slots();
+        assert_eq!(slots[..3], [1, 2, 0]);
+        assert_eq!(slot::tags_of(&slots), [[15, 0, 0, 0, 10, 0, 0, 0, 3, 0, 0, 0]]);
+    }
+}

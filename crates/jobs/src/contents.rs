@@ -1,0 +1,94 @@
+//! The slots that a job's new pieces hold: those of its source, or for a squeeze a bitmap and the slots that are in it.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use weir_core::{SlotBitmap, slot};
+use weir_wire::node::{Build, JobError, MAX_CALL_SLOTS, Selection};
+
+use crate::compute::Compute;
+use crate::source::Reader;
+
+/// A spindle passes over this many dead slots in about the time of a seek, so a longer gap ends a read.
+const MAX_GAP_SLOTS: u32 = 256;
+
+pub enum Contents {
+    Unchanged {
+        slots: u32,
+    },
+    Squeezed {
+        bitmap: Bytes,
+        /// Where each slot that is kept lies in the source. They rise.
+        places: Vec<u32>,
+    },
+}
+
+impl Contents {
+    pub async fn of(build: &Build, reader: &Reader<'_>) -> Result<Self, JobError> {
+        let slots = build.source.slots;
+        let Some(Selection { live, is_source_squeezed }) = &build.selection else {
+            return Ok(Self::Unchanged { slots });
+        };
+        let places = if *is_source_squeezed {
+            let first_slots = reader.extent(0..SlotBitmap::slots_needed(live.original_slots())).await?;
+            let old = SlotBitmap::from_slots(&first_slots, live.original_slots(), slots);
+            // A live slot that an earlier squeeze has left out must not be made up from its neighbour.
+            let places = old.ok().and_then(|old| live.slots().map(|slot| old.place_of(slot)).collect());
+            places.ok_or(JobError::Inconsistent)?
+        } else {
+            live.slots().collect()
+        };
+        Ok(Self::Squeezed { bitmap: live.to_slots(), places })
+    }
+
+    pub fn slots(&self) -> u32 {
+        match self {
+            Self::Unchanged { slots } => *slots,
+            Self::Squeezed { places, .. } => self.bitmap_slots() + places.len() as u32,
+        }
+    }
+
+    /// How many of the first slots are a new bitmap.
+    pub fn bitmap_slots(&self) -> u32 {
+        match self {
+            Self::Unchanged { .. } => 0,
+            Self::Squeezed { bitmap, .. } => slot::count(bitmap),
+        }
+    }
+
+    /// Where the slot that lies at `old_place` in the source will lie. None if it is left out.
+    pub fn new_place(&self, old_place: u32) -> Option<u32> {
+        match self {
+            Self::Unchanged { .. } => Some(old_place),
+            Self::Squeezed { places, .. } => {
+                Some(self.bitmap_slots() + places.binary_search(&old_place).ok()? as u32)
+            }
+        }
+    }
+
+    pub async fn read(
+        &self,
+        range: Range<u32>,
+        reader: &Reader<'_>,
+        compute: &Compute,
+    ) -> Result<Bytes, JobError> {
+        let Self::Squeezed { bitmap, places } = self else { return reader.extent(range).await };
+        let split = self.bitmap_slots();
+        let of_bitmap = range.start.min(split)..range.end.min(split);
+        let mut parts = vec![slot::slice(bitmap, of_bitmap.start, of_bitmap.len() as u32)];
+        let wanted =
+            &places[(range.start.max(split) - split) as usize..(range.end.max(split) - split) as usize];
+        let are_read_together = |one: &u32, next: &u32| {
+            next - one <= MAX_GAP_SLOTS && one / MAX_CALL_SLOTS == next / MAX_CALL_SLOTS
+        };
+        for together in wanted.chunk_by(are_read_together) {
+            let first = together[0];
+            let slots = reader.extent(first..together[together.len() - 1] + 1).await?;
+            let runs = together.chunk_by(|one, next| one + 1 == *next);
+            let runs = runs.map(|run| slot::slice(&slots, run[0] - first, run.len() as u32));
+            // The runs are copied now, so that the dead slots between them do not stay in memory.
+            parts.push(compute.concat(runs.collect()).await);
+        }
+        Ok(compute.concat(parts).await)
+    }
+}
