@@ -82,7 +82,8 @@ impl Volume {
     }
 
     fn checkpoint(&mut self) {
-        let (mut snapshot, mut changes) = self.map.snapshot();
+        let mut snapshot = self.map.snapshot();
+        let mut changes = self.map.encode_leaves(usize::MAX).expect("there was no limit");
         for (pages, bytes) in &mut self.stored {
             let encoded = || changes.iter().filter_map(|change| change.encoded.as_deref());
             (*pages, *bytes) = (*pages + changes.len(), *bytes + encoded().map(<[u8]>::len).sum::<usize>());

@@ -23,6 +23,8 @@ use crate::wakeup::Wakeup;
 
 /// This bounds what the next owner has to replay, at 64 MiB.
 const MAX_UNSAVED_RECORDS: u32 = 16384;
+/// Encoding this many takes about 100 µs.
+const LEAVES_PER_STEP: usize = 16;
 
 pub struct Checkpointer {
     ownership: Rc<Ownership>,
@@ -122,12 +124,13 @@ impl Checkpointer {
         self.map.check_sound()?;
         let replay_from = self.log.applied();
         let was_unfinished = self.is_unfinished.replace(true);
-        let (mut snapshot, leaves) = self.map.borrow_mut().snapshot();
+        let mut snapshot = self.map.borrow_mut().snapshot();
         let deletable = self.deletable_before(replay_from);
         self.unsaved_records.set(0);
         self.is_requested.set(false);
         self.scheduler.eased.raise();
 
+        let leaves = self.encode_leaves().await;
         self.store(&mut snapshot, leaves).await?;
         let indexes = self.map.borrow_mut().changed_indexes(&mut snapshot);
         self.store(&mut snapshot, indexes).await?;
@@ -170,6 +173,17 @@ impl Checkpointer {
             .filter(|entry| entry.origin == Origin::Cleaner || entry.number < replay_from.extent())
             .map(|entry| entry.number)
             .collect()
+    }
+
+    /// Thousands of leaves take tens of milliseconds, so clients' requests go in between.
+    async fn encode_leaves(&self) -> Vec<Change> {
+        loop {
+            let all_leaves = self.map.borrow_mut().encode_leaves(LEAVES_PER_STEP);
+            match all_leaves {
+                Some(leaves) => return leaves,
+                None => self.ownership.host.yield_now().await,
+            }
+        }
     }
 
     /// While the log takes the pages, only one copy of them is kept: they may be a good part of the map's cache.

@@ -49,6 +49,9 @@ pub struct BlockMap {
     summary: Summary,
     pages: FxHashMap<PageKey, Page>,
     changed: BTreeSet<PageKey>,
+    /// The leaves of the latest snapshot. Each is encoded before it next changes, if its turn has not come by then.
+    unencoded: BTreeSet<PageKey>,
+    encoded: Vec<Change>,
     pins: LeafPins,
     /// Where deferred blocks turned out to have been, until their flash has been freed.
     superseded: Vec<(u64, Location)>,
@@ -225,6 +228,9 @@ impl BlockMap {
 
     /// The page must be in memory, or have nothing under it.
     fn change(&mut self, key: PageKey) -> &mut Page {
+        if self.unencoded.remove(&key) {
+            self.encoded.push(self.encode(key));
+        }
         if self.changed.insert(key)
             && let PageKey::Leaf(leaf) = key
         {
@@ -233,29 +239,37 @@ impl BlockMap {
         self.pages.entry(key).or_insert_with(Page::empty)
     }
 
-    /// Begins a checkpoint with the changed leaves. Store them and report each as [`Self::stored`], then do the
-    /// same with [`Self::changed_indexes`]. The snapshot's summary then describes the stored tree.
-    pub fn snapshot(&mut self) -> (Snapshot, Vec<Change>) {
-        let changes = self.take_changes(|key| matches!(key, PageKey::Leaf(_)));
-        let leaves =
-            changes.iter().map(|Change { key: PageKey::Leaf(n) | PageKey::Index(n), .. }| *n..*n + 1);
-        (
-            Snapshot { summary: self.summary.clone(), pins: leaves.map(|leaf| self.pin(leaf)).collect() },
-            changes,
-        )
+    /// Begins a checkpoint with the changed leaves. [Encode](Self::encode_leaves) and store them and report each as
+    /// [`Self::stored`], then do the same with [`Self::changed_indexes`]. The snapshot's summary then describes the
+    /// stored tree.
+    pub fn snapshot(&mut self) -> Snapshot {
+        // Some are left only if a checkpoint was broken off, which closes the volume.
+        self.encoded.clear();
+        self.unencoded = self.changed.extract_if(.., |key| matches!(key, PageKey::Leaf(_))).collect();
+        let leaves = self.unencoded.iter().map(|&(PageKey::Leaf(n) | PageKey::Index(n))| n..n + 1);
+        Snapshot { summary: self.summary.clone(), pins: leaves.map(|leaf| self.pin(leaf)).collect() }
+    }
+
+    /// Encodes up to `most` more of the snapshot's leaves, as they were when it was taken. Returns them all at the end.
+    pub fn encode_leaves(&mut self, most: usize) -> Option<Vec<Change>> {
+        let keys: Vec<_> = std::iter::from_fn(|| self.unencoded.pop_first()).take(most).collect();
+        keys.into_iter().for_each(|key| self.encoded.push(self.encode(key)));
+        let mut leaves = self.unencoded.is_empty().then(|| std::mem::take(&mut self.encoded))?;
+        leaves.sort_by_key(|leaf| leaf.key);
+        Some(leaves)
     }
 
     pub fn changed_indexes(&mut self, snapshot: &mut Snapshot) -> Vec<Change> {
-        let changes = self.take_changes(|key| matches!(key, PageKey::Index(_)));
+        let keys: Vec<_> = self.changed.extract_if(.., |key| matches!(key, PageKey::Index(_))).collect();
+        let changes: Vec<_> = keys.into_iter().map(|key| self.encode(key)).collect();
         for Change { key: PageKey::Leaf(n) | PageKey::Index(n), .. } in &changes {
             snapshot.pins.push(self.pin(n * FANOUT..n * FANOUT + 1));
         }
         changes
     }
 
-    fn take_changes(&mut self, wanted: impl Fn(&PageKey) -> bool) -> Vec<Change> {
-        let keys = self.changed.extract_if(.., wanted);
-        keys.map(|key| Change { key, encoded: page::encode(key, &self.pages[&key].entries) }).collect()
+    fn encode(&self, key: PageKey) -> Change {
+        Change { key, encoded: page::encode(key, &self.pages[&key].entries) }
     }
 
     pub fn stored(
@@ -284,7 +298,7 @@ impl BlockMap {
     pub fn evict_unused(&mut self) -> usize {
         let before = self.pages.len();
         let mut needed: FxHashSet<PageKey> = self.pins.leaves().into_iter().map(PageKey::Leaf).collect();
-        needed.extend(&self.changed);
+        needed.extend(self.changed.iter().chain(&self.unencoded));
         needed.extend(self.pages.iter().filter(|(_, page)| page.recently_used.take()).map(|(key, _)| *key));
         let parent = |key: &PageKey| {
             if let PageKey::Leaf(leaf) = key { Some(PageKey::Index(leaf / FANOUT)) } else { None }

@@ -51,8 +51,10 @@ impl Backed {
     }
 
     fn checkpoint_around(&mut self, meanwhile: impl FnOnce(&mut Self)) -> Summary {
-        let (mut snapshot, leaves) = self.map.snapshot();
+        let mut snapshot = self.map.snapshot();
+        let all_leaves = self.map.encode_leaves(2);
         meanwhile(self);
+        let leaves = all_leaves.or_else(|| self.map.encode_leaves(usize::MAX)).unwrap();
         self.store(&mut snapshot, leaves);
         let indexes = self.map.changed_indexes(&mut snapshot);
         self.forget();
@@ -183,7 +185,7 @@ fn an_extent_whose_count_reaches_zero_too_early_is_not_named_as_unused() {
     let mut backed = undercounting();
     backed.set(0, false);
     assert_eq!(backed.map.check(), Ok(()));
-    let (snapshot, _) = backed.map.snapshot();
+    let snapshot = backed.map.snapshot();
     let unused = backed.map.unused_extents(&snapshot, vec![ExtentNumber(1)]);
     assert_eq!(unused, Err(BrokenInvariant::ExtentUndercounted(ExtentNumber(1))));
 }
@@ -193,7 +195,7 @@ fn after_a_count_has_gone_below_zero_no_extent_is_named_as_unused() {
     let mut backed = undercounting();
     backed.set(0, false);
     backed.set(1, false);
-    let (snapshot, _) = backed.map.snapshot();
+    let snapshot = backed.map.snapshot();
     assert!(backed.map.check().is_err());
     assert!(backed.map.unused_extents(&snapshot, vec![ExtentNumber(2)]).is_err());
 }
