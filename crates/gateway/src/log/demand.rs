@@ -27,6 +27,8 @@ pub struct Request {
     /// How many of the slots are needed at once.
     pub waiting_slots: u32,
     pub avoid: Vec<NodeId>,
+    /// It is for the checkpoint of a [cut](super::cut) alone.
+    pub is_set_aside: bool,
 }
 
 /// All that decides what the log asks for.
@@ -91,6 +93,17 @@ impl<C: Copies> Demand<'_, C> {
             .then(|| Request { avoid: stragglers, ..self.for_writes(self.log.unacknowledged_slots()) })
     }
 
+    /// Returns an extent for so many slots of a cut's checkpoint.
+    pub fn room_for_cut(&self, slots: u32) -> Request {
+        let slots = slots.min(self.most_slots);
+        Request { purpose: Purpose::Upkeep, slots, is_set_aside: true, ..self.for_writes(slots) }
+    }
+
+    /// Returns the extent that the log will go on in after a cut.
+    pub fn successor(&self) -> Request {
+        self.for_writes(0)
+    }
+
     fn has_ample_room(&self) -> bool {
         self.intake == Intake::Everything && !self.is_pressed && self.log.refusals() == 0
     }
@@ -98,6 +111,6 @@ impl<C: Copies> Demand<'_, C> {
     fn for_writes(&self, waiting_slots: u32) -> Request {
         let slots = self.rate.extent_slots(self.now, self.most_slots).max(waiting_slots.min(self.most_slots));
         let avoid = self.log.blamed().to_vec();
-        Request { delay: Duration::ZERO, purpose: Purpose::Writes, slots, waiting_slots, avoid }
+        Request { delay: Duration::ZERO, purpose: Purpose::Writes, slots, waiting_slots, avoid, is_set_aside: false }
     }
 }

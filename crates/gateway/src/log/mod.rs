@@ -3,10 +3,11 @@
 //! A record is acknowledged once it, and all before it, is durable on every copy. Whoever drives the [`Writer`]
 //! enters it in the map at that moment, so the map always equals a replay of a prefix of the log.
 //!
-//! The decisions do no I/O: [`state`] places and acknowledges records, [`demand`] says which extents to ask for, and
-//! [`lateness`] when to leave a node. The [`Writer`] carries them out.
+//! The decisions do no I/O: [`state`] places and acknowledges records, [`demand`] says which extents to ask for,
+//! [`lateness`] when to leave a node, and [`cut`] where a snapshot ends. The [`Writer`] carries them out.
 
 mod copy;
+mod cut;
 mod demand;
 pub mod end;
 mod lateness;
@@ -15,6 +16,7 @@ mod openings;
 mod queue;
 mod rate;
 mod record;
+mod remainder;
 mod replicas;
 mod sealer;
 mod state;
@@ -27,10 +29,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use copy::OpenCopy;
+pub use cut::{Cutting, Goal, NoRoom, Order};
 pub use queue::{AppendError, Need};
 use queue::{Entry, Queue, Submission};
 use rate::WriteRate;
 pub use record::{MAX_TRIM_BLOCKS, Record};
+pub use remainder::Remainder;
 pub use takeover::{Ended, end_extent};
 use weir_core::{ExtentNumber, Heat, slot};
 use weir_host::{Host, Instant, Signal};
@@ -61,6 +65,7 @@ pub struct Log {
     /// These open extents should take no more, busy or not.
     to_close: RefCell<Vec<ExtentNumber>>,
     to_seal: RefCell<Vec<(ExtentNumber, u32)>>,
+    cut: cut::Mailbox,
     for_writer: Signal,
     for_sealer: Signal,
     sealed: Signal,
@@ -79,6 +84,7 @@ impl Log {
             wants_to_quiesce: Cell::new(false),
             to_close: RefCell::default(),
             to_seal: RefCell::default(),
+            cut: cut::Mailbox::default(),
             for_writer: Signal::default(),
             for_sealer: Signal::default(),
             sealed: Signal::default(),
@@ -169,6 +175,11 @@ impl Log {
 
     pub async fn all_sealed(&self) {
         self.sealed.until(|| !self.has_open_extents() && self.to_seal.borrow().is_empty()).await;
+    }
+
+    /// Waits until the controller has sealed every extent below `cut` that the log has finished with.
+    pub async fn sealed_below(&self, cut: ExtentNumber) {
+        self.sealed.until(|| self.to_seal.borrow().iter().all(|&(number, _)| number >= cut)).await;
     }
 
     /// Fails all that is queued, and all that comes later.

@@ -35,6 +35,8 @@ pub struct OpenExtent<C> {
     sent: u32,
     acknowledged: u32,
     closed: bool,
+    /// Its room is kept for the checkpoint of a [cut](super::cut), and takes no records from the queue.
+    pub is_set_aside: bool,
     /// It changes only while nothing is in flight, since a node needs each piece's appends in order.
     lane: Lane,
     has_taken_writes: bool,
@@ -52,6 +54,7 @@ impl<C: Copies> OpenExtent<C> {
             sent: 0,
             acknowledged: 0,
             closed: false,
+            is_set_aside: false,
             lane: Lane::Urgent,
             has_taken_writes: false,
             first_sent_at: None,
@@ -66,16 +69,21 @@ impl<C: Copies> OpenExtent<C> {
         self.lane
     }
 
+    /// Returns the room for the queue's records.
     pub fn room(&self) -> u32 {
+        if self.is_set_aside { 0 } else { self.unsent_slots() }
+    }
+
+    pub fn unsent_slots(&self) -> u32 {
         if self.closed { 0 } else { self.capacity - self.sent }
     }
 
     pub fn is_unused(&self) -> bool {
-        self.sent == 0 && !self.closed
+        self.sent == 0 && self.room() > 0
     }
 
     pub fn is_finished(&self) -> bool {
-        self.room() == 0 && self.acknowledged == self.sent
+        self.unsent_slots() == 0 && self.acknowledged == self.sent
     }
 
     pub fn uses_any(&self, nodes: &[NodeId]) -> bool {
@@ -86,6 +94,7 @@ impl<C: Copies> OpenExtent<C> {
     pub fn is_idle_reservation(&self, now: Instant) -> bool {
         self.grade < Grade::NewBlocks
             && !self.has_taken_writes
+            && !self.is_set_aside
             && now - self.opened_at > IDLE_RESERVATION_AFTER
     }
 

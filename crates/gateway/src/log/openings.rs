@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 use std::pin::Pin;
+use std::rc::Rc;
 use std::task::Context;
 use std::time::Duration;
 
@@ -12,7 +13,8 @@ use futures::FutureExt;
 use futures::future::{LocalBoxFuture, MaybeDone, maybe_done};
 use weir_host::{Host, Instant, Sleep};
 
-use crate::extents::{OpenError, Placed};
+use super::demand::Request;
+use crate::extents::{Extents, OpenError, Placed};
 
 /// A store on flash commits many times in this long.
 const SLOW_AFTER: Duration = Duration::from_millis(150);
@@ -27,6 +29,12 @@ struct Opening {
     slots: u32,
     /// It has not taken its extent's number yet, so a later opening would get a lower one.
     is_delayed: bool,
+    is_set_aside: bool,
+}
+
+pub struct Answered {
+    pub answer: Result<Placed, OpenError>,
+    pub is_set_aside: bool,
 }
 
 #[derive(Default)]
@@ -56,29 +64,39 @@ impl Openings {
         self.pending.iter_mut().for_each(|opening| opening.slots = 0);
     }
 
+    /// Whether another that was asked for now would get a higher number than all of these.
+    pub fn may_add(&self) -> bool {
+        self.len() < MAX_AT_ONCE && !self.pending.iter().any(|opening| opening.is_delayed)
+    }
+
+    pub fn any_is_set_aside(&self) -> bool {
+        self.pending.iter().any(|opening| opening.is_set_aside)
+    }
+
     /// How long an opening takes, if that is long and another may be asked for now.
     pub fn slowness(&self, now: Instant) -> Option<Duration> {
         let waited = self.pending.front().map_or(Duration::ZERO, |oldest| now - oldest.asked_at);
-        let may_add = self.len() < MAX_AT_ONCE && !self.pending.iter().any(|opening| opening.is_delayed);
-        Some(waited.max(self.last_took)).filter(|&time| time >= SLOW_AFTER && may_add)
+        Some(waited.max(self.last_took)).filter(|&time| time >= SLOW_AFTER && self.may_add())
     }
 
-    /// `open` is first polled after `delay`.
-    pub fn push(&mut self, host: &Host, delay: Duration, slots: u32, open: Answer) {
-        let is_delayed = !delay.is_zero();
+    /// The controller is asked after the request's delay.
+    pub fn push(&mut self, host: &Host, extents: Rc<Extents>, request: Request) {
+        let Request { delay, purpose, slots, waiting_slots, avoid, is_set_aside } = request;
+        let open = async move { extents.open(purpose, slots, waiting_slots, avoid).await }.boxed_local();
+        let (is_delayed, slots) = (!delay.is_zero(), if is_set_aside { 0 } else { slots });
         let answer = if is_delayed { host.sleep(delay).then(|()| open).boxed_local() } else { open };
         let asked_at = host.now() + delay;
-        self.pending.push_back(Opening { answer: maybe_done(answer), asked_at, slots, is_delayed });
+        self.pending.push_back(Opening { answer: maybe_done(answer), asked_at, slots, is_delayed, is_set_aside });
         self.timer.get_or_insert_with(|| host.sleep_until(asked_at + SLOW_AFTER));
     }
 
     /// Returns the oldest one's answer if it has come, and has the task woken when there is more to do.
-    pub fn take_next(&mut self, cx: &mut Context<'_>, now: Instant) -> Option<Result<Placed, OpenError>> {
+    pub fn take_next(&mut self, cx: &mut Context<'_>, now: Instant) -> Option<Answered> {
         self.timer.take_if(|timer| timer.poll_unpin(cx).is_ready());
         self.pending.iter_mut().for_each(|opening| _ = opening.answer.poll_unpin(cx));
         let answer = Pin::new(&mut self.pending.front_mut()?.answer).take_output()?;
-        self.last_took = now - self.pending.pop_front()?.asked_at;
-        self.timer = None;
-        Some(answer)
+        let Opening { asked_at, is_set_aside, .. } = self.pending.pop_front()?;
+        (self.last_took, self.timer) = (now - asked_at, None);
+        Some(Answered { answer, is_set_aside })
     }
 }

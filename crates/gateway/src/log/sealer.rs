@@ -4,10 +4,17 @@
 //! the first thing in the next one, so a replay of both gives the same map.
 
 use super::Log;
+use super::open_extent::{Copies, OpenExtent};
 use crate::error::IoError;
 use crate::extents::Extents;
 
 impl Log {
+    /// Has an extent sealed at its acknowledged length.
+    pub(super) fn seal(&self, extent: &OpenExtent<impl Copies>) {
+        self.to_seal.borrow_mut().push((extent.number, extent.acknowledged()));
+        self.for_sealer.raise();
+    }
+
     /// Waits until the writer has finished some extents, and seals them.
     pub async fn seal_next(&self, extents: &Extents) -> Result<(), IoError> {
         self.for_sealer.until(|| !self.to_seal.borrow().is_empty()).await;

@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 
-use weir_core::{Heat, NodeId};
+use weir_core::{ExtentNumber, Heat, NodeId};
 use weir_host::Instant;
 use weir_wire::control::{Grade, Intake};
 
@@ -16,7 +16,7 @@ use super::queue::{Destination, Entry, Queue};
 use crate::cell::Lane;
 use crate::extents::Location;
 
-const MAX_APPEND_SLOTS: u32 = 256;
+pub const MAX_APPEND_SLOTS: u32 = 256;
 /// Writes that are ready together share an append up to this size. A longer one is not worth the copy.
 pub const MAX_SHARED_APPEND_SLOTS: u32 = 32;
 /// A volume may have this much in flight to a node whose window is full. Quiet volumes need no more, so they do not
@@ -65,6 +65,8 @@ pub struct LogState<C> {
     refusals: u32,
     /// The nodes behind the last failure.
     blamed: Vec<NodeId>,
+    /// This is a cut that has been fixed, while records below it are in flight.
+    cut: Option<ExtentNumber>,
 }
 
 impl<C> Default for LogState<C> {
@@ -77,6 +79,7 @@ impl<C> Default for LogState<C> {
             failures: 0,
             refusals: 0,
             blamed: Vec::new(),
+            cut: None,
         }
     }
 }
@@ -130,7 +133,7 @@ impl<C: Copies> LogState<C> {
     pub fn add_extent(&mut self, extent: OpenExtent<C>) {
         self.refusals = 0;
         // An extent that takes only upkeep must not keep writes from one that takes them too.
-        self.close_where(|extent| extent.grade < Grade::Overwrites);
+        self.close_where(|extent| extent.grade < Grade::Overwrites && !extent.is_set_aside);
         let is_last = self.extents.back().is_none_or(|last| last.number < extent.number);
         assert!(is_last, "the log is replayed in the order of its extents' numbers");
         self.extents.push_back(extent);
@@ -218,6 +221,23 @@ impl<C: Copies> LogState<C> {
         self.blamed = culprits;
     }
 
+    /// No record from the queue goes below `cut` from now on.
+    pub fn fix_cut(&mut self, cut: ExtentNumber) {
+        assert!(self.cut.replace(cut).is_none(), "a cut is passed before the next is fixed");
+        self.extents.iter_mut().for_each(|extent| extent.is_set_aside |= extent.number < cut);
+    }
+
+    /// Once nothing below the cut is in flight, removes the extents below it and returns them with the cut. It must be
+    /// asked before each acknowledgement, so that the cut is passed exactly between two records.
+    pub fn pass_cut(&mut self) -> Option<(ExtentNumber, VecDeque<OpenExtent<C>>)> {
+        let oldest = self.in_flight.front();
+        let cut = self.cut.take_if(|cut| oldest.is_none_or(|sent| sent.first.extent() >= *cut))?;
+        let below = self.extents.iter().take_while(|extent| extent.number < cut).count();
+        let mut below: VecDeque<_> = self.extents.drain(..below).collect();
+        below.iter_mut().for_each(|extent| extent.is_set_aside = false);
+        Some((cut, below))
+    }
+
     /// Removes the first extent if it has ended. No record will ever again be put in it, or before it.
     pub fn take_finished(&mut self) -> Option<OpenExtent<C>> {
         self.extents.pop_front_if(|extent| extent.is_finished())
@@ -233,7 +253,6 @@ impl<C: Copies> LogState<C> {
 
 #[cfg(test)]
 mod tests {
-    use weir_core::ExtentNumber;
     use weir_core::slot::SLOT_BYTES;
 
     use super::super::queue::{Need, Submission};
@@ -300,6 +319,27 @@ mod tests {
         assert_eq!(send_all(&mut log, &mut queue), [(3, 0, 2), (3, 2, 1)]);
         let ends = std::iter::from_fn(|| log.take_finished()).map(|extent| extent.acknowledged());
         assert_eq!(ends.collect::<Vec<_>>(), [1, 0]);
+    }
+
+    #[test]
+    fn a_cut_is_passed_exactly_between_the_records_that_were_sent_before_it_and_those_after() {
+        let (mut log, mut queue) = log_with(&[[0, 1], [2, 3]], &[1, 1]);
+        log.next_append(&mut queue, Intake::Everything, NOW);
+        log.fix_cut(ExtentNumber(2));
+        assert_eq!(send_all(&mut log, &mut queue), [(2, 0, 1)]);
+        assert!(log.pass_cut().is_none());
+        log.acknowledge(NOW);
+        let (_, below) = log.pass_cut().unwrap();
+        assert_eq!(below.iter().map(OpenExtent::room).collect::<Vec<_>>(), [3]);
+    }
+
+    #[test]
+    fn records_that_are_abandoned_below_a_cut_go_above_it() {
+        let (mut log, mut queue) = log_with(&[[0, 1], [2, 3], [4, 5]], &[1]);
+        send_all(&mut log, &mut queue);
+        log.fix_cut(ExtentNumber(3));
+        log.abandon_appends(&mut queue, vec![NodeId(1)]);
+        assert_eq!(send_all(&mut log, &mut queue), [(3, 0, 1)]);
     }
 
     #[test]

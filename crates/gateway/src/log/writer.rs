@@ -11,27 +11,33 @@ use weir_host::{Instant, Sleep};
 use weir_wire::control::Intake;
 
 use super::Log;
+use super::cut::{Circumstances, Goal, Next, NoRoom};
 use super::demand::{Demand, Request};
 use super::lateness::{Cause, FROZEN_WAITED_FOR, Lateness, Straggler, Verdict};
 use super::open_extent::OpenExtent;
-use super::openings::Openings;
+use super::openings::{Answered, Openings};
 use super::queue::{Need, Queue};
+use super::remainder::Remainder;
 use super::replicas::{Answers, Replicas};
 use super::state::{Acknowledgement, LogState, MAX_SHARED_APPEND_SLOTS, Sent};
 use crate::cell::{Node, Nodes};
 use crate::error::IoError;
-use crate::extents::{Extents, OpenError, Placed};
+use crate::extents::{Extents, OpenError};
 use crate::ownership::Ownership;
 
 /// Every wait doubles with each extent in a row that takes nothing, up to this many times.
 const MAX_DOUBLINGS: u32 = 5;
 /// A late append is looked at this often at first, and then half as often.
 const LOOK_AGAIN: Duration = Duration::from_millis(5);
+/// A cut opens an extent for the writes that follow it, if a client has written this recently.
+const WRITES_EXPECTED_FOR: Duration = Duration::from_secs(2);
 
 pub enum Event {
     Acknowledged(Acknowledgement),
     /// The controller has no room for another extent until some garbage is given back.
     WaitingForRoom,
+    /// Every record below a cut has been acknowledged by now, and none above it.
+    Cut(Remainder),
 }
 
 pub struct Writer {
@@ -42,6 +48,8 @@ pub struct Writer {
     /// These cover the entries that the state has in flight, in the same order.
     answers: VecDeque<Answers>,
     openings: Openings,
+    /// Whether an opening has been refused during the cut that is under way.
+    was_refused_during_cut: bool,
     timer: Option<(Instant, Sleep)>,
     events: Vec<Event>,
 }
@@ -55,6 +63,7 @@ impl Writer {
             state: LogState::default(),
             answers: VecDeque::new(),
             openings: Openings::default(),
+            was_refused_during_cut: false,
             timer: None,
             events: Vec::new(),
         }
@@ -74,9 +83,11 @@ impl Writer {
             }
             self.take_answers(cx, queue, now);
             self.close_unwanted_extents(now);
-            let has_sent = self.send(queue, now);
+            let has_asked = self.see_to_cut(queue, now);
+            let has_sent = !log.cut.is_holding() && self.send(queue, now);
             self.retire_finished(queue);
-            if !(self.open_if_needed(queue, now) || has_sent || self.look_at_late_append(cx, queue)) {
+            let has_asked = self.open_if_needed(queue, now) || has_asked;
+            if !(has_asked || has_sent || self.look_at_late_append(cx, queue)) {
                 log.unacknowledged_slots.set(self.state.unacknowledged_slots());
                 return Ok(self.events.drain(..));
             }
@@ -89,12 +100,17 @@ impl Writer {
 
     fn take_opened(
         &mut self,
-        opened: Result<Placed, OpenError>,
+        Answered { answer, is_set_aside }: Answered,
         queue: &mut Queue,
         now: Instant,
     ) -> Result<(), IoError> {
-        match opened {
-            Ok(placed) => self.state.add_extent(OpenExtent::placed(placed, self.nodes(), now)),
+        self.was_refused_during_cut |= answer.is_err();
+        match answer {
+            Ok(placed) => {
+                let mut extent = OpenExtent::placed(placed, self.nodes(), now);
+                extent.is_set_aside = is_set_aside;
+                self.state.add_extent(extent);
+            }
             Err(OpenError::NoRoomYet) => {
                 self.state.note_refusal(true);
                 self.events.push(Event::WaitingForRoom);
@@ -128,6 +144,7 @@ impl Writer {
                 self.events.push(Event::Acknowledged(records));
             }
             self.ownership.note_progress();
+            self.pass_cut();
         }
     }
 
@@ -136,6 +153,48 @@ impl Writer {
         self.answers.clear();
         self.openings.expect_nothing();
         self.state.abandon_appends(queue, culprits);
+        self.pass_cut();
+    }
+
+    /// Takes the next step towards a cut, if one is wanted. Returns whether it has asked for an extent.
+    fn see_to_cut(&mut self, queue: &Queue, now: Instant) -> bool {
+        let Some(order) = self.log.cut.order() else {
+            self.was_refused_during_cut &= self.log.cut.is_under_way();
+            return false;
+        };
+        let circumstances = Circumstances {
+            is_opening: !self.openings.is_empty(),
+            is_opening_room: self.openings.any_is_set_aside() || !self.openings.may_add(),
+            was_refused: self.was_refused_during_cut,
+            wants_successor: self.ownership.has_ample_room() && self.log.unwritten_for() < WRITES_EXPECTED_FOR,
+        };
+        let request = match order.next(&self.state, circumstances) {
+            Next::OpenRoom(slots) => self.with_demand(queue, now, |demand| demand.room_for_cut(slots)),
+            Next::OpenSuccessor => self.with_demand(queue, now, |demand| demand.successor()),
+            Next::WaitForOpenings => return false,
+            Next::GiveUp => {
+                self.log.cut.answer(Err(NoRoom));
+                return false;
+            }
+            Next::Ready(successor) => {
+                if order.goal != Goal::Prepare {
+                    self.state.fix_cut(successor.unwrap_or(self.extents.next_number()));
+                    self.pass_cut();
+                }
+                self.log.cut.answer(Ok(()));
+                return false;
+            }
+        };
+        self.open(request);
+        true
+    }
+
+    fn pass_cut(&mut self) {
+        let Some((cut, mut below)) = self.state.pass_cut() else { return };
+        below.iter().filter(|extent| extent.is_finished()).for_each(|extent| self.log.seal(extent));
+        below.retain(|extent| !extent.is_finished());
+        self.log.skip_to(cut);
+        self.events.push(Event::Cut(Remainder::new(self.ownership.clone(), self.log.clone(), cut, below)));
     }
 
     fn close_unwanted_extents(&mut self, now: Instant) {
@@ -145,6 +204,7 @@ impl Writer {
         self.state.close_where(|extent| {
             extent.is_unhealthy(&cell.nodes, cell.space().small_extent_slots, now)
                 || named.contains(&extent.number)
+                || (extent.is_set_aside && !self.log.cut.is_under_way())
                 || (is_room_short && extent.is_idle_reservation(now))
         });
     }
@@ -171,20 +231,16 @@ impl Writer {
 
     fn retire_finished(&mut self, queue: &Queue) {
         let log = &self.log;
-        if log.wants_to_quiesce.get() && queue.is_empty() && self.answers.is_empty() {
+        if log.wants_to_quiesce.get() && !log.cut.is_under_way() && queue.is_empty() && self.answers.is_empty() {
             self.state.close_where(|_| true);
             log.rate.take();
             log.wants_to_quiesce.set(!self.openings.is_empty());
         }
-        let seal = |extent: OpenExtent<Replicas>| {
-            log.to_seal.borrow_mut().push((extent.number, extent.acknowledged()));
-            log.for_sealer.raise();
-        };
         while let Some(extent) = self.state.take_finished() {
             log.skip_to(ExtentNumber(extent.number.0 + 1));
-            seal(extent);
+            log.seal(&extent);
         }
-        std::iter::from_fn(|| self.state.take_unused_preallocation()).for_each(seal);
+        std::iter::from_fn(|| self.state.take_unused_preallocation()).for_each(|extent| log.seal(&extent));
         log.open_extents.set(self.state.extents().len() + self.openings.len());
         log.sealed.raise();
     }
@@ -220,10 +276,8 @@ impl Writer {
         })
     }
 
-    fn open(&mut self, Request { delay, purpose, slots, waiting_slots, avoid }: Request) {
-        let extents = self.extents.clone();
-        let open = Box::pin(async move { extents.open(purpose, slots, waiting_slots, avoid).await });
-        self.openings.push(&self.ownership.host, delay, slots, open);
+    fn open(&mut self, request: Request) {
+        self.openings.push(&self.ownership.host, self.extents.clone(), request);
     }
 
     /// Acts on the oldest append if it is late, and sees to it that we are woken to look again. Returns whether the
