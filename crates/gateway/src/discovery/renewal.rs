@@ -116,11 +116,9 @@ async fn wait_after(cell: &Membership, refusal: Refusal) {
 
 fn pass_on(cell: &Rc<Membership>, session: SessionId, news: News) {
     let volume = match news {
-        News::Moved(volume, _)
-        | News::SharedMoved(volume, _)
-        | News::HandOver(volume, _)
-        | News::Deleted(volume) => volume,
+        News::Moved(volume, _) | News::HandOver(volume, _) | News::Deleted(volume) => volume,
         News::Adopt(ref info) | News::Altered(ref info) | News::Review(ref info) => info.id,
+        News::SharedMoved(..) => return cell.dispatcher.tell_all(cell.shared.id, &news),
         News::Cut(ref order) => order.info.id,
         News::Close(extent) => extent.volume,
         News::ListClients(poll, volumes) => {

@@ -89,13 +89,24 @@ impl Dispatcher {
 
     /// Passes news of one volume to its shard.
     pub fn tell(self: &Rc<Self>, cell: CellId, volume: VolumeId, news: News) {
-        if matches!(news, News::HandOver(..) | News::Adopt(_) | News::Altered(_)) {
+        if matches!(
+            news,
+            News::HandOver(..) | News::Adopt(_) | News::Altered(_) | News::Cut(_) | News::Review(_)
+        ) {
             self.place(volume);
         }
         let is_deleted = matches!(news, News::Deleted(_));
         self.send(volume, move |shard| shard.hear(cell, news));
         if is_deleted {
             self.host.spawn(self.clone().forget(volume));
+        }
+    }
+
+    /// Passes news of a shared extent to every shard, since any of their volumes may read it.
+    pub fn tell_all(&self, cell: CellId, news: &News) {
+        for handle in self.shards.borrow().values() {
+            let news = news.clone();
+            handle.thread.send(move |shard| shard.hear(cell, news));
         }
     }
 

@@ -1,7 +1,7 @@
 //! What an owner asks of the controller about its extents.
 
 use weir_core::slot::MAX_EXTENT_SLOTS;
-use weir_core::{ExtentId, ExtentNumber, NodeId, Stamp};
+use weir_core::{ExtentNumber, NodeId, Stamp};
 use weir_wire::control::{Describe, Extent, ExtentState, Grade, Intake, Open, Opened, Origin, Purpose, Seal};
 
 use super::Extents;
@@ -55,6 +55,9 @@ impl Extents {
         avoid.extend(cell.nodes.stalled());
         let lagging = cell.nodes.lagging();
         let (volume, epoch, number) = (ownership.info.id, ownership.epoch, self.take_number());
+        if let Purpose::Cleaning { .. } = purpose {
+            self.above_cleaners_outputs.set(self.next_number());
+        }
         // Openings may overlap. One that is overtaken on its way to the controller is merely told to wait.
         let _under_way = Opening::begin(self, number);
         let open = Open {
@@ -114,7 +117,7 @@ impl Extents {
 
     /// Catches up with a repair or an encoding that we have had no news of.
     pub async fn refresh(&self, number: ExtentNumber) -> Result<(), IoError> {
-        let describe = Describe { extent: ExtentId { volume: self.ownership.info.id, number } };
+        let describe = Describe { extent: self.id_of(number) };
         if let Some(extent) = self.ownership.ask(&describe).await? {
             self.update(&extent);
         }

@@ -11,7 +11,7 @@ pub use control::{OpenError, Placed};
 pub use location::Location;
 use table::{Entry, ExtentTable};
 pub use table::{ExtentLayout, Stage};
-use weir_core::{ExtentNumber, Layout};
+use weir_core::{ExtentId, ExtentNumber, Layout, Lineage, VolumeId};
 use weir_host::{Instant, Signal};
 use weir_wire::control::{Extent, ExtentState, Garbage, Grant};
 
@@ -19,12 +19,15 @@ use crate::ownership::Ownership;
 
 pub struct Extents {
     ownership: Rc<Ownership>,
+    lineage: Lineage,
     table: RefCell<ExtentTable>,
     /// The extents that the controller has been asked for, and has not answered about yet.
     being_opened: RefCell<Vec<ExtentNumber>>,
     opening_ended: Signal,
     last_opening_was_refused: Cell<bool>,
     next: Cell<ExtentNumber>,
+    /// No extent that the cleaner has opened under this epoch has this number or a higher one.
+    above_cleaners_outputs: Cell<ExtentNumber>,
     /// How much cleaning could give back. The controller is told with every change.
     garbage: Cell<Garbage>,
     /// The volume's factor on the cell's garbage allowance, which comes with each new extent.
@@ -49,6 +52,8 @@ impl Extents {
         extents.dedup_by_key(|extent| extent.number);
         let table = ExtentTable::of(extents.iter().map(|extent| (entry_of(extent, now), &extent.layout)));
         Self {
+            lineage: grant.lineage.clone(),
+            above_cleaners_outputs: Cell::new(ExtentNumber(0)),
             table: table.expect("the numbers rise").into(),
             being_opened: RefCell::default(),
             opening_ended: Signal::default(),
@@ -58,6 +63,31 @@ impl Extents {
             ownership,
             next: Cell::new(grant.next_extent.max(ExtentNumber(1))),
         }
+    }
+
+    /// Returns the volume that made an extent, and that its slots' tags name. A number that the lineage lacks belongs to
+    /// no extent, so whatever is asked about it fails.
+    pub fn creator_of(&self, number: ExtentNumber) -> VolumeId {
+        self.lineage.creator_of(number).unwrap_or(self.ownership.info.id)
+    }
+
+    /// Returns the identifier under which everybody else knows an extent. Siblings use the same numbers.
+    pub fn id_of(&self, number: ExtentNumber) -> ExtentId {
+        ExtentId { volume: self.creator_of(number), number }
+    }
+
+    /// Returns the lowest number that this volume keeps. The extents below it are shared with a snapshot, and must not
+    /// be cleaned, counted as garbage or deleted.
+    pub fn kept_from(&self) -> ExtentNumber {
+        self.ownership.limits.keeping().from
+    }
+
+    pub fn keeps(&self, number: ExtentNumber) -> bool {
+        number >= self.kept_from()
+    }
+
+    pub fn above_cleaners_outputs(&self) -> ExtentNumber {
+        self.above_cleaners_outputs.get()
     }
 
     pub fn garbage(&self) -> Garbage {
@@ -74,10 +104,6 @@ impl Extents {
 
     pub fn last_opening_was_refused(&self) -> bool {
         self.last_opening_was_refused.get()
-    }
-
-    pub fn id_of(&self, number: ExtentNumber) -> weir_core::ExtentId {
-        weir_core::ExtentId { volume: self.ownership.info.id, number }
     }
 
     pub fn next_number(&self) -> ExtentNumber {

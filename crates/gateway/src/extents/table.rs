@@ -88,6 +88,10 @@ impl ExtentTable {
         self.extents.rows().map(Entry::unpack)
     }
 
+    pub fn entries_from(&self, first: ExtentNumber) -> impl Iterator<Item = Entry> {
+        self.extents.rows().skip_while(move |row| row.get(0) < first.0).map(Entry::unpack)
+    }
+
     pub fn get(&self, number: ExtentNumber) -> Option<ExtentLayout> {
         let row = self.extents.get(number.0)?;
         let (Entry { slots, squeezed_from, scheme, .. }, first, exceptions) =

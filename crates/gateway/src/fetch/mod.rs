@@ -33,7 +33,7 @@ use rewarming::HotStretches;
 pub use rewarming::Stretch;
 use squeezed::Numbering;
 use weir_core::slot::are_intact;
-use weir_core::{Geometry, Heat, Promotion};
+use weir_core::{Geometry, Heat, Promotion, VolumeId};
 use weir_host::Host;
 use weir_wire::node::{Class, NodeError, Read, ReadTags};
 use weir_wire::rpc::{Call, LinkError, Pending};
@@ -178,6 +178,11 @@ impl ExtentReader {
             decoding: SingleFlight::default(),
             hot_stretches: RefCell::default(),
         }
+    }
+
+    /// Returns the volume that the tag of the slot `at` must name.
+    pub fn creator_of(&self, at: Location) -> VolumeId {
+        self.extents.creator_of(at.extent())
     }
 
     fn host(&self) -> &Host {

@@ -18,7 +18,7 @@ pub struct Export {
     pub connecting: Connecting,
     pub info: VolumeInfo,
     pub connection: ConnectionId,
-    /// The volume is attached, and the client has opened it by its plain name.
+    /// It is a snapshot, or the volume is attached and the client has opened it by its plain name.
     pub is_read_only: bool,
     pub quota: ConnectionPermit<Principal, Quota>,
     /// The client is told afterwards, so it has sent no request before this time.
@@ -65,7 +65,7 @@ pub async fn open(front: &Front, client: Option<&Identity>, export: &str) -> Res
     };
     let Found { guard, volume: LookedUp { info, ticket, attachments } } = found;
     let is_read_only = match attachments.check(attachment, &locator.config.name) {
-        Ok(()) => false,
+        Ok(()) => info.is_snapshot,
         Err(_) if attachment.is_none() => true,
         Err(reason) => {
             tracing::warn!(volume = name, "refusing a client: {reason}");

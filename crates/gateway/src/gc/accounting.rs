@@ -5,10 +5,12 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use weir_core::slot::BLOCK_BYTES;
-use weir_core::{ExtentId, ExtentNumber, Scheme};
+use weir_core::{ExtentNumber, Scheme};
 use weir_wire::control::{Garbage, Renew};
+use weir_wire::versions::Review;
 
 use super::victims::{Candidate, GcStats};
+use crate::error::IoError;
 use crate::extents::{Extents, Stage};
 use crate::map::PagedMap;
 use crate::ownership::Ownership;
@@ -52,12 +54,13 @@ impl Accounting {
         slots - (stale_bytes / BLOCK_BYTES as u64) as u32
     }
 
-    /// Returns the sealed extents and their totals. It also brings up to date what the controller is told.
+    /// Returns the sealed extents that the volume keeps, and their totals. It also brings up to date what the controller is told.
     pub fn measure(&self) -> (Vec<Candidate>, GcStats) {
         let (now, policy, map) = (self.ownership.host.now(), self.ownership.info.policy, self.map.borrow());
         let (extents, mut live_bytes) = (self.extents.all(), map.summary().usage.in_order());
         let mut candidates = Vec::with_capacity(extents.len());
-        let sealed = extents.entries().filter(|entry| entry.stage == Stage::Sealed);
+        let sealed =
+            extents.entries_from(self.extents.kept_from()).filter(|entry| entry.stage == Stage::Sealed);
         candidates.extend(sealed.map(|entry| Candidate {
             number: entry.number,
             slots: entry.record_slots(),
@@ -88,6 +91,17 @@ impl Accounting {
         is_long_enough
     }
 
+    /// Tells the controller what the volume holds and could give back, by what it keeps now.
+    pub async fn review(&self) -> Result<(), IoError> {
+        self.measure();
+        let Ownership { info, epoch, limits, .. } = &*self.ownership;
+        let (garbage, holding) =
+            (self.extents.garbage(), self.map.borrow().summary().holding(limits.keeping()));
+        self.ownership
+            .change(&Review { volume: info.id, epoch: *epoch, delete: Vec::new(), garbage, holding })
+            .await
+    }
+
     /// Adds what has changed to a renewal, or `everything` if the last one may not have been heard.
     pub fn report(&self, renew: &mut Renew, everything: bool) {
         let (volume, garbage) = (self.ownership.info.id, self.extents.garbage());
@@ -98,6 +112,6 @@ impl Accounting {
         if everything {
             dying = self.dying.borrow().iter().copied().collect();
         }
-        renew.dying.extend(dying.into_iter().map(|number| ExtentId { volume, number }));
+        renew.dying.extend(dying.into_iter().map(|number| self.extents.id_of(number)));
     }
 }

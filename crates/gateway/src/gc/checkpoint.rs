@@ -2,20 +2,23 @@
 //!
 //! Until the commit, the last checkpoint is the one that counts, and all that it needs is still there.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
+use tokio::sync::{Mutex, MutexGuard};
 use weir_core::slot::{BLOCK_BYTES, SLOT_BYTES};
 use weir_core::{ExtentNumber, Heat};
 use weir_host::Instant;
 use weir_wire::control::{Commit, Origin};
+use weir_wire::versions::{Holding, Keeping};
 
 use super::Accounting;
+use super::precedence::Precedence;
 use crate::error::IoError;
 use crate::extents::{Extents, Location, Stage};
-use crate::log::{Log, Need, Record};
+use crate::log::{Log, Need, Record, Remainder};
 use crate::map::{Change, PagedMap, Root, Snapshot, page};
 use crate::ownership::Ownership;
 use crate::scheduler::Scheduler;
@@ -25,6 +28,23 @@ use crate::wakeup::Wakeup;
 const MAX_UNSAVED_RECORDS: u32 = 16384;
 /// Encoding this many takes about 100 µs.
 const LEAVES_PER_STEP: usize = 16;
+/// Preparing a cut takes less than this.
+const A_MOMENT: Duration = Duration::from_millis(100);
+
+/// A checkpoint whose contents have been fixed, and not yet stored.
+pub(super) struct Begun {
+    image: Snapshot,
+    replay_from: Location,
+    keeping: Keeping,
+    deletable: Vec<ExtentNumber>,
+}
+
+/// Where a checkpoint's slots go.
+pub(super) enum Destination<'a> {
+    Log,
+    /// What it does not take within this time for each append goes into the log.
+    BelowCut(&'a mut Remainder, Duration),
+}
 
 pub struct Checkpointer {
     ownership: Rc<Ownership>,
@@ -35,12 +55,15 @@ pub struct Checkpointer {
     scheduler: Rc<Scheduler>,
     /// Whoever takes the checkpoints sleeps on this. It is woken when one becomes due.
     pub(super) wakeup: Wakeup,
-    running: tokio::sync::Mutex<()>,
+    pub(super) precedence: Precedence,
+    running: Mutex<()>,
+    /// The slots of the last checkpoint's summary.
+    last_summary: RefCell<Vec<Location>>,
     serial: Cell<u64>,
     last_at: Cell<Instant>,
     is_requested: Cell<bool>,
-    /// It stays set if a checkpoint fails or is cancelled.
-    is_unfinished: Cell<bool>,
+    /// How many have begun and not been committed. One that fails or is cancelled counts for good.
+    unfinished: Cell<u32>,
     unsaved_records: Cell<u32>,
 }
 
@@ -62,12 +85,19 @@ impl Checkpointer {
             accounting,
             scheduler,
             wakeup: Wakeup::default(),
-            running: Default::default(),
+            precedence: Precedence::default(),
+            running: Mutex::default(),
+            last_summary: RefCell::default(),
             serial: Cell::new(0),
             is_requested: Cell::new(false),
-            is_unfinished: Cell::new(false),
+            unfinished: Cell::new(0),
             unsaved_records: Cell::new(0),
         }
+    }
+
+    /// Says which summary the map was recovered from.
+    pub fn note_recovered(&self, summary: Vec<Location>) {
+        self.last_summary.replace(summary);
     }
 
     /// Asks for a checkpoint soon, so that the map's changed pages can be evicted.
@@ -94,7 +124,7 @@ impl Checkpointer {
 
     /// Whether a checkpoint is under way or was broken off, so that the map takes pages for stored that may not be.
     pub fn is_unfinished(&self) -> bool {
-        self.is_unfinished.get()
+        self.unfinished.get() > 0
     }
 
     pub(super) fn replay_would_be_long(&self) -> bool {
@@ -118,57 +148,112 @@ impl Checkpointer {
 
     /// If this is cancelled the volume must be closed, because its map then takes pages for stored that are not.
     pub async fn checkpoint(&self) -> Result<(), IoError> {
-        let ownership = &self.ownership;
-        let _alone = self.running.lock().await;
-        let _permit = self.scheduler.admit_metadata(ownership.info.size_bytes).await;
-        self.map.check_sound()?;
-        let replay_from = self.log.applied();
-        let was_unfinished = self.is_unfinished.replace(true);
-        let mut snapshot = self.map.borrow_mut().snapshot();
-        let deletable = self.deletable_before(replay_from);
-        self.unsaved_records.set(0);
-        self.is_requested.set(false);
-        self.scheduler.eased.raise();
-
-        let leaves = self.encode_leaves().await;
-        self.store(&mut snapshot, leaves).await?;
-        let indexes = self.map.borrow_mut().changed_indexes(&mut snapshot);
-        self.store(&mut snapshot, indexes).await?;
-        let slots = self.slots_of(Record::Summary, snapshot.summary.encode().chunks(BLOCK_BYTES));
-        let delete = self.map.borrow_mut().unused_extents(&snapshot, deletable);
-        let delete = delete.map_err(|broken| ownership.close_as_broken(broken))?;
-        let stored_bytes = snapshot.summary.stored_blocks * BLOCK_BYTES as u64;
-        let partial_bytes = snapshot.partial_bytes();
-        drop(snapshot);
-        let summary = self.append(slots, Heat::COLD).await?;
-
-        self.map.check_sound()?;
-        // A read that still wants one of these fails, and asks the map again.
-        self.extents.remove(&delete);
-        self.accounting.note_summary(summary.len() as u32, partial_bytes);
-        self.accounting.measure();
-        self.serial.update(|serial| serial + 1);
-        self.last_at.set(ownership.host.now());
-        let commit = Commit {
-            volume: ownership.info.id,
-            epoch: ownership.epoch,
-            serial: self.serial.get(),
-            checkpoint: Root { replay_from, summary }.encode(),
-            delete,
-            garbage: self.extents.garbage(),
-            stored_bytes,
-            holding: Default::default(),
-        };
-        ownership.change(&commit).await?;
-        self.is_unfinished.set(was_unfinished);
+        let _turn = self.turn().await;
+        let _permit = self.scheduler.admit_metadata(self.ownership.info.size_bytes).await;
+        self.check_sound()?;
+        let commit = self.store(self.begin(self.log.applied()), Destination::Log).await?;
+        self.ownership.change(&commit).await?;
+        self.note_committed();
         Ok(())
     }
 
-    /// Returns the extents whose usage can only fall from now on, and that a replay from `replay_from` will not read.
+    /// The turn must be held from the beginning of a checkpoint until it has been committed.
+    pub(super) async fn turn(&self) -> MutexGuard<'_, ()> {
+        self.running.lock().await
+    }
+
+    pub(super) fn check_sound(&self) -> Result<(), IoError> {
+        self.map.check_sound()
+    }
+
+    /// Fixes what a checkpoint holds. The map must have exactly the records before `replay_from`.
+    pub(super) fn begin(&self, replay_from: Location) -> Begun {
+        self.unfinished.update(|count| count + 1);
+        let (image, keeping) = (self.map.borrow_mut().snapshot(), self.ownership.limits.keeping());
+        self.unsaved_records.set(0);
+        self.is_requested.set(false);
+        self.scheduler.eased.raise();
+        Begun { image, replay_from, keeping, deletable: self.deletable_before(replay_from) }
+    }
+
+    /// Stores the pages and the summary, and returns the commit that must follow.
+    pub(super) async fn store(&self, begun: Begun, mut to: Destination<'_>) -> Result<Commit, IoError> {
+        let Begun { mut image, replay_from, keeping, deletable } = begun;
+        let leaves = self.encode_leaves().await;
+        self.store_pages(&mut image, leaves, &mut to).await?;
+        let indexes = self.map.borrow_mut().changed_indexes(&mut image);
+        self.store_pages(&mut image, indexes, &mut to).await?;
+        let slots = self.slots_of(Record::Summary, image.summary.encode().chunks(BLOCK_BYTES));
+        let delete = self.map.borrow_mut().unused_extents(&image, deletable);
+        let delete = delete.map_err(|broken| self.ownership.close_as_broken(broken))?;
+        let (stored_bytes, holding) = (image.summary.stored_bytes(), image.summary.holding(keeping));
+        let partial_bytes = image.partial_bytes();
+        drop(image);
+        let summary = self.append(slots, Heat::COLD, &mut to).await?;
+
+        self.check_sound()?;
+        // A read that still wants one of these fails, and asks the map again.
+        self.extents.remove(&delete);
+        self.accounting.note_summary(summary.len() as u32, partial_bytes);
+        self.last_summary.replace(summary);
+        Ok(self.commit_of(replay_from, delete, stored_bytes, holding))
+    }
+
+    /// Whether the last checkpoint has all that the map has.
+    pub(super) fn is_up_to_date(&self) -> bool {
+        !self.has_unsaved_records() && !self.is_unfinished() && self.map.borrow().changed_pages() == 0
+    }
+
+    /// Returns a commit of the last checkpoint's summary, which was [up to date](Self::is_up_to_date) at `replay_from`.
+    /// It takes no space.
+    pub(super) fn reuse_last(&self, replay_from: Location) -> Commit {
+        self.unfinished.update(|count| count + 1);
+        let map = self.map.borrow();
+        let holding = map.summary().holding(self.ownership.limits.keeping());
+        self.commit_of(replay_from, Vec::new(), map.summary().stored_bytes(), holding)
+    }
+
+    fn commit_of(
+        &self,
+        replay_from: Location,
+        delete: Vec<ExtentNumber>,
+        stored_bytes: u64,
+        holding: Holding,
+    ) -> Commit {
+        self.accounting.measure();
+        self.serial.update(|serial| serial + 1);
+        self.last_at.set(self.ownership.host.now());
+        Commit {
+            volume: self.ownership.info.id,
+            epoch: self.ownership.epoch,
+            serial: self.serial.get(),
+            checkpoint: Root { replay_from, summary: self.last_summary.borrow().clone() }.encode(),
+            delete,
+            garbage: self.extents.garbage(),
+            stored_bytes,
+            holding,
+        }
+    }
+
+    pub(super) fn note_committed(&self) {
+        self.unfinished.update(|count| count - 1);
+    }
+
+    /// Returns how many slots a checkpoint that began in a moment is likely to take at most.
+    pub(super) fn expected_slots(&self) -> u32 {
+        let coming_records = self.log.slots_in(A_MOMENT);
+        if self.is_up_to_date() && self.log.is_quiet() && coming_records == 0 {
+            return 0;
+        }
+        self.map.borrow().expected_checkpoint_slots(coming_records.into(), self.ownership.blocks())
+    }
+
+    /// Returns the kept extents whose usage can only fall from now on, and that a replay from `replay_from` will not read.
     /// One after that point may look unused and hold nothing but trims, or the summary itself.
     fn deletable_before(&self, replay_from: Location) -> Vec<ExtentNumber> {
         let extents = self.extents.all();
-        let sealed = extents.entries().filter(|entry| entry.stage == Stage::Sealed);
+        let kept = extents.entries_from(self.extents.kept_from());
+        let sealed = kept.filter(|entry| entry.stage == Stage::Sealed);
         sealed
             .filter(|entry| entry.origin == Origin::Cleaner || entry.number < replay_from.extent())
             .map(|entry| entry.number)
@@ -187,11 +272,16 @@ impl Checkpointer {
     }
 
     /// While the log takes the pages, only one copy of them is kept: they may be a good part of the map's cache.
-    async fn store(&self, snapshot: &mut Snapshot, changes: Vec<Change>) -> Result<(), IoError> {
+    async fn store_pages(
+        &self,
+        snapshot: &mut Snapshot,
+        changes: Vec<Change>,
+        to: &mut Destination<'_>,
+    ) -> Result<(), IoError> {
         let (blocks, homes) = page::pack(changes.iter().filter_map(|change| change.encoded.as_deref()));
         let slots = self.slots_of(Record::Pages, blocks.into_iter());
         let sizes: Vec<_> = changes.into_iter().map(|change| (change.key, change.stored_bytes())).collect();
-        let locations = self.append(slots, self.map.page_heat()).await?;
+        let locations = self.append(slots, self.map.page_heat(), to).await?;
         let mut homes = homes.into_iter().map(|home| locations[home]);
         for (key, bytes) in sizes {
             let location = if bytes > 0 { homes.next() } else { None };
@@ -206,8 +296,18 @@ impl Checkpointer {
         slots.freeze()
     }
 
-    async fn append(&self, slots: Bytes, heat: Heat) -> Result<Vec<Location>, IoError> {
+    async fn append(
+        &self,
+        mut slots: Bytes,
+        heat: Heat,
+        to: &mut Destination<'_>,
+    ) -> Result<Vec<Location>, IoError> {
+        let mut locations = match to {
+            Destination::Log => Vec::new(),
+            Destination::BelowCut(remainder, patience) => remainder.append(&mut slots, heat, *patience).await,
+        };
         let heat = if heat == Heat::COLD { Vec::new() } else { vec![heat; slots.len() / SLOT_BYTES] };
-        Ok(self.log.append(slots, heat, Need::Upkeep, None).await?)
+        locations.extend(self.log.append(slots, heat, Need::Upkeep, None).await?);
+        Ok(locations)
     }
 }

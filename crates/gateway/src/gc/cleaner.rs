@@ -61,7 +61,7 @@ struct Survivor {
 
 /// Why a round ended early.
 enum Stop {
-    /// There was no room, or a node did not do its part. It is worth trying again later.
+    /// There was no room, or a node did not do its part, or a cut is waiting. It is worth trying again later.
     Failed,
     Closed,
 }
@@ -155,7 +155,7 @@ impl Cleaner {
     }
 
     async fn fill_extent(&self, victims: &[Candidate], most_slots: u32) -> Result<Filled, IoError> {
-        let _permit = self.wait_for_permit().await?;
+        let Some(_permit) = self.wait_for_permit().await? else { return Ok(Filled::Nothing) };
         let slots_to_come: u32 = victims.iter().map(Candidate::live_slots).sum();
         let age = victims
             .iter()
@@ -181,7 +181,7 @@ impl Cleaner {
                 self.extents.set_written_at(output.number, written_at);
                 // Only now may a checkpoint take its lack of usage to mean that it is dead.
                 self.extents.mark_sealed(output.number);
-                if adopted == Err(IoError::Closed) {
+                if let Err(Stop::Closed) = adopted {
                     return Err(IoError::Closed);
                 }
             }
@@ -196,13 +196,21 @@ impl Cleaner {
         }
     }
 
-    async fn wait_for_permit(&self) -> Result<Permit<'_>, IoError> {
+    /// Every long wait of a round goes through this, except for a checkpoint and for calls to the controller.
+    async fn unless_cut<T>(&self, work: impl Future<Output = T>) -> Result<T, Stop> {
+        self.checkpointer.precedence.unless_cut(work).await.ok_or(Stop::Failed)
+    }
+
+    /// Returns none if a cut is waiting.
+    async fn wait_for_permit(&self) -> Result<Option<Permit<'_>>, IoError> {
         let checkpointer = &self.checkpointer;
         let mut permit = pin!(self.scheduler.admit(scheduler::Class::Cleaning, 1, self.urgency()));
         loop {
-            match select(&mut permit, pin!(checkpointer.wakeup.until(|| checkpointer.is_due()))).await {
-                Either::Left((permit, _)) => return Ok(permit),
-                Either::Right(_) => checkpointer.checkpoint_if_due().await?,
+            let is_due = pin!(checkpointer.wakeup.until(|| checkpointer.is_due()));
+            match self.unless_cut(select(&mut permit, is_due)).await {
+                Ok(Either::Left((permit, _))) => return Ok(Some(permit)),
+                Ok(Either::Right(_)) => checkpointer.checkpoint_if_due().await?,
+                Err(_) => return Ok(None),
             }
         }
     }
@@ -237,7 +245,7 @@ impl Round<'_> {
         };
         let mut slices = Vec::new();
         for victim in victims {
-            match cleaner.extent_reader.slices_of(victim.number).await {
+            match cleaner.unless_cut(cleaner.extent_reader.slices_of(victim.number)).await? {
                 Ok(of_victim) => slices.extend(of_victim),
                 Err(_) => return Err(cleaner.give_up_reading(victim.number).await),
             }
@@ -250,9 +258,9 @@ impl Round<'_> {
         };
         let slices = slices.into_iter().filter(holds_anything);
         let mut slices = stream::iter(slices).map(read).buffered(READS_AT_ONCE);
-        while let Some((victim, fetched)) = slices.next().await {
+        while let Some((victim, fetched)) = cleaner.unless_cut(slices.next()).await? {
             let Ok(slots) = fetched else { return Err(cleaner.give_up_reading(victim).await) };
-            self.find_survivors(victim, slots).await?;
+            cleaner.unless_cut(self.find_survivors(victim, slots)).await??;
             if self.batch.len() >= BATCH_SLOTS {
                 self.write_batch().await?;
             }
@@ -265,7 +273,7 @@ impl Round<'_> {
         self.slots_to_come = self.batch.len() as u32;
         self.write_batch().await?;
         match &mut self.output {
-            Some(output) => output.finish().await.map_err(|_| Stop::Failed),
+            Some(output) => cleaner.unless_cut(output.finish()).await?.map_err(|_| Stop::Failed),
             None => Ok(()),
         }
     }
@@ -276,8 +284,8 @@ impl Round<'_> {
         slots: Vec<(Location, Bytes)>,
     ) -> Result<(), IoError> {
         let cleaner = self.cleaner;
-        let records: Vec<_> =
-            slots.iter().map(|(_, slot)| Record::of(slot, cleaner.ownership.info.id)).collect();
+        let (creator, own) = (cleaner.extents.creator_of(victim), cleaner.ownership.info.id);
+        let records: Vec<_> = slots.iter().map(|(_, slot)| Record::of(slot, creator)).collect();
         let blocks = records.iter().flatten().filter(|record| matches!(record, Record::Block(_)));
         if self.heat.as_ref().is_none_or(|(extent, _)| *extent != victim) {
             self.heat = Some((victim, cleaner.extent_reader.heat_of_extent(victim).await));
@@ -288,7 +296,7 @@ impl Round<'_> {
                 Some(Record::Block(block)) if cleaner.map.borrow().locate(block) == Ok(Some(from)) => {
                     let heat = self.heat_of(block, from);
                     // The slot is copied, so that a few survivors do not keep whole slices in memory.
-                    self.batch.push(Survivor { block, from, slot: Bytes::copy_from_slice(slot), heat });
+                    self.batch.push(Survivor { block, from, slot: Record::copy_for(slot, own), heat });
                 }
                 Some(Record::Pages) => self.evacuate_pages(from, &slot[..BLOCK_BYTES]).await?,
                 _ => {}
@@ -340,14 +348,14 @@ impl Round<'_> {
         batch.truncate(output.room() as usize);
         batch.sort_unstable_by_key(|survivor| survivor.block);
         for Survivor { block, from, slot, heat } in batch {
-            let to = output.push(&slot, heat).await.map_err(|_| Stop::Failed)?;
+            let to = cleaner.unless_cut(output.push(&slot, heat)).await?.map_err(|_| Stop::Failed)?;
             self.moves.push((Move { block, from, to }, heat > Heat::COLD));
             cleaner.make_way_after(to.slot()).await;
         }
         Ok(())
     }
 
-    async fn adopt(&self) -> Result<(), IoError> {
+    async fn adopt(&self) -> Result<(), Stop> {
         let cleaner = self.cleaner;
         let at_once =
             if cleaner.ownership.host.nudge() { self.moves.len() / 2 + 1 } else { ADOPTIONS_AT_ONCE };
@@ -355,8 +363,8 @@ impl Round<'_> {
             if nth > 0 {
                 cleaner.checkpointer.checkpoint_if_due().await?;
             }
-            let _pins =
-                cleaner.map.pin_each(moves.iter().map(|(moved, _)| moved.block..moved.block + 1)).await?;
+            let blocks = moves.iter().map(|(moved, _)| moved.block..moved.block + 1);
+            let _pins = cleaner.unless_cut(cleaner.map.pin_each(blocks)).await??;
             for &(moved, may_be_on_flash) in moves {
                 let adopted = cleaner.map.borrow_mut().adopt(moved);
                 if may_be_on_flash {

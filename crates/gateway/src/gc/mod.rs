@@ -1,13 +1,17 @@
 //! Garbage collection, which keeps a volume's garbage bounded and its log short.
 //!
 //! Each volume has one task for it, which sleeps until it is woken. It [measures](accounting) the garbage, chooses
-//! [`victims`], has the [`cleaner`] move what is live in them, and deletes them with a [`checkpoint`].
+//! [`victims`], has the [`cleaner`] move what is live in them, and deletes them with a [`checkpoint`]. It does
+//! so only with the extents that the volume keeps. The [`cutter`] passes those to a snapshot, and takes [`precedence`].
 
 mod accounting;
 mod checkpoint;
 mod cleaner;
+mod cutter;
+mod meeting;
 mod merging;
 mod output;
+mod precedence;
 mod victims;
 
 use std::cell::Cell;
@@ -17,6 +21,7 @@ use std::time::Duration;
 pub use accounting::Accounting;
 pub use checkpoint::Checkpointer;
 pub use cleaner::Cleaner;
+pub use cutter::Cutter;
 use victims::GcParams;
 use weir_core::slot::BLOCK_BYTES;
 use weir_host::Instant;
@@ -57,6 +62,7 @@ pub struct Collector {
     cleaner: Cleaner,
     scheduler: Rc<Scheduler>,
     has_nothing_due: Cell<bool>,
+    is_review_wanted: Cell<bool>,
     was_at_rest: Cell<bool>,
     /// Whether some garbage or some small extents are waiting only for time to pass.
     is_putting_off: Cell<bool>,
@@ -84,6 +90,7 @@ impl Collector {
             scheduler: cleaner.scheduler.clone(),
             cleaner,
             has_nothing_due: Cell::new(false),
+            is_review_wanted: Cell::new(false),
             was_at_rest: Cell::new(false),
             is_putting_off: Cell::new(false),
             next_look_at: Cell::default(),
@@ -93,6 +100,12 @@ impl Collector {
     /// Has the task look again, because there may be more garbage or less room.
     pub fn wake(&self) {
         self.checkpointer.wakeup.wake();
+    }
+
+    /// Has the task look at extents that the volume has inherited, and report to the controller.
+    pub fn request_review(&self) {
+        self.is_review_wanted.set(true);
+        self.wake();
     }
 
     pub fn has_nothing_due(&self) -> bool {
@@ -177,7 +190,11 @@ impl Collector {
     }
 
     async fn take_a_step(&self) -> Result<Step, IoError> {
+        let _turn = self.checkpointer.precedence.turn_to_clean().await;
         self.map.check_sound()?;
+        if self.is_review_wanted.take() {
+            self.accounting.review().await?;
+        }
         let (host, space) = (&self.ownership.host, self.ownership.cell.space());
         let (mut candidates, stats) = self.accounting.measure();
         self.next_look_at.set(host.now() + BETWEEN_LOOKS_PER_EXTENT * candidates.len() as u32);

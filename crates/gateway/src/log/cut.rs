@@ -155,8 +155,12 @@ mod tests {
     use super::super::open_extent::OpenExtent;
     use super::*;
 
-    const BUSY: Circumstances =
-        Circumstances { is_opening: false, is_opening_room: false, was_refused: false, wants_successor: true };
+    const BUSY: Circumstances = Circumstances {
+        is_opening: false,
+        is_opening_room: false,
+        was_refused: false,
+        wants_successor: true,
+    };
 
     /// The extents are unused, have ten slots each, and are numbered from 1.
     fn next(extents: u64, least: u64, slots: u32, circumstances: Circumstances) -> Next {

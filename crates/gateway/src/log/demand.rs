@@ -111,6 +111,13 @@ impl<C: Copies> Demand<'_, C> {
     fn for_writes(&self, waiting_slots: u32) -> Request {
         let slots = self.rate.extent_slots(self.now, self.most_slots).max(waiting_slots.min(self.most_slots));
         let avoid = self.log.blamed().to_vec();
-        Request { delay: Duration::ZERO, purpose: Purpose::Writes, slots, waiting_slots, avoid, is_set_aside: false }
+        Request {
+            delay: Duration::ZERO,
+            purpose: Purpose::Writes,
+            slots,
+            waiting_slots,
+            avoid,
+            is_set_aside: false,
+        }
     }
 }

@@ -86,7 +86,13 @@ impl Openings {
         let (is_delayed, slots) = (!delay.is_zero(), if is_set_aside { 0 } else { slots });
         let answer = if is_delayed { host.sleep(delay).then(|()| open).boxed_local() } else { open };
         let asked_at = host.now() + delay;
-        self.pending.push_back(Opening { answer: maybe_done(answer), asked_at, slots, is_delayed, is_set_aside });
+        self.pending.push_back(Opening {
+            answer: maybe_done(answer),
+            asked_at,
+            slots,
+            is_delayed,
+            is_set_aside,
+        });
         self.timer.get_or_insert_with(|| host.sleep_until(asked_at + SLOW_AFTER));
     }
 

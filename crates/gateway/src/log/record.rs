@@ -5,14 +5,14 @@
 //!     | kind | first block | argument | volume |      little-endian
 //! ```
 //!
-//! A trim's argument is how many further blocks it covers. That of a partial block is the offsets in the block of
+//! The volume is the one that created the extent, which for a clone may be an ancestor. A trim's argument is how many further blocks it covers. That of a partial block is the offsets in the block of
 //! its first and its last byte, in 12 bits each.
 
 use std::ops::Range;
 
-use bytes::BytesMut;
+use bytes::{Bytes, BytesMut};
 use weir_core::VolumeId;
-use weir_core::slot::{self, BLOCK_BYTES, TAG_BYTES};
+use weir_core::slot::{self, BLOCK_BYTES, BODY_BYTES, TAG_BYTES};
 
 use crate::blocks::{BLOCK, blocks_of};
 
@@ -53,6 +53,17 @@ impl Record {
         tag[..8].copy_from_slice(&(kind | first << 4 | argument << 40).to_le_bytes());
         tag[8..].copy_from_slice(&volume.serial.to_le_bytes());
         slot::push(slots, block, tag);
+    }
+
+    /// Copies an intact slot for an extent of `volume`, which its tag then names.
+    pub fn copy_for(slot: &[u8], volume: VolumeId) -> Bytes {
+        let (mut copy, serial) = (BytesMut::from(slot), volume.serial.to_le_bytes());
+        let creator = &mut copy[BODY_BYTES - serial.len()..BODY_BYTES];
+        if *creator != serial {
+            creator.copy_from_slice(&serial);
+            slot::finish(&mut copy);
+        }
+        copy.freeze()
     }
 
     /// Returns none if the slot is not a record of this volume.

@@ -26,6 +26,7 @@ pub struct Remainder {
     log: Rc<Log>,
     cut: ExtentNumber,
     extents: VecDeque<OpenExtent<Replicas>>,
+    has_overflowed: bool,
 }
 
 impl Remainder {
@@ -35,11 +36,17 @@ impl Remainder {
         cut: ExtentNumber,
         extents: VecDeque<OpenExtent<Replicas>>,
     ) -> Self {
-        Self { ownership, log, cut, extents }
+        Self { ownership, log, cut, extents, has_overflowed: false }
     }
 
-    pub fn cut(&self) -> ExtentNumber {
-        self.cut
+    /// Returns the first location above the cut.
+    pub fn start(&self) -> Location {
+        Location::new(self.cut, 0)
+    }
+
+    /// Whether there have been slots that it did not take.
+    pub fn has_overflowed(&self) -> bool {
+        self.has_overflowed
     }
 
     /// Takes slots from the front until none is left, or there is no room, or no extent answers within `patience`.
@@ -68,6 +75,7 @@ impl Remainder {
             }
             self.extents.pop_front_if(|extent| extent.is_finished()).inspect(|extent| self.log.seal(extent));
         }
+        self.has_overflowed |= !slots.is_empty();
         locations
     }
 }

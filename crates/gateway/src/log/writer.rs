@@ -166,7 +166,9 @@ impl Writer {
             is_opening: !self.openings.is_empty(),
             is_opening_room: self.openings.any_is_set_aside() || !self.openings.may_add(),
             was_refused: self.was_refused_during_cut,
-            wants_successor: self.ownership.has_ample_room() && self.log.unwritten_for() < WRITES_EXPECTED_FOR,
+            wants_successor: self.ownership.has_ample_room()
+                && self.log.unwritten_for() < WRITES_EXPECTED_FOR
+                && self.log.slots_in(WRITES_EXPECTED_FOR) > 0,
         };
         let request = match order.next(&self.state, circumstances) {
             Next::OpenRoom(slots) => self.with_demand(queue, now, |demand| demand.room_for_cut(slots)),
@@ -231,7 +233,11 @@ impl Writer {
 
     fn retire_finished(&mut self, queue: &Queue) {
         let log = &self.log;
-        if log.wants_to_quiesce.get() && !log.cut.is_under_way() && queue.is_empty() && self.answers.is_empty() {
+        if log.wants_to_quiesce.get()
+            && !log.cut.is_under_way()
+            && queue.is_empty()
+            && self.answers.is_empty()
+        {
             self.state.close_where(|_| true);
             log.rate.take();
             log.wants_to_quiesce.set(!self.openings.is_empty());

@@ -38,6 +38,8 @@ use pins::LeafPins;
 use rustc_hash::{FxHashMap, FxHashSet};
 pub use summary::{Root, Summary};
 pub use warm::WarmPages;
+use weir_core::ExtentNumber;
+use weir_core::slot::BLOCK_BYTES;
 
 use crate::extents::Location;
 
@@ -136,6 +138,15 @@ impl BlockMap {
         self.changed.len()
     }
 
+    /// Returns how many slots a checkpoint is likely to take at most, after so many `more` blocks have been written to
+    /// a volume of `blocks`. Two pages fit in a slot even if they are wholly fragmented.
+    pub fn expected_checkpoint_slots(&self, more: u64, blocks: u64) -> u32 {
+        let leaves = (self.changed.len() as u64 + more).min(blocks.div_ceil(FANOUT));
+        let indexes = leaves.min(blocks.div_ceil(FANOUT * FANOUT));
+        let summary = self.summary.expected_bytes(more + indexes).div_ceil(BLOCK_BYTES as u64);
+        (leaves.div_ceil(2) + indexes.div_ceil(2) + summary + 1) as u32
+    }
+
     pub fn pin(&self, leaves: Range<u64>) -> LeafPin {
         self.pins.pin(leaves)
     }
@@ -166,6 +177,12 @@ impl BlockMap {
     pub fn is_allocated(&self, block: u64) -> Result<bool, Missing> {
         let is_partial = || self.partial().first_among(&(block..block + 1)).is_some();
         self.locate(block).map(|location| location.is_some() || is_partial())
+    }
+
+    /// Whether a block has been granted room that no snapshot shares.
+    pub fn has_own_room(&self, block: u64, keeps: impl Fn(ExtentNumber) -> bool) -> Result<bool, Missing> {
+        let is_kept = self.locate(block)?.is_some_and(|at| keeps(at.extent()));
+        Ok(is_kept || self.partial().first_among(&(block..block + 1)).is_some())
     }
 
     /// Returns those of the blocks that have a location. Their leaves must be pinned and loaded.

@@ -6,6 +6,7 @@ use serde::ser::SerializeSeq;
 use serde::{Deserialize, Serialize, Serializer};
 use weir_core::ExtentNumber;
 use weir_core::slot::BLOCK_BYTES;
+use weir_wire::versions::{Holding, Keeping};
 
 use super::{BrokenInvariant, Location, Malformed, PartialBlocks};
 use crate::packed::{Row, Table};
@@ -139,6 +140,23 @@ impl Summary {
             _ if live_bytes < blocks * BLOCK_BYTES as u128 => Err(BrokenInvariant::BlocksUndercounted),
             _ => Ok(()),
         }
+    }
+
+    pub fn stored_bytes(&self) -> u64 {
+        self.stored_blocks * BLOCK_BYTES as u64
+    }
+
+    pub fn holding(&self, keeping: Keeping) -> Holding {
+        let Usage(Numbers(usage)) = &self.usage;
+        Holding::measure(keeping, usage.rows().map(|row| (ExtentNumber(row.get(0)), row.get(1))))
+    }
+
+    /// Returns a size that its encoding is very unlikely to exceed, after so many `more` blocks have been written.
+    pub(super) fn expected_bytes(&self, more: u64) -> u64 {
+        const PAIR_BYTES: u64 = 14;
+        let (Directory(Numbers(directory)), Usage(Numbers(usage))) = (&self.directory, &self.usage);
+        let pairs = (directory.len() + usage.len() + self.deferred.len()) as u64 + more;
+        pairs * PAIR_BYTES + self.partial.memory_bytes()
     }
 
     /// Returns the size of what grows with the volume.

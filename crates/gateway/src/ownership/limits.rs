@@ -1,4 +1,4 @@
-//! What an operator may change about a volume while it is in use: its size and its caps.
+//! What may change about a volume while it is in use: its size, its caps, and which extents it keeps.
 //!
 //! Lookups, grants and news all bring them, in any order, so the highest revision wins.
 
@@ -8,6 +8,7 @@ use std::time::Duration;
 use weir_host::{Host, Instant, Signal};
 use weir_wire::control::VolumeInfo;
 use weir_wire::usage::Caps;
+use weir_wire::versions::Keeping;
 
 use super::bucket::Bucket;
 use crate::wait_queue::WaitQueue;
@@ -20,6 +21,7 @@ pub struct VolumeLimits {
     revision: Cell<u64>,
     size_bytes: Cell<u64>,
     caps: Cell<Caps>,
+    keeping: Cell<Keeping>,
     changed: Signal,
     /// The first is for requests, and the second for bytes.
     buckets: Cell<[Bucket; 2]>,
@@ -31,6 +33,7 @@ impl VolumeLimits {
         if info.revision >= self.revision.get() {
             self.revision.set(info.revision);
             self.size_bytes.set(info.size_bytes);
+            self.keeping.set(info.keeping);
             if self.caps.replace(info.caps) != info.caps {
                 self.buckets.take();
                 self.changed.raise();
@@ -44,6 +47,10 @@ impl VolumeLimits {
 
     pub fn size_bytes(&self) -> u64 {
         self.size_bytes.get()
+    }
+
+    pub fn keeping(&self) -> Keeping {
+        self.keeping.get()
     }
 
     /// Whether requests must go through [`Self::admit`]. After a cap is lifted they do until the queue is empty.

@@ -141,6 +141,11 @@ impl Ownership {
         self.phase_changed.until(|| !self.is_recovering()).await;
     }
 
+    /// Returns once the volume is leaving or has closed.
+    pub async fn stopped_serving(&self) {
+        self.phase_changed.until(|| !self.takes_requests()).await;
+    }
+
     pub async fn closed(&self) {
         self.phase_changed.until(|| self.is_closed()).await;
     }

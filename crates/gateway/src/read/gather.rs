@@ -106,13 +106,12 @@ impl Reader {
         let call = Gather { reads: run_reads.iter().map(|run_read| run_read.piece_read.read).collect() };
         let (reply, host) =
             (node.call_in(self.ownership.lane_for(slots), &call, Bytes::new()), self.ownership.host.clone());
-        let wanted: Vec<_> = run_reads.iter().map(|run_read| run_read.run.blocks()).collect();
-        let volume = self.ownership.info.id;
+        let describe = |read: &RunRead| (self.extent_reader.creator_of(read.first), read.run.blocks());
+        let wanted: Vec<_> = run_reads.iter().map(describe).collect();
         let checked = async move {
             let Ok((Ok(served), all)) = reply.await else { return None };
             stopwatch::lap_for_read(&host, served);
-            host.offload_if_large(all.len(), move || are_blocks(&all, slots, volume, wanted).then_some(all))
-                .await
+            host.offload_if_large(all.len(), move || are_blocks(&all, slots, wanted).then_some(all)).await
         };
         let answer: Answer = checked.boxed_local().shared();
         if let Ok(Some(all)) = self.ownership.host.timeout(LATE_AFTER, answer.clone()).await {
@@ -151,13 +150,14 @@ impl Reader {
     }
 }
 
-/// Whether `all` is `count` intact slots, which say that they are the `wanted` blocks. It is one pass, so that
-/// each tag is read while it is in the processor's cache.
-fn are_blocks(all: &[u8], count: u32, volume: VolumeId, wanted: Vec<Range<u64>>) -> bool {
-    let is_block =
-        |(slot, block)| slot::is_intact(slot) && Record::of(slot, volume) == Some(Record::Block(block));
-    all.len() == count as usize * SLOT_BYTES
-        && all.chunks(SLOT_BYTES).zip(wanted.into_iter().flatten()).all(is_block)
+/// Whether `all` is `count` intact slots, which say that they are the `wanted` blocks of their creators. It is one
+/// pass, so that each tag is read while it is in the processor's cache.
+fn are_blocks(all: &[u8], count: u32, wanted: Vec<(VolumeId, Range<u64>)>) -> bool {
+    let is_block = |(slot, (creator, block))| {
+        slot::is_intact(slot) && Record::of(slot, creator) == Some(Record::Block(block))
+    };
+    let wanted = wanted.into_iter().flat_map(|(creator, blocks)| blocks.map(move |block| (creator, block)));
+    all.len() == count as usize * SLOT_BYTES && all.chunks(SLOT_BYTES).zip(wanted).all(is_block)
 }
 
 impl RunRead {

@@ -197,8 +197,9 @@ impl Reader {
 
     /// Makes the last check: each slot must say that it is the block that was wanted.
     fn blocks_in(&self, slots: &Bytes, run: Run) -> Result<Parts, Failure> {
+        let creator = self.extent_reader.creator_of(run.location.expect("a hole is not fetched"));
         let block_in = |(block, slot): (u64, &[u8])| {
-            if Record::of(slot, self.ownership.info.id) != Some(Record::Block(block)) {
+            if Record::of(slot, creator) != Some(Record::Block(block)) {
                 tracing::error!(volume = self.ownership.info.name, block, at = ?run.location, "a slot holds another block");
                 return Err(Failure::Damaged);
             }

@@ -325,6 +325,12 @@ impl Route {
         }
     }
 
+    /// Adopts the volume, and returns it if it is owned here then.
+    pub async fn adopted(&self) -> Option<Rc<Volume>> {
+        self.adopt().await;
+        self.owned()
+    }
+
     /// Another gateway has been told that we own `epoch`. A claim of ours that the network held up may have been
     /// granted since we last asked, even after a hand-over. Or the volume has closed to be attached afresh, and its own
     /// clients have left. Nobody would serve it until we claimed it again.

@@ -27,6 +27,10 @@ pub enum Class {
     ///
     /// Many at once would fill the network, and make appends so late that logs moved, which leaves more small extents.
     Compaction,
+    /// Taking a snapshot of one volume, with its checkpoint.
+    ///
+    /// A schedule asks for thousands at the same moment, and their pages would fill the nodes' journals.
+    Snapshot,
 }
 
 pub(super) struct Rule {
@@ -56,7 +60,7 @@ pub(super) enum Pacing {
 }
 
 impl Class {
-    pub(super) const ALL: [Class; 7] = [
+    pub(super) const ALL: [Class; 8] = [
         Class::Recovery,
         Class::Metadata,
         Class::MapMerge,
@@ -64,6 +68,7 @@ impl Class {
         Class::Cleaning,
         Class::CleaningRead,
         Class::Compaction,
+        Class::Snapshot,
     ];
 
     pub(super) const fn rule(self) -> Rule {
@@ -84,6 +89,7 @@ impl Class {
             Class::CleaningRead => {
                 Rule { pacing: Pacing::WhenBusy { per_unit: Duration::from_micros(100) }, ..free }
             }
+            Class::Snapshot => Rule { capacity: 4, longest_wait: Some(Duration::from_secs(10)), ..free },
             Class::Compaction => {
                 Rule { pacing: Pacing::DutyCycle { times: 4, longest: Duration::from_secs(2) }, ..free }
             }

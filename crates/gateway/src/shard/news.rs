@@ -2,7 +2,6 @@
 
 use weir_core::CellId;
 use weir_wire::control::News;
-use weir_wire::versions::CutOrder;
 
 use super::Shard;
 
@@ -10,8 +9,13 @@ impl Shard {
     pub fn hear(&self, cell: CellId, news: News) {
         let (host, routes, cell) = (&self.host, &self.routes, self.cell(cell));
         match news {
-            News::Moved(id, extent) | News::SharedMoved(id, extent) => {
+            News::Moved(id, extent) => {
                 routes.owner_of(id).into_iter().for_each(|volume| volume.extents.update(&extent))
+            }
+            News::SharedMoved(creator, extent) => {
+                let volumes = routes.owned_within(&cell).into_iter();
+                let sharing = volumes.filter(|volume| volume.extents.creator_of(extent.number) == creator);
+                sharing.for_each(|volume| volume.extents.update(&extent));
             }
             News::Close(extent) => {
                 if let Some(volume) = routes.owner_of(extent.volume) {
@@ -22,7 +26,19 @@ impl Shard {
                 }
             }
             News::HandOver(id, epoch) => host.spawn(routes.hand_over(cell, id, epoch)),
-            News::Adopt(info) | News::Review(info) | News::Cut(CutOrder { info, .. }) => {
+            News::Cut(order) => {
+                let route = routes.to(&cell, order.info.clone());
+                host.spawn(async move {
+                    route.adopted().await.into_iter().for_each(|volume| volume.cut(order.clone()))
+                });
+            }
+            News::Review(info) => {
+                let route = routes.to(&cell, info);
+                host.spawn(
+                    async move { route.adopted().await.into_iter().for_each(|volume| volume.review()) },
+                );
+            }
+            News::Adopt(info) => {
                 let route = routes.to(&cell, info);
                 host.spawn(async move { route.adopt().await });
             }

@@ -36,6 +36,7 @@ use weir_cache::volume::ReadCounts;
 use weir_core::{ExtentNumber, SessionId};
 use weir_host::{Host, Instant, Signal};
 use weir_wire::control::{Activity, ExtentState, Grant, Origin, Renew};
+use weir_wire::versions::CutOrder;
 
 pub use crate::blocks::Parts;
 pub use crate::caller::Caller;
@@ -44,7 +45,7 @@ pub use crate::error::IoError;
 use crate::extents::Extents;
 use crate::fetch::{BitmapCache, ExtentReader};
 use crate::floods::Meter;
-use crate::gc::{Accounting, Checkpointer, Cleaner, Collector};
+use crate::gc::{Accounting, Checkpointer, Cleaner, Collector, Cutter};
 use crate::log::Log;
 pub use crate::map::WarmPages;
 use crate::map::{PagedMap, SparePages};
@@ -94,6 +95,7 @@ pub struct Volume {
     accounting: Rc<Accounting>,
     pub checkpointer: Rc<Checkpointer>,
     collector: Collector,
+    cutter: Cutter,
     scheduler: Rc<Scheduler>,
 
     backpressure: Backpressure,
@@ -164,6 +166,13 @@ impl Volume {
         );
         Self {
             collector: Collector::new(log.clone(), accounting.clone(), cleaner),
+            cutter: Cutter::new(
+                ownership.clone(),
+                extents.clone(),
+                log.clone(),
+                checkpointer.clone(),
+                scheduler.clone(),
+            ),
             backpressure: Backpressure::default(),
             turns: Turns::new(ownership.epoch),
             locks: Rc::default(),
@@ -200,6 +209,17 @@ impl Volume {
         }
     }
 
+    /// Has a snapshot taken, as soon as the volume has been recovered.
+    pub fn cut(&self, order: CutOrder) {
+        self.used_at.set(self.ownership.host.now());
+        self.cutter.take_order(order);
+    }
+
+    /// Has the extents that the volume has inherited looked at, as soon as it has been recovered.
+    pub fn review(&self) {
+        self.collector.request_review();
+    }
+
     /// Returns what it has answered in the `elapsed` time since it was last asked, unless it has been idle.
     pub fn activity(&self, elapsed: Duration) -> Option<Activity> {
         let (usage, ownership) = (self.stats.take(elapsed)?, &self.ownership);
@@ -228,7 +248,7 @@ impl Volume {
 
     /// Whether nobody has used it for that long, and it has no garbage to collect.
     pub fn has_been_idle_for(&self, period: Duration) -> bool {
-        self.unused_for() >= period && self.collector.has_nothing_due()
+        self.unused_for() >= period && (self.ownership.info.is_snapshot || self.collector.has_nothing_due())
     }
 
     /// Does what is due through the passing of time alone. It is called a few times a second.

@@ -74,8 +74,11 @@ pub async fn recover_and_serve(
         }
     }
     recovered?;
-    ownership.spawn(tasks::collect_garbage(volume.clone()));
-    ownership.spawn(tasks::fill_out_blocks(volume.clone()));
+    if !ownership.info.is_snapshot {
+        ownership.spawn(tasks::collect_garbage(volume.clone()));
+        ownership.spawn(tasks::take_snapshots(volume.clone()));
+        ownership.spawn(tasks::fill_out_blocks(volume.clone()));
+    }
     ownership.spawn(tasks::merge_deferred(volume));
     ownership.enter(Phase::Serving);
     Ok(())
@@ -100,11 +103,17 @@ async fn recover(volume: &Rc<Volume>, mut grant: Grant, warm: WarmPages) -> Resu
         *volume.map.borrow_mut() = BlockMap::new(summary);
         volume.map.borrow_mut().warm_up(warm);
     }
+    volume.checkpointer.note_recovered(summary);
     let under_replicated = replay(volume, replay_from, &ended).await?;
     let soundness = volume.map.borrow().check();
     soundness.inspect_err(|broken| ownership.report_bug(broken)).map_err(RecoveryError::Broken)?;
     let replay = lap();
 
+    if ownership.info.is_snapshot {
+        // Its checkpoint has all of it, so nothing was replayed, and no record may follow.
+        volume.log.close();
+        return Ok(());
+    }
     volume.log.skip_to(extents.next_number());
     ownership.spawn(tasks::write_log(volume.clone()));
     ownership.spawn(tasks::seal_extents(volume.clone()));

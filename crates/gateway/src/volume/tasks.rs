@@ -18,6 +18,7 @@ pub async fn write_log(volume: Rc<Volume>) -> Result<(), IoError> {
                     records.complete();
                 }
                 Event::WaitingForRoom => volume.collector.wake(),
+                Event::Cut(remainder) => volume.cutter.note_cut(remainder),
             }
         }
         Poll::Pending
@@ -34,6 +35,10 @@ pub async fn seal_extents(volume: Rc<Volume>) -> Result<(), IoError> {
 
 pub async fn collect_garbage(volume: Rc<Volume>) -> Result<(), IoError> {
     volume.collector.run().await
+}
+
+pub async fn take_snapshots(volume: Rc<Volume>) -> Result<(), IoError> {
+    volume.cutter.run().await
 }
 
 pub async fn merge_deferred(volume: Rc<Volume>) -> Result<(), IoError> {

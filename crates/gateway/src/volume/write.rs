@@ -75,12 +75,15 @@ impl Volume {
         }
     }
 
-    /// Returns what a write of these blocks asks of the cell's space, unless that depends on a leaf that is missing.
+    /// Returns what a write of these blocks asks of the cell's space, unless that depends on a leaf that is missing. To
+    /// overwrite a block that a snapshot shares frees nothing, so it counts as a new block.
     fn need_of(&self, blocks: &Range<u64>) -> Option<Need> {
         let map = self.map.borrow();
-        let has_holes =
-            blocks.clone().try_fold(false, |has, block| Some(has | !map.is_allocated(block).ok()?))?;
-        Some(if has_holes { Need::NewBlocks } else { Need::Overwrite })
+        let keeps = |extent| self.extents.keeps(extent);
+        let grows = blocks
+            .clone()
+            .try_fold(false, |grows, block| Some(grows | !map.has_own_room(block, keeps).ok()?))?;
+        Some(if grows { Need::NewBlocks } else { Need::Overwrite })
     }
 
     /// While the cell has room for anything, it does not matter whether the blocks are new. Otherwise, or if the cell

@@ -1,0 +1,212 @@
+//! Taking a snapshot of a volume that is in use.
+//!
+//! The log is [cut](crate::log::Cutting), and a checkpoint begins at the instant when the map has every record below the
+//! cut and none above it. The checkpoint is stored below the cut, and is committed together with the snapshot. If any
+//! of that fails, it is committed as an ordinary checkpoint, which leaves less for the next attempt to store.
+//!
+//! Nothing else is committed, and nothing is cleaned, from before the cut is fixed until the controller has answered.
+
+use std::cell::{Cell, RefCell};
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::{Either, select};
+use tokio::sync::MutexGuard;
+use weir_core::ExtentNumber;
+use weir_host::Signal;
+use weir_wire::control::{Commit, Garbage};
+use weir_wire::versions::{CommitCut, CutCommitted, CutId, CutOrder, CutStage};
+
+use super::checkpoint::{Begun, Checkpointer, Destination};
+use super::meeting::Meeting;
+use crate::error::IoError;
+use crate::extents::Extents;
+use crate::log::{Cutting, Goal, Log, NoRoom, Order, Remainder};
+use crate::ownership::Ownership;
+use crate::scheduler::{Class, Scheduler, Urgency};
+
+/// After this many attempts in a row, the next is made when the controller repeats its order.
+const ATTEMPTS_PER_ORDER: u32 = 3;
+/// Each failure in a row doubles the room for the checkpoint and every time limit, up to this many times.
+const MAX_DOUBLINGS: u32 = 5;
+/// The nodes below the cut are given this long for each append.
+const PATIENCE: Duration = Duration::from_millis(200);
+/// Writes are held for no longer than this while other volumes are cut.
+const LONGEST_HOLD: Duration = Duration::from_millis(40);
+/// The other volumes may have to be recovered first. This one takes no checkpoint meanwhile.
+const OTHERS_READY_WITHIN: Duration = Duration::from_secs(2);
+
+pub struct Cutter {
+    ownership: Rc<Ownership>,
+    extents: Rc<Extents>,
+    log: Rc<Log>,
+    checkpointer: Rc<Checkpointer>,
+    scheduler: Rc<Scheduler>,
+    order: RefCell<Option<CutOrder>>,
+    /// The last order that was carried out or given up for good.
+    ended: Cell<Option<CutId>>,
+    failures: Cell<u32>,
+    /// The checkpoint that began as the log passed the cut. It is none if the last one will do.
+    passed: Cell<Option<(Remainder, Option<Begun>)>>,
+    changed: Signal,
+}
+
+/// A cut that has been fixed. Its checkpoint must be finished, unless the volume closes.
+struct Fixed<'a> {
+    cutting: Cutting<'a>,
+    _turns: [MutexGuard<'a, ()>; 2],
+}
+
+enum Attempt {
+    Committed,
+    /// Another attempt may succeed at once.
+    Failed,
+    /// There is no room, or the volume is leaving, or the other volumes were not ready.
+    NotBegun,
+}
+
+impl Cutter {
+    pub fn new(
+        ownership: Rc<Ownership>,
+        extents: Rc<Extents>,
+        log: Rc<Log>,
+        checkpointer: Rc<Checkpointer>,
+        scheduler: Rc<Scheduler>,
+    ) -> Self {
+        let (order, ended, failures, passed, changed) = Default::default();
+        Self { ownership, extents, log, checkpointer, scheduler, order, ended, failures, passed, changed }
+    }
+
+    /// It replaces any order that has not been started on.
+    pub fn take_order(&self, order: CutOrder) {
+        self.order.replace(Some(order));
+        self.changed.raise();
+    }
+
+    /// Must be called as the log passes the cut, before another record enters the map.
+    pub fn note_cut(&self, remainder: Remainder) {
+        let begun = (!self.checkpointer.is_up_to_date()).then(|| self.checkpointer.begin(remainder.start()));
+        self.passed.set(Some((remainder, begun)));
+        self.changed.raise();
+    }
+
+    /// Returns only once the volume has closed.
+    pub async fn run(&self) -> Result<(), IoError> {
+        loop {
+            let order = self.changed.until_some(|| self.order.take()).await;
+            if self.ended.get() != Some(order.id) {
+                Box::pin(self.carry_out(&order)).await?;
+            }
+        }
+    }
+
+    async fn carry_out(&self, order: &CutOrder) -> Result<(), IoError> {
+        if order.together {
+            // The other volumes' cuts hold only with this one's first, so a second attempt needs a new order.
+            self.ended.set(Some(order.id));
+            let meeting = Meeting::new(&self.ownership, order.id);
+            if !matches!(self.attempt(order.id, Some(&meeting)).await?, Attempt::Committed) {
+                meeting.give_up().await?;
+            }
+            return Ok(());
+        }
+        let _permit = self.scheduler.admit(Class::Snapshot, 1, Urgency::ClientsAreWaiting).await;
+        for _ in 0..ATTEMPTS_PER_ORDER {
+            match self.attempt(order.id, None).await? {
+                Attempt::Committed => {
+                    self.ended.set(Some(order.id));
+                    break;
+                }
+                Attempt::Failed => {}
+                Attempt::NotBegun => break,
+            }
+        }
+        Ok(())
+    }
+
+    async fn attempt(&self, id: CutId, meeting: Option<&Meeting<'_>>) -> Result<Attempt, IoError> {
+        let factor = 1 << self.failures.get().min(MAX_DOUBLINGS);
+        // The work is polled first, so a cut that the writer has just fixed is never dropped.
+        let (fixing, leaving) = (pin!(self.fix(meeting, factor)), pin!(self.ownership.stopped_serving()));
+        let Either::Left((fixed, _)) = select(fixing, leaving).await else { return Ok(Attempt::NotBegun) };
+        let Some(fixed) = fixed? else { return Ok(Attempt::NotBegun) };
+        let is_in_step = match meeting {
+            Some(meeting) => meeting.all_reach(CutStage::Fixed, LONGEST_HOLD * factor).await?,
+            None => true,
+        };
+        fixed.cutting.resume();
+
+        let (mut remainder, begun) = self.changed.until_some(|| self.passed.take()).await;
+        let start = remainder.start();
+        let commit = match begun {
+            Some(begun) => {
+                let destination = Destination::BelowCut(&mut remainder, PATIENCE * factor);
+                self.checkpointer.store(begun, destination).await?
+            }
+            None => self.checkpointer.reuse_last(start),
+        };
+        let is_snapshot = is_in_step && !remainder.has_overflowed();
+        drop(remainder);
+        self.log.sealed_below(start.extent()).await;
+        if is_snapshot {
+            self.commit_cut(id, start.extent(), commit).await?;
+        } else {
+            self.ownership.change(&commit).await?;
+        }
+        self.checkpointer.note_committed();
+        self.failures.update(|failures| if is_snapshot { 0 } else { failures + 1 });
+        Ok(if is_snapshot { Attempt::Committed } else { Attempt::Failed })
+    }
+
+    /// It may be dropped at any point before it returns.
+    async fn fix(&self, meeting: Option<&Meeting<'_>>, factor: u32) -> Result<Option<Fixed<'_>>, IoError> {
+        let _turns = [self.checkpointer.precedence.turn_to_cut().await, self.checkpointer.turn().await];
+        self.checkpointer.check_sound()?;
+        let cutting = self.log.begin_cut();
+        let order = |goal| Order {
+            least: self.extents.above_cleaners_outputs(),
+            slots: self.checkpointer.expected_slots().saturating_mul(factor),
+            goal,
+        };
+        let mut outcome = Ok(());
+        if let Some(meeting) = meeting {
+            outcome = cutting.carry_out(order(Goal::Prepare)).await;
+            if outcome.is_ok() && !meeting.all_reach(CutStage::Ready, OTHERS_READY_WITHIN * factor).await? {
+                return Ok(None);
+            }
+        }
+        if outcome.is_ok() {
+            outcome = cutting.carry_out(order(meeting.map_or(Goal::Fix, |_| Goal::FixAndHold))).await;
+        }
+        match outcome {
+            Ok(()) => Ok(Some(Fixed { cutting, _turns })),
+            Err(NoRoom) => Ok(None),
+        }
+    }
+
+    async fn commit_cut(&self, cut: CutId, at: ExtentNumber, mut commit: Commit) -> Result<(), IoError> {
+        let snapshot_garbage = std::mem::replace(&mut commit.garbage, Garbage(0));
+        let call = CommitCut { commit, cut, at, snapshot_garbage };
+        let info = loop {
+            match self.ownership.change(&call).await? {
+                CutCommitted::Done(info) => break info,
+                CutCommitted::StillOpen(numbers) => self.delete_strays(numbers).await?,
+            }
+        };
+        self.ownership.limits.learn(&info);
+        self.checkpointer.wakeup.wake();
+        Ok(())
+    }
+
+    /// A late repeat of an opening that was given up on leaves an extent that nobody writes to.
+    async fn delete_strays(&self, numbers: Vec<ExtentNumber>) -> Result<(), IoError> {
+        for number in numbers {
+            if self.extents.seal_unless_in_use(number).await.is_some() {
+                let broken = format_args!("extent {number} is in use below a snapshot's cut");
+                return Err(self.ownership.close_as_broken(broken));
+            }
+        }
+        Ok(())
+    }
+}

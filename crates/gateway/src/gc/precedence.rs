@@ -1,0 +1,41 @@
+//! A snapshot's cut goes before cleaning.
+//!
+//! The cleaner's output is opened long before the map refers to it. If a cut fell in between, the extent would be the
+//! snapshot's to delete, and only the head would know that it is in use. So the two take turns, and since a round of
+//! cleaning may take minutes, a cut ends it.
+
+use std::cell::Cell;
+use std::pin::pin;
+
+use futures::future::{Either, select};
+use tokio::sync::{Mutex, MutexGuard};
+use weir_host::Signal;
+
+#[derive(Default)]
+pub struct Precedence {
+    turn: Mutex<()>,
+    is_cut_waiting: Cell<bool>,
+    cut_arrived: Signal,
+}
+
+impl Precedence {
+    /// The turn must be held from the choice of victims until their copies have been adopted or deleted.
+    pub async fn turn_to_clean(&self) -> MutexGuard<'_, ()> {
+        self.turn.lock().await
+    }
+
+    pub async fn turn_to_cut(&self) -> MutexGuard<'_, ()> {
+        self.is_cut_waiting.set(true);
+        self.cut_arrived.raise();
+        let _waited = scopeguard::guard((), |()| self.is_cut_waiting.set(false));
+        self.turn.lock().await
+    }
+
+    /// Drops `work` and returns none as soon as a cut is waiting.
+    pub async fn unless_cut<T>(&self, work: impl Future<Output = T>) -> Option<T> {
+        match select(pin!(self.cut_arrived.until(|| self.is_cut_waiting.get())), pin!(work)).await {
+            Either::Left(_) => None,
+            Either::Right((done, _)) => Some(done),
+        }
+    }
+}
