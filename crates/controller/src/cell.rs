@@ -23,6 +23,7 @@ use crate::membership::{History, Jury, Nodes, Settlement, Trust};
 use crate::ownership::{Lease, Session, Volumes};
 use crate::records::{self, CellRecord, Change, Key};
 use crate::upkeep::{Encoding, JobId, Jobs, Rebalancing, Repairs, Scrubbing};
+use crate::versions::Versions;
 
 /// How often the shell calls [`Cell::tick`].
 pub const TICK: Duration = Duration::from_millis(100);
@@ -63,6 +64,7 @@ pub struct Cell {
     pub nodes: Nodes,
     pub sessions: BTreeMap<SessionId, Session>,
     pub volumes: Volumes,
+    pub versions: Versions,
     pub extents: Extents,
     pub piece_ids: PieceIds,
     pub ledger: Ledger,
@@ -108,6 +110,7 @@ impl Cell {
             record,
             nodes: Nodes::default(),
             volumes: Volumes::default(),
+            versions: Versions::new(&records.versions, &records.volumes),
             extents: Extents::default(),
             ledger,
             room: Room::default(),
@@ -154,6 +157,7 @@ impl Cell {
         self.enforce_fences();
         self.offer_ownerless_volumes();
         self.remind_owners_of_garbage();
+        self.watch_versions();
         self.watch_repairs();
         self.watch_room();
         self.watch_balance();

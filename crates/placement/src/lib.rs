@@ -33,6 +33,6 @@ pub use ledger::{Ledger, NodeSpec, Nodes, Standing};
 pub use plan::{Plan, SchemePlan};
 pub use rebalance::{Movable, Shift};
 pub use repair::{Damage, LostPiece, Rebuild, RepairModel, RepairPlan, Survivor};
-pub use reserves::{Reserves, less_block_maps};
+pub use reserves::{Reserves, less_block_maps, less_copied_leaves};
 pub use shares::Share;
 pub use space::Breakdown;

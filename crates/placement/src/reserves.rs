@@ -18,6 +18,18 @@ pub fn less_block_maps(bytes: u64) -> u64 {
     ((bytes / BLOCK_BYTES as u64) as f64 * (1.0 - MAP_SHARE)) as u64 * BLOCK_BYTES as u64
 }
 
+/// A leaf of a block map has 256 entries, and each takes about this much if the blocks were written at random.
+const LEAF_ENTRY_BYTES: u64 = 6;
+const LEAF_BYTES: u64 = 256 * LEAF_ENTRY_BYTES;
+
+/// The part of some room for blocks that is left if writes also copy the leaves that volumes share with snapshots.
+/// Each write copies at most one leaf, and each volume copies the leaves of its `shared_bytes` at most once.
+pub fn less_copied_leaves(bytes: u64, shared_bytes: u64) -> u64 {
+    let block = BLOCK_BYTES as u64;
+    let with_all_leaves = bytes.saturating_sub(shared_bytes / block * LEAF_ENTRY_BYTES) / block;
+    with_all_leaves.max(bytes / (block + LEAF_BYTES)) * block
+}
+
 /// Two levels to compare with [`Ledger::free_bytes`](crate::Ledger::free_bytes) for the same scheme.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Reserves {

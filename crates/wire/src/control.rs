@@ -30,6 +30,7 @@ crate::service! {
         312: Lookup by Gateway => Answer<Option<LookedUp>>,
         313: ListNames by Gateway | Operator => Answer<Vec<String>>,
         314: WantsGateway by Gateway => Answer<bool>,
+        315: ListSnapshotNames by Gateway => Answer<Vec<String>>,
         318: ReportClients by Gateway => Answer<()>,
         319: ListNamesOf by Gateway => Answer<Vec<String>>,
         320: Claim by Gateway => Answer<Result<Claimed, Refusal>>,
@@ -333,6 +334,13 @@ pub struct VolumeInfo {
     pub is_flattening: bool,
 }
 
+impl VolumeInfo {
+    /// Returns `volume 'NAME'` or `snapshot 'NAME'`, for messages.
+    pub fn title(&self) -> String {
+        format!("{} '{}'", if self.is_snapshot { "snapshot" } else { "volume" }, self.name)
+    }
+}
+
 /// Made for each client connection.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Lookup {
@@ -354,6 +362,12 @@ pub struct ListNames;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListNamesOf {
     pub tenant: String,
+}
+
+/// Lists a volume's snapshots as `VOLUME@NAME`, from oldest to newest.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListSnapshotNames {
+    pub volume: String,
 }
 
 /// Asks for a volume, or who has it. A volume whose owner's lease has run out goes to the caller, and that
@@ -478,9 +492,6 @@ pub enum Purpose {
     Growth,
     /// The log has trims to take. As [`Purpose::Upkeep`], but they are many, and must leave room for that.
     Trims,
-    /// The checkpoint of a cut, out of the same reserves as [`Purpose::Upkeep`]. It is never replayed. Its number may be
-    /// one that the owner has skipped, if it is above those of all earlier extents with this purpose.
-    Cut,
 }
 
 /// What a log extent may take. Each grade includes those before it.

@@ -44,6 +44,16 @@ impl Holding {
         }
         holding
     }
+
+    /// Returns the holding of a child that has the same map, and keeps the extents from `cut` on.
+    pub fn of_new_child(self, cut: ExtentNumber) -> Self {
+        Self {
+            keeping: Keeping { from: cut, parent_from: self.keeping.from },
+            kept_bytes: 0,
+            inherited_bytes: self.inherited_bytes.saturating_add(self.kept_bytes),
+            parent_bytes: self.kept_bytes,
+        }
+    }
 }
 
 /// Drawn at random for each attempt to take some snapshots.
@@ -58,6 +68,8 @@ pub struct CutOrder {
     pub info: VolumeInfo,
     /// Other volumes are to be cut at the same instant, so their owners must [`Meet`].
     pub together: bool,
+    /// How often the owners have failed to meet for this request.
+    pub attempt: u32,
 }
 
 /// Waits for the owners of all the volumes that are cut together to reach a stage.

@@ -1,6 +1,6 @@
 //! The owner's seals and checkpoints, each conditional on its epoch.
 
-use weir_core::{ExtentId, slot};
+use weir_core::{ExtentId, ExtentNumber, VolumeId, slot};
 use weir_wire::control::{Commit, ExtentState, Origin, Refusal, Seal};
 
 use super::{is_open, piece_bytes, raw_bytes, slots};
@@ -64,26 +64,41 @@ impl Cell {
 
     pub fn commit(&mut self, commit: Commit) -> Result<(), Refusal> {
         let volume = commit.volume;
-        self.check_owner(volume, commit.epoch)?;
+        self.check_writer(volume, commit.epoch)?;
         if commit.checkpoint.len() > MAX_CHECKPOINT_BYTES {
             return Err(Refusal::Invalid(format!("a checkpoint has at most {MAX_CHECKPOINT_BYTES} bytes")));
         }
-        let record = &mut self.volumes[volume].record;
-        if Some(commit.serial) <= record.committed {
+        if Some(commit.serial) <= self.volumes[volume].record.committed {
             return Ok(());
         }
+        self.delete_kept_extents(volume, &commit.delete)?;
+        let record = &mut self.volumes[volume].record;
         record.committed = Some(commit.serial);
         record.checkpoint = commit.checkpoint;
         record.stored_bytes = commit.stored_bytes;
-        for id in commit.delete.into_iter().map(|number| ExtentId { volume, number }) {
-            if self.extents.all.get(&id).is_some_and(|extent| !is_open(extent)) {
-                self.delete_extent(id);
-            }
-        }
+        self.note_holding(volume, commit.holding);
         self.set_garbage(volume, commit.garbage);
         self.end_loan(volume);
         self.save_volume(volume);
         self.dispatch();
+        Ok(())
+    }
+
+    /// Deletes nothing unless the version keeps all of these. Extents that are gone or still open are skipped.
+    pub fn delete_kept_extents(&mut self, keeper: VolumeId, numbers: &[ExtentNumber]) -> Result<(), Refusal> {
+        let version = &self.versions.tree()[keeper];
+        if let Some(number) =
+            numbers.iter().find(|number| !(version.kept_from()..version.cut()).contains(number))
+        {
+            return Err(Refusal::Invalid(format!("volume {keeper} does not keep extent {number}")));
+        }
+        let ids: Vec<ExtentId> =
+            numbers.iter().filter_map(|&number| version.lineage().id_of(number)).collect();
+        for id in ids {
+            if self.extents.all.get(&id).is_some_and(|extent| !is_open(extent)) {
+                self.delete_extent(id);
+            }
+        }
         Ok(())
     }
 }

@@ -16,7 +16,7 @@ use std::ops::Bound;
 pub use garbage::WriteHistory;
 pub use piece_ids::PieceIds;
 pub use room::Room;
-use weir_core::{ExtentId, ExtentNumber, Scheme, VolumeId, slot};
+use weir_core::{ExtentId, ExtentNumber, ExtentSpan, Scheme, VolumeId, slot};
 use weir_wire::admin::{ExtentReport, ListExtents};
 use weir_wire::control::{Extent, ExtentState};
 
@@ -31,7 +31,43 @@ pub struct Extents {
     pub open_raw_bytes: u64,
 }
 
+/// The sum of the extents that one version keeps.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Tally {
+    pub extents: u64,
+    pub open_extents: u64,
+    pub striped_extents: u64,
+    pub slots: u64,
+    pub raw_bytes: u64,
+}
+
+impl Tally {
+    fn of(extent: &Extent) -> Self {
+        let scheme = extent.layout.scheme();
+        Self {
+            extents: 1,
+            open_extents: is_open(extent).into(),
+            striped_extents: matches!(scheme, Scheme::Stripe(_)).into(),
+            slots: slots(extent).into(),
+            raw_bytes: raw_bytes(scheme, slots(extent)),
+        }
+    }
+
+    pub fn combine(&mut self, other: Self, change: impl Fn(&mut u64, u64)) {
+        change(&mut self.extents, other.extents);
+        change(&mut self.open_extents, other.open_extents);
+        change(&mut self.striped_extents, other.striped_extents);
+        change(&mut self.slots, other.slots);
+        change(&mut self.raw_bytes, other.raw_bytes);
+    }
+}
+
 impl Extents {
+    pub fn within(&self, span: ExtentSpan) -> impl Iterator<Item = (&ExtentId, &Extent)> {
+        self.all.range(span.ids())
+    }
+
+    /// Returns those that the volume created, whoever keeps them now.
     pub fn of(&self, volume: VolumeId) -> impl Iterator<Item = (&ExtentId, &Extent)> {
         let id = |number| ExtentId { volume, number: ExtentNumber(number) };
         self.all.range(id(0)..=id(u64::MAX))
@@ -71,9 +107,9 @@ impl Cell {
     pub fn inherit_extents(&mut self, all: BTreeMap<ExtentId, Extent>) {
         let (mut encodable, mut unsound) = (Vec::new(), Vec::new());
         for (&id, extent) in &all {
-            self.tally_in(id, extent);
+            let keeper = self.tally_in(id, extent);
             let is_replicated = matches!(extent.layout.scheme(), Scheme::Copies(_));
-            if is_replicated && self.volumes[id.volume].record.info.policy.stripe().is_some() {
+            if is_replicated && self.volumes[keeper].record.info.policy.stripe().is_some() {
                 encodable.push(id);
             }
             if !self.is_sound(extent) {
@@ -85,10 +121,15 @@ impl Cell {
         unsound.into_iter().for_each(|id| self.update_health(id));
     }
 
-    fn tally_in(&mut self, id: ExtentId, extent: &Extent) {
-        self.tally(id.volume, extent, |total, amount| *total += amount);
-        let next = &mut self.volumes[id.volume].record.next_extent;
-        next.0 = next.0.max(id.number.0 + 1);
+    /// Returns the extent's keeper.
+    fn tally_in(&mut self, id: ExtentId, extent: &Extent) -> VolumeId {
+        let keeper = self.keeper_of(id);
+        self.tally(keeper, extent, |total, amount| *total += amount);
+        if keeper == id.volume {
+            let next = &mut self.volumes[keeper].record.next_extent;
+            next.0 = next.0.max(id.number.0 + 1);
+        }
+        keeper
     }
 
     /// Counts an extent that is in the store already.
@@ -118,7 +159,7 @@ impl Cell {
         for piece in extent.layout.pieces() {
             self.nodes[piece.node].pieces.remove(&piece.id);
         }
-        self.tally(id.volume, &extent, |total, amount| *total -= amount);
+        self.tally(self.keeper_of(id), &extent, |total, amount| *total -= amount);
         extent
     }
 
@@ -133,6 +174,19 @@ impl Cell {
         }
     }
 
+    /// Moves the extents in `spans` from one keeper's accounts to another's.
+    pub fn pass_extents(&mut self, spans: &[ExtentSpan], from: VolumeId, to: VolumeId) {
+        let (mut passed, mut replicated) = (Tally::default(), Vec::new());
+        for (&id, extent) in spans.iter().flat_map(|&span| self.extents.within(span)) {
+            passed.combine(Tally::of(extent), |total, amount| *total += amount);
+            replicated.extend(matches!(extent.layout.scheme(), Scheme::Copies(_)).then_some(id));
+        }
+        self.volumes[from].kept.combine(passed, |total, amount| *total -= amount);
+        self.volumes[to].kept.combine(passed, |total, amount| *total += amount);
+        // The old keeper may have held some back from encoding, because it meant to clean them.
+        replicated.into_iter().for_each(|id| self.consider_for_encoding(id, self.now));
+    }
+
     pub fn list_extents(&self, after: Option<ExtentId>) -> Vec<ExtentReport> {
         let report = |(&id, extent): (&ExtentId, &Extent)| ExtentReport {
             id,
@@ -142,24 +196,19 @@ impl Cell {
         self.extents.after(after).take(ListExtents::PER_PAGE).map(report).collect()
     }
 
-    fn tally(&mut self, volume: VolumeId, extent: &Extent, change: impl Fn(&mut u64, u64)) {
-        let scheme = extent.layout.scheme();
-        let raw_bytes = raw_bytes(scheme, slots(extent));
-        let volume = &mut self.volumes[volume];
-        change(&mut volume.extents, 1);
-        change(&mut volume.raw_bytes, raw_bytes);
-        change(&mut self.extents.raw_bytes, raw_bytes);
+    fn tally(&mut self, keeper: VolumeId, extent: &Extent, change: impl Fn(&mut u64, u64)) {
+        let tally = Tally::of(extent);
+        self.volumes[keeper].kept.combine(tally, &change);
+        change(&mut self.extents.raw_bytes, tally.raw_bytes);
         if is_open(extent) {
-            change(&mut volume.open_extents, 1);
             change(&mut self.extents.open, 1);
-            change(&mut self.extents.open_raw_bytes, raw_bytes);
+            change(&mut self.extents.open_raw_bytes, tally.raw_bytes);
         }
-        if let Scheme::Stripe(_) = scheme {
-            change(&mut volume.striped_extents, 1);
+        if let Scheme::Stripe(_) = extent.layout.scheme() {
             for node in extent.layout.nodes() {
                 change(&mut self.nodes[node].striped_bytes, piece_bytes(extent));
             }
         }
-        self.room.drift(raw_bytes);
+        self.room.drift(tally.raw_bytes);
     }
 }

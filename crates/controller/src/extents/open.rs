@@ -34,13 +34,13 @@ fn least_grade(purpose: Purpose) -> Grade {
         Purpose::Growth => Grade::NewBlocks,
         Purpose::Writes => Grade::Overwrites,
         Purpose::Trims => Grade::Trims,
-        Purpose::Upkeep | Purpose::Cut | Purpose::Cleaning { .. } => Grade::Upkeep,
+        Purpose::Upkeep | Purpose::Cleaning { .. } => Grade::Upkeep,
     }
 }
 
 impl Cell {
     pub fn open(&mut self, open: Open) -> Result<Opened, Refusal> {
-        self.check_owner(open.volume, open.epoch)?;
+        self.check_writer(open.volume, open.epoch)?;
         let id = ExtentId { volume: open.volume, number: open.number };
         let next = open.number.0.checked_add(1).filter(|&next| open.slots > 0 && next <= MAX_NUMBER);
         let next = next.ok_or_else(|| Refusal::Invalid(format!("extent {id} is empty or out of range")))?;
@@ -126,7 +126,7 @@ impl Cell {
             (_, Grade::Trims) => Some(if wish <= SMALL_WISH_SLOTS { wish } else { MIN_SLOTS }),
             // If every volume opened one now, they would take no more than what is there for them.
             _ => {
-                let writers = self.volumes.all.len() as u64;
+                let writers = self.volumes.heads() as u64;
                 // Not less when the cleaners are behind: data would stay in those slivers for good.
                 let share_bytes = level.free_bytes.max(level.growth_bytes) - level.upkeep_bytes;
                 Some(part_of(share_bytes, writers + 2).max(open.waiting_slots.min(wish)))

@@ -49,7 +49,7 @@ impl Cell {
         let level = self.room.level(policy.copies());
         let floor: fn(&Level) -> u64 = match open.purpose {
             _ if !self.room.is_tight() || self.is_lent_to_another(open.volume) => return SmallVec::new(),
-            Purpose::Upkeep | Purpose::Cut => |_| 0,
+            Purpose::Upkeep => |_| 0,
             Purpose::Cleaning { .. } => Level::checkpoint_bytes,
             // Otherwise they can wait, as overwrites do, for the room that is on its way.
             Purpose::Trims if level.is_short() || !self.is_room_on_its_way() => Level::checkpoint_bytes,
@@ -85,7 +85,8 @@ impl Cell {
     fn is_lent_to_another(&self, asker: VolumeId) -> bool {
         let is_in_use = |loan: Loan| {
             let borrower = self.volumes.all.get(&loan.to);
-            borrower.is_some_and(|volume| volume.open_extents > 0 || self.now - loan.drawn_at < IDLE_LOAN)
+            borrower
+                .is_some_and(|volume| volume.kept.open_extents > 0 || self.now - loan.drawn_at < IDLE_LOAN)
         };
         self.room.loan.is_some_and(|loan| loan.to != asker && is_in_use(loan))
     }

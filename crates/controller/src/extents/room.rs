@@ -16,7 +16,7 @@ use std::time::Duration;
 use weir_core::slot::{self, BLOCK_BYTES, MAX_EXTENT_SLOTS};
 use weir_core::{Policy, Scheme};
 use weir_host::Instant;
-use weir_placement::less_block_maps;
+use weir_placement::{less_block_maps, less_copied_leaves};
 use weir_wire::control::{Intake, Settings, Space};
 
 use super::garbage::GarbagePlan;
@@ -283,8 +283,11 @@ impl Cell {
 
     /// New user data that will be accepted.
     pub fn writable_bytes(&self, copies: u8) -> u64 {
-        let writable =
-            |level: &Level| level.writable_bytes(self.volumes.all.len(), self.room.settings.max_extent_slots);
+        let shared_bytes = self.volumes.inherited_bytes();
+        let writable = |level: &Level| {
+            let bytes = level.writable_bytes(self.volumes.heads(), self.room.settings.max_extent_slots);
+            less_copied_leaves(bytes, shared_bytes)
+        };
         let level = self.room.level(copies);
         let Some(wider) = self.wider_level(copies) else { return writable(level) };
         // While the same raw bytes set both levels, three for two, they fall in step. Otherwise all that is sure

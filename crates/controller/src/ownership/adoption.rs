@@ -23,7 +23,7 @@ const ENOUGH_ADOPTERS: usize = 2;
 const MAX_OFFERS_PER_ADOPTER_AND_TICK: usize = 32;
 
 impl Volumes {
-    pub(super) fn put_up_for_adoption(&mut self, id: VolumeId, now: Instant) {
+    pub fn put_up_for_adoption(&mut self, id: VolumeId, now: Instant) {
         self.schedule_offer(id, now + FIRST_OFFER_AFTER);
     }
 
@@ -59,7 +59,7 @@ impl Cell {
             let is_owned = self.live_owner_of(id).is_some();
             let Some(volume) = self.volumes.all.get_mut(&id) else { continue };
             volume.is_on_offer = false;
-            if is_owned || (volume.open_extents == 0 && volume.record.garbage.0 == 0) {
+            if is_owned || (volume.kept.open_extents == 0 && volume.record.garbage.0 == 0) {
                 continue;
             }
             self.volumes.schedule_offer(id, now + OFFER_AGAIN_AFTER);
@@ -72,6 +72,18 @@ impl Cell {
                 self.tell(adopters[turn as usize % adopters.len()], news);
                 offered += 1;
             }
+        }
+    }
+
+    /// Sends news that asks for a claim. Without a live owner it goes to another gateway for each `turn`.
+    pub fn tell_owner_or_adopter(&mut self, id: VolumeId, turn: u64, news: News) {
+        let steady = || self.sessions.iter().filter(|(_, session)| session.steady_for(self.now).is_some());
+        let adopter = || {
+            let place = (u64::from(id.serial) + turn).checked_rem(steady().count() as u64)?;
+            steady().nth(place as usize).map(|(&session, _)| session)
+        };
+        if let Some(session) = self.live_owner_of(id).or_else(adopter) {
+            self.tell(session, news);
         }
     }
 
@@ -93,9 +105,13 @@ impl Cell {
         let (volume, space) = (&self.volumes[id], self.room.space);
         let garbage_bytes = volume.record.garbage.0;
         let live_bytes = volume.live_raw_bytes();
+        let is_rested = volume.last_offered.is_none_or(|at| self.now - at >= GARBAGE_OFFER_AGAIN_AFTER);
+        if volume.record.info.is_snapshot {
+            // It reports only garbage that is worth a squeeze, but that can wait for a repair.
+            return space.pressed || (is_rested && self.repairs.degraded_bytes == 0);
+        }
         // With no writer, garbage will not ripen, so an idle volume is allowed less than a busy one.
         let allowed_bytes = (live_bytes as f64 * f64::from(space.garbage_allowance.min(1.0)) / 4.0) as u64;
-        let is_rested = volume.last_offered.is_none_or(|at| self.now - at >= GARBAGE_OFFER_AGAIN_AFTER);
-        volume.open_extents > 0 || space.pressed || (garbage_bytes > allowed_bytes && is_rested)
+        volume.kept.open_extents > 0 || space.pressed || (garbage_bytes > allowed_bytes && is_rested)
     }
 }

@@ -19,6 +19,9 @@ impl Cell {
         if record.is_marked_for_deletion {
             return Err(format!("volume '{name}' is being deleted"));
         }
+        if record.info.is_snapshot {
+            return Err(format!("snapshot '{name}' cannot be attached: any client may read it"));
+        }
         if record.info.shared {
             return Err(format!(
                 "volume '{name}' is shared, so it has no attachments: any client may write to it"

@@ -29,7 +29,10 @@ impl Cell {
         self.read_levels();
         self.judge_room();
         let records = self.volumes.all.values().map(|volume| &volume.record);
-        let unwritten = records.map(|record| record.info.size_bytes.saturating_sub(record.stored_bytes));
+        let unwritten = records.filter(|record| !record.info.is_snapshot).map(|record| {
+            let own_bytes = record.stored_bytes.saturating_sub(record.holding.inherited_bytes);
+            record.info.size_bytes.saturating_sub(own_bytes)
+        });
         Ok(Room {
             free_bytes: self.writable_bytes(copies),
             promised_bytes: unwritten.fold(0, u64::saturating_add),
@@ -38,7 +41,7 @@ impl Cell {
 
     pub fn take_census(&mut self, cell: CellId) -> Result<Census, String> {
         self.check_answers_as(cell)?;
-        self.take_volume_numbers(1)?;
+        self.void_permit()?;
         let records = self.volumes.all.values().map(|volume| &volume.record);
         let marked =
             records.filter(|record| record.is_marked_for_deletion).map(|record| record.info.name.clone());
@@ -49,11 +52,15 @@ impl Cell {
         Permit(self.record.next_volume)
     }
 
+    fn void_permit(&mut self) -> Result<(), String> {
+        self.take_volume_ids(1).map(drop)
+    }
+
     pub fn amend(&mut self, Amend { permit, create, delete, unmark }: Amend) -> Result<(), String> {
         if !self.config.has_directory || permit != self.permit() {
             return Err("there has been another census".into());
         }
-        self.take_volume_numbers(1)?;
+        self.void_permit()?;
         self.find_volumes(&unmark)?.into_iter().for_each(|id| self.set_marked(id, false));
         self.delete_volumes(&delete)?;
         create.into_iter().try_for_each(|call| self.create_volumes(call))
@@ -65,7 +72,7 @@ impl Cell {
         if permit != self.permit() {
             return Ok(Marking::TryAgain);
         }
-        self.take_volume_numbers(1)?;
+        self.void_permit()?;
         volumes.iter().for_each(|&id| self.set_marked(id, true));
         Ok(Marking::Done)
     }

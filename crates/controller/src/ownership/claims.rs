@@ -39,6 +39,15 @@ impl Cell {
         self.owner_of(volume).filter(|_| self.volumes[volume].record.epoch == epoch).ok_or(Refusal::NotOwner)
     }
 
+    /// As [`Self::check_owner`], for what the owner of a snapshot must never do.
+    pub fn check_writer(&self, volume: VolumeId, epoch: Epoch) -> Result<(), Refusal> {
+        self.check_owner(volume, epoch)?;
+        match self.volumes[volume].record.info.is_snapshot {
+            true => Err(Refusal::Invalid(format!("snapshot {volume} cannot be written"))),
+            false => Ok(()),
+        }
+    }
+
     pub fn claim(&mut self, claim: Claim) -> Result<Claimed, Refusal> {
         let Claim { session, volume: id, held, .. } = claim;
         self.vouch_for_session(session, claim.seen)?;
@@ -50,7 +59,7 @@ impl Cell {
         }
         let Some(volume) = self.volumes.all.get(&id) else { return Ok(Claimed::NoSuchVolume) };
         let VolumeRecord { epoch, ref writers, ref info, .. } = volume.record;
-        let writer = claim.writer.filter(|_| !info.shared);
+        let writer = claim.writer.filter(|_| !info.shared && !info.is_snapshot);
         let take_over = |writer| writers.taken_over_by(writer, &self.sessions[&session].record.name);
         let new_writers = match writer.map(take_over).transpose() {
             Ok(new_writers) => new_writers.filter(|new_writers| new_writers != writers),
@@ -123,7 +132,7 @@ impl Cell {
         self.sessions.entry(session).and_modify(|session| _ = session.volumes.insert(id));
         let volume = &mut self.volumes[id];
         volume.wanted = None;
-        volume.is_mending_log |= volume.open_extents > 0;
+        volume.is_mending_log |= volume.kept.open_extents > 0;
         volume.ask_again = self.now;
         let record = &mut volume.record;
         record.epoch.0 += 1;
@@ -132,13 +141,16 @@ impl Cell {
             record.writers = writers;
         }
         record.committed = None;
+        self.versions.forget_readers();
+        let lineage = self.versions.tree()[id].lineage();
+        let extents = lineage.spans().flat_map(|span| self.extents.within(span));
         let grant = Grant {
             stamp: self.stamp,
             info: record.info.clone(),
             epoch: record.epoch,
             checkpoint: record.checkpoint.clone(),
-            lineage: weir_core::Lineage::of_new(id),
-            extents: self.extents.of(id).map(|(_, extent)| extent.clone()).collect(),
+            lineage: lineage.clone(),
+            extents: extents.map(|(_, extent)| extent.clone()).collect(),
             next_extent: record.next_extent,
         };
         self.save_volume(id);

@@ -80,8 +80,9 @@ impl Cell {
     }
 
     /// Ends the poll, and fails if one of its volumes is in use at this instant. Every use begins with an attachment or
-    /// a lookup. A gateway lists a client from before its lookup, and a later lookup is noted here.
-    pub fn check_unused(&mut self, poll: PollId) -> Result<(), String> {
+    /// a lookup. A gateway lists a client from before its lookup, and a later lookup is noted here. The
+    /// error ends with the `advice`.
+    pub fn check_unused(&mut self, poll: PollId, advice: &str) -> Result<(), String> {
         let ClientPoll { volumes, opened_meanwhile, .. } = &self.volumes.client_polls[&poll];
         let (volumes, opened_meanwhile) = (volumes.clone(), opened_meanwhile.clone());
         let mut users: BTreeMap<VolumeId, String> =
@@ -94,13 +95,13 @@ impl Cell {
             let used = users.get(id).map(|user| format!("used by {user}"));
             let how =
                 attached.into_iter().chain(used).reduce(|attached, used| format!("{attached} and {used}"))?;
-            Some(format!("volume '{}' is {how}", record.info.name))
+            Some(format!("{} is {how}", record.info.title()))
         });
         match (uses.next(), uses.count()) {
             (None, _) => Ok(()),
-            (Some(only), 0) => Err(format!("{only}: end that use, or give --force")),
+            (Some(only), 0) => Err(format!("{only}: end that use{advice}")),
             (Some(first), more) => {
-                Err(format!("{first}, and {more} more are in use: end those uses, or give --force"))
+                Err(format!("{first}, and {more} more are in use: end those uses{advice}"))
             }
         }
     }

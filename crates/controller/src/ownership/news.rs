@@ -61,7 +61,7 @@ impl Cell {
         if mailbox.queue.len() == MAX_QUEUED {
             mailbox.confirm(mailbox.first + 1);
         }
-        let is_urgent = matches!(news, News::HandOver(..) | News::ListClients(..));
+        let is_urgent = matches!(news, News::HandOver(..) | News::ListClients(..) | News::Cut(..));
         self.stirred |= is_urgent || mailbox.queue.is_empty();
         mailbox.queue.push_back(news);
         if is_urgent {

@@ -144,7 +144,7 @@ impl Cell {
             }
         }
         for extent in renew.dying {
-            if self.owner_of(extent.volume) == Some(id) {
+            if self.versions.tree().keeper_of(extent).and_then(|keeper| self.owner_of(keeper)) == Some(id) {
                 self.withdraw_from_encoding(extent);
             }
         }

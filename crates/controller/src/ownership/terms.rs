@@ -33,13 +33,13 @@ impl Cell {
         })
     }
 
-    fn alter_volume(
+    pub fn alter_volume(
         &mut self,
         name: &str,
         alter: impl FnOnce(&mut VolumeInfo) -> Result<(), String>,
     ) -> Result<(), String> {
         self.stale_store().map_or(Ok(()), Err)?;
-        let volume = self.volumes.named(name).ok_or_else(|| format!("there is no volume '{name}'"))?;
+        let volume = &self.volumes[self.volumes.find(name)?];
         let mut info = volume.record.info.clone();
         alter(&mut info)?;
         info.revision += 1;

@@ -3,25 +3,22 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Index, IndexMut};
 
-use weir_core::{Epoch, ExtentNumber, Policy, SessionId, VolumeId};
+use weir_core::{Policy, SessionId, VolumeId};
 use weir_host::Instant;
 use weir_wire::admin::{CreateVolumes, VolumeReport};
 use weir_wire::control::{Garbage, News, PollId, VolumeInfo};
 use weir_wire::usage::{Caps, Usage};
+use weir_wire::versions::Keeping;
 
-use super::Writers;
 use super::client_polls::ClientPoll;
 use crate::cell::Cell;
-use crate::extents::{WriteHistory, share_of};
+use crate::extents::{Tally, WriteHistory, share_of};
 use crate::records::{self, Key, VolumeRecord};
 
 pub struct Volume {
     /// Its garbage and next extent run ahead of the store, and are saved along with other changes.
     pub record: VolumeRecord,
-    pub raw_bytes: u64,
-    pub extents: u64,
-    pub open_extents: u64,
-    pub striped_extents: u64,
+    pub kept: Tally,
     /// The raw bytes of its sealed log extents, halved now and then by [`Volumes::age_write_histories`].
     pub recently_written_bytes: u64,
     /// Since its last checkpoint, an owner or a node has failed its log, whose tail may have to be written again.
@@ -38,7 +35,14 @@ pub struct Volume {
 impl Volume {
     /// An estimate. The owner reports its garbage late, so that may still count extents that have shrunk or gone.
     pub fn live_raw_bytes(&self) -> u64 {
-        self.raw_bytes.saturating_sub(self.record.garbage.0)
+        self.kept.raw_bytes.saturating_sub(self.record.garbage.0)
+    }
+
+    pub fn check_is_staying(&self) -> Result<(), String> {
+        match self.record.is_marked_for_deletion {
+            true => Err(format!("volume '{}' is being deleted", self.record.info.name)),
+            false => Ok(()),
+        }
     }
 
     pub fn write_history(&self) -> WriteHistory {
@@ -52,8 +56,10 @@ impl Volume {
 
 #[derive(Default)]
 pub struct Volumes {
+    /// Snapshots too, whether or not they are listed.
     pub all: BTreeMap<VolumeId, Volume>,
     by_name: BTreeMap<String, VolumeId>,
+    snapshots_by_name: BTreeMap<String, VolumeId>,
     /// How many volumes have each policy.
     policies: BTreeMap<Policy, usize>,
     /// The sum over all volumes.
@@ -69,8 +75,59 @@ pub struct Volumes {
 }
 
 impl Volumes {
+    /// Returns the volume or the snapshot.
     pub fn named(&self, name: &str) -> Option<&Volume> {
-        self.by_name.get(name).map(|&id| &self[id])
+        self.by_name.get(name).or_else(|| self.snapshots_by_name.get(name)).map(|&id| &self[id])
+    }
+
+    pub fn find(&self, name: &str) -> Result<VolumeId, String> {
+        self.by_name.get(name).copied().ok_or_else(|| format!("there is no volume '{name}'"))
+    }
+
+    pub fn find_snapshot(&self, name: &str) -> Result<VolumeId, String> {
+        self.snapshots_by_name.get(name).copied().ok_or_else(|| format!("there is no snapshot '{name}'"))
+    }
+
+    pub fn listed_snapshot(&self, id: VolumeId) -> Option<&Volume> {
+        self.all.get(&id).filter(|volume| volume.record.info.is_snapshot && volume.record.is_listed)
+    }
+
+    /// Returns the snapshots that are listed under a volume's name.
+    pub fn snapshots_of(&self, volume: &str) -> impl Iterator<Item = VolumeId> + use<'_> {
+        let prefix = format!("{volume}@");
+        let from_prefix = self.snapshots_by_name.range(prefix.clone()..);
+        from_prefix.take_while(move |(name, _)| name.starts_with(&prefix)).map(|(_, &id)| id)
+    }
+
+    /// Whether a call that creates these names has been carried out already. It is refused if one is another call's.
+    pub fn were_made_by(&self, request: u64, names: &[String]) -> Result<bool, String> {
+        match names.iter().find_map(|name| self.named(name)).map(|taken| &taken.record) {
+            Some(taken) if taken.request != request => Err(format!("{} exists", taken.info.title())),
+            taken => Ok(taken.is_some()),
+        }
+    }
+
+    /// Gives a version its name, or takes it away. The caller saves the record.
+    pub fn set_listed(&mut self, id: VolumeId, is_listed: bool) {
+        let record = &mut self.all.get_mut(&id).expect("the volume exists").record;
+        record.is_listed = is_listed;
+        let names = if record.info.is_snapshot { &mut self.snapshots_by_name } else { &mut self.by_name };
+        if is_listed {
+            names.insert(record.info.name.clone(), id);
+        } else if names.get(&record.info.name) == Some(&id) {
+            names.remove(&record.info.name);
+        }
+    }
+
+    /// Returns the number of volumes that can be written.
+    pub fn heads(&self) -> usize {
+        self.by_name.len()
+    }
+
+    /// Returns the sum of what each volume shares with snapshots.
+    pub fn inherited_bytes(&self) -> u64 {
+        let heads = self.all.values().map(|volume| &volume.record).filter(|record| !record.info.is_snapshot);
+        heads.map(|record| record.holding.inherited_bytes).fold(0, u64::saturating_add)
     }
 
     pub fn names(&self) -> Vec<String> {
@@ -121,46 +178,28 @@ impl Cell {
         if let Some(other) = cell.filter(|&cell| cell != self.record.id) {
             return Err(format!("there is no cell {other}: this cluster is only cell {}", self.record.id));
         }
-        if let Some(taken) = names.iter().find_map(|name| self.volumes.named(name)) {
-            let is_repeat = taken.record.request == request;
-            return is_repeat
-                .then_some(())
-                .ok_or_else(|| format!("volume '{}' exists", taken.record.info.name));
+        if self.volumes.were_made_by(request, &names)? {
+            return Ok(());
         }
         if let Some(why) = self.stale_store() {
             return Err(why);
         }
         self.check_has_domains_for(policy)?;
-        let first = self.take_volume_numbers(names.len() as u32)?;
-        for (name, serial) in names.into_iter().zip(first..) {
-            let id = VolumeId { cell: self.record.id, serial };
-            self.add_volume(VolumeRecord {
-                info: VolumeInfo {
-                    id,
-                    name,
-                    size_bytes,
-                    policy,
-                    shared,
-                    caps: Caps::default(),
-                    revision: 0,
-                    tenant: tenant.clone(),
-                    is_snapshot: false,
-                    keeping: Default::default(),
-                    is_flattening: false,
-                },
-                request,
-                epoch: Epoch(0),
-                owner: None,
-                writers: Writers::default(),
-                must_release: None,
-                is_marked_for_deletion: false,
-                next_extent: ExtentNumber(1),
-                committed: None,
-                checkpoint: Vec::new(),
-                garbage: Garbage(0),
-                stored_bytes: 0,
-            });
-            self.save_volume(id);
+        for (id, name) in self.take_volume_ids(names.len())?.zip(names) {
+            let info = VolumeInfo {
+                id,
+                name,
+                size_bytes,
+                policy,
+                shared,
+                caps: Caps::default(),
+                revision: 0,
+                tenant: tenant.clone(),
+                is_snapshot: false,
+                keeping: Keeping::default(),
+                is_flattening: false,
+            };
+            self.add_empty_volume(VolumeRecord::new(info, request));
         }
         self.measure_members();
         self.dispatch();
@@ -178,48 +217,43 @@ impl Cell {
         Ok(())
     }
 
-    /// Returns the first.
-    pub(super) fn take_volume_numbers(&mut self, count: u32) -> Result<u32, String> {
-        let first = self.record.next_volume;
-        self.record.next_volume = first.checked_add(count).ok_or("the cell has run out of volume numbers")?;
+    pub fn take_volume_ids(
+        &mut self,
+        count: usize,
+    ) -> Result<impl Iterator<Item = VolumeId> + use<>, String> {
+        let (cell, first) = (self.record.id, self.record.next_volume);
+        let end = u32::try_from(count).ok().and_then(|count| first.checked_add(count));
+        self.record.next_volume = end.ok_or("the cell has run out of volume numbers")?;
         self.save_cell();
-        Ok(first)
+        Ok((first..self.record.next_volume).map(move |serial| VolumeId { cell, serial }))
     }
 
     pub fn find_volumes(&self, names: &[String]) -> Result<Vec<VolumeId>, String> {
-        let find = |name: &String| {
-            self.volumes.by_name.get(name).copied().ok_or_else(|| format!("there is no volume '{name}'"))
-        };
-        names.iter().map(find).collect()
+        names.iter().map(|name| self.volumes.find(name)).collect()
     }
 
     pub fn delete_volumes(&mut self, names: &[String]) -> Result<(), String> {
         self.delete_remaining(&self.find_volumes(names)?)
     }
 
-    /// Deletes those of the volumes that have not been deleted already.
-    pub fn delete_remaining(&mut self, volumes: &[VolumeId]) -> Result<(), String> {
-        let ids: BTreeSet<VolumeId> =
-            volumes.iter().copied().filter(|id| self.volumes.all.contains_key(id)).collect();
-        if let Some(why) = self.stale_store() {
-            return Err(why);
+    /// Tells the owner that the volume has been deleted, which ends its clients' connections.
+    pub fn take_from_owner(&mut self, id: VolumeId) {
+        if let Some(owner) = self.owner_of(id) {
+            self.sessions.entry(owner).and_modify(|session| _ = session.volumes.remove(&id));
+            self.tell(owner, News::Deleted(id));
         }
-        for id in ids {
-            let extents: Vec<_> = self.extents.of(id).map(|(&extent, _)| extent).collect();
-            extents.into_iter().for_each(|extent| self.delete_extent(extent));
-            self.set_garbage(id, Garbage(0));
-            if let Some(owner) = self.owner_of(id) {
-                self.sessions.entry(owner).and_modify(|session| _ = session.volumes.remove(&id));
-                self.tell(owner, News::Deleted(id));
-            }
-            let info = self.volumes.all.remove(&id).expect("found above").record.info;
-            self.volumes.by_name.remove(&info.name);
-            self.volumes.policies.entry(info.policy).and_modify(|count| *count -= 1);
-            self.changes.push(records::delete(Key::Volume(id)));
-        }
+        self.volumes[id].record.owner = None;
+    }
+
+    /// The volume must not be listed, and must keep nothing.
+    pub fn remove_volume(&mut self, id: VolumeId) {
+        self.set_garbage(id, Garbage(0));
+        self.take_from_owner(id);
+        let Volume { record, kept, .. } = self.volumes.all.remove(&id).expect("the volume exists");
+        assert!(!record.is_listed && kept == Tally::default(), "volume {id} is removed while it is needed");
+        self.volumes.policies.entry(record.info.policy).and_modify(|count| *count -= 1);
         self.volumes.policies.retain(|_, count| *count > 0);
-        self.dispatch();
-        Ok(())
+        self.changes.push(records::delete(Key::Volume(id)));
     }
 
     pub fn list_volumes(&self) -> Vec<VolumeReport> {
@@ -232,27 +266,27 @@ impl Cell {
 
     fn report_on(&self, id: VolumeId) -> VolumeReport {
         let volume = &self.volumes[id];
+        let snapshots = || self.volumes.snapshots_of(&volume.record.info.name);
         VolumeReport {
             info: volume.record.info.clone(),
             owner: self.owner_of(id).map(|owner| self.sessions[&owner].record.name.clone()),
             attachments: volume.record.writers.attachments.clone(),
             stored_bytes: volume.record.stored_bytes,
-            raw_bytes: volume.raw_bytes,
+            raw_bytes: volume.kept.raw_bytes,
             garbage_bytes: volume.record.garbage.0,
-            extents: volume.extents,
-            striped_extents: volume.striped_extents,
-            inherited_bytes: 0,
-            origin: None,
-            snapshots: 0,
-            snapshot_raw_bytes: 0,
+            extents: volume.kept.extents,
+            striped_extents: volume.kept.striped_extents,
+            inherited_bytes: volume.record.holding.inherited_bytes,
+            origin: volume.record.origin.clone(),
+            snapshots: snapshots().count() as u64,
+            snapshot_raw_bytes: snapshots().map(|id| self.volumes[id].kept.raw_bytes).sum(),
             usage: self.usage_of(id),
         }
     }
 
     pub fn add_volume(&mut self, record: VolumeRecord) {
-        let (id, owner) = (record.info.id, record.owner);
+        let (id, owner, is_listed) = (record.info.id, record.owner, record.is_listed);
         let volumes = &mut self.volumes;
-        volumes.by_name.insert(record.info.name.clone(), id);
         *volumes.policies.entry(record.info.policy).or_default() += 1;
         volumes.garbage_bytes += record.garbage.0;
         volumes.fencing.extend(record.must_release.map(|_| id));
@@ -260,10 +294,7 @@ impl Cell {
             // If it has had an owner, that was under an earlier controller.
             is_mending_log: owner.is_some(),
             record,
-            raw_bytes: 0,
-            extents: 0,
-            open_extents: 0,
-            striped_extents: 0,
+            kept: Tally::default(),
             recently_written_bytes: 0,
             wanted: None,
             ask_again: self.now,
@@ -272,6 +303,7 @@ impl Cell {
             usage: None,
         };
         volumes.all.insert(id, volume);
+        volumes.set_listed(id, is_listed);
         match owner.and_then(|owner| self.sessions.get_mut(&owner)) {
             Some(session) => _ = session.volumes.insert(id),
             None => volumes.put_up_for_adoption(id, self.now),
@@ -284,7 +316,7 @@ impl Cell {
 
     /// Encoding shrinks dead slots like live ones. Without an owner to say by how much, it is taken to be evenly.
     pub fn shrink_unreported_garbage(&mut self, id: VolumeId, raw_bytes_before: u64) {
-        let (Garbage(bytes), raw_bytes) = (self.volumes[id].record.garbage, self.volumes[id].raw_bytes);
+        let (Garbage(bytes), raw_bytes) = (self.volumes[id].record.garbage, self.volumes[id].kept.raw_bytes);
         if bytes > 0 && raw_bytes < raw_bytes_before && self.live_owner_of(id).is_none() {
             self.set_garbage(id, Garbage(share_of(bytes, raw_bytes, raw_bytes_before)));
             self.save_volume(id);
@@ -294,7 +326,7 @@ impl Cell {
     pub fn set_garbage(&mut self, id: VolumeId, garbage: Garbage) {
         let volume = &mut self.volumes[id];
         // The owner's figure may be from before extents were encoded or deleted. It only steers cleaning.
-        let garbage = Garbage(garbage.0.min(volume.raw_bytes));
+        let garbage = Garbage(garbage.0.min(volume.kept.raw_bytes));
         let before = std::mem::replace(&mut volume.record.garbage, garbage);
         self.volumes.garbage_bytes = self.volumes.garbage_bytes - before.0 + garbage.0;
     }

@@ -20,6 +20,8 @@ pub enum Key {
     /// What is left of a silent session's lease.
     Lease(SessionId),
     Volume(VolumeId),
+    /// A volume's or a snapshot's place in the tree of versions.
+    Version(VolumeId),
     Extent(ExtentId),
     /// A stripe whose data disagrees with all of its parity.
     Inconsistent(ExtentId),
@@ -49,6 +51,7 @@ impl Key {
             ("s", id) => Key::Session(SessionId(id.parse().ok()?)),
             ("l", id) => Key::Lease(SessionId(id.parse().ok()?)),
             ("v", id) => Key::Volume(volume(id)?),
+            ("t", id) => Key::Version(volume(id)?),
             ("x", id) => Key::Extent(extent(id)?),
             ("i", id) => Key::Inconsistent(extent(id)?),
             _ => return None,
@@ -67,6 +70,7 @@ impl fmt::Display for Key {
             Key::Session(id) => write!(f, "s/{id}"),
             Key::Lease(id) => write!(f, "l/{id}"),
             Key::Volume(id) => write!(f, "v/{id}"),
+            Key::Version(id) => write!(f, "t/{id}"),
             Key::Extent(id) => write!(f, "x/{id}"),
             Key::Inconsistent(id) => write!(f, "i/{id}"),
         }

@@ -17,10 +17,13 @@ use weir_core::{
     CellId, DiskId, Epoch, ExtentId, ExtentNumber, Incarnation, NodeId, PieceId, SessionId, Term, VolumeId,
 };
 use weir_wire::control::{Extent, Garbage, NodeProfile, VolumeInfo};
+use weir_wire::snapshots::volume_name_of;
+use weir_wire::versions::Holding;
 
 use crate::membership::DiskErrors;
 
 use crate::ownership::Writers;
+use crate::versions::{Misfit, Version, VersionKind, VersionTree};
 
 const VERSION: u8 = 4;
 /// No stored counter is higher, which leaves every term room to count on.
@@ -58,6 +61,7 @@ pub struct SessionRecord {
     pub client_address: String,
 }
 
+/// A snapshot has one too.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VolumeRecord {
     pub info: VolumeInfo,
@@ -78,6 +82,43 @@ pub struct VolumeRecord {
     pub checkpoint: Vec<u8>,
     pub garbage: Garbage,
     pub stored_bytes: u64,
+    pub holding: Holding,
+    /// Whether its name leads to it. A snapshot is listed from when its request is complete until it is deleted.
+    pub is_listed: bool,
+    /// When a snapshot was asked for.
+    pub unix_seconds: u64,
+    /// The name of the snapshot that it was cloned from.
+    pub origin: Option<String>,
+}
+
+impl VolumeRecord {
+    /// Returns the record of a volume that holds nothing, and has never had an owner.
+    pub fn new(info: VolumeInfo, request: u64) -> Self {
+        Self {
+            info,
+            request,
+            epoch: Epoch(0),
+            owner: None,
+            writers: Writers::default(),
+            must_release: None,
+            is_marked_for_deletion: false,
+            next_extent: ExtentNumber(1),
+            committed: None,
+            checkpoint: Vec::new(),
+            garbage: Garbage(0),
+            stored_bytes: 0,
+            holding: Holding::default(),
+            is_listed: true,
+            unix_seconds: 0,
+            origin: None,
+        }
+    }
+
+    /// Returns the record of a new version that has the same contents.
+    pub fn copied_as(&self, info: VolumeInfo, request: u64) -> Self {
+        let (checkpoint, origin) = (self.checkpoint.clone(), self.origin.clone());
+        Self { checkpoint, stored_bytes: self.stored_bytes, origin, ..Self::new(info, request) }
+    }
 }
 
 /// How many nodes reach a controller.
@@ -128,6 +169,7 @@ pub struct Records {
     /// The most that was left of each silent session's lease, when that was committed.
     pub leases: BTreeMap<SessionId, Duration>,
     pub volumes: BTreeMap<VolumeId, VolumeRecord>,
+    pub versions: BTreeMap<VolumeId, Version>,
     pub extents: BTreeMap<ExtentId, Extent>,
     pub inconsistent: BTreeSet<ExtentId>,
 }
@@ -153,6 +195,7 @@ impl Records {
             Key::Session(id) => set(&mut self.sessions, id, decode(key, value)?),
             Key::Lease(id) => set(&mut self.leases, id, decode(key, value)?),
             Key::Volume(id) => set(&mut self.volumes, id, decode(key, value)?),
+            Key::Version(id) => set(&mut self.versions, id, decode(key, value)?),
             Key::Extent(id) => set(&mut self.extents, id, decode(key, value)?),
             Key::Inconsistent(id) => match decode(key, value)? {
                 Some(()) => _ = self.inconsistent.insert(id),
@@ -180,10 +223,34 @@ impl Records {
         {
             return Err(RecordError::Exhausted(key));
         }
-        let dangling = self.extents.iter().find(|(id, extent)| {
-            !self.volumes.contains_key(&id.volume) || !extent.layout.nodes().all(is_node)
-        });
+        let tree = self.check_versions()?;
+        let dangling = self
+            .extents
+            .iter()
+            .find(|(id, extent)| tree.keeper_of(**id).is_none() || !extent.layout.nodes().all(is_node));
         dangling.map_or(Ok(()), |(&id, _)| Err(RecordError::Dangling(Key::Extent(id))))
+    }
+
+    /// Volumes and versions must agree one for one, and a listed snapshot must have its volume.
+    fn check_versions(&self) -> Result<VersionTree, RecordError> {
+        if let Some(&id) = self.versions.keys().find(|id| !self.volumes.contains_key(id)) {
+            return Err(RecordError::Dangling(Key::Version(id)));
+        }
+        let heads = self.volumes.values().map(|record| &record.info).filter(|info| !info.is_snapshot);
+        let heads: BTreeSet<&str> = heads.map(|info| info.name.as_str()).collect();
+        let agrees = |id, VolumeRecord { info, is_listed, .. }: &VolumeRecord| {
+            let (version, has_head) = (self.versions.get(id)?, heads.contains(volume_name_of(&info.name)));
+            let fits_kind = match version.kind() {
+                VersionKind::Head => !info.is_snapshot && *is_listed,
+                VersionKind::Snapshot => info.is_snapshot && (has_head || !is_listed),
+                VersionKind::Hidden => info.is_snapshot && !is_listed,
+            };
+            (fits_kind && info.id == *id && info.keeping.from == version.kept_from()).then_some(())
+        };
+        if let Some((&id, _)) = self.volumes.iter().find(|&(id, record)| agrees(id, record).is_none()) {
+            return Err(RecordError::Dangling(Key::Volume(id)));
+        }
+        VersionTree::restore(&self.versions).map_err(|Misfit(id)| RecordError::Malformed(Key::Version(id)))
     }
 }
 

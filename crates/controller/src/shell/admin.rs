@@ -11,6 +11,7 @@ use weir_wire::control::{Answer, PollId};
 use weir_wire::directory::{CellCall, MarkForDeletion, Marking};
 use weir_wire::node::InjectLatency;
 use weir_wire::rpc::{Call, Responder};
+use weir_wire::snapshots::{CreateSnapshots, Creation, DeleteSnapshots, RollBack};
 use weir_wire::writers::ClientList;
 
 use super::Desk;
@@ -23,6 +24,11 @@ const NODE_TIMEOUT: Duration = Duration::from_secs(10);
 const CLIENTS_LISTED_WITHIN: Duration = Duration::from_secs(1);
 /// A fence that takes longer is reported as pending, and the caller asks again.
 const HOLD_FOR_FENCE: Duration = Duration::from_secs(1);
+/// Snapshots that take longer are reported as pending, and the caller asks again.
+const HOLD_FOR_SNAPSHOTS: Duration = Duration::from_secs(1);
+/// The answer to a deletion waits this long for the heirs' reviews, so that the space is usually on its way back.
+const HOLD_FOR_REVIEWS: Duration = Duration::from_millis(500);
+const OR_FORCE: &str = ", or give --force";
 
 pub fn serve(desk: &Desk, call: AdminCall) {
     match call {
@@ -46,13 +52,15 @@ pub fn serve(desk: &Desk, call: AdminCall) {
         AdminCall::MaintainNode(call, to) => answer(desk, to, |cell| cell.maintain_node(call)),
         AdminCall::ResumeNode(call, to) => answer(desk, to, |cell| cell.resume_node(&call.name)),
         AdminCall::ForgetNode(call, to) => answer(desk, to, |cell| cell.forget_node(&call.name)),
-        AdminCall::CreateSnapshots(..)
-        | AdminCall::ListSnapshots(..)
-        | AdminCall::FindSnapshots(..)
-        | AdminCall::DeleteSnapshots(..)
-        | AdminCall::RollBack(..)
-        | AdminCall::CloneSnapshot(..)
-        | AdminCall::FlattenVolume(..) => {}
+        AdminCall::CreateSnapshots(call, to) => desk.answer(to, |office| create_snapshots(office, call)),
+        AdminCall::ListSnapshots(call, to) => answer(desk, to, |cell| cell.list_snapshots(&call.volumes)),
+        AdminCall::FindSnapshots(call, to) => answer(desk, to, |cell| cell.find_snapshots(&call.names)),
+        AdminCall::DeleteSnapshots(call, to) => desk.answer(to, |office| delete_snapshots(office, call)),
+        AdminCall::RollBack(call, to) => desk.answer(to, |office| roll_back(office, call)),
+        AdminCall::CloneSnapshot(call, to) => {
+            answer(desk, to, |cell| cell.check_stands_alone().and_then(|()| cell.clone_snapshot(call)))
+        }
+        AdminCall::FlattenVolume(call, to) => answer(desk, to, |cell| cell.flatten_volume(&call.name)),
         AdminCall::StartScrub(_, to) => answer(desk, to, Cell::start_scrub),
     }
 }
@@ -99,9 +107,47 @@ async fn delete_volumes(office: Rc<Office>, DeleteVolumes { names, force }: Dele
 
 /// The check and the deletion are one step, so no use can begin between them.
 async fn delete_unused(office: Rc<Office>, volumes: Vec<VolumeId>) -> Outcome<()> {
-    let delete =
-        |cell: &mut Cell, poll| cell.check_unused(poll).and_then(|()| cell.delete_remaining(&volumes));
+    let delete = |cell: &mut Cell, poll| {
+        cell.check_unused(poll, OR_FORCE).and_then(|()| cell.delete_remaining(&volumes))
+    };
     after_client_poll(&office, volumes.clone(), delete).await
+}
+
+async fn create_snapshots(office: Rc<Office>, call: CreateSnapshots) -> Outcome<Creation> {
+    let mut outcome = office.decide(|cell| cell.create_snapshots(&call));
+    if outcome == Ok(Creation::Pending) {
+        let ended = office.stirred.until(|| !office.look(|cell| cell.is_taking_snapshots(call.request)));
+        let _ = office.host.timeout(HOLD_FOR_SNAPSHOTS, ended).await;
+        outcome = office.decide(|cell| cell.create_snapshots(&call));
+    }
+    office.confirmed(outcome).await
+}
+
+async fn delete_snapshots(
+    office: Rc<Office>,
+    DeleteSnapshots { snapshots, force }: DeleteSnapshots,
+) -> Outcome<()> {
+    let outcome = if force {
+        office.confirmed(office.decide(|cell| cell.delete_snapshots(&snapshots))).await?
+    } else {
+        let delete = |cell: &mut Cell, poll| {
+            cell.check_unused(poll, OR_FORCE).and_then(|()| cell.delete_snapshots(&snapshots))
+        };
+        // A repeat must not be refused because of a hidden snapshot's owner.
+        let is_listed = |id: &VolumeId| office.look(|cell| cell.volumes.listed_snapshot(*id).is_some());
+        after_client_poll(&office, snapshots.iter().copied().filter(is_listed).collect(), delete).await?
+    };
+    if outcome.is_ok() {
+        let reviewed = office.stirred.until(|| office.look(Cell::are_all_measured));
+        let _ = office.host.timeout(HOLD_FOR_REVIEWS, reviewed).await;
+    }
+    Ok(outcome)
+}
+
+async fn roll_back(office: Rc<Office>, call: RollBack) -> Outcome<()> {
+    let volumes = call.targets.iter().map(|target| target.volume).collect();
+    let roll_back = |cell: &mut Cell, poll| cell.check_unused(poll, "").and_then(|()| cell.roll_back(&call));
+    after_client_poll(&office, volumes, roll_back).await
 }
 
 async fn mark_for_deletion(office: Rc<Office>, call: MarkForDeletion) -> Outcome<Marking> {
@@ -110,7 +156,7 @@ async fn mark_for_deletion(office: Rc<Office>, call: MarkForDeletion) -> Outcome
         names.iter().filter_map(|name| cell.volumes.named(name)).map(|volume| volume.record.info.id).collect()
     });
     let mark = |cell: &mut Cell, poll| {
-        cell.check_unused(poll).and_then(|()| cell.mark_for_deletion(&volumes, permit))
+        cell.check_unused(poll, OR_FORCE).and_then(|()| cell.mark_for_deletion(&volumes, permit))
     };
     after_client_poll(&office, volumes.clone(), mark).await
 }

@@ -10,6 +10,7 @@ use weir_wire::control::{
     Answer, Claim, Claimed, ControlCall, Heartbeat, LeaseTerms, NotActive, Open, Opened, PULSE, Refusal,
     Renew, Renewal, Welcome,
 };
+use weir_wire::versions::{Meet, Met};
 
 use super::office::Office;
 use super::{Desk, impostors};
@@ -22,6 +23,7 @@ const GATHER_NEWS: Duration = Duration::from_millis(20);
 const HOLD_CLAIM: Duration = Duration::from_millis(250);
 /// Long enough for nodes that cannot be called to learn of a grant by their heartbeats.
 const HOLD_GRANT: Duration = Duration::from_secs(1);
+const HOLD_MEETING: Duration = Duration::from_millis(250);
 /// A node that is kept waiting for longer would miss its next heartbeat.
 const HOLD_HEARTBEAT: Duration = Duration::from_millis(800);
 
@@ -81,10 +83,21 @@ pub fn serve(desk: &Desk, call: ControlCall) {
         ControlCall::Commit(call, to) => {
             desk.answer(to, |office| office.confirmed(office.decide(|cell| cell.commit(call))));
         }
-        ControlCall::Meet(..)
-        | ControlCall::CommitCut(..)
-        | ControlCall::Review(..)
-        | ControlCall::FinishFlatten(..) => {}
+        ControlCall::CommitCut(call, to) => {
+            desk.answer(to, |office| office.confirmed(office.decide(|cell| cell.commit_cut(call))));
+        }
+        ControlCall::Review(call, to) => {
+            desk.answer(to, |office| office.confirmed(office.decide(|cell| cell.review(call))));
+        }
+        ControlCall::FinishFlatten(call, to) => {
+            desk.answer(to, |office| office.confirmed(office.decide(|cell| cell.finish_flatten(call))));
+        }
+        ControlCall::Meet(call, to) => desk.answer(to, |office| meet(office, call)),
+        ControlCall::ListSnapshotNames(call, to) => {
+            desk.answer(to, |office| {
+                office.confirmed(office.look(|cell| cell.snapshot_names_of(&call.volume)))
+            });
+        }
         ControlCall::Describe(call, to) => desk.answer(to, |office| {
             office.confirmed(office.look(|cell| cell.extents.all.get(&call.extent).cloned()))
         }),
@@ -196,6 +209,17 @@ fn claim(office: Rc<Office>, claim: Claim) -> impl Future<Output = Answer<Result
         }
         Ok(reply)
     }
+}
+
+/// Clients' writes wait for this answer, so it does not wait for the store. That all owners have reached a stage is true
+/// whoever is the active controller, and a cut counts only once it is committed.
+async fn meet(office: Rc<Office>, call: Meet) -> Answer<Result<Met, Refusal>> {
+    if let Err(refusal) = office.decide(|cell| cell.meet(call)) {
+        return office.confirmed(Err(refusal)).await;
+    }
+    let met = || office.look(|cell| cell.meeting(call));
+    let _ = office.host.timeout(HOLD_MEETING, office.stirred.until(|| met() != Met::NotYet)).await;
+    Ok(Ok(met()))
 }
 
 /// Here and in a grant, the stamp must be from after the commit.

@@ -198,12 +198,7 @@ impl Cell {
     }
 
     fn volumes_of<'a>(&self, extents: impl IntoIterator<Item = &'a ExtentId>) -> String {
-        list(
-            extents
-                .into_iter()
-                .take(MAX_EXAMPLES)
-                .map(|id| self.volumes[id.volume].record.info.name.as_str()),
-        )
+        list(extents.into_iter().take(MAX_EXAMPLES).map(|id| self.keeper_record(*id).info.name.as_str()))
     }
 }
 

@@ -11,4 +11,5 @@ mod precedence;
 mod repair;
 mod reserve;
 mod rig;
+mod snapshots;
 mod space;

@@ -240,7 +240,7 @@ fn the_garbage_of_a_volume_with_no_owner_shrinks_with_it_as_it_is_encoded() {
     rig.run(15.0);
     rig.fail_over();
     let space = rig.cell.status().space["3"];
-    assert_eq!(rig.cell.volumes[owned.volume].striped_extents, 16);
+    assert_eq!(rig.cell.volumes[owned.volume].kept.striped_extents, 16);
     assert!(space.garbage_bytes.abs_diff(space.stored_bytes) < 64, "{space:?}");
 }
 

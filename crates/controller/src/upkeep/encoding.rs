@@ -95,7 +95,7 @@ impl Cell {
 
     pub fn consider_for_encoding(&mut self, id: ExtentId, sealed_at: Instant) {
         let Some(extent) = self.extents.all.get(&id) else { return };
-        let policy = self.volumes[id.volume].record.info.policy;
+        let policy = self.keeper_record(id).info.policy;
         let is_replicated = matches!(extent.layout.scheme(), Scheme::Copies(_));
         let gain_bytes = gain_bytes(policy, slots(extent));
         let is_worthwhile = slots(extent) >= self.min_striped_slots() && gain_bytes > 0;
@@ -110,7 +110,7 @@ impl Cell {
     pub fn withdraw_from_encoding(&mut self, id: ExtentId) {
         self.encoding.set_aside.remove(&id);
         let Some(sealed_at) = self.encoding.sealed_at.remove(&id) else { return };
-        let policy = self.volumes[id.volume].record.info.policy;
+        let policy = self.keeper_record(id).info.policy;
         let queue = self.encoding.queues.entry(policy).or_default();
         queue.waiting.remove(&(sealed_at, id));
         queue.gain_bytes -= gain_bytes(policy, slots(&self.extents.all[&id]));

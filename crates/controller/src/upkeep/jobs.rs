@@ -12,7 +12,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use weir_core::{ExtentId, Layout, NodeId, Piece, SessionId, Urgency, slot};
 use weir_host::Instant;
-use weir_wire::control::{Extent, News};
+use weir_wire::control::Extent;
 use weir_wire::node::{Build, Class, JobError, Source, Target};
 
 use super::repair::Charge;
@@ -78,7 +78,7 @@ impl Job {
 struct Replaced {
     at: Instant,
     /// The owner, and how far it must confirm its news to know of the switch.
-    reader: Option<(SessionId, u64)>,
+    readers: Vec<(SessionId, u64)>,
     pieces: Vec<Piece>,
 }
 
@@ -253,7 +253,8 @@ impl Cell {
     fn switch(&mut self, job: Job) {
         let id = job.extent;
         let is_optional = self.repairs.pending.get(&id).is_some_and(|repair| repair.is_optional);
-        let raw_bytes_before = self.volumes[id.volume].raw_bytes;
+        let keeper = self.keeper_of(id);
+        let raw_bytes_before = self.volumes[keeper].kept.raw_bytes;
         let old = self.take_extent(id);
         let new = Extent { version: old.version + 1, layout: job.layout, ..old.clone() };
         let replaced = old.layout.pieces().iter().filter(|piece| !new.layout.pieces().contains(piece));
@@ -275,16 +276,16 @@ impl Cell {
                 self.encoding.is_failing = false;
             }
         }
-        self.put_extent(id, new.clone());
-        self.shrink_unreported_garbage(id.volume, raw_bytes_before);
-        self.tell_owner(id.volume, News::Moved(id.volume, new));
-        let reader = self.owner_of(id.volume).map(|owner| (owner, self.sessions[&owner].mailbox.end()));
-        self.jobs.replaced.push_back(Replaced { at: self.now, reader, pieces });
+        self.put_extent(id, new);
+        self.shrink_unreported_garbage(keeper, raw_bytes_before);
+        let told = self.tell_readers_of_move(id).into_iter();
+        let readers = told.map(|session| (session, self.sessions[&session].mailbox.end())).collect();
+        self.jobs.replaced.push_back(Replaced { at: self.now, readers, pieces });
     }
 
     pub fn release_replaced_pieces(&mut self) {
         while let Some(front) = self.jobs.replaced.front() {
-            let is_known = front.reader.is_none_or(|(session, end)| {
+            let is_known = front.readers.iter().all(|&(session, end)| {
                 self.sessions.get(&session).is_none_or(|session| session.mailbox.has_confirmed(end))
             });
             if !self.room.space.pressed && self.now - front.at < if is_known { LINGER.0 } else { LINGER.1 } {

@@ -58,7 +58,7 @@ impl Cell {
         }
         let mut failing = repairs.failing.iter().filter(|(id, _)| is_degraded(id));
         if let Some((id, failure)) = failing.find(|(_, failure)| self.now - failure.since >= FAILING_FOR) {
-            let volume = &self.volumes[id.volume].record.info.name;
+            let volume = &self.keeper_record(*id).info.name;
             return Some(format!(
                 "the repair of an extent of {volume} keeps failing {}",
                 failure.description
@@ -69,7 +69,7 @@ impl Cell {
         }
         let mut open = repairs.open.iter().filter(|(id, _)| is_degraded(id));
         let (id, _) = open.find(|&(_, &since)| self.now - since > SEALING)?;
-        let volume = &self.volumes[id.volume].record.info.name;
+        let volume = &self.keeper_record(*id).info.name;
         Some(format!("an open extent of {volume} is waiting for a gateway to take it over and seal it"))
     }
 }

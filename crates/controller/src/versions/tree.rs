@@ -200,6 +200,22 @@ impl VersionTree {
         self.insert(head, Version { kind, parent, kept_from, cut, lineage });
     }
 
+    /// Returns the spans that [`Self::delete`] would free.
+    pub fn freed_by_deleting(&self, id: VolumeId) -> impl Iterator<Item = ExtentSpan> + '_ {
+        let is_leaf = self.children(id).next().is_none();
+        self[id].kept_spans().filter(move |_| is_leaf)
+    }
+
+    /// Returns the inheritance that [`Self::delete`] would bring about.
+    pub fn inheritance_on_deleting(&self, id: VolumeId) -> Option<Inheritance> {
+        if self.children(id).next().is_some() {
+            return self.only_child(id).map(|heir| Inheritance { from: id, heir });
+        }
+        let from = self[id].parent.filter(|&parent| self[parent].kind == VersionKind::Hidden)?;
+        let mut siblings = self.children(from).filter(|&child| child != id);
+        siblings.next().filter(|_| siblings.next().is_none()).map(|heir| Inheritance { from, heir })
+    }
+
     /// Deletes a head or a snapshot. With no child its extents are freed, and with one they pass to that child. With
     /// more, it is hidden until only one is left.
     pub fn delete(&mut self, id: VolumeId) -> Outcome {
