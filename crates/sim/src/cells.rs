@@ -20,6 +20,7 @@ use weir_wire::control::{ListNames, Lookup};
 
 use crate::chance::Chance;
 use crate::guest::{Habits, Workload};
+use crate::snapshots::SnapshotLoad;
 use crate::{Cluster, Machine, Shape};
 
 const OPERATORS: usize = 3;
@@ -33,10 +34,15 @@ type Orders = Rc<RefCell<BTreeMap<String, bool>>>;
 /// Panics if a promise is broken.
 pub fn run_cells(seed: u64) {
     // Among other things, a nudged gateway leaves a cell as soon as it may.
-    [0.0, 0.2].into_iter().for_each(|nudge_rate| run_nudged(seed, nudge_rate));
+    [0.0, 0.2].into_iter().for_each(|nudge_rate| run_nudged(seed, nudge_rate, false));
 }
 
-fn run_nudged(seed: u64, nudge_rate: f64) {
+/// The same, with operators who also use snapshots and clones.
+pub fn run_cells_with_snapshots(seed: u64) {
+    run_nudged(seed, if seed.is_multiple_of(2) { 0.0 } else { 0.2 }, true);
+}
+
+fn run_nudged(seed: u64, nudge_rate: f64, has_snapshots: bool) {
     let rng = &mut SmallRng::seed_from_u64(seed);
     let (cells, controllers) = (rng.random_range(2..=3), rng.one_of([1, 3]));
     let cluster =
@@ -50,10 +56,12 @@ fn run_nudged(seed: u64, nudge_rate: f64) {
     let operate =
         |_| host.spawn_scoped(operate(host.clone(), cluster.shape.front_addresses(), orders.clone()));
     let operators: Vec<_> = (0..OPERATORS).map(operate).collect();
+    let snapshots = has_snapshots.then(|| SnapshotLoad::start(&cluster, &volumes, rng));
 
     for _ in 0..30 {
         strike(&cluster, rng);
         workloads.iter().for_each(Workload::burst);
+        snapshots.iter().for_each(SnapshotLoad::burst);
         cluster.world.run_for(rng.duration_up_to(Duration::from_secs(4)));
         if rng.random_bool(0.4) {
             cluster.heal();
@@ -63,6 +71,7 @@ fn run_nudged(seed: u64, nudge_rate: f64) {
     cluster.world.adjust(|conditions| conditions.nudge_rate = 0.0);
     cluster.heal();
     cluster.settle();
+    let volumes = snapshots.map_or(volumes, |snapshots| snapshots.finish(&cluster, rng));
     check_names(&cluster, &orders.borrow());
     volumes.iter().for_each(|volume| cluster.read_back(volume, rng.random_range(0..3)));
 }

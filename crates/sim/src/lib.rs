@@ -10,6 +10,8 @@
 //! | Every read returns the latest acknowledged write | `check::history` |
 //! | Writes are refused, not co-located | `check::placement`, and `guest::connection` for the form of a refusal |
 //! | With several cells, a name is in one at most, and a call creates all of its volumes or none | [`run_cells`] |
+//! | A snapshot is its volume at one instant, and never changes. A clone or a rollback starts as it | `check::cut`, in [`run_with_snapshots`] |
+//! | Deleting a version takes nothing from the others, and leaks nothing | `snapshots::end` |
 //! | Requests are answered soon after the last fault | `check::liveness` |
 //! | Redundancy returns within the stated bound | `check::redundancy`, and `check::space` for what is left over |
 
@@ -21,11 +23,13 @@ mod dead_links;
 mod guest;
 mod rebuild_trial;
 mod run;
+mod snapshots;
 mod storm;
 
-pub use cells::run_cells;
+pub use cells::{run_cells, run_cells_with_snapshots};
 pub use cluster::{Cluster, Machine, Shape};
 pub use dead_links::DeadLink;
 pub use guest::{Guest, Orchestrator, Outcome, Roamer, Tally, Uri, Volume};
 pub use rebuild_trial::{RebuildFigures, RebuildTrial};
-pub use run::{Report, replay_command, run};
+pub use run::{Report, replay_command, run, run_with_snapshots};
+pub use snapshots::{Snapshot, SnapshotTally};

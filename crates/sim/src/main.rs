@@ -26,9 +26,8 @@ enum Arguments {
     /// Runs one seed. Set WEIR_LOG to `info`, `debug` or `trace` to follow it in virtual time.
     Seed {
         seed: u64,
-        /// Several cells under a directory, instead of one cell.
-        #[arg(long)]
-        cells: bool,
+        #[command(flatten)]
+        kind: Kind,
     },
     /// Runs a range of seeds, and prints how to replay each one that fails.
     Hunt(Hunt),
@@ -49,15 +48,38 @@ struct Hunt {
     /// By default, one for each core.
     #[arg(long)]
     jobs: Option<NonZero<usize>>,
+    #[command(flatten)]
+    kind: Kind,
+}
+
+#[derive(Clone, Copy, clap::Args)]
+struct Kind {
     /// Several cells under a directory, instead of one cell.
     #[arg(long)]
     cells: bool,
+    /// Operators also take snapshots, clone them, roll back to them and delete them.
+    #[arg(long)]
+    snapshots: bool,
+}
+
+impl Kind {
+    fn run(self, seed: u64) {
+        match (self.cells, self.snapshots) {
+            (false, false) => println!("{:?}", weir_sim::run(seed)),
+            (false, true) => println!("{:?}", weir_sim::run_with_snapshots(seed)),
+            (true, false) => weir_sim::run_cells(seed),
+            (true, true) => weir_sim::run_cells_with_snapshots(seed),
+        }
+    }
+
+    fn flags(self) -> impl Iterator<Item = &'static str> {
+        self.cells.then_some("--cells").into_iter().chain(self.snapshots.then_some("--snapshots"))
+    }
 }
 
 fn main() -> ExitCode {
     match Arguments::parse() {
-        Arguments::Seed { seed, cells: false } => println!("{:?}", weir_sim::run(seed)),
-        Arguments::Seed { seed, cells: true } => weir_sim::run_cells(seed),
+        Arguments::Seed { seed, kind } => kind.run(seed),
         Arguments::Hunt(hunt) => return hunt.run(),
     }
     ExitCode::SUCCESS
@@ -76,14 +98,14 @@ impl Hunt {
             let places = std::iter::repeat_with(|| next.fetch_add(1, Relaxed));
             for place in places.take_while(|&place| place < self.count && goes_on()) {
                 let seed = self.from.wrapping_add(place);
-                match run_apart(seed, self.cells) {
+                match run_apart(seed, self.kind) {
                     Ok(()) => clean.fetch_add(1, Relaxed),
                     Err(why) => {
                         println!(
                             "seed {seed} FAILED: {}\nreplay: {}{}\n",
                             why.trim(),
                             weir_sim::replay_command(seed),
-                            if self.cells { " --cells" } else { "" }
+                            String::from_iter(self.kind.flags().flat_map(|flag| [" ", flag]))
                         );
                         failures.fetch_add(1, Relaxed)
                     }
@@ -103,10 +125,10 @@ impl Hunt {
 }
 
 /// In a process of its own, so that the hunt outlives an abort or an endless loop.
-fn run_apart(seed: u64, cells: bool) -> Result<(), String> {
+fn run_apart(seed: u64, kind: Kind) -> Result<(), String> {
     let spawn = |program| {
         let mut command = Command::new(program);
-        command.args(["seed", &seed.to_string()]).args(cells.then_some("--cells")).env("RUST_BACKTRACE", "0");
+        command.args(["seed", &seed.to_string()]).args(kind.flags()).env("RUST_BACKTRACE", "0");
         command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn()
     };
     let child = std::env::current_exe().and_then(spawn).map_err(|error| error.to_string())?;

@@ -15,6 +15,7 @@ use weir_world::{Conditions, Latency};
 
 use crate::chance::Chance;
 use crate::guest::{Habits, Workload};
+use crate::snapshots::{SnapshotLoad, SnapshotTally};
 use crate::storm::{Fault, Storm};
 use crate::{Cluster, Shape, Tally, Volume};
 
@@ -30,6 +31,7 @@ pub struct Report {
     /// Since the last change of controller.
     pub counters: Counters,
     pub rebalanced_bytes: u64,
+    pub snapshots: SnapshotTally,
 }
 
 pub fn replay_command(seed: u64) -> String {
@@ -38,6 +40,15 @@ pub fn replay_command(seed: u64) -> String {
 
 /// Panics if a promise is broken.
 pub fn run(seed: u64) -> Report {
+    run_seed(seed, false)
+}
+
+/// The same cluster and the same kinds of fault, with operators who use snapshots and clones throughout.
+pub fn run_with_snapshots(seed: u64) -> Report {
+    run_seed(seed, true)
+}
+
+fn run_seed(seed: u64, has_snapshots: bool) -> Report {
     let rng = &mut SmallRng::seed_from_u64(seed);
     let tight = rng.random_bool(0.3);
     let shape = Shape::random(rng, tight);
@@ -77,12 +88,14 @@ pub fn run(seed: u64) -> Report {
         Workload::start(&host, volume, gateways, Habits::random(rng), orchestrator)
     };
     let workloads: Vec<Workload> = volumes.iter().map(start_load).collect();
+    let snapshots = has_snapshots.then(|| SnapshotLoad::start(&cluster, &volumes, rng));
     for _ in 0..3 {
         workloads.iter().for_each(Workload::burst);
+        snapshots.iter().for_each(SnapshotLoad::burst);
         cluster.world.run_for(rng.duration_up_to(Duration::from_secs(3)));
         cluster.check_headroom();
     }
-    let mut storm = Storm::new(&cluster, &volumes, &workloads, faults);
+    let mut storm = Storm::new(&cluster, &volumes, &workloads, snapshots.as_ref(), faults);
     for _ in 0..rng.one_of([0, 0, 1, 2]) {
         storm.kill_a_link();
     }
@@ -108,12 +121,17 @@ pub fn run(seed: u64) -> Report {
         cluster.wait("a detach", cluster.orchestrator_of(volume).detach_for_good());
     }
 
-    finish(&cluster, &volumes, rng);
+    tracing::info!("the load has stopped");
+    cluster.world.adjust(|conditions| conditions.nudge_rate = 0.0);
+    let tally = snapshots.as_ref().map(SnapshotLoad::tally).unwrap_or_default();
+    let survivors = snapshots.map_or_else(|| volumes.clone(), |snapshots| snapshots.finish(&cluster, rng));
+    finish(&cluster, &survivors, rng);
     let status = cluster.status();
     Report {
         volumes: volumes.iter().map(|volume| volume.tally()).collect(),
         counters: status.counters,
         rebalanced_bytes: status.rebalance.moved_bytes,
+        snapshots: tally,
         simulated: cluster.world.elapsed(),
         digest: cluster.world.digest(),
     }
@@ -121,8 +139,6 @@ pub fn run(seed: u64) -> Report {
 
 /// Everything must be readable, free space must be true, and all of it must come back.
 fn finish(cluster: &Cluster, volumes: &[Rc<Volume>], rng: &mut SmallRng) {
-    tracing::info!("the load has stopped");
-    cluster.world.adjust(|conditions| conditions.nudge_rate = 0.0);
     for volume in volumes {
         cluster.read_back(volume, rng.random_range(0..cluster.shape.gateways));
     }

@@ -20,7 +20,8 @@ use weir_world::{DiskFaults, Drive, DrivesImage};
 use crate::chance::Chance;
 use crate::check::placement::Placement;
 use crate::guest::Workload;
-use crate::{Cluster, DeadLink, Machine, Volume};
+use crate::snapshots::SnapshotLoad;
+use crate::{Cluster, DeadLink, Machine, Snapshot, Volume};
 
 const MAX_DEAD_LINKS: usize = 3;
 
@@ -123,6 +124,7 @@ pub struct Storm<'a> {
     cluster: &'a Cluster,
     volumes: &'a [Rc<Volume>],
     workloads: &'a [Workload],
+    snapshots: Option<&'a SnapshotLoad>,
     rng: SmallRng,
     faults: Vec<Fault>,
     tolerance: usize,
@@ -144,6 +146,7 @@ impl<'a> Storm<'a> {
         cluster: &'a Cluster,
         volumes: &'a [Rc<Volume>],
         workloads: &'a [Workload],
+        snapshots: Option<&'a SnapshotLoad>,
         faults: Vec<Fault>,
     ) -> Self {
         let tolerance =
@@ -154,6 +157,7 @@ impl<'a> Storm<'a> {
             cluster,
             volumes,
             workloads,
+            snapshots,
             rng,
             faults,
             tolerance,
@@ -201,7 +205,9 @@ impl<'a> Storm<'a> {
             self.cluster
                 .tell(ThrottleNode { name: Machine::Node(node).to_string(), added_latency: Duration::ZERO });
         }
-        self.cluster.expecting_answers(self.volumes, || self.cluster.settle_and_scrub());
+        self.with_every_version(|Self { cluster, .. }, volumes, _| {
+            cluster.expecting_answers(volumes, || cluster.settle_and_scrub())
+        });
     }
 
     /// Destroys as many nodes as may be, while all power is off. Everything must be readable without them.
@@ -212,9 +218,11 @@ impl<'a> Storm<'a> {
         self.cluster.resume_all();
         self.harmed.iter().for_each(|&node| self.cluster.destroy(node));
         self.harmed.iter().for_each(|&node| self.cluster.forget(node));
-        for volume in self.volumes {
-            self.cluster.read_back(volume, self.rng.random_range(0..self.cluster.shape.gateways));
-        }
+        self.with_every_version(|Self { cluster, rng, .. }, volumes, snapshots| {
+            let mut any_gateway = || rng.random_range(0..cluster.shape.gateways);
+            volumes.iter().for_each(|volume| cluster.read_back(volume, any_gateway()));
+            snapshots.iter().for_each(|snapshot| cluster.verify_snapshot(snapshot, any_gateway()));
+        });
     }
 
     /// Loses one node of a healthy cluster under load, and keeps it away until it has been rebuilt.
@@ -256,9 +264,22 @@ impl<'a> Storm<'a> {
         self.cluster.kill_link(link);
     }
 
+    fn burst(&self) {
+        self.workloads.iter().for_each(Workload::burst);
+        self.snapshots.inspect(|snapshots| snapshots.burst());
+    }
+
+    /// Runs `check` on the volumes and their clones, and on the snapshots. None of them is deleted meanwhile.
+    fn with_every_version(&mut self, check: impl FnOnce(&mut Self, &[Rc<Volume>], &[&Snapshot])) {
+        let held = self.snapshots.map(SnapshotLoad::hold);
+        let volumes = self.volumes.iter().cloned().chain(held.iter().flat_map(|held| held.clones()));
+        let snapshots = held.iter().flat_map(|held| held.snapshots());
+        check(self, &Vec::from_iter(volumes), &Vec::from_iter(snapshots));
+    }
+
     /// Gets requests under way.
     fn stir(&mut self) {
-        self.workloads.iter().for_each(Workload::burst);
+        self.burst();
         let head_start = self.rng.duration_up_to(Duration::from_millis(100));
         self.pass(head_start);
     }
@@ -306,13 +327,14 @@ impl<'a> Storm<'a> {
                 (0..shape.controllers)
                     .for_each(|number| self.cluster.partition(gateway, Machine::Controller(number)));
                 self.workloads.iter().for_each(Workload::migrate);
+                self.snapshots.inspect(|snapshots| snapshots.each_workload(Workload::migrate));
                 self.pass(LEASE + LEASE_MARGIN);
                 self.stir();
                 Remedy::HealNetwork
             }
             Fault::ClientPartition => {
                 let gateway = self.rng.random_range(0..shape.gateways);
-                self.volumes.iter().for_each(|volume| volume.note_cut_off(gateway));
+                self.cluster.timeline.note_cut_off(gateway);
                 world.partition_one_way("test", &Machine::Gateway(gateway).to_string());
                 Remedy::HealNetwork
             }
@@ -466,7 +488,7 @@ impl<'a> Storm<'a> {
             self.volumes.iter().for_each(|volume| volume.acknowledged.register(cx));
             if acknowledged() > before { Poll::Ready(()) } else { Poll::Pending }
         });
-        self.workloads.iter().for_each(Workload::burst);
+        self.burst();
         self.cluster.world.try_block_on(Duration::from_secs(2), next_acknowledgement);
         self.cluster.black_out();
         for _ in 0..self.tolerance {
@@ -501,7 +523,7 @@ impl<'a> Storm<'a> {
                 Remedy::Resume(node) => self.cluster.try_resume(node),
                 Remedy::HealNetwork => {
                     world.heal();
-                    self.volumes.iter().for_each(|volume| volume.note_healing());
+                    self.cluster.timeline.note_healing();
                 }
                 Remedy::HealStore => store.set_faults(|faults| *faults = Default::default()),
                 Remedy::ReplaceDisk(node, path) => self.cluster.try_replace_disk(node, &path),

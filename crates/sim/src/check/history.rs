@@ -3,19 +3,20 @@
 //! Each write stores a value of its own, so a read names the write that it saw. Of each write we know a moment
 //! by which it had been applied, and a moment at which it had not been overwritten yet. A history is
 //! linearizable unless two writes must each come before the other (Gibbons and Korach, 1997). Zeros are the
-//! exception, since many writes store them: reading zeros is right if any of those writes would explain it.
+//! exception, since many writes store them, and so are the values that a rollback restores. Reading one of those is right
+//! if any of its writes would explain it.
 
 use std::fmt;
 use std::time::Duration;
 
-/// Counts the events of one volume, which orders those that share an instant.
+/// Counts the events of one cluster, which orders those that share an instant.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Moment {
     pub serial: u64,
     pub time: Duration,
 }
 
-const NEVER: Moment = Moment { serial: u64::MAX, time: Duration::ZERO };
+pub const NEVER: Moment = Moment { serial: u64::MAX, time: Duration::ZERO };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct WriteId(pub u32);
@@ -54,7 +55,7 @@ impl Write {
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Anomaly {
-    #[error("a read saw {0:?}, which nobody wrote there")]
+    #[error("a read saw {0:?}, which nobody had written there")]
     Invented(Value),
     #[error("{seen:?} was seen after {later:?} had replaced it")]
     Stale { seen: WriteId, later: WriteId },
@@ -66,6 +67,8 @@ pub struct History {
     writes: Vec<Write>,
     /// The places of those that store zeros.
     zeros: Vec<usize>,
+    /// The places of those that store the value of an earlier write.
+    restored: Vec<usize>,
     /// The places of those that are neither answered nor fenced.
     open: Vec<usize>,
 }
@@ -73,18 +76,27 @@ pub struct History {
 impl Default for History {
     /// A new volume holds zeros.
     fn default() -> Self {
-        let mut history = Self { writes: Vec::new(), zeros: Vec::new(), open: Vec::new() };
-        history.send(WriteId(0), Value::Zeros, Moment::default());
-        history.answer(WriteId(0), Moment::default());
-        history.writes[0].is_certain = true;
-        history
+        Self::starting_with(Value::Zeros)
     }
 }
 
 impl History {
+    pub fn starting_with(value: Value) -> Self {
+        let (writes, zeros, restored, open) = Default::default();
+        let mut history = Self { writes, zeros, restored, open };
+        history.send(WriteId(0), value, Moment::default());
+        history.answer(WriteId(0), Moment::default());
+        history.writes[0].is_certain = true;
+        history
+    }
+
     pub fn send(&mut self, id: WriteId, value: Value, now: Moment) {
         let (is_certain, is_answered, fenced_by) = (false, false, None);
-        self.zeros.extend((value == Value::Zeros).then_some(self.writes.len()));
+        match value {
+            Value::Zeros => self.zeros.push(self.writes.len()),
+            Value::Of(first) if first != id => self.restored.push(self.writes.len()),
+            Value::Of(_) => {}
+        }
         self.open.push(self.writes.len());
         self.writes.push(Write {
             id,
@@ -124,32 +136,36 @@ impl History {
         self.answer(id, now);
     }
 
-    pub fn observe(&mut self, value: Value, sent: Moment, now: Moment) -> Result<(), Anomaly> {
+    /// Checks a read that was under way from `sent` to `now`, which may be long ago. Returns when the write that it
+    /// saw was sent, or a time before that if several would explain it.
+    pub fn observe(&mut self, value: Value, sent: Moment, now: Moment) -> Result<Moment, Anomaly> {
         let mut anomaly = None;
         let mut explanation = None;
         let candidates = match value {
             Value::Zeros => &self.zeros[..],
             Value::Of(id) => {
-                &Vec::from_iter(self.place_of(id).filter(|&place| self.writes[place].value == value))
+                let places = self.place_of(id).into_iter().chain(self.restored.iter().copied());
+                &Vec::from_iter(places.filter(|&place| self.writes[place].value == value))
             }
         };
+        let candidates = &candidates[..candidates.partition_point(|&place| self.writes[place].sent <= now)];
         for &place in candidates.iter().rev() {
             let write = &self.writes[place];
             let (applied_by, standing_at) = (write.applied_by.min(now), write.standing_at.max(sent));
             let seen = Write { is_certain: true, applied_by, standing_at, ..*write };
             match self.rival_of(&seen) {
                 Some(later) => anomaly = anomaly.or(Some(Anomaly::Stale { seen: seen.id, later })),
-                None if explanation.is_some() => return Ok(()),
+                None if explanation.is_some() => return Ok(Moment::default()),
                 None => explanation = Some((place, seen)),
             }
         }
         let (place, seen) = explanation.ok_or(anomaly.unwrap_or(Anomaly::Invented(value)))?;
-        let standing_at = seen.standing_at;
+        let Write { standing_at, sent, .. } = seen;
         self.writes[place] = seen;
         let outdated =
             self.writes[place..].iter_mut().take_while(|later| later.any_standing_at < standing_at);
         outdated.for_each(|later| later.any_standing_at = standing_at);
-        Ok(())
+        Ok(sent)
     }
 
     fn answer(&mut self, id: WriteId, now: Moment) -> usize {
@@ -178,8 +194,7 @@ impl History {
 impl fmt::Display for History {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         for write in &self.writes[self.writes.len().saturating_sub(8)..] {
-            let kind = if write.value == Value::Zeros { "zeros" } else { "data" };
-            write!(f, "\n  {:?} of {kind}: sent at {:?}", write.id, write.sent.time)?;
+            write!(f, "\n  {:?} stores {:?}: sent at {:?}", write.id, write.value, write.sent.time)?;
             if write.applied_by != NEVER {
                 write!(f, ", applied by {:?}", write.applied_by.time)?;
             }
@@ -225,7 +240,7 @@ mod tests {
         assert_eq!(history.observe(Value::Of(A), at(5), at(6)), Err(Anomaly::Stale { seen: A, later: B }));
         assert!(history.observe(Value::Zeros, at(5), at(6)).is_err());
         assert!(history.observe(Value::Of(WriteId(9)), at(5), at(6)).is_err());
-        assert_eq!(history.observe(Value::Of(A), at(3), at(6)), Ok(()));
+        assert_eq!(history.observe(Value::Of(A), at(3), at(6)), Ok(at(1)));
     }
 
     #[test]
@@ -258,17 +273,33 @@ mod tests {
     }
 
     #[test]
+    fn a_read_of_long_ago_cannot_have_seen_a_later_write() {
+        let mut history = two_writes(true, Value::Of(B), false);
+        assert_eq!(history.observe(Value::Of(B), at(1), at(2)), Err(Anomaly::Invented(Value::Of(B))));
+        assert_eq!(history.observe(Value::Of(A), at(1), at(2)), Ok(at(1)));
+    }
+
+    #[test]
+    fn a_rollback_brings_an_old_value_back() {
+        let mut history = two_writes(true, Value::Of(B), false);
+        history.send(WriteId(3), Value::Of(A), at(5));
+        history.acknowledge(WriteId(3), at(6), |_| false).unwrap();
+        assert_eq!(history.observe(Value::Of(A), at(7), at(8)), Ok(at(5)));
+        assert!(history.observe(Value::Of(B), at(7), at(8)).is_err());
+    }
+
+    #[test]
     fn a_trimmed_value_must_not_come_back() {
         let mut history = two_writes(true, Value::Zeros, false);
-        assert_eq!(history.observe(Value::Zeros, at(5), at(6)), Ok(()));
+        assert_eq!(history.observe(Value::Zeros, at(5), at(6)), Ok(at(3)));
         assert!(history.observe(Value::Of(A), at(7), at(8)).is_err());
     }
 
     #[test]
     fn an_unanswered_write_may_land_late_but_only_once() {
         let mut history = two_writes(false, Value::Of(B), false);
-        assert_eq!(history.observe(Value::Of(B), at(5), at(6)), Ok(()));
-        assert_eq!(history.observe(Value::Of(A), at(7), at(8)), Ok(()));
+        assert_eq!(history.observe(Value::Of(B), at(5), at(6)), Ok(at(3)));
+        assert_eq!(history.observe(Value::Of(A), at(7), at(8)), Ok(at(1)));
         assert!(history.observe(Value::Of(B), at(9), at(10)).is_err());
     }
 

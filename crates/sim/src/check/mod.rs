@@ -1,5 +1,6 @@
 //! A checker for each promise. They see only what a client or an operator could.
 
+pub mod cut;
 pub mod history;
 mod liveness;
 pub mod placement;

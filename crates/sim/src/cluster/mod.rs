@@ -19,6 +19,8 @@ use weir_metastore::MemoryStore;
 use weir_wire::Controllers;
 use weir_world::{DiskFaults, Drive, Drives, DrivesImage, Process, World};
 
+use crate::guest::Timeline;
+
 /// Whatever should happen in a cluster that is being left alone happens within this time.
 const PATIENCE: Duration = Duration::from_secs(120);
 const LOOK_EVERY: Duration = Duration::from_millis(200);
@@ -33,8 +35,9 @@ pub struct Cluster {
     /// Dropping one tells its gateway to stop.
     stop_buttons: RefCell<BTreeMap<usize, oneshot::Sender<()>>>,
     /// The directory, or the only cell.
-    front: Controllers,
+    pub(crate) front: Rc<Controllers>,
     pub(crate) cells: Vec<Rc<Controllers>>,
+    pub(crate) timeline: Rc<Timeline>,
     pub world: World,
 }
 
@@ -47,11 +50,12 @@ impl Cluster {
             disks: (0..shape.nodes()).map(|_| world.drives()).collect(),
             processes: RefCell::default(),
             stop_buttons: RefCell::default(),
-            front: Controllers::new(&world.host(), &shape.front_addresses()),
+            front: Rc::new(Controllers::new(&world.host(), &shape.front_addresses())),
             cells: (0..shape.cells)
                 .map(|cell| Controllers::new(&world.host(), &shape.controller_addresses(cell)))
                 .map(Rc::new)
                 .collect(),
+            timeline: Rc::new(Timeline::new(world.host())),
             shape,
             world,
         };

@@ -70,7 +70,7 @@ impl Cluster {
             cell: None,
         };
         self.ask_front(&create).expect("a volume that the cluster can hold");
-        Rc::new(Volume::new(&host, name, blocks, policy, shared))
+        Rc::new(Volume::new(&self.timeline, name, blocks, policy, shared))
     }
 
     pub fn delete_volume(&self, volume: &Volume) {

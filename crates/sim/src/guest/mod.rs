@@ -5,12 +5,14 @@ mod orchestrator;
 pub mod registers;
 mod roamer;
 mod story;
+mod timeline;
 mod volume;
 mod workload;
 
 pub use connection::{Change, Connection, Outcome};
 pub use orchestrator::{Orchestrator, Uri};
 pub use roamer::Roamer;
-pub use story::Guest;
+pub use story::{Guest, requests};
+pub use timeline::Timeline;
 pub use volume::{Tally, Volume};
 pub use workload::{Habits, Workload};

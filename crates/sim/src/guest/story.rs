@@ -52,7 +52,7 @@ impl Cluster {
     }
 }
 
-fn requests(blocks: Range<u32>) -> impl Iterator<Item = Range<u32>> {
+pub fn requests(blocks: Range<u32>) -> impl Iterator<Item = Range<u32>> {
     blocks
         .clone()
         .step_by(REQUEST_BLOCKS)

@@ -1,16 +1,15 @@
 //! All that the clients of one volume have done and seen.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
 use weir_core::Policy;
-use weir_host::{Host, Instant, Signal};
+use weir_host::Signal;
 
-use super::Uri;
 use super::registers::{self, REGISTERS_PER_BLOCK, Registers};
-use crate::check::history::{Anomaly, History, Moment, Value, WriteId};
+use super::{Timeline, Uri};
+use crate::check::history::{Anomaly, History, Moment, NEVER, Value, WriteId};
 
 /// Longer than a packet ever takes, outside a partition.
 const CLOSE_ARRIVES_WITHIN: Duration = Duration::from_millis(100);
@@ -23,15 +22,9 @@ pub struct Volume {
     /// Raised as a client hears that a write is durable.
     pub acknowledged: Signal,
     pub(super) tally: RefCell<Tally>,
-    host: Host,
-    salt: u32,
-    events: Cell<u64>,
-    /// For each gateway that has been cut off from its clients, until when. It may be late to hear of the hang-up of a
-    /// connection that was opened by then.
-    cut_off_until: RefCell<BTreeMap<usize, Duration>>,
+    timeline: Rc<Timeline>,
+    family: Rc<Family>,
     histories: RefCell<Vec<History>>,
-    /// Who sent each write, and when. By identifier, from 1.
-    senders: RefCell<Vec<(Rc<Lifetime>, Moment)>>,
     /// The lowest [generation](super::Uri) that may still write, and when the newest of its connections was opened
     /// that has had a write acknowledged.
     newest_writer: Cell<(u64, Moment)>,
@@ -41,6 +34,16 @@ pub struct Volume {
     /// A check of liveness is attaching it. Nothing is promised to a VM whose attachment is ended by force again and
     /// again, so the workload makes no new attachments meanwhile. It goes on trying its old ones.
     pub(crate) is_on_trial: Cell<bool>,
+    /// Its workload is to hang up and wait.
+    is_stopped: Cell<bool>,
+    stopped_or_started: Signal,
+}
+
+/// What a volume shares with its clones, since they hold its writes.
+struct Family {
+    salt: u32,
+    /// Who sent each write, and when. By identifier, from 1.
+    senders: RefCell<Vec<(Rc<Lifetime>, Moment)>>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -62,7 +65,13 @@ pub(super) struct Lifetime {
 }
 
 impl Volume {
-    pub(crate) fn new(host: &Host, name: &str, blocks: u32, policy: Policy, shared: bool) -> Self {
+    pub(crate) fn new(
+        timeline: &Rc<Timeline>,
+        name: &str,
+        blocks: u32,
+        policy: Policy,
+        shared: bool,
+    ) -> Self {
         Self {
             name: name.into(),
             blocks,
@@ -70,16 +79,25 @@ impl Volume {
             shared,
             acknowledged: Signal::default(),
             tally: RefCell::default(),
-            host: host.clone(),
-            salt: host.random() as u32,
-            events: Cell::new(0),
-            cut_off_until: RefCell::default(),
+            timeline: timeline.clone(),
+            family: Rc::new(Family { salt: timeline.host.random() as u32, senders: RefCell::default() }),
             histories: RefCell::new(vec![History::default(); (blocks * REGISTERS_PER_BLOCK) as usize]),
-            senders: RefCell::default(),
             newest_writer: Cell::default(),
             plain_generation: Cell::new(0),
             needs_attachment: Cell::new(false),
             is_on_trial: Cell::new(false),
+            is_stopped: Cell::new(false),
+            stopped_or_started: Signal::default(),
+        }
+    }
+
+    /// Returns a clone of one of its snapshots, which has this `content`.
+    pub(crate) fn relative(&self, name: &str, shared: bool, content: &[Value]) -> Self {
+        Self {
+            blocks: self.blocks,
+            family: self.family.clone(),
+            histories: RefCell::new(content.iter().copied().map(History::starting_with).collect()),
+            ..Self::new(&self.timeline, name, 0, self.policy, shared)
         }
     }
 
@@ -96,28 +114,31 @@ impl Volume {
         self.newest_writer.update(|newest| newest.max((generation, Moment::default())));
     }
 
-    pub(crate) fn note_cut_off(&self, gateway: usize) {
-        self.cut_off_until.borrow_mut().insert(gateway, Duration::MAX);
+    pub(crate) fn set_stopped(&self, is_stopped: bool) {
+        self.is_stopped.set(is_stopped);
+        self.stopped_or_started.raise();
     }
 
-    pub(crate) fn note_healing(&self) {
-        let now = self.host.now() - Instant(0);
-        self.cut_off_until.borrow_mut().values_mut().for_each(|until| *until = now.min(*until));
+    pub(super) async fn until_stopped_is(&self, is_stopped: bool) {
+        self.stopped_or_started.until(|| self.is_stopped.get() == is_stopped).await;
     }
 
     pub(super) fn now(&self) -> Moment {
-        self.events.set(self.events.get() + 1);
-        Moment { serial: self.events.get(), time: self.host.now() - Instant(0) }
+        self.timeline.now()
     }
 
     pub(super) fn data_of(&self, write: WriteId, registers: Registers) -> bytes::Bytes {
-        registers::fill(self.salt, write, registers)
+        registers::fill(self.family.salt, write, registers)
+    }
+
+    fn next_write(&self, sender: Rc<Lifetime>) -> (WriteId, Moment) {
+        let (mut senders, now) = (self.family.senders.borrow_mut(), self.now());
+        senders.push((sender, now));
+        (WriteId(senders.len() as u32), now)
     }
 
     pub(super) fn send(&self, sender: &Rc<Lifetime>, registers: Registers, has_data: bool) -> WriteId {
-        let now = self.now();
-        self.senders.borrow_mut().push((sender.clone(), now));
-        let id = WriteId(self.senders.borrow().len() as u32);
+        let (id, now) = self.next_write(sender.clone());
         // No history learns of a write that must not land, so a read that returns it fails the check.
         let registers = if self.has_moved_on_from(sender) { 0..0 } else { registers };
         self.check_each(registers, |_, history| {
@@ -128,13 +149,42 @@ impl Volume {
     }
 
     pub(super) fn acknowledge(&self, id: WriteId, registers: Registers) {
-        let (senders, now) = (self.senders.borrow(), self.now());
+        let (senders, now) = (self.family.senders.borrow(), self.now());
         let sender_of = |write: WriteId| &senders[write.0 as usize - 1];
         let (sender, sent) = sender_of(id);
         let fences = |other| self.supersedes(sender, *sent, &sender_of(other).0);
         self.check_each(registers, |_, history| history.acknowledge(id, now, fences));
         self.newest_writer.update(|newest| newest.max((sender.generation, sender.opened)));
         self.acknowledged.raise();
+    }
+
+    /// A rollback is a write of every register, by a sender that nobody can supersede.
+    pub(crate) fn send_rollback(&self, content: &[Value]) -> WriteId {
+        let operator = Lifetime {
+            gateway: 0,
+            generation: u64::MAX,
+            opened: NEVER,
+            established: NEVER,
+            closed: None.into(),
+        };
+        let (id, now) = self.next_write(Rc::new(operator));
+        self.check_each(registers::of_blocks(0..self.blocks), |register, history| {
+            history.send(id, content[register as usize], now);
+            Ok(())
+        });
+        id
+    }
+
+    /// It fences every connection that was there when it was asked for.
+    pub(crate) fn acknowledge_rollback(&self, id: WriteId) {
+        let (senders, now) = (self.family.senders.borrow(), self.now());
+        let sender_of = |write: WriteId| &senders[write.0 as usize - 1];
+        let (_, sent) = *sender_of(id);
+        let fences = |other| sender_of(other).0.established < sent;
+        self.check_each(registers::of_blocks(0..self.blocks), |_, history| {
+            history.acknowledge(id, now, fences)
+        });
+        self.newest_writer.update(|newest| newest.max((self.plain_generation.get(), sent)));
     }
 
     /// Whether a newer connection has written, or its attachment has ended, so that `connection` must write no more.
@@ -151,19 +201,37 @@ impl Volume {
     }
 
     pub(super) fn observe(&self, registers: Registers, sent: Moment, data: &[u8]) {
-        let (start, now) = (registers.start, self.now());
-        self.check_each(registers, |register, history| {
-            let data = &data[registers::bytes_in(&(start..register)) as usize
-                ..registers::bytes_in(&(start..register + 1)) as usize];
-            let value = registers::recognise(self.salt, register, data).unwrap_or_else(|| {
-                panic!(
-                    "a read returned foreign bytes from {}: {:02x?}{history}",
-                    self.place_of(register),
-                    &data[..16]
-                )
-            });
-            history.observe(value, sent, now)
+        let (values, now) = (self.recognise(registers.clone(), data), self.now());
+        self.check_each(registers.clone(), |register, history| {
+            history.observe(values[(register - registers.start) as usize].1, sent, now).map(drop)
         });
+    }
+
+    /// Checks that a register held `value` at some moment between `from` and `until`. See [`History::observe`].
+    pub(crate) fn observe_earlier(
+        &self,
+        register: u32,
+        value: Value,
+        from: Moment,
+        until: Moment,
+    ) -> Result<Moment, String> {
+        let history = &mut self.histories.borrow_mut()[register as usize];
+        let observed = history.observe(value, from, until);
+        observed.map_err(|anomaly| format!("{anomaly}, in {}{history}", self.place_of(register)))
+    }
+
+    /// Returns each register with the value that `data` has in it.
+    pub(crate) fn recognise(&self, registers: Registers, data: &[u8]) -> Vec<(u32, Value)> {
+        let offset_of = |register| registers::bytes_in(&(registers.start..register)) as usize;
+        let recognise = |register| {
+            let data = &data[offset_of(register)..offset_of(register + 1)];
+            let value = registers::recognise(self.family.salt, register, data).unwrap_or_else(|| {
+                let (place, history) = (self.place_of(register), &self.histories.borrow()[register as usize]);
+                panic!("a read returned foreign bytes from {place}: {:02x?}{history}", &data[..16])
+            });
+            (register, value)
+        };
+        registers.clone().map(recognise).collect()
     }
 
     /// Whether what is left in the `older` connection must not land on what the `newer` had `sent`.
@@ -175,8 +243,7 @@ impl Volume {
             return true;
         }
         let Some(closed) = older.closed.get() else { return false };
-        let was_cut_off =
-            self.cut_off_until.borrow().get(&older.gateway).is_some_and(|&until| older.opened.time <= until);
+        let was_cut_off = self.timeline.was_cut_off_since(older.gateway, older.opened);
         !was_cut_off && closed.time + CLOSE_ARRIVES_WITHIN < sent.time
     }
 

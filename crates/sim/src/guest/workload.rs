@@ -103,8 +103,8 @@ impl Workload {
             moves_asked: Cell::new(0),
             asked: Signal::default(),
         });
-        let connections =
-            (0..writers + readers).map(|place| host.spawn_scoped(vm.clone().run(place < writers)));
+        let connections = (0..writers + readers)
+            .map(|place| host.spawn_scoped(vm.clone().run_unless_stopped(place < writers)));
         Self { _connections: connections.collect(), vm }
     }
 
@@ -121,6 +121,13 @@ impl Workload {
 }
 
 impl Vm {
+    async fn run_unless_stopped(self: Rc<Self>, writes: bool) {
+        loop {
+            self.volume.until_stopped_is(false).await;
+            select(pin!(self.volume.until_stopped_is(true)), pin!(self.clone().run(writes))).await;
+        }
+    }
+
     async fn run(self: Rc<Self>, writes: bool) {
         let mut rng = self.host.rng();
         let mut left_behind = None;

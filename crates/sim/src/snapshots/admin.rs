@@ -1,0 +1,171 @@
+//! An operator's commands about snapshots. Each notes what has been promised, so that later reads are held to it.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use weir_host::Host;
+use weir_wire::Controllers;
+use weir_wire::admin::{DeleteVolumes, DescribeVolume};
+use weir_wire::directory::FindCell;
+use weir_wire::snapshots::{
+    CloneSnapshot, CreateSnapshots, Creation, DeleteSnapshots, FindSnapshots, FlattenVolume, RollBack,
+    RollbackTarget, SnapshotReport,
+};
+
+use super::Snapshot;
+use crate::check::cut::Cut;
+use crate::guest::Timeline;
+use crate::{Cluster, Volume};
+
+const BETWEEN_POLLS: Duration = Duration::from_millis(20);
+const BETWEEN_TRIES: Duration = Duration::from_millis(300);
+
+pub(super) struct Admin {
+    pub host: Host,
+    pub gateways: usize,
+    timeline: Rc<Timeline>,
+    front: Rc<Controllers>,
+    cells: Vec<Rc<Controllers>>,
+}
+
+impl Admin {
+    pub fn of(cluster: &Cluster) -> Self {
+        Self {
+            host: cluster.world.host(),
+            gateways: cluster.shape.gateways,
+            timeline: cluster.timeline.clone(),
+            front: if cluster.shape.cells == 1 { &cluster.cells[0] } else { &cluster.front }.clone(),
+            cells: cluster.cells.clone(),
+        }
+    }
+
+    /// The name is that of a volume or of a snapshot.
+    pub async fn cell_of(&self, name: &str) -> usize {
+        if self.cells.len() == 1 {
+            return 0;
+        }
+        let cell = self.front.call(&FindCell { name: name.into() }).await;
+        cell.unwrap_or_else(|| panic!("the directory has lost {name}")).0.into()
+    }
+
+    async fn controllers_of(&self, name: &str) -> &Controllers {
+        &self.cells[self.cell_of(name).await]
+    }
+
+    async fn find(&self, name: &str) -> Result<SnapshotReport, String> {
+        let find = FindSnapshots { names: vec![name.into()] };
+        Ok(self.controllers_of(name).await.call(&find).await?.remove(0))
+    }
+
+    pub async fn report_on(&self, snapshot: &Snapshot) -> SnapshotReport {
+        self.find(&snapshot.name).await.unwrap_or_else(|why| panic!("{} is lost: {why}", snapshot.name))
+    }
+
+    /// Takes a snapshot of each volume, under one name. They must be in one cell.
+    pub async fn snapshot(
+        &self,
+        volumes: &[Rc<Volume>],
+        name: &str,
+        together: bool,
+    ) -> Result<Vec<Rc<Snapshot>>, String> {
+        let members: Vec<_> =
+            volumes.iter().map(|volume| (format!("{}@{name}", volume.name), volume.clone())).collect();
+        let names = members.iter().map(|(name, _)| name.clone()).collect();
+        let create = CreateSnapshots { request: self.host.random(), names, together, unix_seconds: 0 };
+        let controllers = self.controllers_of(&volumes[0].name).await;
+        tracing::info!(?create);
+        let asked = self.timeline.now();
+        let mut outcome = controllers.call(&create).await;
+        while outcome == Ok(Creation::Pending) {
+            self.host.sleep(BETWEEN_POLLS).await;
+            outcome = controllers.call(&create).await;
+        }
+        let answered = self.timeline.now();
+        tracing::info!(name, ?outcome, "snapshots were asked for");
+        if let Err(why) = outcome {
+            for name in &create.names {
+                assert!(self.find(name).await.is_err(), "{name} exists, though it was refused: {why}");
+            }
+            return Err(why);
+        }
+        let snapshots_of = |members: &[(String, Rc<Volume>)]| {
+            let cut = Rc::new(Cut::new(asked, answered, members));
+            Vec::from_iter(members.iter().cloned().enumerate().map(|(member, (name, volume))| {
+                Rc::new(Snapshot {
+                    name,
+                    volume,
+                    cut: cut.clone(),
+                    member,
+                    is_being_deleted: Cell::new(false),
+                })
+            }))
+        };
+        Ok(members.chunks(if together { members.len() } else { 1 }).flat_map(snapshots_of).collect())
+    }
+
+    /// The snapshot is read afterwards, unless it has been, to learn what the clones must hold.
+    pub async fn clone_snapshot(
+        &self,
+        snapshot: &Snapshot,
+        names: &[String],
+        shared: bool,
+    ) -> Result<Vec<Rc<Volume>>, String> {
+        let (request, names) = (self.host.random(), names.to_vec());
+        let clone = CloneSnapshot { request, snapshot: snapshot.name.clone(), names, shared, tenant: None };
+        tracing::info!(?clone);
+        self.front.call(&clone).await.inspect_err(|why| tracing::info!(why, "a clone was refused"))?;
+        let content = snapshot.content(&self.host, self.gateways).await;
+        Ok(clone.names.iter().map(|name| Rc::new(snapshot.volume.relative(name, shared, &content))).collect())
+    }
+
+    /// Asks until it is done, since a request that was refused might also be on its way a second time. The volume's
+    /// workload is stopped at the first refusal.
+    pub async fn roll_back_to(&self, snapshot: &Snapshot) {
+        let content = snapshot.content(&self.host, self.gateways).await;
+        let report = self.report_on(snapshot).await;
+        let target = RollbackTarget { volume: report.volume, snapshot: report.info.id };
+        let call = RollBack { request: self.host.random(), targets: vec![target] };
+        let controllers = self.controllers_of(&snapshot.name).await;
+        tracing::info!(snapshot.name, ?call);
+        let write = snapshot.volume.send_rollback(&content);
+        while let Err(why) = controllers.call(&call).await {
+            tracing::info!(snapshot.name, why, "a rollback was refused");
+            snapshot.volume.set_stopped(true);
+            self.host.sleep(BETWEEN_TRIES).await;
+        }
+        tracing::info!(snapshot.name, "rolled back");
+        snapshot.volume.acknowledge_rollback(write);
+        snapshot.volume.set_stopped(false);
+    }
+
+    /// Asks until it is done. Only a reader is a reason to refuse, and none is if it is forced.
+    pub async fn delete_snapshot(&self, snapshot: &Snapshot, force: bool) {
+        let call = DeleteSnapshots { snapshots: vec![self.report_on(snapshot).await.info.id], force };
+        let controllers = self.controllers_of(&snapshot.name).await;
+        tracing::info!(snapshot.name, ?call);
+        snapshot.is_being_deleted.set(true);
+        while let Err(why) = controllers.call(&call).await {
+            assert!(!force, "{} was not deleted: {why}", snapshot.name);
+            self.host.sleep(BETWEEN_TRIES).await;
+        }
+        assert!(self.find(&snapshot.name).await.is_err(), "{} outlives its deletion", snapshot.name);
+    }
+
+    /// It may be refused, since a request for a snapshot that was refused may yet have been granted.
+    pub async fn delete_volume(&self, volume: &Volume) {
+        let outcome = self.front.call(&DeleteVolumes { names: vec![volume.name.clone()], force: true }).await;
+        tracing::info!(volume.name, ?outcome, "a deletion was asked for");
+    }
+
+    pub async fn begin_flatten(&self, volume: &Volume) -> Result<(), String> {
+        tracing::info!(volume.name, "flattening");
+        self.controllers_of(&volume.name).await.call(&FlattenVolume { name: volume.name.clone() }).await
+    }
+
+    pub async fn is_flattening(&self, volume: &Volume) -> bool {
+        let describe = DescribeVolume { name: volume.name.clone() };
+        let report = self.controllers_of(&volume.name).await.call(&describe).await;
+        report.unwrap_or_else(|| panic!("{} is lost", volume.name)).info.is_flattening
+    }
+}

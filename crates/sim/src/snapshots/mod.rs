@@ -1,0 +1,10 @@
+//! Snapshots, clones and rollbacks, as operators ask for them and as clients read them.
+
+mod admin;
+mod end;
+mod load;
+mod snapshot;
+mod story;
+
+pub use load::{SnapshotLoad, SnapshotTally};
+pub use snapshot::Snapshot;

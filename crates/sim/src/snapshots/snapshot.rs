@@ -1,0 +1,83 @@
+//! A snapshot that has been taken, and its readers. Every read is checked.
+
+use std::cell::Cell;
+use std::ops::Range;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use weir_host::Host;
+use weir_nbd::{Client, ClientError};
+
+use crate::check::cut::Cut;
+use crate::check::history::Value;
+use crate::guest::{registers, requests};
+use crate::{Machine, Volume};
+
+const READS_AT_ONCE: usize = 4;
+/// A reader tries another gateway after this long without an answer.
+const PATIENCE: Duration = Duration::from_secs(5);
+const BETWEEN_TRIES: Duration = Duration::from_millis(100);
+
+pub struct Snapshot {
+    /// `VOLUME@NAME`.
+    pub name: String,
+    pub volume: Rc<Volume>,
+    pub(super) cut: Rc<Cut>,
+    pub(super) member: usize,
+    /// From now on readers may be refused or fail. What they do read must still be right.
+    pub(super) is_being_deleted: Cell<bool>,
+}
+
+impl Snapshot {
+    /// Reads over one connection until that is lost or too slow, and returns the blocks that are left.
+    pub(super) async fn read(&self, host: &Host, gateway: usize, mut blocks: Range<u32>) -> Range<u32> {
+        let address = Machine::Gateway(gateway).nbd_address();
+        let opened = host.timeout(PATIENCE, Client::connect(host, &address, &self.name)).await;
+        let Some(client) = opened.ok().and_then(|opened| self.excuse(gateway, opened)) else { return blocks };
+        assert!(client.export().is_read_only, "{} is offered for writing", self.name);
+        let read = |blocks: Range<u32>| {
+            let registers = registers::of_blocks(blocks.clone());
+            let answer = client.read(registers::offset_of(registers.start), registers::bytes_in(&registers));
+            async move { (blocks.end, registers, answer.await) }
+        };
+        let mut answers = stream::iter(requests(blocks.clone())).map(read).buffered(READS_AT_ONCE);
+        while let Ok(Some((end, registers, answer))) = host.timeout(PATIENCE, answers.next()).await {
+            let Some(data) = self.excuse(gateway, answer) else { break };
+            self.cut.observe(self.member, registers, &data);
+            blocks.start = end;
+        }
+        blocks
+    }
+
+    /// Reads all of it, through these gateways in turn, for as long as it takes.
+    pub(super) async fn read_all(&self, host: &Host, gateways: impl Iterator<Item = usize> + Clone) {
+        let mut unread = 0..self.volume.blocks;
+        for gateway in gateways.cycle() {
+            unread = self.read(host, gateway, unread).await;
+            if unread.is_empty() {
+                return;
+            }
+            host.sleep(BETWEEN_TRIES).await;
+        }
+    }
+
+    /// Reads all of it first, unless that has been done.
+    pub(super) async fn content(&self, host: &Host, gateways: usize) -> Vec<Value> {
+        if self.cut.content(self.member).is_none() {
+            let first = host.random() as usize % gateways;
+            self.read_all(host, (first..gateways).chain(0..first)).await;
+        }
+        self.cut.content(self.member).expect("all of it has been read")
+    }
+
+    /// Returns None for a failure that a reader must expect, and panics at any other.
+    fn excuse<T>(&self, gateway: usize, answer: Result<T, ClientError>) -> Option<T> {
+        match answer {
+            Ok(answer) => Some(answer),
+            Err(ClientError::Disconnected(_)) => None,
+            Err(ClientError::Refused(_) | ClientError::Failed { .. }) if self.is_being_deleted.get() => None,
+            Err(error) => panic!("g{gateway} would not read {}: {error}", self.name),
+        }
+    }
+}
