@@ -82,7 +82,7 @@ impl Volume {
     }
 
     fn checkpoint(&mut self) {
-        let mut snapshot = self.map.snapshot();
+        let mut image = self.map.image();
         let mut changes = self.map.encode_leaves(usize::MAX).expect("there was no limit");
         for (pages, bytes) in &mut self.stored {
             let encoded = || changes.iter().filter_map(|change| change.encoded.as_deref());
@@ -90,12 +90,12 @@ impl Volume {
             let (blocks, homes) = map_page::pack(encoded());
             for (change, home) in changes.iter().zip(homes) {
                 let home = Some(location(self.slots + home as u64));
-                self.map.stored(&mut snapshot, change.key, change.stored_bytes(), home);
+                self.map.stored(&mut image, change.key, change.stored_bytes(), home);
             }
             self.slots += blocks.len() as u64;
-            changes = self.map.changed_indexes(&mut snapshot);
+            changes = self.map.changed_indexes(&mut image);
         }
-        self.slots += snapshot.summary.encode().len().div_ceil(BLOCK_BYTES) as u64;
+        self.slots += image.summary.encode().len().div_ceil(BLOCK_BYTES) as u64;
     }
 }
 

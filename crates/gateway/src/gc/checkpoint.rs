@@ -19,7 +19,7 @@ use super::precedence::Precedence;
 use crate::error::IoError;
 use crate::extents::{Extents, Location, Stage};
 use crate::log::{Log, Need, Record, Remainder};
-use crate::map::{Change, PagedMap, Root, Snapshot, page};
+use crate::map::{Change, Image, PagedMap, Root, page};
 use crate::ownership::Ownership;
 use crate::scheduler::Scheduler;
 use crate::wakeup::Wakeup;
@@ -33,7 +33,7 @@ const A_MOMENT: Duration = Duration::from_millis(100);
 
 /// A checkpoint whose contents have been fixed, and not yet stored.
 pub(super) struct Begun {
-    image: Snapshot,
+    image: Image,
     replay_from: Location,
     keeping: Keeping,
     deletable: Vec<ExtentNumber>,
@@ -169,7 +169,7 @@ impl Checkpointer {
     /// Fixes what a checkpoint holds. The map must have exactly the records before `replay_from`.
     pub(super) fn begin(&self, replay_from: Location) -> Begun {
         self.unfinished.update(|count| count + 1);
-        let (image, keeping) = (self.map.borrow_mut().snapshot(), self.ownership.limits.keeping());
+        let (image, keeping) = (self.map.borrow_mut().image(), self.ownership.limits.keeping());
         self.unsaved_records.set(0);
         self.is_requested.set(false);
         self.scheduler.eased.raise();
@@ -274,7 +274,7 @@ impl Checkpointer {
     /// While the log takes the pages, only one copy of them is kept: they may be a good part of the map's cache.
     async fn store_pages(
         &self,
-        snapshot: &mut Snapshot,
+        image: &mut Image,
         changes: Vec<Change>,
         to: &mut Destination<'_>,
     ) -> Result<(), IoError> {
@@ -285,7 +285,7 @@ impl Checkpointer {
         let mut homes = homes.into_iter().map(|home| locations[home]);
         for (key, bytes) in sizes {
             let location = if bytes > 0 { homes.next() } else { None };
-            self.map.borrow_mut().stored(snapshot, key, bytes, location);
+            self.map.borrow_mut().stored(image, key, bytes, location);
         }
         Ok(())
     }

@@ -106,14 +106,14 @@ impl Cutter {
             // The other volumes' cuts hold only with this one's first, so a second attempt needs a new order.
             self.ended.set(Some(order.id));
             let meeting = Meeting::new(&self.ownership, order.id);
-            if !matches!(self.attempt(order.id, Some(&meeting)).await?, Attempt::Committed) {
+            if !matches!(self.attempt(order, Some(&meeting)).await?, Attempt::Committed) {
                 meeting.give_up().await?;
             }
             return Ok(());
         }
         let _permit = self.scheduler.admit(Class::Snapshot, 1, Urgency::ClientsAreWaiting).await;
         for _ in 0..ATTEMPTS_PER_ORDER {
-            match self.attempt(order.id, None).await? {
+            match self.attempt(order, None).await? {
                 Attempt::Committed => {
                     self.ended.set(Some(order.id));
                     break;
@@ -125,8 +125,8 @@ impl Cutter {
         Ok(())
     }
 
-    async fn attempt(&self, id: CutId, meeting: Option<&Meeting<'_>>) -> Result<Attempt, IoError> {
-        let factor = 1 << self.failures.get().min(MAX_DOUBLINGS);
+    async fn attempt(&self, order: &CutOrder, meeting: Option<&Meeting<'_>>) -> Result<Attempt, IoError> {
+        let factor = 1 << self.failures.get().max(order.attempt).min(MAX_DOUBLINGS);
         // The work is polled first, so a cut that the writer has just fixed is never dropped.
         let (fixing, leaving) = (pin!(self.fix(meeting, factor)), pin!(self.ownership.stopped_serving()));
         let Either::Left((fixed, _)) = select(fixing, leaving).await else { return Ok(Attempt::NotBegun) };
@@ -150,7 +150,7 @@ impl Cutter {
         drop(remainder);
         self.log.sealed_below(start.extent()).await;
         if is_snapshot {
-            self.commit_cut(id, start.extent(), commit).await?;
+            self.commit_cut(order.id, start.extent(), commit).await?;
         } else {
             self.ownership.change(&commit).await?;
         }

@@ -6,7 +6,7 @@
 use weir_core::ExtentNumber;
 use weir_core::slot::BLOCK_BYTES;
 
-use super::{BlockMap, Location, PageKey, Snapshot};
+use super::{BlockMap, Image, Location, PageKey};
 
 /// Before a deletion, up to this many pages in memory are searched for a reference to what is being deleted.
 const PAGES_SEARCHED: usize = 512;
@@ -33,15 +33,15 @@ impl BlockMap {
         self.broken = self.broken.or(outcome.err());
     }
 
-    /// Returns those of the `sealed` extents that a stored snapshot does not need. The numbers are in order.
+    /// Returns those of the `sealed` extents that a stored image does not need. The numbers are in order.
     pub fn unused_extents(
         &mut self,
-        snapshot: &Snapshot,
+        image: &Image,
         mut sealed: Vec<ExtentNumber>,
     ) -> Result<Vec<ExtentNumber>, BrokenInvariant> {
-        sealed.retain(|&number| snapshot.summary.usage.live_bytes(number) == 0);
+        sealed.retain(|&number| image.summary.usage.live_bytes(number) == 0);
         sealed.shrink_to_fit();
-        self.record(snapshot.summary.check_totals());
+        self.record(image.summary.check_totals());
         if !sealed.is_empty() {
             self.record(self.check_unreferenced(&sealed));
         }
@@ -49,7 +49,7 @@ impl BlockMap {
     }
 
     /// A count that is too low reaches zero early without ever going below it, so only the entries can show it.
-    /// The pinned leaves include all that the snapshot has just stored, which are the likeliest to.
+    /// The pinned leaves include all that the image has just stored, which are the likeliest to.
     fn check_unreferenced(&self, extents: &[ExtentNumber]) -> Result<(), BrokenInvariant> {
         let pinned = self.pins.leaves().into_iter().filter_map(|leaf| self.pages.get(&PageKey::Leaf(leaf)));
         let pages = pinned.chain(self.pages.values()).take(PAGES_SEARCHED);

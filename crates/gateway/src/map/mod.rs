@@ -51,7 +51,7 @@ pub struct BlockMap {
     summary: Summary,
     pages: FxHashMap<PageKey, Page>,
     changed: BTreeSet<PageKey>,
-    /// The leaves of the latest snapshot. Each is encoded before it next changes, if its turn has not come by then.
+    /// The leaves of the latest image. Each is encoded before it next changes, if its turn has not come by then.
     unencoded: BTreeSet<PageKey>,
     encoded: Vec<Change>,
     pins: LeafPins,
@@ -83,7 +83,7 @@ pub struct Move {
 }
 
 /// A checkpoint under way. The map goes on changing, and this stays as it was when the checkpoint began.
-pub struct Snapshot {
+pub struct Image {
     pub summary: Summary,
     pins: Vec<LeafPin>,
 }
@@ -94,7 +94,7 @@ pub struct Change {
     pub encoded: Option<Vec<u8>>,
 }
 
-impl Snapshot {
+impl Image {
     pub fn partial_bytes(&self) -> u64 {
         self.summary.partial.data_bytes()
     }
@@ -257,17 +257,17 @@ impl BlockMap {
     }
 
     /// Begins a checkpoint with the changed leaves. [Encode](Self::encode_leaves) and store them and report each as
-    /// [`Self::stored`], then do the same with [`Self::changed_indexes`]. The snapshot's summary then describes the
+    /// [`Self::stored`], then do the same with [`Self::changed_indexes`]. The image's summary then describes the
     /// stored tree.
-    pub fn snapshot(&mut self) -> Snapshot {
+    pub fn image(&mut self) -> Image {
         // Some are left only if a checkpoint was broken off, which closes the volume.
         self.encoded.clear();
         self.unencoded = self.changed.extract_if(.., |key| matches!(key, PageKey::Leaf(_))).collect();
         let leaves = self.unencoded.iter().map(|&(PageKey::Leaf(n) | PageKey::Index(n))| n..n + 1);
-        Snapshot { summary: self.summary.clone(), pins: leaves.map(|leaf| self.pin(leaf)).collect() }
+        Image { summary: self.summary.clone(), pins: leaves.map(|leaf| self.pin(leaf)).collect() }
     }
 
-    /// Encodes up to `most` more of the snapshot's leaves, as they were when it was taken. Returns them all at the end.
+    /// Encodes up to `most` more of the image's leaves, as they were when it was taken. Returns them all at the end.
     pub fn encode_leaves(&mut self, most: usize) -> Option<Vec<Change>> {
         let keys: Vec<_> = std::iter::from_fn(|| self.unencoded.pop_first()).take(most).collect();
         keys.into_iter().for_each(|key| self.encoded.push(self.encode(key)));
@@ -276,11 +276,11 @@ impl BlockMap {
         Some(leaves)
     }
 
-    pub fn changed_indexes(&mut self, snapshot: &mut Snapshot) -> Vec<Change> {
+    pub fn changed_indexes(&mut self, image: &mut Image) -> Vec<Change> {
         let keys: Vec<_> = self.changed.extract_if(.., |key| matches!(key, PageKey::Index(_))).collect();
         let changes: Vec<_> = keys.into_iter().map(|key| self.encode(key)).collect();
         for Change { key: PageKey::Leaf(n) | PageKey::Index(n), .. } in &changes {
-            snapshot.pins.push(self.pin(n * FANOUT..n * FANOUT + 1));
+            image.pins.push(self.pin(n * FANOUT..n * FANOUT + 1));
         }
         changes
     }
@@ -289,17 +289,11 @@ impl BlockMap {
         Change { key, encoded: page::encode(key, &self.pages[&key].entries) }
     }
 
-    pub fn stored(
-        &mut self,
-        snapshot: &mut Snapshot,
-        key: PageKey,
-        new_bytes: u32,
-        location: Option<Location>,
-    ) {
-        let old = self.stored_at(key).expect("the snapshot pins the page, and so its parent");
-        let page = self.pages.get_mut(&key).expect("the snapshot pins the page");
+    pub fn stored(&mut self, image: &mut Image, key: PageKey, new_bytes: u32, location: Option<Location>) {
+        let old = self.stored_at(key).expect("the image pins the page, and so its parent");
+        let page = self.pages.get_mut(&key).expect("the image pins the page");
         let old_bytes = std::mem::replace(&mut page.stored_bytes, new_bytes);
-        let outcomes = [&mut self.summary, &mut snapshot.summary].map(|summary| {
+        let outcomes = [&mut self.summary, &mut image.summary].map(|summary| {
             if let PageKey::Index(index) = key {
                 summary.directory.set(index, location);
             }

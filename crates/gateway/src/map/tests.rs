@@ -39,27 +39,27 @@ impl Backed {
         location
     }
 
-    fn store(&mut self, snapshot: &mut Snapshot, changes: Vec<Change>) {
+    fn store(&mut self, image: &mut Image, changes: Vec<Change>) {
         for change in changes {
             let location = change.encoded.as_deref().map(|encoded| {
                 let location = self.next_location();
                 self.blocks.insert(location, page::pack([encoded]).0.remove(0));
                 location
             });
-            self.map.stored(snapshot, change.key, change.stored_bytes(), location);
+            self.map.stored(image, change.key, change.stored_bytes(), location);
         }
     }
 
     fn checkpoint_around(&mut self, meanwhile: impl FnOnce(&mut Self)) -> Summary {
-        let mut snapshot = self.map.snapshot();
+        let mut image = self.map.image();
         let all_leaves = self.map.encode_leaves(2);
         meanwhile(self);
         let leaves = all_leaves.or_else(|| self.map.encode_leaves(usize::MAX)).unwrap();
-        self.store(&mut snapshot, leaves);
-        let indexes = self.map.changed_indexes(&mut snapshot);
+        self.store(&mut image, leaves);
+        let indexes = self.map.changed_indexes(&mut image);
         self.forget();
-        self.store(&mut snapshot, indexes);
-        Summary::decode(&snapshot.summary.encode()).unwrap()
+        self.store(&mut image, indexes);
+        Summary::decode(&image.summary.encode()).unwrap()
     }
 
     fn forget(&mut self) {
@@ -185,8 +185,8 @@ fn an_extent_whose_count_reaches_zero_too_early_is_not_named_as_unused() {
     let mut backed = undercounting();
     backed.set(0, false);
     assert_eq!(backed.map.check(), Ok(()));
-    let snapshot = backed.map.snapshot();
-    let unused = backed.map.unused_extents(&snapshot, vec![ExtentNumber(1)]);
+    let image = backed.map.image();
+    let unused = backed.map.unused_extents(&image, vec![ExtentNumber(1)]);
     assert_eq!(unused, Err(BrokenInvariant::ExtentUndercounted(ExtentNumber(1))));
 }
 
@@ -195,9 +195,9 @@ fn after_a_count_has_gone_below_zero_no_extent_is_named_as_unused() {
     let mut backed = undercounting();
     backed.set(0, false);
     backed.set(1, false);
-    let snapshot = backed.map.snapshot();
+    let image = backed.map.image();
     assert!(backed.map.check().is_err());
-    assert!(backed.map.unused_extents(&snapshot, vec![ExtentNumber(2)]).is_err());
+    assert!(backed.map.unused_extents(&image, vec![ExtentNumber(2)]).is_err());
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::time::Duration;
 
 use weir_core::{Epoch, VolumeId};
 use weir_host::Host;
@@ -12,7 +13,11 @@ use weir_wire::rpc::Link;
 use super::Route;
 use super::busy_poll::BusyPoll;
 use crate::cell::CellClient;
+use crate::ownership::Phase;
 use crate::volume::{Resources, Volume};
+
+/// This outlasts the pauses between the connections of one backup.
+const SNAPSHOT_KEPT_FOR: Duration = Duration::from_secs(10);
 
 pub struct Routes {
     pub host: Host,
@@ -77,6 +82,18 @@ impl Routes {
     pub fn remove(&self, id: VolumeId) {
         let route = self.routes.borrow_mut().remove(&id);
         route.inspect(|route| route.shut());
+    }
+
+    /// Releases a snapshot that nobody reads, and that has no work left. There may be many for each volume.
+    pub fn give_back_if_needless(&self, volume: &Volume) {
+        let ownership = &volume.ownership;
+        if ownership.info.is_snapshot
+            && ownership.phase() == Phase::Serving
+            && volume.has_been_idle_for(SNAPSHOT_KEPT_FOR)
+            && let Some(route) = self.get(ownership.info.id).filter(|route| !route.has_clients())
+        {
+            self.host.spawn(async move { route.give_back().await });
+        }
     }
 
     pub fn close_idle_links(&self) {

@@ -40,6 +40,7 @@ pub async fn keep_house(shard: Rc<Shard>) {
             .age(TICK.div_duration_f64(half_life.unwrap_or(Duration::MAX)));
         let volumes = routes.owned();
         volumes.iter().for_each(|volume| volume.tick());
+        volumes.iter().for_each(|volume| routes.give_back_if_needless(volume));
         for cell in &cells {
             cell.nodes.send_invalidations();
             notice_returns(routes, cell);
