@@ -55,7 +55,7 @@ impl Ownership {
             let join =
                 Join { name: "g".into(), address: "g:1".into(), client_address: String::new(), seen: None };
             let session = controllers.call(&join).await.unwrap();
-            let volume = controllers.call(&Lookup { name: "v".into() }).await.unwrap().info.id;
+            let volume = controllers.call(&Lookup::of("v")).await.unwrap().info.id;
             let claim = Claim { session, volume, held: None, writer: None, seen: None };
             let Ok(Claimed::Granted(attachment)) = controllers.call(&claim).await else {
                 panic!("not granted")

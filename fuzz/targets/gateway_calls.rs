@@ -44,7 +44,7 @@ fuzz_target!(|steps: Vec<Step>| {
     let (client, survey) = world.block_on(async {
         let controllers = Controllers::new(&world.host(), &[CONTROLLER.into()]);
         controllers.call(&CreateVolumes { shared: true, ..create("v") }).await.unwrap();
-        let volume = controllers.call(&Lookup { name: "v".into() }).await.unwrap().info.id;
+        let volume = controllers.call(&Lookup::of("v")).await.unwrap().info.id;
         let client = Client::connect(&world.host(), NBD, "v").await.unwrap();
         client.write(0, "owned".into()).await.unwrap();
         let (link, epoch) = (Link::new(&world.host(), PEERS), Epoch(1));

@@ -8,7 +8,10 @@ use weir_core::CellId;
 use weir_host::{Host, Signal};
 use weir_wire::Controllers;
 use weir_wire::admin::Outcome;
-use weir_wire::directory::{GetRoom, MarkForDeletion, Marking, Room, TakeCensus};
+use weir_wire::control::VolumeInfo;
+use weir_wire::directory::{
+    CheckClone, CheckDeletion, Declined, GetRoom, MarkForDeletion, Marking, Room, TakeCensus,
+};
 use weir_wire::rpc::Call;
 
 use crate::office::Office;
@@ -58,6 +61,23 @@ impl Envoy {
     pub async fn room(&self, copies: u8, limit: Duration) -> Result<Room, NoRoom> {
         let answer = self.controllers.try_each(&GetRoom { cell: self.cell, copies }, limit).await;
         answer.map_err(|why| NoRoom::Unreachable(why.to_string()))?.map_err(NoRoom::Refused)
+    }
+
+    /// Describes the snapshot, if the cell could clone it.
+    pub async fn check_clone(
+        &self,
+        host: &Host,
+        snapshot: &str,
+        patience: Duration,
+    ) -> Result<VolumeInfo, String> {
+        let answer =
+            host.timeout(patience, self.controllers.call(&CheckClone { snapshot: snapshot.into() })).await;
+        answer.map_err(|_| format!("'{snapshot}' would be in cell {}, which does not answer", self.cell))?
+    }
+
+    /// Fails if one of the volumes has a snapshot. A cell that does not answer within the `limit` has no objection.
+    pub async fn check_deletion(&self, names: Vec<String>, limit: Duration) -> Result<(), String> {
+        self.controllers.try_each(&CheckDeletion { names }, limit).await.unwrap_or(Ok(()))
     }
 
     /// Keeps trying for as long as a failover in the cell may take.
@@ -120,9 +140,13 @@ impl Envoy {
             let census = self.ask(&TakeCensus { cell: self.cell }, WORK_WITHIN).await?;
             // Confirmed after the census, so any successor's first census comes later and voids this permit.
             let amend = office.change(|ledger| ledger.reconcile(self.cell, &census)).await;
-            match amend.map_err(|deposed| deposed.to_string())? {
-                Some(amend) => self.ask(&amend, WORK_WITHIN).await?,
-                None => return Ok(()),
+            let Some(amend) = amend.map_err(|deposed| deposed.to_string())? else { return Ok(()) };
+            let declined = self.ask(&amend, WORK_WITHIN).await?;
+            if declined != Declined::default() {
+                office
+                    .change(|ledger| ledger.withdraw(&declined))
+                    .await
+                    .map_err(|deposed| deposed.to_string())?;
             }
         }
     }

@@ -7,16 +7,21 @@
 //!   create -> Coming -- in a census --> There -- delete --> Going -- not in a census --> free
 //! ```
 //!
+//! A clone begins as `Cloning` instead, and its name is free again if its snapshot is deleted first. A volume that is
+//! found to have a snapshot goes back from `Going` to `There`. Snapshots' own names are not recorded.
+//!
 //! The cells have the last word on what is `There`, so a directory that has lost its store learns it all again.
 //! `docs/formats/metadata.md` has the layout.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use weir_core::{CellId, Policy};
+use weir_core::{CellId, Policy, VolumeId};
 use weir_metastore::Follower;
 use weir_wire::admin::CreateVolumes;
-use weir_wire::directory::{Amend, Census};
+use weir_wire::control::VolumeInfo;
+use weir_wire::directory::{Amend, Census, Declined};
+use weir_wire::snapshots::CloneSnapshot;
 
 const VERSION: u8 = 1;
 
@@ -30,9 +35,21 @@ struct Entry {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 enum Stage {
-    Coming { size_bytes: u64, policy: Policy, shared: bool, tenant: Option<String> },
+    Coming {
+        size_bytes: u64,
+        policy: Policy,
+        shared: bool,
+        tenant: Option<String>,
+    },
     There,
     Going,
+    Cloning {
+        snapshot: VolumeId,
+        snapshot_name: String,
+        size_bytes: u64,
+        shared: bool,
+        tenant: Option<String>,
+    },
 }
 
 /// A record to write, or with no value, to delete.
@@ -51,13 +68,8 @@ pub struct Ledger {
 /// The volumes of a deletion that is not decided yet, as they were when it began.
 pub struct Deletion(BTreeMap<String, Entry>);
 
-impl Deletion {
-    pub fn names_by_cell(&self) -> BTreeMap<CellId, Vec<String>> {
-        let mut by_cell = BTreeMap::<CellId, Vec<String>>::new();
-        self.0.iter().for_each(|(name, entry)| by_cell.entry(entry.cell).or_default().push(name.clone()));
-        by_cell
-    }
-}
+/// Some names, each with the call that created the volume which had it at one time.
+pub struct Identities(Vec<(String, Option<u64>)>);
 
 impl Ledger {
     pub fn cell_of(&self, name: &str) -> Option<CellId> {
@@ -66,6 +78,31 @@ impl Ledger {
 
     pub fn names(&self) -> Vec<String> {
         self.entries.keys().cloned().collect()
+    }
+
+    /// Sorts those of the names that exist.
+    pub fn by_cell(&self, names: &[String]) -> BTreeMap<CellId, Vec<String>> {
+        let mut by_cell = BTreeMap::<CellId, Vec<String>>::new();
+        for (name, entry) in names.iter().filter_map(|name| self.entries.get_key_value(name)) {
+            by_cell.entry(entry.cell).or_default().push(name.clone());
+        }
+        by_cell
+    }
+
+    pub fn identify(&self, names: &[String]) -> Identities {
+        Identities(
+            names.iter().filter_map(|name| Some((name.clone(), self.entries.get(name)?.request))).collect(),
+        )
+    }
+
+    /// Returns one of the volumes that is still there, and is not being deleted.
+    pub fn first_remaining(&self, Identities(volumes): &Identities) -> Option<String> {
+        let remains = |(name, request): &&(String, Option<u64>)| {
+            self.entries
+                .get(name)
+                .is_some_and(|entry| entry.request == *request && entry.stage == Stage::There)
+        };
+        volumes.iter().find(remains).map(|(name, _)| name.clone())
     }
 
     /// How many cells the cluster is known to have.
@@ -78,10 +115,10 @@ impl Ledger {
     }
 
     /// Whether the call has been recorded already. It is refused if one of its names is another call's.
-    pub fn has_recorded(&self, call: &CreateVolumes) -> Result<bool, String> {
-        match call.names.iter().find_map(|name| self.entries.get_key_value(name)) {
+    pub fn has_recorded(&self, request: u64, names: &[String]) -> Result<bool, String> {
+        match names.iter().find_map(|name| self.entries.get_key_value(name)) {
             None => Ok(false),
-            Some((_, entry)) if entry.request == Some(call.request) => Ok(true),
+            Some((_, entry)) if entry.request == Some(request) => Ok(true),
             Some((name, Entry { stage: Stage::Going, cell, .. })) => {
                 Err(format!("volume '{name}' is still being deleted from cell {cell}"))
             }
@@ -92,7 +129,9 @@ impl Ledger {
     /// The sizes of the volumes that `cell` may not have heard of yet.
     pub fn coming_bytes(&self, cell: CellId) -> u64 {
         let size = |entry: &Entry| match entry.stage {
-            Stage::Coming { size_bytes, .. } if entry.cell == cell => size_bytes,
+            Stage::Coming { size_bytes, .. } | Stage::Cloning { size_bytes, .. } if entry.cell == cell => {
+                size_bytes
+            }
             _ => 0,
         };
         self.entries.values().map(size).fold(0, u64::saturating_add)
@@ -108,11 +147,29 @@ impl Ledger {
         }
     }
 
+    /// The names must be free. Clones stay in their snapshot's cell.
+    pub fn create_clones(&mut self, call: &CloneSnapshot, snapshot: &VolumeInfo) {
+        let stage = Stage::Cloning {
+            snapshot: snapshot.id,
+            snapshot_name: call.snapshot.clone(),
+            size_bytes: snapshot.size_bytes,
+            shared: call.shared,
+            tenant: call.tenant.clone(),
+        };
+        for name in &call.names {
+            assert!(!self.entries.contains_key(name), "a name is in one cell at a time");
+            self.set(
+                name,
+                Some(Entry { cell: snapshot.id.cell, request: Some(call.request), stage: stage.clone() }),
+            );
+        }
+    }
+
     /// Begins a deletion that needs the consent of the volumes' cells. It must be given to [`Self::end_deletion`].
     pub fn begin_deletion(&mut self, names: &[String]) -> Result<Deletion, String> {
         let with_entry = |name: &String| match self.entries.get(name) {
             None => Err(format!("there is no volume '{name}'")),
-            Some(Entry { stage: Stage::Coming { .. }, cell, .. }) => {
+            Some(Entry { stage: Stage::Coming { .. } | Stage::Cloning { .. }, cell, .. }) => {
                 Err(format!("volume '{name}' is still being created in cell {cell}"))
             }
             Some(entry) => Ok((name.clone(), entry.clone())),
@@ -159,6 +216,7 @@ impl Ledger {
         let mut unclaimed: BTreeSet<&String> = census.names.iter().collect();
         let (mut settled, mut delete) = (Vec::new(), Vec::new());
         let mut create = BTreeMap::<u64, CreateVolumes>::new();
+        let mut clone = BTreeMap::<u64, (VolumeId, CloneSnapshot)>::new();
         for (name, entry) in self.entries.iter().filter(|(_, entry)| entry.cell == cell) {
             match (&entry.stage, unclaimed.remove(name)) {
                 (&Stage::Coming { size_bytes, policy, shared, ref tenant }, false) => {
@@ -174,11 +232,22 @@ impl Ledger {
                     };
                     create.entry(request).or_insert_with(call).names.push(name.clone());
                 }
-                (Stage::Coming { .. }, true) => {
+                (Stage::Cloning { snapshot, snapshot_name, shared, tenant, .. }, false) => {
+                    let request = entry.request.unwrap_or_default();
+                    let call = || CloneSnapshot {
+                        request,
+                        snapshot: snapshot_name.clone(),
+                        names: Vec::new(),
+                        shared: *shared,
+                        tenant: tenant.clone(),
+                    };
+                    clone.entry(request).or_insert_with(|| (*snapshot, call())).1.names.push(name.clone());
+                }
+                (Stage::Going, true) => delete.push(name.clone()),
+                (Stage::Coming { .. } | Stage::Cloning { .. }, true) => {
                     settled.push((name.clone(), Some(Entry { stage: Stage::There, ..*entry })));
                 }
                 (Stage::There, true) => {}
-                (Stage::Going, true) => delete.push(name.clone()),
                 (Stage::There | Stage::Going, false) => settled.push((name.clone(), None)),
             }
         }
@@ -195,14 +264,29 @@ impl Ledger {
         if self.enrolled.insert(cell) {
             self.changes.push((format!("c/{cell}"), Some(vec![VERSION])));
         }
-        let create: Vec<_> = create.into_values().collect();
+        let (create, clone) = (Vec::from_iter(create.into_values()), Vec::from_iter(clone.into_values()));
         let is_called_off = |name: &&String| {
             let is_going = self.entries.get(*name).is_some_and(|entry| entry.stage == Stage::Going);
             !is_going && !self.undecided.contains_key(*name)
         };
         let unmark: Vec<_> = census.marked.iter().filter(is_called_off).cloned().collect();
-        let has_work = !(create.is_empty() && delete.is_empty() && unmark.is_empty());
-        has_work.then_some(Amend { permit: census.permit, create, delete, unmark })
+        let has_work = !(create.is_empty() && clone.is_empty() && delete.is_empty() && unmark.is_empty());
+        has_work.then_some(Amend { permit: census.permit, create, clone, delete, unmark })
+    }
+
+    /// Gives up what a cell has declined to do.
+    pub fn withdraw(&mut self, Declined { missing_snapshots, spared }: &Declined) {
+        let spared = BTreeSet::from_iter(spared);
+        let withdrawn = |(name, entry): (&String, &Entry)| {
+            let stage = match entry.stage {
+                Stage::Cloning { snapshot, .. } if missing_snapshots.contains(&snapshot) => Stage::Going,
+                Stage::Going if spared.contains(name) => Stage::There,
+                _ => return None,
+            };
+            Some((name.clone(), Entry { stage, ..*entry }))
+        };
+        let changed: Vec<_> = self.entries.iter().filter_map(withdrawn).collect();
+        changed.into_iter().for_each(|(name, entry)| self.set(&name, Some(entry)));
     }
 
     fn set(&mut self, name: &str, entry: Option<Entry>) {
@@ -297,8 +381,8 @@ mod tests {
         let mut ledger = Ledger::default();
         ledger.create(&call(1), &[CELL]);
         let mut ledger = after_a_crash(ledger);
-        assert_eq!(ledger.has_recorded(&call(1)), Ok(true));
-        assert!(ledger.has_recorded(&call(2)).is_err());
+        assert_eq!(ledger.has_recorded(1, &["a".into()]), Ok(true));
+        assert!(ledger.has_recorded(2, &["a".into()]).is_err());
         assert!(ledger.reconcile(CellId(0), &census(&[])).is_none());
         assert_eq!(ledger.reconcile(CELL, &census(&[])).unwrap().create[0].names, ["a"]);
         assert!(ledger.reconcile(CELL, &census(&["a"])).is_none());
@@ -312,9 +396,39 @@ mod tests {
         ledger.delete(&call(1).names).unwrap();
         let mut ledger = after_a_crash(ledger);
         assert_eq!(ledger.reconcile(CELL, &census(&["a"])).unwrap().delete, ["a"]);
-        assert!(ledger.has_recorded(&call(2)).is_err());
+        assert!(ledger.has_recorded(2, &["a".into()]).is_err());
         assert!(ledger.reconcile(CELL, &census(&[])).is_none());
-        assert_eq!(after_a_crash(ledger).has_recorded(&call(2)), Ok(false));
+        assert_eq!(after_a_crash(ledger).has_recorded(2, &["a".into()]), Ok(false));
+    }
+
+    #[test]
+    fn a_clone_is_made_after_a_crash_unless_its_snapshot_has_been_deleted() {
+        let (mut ledger, snapshot) = (Ledger::default(), VolumeId { cell: CELL, serial: 3 });
+        let stage = Stage::Cloning {
+            snapshot,
+            snapshot_name: "t@s".into(),
+            size_bytes: 1,
+            shared: false,
+            tenant: None,
+        };
+        ledger.set("a", Some(Entry { cell: CELL, request: Some(1), stage }));
+        let mut ledger = after_a_crash(ledger);
+        let amend = ledger.reconcile(CELL, &census(&[])).unwrap();
+        assert_eq!((amend.clone[0].0, amend.clone[0].1.names.len()), (snapshot, 1));
+        ledger.withdraw(&Declined { missing_snapshots: vec![snapshot], spared: Vec::new() });
+        assert!(ledger.reconcile(CELL, &census(&[])).is_none());
+        assert_eq!(after_a_crash(ledger).cell_of("a"), None);
+    }
+
+    #[test]
+    fn a_volume_that_turns_out_to_have_a_snapshot_is_spared() {
+        let (mut ledger, names) = (Ledger::default(), call(1).names);
+        ledger.create(&call(1), &[CELL]);
+        let doomed = ledger.identify(&names);
+        ledger.delete(&names).unwrap();
+        ledger.withdraw(&Declined { missing_snapshots: Vec::new(), spared: names });
+        assert!(ledger.reconcile(CELL, &census(&["a"])).is_none());
+        assert_eq!(after_a_crash(ledger).first_remaining(&doomed).as_deref(), Some("a"));
     }
 
     #[test]
@@ -332,6 +446,6 @@ mod tests {
         standby.apply(b"n/a", Some(&[1, 2, 1, 9, 1]));
         let ledger = standby.into_ledger().unwrap();
         assert_eq!((ledger.cells(), ledger.cell_of("a")), (3, Some(CellId(2))));
-        assert_eq!(ledger.has_recorded(&call(9)), Ok(true));
+        assert_eq!(ledger.has_recorded(9, &["a".into()]), Ok(true));
     }
 }

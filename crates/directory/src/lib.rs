@@ -1,4 +1,4 @@
-//! The directory of a cluster of several cells. It is asked only to create, delete or find a volume.
+//! The directory of a cluster of several cells. It is asked only to create, clone, delete or find a volume.
 //!
 //! One process is active and the others stand by, as controllers do. A volume is created or deleted once the
 //! directory has recorded that. Its cell is then brought into line, however often either of them crashes.
@@ -24,6 +24,7 @@ use weir_metastore::{Replica, Store};
 use weir_wire::control::{Answer, NotActive};
 use weir_wire::directory::DirectoryCall;
 use weir_wire::rpc::{self, Call, Responder};
+use weir_wire::snapshots::volume_name_of;
 use weir_wire::vitals::{Figures, Monitor, Vitals};
 
 use crate::ledger::Standby;
@@ -113,13 +114,18 @@ impl Desk {
             DirectoryCall::ListCells(_, to) => to.reply(Ok(self.cells.clone())),
             DirectoryCall::Ping(_, to) => self.answer(to, async |_| Ok(())),
             DirectoryCall::FindCell(call, to) => {
-                self.answer(to, async move |office| office.read(|ledger| ledger.cell_of(&call.name)).await);
+                self.answer(to, async move |office| {
+                    office.read(|ledger| ledger.cell_of(volume_name_of(&call.name))).await
+                });
             }
             DirectoryCall::ListNames(_, to) => {
                 self.answer(to, async |office| office.read(|ledger| ledger.names()).await);
             }
             DirectoryCall::CreateVolumes(call, to) => {
                 self.answer(to, async move |office| office.create(&call).await);
+            }
+            DirectoryCall::CloneSnapshot(call, to) => {
+                self.answer(to, async move |office| office.clone_snapshot(&call).await);
             }
             DirectoryCall::DeleteVolumes(call, to) => {
                 self.answer(to, async move |office| office.delete(&call).await);

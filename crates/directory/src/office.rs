@@ -13,6 +13,7 @@ use weir_metastore::Leadership;
 use weir_wire::admin::{CreateVolumes, DeleteVolumes, Outcome};
 use weir_wire::control::{Answer, NotActive};
 use weir_wire::directory::Room;
+use weir_wire::snapshots::{CloneSnapshot, volume_name_of};
 
 use crate::envoy::{Envoy, NoRoom};
 use crate::ledger::Ledger;
@@ -71,7 +72,7 @@ impl Office {
         }
         let rooms = self.survey(call.policy.copies(), call.cell).await;
         let record = |ledger: &mut Ledger| {
-            if !ledger.has_recorded(call)? {
+            if !ledger.has_recorded(call.request, &call.names)? {
                 let mut rooms = rooms?;
                 for (cell, room) in &mut rooms {
                     room.promised_bytes = room.promised_bytes.saturating_add(ledger.coming_bytes(*cell));
@@ -86,15 +87,55 @@ impl Office {
         }
     }
 
+    pub async fn clone_snapshot(&self, call: &CloneSnapshot) -> Outcome<()> {
+        if let Err(malformed) = call.check() {
+            return Ok(Err(malformed));
+        }
+        let snapshot = async {
+            self.learn_all_names().await?;
+            let cell = self.ledger.borrow().cell_of(volume_name_of(&call.snapshot));
+            let cell = cell.ok_or_else(|| format!("there is no snapshot '{}'", call.snapshot))?;
+            self.envoy(cell).check_clone(&self.host, &call.snapshot, PATIENCE).await
+        };
+        let snapshot = snapshot.await;
+        let record = |ledger: &mut Ledger| {
+            if !ledger.has_recorded(call.request, &call.names)? {
+                ledger.create_clones(call, &snapshot?);
+            }
+            Ok(())
+        };
+        let outcome = match self.change(record).await? {
+            Ok(()) => self.see_through(&call.names, "created").await?,
+            refused => refused,
+        };
+        let exist = self.read(|ledger| ledger.has_recorded(call.request, &call.names) == Ok(true)).await?;
+        Ok(outcome.and_then(|()| {
+            exist.then_some(()).ok_or_else(|| format!("snapshot '{}' has just been deleted", call.snapshot))
+        }))
+    }
+
     pub async fn delete(&self, DeleteVolumes { names, force }: &DeleteVolumes) -> Outcome<()> {
+        let doomed = self.ledger.borrow().identify(names);
         let recorded = match force {
-            true => self.change(|ledger| ledger.delete(names)).await?,
+            true => self.record_forced_deletion(names).await?,
             false => self.record_deletion_if_unused(names).await?,
         };
-        match recorded {
-            Ok(()) => self.see_through(names, "deleted").await,
-            refused => Ok(refused),
-        }
+        let outcome = match recorded {
+            Ok(()) => self.see_through(names, "deleted").await?,
+            refused => refused,
+        };
+        let spared = self.read(|ledger| ledger.first_remaining(&doomed)).await?;
+        let excuse = |name| Err(format!("volume '{name}' has a snapshot, so it was not deleted"));
+        Ok(outcome.and_then(|()| spared.map_or(Ok(()), excuse)))
+    }
+
+    /// This goes ahead while a cell is down. If a volume there turns out to have a snapshot, it is spared.
+    async fn record_forced_deletion(&self, names: &[String]) -> Outcome<()> {
+        let by_cell = self.ledger.borrow().by_cell(names);
+        let checks =
+            by_cell.into_iter().map(|(cell, names)| self.envoy(cell).check_deletion(names, ROOM_WITHIN));
+        let checked: Result<(), String> = join_all(checks).await.into_iter().collect();
+        self.change(|ledger| checked.and_then(|()| ledger.delete(names))).await
     }
 
     /// This is a commit in two phases. Each cell marks its volumes if they are unused, which keeps them so, and the
@@ -105,13 +146,25 @@ impl Office {
             Ok(deletion) => deletion,
             Err(refusal) => return self.confirmed(Err(refusal)).await,
         };
-        let (by_cell, envoy) = (deletion.names_by_cell(), |cell: &CellId| &self.envoys[usize::from(cell.0)]);
+        let by_cell = self.ledger.borrow().by_cell(names);
         let markings =
-            by_cell.iter().map(|(cell, names)| envoy(cell).mark_for_deletion(self, names, PATIENCE));
+            by_cell.iter().map(|(&cell, names)| self.envoy(cell).mark_for_deletion(self, names, PATIENCE));
         let marked = join_all(markings).await.into_iter().collect();
         let recorded = self.change(|ledger| ledger.end_deletion(deletion, marked)).await;
-        by_cell.keys().for_each(|cell| envoy(cell).stir());
+        by_cell.keys().for_each(|&cell| self.envoy(cell).stir());
         recorded
+    }
+
+    async fn learn_all_names(&self) -> Result<(), String> {
+        let stranger = || self.envoys.iter().find(|envoy| !self.ledger.borrow().is_enrolled(envoy.cell));
+        let _ = self.host.timeout(PATIENCE, self.changed.until(|| stranger().is_none())).await;
+        stranger().map_or(Ok(()), |envoy| {
+            Err(format!("the directory has yet to learn which names are taken in {}", envoy.excuse()))
+        })
+    }
+
+    fn envoy(&self, cell: CellId) -> &Envoy {
+        &self.envoys[usize::from(cell.0)]
     }
 
     /// The cells that can take new volumes just now: at least one.
@@ -122,14 +175,7 @@ impl Office {
                 format!("there is no cell {cell}: the cluster has {}, numbered from 0", self.envoys.len())
             })?),
         };
-        let stranger = || self.envoys.iter().find(|envoy| !self.ledger.borrow().is_enrolled(envoy.cell));
-        let _ = self.host.timeout(PATIENCE, self.changed.until(|| stranger().is_none())).await;
-        if let Some(envoy) = stranger() {
-            return Err(format!(
-                "the directory has yet to learn which names are taken in {}",
-                envoy.excuse()
-            ));
-        }
+        self.learn_all_names().await?;
         let (mut rooms, mut excuses) = (Vec::new(), Vec::new());
         let mut answers = join_all(candidates.iter().map(|envoy| envoy.room(copies, ROOM_WITHIN))).await;
         // Standbys refuse at once, and they are all that is asked while the active controller is passed over or dead.

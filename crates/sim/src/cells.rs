@@ -131,7 +131,7 @@ fn check_names(cluster: &Cluster, orders: &BTreeMap<String, bool>) {
         held == cluster.ask_front(&ListNames)
     });
     for volume in cluster.volumes() {
-        let (cell, lookup) = (volume.info.id.cell.0.into(), Lookup { name: volume.info.name });
+        let (cell, lookup) = (volume.info.id.cell.0.into(), Lookup::of(&volume.info.name));
         cluster
             .wait_until("no volume to be marked for deletion", || cluster.ask_cell(cell, &lookup).is_some());
     }

@@ -300,7 +300,7 @@ pub enum News {
     Altered(VolumeInfo),
     /// An operator is waiting to hear who has these volumes open, or is opening one by its name. Answer with
     /// [`ReportClients`].
-    ListClients(PollId, Vec<(VolumeId, String)>),
+    ListClients(PollId, Vec<VolumeInfo>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -342,9 +342,22 @@ impl VolumeInfo {
 }
 
 /// Made for each client connection.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Lookup {
     pub name: String,
+    /// If a tenant asks, only its own volumes are found.
+    pub tenant: Option<String>,
+}
+
+impl Lookup {
+    /// Returns an operator's lookup, which finds any volume.
+    pub fn of(name: &str) -> Self {
+        Self { name: name.into(), tenant: None }
+    }
+
+    pub fn finds(&self, volume: &VolumeInfo) -> bool {
+        self.name == volume.name && (self.tenant.is_none() || self.tenant == volume.tenant)
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,27 +1,31 @@
 //! What the directory of a cluster of several cells answers, and what it asks of each cell's controller.
 
 use serde::{Deserialize, Serialize};
-use weir_core::CellId;
+use weir_core::{CellId, VolumeId};
 
 use crate::admin::{CreateVolumes, DeleteVolumes, ListCells, Outcome};
-use crate::control::{Answer, ListNames, Ping};
+use crate::control::{Answer, ListNames, Ping, VolumeInfo};
+use crate::snapshots::CloneSnapshot;
 
 crate::service! {
     DirectoryCall at Controller {
         500: FindCell by Gateway | Operator => Answer<Option<CellId>>,
     }
-    and as a controller does { Ping, ListCells, ListNames, CreateVolumes, DeleteVolumes, }
+    and as a controller does { Ping, ListCells, ListNames, CreateVolumes, DeleteVolumes, CloneSnapshot, }
 }
 
 crate::service! {
     CellCall at Controller {
         510: GetRoom by Controller | Operator => Outcome<Room>,
         511: TakeCensus by Controller => Outcome<Census>,
-        512: Amend by Controller => Outcome<()>,
+        512: Amend by Controller => Outcome<Declined>,
         513: MarkForDeletion by Controller => Outcome<Marking>,
+        514: CheckClone by Controller => Outcome<VolumeInfo>,
+        515: CheckDeletion by Controller => Outcome<()>,
     }
 }
 
+/// The name may be a snapshot's, which is in the cell of its volume if it exists.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FindCell {
     pub name: String,
@@ -65,13 +69,36 @@ pub struct Permit(pub u32);
 pub struct Amend {
     pub permit: Permit,
     pub create: Vec<CreateVolumes>,
+    /// Each comes with the identifier of its snapshot.
+    pub clone: Vec<(VolumeId, CloneSnapshot)>,
     pub delete: Vec<String>,
     /// These were marked for a deletion that has been called off.
     pub unmark: Vec<String>,
 }
 
-/// Prepares a deletion that is not forced. It is refused if one of the volumes is attached or has a client. Otherwise
-/// none of them can be opened or attached any more, until an [`Amend`] deletes or unmarks it.
+/// The parts of an [`Amend`] that the cell has left undone, and that asking again would not change.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Declined {
+    /// These snapshots have been deleted, so their clones were not made.
+    pub missing_snapshots: Vec<VolumeId>,
+    /// These volumes have snapshots, so they were not deleted.
+    pub spared: Vec<String>,
+}
+
+/// Describes the snapshot. It is refused if that does not exist, or if the cell has no room for clones.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CheckClone {
+    pub snapshot: String,
+}
+
+/// It is refused if one of the volumes has a snapshot.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CheckDeletion {
+    pub names: Vec<String>,
+}
+
+/// Prepares a deletion that is not forced. It is refused if one of the volumes is attached, or has a client or a
+/// snapshot. Otherwise none of them can get any of those, until an [`Amend`] deletes or unmarks it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct MarkForDeletion {
     pub permit: Permit,

@@ -3,7 +3,7 @@
 //! The number of the next volume doubles as the directory's permit. It is durable, and never falls.
 
 use weir_core::{CellId, Policy, VolumeId};
-use weir_wire::directory::{Amend, Census, GetRoom, Marking, Permit, Room};
+use weir_wire::directory::{Amend, Census, Declined, GetRoom, Marking, Permit, Room};
 
 use crate::cell::Cell;
 
@@ -56,14 +56,27 @@ impl Cell {
         self.take_volume_ids(1).map(drop)
     }
 
-    pub fn amend(&mut self, Amend { permit, create, delete, unmark }: Amend) -> Result<(), String> {
+    pub fn amend(
+        &mut self,
+        Amend { permit, create, clone, delete, unmark }: Amend,
+    ) -> Result<Declined, String> {
         if !self.config.has_directory || permit != self.permit() {
             return Err("there has been another census".into());
         }
         self.void_permit()?;
         self.find_volumes(&unmark)?.into_iter().for_each(|id| self.set_marked(id, false));
+        let (delete, spared): (Vec<_>, _) =
+            delete.into_iter().partition(|name| self.volumes.snapshots_of(name).next().is_none());
         self.delete_volumes(&delete)?;
-        create.into_iter().try_for_each(|call| self.create_volumes(call))
+        create.into_iter().try_for_each(|call| self.create_volumes(call))?;
+        let mut missing_snapshots = Vec::new();
+        for (snapshot, call) in clone {
+            match self.volumes.listed_snapshot(snapshot) {
+                Some(_) => self.add_clones(snapshot, call)?,
+                None => missing_snapshots.push(snapshot),
+            }
+        }
+        Ok(Declined { missing_snapshots, spared })
     }
 
     /// The volumes have just been found unused.
@@ -72,7 +85,9 @@ impl Cell {
         if permit != self.permit() {
             return Ok(Marking::TryAgain);
         }
+        self.check_have_no_snapshots(volumes)?;
         self.void_permit()?;
+        volumes.iter().for_each(|&id| self.call_off_snapshots_of(id));
         volumes.iter().for_each(|&id| self.set_marked(id, true));
         Ok(Marking::Done)
     }

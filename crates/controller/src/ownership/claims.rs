@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use weir_core::{Epoch, SessionId, Ticket, VolumeId};
-use weir_wire::control::{Claim, Claimed, ExtentState, Grant, LookedUp, News, Origin, Refusal, Release};
+use weir_wire::control::{
+    Claim, Claimed, ExtentState, Grant, LookedUp, Lookup, News, Origin, Refusal, Release,
+};
 
 use super::Writers;
 use crate::cell::Cell;
@@ -15,8 +17,9 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
 
 impl Cell {
     /// The term must be confirmed before the ticket goes out, or a later one may have given higher tickets.
-    pub fn lookup(&mut self, name: &str) -> Option<LookedUp> {
-        let record = &self.volumes.named(name).filter(|volume| !volume.record.is_marked_for_deletion)?.record;
+    pub fn lookup(&mut self, call: &Lookup) -> Option<LookedUp> {
+        let record = self.volumes.named(&call.name).map(|volume| &volume.record);
+        let record = record.filter(|record| call.finds(&record.info) && !record.is_marked_for_deletion)?;
         let (info, attachments) = (record.info.clone(), record.writers.attachments.clone());
         self.note_lookup(info.id);
         Some(LookedUp { info, attachments, ticket: self.issue_ticket() })

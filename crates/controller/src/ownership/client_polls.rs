@@ -32,9 +32,9 @@ impl Cell {
             .iter()
             .filter(|(_, session)| session.steady_for(self.now).is_some() || session.is_expected(self.now));
         let awaited: BTreeSet<SessionId> = renewing.map(|(&session, _)| session).collect();
-        let with_name = |&id: &VolumeId| Some((id, self.volumes.all.get(&id)?.record.info.name.clone()));
-        let named: Vec<_> = volumes.iter().filter_map(with_name).collect();
-        awaited.iter().for_each(|&session| self.tell(session, News::ListClients(id, named.clone())));
+        let info_of = |id: &VolumeId| Some(self.volumes.all.get(id)?.record.info.clone());
+        let infos: Vec<_> = volumes.iter().filter_map(info_of).collect();
+        awaited.iter().for_each(|&session| self.tell(session, News::ListClients(id, infos.clone())));
         let poll = ClientPoll {
             volumes: volumes.into_iter().collect(),
             awaited,

@@ -92,6 +92,11 @@ impl Volumes {
         self.all.get(&id).filter(|volume| volume.record.info.is_snapshot && volume.record.is_listed)
     }
 
+    /// Returns those of the volumes that exist.
+    pub fn existing(&self, names: &[String]) -> Vec<VolumeId> {
+        names.iter().filter_map(|name| self.by_name.get(name)).copied().collect()
+    }
+
     /// Returns the snapshots that are listed under a volume's name.
     pub fn snapshots_of(&self, volume: &str) -> impl Iterator<Item = VolumeId> + use<'_> {
         let prefix = format!("{volume}@");

@@ -69,6 +69,10 @@ pub fn serve_directory(desk: &Desk, call: CellCall) {
     match call {
         CellCall::GetRoom(call, to) => answer(desk, to, |cell| cell.room_for_volumes(call)),
         CellCall::TakeCensus(call, to) => answer(desk, to, |cell| cell.take_census(call.cell)),
+        CellCall::CheckClone(call, to) => answer(desk, to, |cell| cell.check_clone(&call.snapshot)),
+        CellCall::CheckDeletion(call, to) => {
+            answer(desk, to, |cell| cell.check_have_no_snapshots(&cell.volumes.existing(&call.names)))
+        }
         CellCall::Amend(call, to) => answer(desk, to, |cell| cell.amend(call)),
         CellCall::MarkForDeletion(call, to) => desk.answer(to, |office| mark_for_deletion(office, call)),
     }
@@ -152,9 +156,7 @@ async fn roll_back(office: Rc<Office>, call: RollBack) -> Outcome<()> {
 
 async fn mark_for_deletion(office: Rc<Office>, call: MarkForDeletion) -> Outcome<Marking> {
     let MarkForDeletion { permit, names } = call;
-    let volumes: Vec<VolumeId> = office.look(|cell| {
-        names.iter().filter_map(|name| cell.volumes.named(name)).map(|volume| volume.record.info.id).collect()
-    });
+    let volumes = office.look(|cell| cell.volumes.existing(&names));
     let mark = |cell: &mut Cell, poll| {
         cell.check_unused(poll, OR_FORCE).and_then(|()| cell.mark_for_deletion(&volumes, permit))
     };

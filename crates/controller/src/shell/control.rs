@@ -53,7 +53,7 @@ pub fn serve(desk: &Desk, call: ControlCall) {
             desk.answer(to, |office| renew(office, call, is_relayed));
         }
         ControlCall::Lookup(call, to) => {
-            desk.answer(to, |office| office.confirmed(office.decide(|cell| cell.lookup(&call.name))));
+            desk.answer(to, |office| office.confirmed(office.decide(|cell| cell.lookup(&call))));
         }
         ControlCall::ListNames(_, to) => {
             desk.answer(to, |office| office.confirmed(office.look(|cell| cell.volumes.names())));

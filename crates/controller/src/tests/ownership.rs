@@ -1,13 +1,13 @@
 use weir_core::SessionId;
 use weir_core::size::{GIB, TIB};
 use weir_wire::admin::CreateVolumes;
-use weir_wire::control::{Claim, Claimed, News, Opened, Purpose, Refusal, Release};
+use weir_wire::control::{Claim, Claimed, Lookup, News, Opened, Purpose, Refusal, Release};
 use weir_wire::writers::ConnectionId;
 
 use super::rig::*;
 
 fn connect(rig: &mut Rig) -> Option<ConnectionId> {
-    rig.cell.lookup("v").map(|found| ConnectionId { ticket: found.ticket, attachment: None })
+    rig.cell.lookup(&Lookup::of("v")).map(|found| ConnectionId { ticket: found.ticket, attachment: None })
 }
 
 fn claim_held(rig: &mut Rig, session: SessionId, owned: Owned, writer: Option<ConnectionId>) -> Claimed {

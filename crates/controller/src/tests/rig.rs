@@ -341,7 +341,7 @@ impl Rig {
             tenant: None,
             cell: None,
         })?;
-        Ok(self.cell.lookup(name).unwrap().info.id)
+        Ok(self.cell.lookup(&Lookup::of(name)).unwrap().info.id)
     }
 
     pub fn claim(&mut self, session: SessionId, volume: VolumeId, writer: Option<ConnectionId>) -> Claimed {

@@ -216,7 +216,7 @@ fn the_snapshots_of_one_call_appear_at_once_and_a_failover_leaves_none_of_them_b
     rig.cell.create_snapshots(&call).unwrap();
     let first = rig.orders(gateway)[0].id;
     rig.cut(v, first, &extents);
-    assert!(rig.snapshot_names().is_empty() && rig.cell.lookup("v@a").is_none());
+    assert!(rig.snapshot_names().is_empty() && rig.cell.lookup(&Lookup::of("v@a")).is_none());
 
     rig.fail_over();
     rig.cut(w, first, &[]);

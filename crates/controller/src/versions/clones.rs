@@ -13,24 +13,27 @@ use crate::cell::Cell;
 use crate::records::VolumeRecord;
 
 impl Cell {
-    /// Returns the snapshot, if it could be cloned now.
-    pub fn snapshot_to_clone(&self, name: &str) -> Result<VolumeId, String> {
+    /// Describes the snapshot, if it could be cloned now.
+    pub fn check_clone(&self, name: &str) -> Result<VolumeInfo, String> {
         self.stale_store().map_or(Ok(()), Err)?;
         let snapshot = self.volumes.find_snapshot(name)?;
-        self.check_has_room_to_share(snapshot).map(|()| snapshot)
+        self.check_has_room_to_share(snapshot).map(|()| self.volumes[snapshot].record.info.clone())
     }
 
     pub fn clone_snapshot(&mut self, call: CloneSnapshot) -> Result<(), String> {
+        match self.check_clone(&call.snapshot) {
+            Ok(snapshot) => self.add_clones(snapshot.id, call),
+            Err(_) if self.volumes.were_made_by(call.request, &call.names) == Ok(true) => Ok(()),
+            Err(refusal) => call.check().and(Err(refusal)),
+        }
+    }
+
+    /// The caller has decided that there is room.
+    pub fn add_clones(&mut self, snapshot: VolumeId, call: CloneSnapshot) -> Result<(), String> {
         call.check()?;
         if self.volumes.were_made_by(call.request, &call.names)? {
             return Ok(());
         }
-        let snapshot = self.snapshot_to_clone(&call.snapshot)?;
-        self.add_clones(snapshot, call)
-    }
-
-    /// The names must be free.
-    pub fn add_clones(&mut self, snapshot: VolumeId, call: CloneSnapshot) -> Result<(), String> {
         let CloneSnapshot { request, snapshot: origin, names, shared, tenant } = call;
         let model = self.volumes[snapshot].record.info.clone();
         let model = VolumeInfo { shared, caps: Caps::default(), tenant: tenant.or(model.tenant), ..model };

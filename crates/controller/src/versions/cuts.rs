@@ -83,7 +83,12 @@ impl Cell {
         self.call_off(request);
     }
 
-    pub(super) fn call_off(&mut self, request: Request) {
+    /// Each request that involves the volume is checked afresh when its caller repeats it.
+    pub fn call_off_snapshots_of(&mut self, head: VolumeId) {
+        self.versions.requests.remove_those_of(head).into_iter().for_each(|request| self.call_off(request));
+    }
+
+    fn call_off(&mut self, request: Request) {
         self.versions.unwanted.extend(request.taken());
         self.stirred = true;
     }

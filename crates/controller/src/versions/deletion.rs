@@ -56,7 +56,7 @@ impl Cell {
     }
 
     pub(super) fn delete_version(&mut self, id: VolumeId) {
-        self.versions.requests.remove_those_of(id).into_iter().for_each(|request| self.call_off(request));
+        self.call_off_snapshots_of(id);
         // An extent must still have its keeper when it leaves the accounts.
         let freed = self.versions.tree.freed_by_deleting(id);
         let extents: Vec<ExtentId> =

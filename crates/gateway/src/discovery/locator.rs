@@ -162,10 +162,11 @@ impl CellLocator {
     }
 
     /// Waits for as long as the volume's cell is down, or while nobody can say that there is no such volume.
-    pub async fn find(self: &Rc<Self>, name: &str) -> Option<Found> {
+    pub async fn find(self: &Rc<Self>, lookup: &Lookup) -> Option<Found> {
+        let name = lookup.name.as_str();
         let look_in = async |id| {
             let guard = self.join(id)?;
-            let volume = guard.cell.controllers.call(&Lookup { name: name.into() }).await?;
+            let volume = guard.cell.controllers.call(lookup).await?;
             Some(Found { guard, volume })
         };
         let Some(directory) = &self.directory else { return look_in(CellId(0)).await };
@@ -177,7 +178,7 @@ impl CellLocator {
             return Some(found);
         }
         let find = FindCell { name: name.into() };
-        let id = match select(pin!(directory.call(&find)), pin!(self.ask_around(name))).await {
+        let id = match select(pin!(directory.call(&find)), pin!(self.ask_around(lookup))).await {
             Either::Left((id, _)) => id?,
             Either::Right((id, _)) => id,
         };
@@ -190,10 +191,9 @@ impl CellLocator {
     }
 
     /// Returns only with a cell that has the name.
-    async fn ask_around(&self, name: &str) -> CellId {
-        let lookup = Lookup { name: name.into() };
+    async fn ask_around(&self, lookup: &Lookup) -> CellId {
         let ask = async |(id, cell): (CellId, Controllers)| {
-            cell.try_each(&lookup, DIRECTORY_WITHIN).await.ok().flatten().map(|_| id)
+            cell.try_each(lookup, DIRECTORY_WITHIN).await.ok().flatten().map(|_| id)
         };
         loop {
             self.host.sleep(DIRECTORY_WITHIN).await;

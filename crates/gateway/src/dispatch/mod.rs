@@ -22,7 +22,7 @@ pub use peers::serve_peers;
 pub use reports::Connecting;
 use weir_core::{CellId, VolumeId};
 use weir_host::{Host, Remote, Signal};
-use weir_wire::control::VolumeInfo;
+use weir_wire::control::{Lookup, VolumeInfo};
 
 use crate::config::Config;
 use crate::floods::FloodControl;
@@ -43,8 +43,8 @@ pub struct Dispatcher {
     placements: RefCell<BTreeMap<VolumeId, Placement>>,
     /// What every shard has been told, and a new one must be.
     cells: RefCell<BTreeMap<CellId, CellState>>,
-    /// How many clients are in the middle of a handshake, by the name of the volume that they have asked for.
-    connecting: RefCell<BTreeMap<String, usize>>,
+    /// How many clients are in the middle of a handshake, by what they have asked for.
+    connecting: RefCell<BTreeMap<Lookup, usize>>,
     move_ended: Signal,
 }
 

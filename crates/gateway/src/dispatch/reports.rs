@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use weir_core::{CellId, VolumeId};
-use weir_wire::control::{News, Renew};
+use weir_wire::control::{Lookup, News, Renew, VolumeInfo};
 use weir_wire::writers::{OpenClient, ShutOuts};
 
 use super::Dispatcher;
@@ -15,16 +15,16 @@ const MAX_WAITS_REPORTED: usize = 8;
 /// See [`Dispatcher::note_connecting`].
 pub struct Connecting {
     dispatcher: Rc<Dispatcher>,
-    name: String,
+    lookup: Lookup,
 }
 
 impl Drop for Connecting {
     fn drop(&mut self) {
         let mut connecting = self.dispatcher.connecting.borrow_mut();
-        let clients = connecting.get_mut(&self.name).expect("the client was counted");
+        let clients = connecting.get_mut(&self.lookup).expect("the client was counted");
         *clients -= 1;
         if *clients == 0 {
-            connecting.remove(&self.name);
+            connecting.remove(&self.lookup);
         }
     }
 }
@@ -67,22 +67,28 @@ impl Dispatcher {
         renew.shut_outs.truncate(ShutOuts::MAX_REPORTED);
     }
 
-    /// Lists a client of the volume with that name as connecting, until the result is dropped. That must not be before
+    /// Lists a client as connecting to the volume that `lookup` finds, until the result is dropped. That must not be before
     /// the client has been sent to its shard, or has been refused.
-    pub fn note_connecting(self: &Rc<Self>, name: &str) -> Connecting {
-        *self.connecting.borrow_mut().entry(name.into()).or_default() += 1;
-        Connecting { dispatcher: self.clone(), name: name.into() }
+    pub fn note_connecting(self: &Rc<Self>, lookup: &Lookup) -> Connecting {
+        *self.connecting.borrow_mut().entry(lookup.clone()).or_default() += 1;
+        Connecting { dispatcher: self.clone(), lookup: lookup.clone() }
     }
 
-    pub async fn open_clients_of(&self, volumes: &[(VolumeId, String)]) -> Vec<OpenClient> {
-        let connecting = volumes.iter().filter(|(_, name)| self.connecting.borrow().contains_key(name));
-        let describe = |&(volume, _): &_| OpenClient {
-            volume,
+    pub async fn open_clients_of(&self, volumes: &[VolumeInfo]) -> Vec<OpenClient> {
+        let connecting = volumes.iter().filter(|info| {
+            let by =
+                |tenant| self.connecting.borrow().contains_key(&Lookup { name: info.name.clone(), tenant });
+            by(None) || by(info.tenant.clone())
+        });
+        let describe = |info: &VolumeInfo| OpenClient {
+            volume: info.id,
             name: "a client that is connecting".into(),
             is_writer: false,
         };
         let mut clients: Vec<OpenClient> = connecting.map(describe).collect();
-        let ask = |&(id, _): &_| self.call(id, async move |shard| Some(shard.routes.get(id)?.open_clients()));
+        let ask = |&VolumeInfo { id, .. }| {
+            self.call(id, async move |shard| Some(shard.routes.get(id)?.open_clients()))
+        };
         clients.extend(join_all(volumes.iter().map(ask)).await.into_iter().flatten().flatten().flatten());
         clients
     }

@@ -4,7 +4,7 @@
 
 use weir_core::{Identity, Role};
 use weir_host::{ConnectionPermit, Instant, QuotaExceeded};
-use weir_wire::control::{LookedUp, VolumeInfo};
+use weir_wire::control::{LookedUp, Lookup, VolumeInfo};
 use weir_wire::writers::{ConnectionId, WriteRefusal, parse_export_name};
 
 use super::Front;
@@ -50,16 +50,17 @@ pub async fn open(front: &Front, client: Option<&Identity>, export: &str) -> Res
     let locator = &front.locator;
     let tenant = tenant_of(client)?;
     let (name, attachment) = parse_export_name(export).ok_or(OpenError::Unknown)?;
-    let connecting = locator.dispatcher.note_connecting(name);
+    // With the tenant in it, asking for another tenant's volume does not count as a use of that volume.
+    let lookup = Lookup { name: name.into(), tenant: tenant.map(Into::into) };
+    let connecting = locator.dispatcher.note_connecting(&lookup);
     let (found, quota) = if let Some(tenant) = tenant {
         let quota = front.quotas.admit(Principal::Tenant(tenant.into()))?;
-        let lookup = quota.lookups.acquire().await;
-        let found = locator.find(name).await;
-        drop(lookup);
-        let own = found.filter(|found| found.volume.info.tenant.as_deref() == Some(tenant));
-        (own.ok_or(OpenError::Unknown)?, quota)
+        let turn = quota.lookups.acquire().await;
+        let found = locator.find(&lookup).await;
+        drop(turn);
+        (found.ok_or(OpenError::Unknown)?, quota)
     } else {
-        let found = locator.find(name).await.ok_or(OpenError::Unknown)?;
+        let found = locator.find(&lookup).await.ok_or(OpenError::Unknown)?;
         let quota = front.quotas.admit(Principal::Volume(found.volume.info.id))?;
         (found, quota)
     };

@@ -77,7 +77,7 @@ fn each_role_can_do_only_its_own_work() {
         }
         assert!(link("gateway", "n0").call(&read).await.is_ok());
         assert_says(link("gateway", "c0").call(&delete).await.unwrap_err(), "may not call DeleteVolumes");
-        let lookup = Lookup { name: "red".into() };
+        let lookup = Lookup::of("red");
         assert_says(link("node", "c0").call(&lookup).await.unwrap_err(), "may not call Lookup");
     });
     cluster.run("volume show red");
@@ -99,7 +99,7 @@ fn a_gateway_acts_only_under_its_own_name() {
         assert_says(impostor.call(&join).await.unwrap_err(), "may not act as \"honest\"");
 
         let session = honest.call(&join).await.unwrap().unwrap().unwrap();
-        let volume = honest.call(&Lookup { name: "red".into() }).await.unwrap().unwrap().unwrap();
+        let volume = honest.call(&Lookup::of("red")).await.unwrap().unwrap().unwrap();
         let writer = Some(ConnectionId { ticket: volume.ticket, attachment: None });
         let claim = Claim { session, volume: volume.info.id, held: None, writer, seen: None };
         assert_eq!(impostor.call(&claim).await.unwrap().unwrap().err(), Some(Refusal::SessionEnded));
