@@ -322,3 +322,15 @@ fn bad_volumes_get_clear_errors_and_a_repeated_call_is_no_clash() {
     assert!(rig.cell.delete_volumes(&["a".into(), "c".into()]).is_err());
     assert_eq!(rig.cell.volumes.names(), ["a", "b"]);
 }
+
+#[test]
+fn a_tenant_s_lookup_of_another_s_volume_finds_nothing_and_is_no_use_of_it() {
+    let mut rig = Rig::new(&[64; 3]);
+    let volume = rig.create("v", copies(2)).unwrap();
+    rig.cell.volumes[volume].record.info.tenant = Some("red".into());
+    for (tenant, is_its_own) in [("blue", false), ("red", true)] {
+        let poll = rig.cell.begin_client_poll(vec![volume]);
+        let found = rig.cell.lookup(&Lookup { name: "v".into(), tenant: Some(tenant.into()) });
+        assert_eq!((found.is_some(), rig.cell.check_unused(poll, "").is_err()), (is_its_own, is_its_own));
+    }
+}
