@@ -40,7 +40,17 @@ journal. So what a volume has waiting counts too, and half of the reserve is eno
 
 Sixty slots are one request to the device, and few enough to be encoded without another thread. The simulator's hand-over to
 another thread takes up to 2 ms, so a real machine may gain less. The limit holds only while a light volume uses the node, and it
-rises with the time of the quickest commit, so a device with slow syncs still gets large batches.
+rises with the time of the last commit, so a device with slow syncs still gets large batches.
+
+That rise once began at 1.5 ms, and fed itself. Flash that is busy with reads takes 3 ms over a small commit. The next was then larger than a
+slice, so it was a write and a sync, which each waited as long. The limit now rises only beyond 4 ms, and twice as fast. The price is that floods beside a light
+volume get up to 60% less from a device whose commits take 1.5 to 8 ms, which was not measured on a real one.
+
+| Six nodes, 18 seeds or more | Quiet write p99, ms | Floods write, MB/s |
+|---|---|---|
+| Rising from 1.5 ms | 4.7 to 11.1 | 193 |
+| The same, with half as much of reads and fills at the device | 6.8 to 14.8 | 201 |
+| **Rising from 4 ms** | 4.1 to 5.7 | 194 |
 
 **The wrong guess** was that commits waited behind reads in the scheduler. Letting them go first changed nothing, because flash
 has a scheduler each for reads, commits and background work. They waited at the device, behind what the other two had issued.

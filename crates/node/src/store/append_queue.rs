@@ -28,8 +28,11 @@ const LITTLE_SLOTS: u32 = 32;
 /// together get only this much of a batch, which flash writes in half a millisecond.
 const HEAVY_SLOTS_BESIDE_LIGHT: u32 = 60;
 /// Where commits are slow, small batches would gain little and could not keep up. They then get this much for each
-/// millisecond that the last one took. Flash transfers it in a third of that time, so large batches soon shrink again.
-const HEAVY_SLOTS_PER_MILLISECOND: u128 = 40;
+/// millisecond by which the last one was slow. Flash transfers it in less than that time, so large batches shrink again.
+const HEAVY_SLOTS_PER_MILLISECOND: u128 = 80;
+/// Even quick flash may take this long over a commit, when it is busy with reads and fills. Larger batches would not
+/// help then, and would need a write and a sync that each wait in that queue.
+const SLOW_COMMIT_AFTER: Duration = Duration::from_millis(4);
 
 /// A call that waits for the journal.
 pub trait Waiting {
@@ -167,7 +170,8 @@ impl<T: Waiting> AppendQueue<T> {
     }
 
     fn most_heavy_slots_beside_light(&self) -> u32 {
-        let slots = self.last_commit_time.as_micros() * HEAVY_SLOTS_PER_MILLISECOND / 1000;
+        let slow_by = self.last_commit_time.saturating_sub(SLOW_COMMIT_AFTER);
+        let slots = slow_by.as_micros() * HEAVY_SLOTS_PER_MILLISECOND / 1000;
         u32::try_from(slots).unwrap_or(u32::MAX).max(HEAVY_SLOTS_BESIDE_LIGHT)
     }
 
