@@ -18,7 +18,7 @@ use crate::extents::Location;
 
 pub const MAX_APPEND_SLOTS: u32 = 256;
 /// Writes that are ready together share an append up to this size. A longer one is not worth the copy.
-pub const MAX_SHARED_APPEND_SLOTS: u32 = 32;
+const MAX_SHARED_APPEND_SLOTS: u32 = 32;
 /// A volume may have this much in flight to a node whose window is full. Quiet volumes need no more, so they do not
 /// queue behind the busy ones.
 const MIN_WINDOW_SLOTS: u32 = 8;
@@ -144,8 +144,31 @@ impl<C: Copies> LogState<C> {
         self.extents.iter_mut().filter(|extent| is_unwanted(extent)).for_each(OpenExtent::close);
     }
 
-    /// Gives the next records their place, if any may go now. The caller must send them to every copy of the extent.
-    pub fn next_append(&mut self, queue: &mut Queue, intake: Intake, now: Instant) -> Option<&Sent> {
+    /// Places all records that may go now, and gives each append to `send`, which must send it to every copy of the extent.
+    pub fn send_ready(
+        &mut self,
+        queue: &mut Queue,
+        intake: Intake,
+        now: Instant,
+        mut send: impl FnMut(&[Sent], &mut OpenExtent<C>),
+    ) {
+        loop {
+            // A node's window counts only what has been sent, so no more than one shared append is placed unsent.
+            let (mut entries, mut slots) = (0, 0);
+            while slots < MAX_SHARED_APPEND_SLOTS
+                && let Some(Sent { entry, .. }) = self.next_append(queue, intake, now)
+            {
+                (entries, slots) = (entries + 1, slots + entry.count());
+            }
+            self.group_last(entries, &mut send);
+            if slots < MAX_SHARED_APPEND_SLOTS {
+                return;
+            }
+        }
+    }
+
+    /// Gives the next records their place, if any may go now.
+    fn next_append(&mut self, queue: &mut Queue, intake: Intake, now: Instant) -> Option<&Sent> {
         let (entry, index) = loop {
             let current = self.extents.iter().position(|extent| extent.room() > 0);
             let destination = current.map(|index| self.destination(index, queue, now));
@@ -162,7 +185,7 @@ impl<C: Copies> LogState<C> {
     }
 
     /// Groups the last `count` entries that [`LogState::next_append`] has placed into appends, and gives each to `send`.
-    pub fn group_last(&mut self, count: usize, mut send: impl FnMut(&[Sent], &mut OpenExtent<C>)) {
+    fn group_last(&mut self, count: usize, mut send: impl FnMut(&[Sent], &mut OpenExtent<C>)) {
         self.in_flight.make_contiguous();
         let mut rest = &self.in_flight.as_slices().0[self.in_flight.len() - count..];
         while let [first, others @ ..] = rest {
@@ -308,6 +331,32 @@ mod tests {
         let (placed, mut appends) = (send_all(&mut log, &mut queue).len(), Vec::new());
         log.group_last(placed - 1, |entries, extent| appends.push((extent.number.0, entries.len())));
         assert_eq!(appends, [(1, 2), (2, 2), (2, 1), (2, 1), (2, 1)]);
+    }
+
+    /// The copies of an extent on a lagging node, whose window is full once it has been sent 64 slots.
+    #[derive(Default)]
+    struct Lagging {
+        sent_slots: u32,
+    }
+
+    impl Copies for Lagging {
+        fn uses(&self, _: NodeId) -> bool {
+            false
+        }
+
+        fn is_window_full(&self, _: Instant) -> bool {
+            self.sent_slots >= 64
+        }
+    }
+
+    #[test]
+    fn writes_that_are_ready_together_do_not_overrun_a_lagging_nodes_window() {
+        let (mut log, (_, mut queue)) = (LogState::default(), log_with(&[], &[4; 100]));
+        log.add_extent(OpenExtent::new(ExtentNumber(1), Grade::NewBlocks, 1000, Lagging::default(), NOW));
+        log.send_ready(&mut queue, Intake::Everything, NOW, |entries, extent| {
+            extent.copies.sent_slots += entries.iter().map(|sent| sent.entry.count()).sum::<u32>();
+        });
+        assert_eq!((log.extents()[0].copies.sent_slots, log.unacknowledged_slots()), (64, 64));
     }
 
     #[test]

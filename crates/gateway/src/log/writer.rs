@@ -19,7 +19,7 @@ use super::openings::{Answered, Openings};
 use super::queue::{Need, Queue};
 use super::remainder::Remainder;
 use super::replicas::{Answers, Replicas};
-use super::state::{Acknowledgement, LogState, MAX_SHARED_APPEND_SLOTS, Sent};
+use super::state::{Acknowledgement, LogState, Sent};
 use crate::cell::{Node, Nodes};
 use crate::error::IoError;
 use crate::extents::{Extents, OpenError};
@@ -215,20 +215,13 @@ impl Writer {
     fn send(&mut self, queue: &mut Queue, now: Instant) -> bool {
         let (intake, flow, before) =
             (self.ownership.intake(), self.ownership.info.id.into(), self.answers.len());
-        loop {
-            // A node's window counts only what has been sent, so no more than one shared append is placed unsent.
-            let (mut entries, mut slots) = (0, 0);
-            while slots < MAX_SHARED_APPEND_SLOTS
-                && let Some(Sent { entry, .. }) = self.state.next_append(queue, intake, now)
-            {
+        self.state.send_ready(queue, intake, now, |entries, extent| {
+            for Sent { entry, .. } in entries {
                 self.log.rate.borrow_mut().note(now, entry.count(), entry.need == Need::NewBlocks);
-                (entries, slots) = (entries + 1, slots + entry.count());
             }
-            self.state.group_last(entries, |group, extent| self.answers.push_back(extent.send(group, flow)));
-            if slots < MAX_SHARED_APPEND_SLOTS {
-                return self.answers.len() > before;
-            }
-        }
+            self.answers.push_back(extent.send(entries, flow));
+        });
+        self.answers.len() > before
     }
 
     fn retire_finished(&mut self, queue: &Queue) {
