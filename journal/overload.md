@@ -80,6 +80,16 @@ copy was late, but one queue serves the copies in turn, so usually one had answe
 
 We chose the last, because the third would also wait 3 s for a hung journal on a node that is otherwise quick. The longest request after a freeze rose from 1.3 to 1.5 s.
 
+**Queues that move.** The story of nodes whose networks are full failed on 6 seeds of 36. One to four nodes were slow at a time, which is too few for panic mode. Reading around
+them made others slow, and by then the first had recovered. So a node that was read around although it was only slow now counts towards panic mode for a while.
+Nodes that were merely as late as all others are not remembered, because one pause of a gateway would then stop rewarming for as long.
+
+| Remembered for | Seeds | Worst ratio of the long queue's requests to the short one's | Mean requests in 10 s, short and long |
+|---|---|---|---|
+| Not at all | 36 | 0.38 | 8,066, 10,719 |
+| 3 s, for every slow node | 36 | 0.78 | 11,506, 16,996 |
+| **10 s** | 60 | 1.05 | 11,712, 18,117 |
+
 **What is left.**
 
 - No load that we tried now stays stuck, though one took over 10 s to drain, and not all run at full speed. With queues of over a second at the gateway, some stretches of 10 s carried a third to a half,

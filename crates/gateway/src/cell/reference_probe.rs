@@ -59,7 +59,8 @@ impl ReferenceProbe {
 
     pub fn is_panic_mode(&self) -> bool {
         let nodes = self.nodes.borrow();
-        let slow = nodes.iter().filter_map(Weak::upgrade).filter(|node| node.health().is_slow()).count();
+        let slow =
+            nodes.iter().filter_map(Weak::upgrade).filter(|node| node.counts_towards_panic_mode()).count();
         is_panic_mode(slow, nodes.len())
     }
 

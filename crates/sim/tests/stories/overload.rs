@@ -61,14 +61,17 @@ fn a_gateway_whose_own_network_is_full_carries_as_much_with_a_long_queue_as_with
     }
 }
 
-/// Here the longest queues are not the same everywhere, so some nodes do look worse than others.
+/// Here the longest queues are not the same everywhere, so some nodes do look worse than others. In all but the
+/// first seed, the queues used to move from node to node as each was read around.
 #[test]
 fn nodes_whose_networks_are_full_carry_as_much_with_a_long_queue_as_with_a_short_one() {
-    let (cluster, volumes) = striped(1, 12, 8);
-    let guests: Vec<_> = volumes.iter().map(|volume| cluster.attach(volume, 0)).collect();
-    (0..12).for_each(|node| cluster.world.narrow(&Machine::Node(node).to_string(), 2 << 20));
-    let [short, long] = [2, 64].map(|depth| carried(&cluster, &guests, depth));
-    assert!(4 * long > 3 * short, "{short} requests, then {long}");
+    for seed in [1, 3, 9, 35] {
+        let (cluster, volumes) = striped(seed, 12, 8);
+        let guests: Vec<_> = volumes.iter().map(|volume| cluster.attach(volume, 0)).collect();
+        (0..12).for_each(|node| cluster.world.narrow(&Machine::Node(node).to_string(), 2 << 20));
+        let [short, long] = [2, 64].map(|depth| carried(&cluster, &guests, depth));
+        assert!(4 * long > 3 * short, "seed {seed}: {short} requests, then {long}");
+    }
 }
 
 /// Every node is slow here, so each is excused, and probed only once in two seconds.

@@ -31,6 +31,9 @@ use super::rtt::RttEstimator;
 const ABOVE_WATERMARK_FOR: Duration = Duration::from_millis(200);
 /// A lagging node's window is full while it owes this gateway answers for this many slots.
 const LAGGING_WINDOW_SLOTS: u32 = 256;
+/// Reading around a slow node in an overload only moves its queue to others, so they may never all be slow at once.
+/// A node that was read around therefore counts towards panic mode for this long.
+const SLOWNESS_REMEMBERED_FOR: Duration = Duration::from_secs(10);
 
 /// A connection delivers in order, so there are two to each node, and small requests never queue behind megabytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -63,6 +66,8 @@ pub struct Node {
     health: Cell<Health>,
     /// How many times somebody has found it late.
     times_late: Cell<u64>,
+    /// When it was last ejected although it was only slow.
+    ejected_while_slow_at: Cell<Option<Instant>>,
     absence: Absence,
     is_dismissed: Cell<bool>,
     /// How often it had been heard from when it was found to [seem frozen](Self::seems_frozen).
@@ -115,6 +120,7 @@ impl Node {
             links: RefCell::new(Links::new(|| Link::new(host, ""))),
             health: Cell::default(),
             times_late: Cell::new(0),
+            ejected_while_slow_at: Cell::new(None),
             appended_at: Cell::default(),
             above_watermark_until: Cell::default(),
             unanswered_slots: Cell::new(0),
@@ -257,6 +263,11 @@ impl Node {
     /// Whether it is late even with probes of its reads, and yet is heard from.
     fn is_slow(&self) -> bool {
         self.health().is_slow()
+    }
+
+    pub(super) fn counts_towards_panic_mode(&self) -> bool {
+        let is_recent = |at| self.host.now() - at < SLOWNESS_REMEMBERED_FOR;
+        self.is_slow() || self.ejected_while_slow_at.get().is_some_and(is_recent)
     }
 
     fn times_heard(&self) -> u64 {

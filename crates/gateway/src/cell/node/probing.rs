@@ -74,6 +74,9 @@ impl Node {
     pub(super) fn observe(&self, event: Event) {
         let (before, after) = (self.health(), self.health().after(event, self.host.now()));
         self.health.set(after);
+        if after.is_slow() && after.is_unresponsive() {
+            self.ejected_while_slow_at.set(Some(self.host.now()));
+        }
         if before.avoided_since().is_none() && after.avoided_since().is_some() {
             tracing::debug!(node = self.name(), "opening no extents on a node that is late with appends");
         }
