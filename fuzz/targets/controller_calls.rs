@@ -13,6 +13,8 @@ use weir_wire::Controllers;
 use weir_wire::admin::*;
 use weir_wire::admin::{AttachMode, AttachmentChange, ChangeAttachments, ListClients};
 use weir_wire::control::*;
+use weir_wire::snapshots::*;
+use weir_wire::versions::*;
 use weir_wire::writers::{Attachment, AttachmentId, ConnectionId};
 use weir_world::World;
 
@@ -52,6 +54,18 @@ fuzz_target!(|steps: Vec<Step>| {
     let (volumes, dying) = (vec![(volume, garbage)], vec![extent]);
     let cursor = Some(Cursor { term: weir_core::Term(1), news: 0, nodes: 0 });
     let attachment = Attachment { id: AttachmentId(1), gateway: "g".into(), address: String::new() };
+    let (holding, snapshot) =
+        (Holding::default(), weir_core::VolumeId { serial: volume.serial + 1, ..volume });
+    let commit = Commit {
+        volume,
+        epoch,
+        serial: 1,
+        checkpoint: vec![],
+        delete: vec![number],
+        garbage,
+        holding,
+        stored_bytes: 0,
+    };
     let models = [
         model(&heartbeat("n0")),
         model(&heartbeat("n9")),
@@ -79,16 +93,7 @@ fuzz_target!(|steps: Vec<Step>| {
         model(&ownership.open(ExtentNumber(2))),
         model(&Open { purpose: Purpose::Cleaning { cold: true }, ..ownership.open(ExtentNumber(3)) }),
         model(&Seal { volume, epoch, lengths: vec![(number, 2)], garbage }),
-        model(&Commit {
-            volume,
-            epoch,
-            serial: 1,
-            checkpoint: vec![],
-            delete: vec![number],
-            garbage,
-            holding: Default::default(),
-            stored_bytes: 0,
-        }),
+        model(&commit),
         model(&Describe { extent }),
         model(&ListExtents { after: Some(extent) }),
         model(&create("w")),
@@ -102,6 +107,19 @@ fuzz_target!(|steps: Vec<Step>| {
         model(&DrainNode { name: "n0".into() }),
         model(&ForgetNode { name: "n1".into() }),
         model(&StartScrub),
+        model(&CreateSnapshots { request: 1, names: vec!["v@a".into()], together: true, unix_seconds: 1 }),
+        model(&Meet { cut: CutId(1), volume, epoch, stage: CutStage::Fixed }),
+        model(&CommitCut {
+            commit: commit.clone(),
+            cut: CutId(1),
+            at: ExtentNumber(4),
+            snapshot_garbage: garbage,
+        }),
+        model(&Review { volume, epoch, delete: vec![number], garbage, holding }),
+        model(&FlattenVolume { name: "v".into() }),
+        model(&FinishFlatten { volume, epoch, refers_from: number }),
+        model(&DeleteSnapshots { snapshots: vec![snapshot], force: true }),
+        model(&RollBack { request: 1, targets: vec![RollbackTarget { volume, snapshot }] }),
     ];
     perform(&world, CONTROLLER, &models, &steps);
 

@@ -28,6 +28,7 @@ const HOLD_FOR_FENCE: Duration = Duration::from_secs(1);
 const HOLD_FOR_SNAPSHOTS: Duration = Duration::from_secs(1);
 /// The answer to a deletion waits this long for the heirs' reviews, so that the space is usually on its way back.
 const HOLD_FOR_REVIEWS: Duration = Duration::from_millis(500);
+const HOLD_FOR_WITNESSES: Duration = Duration::from_millis(250);
 const OR_FORCE: &str = ", or give --force";
 
 pub fn serve(desk: &Desk, call: AdminCall) {
@@ -124,6 +125,9 @@ async fn create_snapshots(office: Rc<Office>, call: CreateSnapshots) -> Outcome<
         let _ = office.host.timeout(HOLD_FOR_SNAPSHOTS, ended).await;
         outcome = office.decide(|cell| cell.create_snapshots(&call));
     }
+    if outcome == Ok(Creation::Done) {
+        tell_witnesses(&office).await?;
+    }
     office.confirmed(outcome).await
 }
 
@@ -151,7 +155,19 @@ async fn delete_snapshots(
 async fn roll_back(office: Rc<Office>, call: RollBack) -> Outcome<()> {
     let volumes = call.targets.iter().map(|target| target.volume).collect();
     let roll_back = |cell: &mut Cell, poll| cell.check_unused(poll, "").and_then(|()| cell.roll_back(&call));
-    after_client_poll(&office, volumes, roll_back).await
+    let outcome = after_client_poll(&office, volumes, roll_back).await?;
+    if outcome.is_ok() {
+        tell_witnesses(&office).await?;
+    }
+    office.confirmed(outcome).await
+}
+
+/// Lets nodes hear of the changes so far, so that a store which loses them is refused. If the nodes cannot be reached
+/// just now, their next heartbeats tell them.
+async fn tell_witnesses(office: &Rc<Office>) -> Answer<()> {
+    office.durable(()).await?;
+    let _ = office.host.timeout(HOLD_FOR_WITNESSES, office.witnessed()).await;
+    Ok(())
 }
 
 async fn mark_for_deletion(office: Rc<Office>, call: MarkForDeletion) -> Outcome<Marking> {

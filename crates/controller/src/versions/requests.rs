@@ -141,6 +141,8 @@ impl Request {
 pub struct Requests {
     /// From oldest to newest.
     pending: Vec<Request>,
+    /// Their numbers. Every call that is being held looks here whenever anything happens.
+    numbers: BTreeSet<u64>,
     /// The latest requests that failed, with the reasons.
     failures: VecDeque<(u64, String)>,
 }
@@ -151,11 +153,12 @@ impl Requests {
     }
 
     pub fn add(&mut self, request: Request) {
+        self.numbers.insert(request.number);
         self.pending.push(request);
     }
 
     pub fn is_pending(&self, number: u64) -> bool {
-        self.pending.iter().any(|request| request.number == number)
+        self.numbers.contains(&number)
     }
 
     pub fn note_repeat(&mut self, number: u64, now: Instant) {
@@ -183,7 +186,8 @@ impl Requests {
     }
 
     pub fn remove_if(&mut self, mut is_over: impl FnMut(&Request) -> bool) -> Vec<Request> {
-        self.pending.extract_if(.., |request| is_over(request)).collect()
+        let over = self.pending.extract_if(.., |request| is_over(request));
+        over.inspect(|request| _ = self.numbers.remove(&request.number)).collect()
     }
 
     pub fn remove_those_of(&mut self, head: VolumeId) -> Vec<Request> {

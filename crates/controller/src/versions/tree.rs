@@ -272,3 +272,59 @@ impl std::ops::Index<VolumeId> for VersionTree {
         &self.versions[&id]
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::SmallRng;
+    use rand::seq::IteratorRandom;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    fn id(serial: u32) -> VolumeId {
+        VolumeId { serial, ..VolumeId::default() }
+    }
+
+    #[test]
+    fn a_deletion_does_what_was_foretold_and_every_tree_comes_back_from_its_records() {
+        let (mut tree, mut rng) = (VersionTree::default(), SmallRng::seed_from_u64(1));
+        for new in (0..5000).map(id) {
+            let visible = tree.iter().filter(|(_, version)| version.kind != VersionKind::Hidden);
+            let chosen = visible.map(|(id, version)| (id, version.kind)).choose(&mut rng);
+            match (chosen, rng.random_range(0..tree.versions.len() + 12)) {
+                (None, _) => tree.create(new),
+                (Some((head, VersionKind::Head)), 0) => drop(tree.detach(head)),
+                (Some((head, VersionKind::Head)), ..12) => {
+                    tree.snapshot(head, new, ExtentNumber(tree.lowest_cut(head).0 + rng.random_range(0..2)));
+                }
+                (Some((snapshot, _)), ..12) => tree.branch(snapshot, new, |_| true),
+                (Some((doomed, _)), _) => {
+                    let foretold = (
+                        Vec::from_iter(tree.freed_by_deleting(doomed)),
+                        tree.inheritance_on_deleting(doomed),
+                    );
+                    let Outcome { freed, inheritance } = tree.delete(doomed);
+                    assert_eq!((freed.unwrap_or_default().1, inheritance), foretold);
+                }
+            }
+            assert_eq!(VersionTree::restore(&tree.versions).as_ref(), Ok(&tree));
+        }
+    }
+
+    #[test]
+    fn records_with_a_missing_parent_a_cycle_or_two_keepers_for_one_extent_are_refused() {
+        let mut tree = VersionTree::default();
+        tree.create(id(0));
+        tree.snapshot(id(0), id(1), ExtentNumber(5));
+        let damages: [fn(&mut Version); 3] = [
+            |snapshot| snapshot.parent = Some(id(9)),
+            |snapshot| snapshot.parent = Some(id(1)),
+            |snapshot| snapshot.lineage = Lineage::of_new(id(0)),
+        ];
+        for (damage, cut) in damages.into_iter().zip([5, 5, 6]) {
+            let mut versions = tree.versions.clone();
+            versions.entry(id(1)).and_modify(damage).and_modify(|snapshot| snapshot.cut = ExtentNumber(cut));
+            assert!(VersionTree::restore(&versions).is_err());
+        }
+    }
+}
