@@ -164,9 +164,11 @@ impl Cutter {
         let _turns = [self.checkpointer.precedence.turn_to_cut().await, self.checkpointer.turn().await];
         self.checkpointer.check_sound()?;
         let cutting = self.log.begin_cut();
+        // The simulator has a first attempt ask for too little room.
+        let factor_on_room = if factor == 1 && self.ownership.host.nudge() { 0 } else { factor };
         let order = |goal| Order {
             least: self.extents.above_cleaners_outputs(),
-            slots: self.checkpointer.expected_slots().saturating_mul(factor),
+            slots: self.checkpointer.expected_slots().saturating_mul(factor_on_room),
             goal,
         };
         let mut outcome = Ok(());

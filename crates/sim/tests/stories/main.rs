@@ -6,6 +6,7 @@ mod blackout;
 mod capacity;
 mod cells;
 mod cleaning;
+mod cuts;
 mod dead_links;
 mod disks;
 mod encoding;
