@@ -15,9 +15,13 @@ pub fn all() -> Vec<Property<Versions>> {
         Property::always(READS_TRUE, |_, state: &State| {
             state.versions.iter().all(|(&id, version)| reads_true(state, id, version))
         }),
-        Property::always("every extent has one keeper", |_, state: &State| {
-            state.extents.keys().all(|&extent| state.tree.keepers(extent).count() == 1)
+        Property::always("every extent has one keeper, and it knows", |_, state: &State| {
+            state.extents.keys().all(|&extent| {
+                let claimants = state.versions.keys().copied().filter(|&id| state.tree.keeps(id, extent));
+                state.tree.keeper_of(extent).is_some_and(|keeper| claimants.eq([keeper]))
+            })
         }),
+        Property::always("the tree survives a failover", |_, state: &State| state.tree.survives_a_failover()),
         Property::always(LEAKS_NOTHING, |_, state: &State| {
             state.versions.iter().all(|(&id, version)| version.owes_review || is_tight(state, id, version))
         }),

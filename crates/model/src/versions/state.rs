@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use super::head::Head;
 use super::stored::{Content, Extent, Extents, Loaded, Location, Root, Slot, View};
-use super::tree::{ExtentId, Tree, VersionId};
+use super::tree::{Change, ExtentId, Tree, VersionId};
 use super::{Budget, Flaw};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -94,25 +94,24 @@ impl State {
         };
         let head = Head::new(root, cut, self.view(snapshot).load(root.summary)?);
         let id = self.add(Version { content, owes_review: false, kind: Kind::Head(head) });
-        self.tree.branch(snapshot, id);
+        self.tree.branch(snapshot, id, &Vec::from_iter(self.extents.keys().copied()));
         Some(())
     }
 
-    /// Changes the tree, frees what nobody keeps any more, and marks the versions that have inherited something.
-    pub(super) fn reshape(&mut self, change: impl FnOnce(&mut Tree)) {
-        let (before, tree) = (self.tree.clone(), &mut self.tree);
-        change(tree);
-        self.versions.retain(|&id, _| tree.contains(id));
-        self.extents.retain(|&extent, _| tree.keepers(extent).next().is_some());
-        for (&id, version) in &mut self.versions {
-            version.owes_review |= tree.floor(id) < before.floor(id);
+    /// Changes the tree, and does what it says.
+    pub(super) fn reshape(&mut self, change: impl FnOnce(&mut Tree) -> Change) {
+        let change = change(&mut self.tree);
+        self.versions.retain(|&id, _| self.tree.contains(id));
+        self.extents.retain(|&extent, _| !change.frees(extent));
+        if let Some(heir) = change.heir {
+            self.version_mut(heir).owes_review = true;
         }
     }
 
     /// The controller refuses this from anyone but the keeper.
     pub(super) fn delete_extent(&mut self, by: VersionId, number: u8) {
-        let extent = self.tree.resolve(by, number);
-        if self.tree.keeps(by, extent) {
+        if let Some(extent) = self.tree.resolve(by, number).filter(|&id| self.tree.keeper_of(id) == Some(by))
+        {
             self.extents.remove(&extent);
         }
     }
@@ -131,9 +130,9 @@ impl State {
         let summary = Some(root.summary).filter(|_| flaw != Some(Flaw::SummaryLooksUnused));
         let live_in = |number| {
             let slots = loaded.locations().chain(summary).filter(|at| at.extent == number);
-            (self.tree.resolve(version, number), slots.fold(0, |live, at| live | 1 << at.slot))
+            Some((self.tree.resolve(version, number)?, slots.fold(0, |live, at| live | 1 << at.slot)))
         };
-        let live = view.kept().map(|(number, _)| live_in(number)).collect();
+        let live = view.kept().map(|(number, _)| live_in(number)).collect::<Option<_>>()?;
         self.review = Some(Review { version, floor: self.tree.floor(version), live });
         Some(())
     }

@@ -77,7 +77,7 @@ pub struct View<'a> {
 impl View<'_> {
     fn slot(&self, at: Location) -> Option<Slot> {
         self.extents
-            .get(&self.tree.resolve(self.version, at.extent))?
+            .get(&self.tree.resolve(self.version, at.extent)?)?
             .slots
             .get(usize::from(at.slot))
             .copied()
@@ -124,12 +124,11 @@ impl View<'_> {
 
     /// Returns every extent that this version has a number for.
     pub fn all(&self) -> impl Iterator<Item = (u8, &Extent)> {
-        let is_in_lineage = |id: ExtentId| self.tree.resolve(self.version, id.1) == id;
+        let is_in_lineage = |id: ExtentId| self.tree.resolve(self.version, id.1) == Some(id);
         self.extents.iter().filter(move |&(&id, _)| is_in_lineage(id)).map(|(id, extent)| (id.1, extent))
     }
 
     pub fn kept(&self) -> impl Iterator<Item = (u8, &Extent)> {
-        self.all()
-            .filter(|&(number, _)| self.tree.keeps(self.version, self.tree.resolve(self.version, number)))
+        self.all().filter(|&(number, _)| number >= self.tree.floor(self.version))
     }
 }

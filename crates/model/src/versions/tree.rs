@@ -1,6 +1,7 @@
-//! The rules that say which version keeps an extent, written as plainly as possible.
+//! The controller's own [`VersionTree`], spoken to in the model's small numbers.
 
-use std::collections::BTreeMap;
+use weir_controller::{Outcome, VersionKind, VersionTree};
+use weir_core::{ExtentNumber, ExtentSpan, VolumeId};
 
 /// A snapshot or a head.
 pub type VersionId = u8;
@@ -9,111 +10,119 @@ pub type ExtentId = (VersionId, u8);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Tree {
-    versions: BTreeMap<VersionId, Version>,
+    real: VersionTree,
+    /// For the third trap: a child, and the extents that it wrongly takes for its own.
+    wrong_heir: Option<(VersionId, Vec<ExtentSpan>)>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-struct Version {
-    parent: Option<VersionId>,
-    /// From each of these numbers on, extents were made by that head.
-    lineage: Vec<(u8, VersionId)>,
-    /// It keeps the extents from `floor` up to `cut`. A head has no cut.
-    floor: u8,
-    cut: Option<u8>,
-    is_hidden: bool,
+/// What the controller must do after a change of the tree.
+pub struct Change {
+    freed: Vec<ExtentSpan>,
+    pub heir: Option<VersionId>,
+}
+
+impl Change {
+    pub fn frees(&self, extent: ExtentId) -> bool {
+        self.freed.iter().any(|span| span.ids().contains(&real_extent(extent)))
+    }
+}
+
+impl From<Outcome> for Change {
+    fn from(Outcome { freed, inheritance }: Outcome) -> Self {
+        let heir = inheritance.map(|inheritance| small(inheritance.heir));
+        Self { freed: freed.map(|(_, spans)| spans).unwrap_or_default(), heir }
+    }
+}
+
+fn real(version: VersionId) -> VolumeId {
+    VolumeId { serial: version.into(), ..VolumeId::default() }
+}
+
+fn small(version: VolumeId) -> VersionId {
+    version.serial as u8
+}
+
+fn real_extent((creator, number): ExtentId) -> weir_core::ExtentId {
+    weir_core::ExtentId { volume: real(creator), number: ExtentNumber(number.into()) }
 }
 
 impl Tree {
     pub fn create(&mut self, head: VersionId) {
-        let version =
-            Version { parent: None, lineage: vec![(0, head)], floor: 0, cut: None, is_hidden: false };
-        self.versions.insert(head, version);
+        self.real.create(real(head));
     }
 
     pub fn snapshot(&mut self, head: VersionId, snapshot: VersionId, cut: u8) {
-        let before = self.versions[&head].clone();
-        self.versions.insert(head, Version { parent: Some(snapshot), floor: cut, ..before.clone() });
-        self.versions.insert(snapshot, Version { cut: Some(cut), ..before });
+        self.real.snapshot(real(head), real(snapshot), ExtentNumber(cut.into()));
     }
 
     /// Starts a clone, or the head that a rollback makes.
-    pub fn branch(&mut self, snapshot: VersionId, head: VersionId) {
-        let Version { mut lineage, cut, .. } = self.versions[&snapshot].clone();
-        let floor = cut.expect("only a snapshot has clones");
-        lineage.push((floor, head));
-        self.versions
-            .insert(head, Version { parent: Some(snapshot), lineage, floor, cut: None, is_hidden: false });
+    pub fn branch(&mut self, snapshot: VersionId, head: VersionId, extents: &[ExtentId]) {
+        let has_extents = |span: ExtentSpan| extents.iter().any(|&id| span.ids().contains(&real_extent(id)));
+        self.real.branch(real(snapshot), real(head), has_extents);
     }
 
-    pub fn delete(&mut self, version: VersionId) {
-        self.versions.get_mut(&version).expect("it exists").is_hidden = true;
-        self.prune(version);
+    pub fn delete(&mut self, version: VersionId) -> Change {
+        let foreseen = self.real.inheritance_on_deleting(real(version));
+        let freed: Vec<_> = self.real.freed_by_deleting(real(version)).collect();
+        let outcome = self.real.delete(real(version));
+        assert_eq!(outcome.inheritance, foreseen);
+        let mut change = Change::from(outcome);
+        assert_eq!(change.freed, freed);
+        change.freed.extend(
+            self.wrong_heir.take_if(|(heir, _)| *heir == version).into_iter().flat_map(|wrong| wrong.1),
+        );
+        change
     }
 
-    /// This is the third trap: the version goes at once, however many children it has.
-    pub fn delete_in_favour_of_the_first_child(&mut self, version: VersionId) {
-        let others: Vec<_> = self.children(version).skip(1).collect();
-        for child in others {
-            self.versions.get_mut(&child).expect("it exists").parent = None;
+    /// This is the third trap: the extents will go with the first child, however many others there are.
+    pub fn delete_in_favour_of_the_first_child(&mut self, version: VersionId) -> Change {
+        if let [first, _, ..] = self.real.children(real(version)).collect::<Vec<_>>()[..] {
+            self.wrong_heir = Some((small(first), self.real[real(version)].kept_spans().collect()));
         }
-        self.delete(version);
+        self.delete(version)
     }
 
     /// Ends a flattening: the head no longer needs its parent.
-    pub fn detach(&mut self, head: VersionId) {
-        if let Some(parent) = self.versions.get_mut(&head).expect("it exists").parent.take() {
-            self.prune(parent);
-        }
-    }
-
-    /// A hidden version is removed once it has at most one child, which inherits what it kept.
-    fn prune(&mut self, id: VersionId) {
-        let children: Vec<_> = self.children(id).collect();
-        if !self.versions[&id].is_hidden || children.len() > 1 {
-            return;
-        }
-        let Version { parent, floor, .. } = self.versions.remove(&id).expect("it exists");
-        match (children.first().and_then(|child| self.versions.get_mut(child)), parent) {
-            (Some(child), _) => (child.parent, child.floor) = (parent, floor),
-            (None, Some(parent)) => self.prune(parent),
-            (None, None) => {}
-        }
-    }
-
-    fn children(&self, id: VersionId) -> impl Iterator<Item = VersionId> {
-        self.versions.iter().filter(move |(_, version)| version.parent == Some(id)).map(|(&child, _)| child)
+    pub fn detach(&mut self, head: VersionId) -> Change {
+        self.real.detach(real(head)).into()
     }
 
     pub fn contains(&self, version: VersionId) -> bool {
-        self.versions.contains_key(&version)
+        self.real.get(real(version)).is_some()
     }
 
     pub fn is_hidden(&self, version: VersionId) -> bool {
-        self.versions[&version].is_hidden
+        self.real[real(version)].kind() == VersionKind::Hidden
     }
 
     pub fn has_parent(&self, version: VersionId) -> bool {
-        self.versions[&version].parent.is_some()
+        self.real[real(version)].parent().is_some()
     }
 
+    /// The version is told that it keeps the extents from this number up.
     pub fn floor(&self, version: VersionId) -> u8 {
-        self.versions[&version].floor
+        self.real.keeping(real(version)).from.0 as u8
     }
 
     /// Returns the extent that a number in this version's map stands for.
-    pub fn resolve(&self, version: VersionId, number: u8) -> ExtentId {
-        let lineage = &self.versions[&version].lineage;
-        (lineage.iter().rfind(|&&(from, _)| from <= number).expect("the first starts at zero").1, number)
+    pub fn resolve(&self, version: VersionId, number: u8) -> Option<ExtentId> {
+        let creator = self.real[real(version)].lineage().creator_of(ExtentNumber(number.into()))?;
+        Some((small(creator), number))
     }
 
-    pub fn keeps(&self, id: VersionId, extent: ExtentId) -> bool {
-        let (_, number) = extent;
-        self.versions.get(&id).is_some_and(|Version { floor, cut, .. }| {
-            *floor <= number && cut.is_none_or(|cut| number < cut) && self.resolve(id, number) == extent
-        })
+    /// Whether the version takes itself for the keeper.
+    pub fn keeps(&self, version: VersionId, extent @ (_, number): ExtentId) -> bool {
+        number >= self.floor(version) && self.resolve(version, number) == Some(extent)
     }
 
-    pub fn keepers(&self, extent: ExtentId) -> impl Iterator<Item = VersionId> {
-        self.versions.keys().copied().filter(move |&version| self.keeps(version, extent))
+    /// Whom the controller takes for the keeper.
+    pub fn keeper_of(&self, extent: ExtentId) -> Option<VersionId> {
+        self.real.keeper_of(real_extent(extent)).map(small)
+    }
+
+    /// Whether a new controller would build the same tree from the records.
+    pub fn survives_a_failover(&self) -> bool {
+        let records = self.real.iter().map(|(id, version)| (id, version.clone())).collect();
+        VersionTree::restore(&records).as_ref() == Ok(&self.real)
     }
 }
