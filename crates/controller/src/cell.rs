@@ -22,7 +22,7 @@ use crate::extents::{Extents, PieceIds, Room};
 use crate::membership::{History, Jury, Nodes, Settlement, Trust};
 use crate::ownership::{Lease, Session, Volumes};
 use crate::records::{self, CellRecord, Change, Key};
-use crate::upkeep::{Encoding, JobId, Jobs, Rebalancing, Repairs, Scrubbing};
+use crate::upkeep::{Encoding, JobId, Jobs, Rebalancing, Repairs, Scrubbing, Squeezing};
 use crate::versions::Versions;
 
 /// How often the shell calls [`Cell::tick`].
@@ -72,6 +72,7 @@ pub struct Cell {
     pub jobs: Jobs,
     pub repairs: Repairs,
     pub encoding: Encoding,
+    pub squeezing: Squeezing,
     pub rebalancing: Rebalancing,
     pub scrubbing: Scrubbing,
     /// The sum of what nodes and gateways have reported, and of the controller's own.
@@ -117,6 +118,7 @@ impl Cell {
             jobs: Jobs::default(),
             repairs: Repairs::default(),
             encoding: Encoding::default(),
+            squeezing: Squeezing::default(),
             rebalancing: Rebalancing::default(),
             scrubbing: Scrubbing::new(records.inconsistent),
             counters: Counters::default(),
@@ -173,6 +175,7 @@ impl Cell {
         if self.may_change_disks() {
             self.start_settlements();
             self.start_repairs();
+            self.start_squeezes();
             self.start_encodings();
             self.start_scrubs();
         }
@@ -193,6 +196,13 @@ impl Cell {
         let risen = reported.since(*last);
         *last = last.plus(risen);
         // The controller counts these itself, when they are committed.
-        *total = total.plus(Counters { extents_opened: 0, extents_encoded: 0, pieces_rebuilt: 0, ..risen });
+        *total = total.plus(Counters {
+            extents_opened: 0,
+            extents_encoded: 0,
+            extents_squeezed: 0,
+            squeezed_bytes: 0,
+            pieces_rebuilt: 0,
+            ..risen
+        });
     }
 }

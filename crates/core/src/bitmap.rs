@@ -94,8 +94,8 @@ impl SlotBitmap {
         self.place_from(self.original_slots)
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.counts.last() == Some(&0)
+    pub fn live_slots(&self) -> u32 {
+        self.counts[self.counts.len() - 1]
     }
 
     pub fn memory_bytes(&self) -> usize {

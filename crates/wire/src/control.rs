@@ -16,7 +16,7 @@ use crate::latency::Latencies;
 use crate::status::{Counters, NodeLoad, NodeState};
 use crate::usage::{Caps, Usage};
 use crate::versions::{
-    CommitCut, CutCommitted, CutOrder, FinishFlatten, Holding, Keeping, Meet, Met, Review,
+    CommitCut, CutCommitted, CutOrder, FinishFlatten, Holding, Keeping, Meet, Met, Review, Squeeze, Squeezed,
 };
 use crate::writers::{Attachments, ConnectionId, OpenClient, ShutOuts, WriteRefusal};
 
@@ -43,6 +43,7 @@ crate::service! {
         341: CommitCut by Gateway => Answer<Result<CutCommitted, Refusal>>,
         342: Review by Gateway => Answer<Result<(), Refusal>>,
         343: FinishFlatten by Gateway => Answer<Result<VolumeInfo, Refusal>>,
+        350: Squeeze by Gateway => Answer<Result<Squeezed, Refusal>>,
     }
 }
 
@@ -505,6 +506,8 @@ pub enum Purpose {
     Growth,
     /// The log has trims to take. As [`Purpose::Upkeep`], but they are many, and must leave room for that.
     Trims,
+    /// The cleaner's output, for cold blocks that a snapshot goes on holding. That is growth, and gets none of the reserves.
+    CopyingOut,
 }
 
 /// What a log extent may take. Each grade includes those before it.

@@ -254,5 +254,7 @@ counters! {
     flash_misses,
     extents_opened,
     extents_encoded,
+    extents_squeezed,
+    squeezed_bytes,
     pieces_rebuilt,
 }

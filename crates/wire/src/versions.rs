@@ -4,9 +4,9 @@
 //! oldest version that can refer to the extent. Only the keeper decides what is live there.
 
 use serde::{Deserialize, Serialize};
-use weir_core::{Epoch, ExtentNumber, VolumeId};
+use weir_core::{Epoch, ExtentId, ExtentNumber, SlotBitmap, VolumeId};
 
-use crate::control::{Commit, Garbage, VolumeInfo};
+use crate::control::{Commit, Extent, Garbage, VolumeInfo};
 
 /// Which extents a version keeps.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -140,4 +140,21 @@ pub struct FinishFlatten {
     pub epoch: Epoch,
     /// Neither the committed checkpoint nor the map in memory refers to an extent below this number.
     pub refers_from: ExtentNumber,
+}
+
+/// Asks for an extent that a snapshot keeps to be rewritten with only its `live` slots. The request is not durable, and
+/// is repeated until it is settled or there is news of the new layout.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Squeeze {
+    pub volume: VolumeId,
+    pub epoch: Epoch,
+    pub extent: ExtentId,
+    pub live: SlotBitmap,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Squeezed {
+    NotYet,
+    /// The extent is as small as this squeeze would make it, or it is gone.
+    Settled(Option<Extent>),
 }

@@ -31,7 +31,7 @@ impl Homes {
 
 fn least_grade(purpose: Purpose) -> Grade {
     match purpose {
-        Purpose::Growth => Grade::NewBlocks,
+        Purpose::Growth | Purpose::CopyingOut => Grade::NewBlocks,
         Purpose::Writes => Grade::Overwrites,
         Purpose::Trims => Grade::Trims,
         Purpose::Upkeep | Purpose::Cleaning { .. } => Grade::Upkeep,
@@ -84,7 +84,10 @@ impl Cell {
         let incarnations = nodes.iter().map(|&node| self.nodes[node].record.incarnation).collect();
         let extent = Extent {
             number: open.number,
-            origin: if let Purpose::Cleaning { .. } = open.purpose { Origin::Cleaner } else { Origin::Log },
+            origin: match open.purpose {
+                Purpose::Cleaning { .. } | Purpose::CopyingOut => Origin::Cleaner,
+                _ => Origin::Log,
+            },
             state: ExtentState::Open { capacity_slots: slots, incarnations },
             version: 0,
             layout: self.new_layout(scheme, &nodes),
@@ -123,6 +126,11 @@ impl Cell {
                 Some(part_of(level.free_bytes.saturating_sub(level.checkpoint_bytes()), 2))
             }
             _ if grade < least_grade(open.purpose) => None,
+            // Nobody is waiting for it, so it does not count on garbage that has yet to come back.
+            (Purpose::CopyingOut, _) => {
+                let spare_bytes = level.free_bytes.saturating_sub(level.growth_bytes);
+                (spare_bytes >= slot::bytes_of(MIN_SLOTS)).then(|| part_of(spare_bytes, 2))
+            }
             (_, Grade::Trims) => Some(if wish <= SMALL_WISH_SLOTS { wish } else { MIN_SLOTS }),
             // If every volume opened one now, they would take no more than what is there for them.
             _ => {
@@ -156,7 +164,8 @@ impl Cell {
 
     /// Cold data goes into a stripe, unless room is tight and copies would leave more of it.
     fn best_homes(&mut self, policy: Policy, slots: u32, open: &Open, limits: &Limits) -> Option<Homes> {
-        let is_cold = matches!(open.purpose, Purpose::Cleaning { cold } if cold || self.room.is_tight());
+        let is_cold = matches!(open.purpose, Purpose::Cleaning { cold } if cold || self.room.is_tight())
+            || open.purpose == Purpose::CopyingOut;
         let stripe = self.stripe_for(policy, slots).filter(|_| is_cold);
         let striped = stripe.and_then(|stripe| self.place(stripe, slots, open, limits));
         if striped.is_some() && !self.room.is_tight() {

@@ -36,7 +36,7 @@ pub struct Limits {
 impl Cell {
     /// For whoever has not borrowed the last reserve.
     pub(super) fn common_limits(&self, policy: Policy, purpose: Purpose) -> Limits {
-        let is_for_clients = matches!(purpose, Purpose::Writes | Purpose::Growth);
+        let is_for_clients = matches!(purpose, Purpose::Writes | Purpose::Growth | Purpose::CopyingOut);
         if is_for_clients || !self.is_broken(policy) {
             Limits { mode: Mode::KeepHeadroom, guarded: self.floors(Level::last_bytes) }
         } else {
@@ -53,7 +53,9 @@ impl Cell {
             Purpose::Cleaning { .. } => Level::checkpoint_bytes,
             // Otherwise they can wait, as overwrites do, for the room that is on its way.
             Purpose::Trims if level.is_short() || !self.is_room_on_its_way() => Level::checkpoint_bytes,
-            Purpose::Trims | Purpose::Writes | Purpose::Growth => return SmallVec::new(),
+            Purpose::Trims | Purpose::Writes | Purpose::Growth | Purpose::CopyingOut => {
+                return SmallVec::new();
+            }
         };
         let within = Limits { mode: Mode::KeepHeadroom, guarded: self.floors(floor) };
         let beyond = level

@@ -98,6 +98,9 @@ pub fn serve(desk: &Desk, call: ControlCall) {
                 office.confirmed(office.look(|cell| cell.snapshot_names_of(&call.volume)))
             });
         }
+        ControlCall::Squeeze(call, to) => {
+            desk.answer(to, |office| office.confirmed(office.decide(|cell| cell.squeeze(call))));
+        }
         ControlCall::Describe(call, to) => desk.answer(to, |office| {
             office.confirmed(office.look(|cell| cell.extents.all.get(&call.extent).cloned()))
         }),

@@ -55,6 +55,9 @@ pub fn screen(desk: &Desk, call: ControlCall) -> Option<ControlCall> {
         ControlCall::FinishFlatten(call, to) if is_anothers(desk, &to, Owner(call.volume, call.epoch)) => {
             refuse(desk, to, Err(Refusal::NotOwner));
         }
+        ControlCall::Squeeze(call, to) if is_anothers(desk, &to, Owner(call.volume, call.epoch)) => {
+            refuse(desk, to, Err(Refusal::NotOwner));
+        }
         honest => return Some(honest),
     }
     None

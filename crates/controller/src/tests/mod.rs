@@ -13,3 +13,4 @@ mod reserve;
 mod rig;
 mod snapshots;
 mod space;
+mod squeezing;

@@ -282,7 +282,9 @@ impl Rig {
         if build.source.pieces.iter().filter(supplies).count() < build.source.scheme.data_pieces() {
             return Some(Err(JobError::Unreadable { at: 0 }));
         }
-        let slots = build.scheme.piece_slots(build.source.slots);
+        let slots = build.scheme.piece_slots(
+            build.selection.as_ref().map_or(build.source.slots, |kept| kept.live.stored_slots()),
+        );
         for target in &build.targets {
             let (node, piece) = (&mut self.nodes[target.address.parse::<usize>().unwrap()], target.piece);
             if !node.is_alive {

@@ -20,7 +20,7 @@ fn strings(names: &[&str]) -> Vec<String> {
     names.iter().map(|&name| name.into()).collect()
 }
 
-fn request(request: u64, names: &[&str]) -> CreateSnapshots {
+pub fn request(request: u64, names: &[&str]) -> CreateSnapshots {
     CreateSnapshots { request, names: strings(names), together: false, unix_seconds: 7 }
 }
 
@@ -70,7 +70,7 @@ impl Rig {
         self.flush();
     }
 
-    fn snapshot(&mut self, head: Owned, name: &str, used: &[Extent]) -> VolumeId {
+    pub fn snapshot(&mut self, head: Owned, name: &str, used: &[Extent]) -> VolumeId {
         let call = request(weir_core::checksum(name.as_bytes()).into(), &[name]);
         assert_eq!(self.cell.create_snapshots(&call), Ok(Creation::Pending));
         let order = self.orders(self.cell.owner_of(head.volume).unwrap()).remove(0);
@@ -93,7 +93,7 @@ impl Rig {
         outcome
     }
 
-    fn delete_named(&mut self, name: &str) {
+    pub fn delete_named(&mut self, name: &str) {
         let ids = [self.id_of(name)];
         if name.contains('@') { self.cell.delete_snapshots(&ids) } else { self.cell.delete_remaining(&ids) }
             .unwrap();
@@ -403,6 +403,8 @@ fn a_flattened_clone_lets_go_of_its_parent_unless_it_has_been_cut_meanwhile() {
     rig.snapshot(head, "v@a", &shared);
     rig.clone_of("v@a", &["c"]).unwrap();
     let clone = rig.take_over(gateway, rig.id_of("c"), None);
+    // Only a snapshot that was asked for before the flattening began can be taken during it.
+    rig.cell.create_snapshots(&request(weir_core::checksum(b"c@b").into(), &["c@b"])).unwrap();
     rig.cell.flatten_volume("c").unwrap();
     assert_eq!(rig.reviews(gateway), ["c"]);
 
@@ -411,6 +413,7 @@ fn a_flattened_clone_lets_go_of_its_parent_unless_it_has_been_cut_meanwhile() {
         FinishFlatten { volume: clone.volume, epoch: clone.epoch, refers_from }
     };
     let (early, copied) = (finish(&rig), rig.write(clone, 2));
+    rig.run(0.5);
     rig.snapshot(clone, "c@b", &copied);
     assert!(rig.cell.finish_flatten(early).unwrap().is_flattening);
     rig.write(clone, 2);

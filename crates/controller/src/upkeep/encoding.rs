@@ -9,7 +9,7 @@ use std::time::Duration;
 use rustc_hash::{FxHashMap, FxHashSet};
 use weir_core::{ExtentId, Layout, NodeId, Policy, Scheme, slot};
 use weir_host::Instant;
-use weir_placement::{NoGain, Refusal, Request};
+use weir_placement::{NoGain, Nodes, Refusal, Request};
 use weir_wire::status::NodeState;
 
 use super::jobs::Kind;
@@ -27,7 +27,7 @@ const RETRY_AFTER_BAD_TARGET: Duration = Duration::from_secs(1);
 const RETRY_AFTER_BAD_SOURCE: Duration = Duration::from_secs(10);
 
 /// Why an extent whose turn has come is not being encoded.
-enum Unstarted {
+pub(super) enum Unstarted {
     /// There is no room for any stripe, or no node is free for another job.
     NoRoom,
     /// Room is tight, and this extent's copies leave more of it than its stripe would.
@@ -53,7 +53,7 @@ pub struct Encoding {
     backing_off: BTreeSet<(Instant, ExtentId, Instant)>,
     /// The policies in use whose stripes the present members do not suit.
     pub pointless: BTreeMap<Policy, NoGain>,
-    /// Raw bytes of the stripes that are being built.
+    /// Raw bytes of the stripes and the squeezed extents that are being built.
     pub building_bytes: u64,
     /// Whether the last job that ended had failed.
     pub(super) is_failing: bool,
@@ -187,12 +187,18 @@ impl Cell {
         if !is_due || self.now < queue.not_before || self.encoding.pointless.contains_key(&policy) {
             return None;
         }
-        // A stripe takes room before it gives any, so the lower the level, the fewer at once.
-        let running = self.jobs.running(Kind::Encode);
+        self.may_start_rewrite(policy.copies()).then_some(id)
+    }
+
+    /// Whether another encoding or squeeze may run. Each takes room before it gives any, so the lower the level, the
+    /// fewer at once.
+    pub(super) fn may_start_rewrite(&self, copies: u8) -> bool {
+        let level = self.room.level(copies);
+        let running: usize = Kind::REWRITES.map(|kind| self.jobs.running(kind)).iter().sum();
         let has_room = running == 0 || level.free_bytes > level.last_bytes() || self.room.deficit_bytes > 0;
         let concurrency =
             self.nodes.iter().filter(|(_, node)| node.is_up()).map(|(id, _)| self.encode_concurrency(id));
-        (has_room && 2 * running < concurrency.sum()).then_some(id)
+        has_room && 2 * running < concurrency.sum()
     }
 
     /// Whether the cleaners can make more room than the encoder. Young extents are then left alone, because many will
@@ -201,48 +207,67 @@ impl Cell {
         self.volumes.garbage_bytes > self.encoding.gain_bytes().max(self.extents.raw_bytes / 32)
     }
 
-    /// How many encodings a node runs at once.
+    /// How many encodings and squeezes a node runs at once.
     fn encode_concurrency(&self, node: NodeId) -> usize {
         self.nodes[node].spindles().clamp(JOBS_PER_NODE.0, JOBS_PER_NODE.1)
     }
 
     fn start_encoding(&mut self, policy: Policy, id: ExtentId) -> Result<(), Unstarted> {
+        let slots = slots(&self.extents.all[&id]);
+        let scheme = self.stripe_for(policy, slots).ok_or(Unstarted::NoRoom)?;
+        let nodes = self.place_rewrite(policy, id, scheme, slots)?;
+        let worker = self.worker_for_rewrite(id, &nodes).ok_or(Unstarted::NoRoom)?;
+        self.withdraw_from_encoding(id);
+        let layout = self.new_layout(scheme, &nodes);
+        self.start_job(Kind::Encode, id, layout, worker, None);
+        self.judge_room();
+        Ok(())
+    }
+
+    /// Chooses the nodes for pieces that will replace all of an extent's, and will hold `slots` slots between them.
+    pub(super) fn place_rewrite(
+        &mut self,
+        policy: Policy,
+        id: ExtentId,
+        scheme: Scheme,
+        slots: u32,
+    ) -> Result<Nodes, Unstarted> {
         let extent = &self.extents.all[&id];
-        let scheme = self.stripe_for(policy, slots(extent)).ok_or(Unstarted::NoRoom)?;
         let old_nodes: Vec<NodeId> = extent.layout.nodes().collect();
         let limits = self.encoding_limits(policy);
         let request = Request {
             mode: limits.mode,
             guarded: &limits.guarded,
-            ..Request::new(scheme, slot::piece_bytes(scheme.piece_slots(slots(extent))))
+            ..Request::new(scheme, slot::piece_bytes(scheme.piece_slots(slots)))
         };
-        let nodes = match self.ledger.place_replacing(request, &old_nodes, piece_bytes(extent), &mut self.rng)
-        {
-            Ok(nodes) => nodes,
-            Err(Refusal::UnderFloor) => return Err(Unstarted::NoGain),
-            Err(_) => return Err(Unstarted::NoRoom),
-        };
-        // A node with a copy reads it locally. Failing that, a target at least writes one piece locally.
-        let idlest = |nodes: &[NodeId]| {
-            let load = |node| self.jobs.running_on(node, Kind::Encode) * 100 / self.encode_concurrency(node);
-            nodes.iter().copied().filter(|&node| load(node) < 100).min_by_key(|&node| load(node))
-        };
-        let worker = idlest(&old_nodes).or_else(|| idlest(&nodes)).ok_or(Unstarted::NoRoom)?;
-        self.withdraw_from_encoding(id);
-        let layout = self.new_layout(scheme, &nodes);
-        self.start_job(Kind::Encode, id, layout, worker);
-        self.judge_room();
-        Ok(())
+        match self.ledger.place_replacing(request, &old_nodes, piece_bytes(extent), &mut self.rng) {
+            Ok(nodes) => Ok(nodes),
+            Err(Refusal::UnderFloor) => Err(Unstarted::NoGain),
+            Err(_) => Err(Unstarted::NoRoom),
+        }
     }
 
-    pub(super) fn reserve_stripe(&mut self, layout: &Layout, piece_bytes: u64) {
+    /// A node with an old piece reads it locally. Failing that, one of the `targets` at least writes a piece locally.
+    pub(super) fn worker_for_rewrite(&self, id: ExtentId, targets: &[NodeId]) -> Option<NodeId> {
+        let load = |node| {
+            let running: usize = Kind::REWRITES.map(|kind| self.jobs.running_on(node, kind)).iter().sum();
+            running * 100 / self.encode_concurrency(node)
+        };
+        let idlest = |nodes: &[NodeId]| {
+            nodes.iter().copied().filter(|&node| load(node) < 100).min_by_key(|&node| load(node))
+        };
+        let old_nodes: Nodes = self.extents.all[&id].layout.nodes().collect();
+        idlest(&old_nodes).or_else(|| idlest(targets))
+    }
+
+    pub(super) fn reserve_rewrite(&mut self, layout: &Layout, piece_bytes: u64) {
         let raw_bytes = piece_bytes * layout.pieces().len() as u64;
         self.ledger.add(layout.nodes(), piece_bytes);
         self.encoding.building_bytes += raw_bytes;
         self.room.drift(raw_bytes);
     }
 
-    pub(super) fn unreserve_stripe(&mut self, layout: &Layout, piece_bytes: u64) {
+    pub(super) fn unreserve_rewrite(&mut self, layout: &Layout, piece_bytes: u64) {
         let raw_bytes = piece_bytes * layout.pieces().len() as u64;
         self.ledger.remove(layout.nodes(), piece_bytes);
         self.encoding.building_bytes -= raw_bytes;

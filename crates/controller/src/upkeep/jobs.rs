@@ -12,8 +12,8 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use weir_core::{ExtentId, Layout, NodeId, Piece, SessionId, Urgency, slot};
 use weir_host::Instant;
-use weir_wire::control::Extent;
-use weir_wire::node::{Build, Class, JobError, Source, Target};
+use weir_wire::control::{Extent, ExtentState};
+use weir_wire::node::{Build, Class, JobError, Selection, Source, Target};
 
 use super::repair::Charge;
 use crate::cell::{Cell, Chore};
@@ -34,6 +34,16 @@ pub enum Kind {
     /// A move of a piece whose extent is whole, as in a drain. It has been promised no time, so it uses nothing of repair's.
     Move,
     Encode,
+    Squeeze,
+}
+
+impl Kind {
+    /// These replace all of an extent's pieces, and need room for the new ones beside the old.
+    pub const REWRITES: [Kind; 2] = [Kind::Encode, Kind::Squeeze];
+
+    fn is_rewrite(self) -> bool {
+        Self::REWRITES.contains(&self)
+    }
 }
 
 struct Job {
@@ -46,6 +56,8 @@ struct Job {
     layout: Layout,
     new_pieces: Vec<Piece>,
     piece_bytes: u64,
+    /// The length of the extent in the new layout.
+    slots: u32,
     /// Only a repair has one.
     charge: Option<Charge>,
 }
@@ -142,8 +154,15 @@ impl Cell {
         (node.is_up() || node.answers(self.now)) && node.flaws.get(&piece.id) != Some(&Flaw::Wrong)
     }
 
-    /// Has `worker` build the pieces of `layout` that the extent does not have yet.
-    pub(super) fn start_job(&mut self, kind: Kind, id: ExtentId, layout: Layout, worker: NodeId) {
+    /// Has `worker` build the pieces of `layout` that the extent does not have yet. Only a squeeze has a `selection`.
+    pub(super) fn start_job(
+        &mut self,
+        kind: Kind,
+        id: ExtentId,
+        layout: Layout,
+        worker: NodeId,
+        selection: Option<Selection>,
+    ) {
         let extent = &self.extents.all[&id];
         let (mut targets, mut new_pieces) = (Vec::new(), Vec::new());
         for (index, &piece) in (0..).zip(layout.pieces()) {
@@ -161,9 +180,9 @@ impl Cell {
             None => Class::Upkeep,
         };
         let extent = &self.extents.all[&id];
-        let build =
-            Build { source: self.source(extent), selection: None, scheme: layout.scheme(), targets, class };
-        let piece_bytes = slot::piece_bytes(layout.scheme().piece_slots(slots(extent)));
+        let slots = selection.as_ref().map_or(slots(extent), |selection| selection.live.stored_slots());
+        let build = Build { source: self.source(extent), selection, scheme: layout.scheme(), targets, class };
+        let piece_bytes = slot::piece_bytes(layout.scheme().piece_slots(slots));
         let job = Job {
             kind,
             extent: id,
@@ -172,11 +191,12 @@ impl Cell {
             layout,
             new_pieces,
             piece_bytes,
+            slots,
             charge,
         };
         // A repair's homes are in the ledger since they were planned.
-        if kind == Kind::Encode {
-            self.reserve_stripe(&job.layout, piece_bytes);
+        if kind.is_rewrite() {
+            self.reserve_rewrite(&job.layout, piece_bytes);
         }
 
         let jobs = &mut self.jobs;
@@ -232,6 +252,8 @@ impl Cell {
                     self.repair_failed(job.extent, blame, description);
                 }
                 Kind::Encode => self.encoding_failed(job.extent, blame != Blame::Sources),
+                // The snapshot's owner will ask again.
+                Kind::Squeeze => self.consider_for_encoding(job.extent, self.now),
             }
         }
         self.dispatch();
@@ -256,11 +278,17 @@ impl Cell {
         let keeper = self.keeper_of(id);
         let raw_bytes_before = self.volumes[keeper].kept.raw_bytes;
         let old = self.take_extent(id);
-        let new = Extent { version: old.version + 1, layout: job.layout, ..old.clone() };
+        let new = Extent {
+            version: old.version + 1,
+            layout: job.layout,
+            state: ExtentState::Sealed { slots: job.slots },
+            squeezed_from: old.squeezed_from.or((job.kind == Kind::Squeeze).then_some(slots(&old))),
+            ..old.clone()
+        };
         let replaced = old.layout.pieces().iter().filter(|piece| !new.layout.pieces().contains(piece));
         let pieces: Vec<Piece> = replaced.copied().collect();
         assert!(
-            job.kind == Kind::Encode || pieces.len() == job.new_pieces.len(),
+            job.kind.is_rewrite() || pieces.len() == job.new_pieces.len(),
             "a repair of extent {id} would delete a piece that it has not replaced"
         );
         pieces.iter().for_each(|&piece| self.doom(piece, piece_bytes(&old)));
@@ -275,9 +303,16 @@ impl Cell {
                 self.counters.extents_encoded += 1;
                 self.encoding.is_failing = false;
             }
+            Kind::Squeeze => {
+                self.counters.extents_squeezed += 1;
+                self.counters.squeezed_bytes += slot::bytes_of(job.slots);
+            }
         }
         self.put_extent(id, new);
-        self.shrink_unreported_garbage(keeper, raw_bytes_before);
+        match job.kind {
+            Kind::Squeeze => self.discount_squeezed_garbage(keeper, raw_bytes_before),
+            _ => self.shrink_unreported_garbage(keeper, raw_bytes_before),
+        }
         let told = self.tell_readers_of_move(id).into_iter();
         let readers = told.map(|session| (session, self.sessions[&session].mailbox.end())).collect();
         self.jobs.replaced.push_back(Replaced { at: self.now, readers, pieces });
@@ -302,7 +337,7 @@ impl Cell {
             (job.kind, job.layout.clone(), job.new_pieces.clone(), job.piece_bytes);
         self.stop_building(kind, &layout, &pieces, bytes);
         pieces.into_iter().for_each(|piece| self.doom(piece, bytes));
-        if kind == Kind::Encode {
+        if kind.is_rewrite() {
             self.consider_for_encoding(extent, Instant::default());
         }
     }
@@ -319,8 +354,8 @@ impl Cell {
 
     fn stop_building(&mut self, kind: Kind, layout: &Layout, new_pieces: &[Piece], piece_bytes: u64) {
         new_pieces.iter().for_each(|piece| _ = self.nodes[piece.node].building.remove(&piece.id));
-        if kind == Kind::Encode {
-            self.unreserve_stripe(layout, piece_bytes);
+        if kind.is_rewrite() {
+            self.unreserve_rewrite(layout, piece_bytes);
         }
     }
 }

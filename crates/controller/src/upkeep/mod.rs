@@ -1,4 +1,4 @@
-//! The work that nodes do for the controller: repair, encoding, rebalancing and scrub.
+//! The work that nodes do for the controller: repair, encoding, squeezing, rebalancing and scrub.
 //!
 //! Each keeps a queue, starts a bounded number of chores from it, and can begin again from the records and the
 //! inventories alone.
@@ -15,9 +15,11 @@ mod progress;
 mod rebalance;
 mod repair;
 mod scrub;
+mod squeezing;
 
 pub use encoding::Encoding;
 pub use jobs::{JobId, Jobs};
 pub use pending::Repairs;
 pub use rebalance::Rebalancing;
 pub use scrub::Scrubbing;
+pub use squeezing::Squeezing;

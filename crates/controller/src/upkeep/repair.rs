@@ -124,7 +124,7 @@ impl Cell {
             self.repairs.ready.entry(worker).or_default().pop_first();
             if self.can_repair(id, rank, worker) {
                 let (kind, layout) = (rank.kind(), self.repaired_layout(id));
-                self.start_job(kind, id, layout, worker);
+                self.start_job(kind, id, layout, worker, None);
             }
         }
         if may_repair {

@@ -58,6 +58,13 @@ impl Cell {
     fn head_to_cut(&self, snapshot: &str) -> Result<VolumeId, String> {
         let head = self.volumes.find(volume_name_of(snapshot))?;
         self.volumes[head].check_is_staying()?;
+        // The snapshot would keep all that has been copied, so regular snapshots would have it copied again without end.
+        if let info @ VolumeInfo { is_flattening: true, .. } = &self.volumes[head].record.info {
+            return Err(format!(
+                "volume '{}' is being flattened: take the snapshot when that is done",
+                info.name
+            ));
+        }
         if self.versions.requests.is_taking(head, snapshot) {
             return Err(format!("snapshot '{snapshot}' is being taken by another call"));
         }

@@ -55,7 +55,7 @@ impl Extents {
         avoid.extend(cell.nodes.stalled());
         let lagging = cell.nodes.lagging();
         let (volume, epoch, number) = (ownership.info.id, ownership.epoch, self.take_number());
-        if let Purpose::Cleaning { .. } = purpose {
+        if let Purpose::Cleaning { .. } | Purpose::CopyingOut = purpose {
             self.above_cleaners_outputs.set(self.next_number());
         }
         // Openings may overlap. One that is overtaken on its way to the controller is merely told to wait.

@@ -9,8 +9,8 @@ use std::rc::Rc;
 
 pub use control::{OpenError, Placed};
 pub use location::Location;
-use table::{Entry, ExtentTable};
-pub use table::{ExtentLayout, Stage};
+use table::ExtentTable;
+pub use table::{Entry, ExtentLayout, Stage};
 use weir_core::{ExtentId, ExtentNumber, Layout, Lineage, VolumeId};
 use weir_host::{Instant, Signal};
 use weir_wire::control::{Extent, ExtentState, Garbage, Grant};
@@ -24,6 +24,8 @@ pub struct Extents {
     /// The extents that the controller has been asked for, and has not answered about yet.
     being_opened: RefCell<Vec<ExtentNumber>>,
     opening_ended: Signal,
+    /// This is raised when there is news of a layout.
+    pub moved: Signal,
     last_opening_was_refused: Cell<bool>,
     next: Cell<ExtentNumber>,
     /// No extent that the cleaner has opened under this epoch has this number or a higher one.
@@ -57,6 +59,7 @@ impl Extents {
             table: table.expect("the numbers rise").into(),
             being_opened: RefCell::default(),
             opening_ended: Signal::default(),
+            moved: Signal::default(),
             last_opening_was_refused: Cell::new(false),
             garbage: Cell::default(),
             garbage_weight: Cell::new(1.0),
@@ -126,6 +129,7 @@ impl Extents {
                 entry.squeezed_from = extent.squeezed_from;
             }
         });
+        self.moved.raise();
     }
 
     pub fn set_length(&self, number: ExtentNumber, slots: u32) {

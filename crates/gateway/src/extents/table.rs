@@ -153,6 +153,11 @@ fn pack(entry: Entry, layout: &Layout, mut list_exception: impl FnMut([u64; 2]))
 }
 
 impl Entry {
+    /// One more than the highest number that a slot of it may have.
+    pub fn original_slots(self) -> u32 {
+        self.squeezed_from.unwrap_or(self.slots)
+    }
+
     /// Its length without the bitmap that a squeeze has put in front.
     pub fn record_slots(self) -> u32 {
         self.slots.saturating_sub(self.squeezed_from.map_or(0, SlotBitmap::slots_needed))

@@ -6,12 +6,14 @@ use std::rc::Rc;
 
 use weir_core::slot::BLOCK_BYTES;
 use weir_core::{ExtentNumber, Scheme};
+use weir_host::Instant;
 use weir_wire::control::{Garbage, Renew};
 use weir_wire::versions::Review;
 
+use super::frozen::FrozenExtent;
 use super::victims::{Candidate, GcStats};
 use crate::error::IoError;
-use crate::extents::{Extents, Stage};
+use crate::extents::{Entry, Extents, Stage};
 use crate::map::PagedMap;
 use crate::ownership::Ownership;
 
@@ -61,14 +63,7 @@ impl Accounting {
         let mut candidates = Vec::with_capacity(extents.len());
         let sealed =
             extents.entries_from(self.extents.kept_from()).filter(|entry| entry.stage == Stage::Sealed);
-        candidates.extend(sealed.map(|entry| Candidate {
-            number: entry.number,
-            slots: entry.record_slots(),
-            live_bytes: live_bytes(entry.number),
-            expansion: entry.scheme.expansion(),
-            age: now - entry.written_at,
-            awaits_encoding: policy.stripe().is_some() && matches!(entry.scheme, Scheme::Copies(_)),
-        }));
+        candidates.extend(sealed.map(|entry| self.candidate(&entry, live_bytes(entry.number), now)));
         candidates.retain(|extent| self.holds_what_it_should(extent));
         let stats = GcStats::of(&candidates, policy.copies(), self.needed_summary_slots());
         self.extents.set_garbage(Garbage(stats.reclaimable()));
@@ -77,6 +72,37 @@ impl Accounting {
         self.unreported_dying.borrow_mut().extend(dying.difference(&self.dying.borrow()));
         self.dying.replace(dying);
         (candidates, stats)
+    }
+
+    /// Returns those of the extents that snapshots keep which the map refers to, and that are `wanted`.
+    pub fn shared_in_use(&self, is_wanted: impl Fn(&Entry, &Candidate) -> bool) -> Vec<Candidate> {
+        let (now, map, extents) = (self.ownership.host.now(), self.map.borrow(), self.extents.all());
+        let mut live_bytes = map.summary().usage.in_order();
+        let shared = extents.entries().take_while(|entry| !self.extents.keeps(entry.number));
+        let candidates = shared.map(|entry| (entry, self.candidate(&entry, live_bytes(entry.number), now)));
+        let in_use = candidates.filter(|(entry, extent)| extent.live_bytes > 0 && is_wanted(entry, extent));
+        in_use.map(|(_, extent)| extent).collect()
+    }
+
+    /// Returns about what deleting and squeezing would give back, if a snapshot kept the volume's extents below `cut`.
+    pub fn garbage_if_frozen(&self, cut: ExtentNumber) -> Garbage {
+        let (map, extents) = (self.map.borrow(), self.extents.all());
+        let mut live_bytes = map.summary().usage.in_order();
+        let passing = extents.entries_from(self.extents.kept_from()).take_while(|entry| entry.number < cut);
+        let frozen = passing.map(|entry| FrozenExtent::of(entry, live_bytes(entry.number)));
+        Garbage(frozen.map(|extent| extent.garbage_bytes()).sum())
+    }
+
+    fn candidate(&self, entry: &Entry, live_bytes: u64, now: Instant) -> Candidate {
+        let is_replicated = matches!(entry.scheme, Scheme::Copies(_));
+        Candidate {
+            number: entry.number,
+            slots: entry.record_slots(),
+            live_bytes,
+            expansion: entry.scheme.expansion(),
+            age: now - entry.written_at,
+            awaits_encoding: self.ownership.info.policy.stripe().is_some() && is_replicated,
+        }
     }
 
     /// An extent that is shorter than its live bytes has lost its end with more copies than the policy survives, or

@@ -51,7 +51,7 @@ pub struct Checkpointer {
     extents: Rc<Extents>,
     log: Rc<Log>,
     map: Rc<PagedMap>,
-    accounting: Rc<Accounting>,
+    pub(super) accounting: Rc<Accounting>,
     scheduler: Rc<Scheduler>,
     /// Whoever takes the checkpoints sleeps on this. It is woken when one becomes due.
     pub(super) wakeup: Wakeup,

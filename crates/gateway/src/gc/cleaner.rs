@@ -86,6 +86,8 @@ struct Round<'a> {
     wished_slots: u32,
     /// The mean age of the survivors.
     age: Duration,
+    /// The victims are kept by snapshots, so the round frees nothing.
+    is_copying_out: bool,
     batch: Vec<Survivor>,
     output: Option<Output>,
     /// Each comes with whether the block may be on flash.
@@ -166,6 +168,7 @@ impl Cleaner {
             slots_to_come,
             wished_slots: 0,
             age,
+            is_copying_out: victims.iter().any(|victim| !self.extents.keeps(victim.number)),
             batch: Vec::new(),
             output: None,
             moves: Vec::new(),
@@ -339,8 +342,9 @@ impl Round<'_> {
                 let cold = self.age >= cleaner.ownership.cell.settings().encode_after
                     || cleaner.ownership.cell.space().pressed;
                 self.wished_slots = self.slots_to_come;
-                let placed =
-                    cleaner.extents.open(Purpose::Cleaning { cold }, self.slots_to_come, 0, Vec::new());
+                let purpose =
+                    if self.is_copying_out { Purpose::CopyingOut } else { Purpose::Cleaning { cold } };
+                let placed = cleaner.extents.open(purpose, self.slots_to_come, 0, Vec::new());
                 none.insert(Output::new(&placed.await?.extent, &cleaner.ownership.cell.nodes))
             }
         };

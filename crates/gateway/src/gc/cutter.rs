@@ -188,7 +188,8 @@ impl Cutter {
     }
 
     async fn commit_cut(&self, cut: CutId, at: ExtentNumber, mut commit: Commit) -> Result<(), IoError> {
-        let snapshot_garbage = std::mem::replace(&mut commit.garbage, Garbage(0));
+        commit.garbage = Garbage(0);
+        let snapshot_garbage = self.checkpointer.accounting.garbage_if_frozen(at);
         let call = CommitCut { commit, cut, at, snapshot_garbage };
         let info = loop {
             match self.ownership.change(&call).await? {

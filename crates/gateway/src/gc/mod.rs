@@ -3,15 +3,19 @@
 //! Each volume has one task for it, which sleeps until it is woken. It [measures](accounting) the garbage, chooses
 //! [`victims`], has the [`cleaner`] move what is live in them, and deletes them with a [`checkpoint`]. It does
 //! so only with the extents that the volume keeps. The [`cutter`] passes those to a snapshot, and takes [`precedence`].
+//! A snapshot has a [`squeezer`] instead, and a head gives up its share in what snapshots keep by [`copying_out`].
 
 mod accounting;
 mod checkpoint;
 mod cleaner;
+mod copying_out;
 mod cutter;
+mod frozen;
 mod meeting;
 mod merging;
 mod output;
 mod precedence;
+mod squeezer;
 mod victims;
 
 use std::cell::Cell;
@@ -22,6 +26,7 @@ pub use accounting::Accounting;
 pub use checkpoint::Checkpointer;
 pub use cleaner::Cleaner;
 pub use cutter::Cutter;
+pub use squeezer::Squeezer;
 use victims::GcParams;
 use weir_core::slot::BLOCK_BYTES;
 use weir_host::Instant;
@@ -228,7 +233,7 @@ impl Collector {
             (self.checkpointer.take_request() || host.nudge()) && self.map.borrow().changed_pages() > 0;
         if !(dead_goes_first || was_requested || self.checkpointer.replay_would_be_long()) {
             if victims.is_empty() {
-                return Ok(Step::NothingDue);
+                return self.copy_out(params.most_slots).await;
             }
             let _compacting = match can_wait {
                 true => Some(self.scheduler.admit(Class::Compaction, 1, Urgency::CanWait).await),

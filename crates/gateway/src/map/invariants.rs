@@ -16,6 +16,8 @@ const PAGES_SEARCHED: usize = 512;
 pub enum BrokenInvariant {
     #[error("the block map refers to more of extent {0} than it counts")]
     ExtentUndercounted(ExtentNumber),
+    #[error("the block map's references to extent {0} do not add up to what it counts")]
+    ExtentMiscounted(ExtentNumber),
     #[error("the block map holds more blocks than it counts")]
     BlocksUndercounted,
     #[error("the block map counts more live bytes than any extent or volume can have")]

@@ -13,11 +13,13 @@
 
 mod deferred;
 mod invariants;
+mod live_slots;
 mod neighbours;
 pub mod page;
 mod paged;
 mod partial;
 mod pins;
+mod scan;
 mod summary;
 #[cfg(test)]
 mod tests;
@@ -28,6 +30,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 pub use invariants::BrokenInvariant;
+pub use live_slots::FrozenMap;
 pub use neighbours::SparePages;
 use page::{Entries, FANOUT, StoredPage};
 pub use page::{Malformed, PageKey};
@@ -36,6 +39,7 @@ pub use partial::{FRAGMENT_OVERHEAD_BYTES, Overlay, PartialBlocks};
 pub use pins::LeafPin;
 use pins::LeafPins;
 use rustc_hash::{FxHashMap, FxHashSet};
+pub use scan::Scan;
 pub use summary::{Root, Summary};
 pub use warm::WarmPages;
 use weir_core::ExtentNumber;

@@ -90,6 +90,11 @@ impl Directory {
         Location::from_bits(self.0.get(index))
     }
 
+    pub fn pages(&self) -> impl Iterator<Item = (u64, Location)> {
+        let Directory(Numbers(table)) = self;
+        table.rows().map(|row| (row.get(0), Location::from_bits(row.get(1)).expect("checked when decoded")))
+    }
+
     pub fn set(&mut self, index: u64, location: Option<Location>) {
         self.0.set(index, location.map_or(0, Location::to_bits));
     }
@@ -144,6 +149,12 @@ impl Summary {
 
     pub fn stored_bytes(&self) -> u64 {
         self.stored_blocks * BLOCK_BYTES as u64
+    }
+
+    /// Returns the size of the stored pages.
+    pub fn page_bytes(&self) -> u64 {
+        let blocks = self.stored_blocks + self.deferred.len() as u64;
+        self.holding(Keeping::default()).kept_bytes.saturating_sub(blocks * BLOCK_BYTES as u64)
     }
 
     pub fn holding(&self, keeping: Keeping) -> Holding {

@@ -22,6 +22,7 @@ pub struct VolumeLimits {
     size_bytes: Cell<u64>,
     caps: Cell<Caps>,
     keeping: Cell<Keeping>,
+    is_flattening: Cell<bool>,
     changed: Signal,
     /// The first is for requests, and the second for bytes.
     buckets: Cell<[Bucket; 2]>,
@@ -34,6 +35,7 @@ impl VolumeLimits {
             self.revision.set(info.revision);
             self.size_bytes.set(info.size_bytes);
             self.keeping.set(info.keeping);
+            self.is_flattening.set(info.is_flattening);
             if self.caps.replace(info.caps) != info.caps {
                 self.buckets.take();
                 self.changed.raise();
@@ -51,6 +53,10 @@ impl VolumeLimits {
 
     pub fn keeping(&self) -> Keeping {
         self.keeping.get()
+    }
+
+    pub fn is_flattening(&self) -> bool {
+        self.is_flattening.get()
     }
 
     /// Whether requests must go through [`Self::admit`]. After a cap is lifted they do until the queue is empty.

@@ -27,6 +27,8 @@ pub enum Class {
     ///
     /// Many at once would fill the network, and make appends so late that logs moved, which leaves more small extents.
     Compaction,
+    /// Scanning a snapshot's map and having its extents squeezed. The cost is the mebibytes that their bitmaps take.
+    Squeezing,
     /// Taking a snapshot of one volume, with its checkpoint.
     ///
     /// A schedule asks for thousands at the same moment, and their pages would fill the nodes' journals.
@@ -60,7 +62,7 @@ pub(super) enum Pacing {
 }
 
 impl Class {
-    pub(super) const ALL: [Class; 8] = [
+    pub(super) const ALL: [Class; 9] = [
         Class::Recovery,
         Class::Metadata,
         Class::MapMerge,
@@ -68,6 +70,7 @@ impl Class {
         Class::Cleaning,
         Class::CleaningRead,
         Class::Compaction,
+        Class::Squeezing,
         Class::Snapshot,
     ];
 
@@ -83,6 +86,7 @@ impl Class {
             // This admits one of the largest volumes, with room for others to pass it.
             Class::Metadata => Rule { capacity: 120, longest_wait: Some(Duration::from_secs(10)), ..free },
             Class::MapMerge => Rule { capacity: 64, ..free },
+            Class::Squeezing => Rule { capacity: 64, ..free },
             Class::FillOut => Rule { capacity: 256, ..free },
             Class::Cleaning => Rule { capacity: 16, ..free },
             // This is 40 MB/s.

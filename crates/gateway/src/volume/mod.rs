@@ -45,7 +45,7 @@ pub use crate::error::IoError;
 use crate::extents::Extents;
 use crate::fetch::{BitmapCache, ExtentReader};
 use crate::floods::Meter;
-use crate::gc::{Accounting, Checkpointer, Cleaner, Collector, Cutter};
+use crate::gc::{Accounting, Checkpointer, Cleaner, Collector, Cutter, Squeezer};
 use crate::log::Log;
 pub use crate::map::WarmPages;
 use crate::map::{PagedMap, SparePages};
@@ -96,6 +96,8 @@ pub struct Volume {
     pub checkpointer: Rc<Checkpointer>,
     collector: Collector,
     cutter: Cutter,
+    /// It runs only for a snapshot, and the collector and the cutter only for a head.
+    squeezer: Squeezer,
     scheduler: Rc<Scheduler>,
 
     backpressure: Backpressure,
@@ -173,6 +175,12 @@ impl Volume {
                 checkpointer.clone(),
                 scheduler.clone(),
             ),
+            squeezer: Squeezer::new(
+                ownership.clone(),
+                extents.clone(),
+                extent_reader.clone(),
+                scheduler.clone(),
+            ),
             backpressure: Backpressure::default(),
             turns: Turns::new(ownership.epoch),
             locks: Rc::default(),
@@ -218,6 +226,7 @@ impl Volume {
     /// Has the extents that the volume has inherited looked at, as soon as it has been recovered.
     pub fn review(&self) {
         self.collector.request_review();
+        self.squeezer.request_review();
     }
 
     /// Returns what it has answered in the `elapsed` time since it was last asked, unless it has been idle.
@@ -248,7 +257,11 @@ impl Volume {
 
     /// Whether nobody has used it for that long, and it has no garbage to collect.
     pub fn has_been_idle_for(&self, period: Duration) -> bool {
-        self.unused_for() >= period && (self.ownership.info.is_snapshot || self.collector.has_nothing_due())
+        let has_nothing_due = match self.ownership.info.is_snapshot {
+            true => self.squeezer.has_nothing_due(),
+            false => self.collector.has_nothing_due(),
+        };
+        self.unused_for() >= period && has_nothing_due
     }
 
     /// Does what is due through the passing of time alone. It is called a few times a second.

@@ -14,7 +14,7 @@ use crate::blocks::BLOCK;
 use crate::error::IoError;
 use crate::log::end::checkpointed_slots;
 use crate::log::{Ended, Need, Record, end_extent};
-use crate::map::{BlockMap, BrokenInvariant, Malformed, Root, WarmPages};
+use crate::map::{BlockMap, BrokenInvariant, FrozenMap, Malformed, Root, Summary, WarmPages};
 use crate::ownership::{Ownership, Phase};
 use crate::scheduler::Class;
 
@@ -98,20 +98,23 @@ async fn recover(volume: &Rc<Volume>, mut grant: Grant, warm: WarmPages) -> Resu
         end.under_replicated_from = end.under_replicated_from.max(checkpointed).min(end.slots);
     }
 
-    if !summary.is_empty() {
-        let summary = read_summary(volume, &summary).await?;
-        *volume.map.borrow_mut() = BlockMap::new(summary);
-        volume.map.borrow_mut().warm_up(warm);
-    }
+    let stored = if summary.is_empty() { Summary::default() } else { read_summary(volume, &summary).await? };
+    let frozen = ownership
+        .info
+        .is_snapshot
+        .then(|| FrozenMap { summary: stored.clone(), summary_slots: summary.clone() });
+    *volume.map.borrow_mut() = BlockMap::new(stored);
+    volume.map.borrow_mut().warm_up(warm);
     volume.checkpointer.note_recovered(summary);
     let under_replicated = replay(volume, replay_from, &ended).await?;
     let soundness = volume.map.borrow().check();
     soundness.inspect_err(|broken| ownership.report_bug(broken)).map_err(RecoveryError::Broken)?;
     let replay = lap();
 
-    if ownership.info.is_snapshot {
+    if let Some(frozen) = frozen {
         // Its checkpoint has all of it, so nothing was replayed, and no record may follow.
         volume.log.close();
+        ownership.spawn(tasks::squeeze(volume.clone(), frozen));
         return Ok(());
     }
     volume.log.skip_to(extents.next_number());

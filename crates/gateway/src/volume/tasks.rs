@@ -7,6 +7,7 @@ use std::task::Poll;
 use super::Volume;
 use crate::error::IoError;
 use crate::log::{Event, Writer};
+use crate::map::FrozenMap;
 
 pub async fn write_log(volume: Rc<Volume>) -> Result<(), IoError> {
     let mut writer = Writer::new(volume.ownership.clone(), volume.extents.clone(), volume.log.clone());
@@ -35,6 +36,10 @@ pub async fn seal_extents(volume: Rc<Volume>) -> Result<(), IoError> {
 
 pub async fn collect_garbage(volume: Rc<Volume>) -> Result<(), IoError> {
     volume.collector.run().await
+}
+
+pub async fn squeeze(volume: Rc<Volume>, map: FrozenMap) -> Result<(), IoError> {
+    volume.squeezer.run(map).await
 }
 
 pub async fn take_snapshots(volume: Rc<Volume>) -> Result<(), IoError> {

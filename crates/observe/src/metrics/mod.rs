@@ -18,7 +18,7 @@ use self::metric_set::MetricSet;
 use crate::Subject;
 
 /// Each counter, the role that counts it, and what it means.
-const COUNTERS: [(&str, &str, &str); 17] = [
+const COUNTERS: [(&str, &str, &str); 19] = [
     ("client_reads", "gateway", "Reads of volumes."),
     ("client_writes", "gateway", "Writes to volumes."),
     ("client_read_bytes", "gateway", "Bytes read from volumes."),
@@ -43,6 +43,8 @@ const COUNTERS: [(&str, &str, &str); 17] = [
     ("flash_misses", "node", "Reads that went to the slow tier."),
     ("extents_opened", "controller", "Extents placed."),
     ("extents_encoded", "controller", "Extents turned into stripes."),
+    ("extents_squeezed", "controller", "Extents of snapshots that were rewritten without their dead slots."),
+    ("squeezed_bytes", "controller", "Live bytes that squeezing has moved."),
     ("pieces_rebuilt", "controller", "Pieces that repair has written."),
 ];
 

@@ -1,0 +1,84 @@
+//! Copying a head's blocks out of extents that snapshots keep. It is the cleaner's work, but it takes room and frees none.
+//!
+//! A head that is being flattened copies them all. Any other copies out of its own old extents once it hardly uses them.
+//! Otherwise each would be squeezed again and again, and would stay for good as a small extent.
+
+use weir_wire::versions::FinishFlatten;
+
+use super::victims::{Candidate, MAX_VICTIMS};
+use super::{Collector, Step};
+use crate::error::IoError;
+use crate::extents::Entry;
+use crate::scheduler::{Class, Urgency};
+
+/// A head copies out of an extent once it uses less than one in this many of its original slots.
+const COPY_OUT_UNDER_ONE_IN: u32 = 16;
+/// A round makes a new extent, so it must let this many go.
+const FEWEST_VICTIMS: usize = 4;
+/// A round of flattening fills about this many extents. Its checkpoint saves the progress.
+const OUTPUTS_PER_ROUND: u32 = 2;
+
+impl Collector {
+    /// Runs one round, if one is due. The caller has the turn to clean.
+    pub(super) async fn copy_out(&self, most_slots: u32) -> Result<Step, IoError> {
+        let (ownership, is_flattening) = (&self.ownership, self.ownership.limits.is_flattening());
+        // An ancestor's extent may be shared by a thousand clones, none of which would let it go.
+        let is_own = |entry: &Entry| self.extents.creator_of(entry.number) == ownership.info.id;
+        let shared = self.accounting.shared_in_use(|entry, candidate| {
+            is_flattening || (is_hardly_used(candidate.live_slots(), entry.original_slots()) && is_own(entry))
+        });
+        if is_flattening && shared.is_empty() {
+            return self.finish_flattening().await;
+        } else if !is_flattening && shared.len() < FEWEST_VICTIMS {
+            return Ok(Step::NothingDue);
+        }
+
+        let has_room = ownership.has_ample_room();
+        if is_flattening && !has_room {
+            ownership.report_wait("cannot be flattened until there is more free space".into());
+        }
+        let is_its_turn = is_flattening || self.scheduler.is_ready(Class::Compaction);
+        if !has_room || !is_its_turn || ownership.cell.nodes.are_overloaded() {
+            self.is_putting_off.set(true);
+            return Ok(Step::NothingDue);
+        }
+        let _compacting = match is_flattening {
+            true => None,
+            false => Some(self.scheduler.admit(Class::Compaction, 1, Urgency::CanWait).await),
+        };
+        let victims = first_round(shared, OUTPUTS_PER_ROUND * most_slots);
+        if !self.cleaner.clean(&victims, most_slots, false).await? {
+            return Ok(Step::Failed);
+        }
+        self.checkpointer.checkpoint().await?;
+        Ok(Step::Done)
+    }
+
+    async fn finish_flattening(&self) -> Result<Step, IoError> {
+        let (ownership, keeping) = (&self.ownership, self.ownership.limits.keeping());
+        if self.map.borrow().summary().holding(keeping).inherited_bytes > 0 {
+            // The map refers to an extent that is not in the table, which is left for its readers to report.
+            return Ok(Step::NothingDue);
+        }
+        // The last checkpoint's summary may still be the snapshot's own.
+        self.checkpointer.checkpoint().await?;
+        let call =
+            FinishFlatten { volume: ownership.info.id, epoch: ownership.epoch, refers_from: keeping.from };
+        ownership.limits.learn(&ownership.change(&call).await?);
+        Ok(Step::DoneAtLeisure)
+    }
+}
+
+fn is_hardly_used(live_slots: u32, original_slots: u32) -> bool {
+    live_slots * COPY_OUT_UNDER_ONE_IN < original_slots
+}
+
+/// Returns the first extents, as many as have no more than `most_slots` live between them, and at least one.
+fn first_round(mut extents: Vec<Candidate>, most_slots: u32) -> Vec<Candidate> {
+    let totals = extents.iter().scan(0, |total, extent| {
+        *total += extent.live_slots();
+        Some(*total)
+    });
+    extents.truncate(totals.take(MAX_VICTIMS).take_while(|&total| total <= most_slots).count().max(1));
+    extents
+}
