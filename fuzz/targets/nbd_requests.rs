@@ -7,10 +7,10 @@ use weir_nbd::{Command, Dialect, ExportInfo, MAX_PAYLOAD_BYTES, Parsed, Request}
 
 const HEADER_BYTES: usize = 28;
 
-fuzz_target!(|input: (u64, bool, bool, bool, &[u8])| {
-    let (size_bytes, is_read_only, structured_replies, block_status, bytes) = input;
+fuzz_target!(|input: (u64, bool, bool, (bool, u8), &[u8])| {
+    let (size_bytes, is_read_only, structured_replies, (allocation, bitmaps), bytes) = input;
     let export = ExportInfo { size_bytes, is_read_only, offers_multi_conn: false };
-    let dialect = Dialect { export, structured_replies, block_status };
+    let dialect = Dialect { export, structured_replies, allocation, bitmaps };
     let mut buffer = BytesMut::from(bytes);
     loop {
         let before = buffer.len();

@@ -9,6 +9,7 @@
 //! | `discovery` | Finding cells, and keeping a session in each |
 //! | `dispatch` | Which shard has each volume, how many shards there are, and moving volumes between them |
 //! | `shard` | One thread that serves volumes |
+//! | `changes` | Which blocks differ between two snapshots |
 //! | `route` | Sessions; finding or becoming each volume's owner; which connection may write |
 //! | `volume` | One owned volume, which puts the parts below together: recovery, requests and writes |
 //! | `gc` | Cleaning and checkpoints |
@@ -27,6 +28,7 @@
 mod blocks;
 mod caller;
 mod cell;
+mod changes;
 mod config;
 mod discovery;
 mod dispatch;

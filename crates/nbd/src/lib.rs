@@ -13,6 +13,6 @@ pub use client::{Client, ClientError, Span};
 pub use errno::Errno;
 pub use protocol::MAX_PAYLOAD_BYTES;
 pub use server::{
-    Catalog, Command, Dialect, ExportInfo, HandshakeError, Negotiated, Parsed, ProtocolError,
+    Catalog, Command, Context, Dialect, ExportInfo, HandshakeError, Negotiated, Parsed, ProtocolError,
     REQUEST_HEADER_BYTES, Replies, Request, Unavailable, negotiate,
 };

@@ -102,15 +102,21 @@ pub mod chunk {
     pub const ERROR: u16 = ERROR_BIT | 1;
 }
 
-/// The one metadata context.
+/// The metadata context that tells holes from data.
 pub mod allocation {
     pub const NAMESPACE: &str = "base:";
     pub const NAME: &str = "base:allocation";
-    /// Ours to choose.
-    pub const CONTEXT_ID: u32 = 1;
 
     pub const HOLE: u32 = 1 << 0;
     pub const ZERO: u32 = 1 << 1;
+}
+
+/// QEMU's metadata contexts that tell which bytes have changed. Each is named by this prefix and then its bitmap.
+pub mod dirty_bitmap {
+    pub const NAMESPACE: &str = "qemu:";
+    pub const PREFIX: &str = "qemu:dirty-bitmap:";
+
+    pub const DIRTY: u32 = 1 << 0;
 }
 
 /// Takes fields off the front of a message. Each method returns `None` if the message is too short.

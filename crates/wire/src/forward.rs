@@ -5,6 +5,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use weir_core::{Epoch, Ticket, VolumeId};
 
+use crate::outline::{Level, Source};
+
 crate::service! {
     GatewayCall at Gateway {
         200: Forward by Gateway => Result<Forwarded, ForwardError>,
@@ -61,6 +63,7 @@ pub struct Withdraw {
 pub struct Forwarded {
     pub mark: Mark,
     pub spans: Vec<Span>,
+    pub outline: Vec<Source>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -73,11 +76,13 @@ pub enum Operation {
     Zero,
     /// The only operation whose reply has spans.
     Survey,
+    /// The reply has the source of each part of a snapshot that the range touches.
+    Outline(Level),
 }
 
 impl Operation {
     pub fn writes(self) -> bool {
-        !matches!(self, Operation::Read | Operation::Survey)
+        !matches!(self, Operation::Read | Operation::Survey | Operation::Outline(_))
     }
 }
 

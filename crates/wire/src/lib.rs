@@ -9,6 +9,7 @@ pub mod disk;
 pub mod forward;
 pub mod latency;
 pub mod node;
+pub mod outline;
 pub mod rpc;
 pub mod slow;
 pub mod snapshots;

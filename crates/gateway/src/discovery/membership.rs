@@ -13,7 +13,7 @@ use futures::future::select;
 use weir_core::{CellId, SessionId};
 use weir_host::{Host, Instant, Task};
 use weir_wire::Controllers;
-use weir_wire::control::WantsGateway;
+use weir_wire::control::{ListSnapshotNames, WantsGateway};
 
 use super::CellLocator;
 use super::renewal::keep_lease;
@@ -56,6 +56,11 @@ impl Membership {
             guards: Cell::default(),
             last_guard_dropped: Cell::default(),
         }
+    }
+
+    /// Returns the full names of a volume's snapshots, oldest first.
+    pub async fn snapshot_names(&self, volume: &str) -> Vec<String> {
+        self.controllers.call(&ListSnapshotNames { volume: volume.into() }).await
     }
 
     /// Changes the gateway's standing in the cell, and tells every shard.

@@ -1,14 +1,16 @@
 //! Which volumes a client may list and open, and whether it may write to them.
 //!
-//! A tenant sees its own volumes, and an operator sees all. Without TLS, anybody sees all.
+//! A tenant sees its own volumes and their snapshots, and an operator sees all. Without TLS, anybody sees all.
 
 use weir_core::{Identity, Role};
 use weir_host::{ConnectionPermit, Instant, QuotaExceeded};
 use weir_wire::control::{LookedUp, Lookup, VolumeInfo};
+use weir_wire::snapshots::parse_snapshot_name;
 use weir_wire::writers::{ConnectionId, WriteRefusal, parse_export_name};
 
 use super::Front;
 use super::quota::{Principal, Quota};
+use crate::changes::Base;
 use crate::discovery::{Found, SessionGuard};
 use crate::dispatch::Connecting;
 
@@ -82,6 +84,42 @@ pub async fn open(front: &Front, client: Option<&Identity>, export: &str) -> Res
         quota,
         opened_at: front.host.now(),
     })
+}
+
+/// Returns the names of the other snapshots of a snapshot's volume, each without the volume's.
+pub async fn list_bases(
+    front: &Front,
+    client: Option<&Identity>,
+    export: &str,
+) -> Result<Vec<String>, OpenError> {
+    let Ok((volume, own)) = parse_snapshot_name(export) else { return Ok(Vec::new()) };
+    let Export { guard, quota, .. } = open(front, client, export).await?;
+    let _lookup = quota.lookups.acquire().await;
+    let listed = guard.cell.snapshot_names(volume).await;
+    let names = listed.iter().filter_map(|name| Some(parse_snapshot_name(name).ok()?.1));
+    Ok(names.filter(|&name| name != own).map(String::from).collect())
+}
+
+/// Opens the snapshot with which the snapshot `export` is to be compared, under the same rules as any other. Its
+/// `name` may leave out the volume if that is the export's.
+pub async fn open_base(
+    front: &Front,
+    client: Option<&Identity>,
+    export: &str,
+    name: &str,
+) -> Result<Export, OpenError> {
+    let (volume, _) = parse_snapshot_name(export).map_err(|_| OpenError::Unknown)?;
+    let name = if name.contains('@') { name.into() } else { format!("{volume}@{name}") };
+    parse_snapshot_name(&name).map_err(|_| OpenError::Unknown)?;
+    open(front, client, &name).await
+}
+
+/// Starts to read `base` on its own shard, for the client of `export`.
+pub fn read_as_base(front: &Front, base: &Export, export: &Export) -> Base {
+    let client = format!("a client that compares it with {}", export.info.name);
+    let (handle, opening) = Base::new(base.info.size_bytes, base.connection, client);
+    front.locator.dispatcher.with_route(base.guard.cell.shared.id, base.info.clone(), opening);
+    handle
 }
 
 /// Returns None for a client that may see everything.

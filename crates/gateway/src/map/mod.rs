@@ -15,6 +15,7 @@ mod deferred;
 mod invariants;
 mod live_slots;
 mod neighbours;
+pub mod outline;
 pub mod page;
 mod paged;
 mod partial;

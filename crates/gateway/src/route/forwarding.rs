@@ -45,12 +45,13 @@ pub async fn forward(
         }
     };
     match answer {
-        Ok((Ok(Forwarded { mark, spans }), payload)) => {
+        Ok((Ok(Forwarded { mark, spans, outline }), payload)) => {
             let reply = match operation {
                 Operation::Read => {
                     Reply::Data(Parts::from_iter([verified(payload, bytes).ok_or(Undelivered::Perhaps)?]))
                 }
                 Operation::Survey => Reply::Spans(spans),
+                Operation::Outline(_) => Reply::Outline(outline),
                 Operation::Write | Operation::Trim | Operation::Zero => Reply::Done,
             };
             Ok(Ok((reply, mark)))
@@ -122,6 +123,7 @@ async fn answer(
     let is_allowed = match operation {
         Operation::Read => bytes <= weir_nbd::MAX_PAYLOAD_BYTES,
         Operation::Survey => true,
+        Operation::Outline(level) => volume.can_outline(level, bytes),
         Operation::Write | Operation::Trim | Operation::Zero => volume.ownership.info.shared,
     };
     let data = verified(payload, if operation == Operation::Write { bytes } else { 0 });
@@ -129,16 +131,18 @@ async fn answer(
     let request = Request { operation, offset, bytes, data };
     route.count_work(&request);
     let outcome = volume.execute(&request, call.writer, caller).await;
-    let (spans, payload) = match outcome {
-        Ok(Reply::Done) => Default::default(),
-        Ok(Reply::Data(parts)) => (Vec::new(), with_checksum(&parts)),
-        Ok(Reply::Spans(spans)) => (spans, Bytes::new()),
+    let (mut spans, mut outline, mut payload) = Default::default();
+    match outcome {
+        Ok(Reply::Done) => {}
+        Ok(Reply::Data(parts)) => payload = with_checksum(&parts),
+        Ok(Reply::Spans(found)) => spans = found,
+        Ok(Reply::Outline(found)) => outline = found,
         Err(ExecuteError::Conflict(rival)) => return Err(ForwardError::TurnedBack(rival)),
         Err(ExecuteError::Io(IoError::Closed | IoError::Cancelled)) => return Err(ForwardError::Interrupted),
         Err(ExecuteError::Io(IoError::NoSpace)) => return Err(ForwardError::NoSpace),
         Err(ExecuteError::Io(IoError::Unreadable)) => return Err(ForwardError::Unreadable),
-    };
-    Ok((Forwarded { mark: volume.turns.mark(), spans }, payload))
+    }
+    Ok((Forwarded { mark: volume.turns.mark(), spans, outline }, payload))
 }
 
 fn with_checksum(parts: &[Bytes]) -> Bytes {

@@ -119,9 +119,14 @@ impl Route {
     fn count_work(&self, request: &Request) {
         let moved_bytes = match request.operation {
             Operation::Read | Operation::Write | Operation::Zero => request.bytes,
-            Operation::Trim | Operation::Survey => 0,
+            Operation::Trim | Operation::Survey | Operation::Outline(_) => 0,
         };
         self.work.update(|work| work + 1 + u64::from(moved_bytes / BYTES_AS_COSTLY_AS_A_REQUEST));
+    }
+
+    /// Returns the volume's size when the route was made. A snapshot's never changes.
+    pub fn size_bytes(&self) -> u64 {
+        self.info.size_bytes
     }
 
     pub fn owned(&self) -> Option<Rc<Volume>> {

@@ -8,6 +8,7 @@ mod backpressure;
 mod block_status;
 mod fill_out;
 mod leave;
+mod outline;
 mod partial_budget;
 mod range_locks;
 mod recover;

@@ -10,6 +10,7 @@ use std::rc::Rc;
 use bytes::Bytes;
 use weir_host::Instant;
 use weir_wire::forward::{Operation, Rival, Span, Writer};
+use weir_wire::outline::Source;
 use weir_wire::slow::Stage;
 
 use super::Volume;
@@ -40,6 +41,7 @@ pub enum Reply {
     Done,
     Data(Parts),
     Spans(Vec<Span>),
+    Outline(Vec<Source>),
 }
 
 pub enum ExecuteError {
@@ -108,7 +110,7 @@ impl Volume {
         let moved_bytes = match request.operation {
             Operation::Read | Operation::Write | Operation::Zero => Some(u64::from(request.bytes)),
             Operation::Trim => Some(0),
-            Operation::Survey => None,
+            Operation::Survey | Operation::Outline(_) => None,
         };
         let was_capped = match moved_bytes.filter(|_| self.ownership.limits.is_capped()) {
             Some(bytes) => Box::pin(self.wait_for_caps(bytes, &*caller)).await?,
@@ -141,6 +143,7 @@ impl Volume {
             }
             Operation::Write => self.write(range, &request.data, &caller).await.map(|()| Reply::Done),
             Operation::Survey => Box::pin(self.block_status(range)).await.map(Reply::Spans),
+            Operation::Outline(level) => Box::pin(self.outline(level, range)).await.map(Reply::Outline),
             Operation::Zero => Box::pin(self.write_zeros(range, &caller)).await.map(|()| Reply::Done),
             Operation::Trim => Box::pin(self.trim(range, &caller)).await.map(|()| Reply::Done),
         };

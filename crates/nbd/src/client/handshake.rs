@@ -10,7 +10,7 @@ use weir_host::{Host, Inbox};
 use super::ClientError;
 use crate::ExportInfo;
 use crate::protocol::{
-    Fields, MAX_OPTION_BYTES, allocation, export_flag, handshake_flag, info, magic, option, option_reply,
+    Fields, MAX_OPTION_BYTES, export_flag, handshake_flag, info, magic, option, option_reply,
 };
 use crate::send::send;
 
@@ -18,11 +18,12 @@ const GREETING_BYTES: usize = 18;
 const REPLY_HEADER_BYTES: usize = 20;
 
 /// Connects, starts TLS if the host has credentials, and opens `export`, with structured replies and block status
-/// if the server has them. Returns its size too.
+/// in `context` if the server has them. Returns its size too.
 pub async fn open(
     host: &Host,
     address: &str,
     export: &str,
+    context: &str,
 ) -> Result<(Rc<dyn Stream>, Inbox, ExportInfo), ClientError> {
     let mut stream = host.connect(address).await?;
     let mut inbox = Inbox::new(stream.clone());
@@ -45,7 +46,7 @@ pub async fn open(
     }
     let (name, one_query, no_requests) = (counted(export), 1u32.to_be_bytes(), 0u16.to_be_bytes());
     put_option(&mut out, option::STRUCTURED_REPLY, &[]);
-    put_option(&mut out, option::SET_META_CONTEXT, &[&name, &one_query, &counted(allocation::NAME)]);
+    put_option(&mut out, option::SET_META_CONTEXT, &[&name, &one_query, &counted(context)]);
     put_option(&mut out, option::GO, &[&name, &no_requests]);
     // A server that has hung up may have said why.
     let sent = send(&*stream, &out).await;

@@ -3,6 +3,7 @@
 //! A request is sent when its method is called, whether or not the result is awaited. The caller bounds how
 //! many are outstanding, and for how long.
 
+mod changes;
 mod handshake;
 mod reply;
 
@@ -18,7 +19,7 @@ use weir_host::net::Stream;
 use weir_host::{Host, Inbox, Outbox, Task};
 
 use self::reply::{Chunk, Reply};
-use crate::protocol::{command, command_flag, magic};
+use crate::protocol::{allocation, command, command_flag, magic};
 use crate::{Errno, ExportInfo};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -71,7 +72,11 @@ struct Outstanding {
 
 impl Client {
     pub async fn connect(host: &Host, address: &str, export: &str) -> Result<Self, ClientError> {
-        let (stream, mut inbox, export) = handshake::open(host, address, export).await?;
+        Self::open(host, address, export, allocation::NAME).await
+    }
+
+    async fn open(host: &Host, address: &str, export: &str, context: &str) -> Result<Self, ClientError> {
+        let (stream, mut inbox, export) = handshake::open(host, address, export, context).await?;
         let connection = Rc::new(Connection {
             stream,
             outbox: Outbox::default(),
@@ -138,7 +143,9 @@ impl Client {
         offset: u64,
         bytes: u32,
     ) -> impl Future<Output = Result<Vec<Span>, ClientError>> + use<> {
-        self.send(command::BLOCK_STATUS, 0, offset, bytes).map_ok(Reply::into_spans)
+        let span = |(bytes, flags)| Span { bytes, allocated: flags & allocation::HOLE == 0 };
+        let reply = self.send(command::BLOCK_STATUS, 0, offset, bytes);
+        reply.map_ok(move |reply| reply.into_spans().into_iter().map(span).collect())
     }
 
     /// Hangs up without a word, as a crashing client would. Outstanding requests fail.

@@ -3,9 +3,9 @@
 use bytes::{Buf, Bytes};
 use weir_host::Inbox;
 
-use super::{ClientError, Span};
+use super::ClientError;
 use crate::Errno;
-use crate::protocol::{Fields, MAX_PAYLOAD_BYTES, allocation, chunk, magic};
+use crate::protocol::{Fields, MAX_PAYLOAD_BYTES, chunk, magic};
 
 /// All of a simple reply's header, and all but the length of a chunk's.
 const COMMON_HEADER_BYTES: usize = 16;
@@ -25,9 +25,16 @@ pub struct Chunk {
 pub enum Content {
     Nothing,
     Whole(Bytes),
-    Data { offset: u64, data: Bytes },
-    Hole { offset: u64, bytes: u32 },
-    Spans(Vec<Span>),
+    Data {
+        offset: u64,
+        data: Bytes,
+    },
+    Hole {
+        offset: u64,
+        bytes: u32,
+    },
+    /// Each has its length and its flags.
+    Spans(Vec<(u32, u32)>),
     Error(Errno, String),
 }
 
@@ -72,10 +79,7 @@ impl Content {
             chunk::BLOCK_STATUS => {
                 let (_context, mut spans) = (fields.u32()?, Vec::new());
                 while !fields.is_empty() {
-                    spans.push(Span {
-                        bytes: fields.u32()?,
-                        allocated: fields.u32()? & allocation::HOLE == 0,
-                    });
+                    spans.push((fields.u32()?, fields.u32()?));
                 }
                 Content::Spans(spans)
             }
@@ -94,7 +98,7 @@ pub struct Reply {
     bytes_to_read: u32,
     missing_bytes: u32,
     parts: Vec<(u64, Bytes)>,
-    spans: Vec<Span>,
+    spans: Vec<(u32, u32)>,
     error: Option<ClientError>,
 }
 
@@ -147,7 +151,7 @@ impl Reply {
         })
     }
 
-    pub fn into_spans(self) -> Vec<Span> {
+    pub fn into_spans(self) -> Vec<(u32, u32)> {
         self.spans
     }
 }

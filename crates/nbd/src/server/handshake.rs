@@ -11,11 +11,12 @@ use weir_host::Inbox;
 use weir_host::net::Stream;
 use weir_host::tls::Tls;
 
+use super::contexts::{Context, MAX_BITMAPS, Wanted};
 use super::options::{Ask, Refusal};
 use super::{Dialect, ExportInfo};
 use crate::protocol::{
-    MAX_OPTION_BYTES, MAX_PAYLOAD_BYTES, allocation, clipped, export_flag, handshake_flag, info, magic,
-    option, option_reply,
+    MAX_OPTION_BYTES, MAX_PAYLOAD_BYTES, allocation, clipped, dirty_bitmap, export_flag, handshake_flag,
+    info, magic, option, option_reply,
 };
 use crate::send::send;
 
@@ -32,6 +33,8 @@ const BLOCK_SIZES: [u32; 3] = [1, 4096, MAX_PAYLOAD_BYTES];
 #[expect(async_fn_in_trait, reason = "servers run on one thread, so no future need be `Send`")]
 pub trait Catalog {
     type Export;
+    /// What the server needs to tell which of an export's bytes have changed since some time.
+    type Bitmap;
 
     async fn names(&self, client: Option<&Identity>) -> Result<Vec<String>, Unavailable>;
 
@@ -41,6 +44,16 @@ pub trait Catalog {
         client: Option<&Identity>,
         name: &str,
     ) -> Result<(Self::Export, ExportInfo), Unavailable>;
+
+    /// The names of an export's dirty bitmaps. There may be others, which a client has to know by name.
+    async fn bitmap_names(&self, client: Option<&Identity>, export: &str) -> Vec<String>;
+
+    async fn find_bitmap(
+        &self,
+        client: Option<&Identity>,
+        export: &str,
+        name: &str,
+    ) -> Result<Self::Bitmap, Unavailable>;
 }
 
 #[derive(Debug)]
@@ -64,8 +77,10 @@ impl Unavailable {
 }
 
 /// A connection that is ready for requests, some of which may be in the inbox already.
-pub struct Negotiated<E> {
-    pub export: E,
+pub struct Negotiated<C: Catalog> {
+    pub export: C::Export,
+    /// The dirty bitmaps that the client has selected.
+    pub bitmaps: Vec<C::Bitmap>,
     /// To be used from here on, in place of the stream that the handshake began on.
     pub stream: Rc<dyn Stream>,
     pub inbox: Inbox,
@@ -104,7 +119,7 @@ pub async fn negotiate<C: Catalog>(
     mut stream: Rc<dyn Stream>,
     tls: Option<&dyn Tls>,
     catalog: &C,
-) -> Result<Negotiated<C::Export>, HandshakeError> {
+) -> Result<Negotiated<C>, HandshakeError> {
     let mut inbox = Inbox::new(stream.clone());
     let wants_padding = greet(&*stream, &mut inbox).await?;
     let mut terms = Terms {
@@ -113,7 +128,7 @@ pub async fn negotiate<C: Catalog>(
         client: None,
         wants_padding,
         structured_replies: false,
-        status_of: None,
+        selection: None,
         listed: 0,
     };
     let mut options = 0;
@@ -148,7 +163,9 @@ pub async fn negotiate<C: Catalog>(
             }
             Step::Transmit(export, dialect) => {
                 sent?;
-                return Ok(Negotiated { export, stream, inbox, dialect });
+                let selection = terms.selection.filter(|_| dialect.bitmaps > 0);
+                let bitmaps = selection.map(|selection| selection.bitmaps).unwrap_or_default();
+                return Ok(Negotiated { export, bitmaps, stream, inbox, dialect });
             }
             Step::End(error) => return Err(error),
         }
@@ -197,18 +214,30 @@ impl Answer {
     fn put_info(&mut self, kind: u16, body: &[u8]) {
         self.put(option_reply::INFO, &[&kind.to_be_bytes(), body]);
     }
+
+    /// A context that is only listed has no identifier. Its name is the `parts` joined.
+    fn put_context(&mut self, selected: Option<Context>, parts: &[&str]) {
+        let id = selected.map_or(0, Context::id);
+        self.put(option_reply::META_CONTEXT, &[&id.to_be_bytes(), parts.concat().as_bytes()]);
+    }
+}
+
+/// The contexts that were selected for one export. They do not carry over to another.
+struct Selection<B> {
+    export: String,
+    allocation: bool,
+    bitmaps: Vec<B>,
 }
 
 /// What has been agreed so far.
-struct Terms<'a, C> {
+struct Terms<'a, C: Catalog> {
     catalog: &'a C,
     /// Required, and not started yet.
     pending_tls: Option<&'a dyn Tls>,
     client: Option<Identity>,
     wants_padding: bool,
     structured_replies: bool,
-    /// The export for which block status was selected. It does not carry over to another.
-    status_of: Option<String>,
+    selection: Option<Selection<C::Bitmap>>,
     listed: usize,
 }
 
@@ -216,7 +245,7 @@ impl<'a, C: Catalog> Terms<'a, C> {
     async fn consider(&mut self, body: &[u8], answer: &mut Answer) -> Step<'a, C::Export> {
         if answer.option == option::SET_META_CONTEXT {
             // Even a selection that fails replaces the last.
-            self.status_of = None;
+            self.selection = None;
         }
         match self.grant(body, answer).await {
             Ok(step) => step,
@@ -272,12 +301,25 @@ impl<'a, C: Catalog> Terms<'a, C> {
             Ask::Contexts { select: true, .. } if !self.structured_replies => {
                 return Err(Refusal::new(option_reply::INVALID, "ask for structured replies first"));
             }
-            Ask::Contexts { matches_allocation: false, .. } => {}
-            Ask::Contexts { export, select, .. } => {
-                let id = if select { allocation::CONTEXT_ID } else { 0 };
-                answer.put(option_reply::META_CONTEXT, &[&id.to_be_bytes(), allocation::NAME.as_bytes()]);
+            Ask::Contexts { export, wanted, select } => {
+                let (names, bitmaps): (Vec<_>, _) =
+                    self.find_bitmaps(export, &wanted).await?.into_iter().unzip();
+                if wanted.allocation {
+                    answer.put_context(select.then_some(Context::Allocation), &[allocation::NAME]);
+                }
+                for (place, name) in names.iter().enumerate() {
+                    answer
+                        .put_context(select.then_some(Context::Bitmap(place)), &[dirty_bitmap::PREFIX, name]);
+                }
+                if wanted.all_bitmaps {
+                    let all = self.catalog.bitmap_names(self.client.as_ref(), export).await;
+                    for name in all.iter().filter(|name| !names.contains(&name.as_str())) {
+                        answer.put_context(None, &[dirty_bitmap::PREFIX, name]);
+                    }
+                }
                 if select {
-                    self.status_of = Some(export.into());
+                    let allocation = wanted.allocation;
+                    self.selection = Some(Selection { export: export.into(), allocation, bitmaps });
                 }
             }
         }
@@ -288,8 +330,35 @@ impl<'a, C: Catalog> Terms<'a, C> {
     async fn find(&self, name: &str) -> Result<(C::Export, Dialect), Refusal> {
         let found = self.catalog.find(self.client.as_ref(), name).await;
         let (export, info) = found.map_err(|why| why.refusal(name))?;
-        let block_status = self.status_of.as_deref() == Some(name);
-        Ok((export, Dialect { export: info, structured_replies: self.structured_replies, block_status }))
+        let selection = self.selection.as_ref().filter(|selection| selection.export == name);
+        let dialect = Dialect {
+            export: info,
+            structured_replies: self.structured_replies,
+            allocation: selection.is_some_and(|selection| selection.allocation),
+            bitmaps: selection.map_or(0, |selection| selection.bitmaps.len() as u8),
+        };
+        Ok((export, dialect))
+    }
+
+    /// Returns those that exist among the bitmaps that were asked for by name.
+    async fn find_bitmaps<'n>(
+        &self,
+        export: &str,
+        wanted: &Wanted<'n>,
+    ) -> Result<Vec<(&'n str, C::Bitmap)>, Refusal> {
+        if wanted.bitmaps.len() > MAX_BITMAPS {
+            let reason = format!("a connection may ask for {MAX_BITMAPS} dirty bitmaps at most");
+            return Err(Refusal::new(option_reply::TOO_BIG, reason));
+        }
+        let mut found = Vec::new();
+        for &name in &wanted.bitmaps {
+            match self.catalog.find_bitmap(self.client.as_ref(), export, name).await {
+                Ok(bitmap) => found.push((name, bitmap)),
+                Err(Unavailable::Unknown) => {}
+                Err(refused) => return Err(refused.refusal(export)),
+            }
+        }
+        Ok(found)
     }
 }
 

@@ -1,10 +1,12 @@
 //! The server's end: a handshake, then requests and replies.
 
+mod contexts;
 mod handshake;
 mod options;
 mod reply;
 mod request;
 
+pub use contexts::Context;
 pub use handshake::{Catalog, HandshakeError, Negotiated, Unavailable, negotiate};
 pub use reply::Replies;
 pub use request::{Command, Parsed, ProtocolError, REQUEST_HEADER_BYTES, Request};
@@ -23,6 +25,16 @@ pub struct ExportInfo {
 pub struct Dialect {
     pub export: ExportInfo,
     pub structured_replies: bool,
-    /// Whether the client chose `base:allocation`, which it can only do with structured replies.
-    pub block_status: bool,
+    /// Whether the client chose `base:allocation`. It can choose contexts only with structured replies.
+    pub allocation: bool,
+    /// How many dirty bitmaps the client chose.
+    pub bitmaps: u8,
+}
+
+impl Dialect {
+    /// Returns the contexts that each request for block status is answered for.
+    pub fn contexts(self) -> impl Iterator<Item = Context> {
+        let allocation = self.allocation.then_some(Context::Allocation);
+        allocation.into_iter().chain((0..self.bitmaps.into()).map(Context::Bitmap))
+    }
 }

@@ -1,6 +1,7 @@
 //! What a client can ask during the handshake.
 
-use crate::protocol::{Fields, MAX_STRING_BYTES, allocation, info, option, option_reply};
+use super::contexts::Wanted;
+use crate::protocol::{Fields, MAX_STRING_BYTES, info, option, option_reply};
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Ask<'a> {
@@ -19,7 +20,7 @@ pub enum Ask<'a> {
     /// Name the matching contexts, and with `select`, choose them.
     Contexts {
         export: &'a str,
-        matches_allocation: bool,
+        wanted: Wanted<'a>,
         select: bool,
     },
 }
@@ -72,13 +73,7 @@ impl<'a> Ask<'a> {
 
     fn contexts(fields: &mut Fields<'a>, select: bool) -> Option<Self> {
         let export = fields.string()?;
-        let queries = fields.u32()?;
-        // Wildcards count only in a listing.
-        let mut matches_allocation = !select && queries == 0;
-        for _ in 0..queries {
-            let query = fields.string()?;
-            matches_allocation |= query == allocation::NAME || (!select && query == allocation::NAMESPACE);
-        }
-        Some(Ask::Contexts { export, matches_allocation, select })
+        let queries: Vec<_> = (0..fields.u32()?).map(|_| fields.string()).collect::<Option<_>>()?;
+        Some(Ask::Contexts { export, wanted: Wanted::by(&queries, !select), select })
     }
 }

@@ -5,12 +5,9 @@ use std::cell::Cell;
 use bytes::{BufMut, Bytes, BytesMut};
 use weir_host::Outbox;
 
-use super::Dialect;
+use super::{Context, Dialect};
 use crate::Errno;
-use crate::protocol::{allocation, chunk, clipped, magic};
-
-/// A status reply may stop short of the request, and the client then asks for the rest.
-const MAX_SPANS: usize = 1 << 16;
+use crate::protocol::{chunk, clipped, magic};
 
 /// Of one connection.
 pub struct Replies {
@@ -56,30 +53,22 @@ impl Replies {
         parts.into_iter().for_each(|part| self.outbox.push(part));
     }
 
-    /// Answers block status with the length of each span from the request's offset on, and whether it is
-    /// allocated. There is at least one, and for `only_one` no more. Like neighbours are joined here.
-    pub fn status(&self, cookie: u64, spans: impl Iterator<Item = (u32, bool)>) {
-        let mut joined: Vec<(u32, bool)> = Vec::new();
-        for (bytes, allocated) in spans.filter(|&(bytes, _)| bytes > 0) {
-            if let Some(last) = joined.last_mut().filter(|last| last.1 == allocated)
-                && let Some(sum) = last.0.checked_add(bytes)
-            {
-                last.0 = sum;
-            } else if joined.len() < MAX_SPANS {
-                joined.push((bytes, allocated));
-            } else {
-                break;
-            }
+    /// Answers block status for each of the connection's contexts, with the length of each span from the request's
+    /// offset on, and whether it is allocated or has changed. There is at least one, and for `only_one` no more.
+    pub fn status(&self, cookie: u64, contexts: &[(Context, Vec<(u32, bool)>)]) {
+        assert!(!contexts.is_empty(), "block status is asked for only with a context");
+        for (sent, (context, spans)) in (1..).zip(contexts) {
+            assert!(!spans.is_empty(), "a status reply describes something");
+            let flags = if sent == contexts.len() { chunk::DONE } else { 0 };
+            self.put(|out| {
+                put_chunk(out, cookie, flags, chunk::BLOCK_STATUS, size_of::<u32>() * (1 + 2 * spans.len()));
+                out.put_u32(context.id());
+                for &(bytes, is_set) in spans {
+                    out.put_u32(bytes);
+                    out.put_u32(context.flags(is_set));
+                }
+            });
         }
-        assert!(!joined.is_empty(), "a status reply describes something");
-        self.put(|out| {
-            put_only_chunk(out, cookie, chunk::BLOCK_STATUS, size_of::<u32>() * (1 + 2 * joined.len()));
-            out.put_u32(allocation::CONTEXT_ID);
-            for (bytes, allocated) in joined {
-                out.put_u32(bytes);
-                out.put_u32(if allocated { 0 } else { allocation::HOLE | allocation::ZERO });
-            }
-        });
     }
 
     /// Only a client that takes structured replies gets the reason.
@@ -115,7 +104,11 @@ fn put_simple(out: &mut BytesMut, cookie: u64, errno: u32) {
 }
 
 fn put_only_chunk(out: &mut BytesMut, cookie: u64, kind: u16, body_bytes: usize) {
-    out.put_u16(chunk::DONE);
+    put_chunk(out, cookie, chunk::DONE, kind, body_bytes);
+}
+
+fn put_chunk(out: &mut BytesMut, cookie: u64, flags: u16, kind: u16, body_bytes: usize) {
+    out.put_u16(flags);
     out.put_u16(kind);
     out.put_u64(cookie);
     out.put_u32(body_bytes as u32);

@@ -116,7 +116,7 @@ impl Dialect {
             }
             Command::Write(_) | Command::Zero { .. } if !fits => (Errno::NoSpace, PAST_THE_END),
             _ if !fits => (Errno::Invalid, PAST_THE_END),
-            Command::Status { .. } if !self.block_status => {
+            Command::Status { .. } if self.contexts().next().is_none() => {
                 (Errno::Invalid, "block status was not negotiated")
             }
             Command::Zero { keep_allocated: true } if flags & command_flag::FAST_ZERO != 0 => {

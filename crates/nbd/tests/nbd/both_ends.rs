@@ -51,6 +51,16 @@ fn status_follows_writes_trims_and_zeros() {
 }
 
 #[test]
+fn a_dirty_bitmap_reads_back_as_ranges_and_an_unknown_one_is_an_error() {
+    let (world, _server) = serving(5);
+    let client = connect(&world, "disk0").unwrap();
+    world.block_on(client.write(10, vec![7, 7, 1, 7].into())).unwrap();
+    let changed = |bitmap| world.block_on(Client::changed_ranges(&world.host(), ADDRESS, "disk0", bitmap));
+    assert_eq!(changed("7"), Ok(vec![10..12, 13..14]));
+    assert!(matches!(changed("other"), Err(ClientError::Failed { errno: Errno::Invalid, .. })));
+}
+
+#[test]
 fn a_refused_request_carries_its_reason_and_the_connection_goes_on() {
     let (world, _server) = serving(2);
     let client = connect(&world, "disk0").unwrap();

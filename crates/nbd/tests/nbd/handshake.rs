@@ -16,6 +16,7 @@ const LIST: u32 = 3;
 const STARTTLS: u32 = 5;
 const GO: u32 = 7;
 const STRUCTURED_REPLY: u32 = 8;
+const LIST_META_CONTEXT: u32 = 9;
 const SET_META_CONTEXT: u32 = 10;
 
 const MODERN_CLIENT: [u8; 4] = [0, 0, 0, 3];
@@ -96,7 +97,34 @@ fn block_status_is_granted_only_on_the_export_for_which_it_was_asked() {
     for (go, granted) in [(b"\0\0\0\x05disk0\0\0", true), (b"\0\0\0\x05disk1\0\0", false)] {
         let options =
             [option(STRUCTURED_REPLY, b""), option(SET_META_CONTEXT, ALLOCATION_OF_DISK0), option(GO, go)];
-        assert_eq!(say(MODERN_CLIENT, &options).0.unwrap().block_status, granted);
+        assert_eq!(say(MODERN_CLIENT, &options).0.unwrap().allocation, granted);
+    }
+}
+
+fn contexts(number: u32, queries: &[&str]) -> Vec<u8> {
+    let counted = |text: &&str| [&(text.len() as u32).to_be_bytes(), text.as_bytes()].concat();
+    let listed: Vec<u8> = queries.iter().flat_map(counted).collect();
+    option(number, &[counted(&"disk0"), (queries.len() as u32).to_be_bytes().into(), listed].concat())
+}
+
+#[test]
+fn bitmaps_are_selected_by_name_and_each_once() {
+    let bitmaps = |queries: &[&str]| {
+        let go = option(GO, b"\0\0\0\x05disk0\0\0");
+        let options = [option(STRUCTURED_REPLY, b""), contexts(SET_META_CONTEXT, queries), go];
+        say(MODERN_CLIENT, &options).0.unwrap().bitmaps
+    };
+    assert_eq!(bitmaps(&["qemu:dirty-bitmap:1", "qemu:dirty-bitmap:2", "qemu:dirty-bitmap:1"]), 2);
+    assert_eq!(bitmaps(&["qemu:", "qemu:dirty-bitmap:", "qemu:dirty-bitmap:other"]), 0);
+    let too_many = ["1", "2", "3", "4", "5"].map(|name| format!("qemu:dirty-bitmap:{name}"));
+    assert_eq!(bitmaps(&too_many.each_ref().map(String::as_str)), 0);
+}
+
+#[test]
+fn a_listing_names_each_matching_context_once() {
+    for (queries, matches) in [(&[][..], 3), (&["base:"], 1), (&["qemu:", "qemu:dirty-bitmap:1"], 2)] {
+        let (_, sent) = say(MODERN_CLIENT, &[contexts(LIST_META_CONTEXT, queries), option(ABORT, b"")]);
+        assert_eq!(kinds_of_reply(sent).iter().filter(|&&kind| kind == 4).count(), matches);
     }
 }
 

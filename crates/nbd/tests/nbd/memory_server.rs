@@ -1,4 +1,5 @@
-//! The least server that can be built on the crate. A byte counts as allocated unless it is zero.
+//! The least server that can be built on the crate. A byte counts as allocated unless it is zero, and as
+//! changed in the bitmap `N` if its value is N.
 
 use std::cell::RefCell;
 use std::pin::pin;
@@ -9,7 +10,10 @@ use futures::future::select;
 use weir_core::Identity;
 use weir_host::Host;
 use weir_host::net::{Listener, Stream};
-use weir_nbd::{Catalog, Command, ExportInfo, Negotiated, Parsed, Replies, Request, Unavailable, negotiate};
+use weir_nbd::{
+    Catalog, Command, Context, Dialect, ExportInfo, Negotiated, Parsed, Replies, Request, Unavailable,
+    negotiate,
+};
 
 pub const SIZE_BYTES: u64 = 1 << 20;
 
@@ -34,7 +38,8 @@ impl Disks {
     }
 
     async fn converse(self, stream: Rc<dyn Stream>) {
-        let Ok(Negotiated { export, stream, mut inbox, dialect }) = negotiate(stream, None, &self).await
+        let Ok(Negotiated { export, bitmaps, stream, mut inbox, dialect }) =
+            negotiate(stream, None, &self).await
         else {
             return;
         };
@@ -44,7 +49,9 @@ impl Disks {
             loop {
                 match dialect.parse(&mut inbox.buffer) {
                     Ok(Parsed::NeedsBytes(bytes)) if inbox.fill(bytes).await.is_ok() => {}
-                    Ok(Parsed::Request(request)) => answer(&mut export.borrow_mut(), request, &replies),
+                    Ok(Parsed::Request(request)) => {
+                        answer(&mut export.borrow_mut(), request, &replies, dialect, &bitmaps)
+                    }
                     Ok(Parsed::Invalid(request, errno, why)) => replies.error(request.cookie, errno, why),
                     _ => return outbox.drained_to(0).await,
                 }
@@ -56,6 +63,7 @@ impl Disks {
 
 impl Catalog for Disks {
     type Export = Disk;
+    type Bitmap = u8;
 
     async fn names(&self, _: Option<&Identity>) -> Result<Vec<String>, Unavailable> {
         Ok((0..self.count).map(|number| format!("disk{number}")).collect())
@@ -66,9 +74,17 @@ impl Catalog for Disks {
         let exists = (0..self.count).any(|number| name == format!("disk{number}"));
         exists.then(|| (self.contents.clone(), info)).ok_or(Unavailable::Unknown)
     }
+
+    async fn bitmap_names(&self, _: Option<&Identity>, _: &str) -> Vec<String> {
+        vec!["1".into(), "2".into()]
+    }
+
+    async fn find_bitmap(&self, _: Option<&Identity>, _: &str, name: &str) -> Result<u8, Unavailable> {
+        name.parse().map_err(|_| Unavailable::Unknown)
+    }
 }
 
-fn answer(disk: &mut [u8], request: Request, replies: &Replies) {
+fn answer(disk: &mut [u8], request: Request, replies: &Replies, dialect: Dialect, bitmaps: &[u8]) {
     let Request { cookie, offset, bytes, command } = request;
     // So that every client in these tests is shown to put up with it.
     (0..cookie % 6).for_each(|sent| assert_eq!(replies.send_early_byte(), sent < 4));
@@ -79,9 +95,16 @@ fn answer(disk: &mut [u8], request: Request, replies: &Replies) {
             return replies.data(cookie, offset, parts);
         }
         Command::Status { only_one } => {
-            let runs = range.chunk_by(|&one, &next| (one == 0) == (next == 0));
-            let spans = runs.map(|run| (run.len() as u32, run[0] != 0));
-            return replies.status(cookie, spans.take(if only_one { 1 } else { usize::MAX }));
+            let describe = |context| {
+                let is_set = |byte: u8| match context {
+                    Context::Allocation => byte != 0,
+                    Context::Bitmap(place) => byte == bitmaps[place],
+                };
+                let runs = range.chunk_by(|&one, &next| is_set(one) == is_set(next));
+                let spans = runs.map(|run| (run.len() as u32, is_set(run[0])));
+                (context, spans.take(if only_one { 1 } else { usize::MAX }).collect())
+            };
+            return replies.status(cookie, &dialect.contexts().map(describe).collect::<Vec<_>>());
         }
         Command::Write(data) => range.copy_from_slice(&data),
         Command::Trim | Command::Zero { .. } => range.fill(0),

@@ -5,7 +5,7 @@ use weir_nbd::{Command, Dialect, Errno, ExportInfo, MAX_PAYLOAD_BYTES, Parsed, P
 
 const SIZE: u64 = 1 << 40;
 const EXPORT: ExportInfo = ExportInfo { size_bytes: SIZE, is_read_only: false, offers_multi_conn: true };
-const DIALECT: Dialect = Dialect { export: EXPORT, structured_replies: true, block_status: false };
+const DIALECT: Dialect = Dialect { export: EXPORT, structured_replies: true, allocation: false, bitmaps: 0 };
 
 const READ: u16 = 0;
 const WRITE: u16 = 1;

@@ -12,6 +12,7 @@ use weir_wire::forward::Mark;
 use super::backlog::Backlog;
 use super::liveness::LivenessCheck;
 use super::transfer::{Admission, Origin, Pause};
+use crate::changes::Changes;
 use crate::front::budget::Budget;
 use crate::route::{Client, Resume, Route};
 use crate::volume::Caller;
@@ -22,6 +23,8 @@ pub struct Connection {
     pub stream: RefCell<Option<Rc<dyn Stream>>>,
     pub admission: Admission,
     pub replies: Replies,
+    /// There is one for each of the admission's bases.
+    pub changes: Vec<Changes>,
     pub budget: Budget,
     pub backlog: Backlog,
     pub liveness: LivenessCheck,
@@ -42,6 +45,7 @@ impl Connection {
             host: route.host.clone(),
             stream: Some(stream).into(),
             replies: Replies::new(admission.dialect),
+            changes: admission.bases.iter().cloned().map(Changes::since).collect(),
             admission,
             budget: Budget::default(),
             backlog,

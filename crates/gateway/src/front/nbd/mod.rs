@@ -1,6 +1,7 @@
 //! NBD: accepting clients, and their handshakes. `requests` serves a connection from then on, on its volume's shard.
 
 mod backlog;
+mod block_status;
 mod connection;
 mod liveness;
 mod requests;
@@ -48,8 +49,9 @@ async fn serve_client(front: Rc<Front>, stream: Rc<dyn Stream>) {
     }
 }
 
-/// Hands the connection to its volume's shard, and holds its export until it has ended.
-async fn hand_off(front: &Front, Negotiated { export, stream, inbox, dialect }: Negotiated<Export>) {
+/// Hands the connection to its volume's shard, and holds its export and its bases until it has ended.
+async fn hand_off(front: &Front, negotiated: Negotiated<Front>) {
+    let Negotiated { export, bitmaps: bases, stream, inbox, dialect } = negotiated;
     let (unread, (is_open, ended)) = (inbox.into_buffer(), oneshot::channel());
     let stream = match stream.detach() {
         Ok(stream) => stream,
@@ -58,6 +60,7 @@ async fn hand_off(front: &Front, Negotiated { export, stream, inbox, dialect }: 
     let admission = Admission {
         id: export.connection,
         dialect,
+        bases: bases.iter().map(|base| exports::read_as_base(front, base, &export)).collect(),
         principal_budget: export.quota.budget.clone(),
         gateway_budget: front.budget.clone(),
         _is_open: Arc::new(is_open),
@@ -66,11 +69,14 @@ async fn hand_off(front: &Front, Negotiated { export, stream, inbox, dialect }: 
     let (cell, info) = (export.guard.cell.shared.id, export.info.clone());
     front.locator.dispatcher.with_route(cell, info, move |route| requests::start(route, transfer));
     drop(export.connecting);
+    let _held: Vec<_> = bases.into_iter().map(|base| (base.guard, base.quota)).collect();
     let _ = ended.await;
 }
 
 impl Catalog for Front {
     type Export = Export;
+    /// A dirty bitmap is named after its base.
+    type Bitmap = Export;
 
     async fn names(&self, client: Option<&Identity>) -> Result<Vec<String>, Unavailable> {
         Ok(exports::list(self, client).await?)
@@ -85,6 +91,19 @@ impl Catalog for Front {
             offers_multi_conn: export.info.shared,
         };
         Ok((export, info))
+    }
+
+    async fn bitmap_names(&self, client: Option<&Identity>, export: &str) -> Vec<String> {
+        exports::list_bases(self, client, export).await.unwrap_or_default()
+    }
+
+    async fn find_bitmap(
+        &self,
+        client: Option<&Identity>,
+        export: &str,
+        name: &str,
+    ) -> Result<Export, Unavailable> {
+        Ok(exports::open_base(self, client, export, name).await?)
     }
 }
 

@@ -13,6 +13,7 @@ use weir_host::Inbox;
 use weir_nbd::{Command, Errno, Parsed, REQUEST_HEADER_BYTES};
 use weir_wire::forward::Operation;
 
+use super::block_status;
 use super::connection::Connection;
 use super::reservation::Reservation;
 use super::transfer::Transfer;
@@ -21,8 +22,6 @@ use crate::volume::{IoError, Reply, Request};
 
 /// A write that is no larger is read before there is room for it, since the inbox reads that far ahead anyway.
 const UNRESERVED_WRITE_BYTES: usize = REQUEST_HEADER_BYTES + (64 << 10);
-/// The longest reply to a request for block status.
-const STATUS_BYTES: u64 = 32 << 10;
 /// While the thread is behind, a connection takes this many requests at a time, and then lets the others go first.
 const REQUESTS_PER_TURN: u32 = 16;
 
@@ -111,7 +110,9 @@ async fn take_requests(
             Parsed::Request(request) => {
                 let bytes = match request.command {
                     Command::Read | Command::Write(_) => request.bytes.into(),
-                    Command::Status { .. } => STATUS_BYTES,
+                    Command::Status { .. } => {
+                        block_status::REPLY_BYTES * connection.admission.dialect.contexts().count() as u64
+                    }
                     _ => 0,
                 };
                 let reservation = match reserved.take() {
@@ -178,7 +179,6 @@ async fn fill(connection: &Connection, inbox: &mut Inbox, bytes: usize) -> Resul
 async fn answer(connection: &Connection, session: &Session, request: weir_nbd::Request) {
     let replies = &connection.replies;
     let weir_nbd::Request { cookie, offset, bytes, command } = request;
-    let most_spans = if matches!(command, Command::Status { only_one: true }) { 1 } else { usize::MAX };
     let (operation, data) = match command {
         // Every write that has been answered is durable already.
         Command::Flush | Command::Cache => return replies.done(cookie),
@@ -186,7 +186,11 @@ async fn answer(connection: &Connection, session: &Session, request: weir_nbd::R
         Command::Write(data) => (Operation::Write, data),
         Command::Trim | Command::Zero { keep_allocated: false } => (Operation::Trim, Bytes::new()),
         Command::Zero { keep_allocated: true } => (Operation::Zero, Bytes::new()),
-        Command::Status { .. } => (Operation::Survey, Bytes::new()),
+        Command::Status { only_one } => {
+            let answered =
+                Box::pin(block_status::answer(connection, session, cookie, offset, bytes, only_one));
+            return answered.await.unwrap_or_else(|error| fail(connection, cookie, error));
+        }
     };
     let (latency, busy_poll) = (&session.route().cell.latency, &session.route().busy_poll);
     let started = latency.read_clock();
@@ -199,12 +203,16 @@ async fn answer(connection: &Connection, session: &Session, request: weir_nbd::R
     match outcome {
         Ok(Reply::Done) => replies.done(cookie),
         Ok(Reply::Data(parts)) => replies.data(cookie, offset, parts),
-        Ok(Reply::Spans(spans)) => {
-            replies.status(cookie, spans.iter().take(most_spans).map(|span| (span.bytes, span.allocated)));
-        }
-        Err(error @ IoError::NoSpace) => replies.error(cookie, Errno::NoSpace, &error.to_string()),
-        Err(error @ IoError::Unreadable) => replies.error(cookie, Errno::Io, &error.to_string()),
+        Ok(Reply::Spans(_) | Reply::Outline(_)) => unreachable!("only block status asks for these"),
+        Err(error) => fail(connection, cookie, error),
+    }
+}
+
+fn fail(connection: &Connection, cookie: u64, error: IoError) {
+    match error {
+        IoError::NoSpace => connection.replies.error(cookie, Errno::NoSpace, &error.to_string()),
+        IoError::Unreadable => connection.replies.error(cookie, Errno::Io, &error.to_string()),
         // An error would reach the guest. A broken connection makes the client connect and send it again.
-        Err(IoError::Closed | IoError::Cancelled) => connection.disconnect(),
+        IoError::Closed | IoError::Cancelled => connection.disconnect(),
     }
 }

@@ -13,6 +13,7 @@ use weir_wire::writers::ConnectionId;
 
 use super::connection::Connection;
 use super::liveness::LivenessCheck;
+use crate::changes::Base;
 use crate::front::budget::SharedBudget;
 use crate::route::{Client, Resume};
 
@@ -21,6 +22,8 @@ use crate::route::{Client, Resume};
 pub struct Admission {
     pub id: ConnectionId,
     pub dialect: Dialect,
+    /// The base of each dirty bitmap that the client has selected.
+    pub bases: Vec<Base>,
     pub principal_budget: Arc<SharedBudget>,
     pub gateway_budget: Arc<SharedBudget>,
     /// The main thread counts the connection, and stays in its cell, until every copy of this has been dropped.

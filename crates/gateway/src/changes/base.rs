@@ -1,0 +1,131 @@
+//! The base of a comparison, which is read by a client of its own within the gateway.
+//!
+//! That client counts like any other. So the base is not deleted from under a backup, and moves between threads with it.
+
+use std::cell::{Cell, RefCell};
+use std::future::poll_fn;
+use std::rc::Rc;
+use std::task::Poll;
+
+use futures::StreamExt;
+use futures::channel::{mpsc, oneshot};
+use futures::future::LocalBoxFuture;
+use weir_host::Signal;
+use weir_wire::writers::ConnectionId;
+
+use crate::route::{Client, Resume, Route, Session};
+use crate::volume::{Caller, IoError, Reply, Request};
+
+type Question = (Request, oneshot::Sender<Result<Reply, IoError>>);
+
+/// It can be asked from any thread. The base is closed when the last copy has been dropped.
+#[derive(Clone)]
+pub struct Base {
+    size_bytes: u64,
+    /// A comparison bounds how many of its requests are under way.
+    questions: mpsc::UnboundedSender<Question>,
+}
+
+impl Base {
+    /// Also returns the job that opens it, which must be run with its route. `name` describes the client to an operator.
+    pub fn new(size_bytes: u64, id: ConnectionId, name: String) -> (Self, Resume) {
+        let (questions, received) = mpsc::unbounded();
+        (Self { size_bytes, questions }, BaseReader::resumption(id, name, received))
+    }
+
+    pub(super) fn size_bytes(&self) -> u64 {
+        self.size_bytes
+    }
+
+    pub(super) async fn ask(&self, request: Request) -> Result<Reply, IoError> {
+        let (answer, answered) = oneshot::channel();
+        self.questions.unbounded_send((request, answer)).map_err(|_| IoError::Closed)?;
+        answered.await.unwrap_or(Err(IoError::Closed))
+    }
+}
+
+struct BaseReader {
+    id: ConnectionId,
+    name: String,
+    /// It is taken out when the reader is disconnected, or moves to another thread.
+    questions: RefCell<Option<mpsc::UnboundedReceiver<Question>>>,
+    is_paused: Cell<bool>,
+    under_way: Cell<usize>,
+    changed: Signal,
+}
+
+impl BaseReader {
+    fn resumption(id: ConnectionId, name: String, questions: mpsc::UnboundedReceiver<Question>) -> Resume {
+        Box::new(move |route: Rc<Route>| {
+            let (is_paused, under_way, changed) = Default::default();
+            let questions = Some(questions).into();
+            let reader = Rc::new(Self { id, name, questions, is_paused, under_way, changed });
+            let (host, opening) = (route.host.clone(), Session::open(route, id, reader.clone()));
+            host.spawn(async move { reader.serve(Rc::new(opening.await)).await });
+        })
+    }
+
+    async fn serve(self: Rc<Self>, session: Rc<Session>) {
+        let host = &session.route().host;
+        while let Some((request, answer)) = self.next_question().await {
+            self.under_way.update(|count| count + 1);
+            let (reader, session, arrived) = (self.clone(), session.clone(), host.now());
+            host.spawn(async move {
+                let _unless_abandoned = answer.send(session.execute(&request, arrived).await);
+                reader.under_way.update(|count| count - 1);
+                reader.changed.raise();
+            });
+        }
+        self.disconnect();
+    }
+
+    async fn next_question(&self) -> Option<Question> {
+        poll_fn(|cx| {
+            self.changed.register(cx);
+            match &mut *self.questions.borrow_mut() {
+                None => Poll::Ready(None),
+                Some(_) if self.is_paused.get() => Poll::Pending,
+                Some(questions) => questions.poll_next_unpin(cx),
+            }
+        })
+        .await
+    }
+}
+
+impl Caller for BaseReader {
+    fn has_hung_up(&self) -> bool {
+        self.is_disconnected()
+    }
+}
+
+impl Client for BaseReader {
+    fn name(&self) -> String {
+        self.name.clone()
+    }
+
+    fn disconnect(&self) {
+        self.questions.take();
+        self.changed.raise();
+    }
+
+    fn is_disconnected(&self) -> bool {
+        self.questions.borrow().is_none()
+    }
+
+    fn set_paused(&self, is_paused: bool) {
+        self.is_paused.set(is_paused);
+        self.changed.raise();
+    }
+
+    fn drained(&self) -> LocalBoxFuture<'_, ()> {
+        Box::pin(self.changed.until(|| self.under_way.get() == 0))
+    }
+
+    fn detach(&self) -> LocalBoxFuture<'_, Option<Resume>> {
+        Box::pin(async {
+            let questions = self.questions.take()?;
+            self.changed.raise();
+            Some(Self::resumption(self.id, self.name.clone(), questions))
+        })
+    }
+}

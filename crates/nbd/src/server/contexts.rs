@@ -1,0 +1,62 @@
+//! Metadata contexts: the kinds of block status that a client can ask for.
+
+use crate::protocol::{allocation, dirty_bitmap};
+
+/// A connection may select this many dirty bitmaps.
+pub const MAX_BITMAPS: usize = 4;
+
+/// A context that a client has selected.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Context {
+    Allocation,
+    /// This is its place in [`Negotiated::bitmaps`](super::Negotiated::bitmaps).
+    Bitmap(usize),
+}
+
+impl Context {
+    /// The server chooses these. Zero is what a listing shows.
+    pub(super) fn id(self) -> u32 {
+        match self {
+            Self::Allocation => 1,
+            Self::Bitmap(place) => 2 + place as u32,
+        }
+    }
+
+    /// Returns the flags of a span that is allocated, or has changed, if `is_set`.
+    pub(super) fn flags(self, is_set: bool) -> u32 {
+        match (self, is_set) {
+            (Self::Allocation, false) => allocation::HOLE | allocation::ZERO,
+            (Self::Bitmap(_), true) => dirty_bitmap::DIRTY,
+            _ => 0,
+        }
+    }
+}
+
+/// The contexts that a client's queries match.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct Wanted<'a> {
+    pub allocation: bool,
+    pub all_bitmaps: bool,
+    /// The bitmaps that were asked for by name, each once.
+    pub bitmaps: Vec<&'a str>,
+}
+
+impl<'a> Wanted<'a> {
+    /// Wildcards count only in a listing, where no query at all matches everything.
+    pub fn by(queries: &[&'a str], is_listing: bool) -> Self {
+        let everything = is_listing && queries.is_empty();
+        let mut wanted = Self { allocation: everything, all_bitmaps: everything, bitmaps: Vec::new() };
+        for &query in queries {
+            match query {
+                allocation::NAME => wanted.allocation = true,
+                allocation::NAMESPACE => wanted.allocation |= is_listing,
+                dirty_bitmap::NAMESPACE | dirty_bitmap::PREFIX => wanted.all_bitmaps |= is_listing,
+                _ => {
+                    let bitmap = query.strip_prefix(dirty_bitmap::PREFIX);
+                    wanted.bitmaps.extend(bitmap.filter(|bitmap| !wanted.bitmaps.contains(bitmap)));
+                }
+            }
+        }
+        wanted
+    }
+}
