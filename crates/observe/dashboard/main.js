@@ -6,7 +6,6 @@ import { byId, count, html, latency, percent, size, someOf, sum, svg, whole, wit
 const REFRESH_MS = 2000;
 const PATIENCE_MS = 8000;
 const TREND = { points: 60, width: 120, height: 26 };
-// What the controller reports for a repair that cannot start.
 
 const trends = { load: [], read: [], write: [], hits: [] };
 let latest = null;
@@ -95,6 +94,14 @@ function showLoad({ load, nodes }) {
   say("hits-words", `Holds ${size(sum(nodes, (node) => node.load.cached_bytes))}, promoting ${size(sum(nodes, (node) => node.load.promoted_bytes_per_second))}/s.`);
 }
 
+function showSnapshots({ snapshots }) {
+  byId("snapshots").hidden = snapshots.count + snapshots.hidden === 0;
+  const deleted = snapshots.hidden ? ` ${count(snapshots.hidden, "deleted snapshot")} still shared.` : "";
+  say("snapshots-figure", size(snapshots.raw_bytes));
+  say("snapshots-words", `raw, in ${count(snapshots.count, "snapshot")}`);
+  say("snapshots-note", `${size(snapshots.frees_raw_bytes)} of it is held by one snapshot alone.${deleted}`);
+}
+
 function showWater() {
   if (!latest) return;
   // Three copies need a fourth failure domain to rebuild on.
@@ -111,7 +118,7 @@ async function refresh() {
     const response = await fetch("status.json", { signal: AbortSignal.timeout(PATIENCE_MS) });
     if (!response.ok) throw new Error(await response.text());
     latest = await response.json();
-    [showSummary, showRepair, showLoad, showWater].forEach((show) => show(latest));
+    [showSummary, showRepair, showLoad, showSnapshots, showWater].forEach((show) => show(latest));
     document.body.className = "";
   } catch (error) {
     // Old figures stay, faded, so that nobody takes them for the present.

@@ -63,9 +63,12 @@ enum Command {
     Status(commands::status::Args),
     /// Watch each volume's use and latency
     Top(commands::top::Args),
-    /// Create, list, grow, cap and delete volumes
+    /// Create, clone, list, grow, cap and delete volumes
     #[command(subcommand)]
     Volume(commands::volume::Command),
+    /// Take, list and delete snapshots, and roll volumes back to them
+    #[command(subcommand)]
+    Snapshot(commands::snapshot::Command),
     /// List every extent and the nodes that hold it
     Extents,
     /// Check every stored piece now, and mend what is damaged
@@ -159,6 +162,7 @@ async fn run(host: Host, cli: Cli) -> Result<()> {
         Command::Status(args) => args.run(&client()?, output).await,
         Command::Top(args) => args.run(&client()?, output).await,
         Command::Volume(command) => command.run(&client()?, output).await,
+        Command::Snapshot(command) => command.run(&client()?, output).await,
         Command::Extents => commands::extents::run(&client()?, output).await,
         Command::Scrub(args) => args.run(&client()?, output).await,
         Command::Node { action: Some(NodeAction::Local(action)), .. } => {

@@ -28,6 +28,18 @@ pub fn report(metrics: &mut MetricSet, status: &Status) {
         ),
         ("warnings", "Warnings that weir status shows.", status.warnings.len() as u64),
         ("volumes", "Volumes.", status.volumes),
+        ("snapshots", "Snapshots.", status.snapshots.count),
+        ("hidden_snapshots", "Deleted snapshots whose data several others share.", status.snapshots.hidden),
+        (
+            "snapshot_raw_bytes",
+            "The raw space of the extents that snapshots keep, which volumes may share.",
+            status.snapshots.raw_bytes,
+        ),
+        (
+            "snapshot_exclusive_raw_bytes",
+            "The sum of the raw space that deleting each snapshot alone would free.",
+            status.snapshots.frees_raw_bytes,
+        ),
         ("extents", "Extents.", status.extents),
         ("gateways", "Gateways that are renewing their leases.", status.gateways.len() as u64),
     ];

@@ -2,14 +2,18 @@
 
 use anyhow::{Context, Result, bail};
 use futures::future::join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 use weir_core::CellId;
 use weir_wire::admin::{GetStatus, ListCells};
 use weir_wire::control::Answer;
 use weir_wire::directory::{FindCell, GetRoom};
 use weir_wire::rpc::Call;
+use weir_wire::snapshots::volume_name_of;
 use weir_wire::status::Status;
 
 use super::{Client, Peer};
+
+const LOOKUPS_AT_ONCE: usize = 64;
 
 impl Client {
     /// In the order of their numbers. A local cluster's are known even while its directory is down.
@@ -75,7 +79,7 @@ impl Client {
         }
     }
 
-    /// With one cell, the volume need not exist.
+    /// It takes a snapshot's name too. With one cell, the volume need not exist.
     pub async fn cell_of_volume(&self, name: &str) -> Result<&Client> {
         let cells = self.cells().await?;
         if let [only] = cells[..] {
@@ -83,6 +87,17 @@ impl Client {
         }
         let cell = self.ask(&FindCell { name: name.into() }).await?;
         let found = cell.and_then(|cell| cells.get(usize::from(cell.0)).copied());
-        found.with_context(|| format!("there is no volume '{name}'"))
+        found.with_context(|| format!("there is no volume '{}'", volume_name_of(name)))
+    }
+
+    /// Sorts the names of volumes or snapshots by their cells, and leaves out the cells that have none of them.
+    pub async fn by_cell<'a>(&'a self, names: &[String]) -> Result<Vec<(&'a Client, Vec<String>)>> {
+        let lookups = stream::iter(names).map(|name| self.cell_of_volume(name));
+        let homes: Vec<&Client> = lookups.buffered(LOOKUPS_AT_ONCE).try_collect().await?;
+        let group = |cell: &'a Client| {
+            let here = names.iter().zip(&homes).filter(|&(_, &home)| std::ptr::eq(home, cell));
+            (cell, here.map(|(name, _)| name.clone()).collect::<Vec<_>>())
+        };
+        Ok(self.cells().await?.into_iter().map(group).filter(|(_, names)| !names.is_empty()).collect())
     }
 }

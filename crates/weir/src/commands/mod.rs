@@ -9,6 +9,7 @@ pub mod metadata;
 pub mod node;
 pub mod plan;
 pub mod scrub;
+pub mod snapshot;
 pub mod status;
 pub mod top;
 pub mod volume;

@@ -32,3 +32,14 @@ pub fn within(seconds: u64) -> String {
     let rounded = if seconds > 600 { seconds.div_ceil(60).saturating_mul(60) } else { seconds };
     humantime::format_duration(Duration::from_secs(rounded)).to_string()
 }
+
+/// `42s`, `17m`, `5h 3m`, `12d 4h`.
+pub fn age(seconds: u64) -> String {
+    let (minutes, hours, days) = (seconds / 60, seconds / 3600, seconds / 86_400);
+    match (minutes, hours, days) {
+        (0, ..) => format!("{seconds}s"),
+        (_, 0, _) => format!("{minutes}m"),
+        (.., 0) => format!("{hours}h {}m", minutes % 60),
+        _ => format!("{days}d {}h", hours % 24),
+    }
+}

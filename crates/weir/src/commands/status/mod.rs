@@ -115,6 +115,18 @@ fn summary(status: &Status, cells: usize) -> String {
             percent(share(status.repaired_bytes, whole)),
         );
     }
+    let snapshots = status.snapshots;
+    if snapshots.count + snapshots.hidden > 0 {
+        let hidden = format!(" and {} deleted but still shared", snapshots.hidden);
+        text += &format!(
+            "\n{}  {}{}, in {} of raw space that volumes may share; {} is held by one snapshot alone.\n",
+            paint(BOLD, "Snapshots"),
+            snapshots.count,
+            if snapshots.hidden > 0 { &hidden } else { "" },
+            Size(snapshots.raw_bytes),
+            Size(snapshots.frees_raw_bytes),
+        );
+    }
     if status.rebalance.gain_bytes > 0 {
         text += &format!(
             "\n{}  {} has been moved to free stranded space; room for up to {} more is to be gained.\n",

@@ -1,6 +1,7 @@
 //! `weir volume`.
 
 mod attach;
+mod clone;
 mod create;
 mod delete;
 mod report;
@@ -10,6 +11,7 @@ use std::num::NonZeroU64;
 
 use anyhow::{Context, Result};
 use attach::{Attach, Detach};
+use clone::{Flatten, MakeClones};
 use create::Create;
 use delete::Delete;
 use serde_json::json;
@@ -25,6 +27,12 @@ use crate::terminal::Output;
 pub enum Command {
     /// Create thin volumes: all of them, or none
     Create(Create),
+    /// Create writable volumes that start as a snapshot, with its size and policy: all of them, or none
+    ///
+    /// They copy nothing, and live in the snapshot's cell. The snapshot may be deleted afterwards.
+    Clone(MakeClones),
+    /// Give a clone its own copy of all that it shares with snapshots, in the background and while it is in use
+    Flatten(Flatten),
     /// List the volumes
     List,
     /// Show one volume, and who uses it
@@ -68,6 +76,8 @@ impl Command {
     pub async fn run(self, client: &Client, output: Output) -> Result<()> {
         match self {
             Self::Create(create) => create.run(client, output).await,
+            Self::Clone(clones) => clones.run(client, output).await,
+            Self::Flatten(flatten) => flatten.run(client, output).await,
             Self::List => report::list(client, output).await,
             Self::Show { name } => report::show(client, &name, output).await,
             Self::Attach(attach) => attach.run(client, output).await,

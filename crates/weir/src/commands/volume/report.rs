@@ -65,6 +65,12 @@ struct Volume {
     garbage_bytes: u64,
     extents: u64,
     striped_extents: u64,
+    /// The snapshot that it was cloned from, until it is flattened.
+    origin: Option<String>,
+    inherited_bytes: u64,
+    flattening: bool,
+    snapshots: u64,
+    snapshot_raw_bytes: u64,
 }
 
 impl Volume {
@@ -92,6 +98,11 @@ impl Volume {
             garbage_bytes: report.garbage_bytes,
             extents: report.extents,
             striped_extents: report.striped_extents,
+            origin: report.origin,
+            inherited_bytes: report.inherited_bytes,
+            flattening: report.info.is_flattening,
+            snapshots: report.snapshots,
+            snapshot_raw_bytes: report.snapshot_raw_bytes,
         }
     }
 }
@@ -117,7 +128,11 @@ fn table(volumes: &[Volume], has_cells: bool) -> String {
         return "There are no volumes. Make one with `weir volume create NAME --size 10GiB`.".into();
     }
     let headings = ["volume", ">size", ">stored", ">raw", "policy", "tenant", "owner", "attached"];
-    let mut table = Table::new(headings.into_iter().chain(has_cells.then_some("cell")));
+    let has_snapshots = volumes.iter().any(|volume| volume.snapshots > 0);
+    let has_clones = volumes.iter().any(|volume| volume.origin.is_some());
+    let optional = [(has_snapshots, ">snapshots"), (has_clones, "cloned from"), (has_cells, "cell")];
+    let shown = optional.iter().filter(|(is_shown, _)| *is_shown).map(|&(_, heading)| heading);
+    let mut table = Table::new(headings.into_iter().chain(shown));
     for volume in volumes {
         let row = [
             volume.name.clone(),
@@ -129,7 +144,13 @@ fn table(volumes: &[Volume], has_cells: bool) -> String {
             volume.owner.clone().unwrap_or_else(|| "-".into()),
             volume.attachment.as_ref().map_or("-".into(), |attachment| attachment.gateway.clone()),
         ];
-        table.row(row.into_iter().chain(has_cells.then(|| volume.cell.to_string())));
+        let more = [
+            has_snapshots
+                .then(|| if volume.snapshots == 0 { "-".into() } else { volume.snapshots.to_string() }),
+            has_clones.then(|| volume.origin.clone().unwrap_or_else(|| "-".into())),
+            has_cells.then(|| volume.cell.to_string()),
+        ];
+        table.row(row.into_iter().chain(more.into_iter().flatten()));
     }
     table.to_string()
 }
@@ -154,10 +175,26 @@ fn details(volume: &Volume, clients: &[String], uris: Vec<String>) -> String {
     let exports = uris.into_iter().map(|uri| (export, uri));
     let lines = facts
         .into_iter()
+        .chain(sharing(volume))
         .chain(migrations)
         .chain(exports)
         .map(|(fact, value)| format!("\n  {}{value}", paint(DIM, format_args!("{fact:11}"))));
     format!("{} ({}){}", paint(BOLD, &volume.name), volume.id, lines.collect::<String>())
+}
+
+/// Returns the facts that only a clone or a volume with snapshots has.
+fn sharing(volume: &Volume) -> impl Iterator<Item = (&'static str, String)> {
+    let (inherited, kept) = (Size(volume.inherited_bytes), Size(volume.snapshot_raw_bytes));
+    let snapshots = format!("{}, in {kept} of raw space besides its own", volume.snapshots);
+    let facts = [
+        (volume.snapshots > 0).then_some(("snapshots", snapshots)),
+        volume.origin.clone().map(|origin| ("clone of", origin)),
+        match volume.flattening {
+            true => Some(("flattening", format!("{inherited} is left to copy"))),
+            false => (inherited.0 > 0).then(|| ("shares", format!("{inherited} with snapshots"))),
+        },
+    ];
+    facts.into_iter().flatten()
 }
 
 fn protection(volume: &Volume) -> String {
