@@ -116,3 +116,16 @@ spindle idle; a read is charged for whole sectors; and a limping disk is occupie
 | A light client alone | 19 | 4.7 | 5.4 | |
 | A light client and repair | 17 | 10.6 | 17.4 | 46.3 |
 | The same, with the client in repair's class | 4 | 250 | 330 | 47.7 |
+
+## An overloaded SSD looked like a spindle
+
+`encode-race` stalled for 2 to 3 s on a real disk when two nodes were killed, and not on tmpfs. Our first guess was the file system, since the scenario also
+deletes the nodes' files, but the stall stayed without that. The disk's own counters showed 3.3 GB read in 2.5 s, for 170 MB that rewarming brought to flash.
+
+A device counted as seeking whenever it completed few requests, and its reads were then merged across gaps of up to 720 KiB. An SSD that is out of bandwidth also completes few, so
+the merging kept it out of bandwidth. Gaps are now read only if short reads have been slow for tens of seconds.
+
+| On the real disk, on a shared machine | Read in the 2 s from the kill | Longest stall | The rate |
+|---|---|---|---|
+| Before, five runs | about 2.4 GB | 0.8 to 2.9 s | Met in one |
+| After, one run | 1.4 GB | 1.1 s | Met |

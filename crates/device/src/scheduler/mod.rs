@@ -189,7 +189,7 @@ impl<J: Merge> Scheduler<J> {
 
     pub fn complete_direct(&mut self, bytes: u64, issued_at: Instant, now: Instant) {
         let service = self.window.complete(bytes, issued_at, now);
-        self.window.learn_read_time(bytes, now - issued_at);
+        self.window.learn_read_time(bytes, issued_at, now);
         if self.has_waiting() {
             self.shares.charge(Turn::CLIENT, service, |class| !self.queues[class as usize].is_empty());
         }
@@ -231,7 +231,7 @@ impl<J: Merge> Scheduler<J> {
     pub fn complete(&mut self, slice: &Slice, now: Instant) -> Option<J> {
         let service = self.window.complete(slice.transferred_bytes(), slice.issued_at, now);
         if (slice.op, slice.turn.class) == (Op::Read, Class::Client) && !slice.is_sequential {
-            self.window.learn_read_time(slice.transferred_bytes(), now - slice.issued_at);
+            self.window.learn_read_time(slice.transferred_bytes(), slice.issued_at, now);
         }
         if self.may_try_depths(now) {
             let seek_bytes = if slice.is_sequential { 0 } else { SEEK_COST_BYTES };
@@ -288,7 +288,7 @@ impl<J: Merge> Scheduler<J> {
         if !matches!(op, Op::Read | Op::Write | Op::DurableWrite) {
             return;
         }
-        let gap = if op == Op::Read && is_seek_bound { MAX_GAP_BYTES } else { 0 };
+        let gap = if op == Op::Read && self.window.are_gaps_worth_reading() { MAX_GAP_BYTES } else { 0 };
         // A durable write of several slices would pay for durability in each.
         let most_bytes = if is_seek_bound && op != Op::DurableWrite { MAX_MERGED_BYTES } else { SLICE_BYTES };
         loop {

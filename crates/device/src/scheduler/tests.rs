@@ -295,3 +295,27 @@ fn quick_reads_overtake_slow_writes_until_those_are_overdue_but_never_on_a_spind
         );
     }
 }
+
+#[test]
+fn a_disk_that_has_shown_quick_reads_is_not_made_to_read_gaps_when_it_is_overloaded() {
+    let mut bench = Bench { seek: Duration::from_micros(100), ..Bench::spindle() };
+    let read_singly = |bench: &mut Bench, reads: u64| {
+        for name in 0..reads {
+            bench.read_somewhere(Class::Client, 4096, name);
+            bench.finish();
+        }
+    };
+    let transfers_for_two_near_reads = |bench: &mut Bench| {
+        bench.push(Op::Read, Class::Client, 0, 4096, 0);
+        bench.push(Op::Read, Class::Client, 500 << 10, 4096, 1);
+        bench.finish().len()
+    };
+    read_singly(&mut bench, 100);
+
+    bench.seek = SEEK;
+    read_singly(&mut bench, 100);
+    assert_eq!(transfers_for_two_near_reads(&mut bench), 2, "it has been slow for under a second");
+
+    read_singly(&mut bench, 5000);
+    assert_eq!(transfers_for_two_near_reads(&mut bench), 1, "it has been as slow as a spindle for 40 s");
+}

@@ -24,6 +24,8 @@ const QUICK_READ_SECONDS: f32 = 0.001;
 /// A device is taken to be a spindle until about 40 reads have shown otherwise.
 const FIRST_READ_SECONDS: f32 = 0.01;
 const AVERAGED_READS: f32 = 16.0;
+/// The estimate of a seek follows slower reads only over about this long, so that a passing queue is not taken for seeks.
+const SEEK_ESTIMATE_RISES_OVER: Duration = Duration::from_secs(30);
 /// A device whose reads are quick is given this many requests, however slow its writes make it seem.
 const REQUESTS_BESIDE_SLOW_WRITES: u32 = 16;
 
@@ -65,6 +67,9 @@ pub struct Window {
     depth: Depth,
     /// The mean time from issue to completion of clients' short random reads.
     read_seconds: f32,
+    /// The lowest that `read_seconds` has lately been, which is what a seek costs when nothing queues.
+    seek_seconds: f32,
+    last_short_read: Instant,
 }
 
 impl Window {
@@ -78,6 +83,8 @@ impl Window {
             completed_bytes: 0.0,
             depth: Depth::default(),
             read_seconds: FIRST_READ_SECONDS,
+            seek_seconds: FIRST_READ_SECONDS,
+            last_short_read: Instant(0),
         }
     }
 
@@ -97,11 +104,24 @@ impl Window {
     }
 
     /// Learns from a client's read that did not continue the request before it.
-    pub fn learn_read_time(&mut self, bytes: u64, took: Duration) {
-        if bytes <= SHORT_READ_BYTES {
-            self.read_seconds +=
-                (took.as_secs_f32().min(FIRST_READ_SECONDS) - self.read_seconds) / AVERAGED_READS;
+    pub fn learn_read_time(&mut self, bytes: u64, issued_at: Instant, now: Instant) {
+        if bytes > SHORT_READ_BYTES {
+            return;
         }
+        let took_seconds = (now - issued_at).as_secs_f32().min(FIRST_READ_SECONDS);
+        self.read_seconds += (took_seconds - self.read_seconds) / AVERAGED_READS;
+        let since_last = now - std::mem::replace(&mut self.last_short_read, now);
+        let rise = since_last.div_duration_f32(SEEK_ESTIMATE_RISES_OVER).min(1.0);
+        self.seek_seconds =
+            self.read_seconds.min(self.seek_seconds + (self.read_seconds - self.seek_seconds) * rise);
+    }
+
+    /// Whether a short gap between two reads is cheaper to read than to skip.
+    ///
+    /// An SSD or a network disk that has run out of bandwidth completes as few requests as a spindle does. If it were
+    /// then made to read a spindle's gaps, it would stay overloaded.
+    pub fn are_gaps_worth_reading(&self) -> bool {
+        self.is_seek_bound() && self.seek_seconds >= QUICK_READ_SECONDS
     }
 
     /// Whether the device behaves like spindles, for which each request is costly whatever its size.
