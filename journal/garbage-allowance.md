@@ -82,6 +82,7 @@ The unit is one spindle kept busy. The cell has 76 before the loss and 52 after 
 
 So the spindles that are left cannot carry the load, whatever is done about room. The cause is the scenario's scale: its journals hold a quarter of a second of writes, so a destage moves 290 KB for its
 two seeks. On a true node it moves tens of megabytes. The scenario kept its rate on the node of 5a1a03f, whose syncs were free.
+With `throttle = false` and nothing else changed, it passes: 9,991 op/s, a longest stall of 169 ms and a write p99 of 168 ms, in one run of d23fbc4. So garbage no longer takes the room.
 
 Three things did make it worse than it had to be, and are mended:
 

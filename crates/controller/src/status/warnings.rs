@@ -154,8 +154,9 @@ impl Cell {
                     format!("Writes to {volumes} wait for nodes, cleaning or encoding: {}.", shortage())
                 }
                 Intake::Overwrites => format!(
-                    "Writes to new blocks of {volumes} are refused: the rest of the space is needed to rebuild \
-                     after a failure and to clean, or has no partner on other nodes. Add nodes, or trim or delete data."
+                    "Writes to new blocks of {volumes} are refused, or wait while cleaning may make room: the rest \
+                     of the space is needed to rebuild after a failure and to clean, or has no partner on other \
+                     nodes. Add nodes, or trim or delete data."
                 ),
                 Intake::Everything
                     if domains <= usize::from(copies) + 1 || !self.ledger.keeps_headroom_after_largest_loss() =>
