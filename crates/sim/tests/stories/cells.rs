@@ -6,7 +6,7 @@ use weir_core::{CellId, Policy};
 use weir_sim::Machine::{Controller, Directory, Gateway, Node};
 use weir_sim::{Cluster, Shape, Volume};
 use weir_wire::Controllers;
-use weir_wire::admin::{CreateVolumes, ExtentReport, GetStatus, ListVolumes};
+use weir_wire::admin::{CreateVolumes, DeleteVolumes, ExtentReport, GetStatus, ListVolumes};
 use weir_wire::directory::{Amend, TakeCensus};
 
 use crate::SECOND;
@@ -167,4 +167,33 @@ fn a_slow_cell_is_waited_for_if_no_other_can_take_the_volume() {
         controllers.iter().for_each(|controller| controller.resume());
         assert_eq!(cluster.wait("the directory", created), Ok(()));
     }
+}
+
+#[test]
+fn clones_stay_in_their_snapshot_s_cell_and_no_deletion_takes_a_volume_that_has_a_snapshot() {
+    let (cluster, [_, volume]) = cells::<2>(2);
+    cluster.attach(&volume, 0).write(0..8);
+    let snapshot = cluster.snapshot(&volume, "s");
+    let clone = cluster.clone_snapshot(&snapshot, "clone");
+    assert_eq!(cluster.report_on(&clone).info.id.cell, CellId(1));
+
+    let directory = Controllers::new(&cluster.world.host(), &[Directory(0).address()]);
+    let delete = |force| {
+        let call = DeleteVolumes { names: vec!["v0".into(), "v1".into()], force };
+        cluster.world.block_on(directory.try_each(&call, 30 * SECOND)).unwrap()
+    };
+    for force in [false, true] {
+        assert!(delete(force).unwrap_err().contains("'v1' has a snapshot"));
+        assert_eq!(cluster.volumes().len(), 3);
+    }
+    cluster.process(Controller(1)).lose_power();
+    let refusal = delete(true).unwrap_err();
+    assert!(refusal.contains("only when their cell is back"), "{refusal}");
+    cluster.heal();
+    cluster.world.run_for(10 * SECOND);
+    cluster.verify_snapshot(&snapshot, 1);
+
+    cluster.delete_snapshot(&snapshot);
+    cluster.delete_volume(&volume);
+    cluster.read_back(&clone, 1);
 }

@@ -29,6 +29,7 @@ mod sharing;
 mod slow_requests;
 mod slow_store;
 mod slowness;
+mod snapshot_space;
 mod stalls;
 mod takeover;
 mod threads;

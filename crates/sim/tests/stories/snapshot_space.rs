@@ -1,0 +1,89 @@
+//! What status and the list of snapshots say about space is held against what then happens.
+
+use weir_core::Policy;
+use weir_core::slot::BLOCK_BYTES;
+use weir_sim::{Cluster, Outcome, Shape};
+
+use crate::{SECOND, replicated};
+
+const BLOCK: u64 = BLOCK_BYTES as u64;
+
+fn raw_bytes(cluster: &Cluster) -> u64 {
+    cluster.world.run_for(60 * SECOND);
+    cluster.extents().iter().map(|extent| extent.piece_bytes * extent.nodes.len() as u64).sum()
+}
+
+fn small() -> Shape {
+    Shape { max_extent_slots: 32, ..Shape::of_mebibytes(&[16, 8, 8, 8, 8]) }
+}
+
+#[test]
+fn deleting_each_snapshot_in_turn_frees_what_the_list_said() {
+    const BLOCKS: u32 = 1024;
+    let cluster = Cluster::new(1, Shape::roomy(5));
+    let volume = replicated(&cluster, 3, BLOCKS);
+    let guest = cluster.attach(&volume, 0);
+    let overwrite = |step| (0..BLOCKS).step_by(step).for_each(|block| guest.write(block..block + 1));
+    guest.write(0..BLOCKS);
+    let first = cluster.snapshot(&volume, "first");
+    overwrite(2);
+    let second = cluster.snapshot(&volume, "second");
+    overwrite(4);
+    let last = cluster.snapshot(&volume, "last");
+
+    for (snapshot, only_its_own) in [(&second, BLOCKS / 4), (&first, BLOCKS / 2)] {
+        let (before, report) = (raw_bytes(&cluster), cluster.report_on_snapshot(snapshot));
+        let beyond_blocks = report.frees_bytes.checked_sub(u64::from(only_its_own) * BLOCK);
+        assert!(
+            beyond_blocks.is_some_and(|pages| pages < 4 * BLOCK) && !report.is_being_measured,
+            "{report:?}"
+        );
+        cluster.delete_snapshot(snapshot);
+        let share = (before - raw_bytes(&cluster)) as f64 / report.frees_raw_bytes as f64;
+        assert!((0.9..1.1).contains(&share), "deleting {} freed {share} of what was said", report.info.name);
+    }
+    assert!(cluster.report_on_snapshot(&last).frees_bytes < 4 * BLOCK);
+    cluster.verify_snapshot(&last, 1);
+}
+
+#[test]
+fn clones_take_all_the_space_that_was_offered_though_each_write_copies_a_leaf() {
+    const LEAVES: u32 = 8;
+    const BLOCKS: u32 = LEAVES * 256;
+    let cluster = Cluster::new(1, Shape { max_extent_slots: 32, ..Shape::of_mebibytes(&[16; 5]) });
+    let template = cluster.create_volume("template", BLOCKS, Policy::new(3, None).unwrap(), false);
+    let guest = cluster.attach(&template, 0);
+    (0..BLOCKS).map(|turn| turn * 997 % BLOCKS).for_each(|block| guest.write(block..block + 1));
+    let snapshot = cluster.snapshot(&template, "base");
+    let clones = Vec::from_iter((0..20).map(|clone| cluster.clone_snapshot(&snapshot, &format!("c{clone}"))));
+    let guests = Vec::from_iter(clones.iter().map(|clone| cluster.attach(clone, 0)));
+    cluster.world.run_for(60 * SECOND);
+
+    let offered = cluster.status().free_bytes["3"];
+    let blocks = (0..256).flat_map(|place| (0..LEAVES).map(move |leaf| leaf * 256 + place));
+    let writes = blocks.flat_map(|block| guests.iter().map(move |guest| guest.try_write(block..block + 1)));
+    let taken = writes.take_while(|outcome| *outcome == Outcome::Done).count() as u64 * BLOCK;
+    assert!((offered..offered * 5 / 4).contains(&taken), "took {taken} of {offered}");
+    cluster.check_headroom();
+}
+
+#[test]
+fn on_a_full_cell_a_shared_block_cannot_be_overwritten_until_its_snapshot_is_deleted() {
+    const BLOCKS: u32 = 1536;
+    let cluster = Cluster::new(1, small());
+    let volume = replicated(&cluster, 3, BLOCKS);
+    let guest = cluster.attach(&volume, 0);
+    guest.write(0..BLOCKS);
+    let snapshot = cluster.snapshot(&volume, "old");
+    let overwritten = guest.fill(BLOCKS);
+    assert!(overwritten < BLOCKS);
+    guest.write(0..overwritten);
+    let refusal =
+        cluster.wait("a refusal", cluster.begin_snapshot(std::slice::from_ref(&volume), "new")).err();
+    assert!(refusal.is_some_and(|why| why.contains("the cell is full")));
+    cluster.verify_snapshot(&snapshot, 1);
+
+    cluster.delete_snapshot(&snapshot);
+    guest.write(0..BLOCKS);
+    cluster.check_headroom();
+}
