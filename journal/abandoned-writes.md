@@ -1,5 +1,9 @@
 # Writes that land late
 
+On a shared volume, a write whose client had given up could land on top of that client's next write.
+Each write now carries a count of the writes that its gateway had seen, and the owner checks that count when the write arrives.
+A hang-up that the network holds back for long can still let such a write through.
+
 These rules now hold for shared volumes only. Other volumes have [one writer at a time](one-writer.md).
 
 **The problem.** On a shared volume, a write whose client had given up could land on that client's next one. The simulator found it

@@ -1,5 +1,9 @@
 # An independent audit
 
+Every test had been written by an author of the code that it tests.
+Independent audits therefore listed the promises, and tried to break them on real processes with checkers that share no code with Weir.
+This entry records each audit, the commit that it ran on, and what it found.
+
 **Problem.** Every test had been written by an author of the code that it tests. An independent audit listed
 [the promises](../docs/promises.md), and tried to break them with a checker that shares no code with Weir.
 

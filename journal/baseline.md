@@ -1,5 +1,9 @@
 # The baseline
 
+Gains need a fixed build to be compared with.
+The baseline is the first commit that did the main job, before any tuning.
+It carried 52,500 of `quarter-peak`'s 75,000 op/s, and had 7.8 times the op/s of Ceph RBD.
+
 Commit `7c7ed13`, tagged `baseline`, is the first that does the main job. Nothing had been tuned. Measured on a 32-core VM that ran
 nothing else, on its real disk, one run each.
 

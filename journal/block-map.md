@@ -1,5 +1,9 @@
 # The block map
 
+A block map takes 2 TB for each PB, so it cannot be kept in memory.
+It is a copy-on-write tree of two levels, whose compressed pages are stored in the volume's own log.
+Flat pages would have needed up to 19 times the checkpoint writes, and an LSM tree would have had to read for each write anyway.
+
 **Problem.** At 8 bytes a block, a map is 2 TB for each PB. It cannot live in memory, and it has to be stored in the
 volume's own log.
 

@@ -1,5 +1,9 @@
 # The codec
 
+Decoding one slot must be quick, and one binary must run well on processors of different ages.
+Weir uses the multiply kernel of rustfs-erasure-codec, which chooses its instructions when it runs.
+It is as fast as ISA-L, and needs nothing installed.
+
 A read whose piece is late or lost decodes one 4 KiB slot, on the thread that serves clients. Encoding and
 repair work on units of 1 MiB. One binary is copied to machines of five different years, so it has to pick its
 instructions when it runs.

@@ -1,5 +1,9 @@
 # Following the guide under systemd and libvirt
 
+The deployment guide had never been followed under systemd, or with libvirt.
+We followed it block by block in containers, with a guest that wrote throughout.
+This entry lists what went wrong, and what was changed for each.
+
 The guide had been run on separate VMs that had no systemd, and its libvirt step not at all. So it was run again, block by block,
 in `systemd-nspawn` containers, with a libvirt guest that wrote and checksummed files throughout. The units started as they were.
 These went wrong:

@@ -1,5 +1,9 @@
 # The event loop
 
+A gateway's thread ran out of time at half of the main job's rate.
+Each role now runs on an event loop of our own, which spaces its turns so that it handles several messages in each.
+This entry also compares epoll with io_uring for sockets.
+
 **The problem.** At half of the main job a gateway serves 19,000 op/s over hundreds of mostly idle connections, and its thread
 sometimes had no time left. The whole job is twice that. [Naps](wake-ups.md) had saved CPU, but each came on top of a turn of the
 loop, so a read that hit flash took milliseconds. That leaves less of the 10 ms for one that must seek.

@@ -1,5 +1,9 @@
 # A dead gateway behind a failing controller
 
+A client should be served within 10 s of its gateway's death, but each controller failover began the dead gateway's lease again.
+The controller now records what is left of a silent lease, and a standby replaces a leader that keeps stalling.
+In the simulator, the slowest of these cases fell from over 22 s to 9.3 s.
+
 **Problem.** A client should be served within 10 s of its gateway's death. [Starved VMs](many-machines.md#250-machines) took 16 and 21 s, and one kept a starved controller
 as leader for 14 s. [The audit](audit.md) saw nearly 30 s with a lone controller that kept dying. Each wait on the way was listed, and given a story in
 `sim/tests/stories/failover.rs`. Times are virtual, from one seed each, with a client that gives up after 5 s.

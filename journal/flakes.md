@@ -1,5 +1,9 @@
 # Tests that failed now and then
 
+A few tests with real processes failed now and then on a busy machine.
+We ran them many times under load, and traced each failure to a race in Weir or in the test.
+This entry lists each cause and its fix.
+
 **Problem.** `weir restart --cancel` once said that no restart was under way, though the job had already reported.
 So the tests that use real time, sockets, files or random seeds were read for luck, and run again and again. The
 machine was very busy, with a load of 70 to 330 on 22 cores. Nodes do not sync on tmpfs, so most runs were on an

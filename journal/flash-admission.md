@@ -1,5 +1,9 @@
 # What goes to flash, and in what size
 
+About 99% of reads must hit flash, and a working set that is larger than flash must not churn it.
+The first policy admitted a 32 KiB granule only if it was over twice as hot as its victim, which cut needless writes to flash fifty-fold.
+Real disks' traces later overturned it: see [flash-policy](flash-policy.md).
+
 **The problem.** The main job is met only if about 99% of reads hit flash, and a working set of 1.3 times flash
 must not churn. Two things are ours to choose: the rule that admits a miss, and how much comes along with it.
 

@@ -1,5 +1,9 @@
 # Indexing all of a large node's flash
 
+A 48 TB node has 2.4 TB of flash, and the first index ran out of memory at 300 GB.
+Each run of cached slots now takes eight bytes, in chunks of a fixed size.
+A full index took 691 MiB of the node's 768.
+
 **Problem.** A 48 TB node has 2.4 TB of flash, which is 73 million granules, and 768 MiB of memory. At an estimated
 64 bytes a run, the index stopped at 300 GB.
 

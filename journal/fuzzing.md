@@ -1,5 +1,9 @@
 # Fuzzing behind the checksums
 
+A fuzzer cannot guess a checksum, so it never reaches the code behind one.
+Our targets damage valid input and forge its checksum, and some run a whole role in the simulated world.
+The first runs found two bugs, both in the metadata store.
+
 **Problem.** Nearly all that Weir decodes is checksummed, and a fuzzer cannot guess a checksum. And a message
 that decodes can still make no sense: the handler is where an index or a sum would panic.
 

@@ -1,5 +1,9 @@
 # Handing over a volume that is still being recovered
 
+A client that kept changing gateways stopped each recovery of its volume before it had saved anything.
+An owner now keeps the volume for as long as its recovery makes progress.
+A fixed wait was tried first, and only moved the limit.
+
 **Problem.** A client that times out moves to another gateway, and its first write there moves the volume. If the recovery
 takes longer than the client's patience, each owner was stopped before it had saved anything, and the volume was never
 served, sealed or repaired. [Three seeds](many-machines.md#100000-seeds) showed it.

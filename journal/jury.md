@@ -1,5 +1,9 @@
 # Two gateways after a rollback
 
+After a rollback of the metadata, two gateways could serve one volume, and four patches each closed only one case.
+A new leader now grants nothing for a whole lease, unless enough nodes have confirmed that its store is not behind.
+The nodes that are asked are the same ones that must record each grant first.
+
 **Problem.** [Leases that outlive a controller](failover.md#a-lease-that-outlives-its-controller) rest on a record that a rollback can bring back. Four patches each
 closed the case that an audit had found, and the next audit found a narrower one. They all borrowed the rule that protects acknowledged writes, whose witnesses are
 other nodes: those that take pieces. So the nodes that had to know and the nodes that were waited for were chosen by different predicates, and did not always overlap.

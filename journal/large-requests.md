@@ -1,5 +1,9 @@
 # Large requests
 
+Long reads and writes of a fragmented volume were limited by the gateway's one thread.
+Three rounds of work removed copies, moved the remaining ones to other threads, and read ahead.
+This entry has each attempt, including those that failed.
+
 One volume of 256 MiB, on 12 unthrottled nodes on tmpfs with 3 copies, is fragmented by skewed 4 KiB writes and then
 read and written in order, 1 MiB at a time at depth 8. The aim was about 1,800 and 600 MiB/s on a quiet machine.
 

@@ -1,5 +1,9 @@
 # Taking over large volumes, and keeping them in memory
 
+Taking over a 1 TiB volume took 1.4 to 1.7 s, because the replay read the map's pages.
+Replayed blocks now stay in the checkpoint's summary until their page is read, which took it to 0.15 s from flash and 0.77 s from spindles.
+This entry also covers the memory of a gateway with 6,400 TiB of volumes.
+
 Single runs of `cargo bench -p weir --bench true_size -- gateway`, at low priority on a machine with a load of 40 to 160, for the sections on 6,400 TiB and starved controllers 100 to 450, and elsewhere as stated.
 
 ## Takeover

@@ -1,5 +1,9 @@
 # The binary and the local launcher
 
+A whole cluster must run on one machine, beside other clusters, and with no supervisor.
+Each cluster draws its own loopback address, and knows its processes by their id, boot and start time.
+It starts 1,000 nodes in about half a second.
+
 All figures are from a 32-core machine that was busy with other work (load average 40 to 70).
 
 ## Addresses that stay free

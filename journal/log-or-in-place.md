@@ -1,5 +1,9 @@
 # A log, not updates in place
 
+Updating blocks in place would need five times the seeks that the fleet has.
+A volume is therefore a log of sealed extents, made of slots of one size.
+The price is a block map, a cleaner, and space for garbage.
+
 **The problem.** Where does an overwrite go? Everything else follows from the answer.
 
 This was decided by arithmetic; only the log was built.

@@ -1,5 +1,9 @@
 # The main job and its target
 
+Weir's main job is to serve VM disks at peak load while the largest node is rebuilt.
+Its number is a read p99 under 10 ms, which in practice is a flash hit ratio of about 98.5%.
+This entry has the arithmetic that shaped the design.
+
 **The job:** serve VM disk I/O over NBD at peak load while the largest node is rebuilt.
 
 **The number:** read p99 under 10 ms, with zero wrong answers and the rebuild done within its stated bound. After

@@ -1,5 +1,9 @@
 # The metadata store
 
+A cell's three million records must change atomically and survive a failover, on etcd or in one file.
+Each batch of changes is one entry of a log, and is committed by swapping a small head record.
+The head never holds the same value twice, which also fences a deposed leader.
+
 **Problem.** A full cell has about 3 million records of 100 bytes, and changes thousands a second. Every extent
 opening waits for a commit, a failover must take under 5 s, and a deposed controller must neither commit nor
 renew a lease. The same code must run on etcd, on one file, and in the simulator.

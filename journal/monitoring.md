@@ -1,5 +1,9 @@
 # Monitoring
 
+A slow HTTP client must not hold up a role.
+HTTP therefore has its own thread, which asks the role for a copy of its counters.
+That costs an idle node under 1 MiB.
+
 **Where HTTP runs.** A role has one thread, and a slow or hostile client must not hold it up. So HTTP has its own, and
 the role only copies out its figures when asked, at most twice a second. The alternative, atomic counters shared
 with that thread, would put metric types into simulated code and could not tell that the role is stuck; asking can.

@@ -1,5 +1,9 @@
 # The node's disk layout
 
+A node makes too many pieces to give each a file.
+The first store allocated spans in one file for each spindle, and kept its table and journal on flash.
+It has been replaced, because losing the flash lost every piece.
+
 This describes formats 1 to 3, which [a store for real disks](node-store.md) has replaced. Options without numbers were rejected on paper, not built.
 
 ## Pieces: spans in one file for each spindle

@@ -1,5 +1,9 @@
 # An overload is not a failure
 
+An overload with no fault made gateways take their nodes for failed, which added load, and stalled clients for up to 46 s.
+A node is now read around only if it is later than other nodes, and not while many are slow.
+In the simulator, an overloaded gateway now keeps its throughput, where it had fallen to nothing.
+
 **The problem.** On [250 machines](many-machines.md#250-machines), an overload with no fault became stalls of up to 46 s. Gateways logged going around
 a node 261,000 times. The load did not fall evenly: the median echo was 14 ms, but 250 to 750 ms on at least fifteen VMs.
 

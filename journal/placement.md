@@ -1,5 +1,9 @@
 # Placement and admission
 
+On unequal nodes, free bytes are not usable bytes, and a poor choice of nodes strands space.
+Nodes are drawn by water-filling, and an extent is admitted only if the largest node could still be rebuilt.
+On 400 shapes it used all of the space that it had reported, where the other rules fell to between 42 and 83%.
+
 **Problem.** On unequal nodes, free bytes are not usable bytes. A piece needs siblings on other domains, and a
 lost piece cannot be rebuilt beside one of them. Admission must be exact, or small clusters lose much of their
 space. It must also be cheap, because it runs for every extent.

@@ -1,5 +1,9 @@
 # Sixteen journals on one real disk
 
+A quarter of the main job ran well in memory, and collapsed on one real disk.
+This entry traces the causes in the store of that time, which used the page cache.
+The node has since been [rebuilt for direct I/O](node-store.md).
+
 **The problem.** A quarter of the main job ran on tmpfs, and collapsed on the real disk: write p99 of 6 s. `iostat` showed
 43,000 writes a second of 18 KiB, on a disk that does about 38,000 synced ones.
 

@@ -1,5 +1,9 @@
 # Planning and running repair
 
+Repair must not strand a piece on a full cluster, or lose its room to new writes.
+All moves are planned when a node is lost, and their room is reserved at once.
+The plan is not recorded, so a new controller simply plans again.
+
 Repair must not strand a piece on a full cluster, must not lose its room to new writes, and must not be wasted on a
 node that was only rebooting.
 

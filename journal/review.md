@@ -1,5 +1,9 @@
 # The code as a newcomer reads it
 
+Each part of the code had been read only by its author.
+Independent readers followed requests through it, and checked each test that had been changed after it failed.
+This entry lists what they found, and what was reshaped.
+
 **Problem.** Each part had been read only by its author. Someone who wrote none of it followed a write, a read, an
 encoding and a repair from end to end, and read the takeover and the cleaner. That showed no wrong answer or loss.
 The rest, such as the command line, placement and TLS, was not read. No file was over 600 lines, and no crate depended

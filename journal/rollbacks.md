@@ -1,5 +1,9 @@
 # A store that is rolled back by less than a heartbeat
 
+A metadata store that was rolled back by less than one heartbeat could serve a volume without its newest writes.
+The first append to an extent now carries the metadata's version, so the nodes that hold a write can show that the store is behind.
+It costs at most one more page in that sync.
+
 **Problem.** Nodes learned the store's stamp from heartbeats, 0.4 s apart. With every process killed at once and the store
 put back into that gap, a volume was served without the writes in its newest extent. A story now shows it.
 

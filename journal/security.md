@@ -1,5 +1,9 @@
 # Who gets in, and what they can hold
 
+Every connection was plaintext and trusted, and a client could pin any amount of a gateway's memory.
+Roles now use mutual TLS, each call says who may make it, and clients' memory is bounded.
+This entry also has what TLS costs.
+
 Everything was plaintext and trusted. Reading the gateway showed a second problem: its budget counted a write only once all
 of it had arrived, and a read only until its reply was queued. So each connection could pin 32 MiB with half a write and
 about 72 MiB by not reading, and connections had no bound.

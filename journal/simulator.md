@@ -1,5 +1,9 @@
 # The simulator
 
+The promises concern orderings that real processes seldom reach and cannot repeat.
+All roles therefore run unchanged in one thread from a seed, with a checker for each promise.
+This entry lists the bugs that it found, the bugs that were planted to test it, and each large run of seeds.
+
 **Problem.** The promises are about orderings that real processes reach once in a long while, and then cannot
 repeat. So all three roles run unchanged in one thread, from a seed: `weir-world` is the machine, and `weir-sim`
 the cluster, its clients and its checkers.

@@ -1,5 +1,9 @@
 # When a node is slow
 
+A write must not wait for a frozen node, but leaving a node that is merely busy wastes extents.
+Reads and appends are probed apart, and a node says when its journal is nearly full.
+Second reads are limited to a small budget.
+
 **The problem.** A write must not wait 200 ms for a frozen node. But a node that is merely busy looks the same for a while,
 and leaving it costs an extent and sends the same records again.
 

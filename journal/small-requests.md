@@ -1,5 +1,9 @@
 # Small requests
 
+The processor time of a 4 KiB request had grown by up to 8%.
+We compared builds side by side on the same cores, and won back a part of it in the cache and the allocator.
+Most attempts gained nothing, and are listed here.
+
 **The problem.** Op/s at 4 KiB fell by 2 to 8% between 1719e7a and f675588. The main job at half rate wants more processor time than
 slower machines have, and a lone read is short of its goal.
 

@@ -1,5 +1,9 @@
 # Who stops first when space runs out
 
+Reported free space must really be accepted, and a full cell must never leave the cleaner without room.
+There are several reserves, at which first new blocks, then all writes, and then trims are stopped.
+Cells accept about 1.016 times what they report, which is 93% of the bound.
+
 The ledger says how much can still be placed with headroom, F. The controller has to turn that into a figure that
 is really accepted, and into refusals that never leave the cleaner without room.
 

@@ -1,5 +1,9 @@
 # A model of sealing, fencing and takeover
 
+The orderings that break a takeover take about ten particular steps, which random seeds seldom find.
+An exhaustive model goes through all of them for one extent, and calls the gateway's own code to find the log's end.
+No promise breaks in millions of states, and each planted flaw does break one.
+
 The simulator samples orderings, and the ones that break a takeover take ten particular steps. `weir-model` goes
 through all of them for one extent, calling the gateway's own `find_end`:
 `cargo test -p weir-model -- --nocapture`. Two copies of three slots have 130,954 states, three copies of two

@@ -1,5 +1,9 @@
 # Wake-ups
 
+A third of a gateway's time went to waking the processes that it sent to.
+A thread that serves many connections now sleeps briefly, so that it handles several messages for each wake-up.
+Doing so for every load halved a closed loop's throughput, and was removed.
+
 **The problem.** At a quarter of the main job, each of four gateways used a whole core for 19,000 op/s, and reads
 queued there for milliseconds. A profile put 54% of a gateway's time in `sendmsg`, and 32% in one place within it:
 waking the receiver, which on a VM is an exit to the hypervisor. Weir's own code was about a third.

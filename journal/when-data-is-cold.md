@@ -1,5 +1,9 @@
 # When data counts as cold
 
+Encoding an extent that is soon cleaned wastes the work.
+An extent is encoded once it has been sealed for `encode_after`, unless its owner reports that it is mostly overwritten.
+When space is short its age is ignored, except while cleaning would free more.
+
 Sealed bytes never change, so encoding the wrong extent is never unsafe. It only wastes the work, if the extent is
 cleaned soon after. The controller sees no blocks, and so needs a rule that takes little knowledge.
 
