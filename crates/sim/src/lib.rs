@@ -11,6 +11,7 @@
 //! | Writes are refused, not co-located | `check::placement`, and `guest::connection` for the form of a refusal |
 //! | With several cells, a name is in one at most, and a call creates all of its volumes or none | [`run_cells`] |
 //! | A snapshot is its volume at one instant, and never changes. A clone or a rollback starts as it | `check::cut`, in [`run_with_snapshots`] |
+//! | Changed blocks leave out no change | `snapshots::snapshot` |
 //! | Deleting a version takes nothing from the others, and leaks nothing | `snapshots::end` |
 //! | Requests are answered soon after the last fault | `check::liveness` |
 //! | Redundancy returns within the stated bound | `check::redundancy`, and `check::space` for what is left over |

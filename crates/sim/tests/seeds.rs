@@ -1,6 +1,6 @@
 use std::ops::Range;
 
-use weir_sim::{replay_command, run, run_cells};
+use weir_sim::{replay_command, run, run_cells, run_cells_with_snapshots, run_with_snapshots};
 
 fn keep_every_promise(seeds: Range<u64>) {
     for seed in seeds {
@@ -20,6 +20,57 @@ fn the_same_seed_gives_the_same_run() {
 fn clusters_of_several_cells_keep_every_promise() {
     for seed in 0..20 {
         assert!(std::panic::catch_unwind(|| run_cells(seed)).is_ok(), "seed {seed} of `run_cells`");
+    }
+}
+
+/// Every kind of command must have been carried out, or the seeds would prove nothing about it.
+fn keep_every_promise_with_snapshots(seeds: Range<u64>) {
+    let mut totals = [0; 7];
+    for seed in seeds {
+        let report = std::panic::catch_unwind(|| run_with_snapshots(seed));
+        let tally =
+            report.unwrap_or_else(|_| panic!("replay with: {} --snapshots", replay_command(seed))).snapshots;
+        let counts = [
+            tally.snapshots,
+            tally.taken_together,
+            tally.comparisons,
+            tally.clones,
+            tally.flattens,
+            tally.rollbacks,
+            tally.deletions,
+        ];
+        totals.iter_mut().zip(counts).for_each(|(total, count)| *total += count);
+    }
+    assert!(!totals.contains(&0), "{totals:?}");
+}
+
+#[test]
+fn seeds_from_0_keep_every_promise_with_snapshots() {
+    keep_every_promise_with_snapshots(0..20);
+}
+
+#[test]
+fn seeds_from_20_keep_every_promise_with_snapshots() {
+    keep_every_promise_with_snapshots(20..40);
+}
+
+#[test]
+fn seeds_from_40_keep_every_promise_with_snapshots() {
+    keep_every_promise_with_snapshots(40..60);
+}
+
+#[test]
+fn the_same_seed_gives_the_same_run_with_snapshots() {
+    for seed in 0..3 {
+        assert_eq!(run_with_snapshots(seed), run_with_snapshots(seed));
+    }
+}
+
+#[test]
+fn clusters_of_several_cells_keep_every_promise_with_snapshots() {
+    for seed in 0..10 {
+        let outcome = std::panic::catch_unwind(|| run_cells_with_snapshots(seed));
+        assert!(outcome.is_ok(), "replay with: {} --cells --snapshots", replay_command(seed));
     }
 }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::rngs::SmallRng;
-use rand::seq::{IndexedRandom, SliceRandom};
+use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use weir_core::size::MIB;
 use weir_wire::admin::DeleteVolumes;
 use weir_wire::snapshots::{DeleteSnapshots, ListSnapshots};
@@ -38,7 +38,8 @@ impl SnapshotLoad {
             }
             // Overwriting what a snapshot shares takes new space, so this is a harder test than it is without.
             cluster.check_free_space(volume, any_gateway(rng));
-            if cluster.status().free_bytes[&volume.policy.copies().to_string()] >= ROOM_FOR_A_SNAPSHOT {
+            let free_bytes = cluster.status().free_bytes[&volume.policy.copies().to_string()];
+            if free_bytes >= ROOM_FOR_A_SNAPSHOT && !cluster.report_on(volume).info.is_flattening {
                 snapshots.push(cluster.snapshot(volume, "last"));
             }
         }
@@ -51,6 +52,9 @@ impl SnapshotLoad {
             cluster.world.run_for(rng.duration_up_to(Duration::from_secs(20)));
             if let Some(other) = snapshots.choose(rng) {
                 cluster.verify_snapshot(other, any_gateway(rng));
+                let of_same_volume = snapshots.iter().filter(|base| Rc::ptr_eq(&base.volume, &other.volume));
+                let base = of_same_volume.choose(rng).expect("it is one of them itself");
+                cluster.verify_changes(base, other, any_gateway(rng));
             }
         }
         let (mut families, mut survivors) = (BTreeSet::new(), Vec::new());

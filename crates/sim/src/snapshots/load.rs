@@ -1,4 +1,4 @@
-//! Operators who take, read, clone, roll back and delete snapshots at random, and the VMs of the clones.
+//! Operators who take, read, compare, clone, roll back and delete snapshots at random, and the VMs of the clones.
 //!
 //! Whoever uses a listed volume or snapshot holds its entry, and only an entry that nobody holds is deleted. The
 //! races with a deletion are staged on purpose, since the loser of those may be refused.
@@ -28,6 +28,7 @@ enum Action {
     Snapshot,
     SnapshotSeveral,
     Read,
+    Compare,
     Clone,
     CloneDuringDeletion,
     Flatten,
@@ -41,6 +42,7 @@ enum Action {
 pub struct SnapshotTally {
     pub snapshots: u32,
     pub taken_together: u32,
+    pub comparisons: u32,
     pub clones: u32,
     pub flattens: u32,
     pub rollbacks: u32,
@@ -112,7 +114,8 @@ impl SnapshotLoad {
     /// Each seed leaves out some of the actions.
     pub fn start(cluster: &Cluster, volumes: &[Rc<Volume>], rng: &mut SmallRng) -> Self {
         use Action::*;
-        let optional = [SnapshotSeveral, Read, Clone, CloneDuringDeletion, Flatten, RollBack, DeleteClone];
+        let optional =
+            [SnapshotSeveral, Read, Compare, Clone, CloneDuringDeletion, Flatten, RollBack, DeleteClone];
         let share = rng.one_of([0.4, 0.7, 1.0]);
         let chosen = optional.into_iter().filter(|_| rng.random_bool(share));
         let actions = chosen.chain([Snapshot, Snapshot, DeleteSnapshot]).collect();
@@ -197,6 +200,7 @@ impl Shared {
                 self.delete_snapshot(&self.unlist_snapshot(|_| true, rng)?.snapshot, rng).await;
             }
             Action::Read => self.read_some(&self.any_snapshot(rng)?.snapshot, rng).await,
+            Action::Compare => self.compare(&*self.any_snapshot(rng)?, rng).await?,
             Action::Clone if clones < MAX_CLONES => self.clone_snapshot(&*self.any_snapshot(rng)?, rng).await,
             Action::CloneDuringDeletion if clones < MAX_CLONES => {
                 let listed = self.unlist_snapshot(|_| true, rng)?;
@@ -268,6 +272,17 @@ impl Shared {
         snapshot
             .read(&self.admin.host, gateway, first..blocks.min(first + rng.one_of([48, 300, blocks])))
             .await;
+    }
+
+    /// The base may be older or newer, or a relative's.
+    async fn compare(&self, Listed { snapshot, head }: &Listed, rng: &mut SmallRng) -> Option<()> {
+        let Admin { host, gateways, .. } = &self.admin;
+        let is_related = |base: &&Rc<Listed>| base.head.family == head.family;
+        let base = self.snapshots.borrow().iter().filter(is_related).choose(rng).cloned()?;
+        let gateway = rng.random_range(0..*gateways);
+        let was_answered = snapshot.compare_with(&base.snapshot, host, gateway, *gateways).await;
+        self.tally.borrow_mut().comparisons += u32::from(was_answered);
+        Some(())
     }
 
     async fn clone_snapshot(&self, Listed { snapshot, head }: &Listed, rng: &mut SmallRng) {

@@ -71,6 +71,32 @@ impl Snapshot {
         self.cut.content(self.member).expect("all of it has been read")
     }
 
+    /// Asks which blocks have changed since `base`, and panics if one is left out. Returns whether there was an answer.
+    pub(super) async fn compare_with(
+        &self,
+        base: &Snapshot,
+        host: &Host,
+        gateway: usize,
+        gateways: usize,
+    ) -> bool {
+        let address = Machine::Gateway(gateway).nbd_address();
+        let bitmap = base.name.strip_prefix(&format!("{}@", self.volume.name)).unwrap_or(&base.name);
+        let answer = host.timeout(PATIENCE, Client::changed_ranges(host, &address, &self.name, bitmap)).await;
+        let Some(changed) = answer.ok().and_then(|answer| self.excuse(gateway, answer)) else { return false };
+        let (old, new) = (base.content(host, gateways).await, self.content(host, gateways).await);
+        for (register, (old, new)) in (0..).zip(old.into_iter().zip(new)).filter(|(_, (old, new))| old != new)
+        {
+            let (start, end) = (registers::offset_of(register), registers::offset_of(register + 1));
+            assert!(
+                changed.iter().any(|range| range.start <= start && end <= range.end),
+                "bytes {start}..{end} hold {old:?} in {} and {new:?} in {}, and are not among {changed:?}",
+                base.name,
+                self.name
+            );
+        }
+        true
+    }
+
     /// Returns None for a failure that a reader must expect, and panics at any other.
     fn excuse<T>(&self, gateway: usize, answer: Result<T, ClientError>) -> Option<T> {
         match answer {

@@ -39,6 +39,15 @@ impl Cluster {
         self.wait(&what, snapshot.read_all(&self.world.host(), once(gateway)));
     }
 
+    /// Checks that the changed blocks between two snapshots leave out no change.
+    #[track_caller]
+    pub fn verify_changes(&self, base: &Snapshot, snapshot: &Snapshot, gateway: usize) {
+        let (host, what) =
+            (self.world.host(), format!("the changes from {} to {}", base.name, snapshot.name));
+        let compare = || snapshot.compare_with(base, &host, gateway, self.shape.gateways);
+        self.wait_until(&what, || self.wait(&what, compare()));
+    }
+
     #[track_caller]
     pub fn report_on_snapshot(&self, snapshot: &Snapshot) -> SnapshotReport {
         self.wait("a report", Admin::of(self).report_on(snapshot))
