@@ -6,8 +6,9 @@ use weir_controller::Config;
 use weir_core::{Epoch, ExtentNumber, Policy, SessionId, VolumeId};
 use weir_metastore::MemoryStore;
 use weir_wire::Controllers;
-use weir_wire::admin::CreateVolumes;
+use weir_wire::admin::{CreateVolumes, GetStatus, ListVolumes};
 use weir_wire::control::{Claim, Claimed, Garbage, Join, Lookup, Open, Purpose};
+use weir_wire::snapshots::ListSnapshots;
 use weir_world::{Process, World};
 
 use crate::node::{self, CONTROLLER};
@@ -26,6 +27,20 @@ pub fn start_controller(world: &World, store: &MemoryStore) -> Process {
     let serving = weir_controller::run(process.host(), config, store.connect(&process.host(), "c"));
     process.spawn(async { drop(serving.await) });
     process
+}
+
+/// Checks that the controller still answers, and that the next one can take over its records.
+pub fn check_controller_and_successor(world: &World, store: &MemoryStore, controller: Process) {
+    let controllers = Controllers::new(&world.host(), &[CONTROLLER.into()]);
+    let ask = async || {
+        controllers.call(&GetStatus).await;
+        controllers.call(&ListVolumes).await;
+        controllers.call(&ListSnapshots { volumes: Vec::new() }).await.unwrap();
+    };
+    assert!(world.try_block_on(Duration::from_secs(30), ask()).is_some());
+    controller.crash();
+    let _successor = start_controller(world, store);
+    assert!(world.try_block_on(Duration::from_secs(30), ask()).is_some());
 }
 
 pub fn start_nodes(world: &World) -> [Process; 4] {

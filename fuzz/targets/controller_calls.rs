@@ -1,20 +1,17 @@
 //! No sequence of calls stops a controller, or leaves records that the next one cannot take over.
 #![no_main]
 
-use std::time::Duration;
-
 use libfuzzer_sys::fuzz_target;
 use weir_core::{DiskId, ExtentId, ExtentNumber, Incarnation, PieceId, Ticket};
 use weir_fuzz::calls::{Step, model, perform};
-use weir_fuzz::cell::{Ownership, create, start_controller, start_nodes};
+use weir_fuzz::cell::{Ownership, check_controller_and_successor, create, start_controller, start_nodes};
 use weir_fuzz::node::CONTROLLER;
 use weir_metastore::MemoryStore;
-use weir_wire::Controllers;
 use weir_wire::admin::*;
 use weir_wire::admin::{AttachMode, AttachmentChange, ChangeAttachments, ListClients};
 use weir_wire::control::*;
-use weir_wire::snapshots::*;
-use weir_wire::versions::*;
+use weir_wire::snapshots::CreateSnapshots;
+use weir_wire::versions::Holding;
 use weir_wire::writers::{Attachment, AttachmentId, ConnectionId};
 use weir_world::World;
 
@@ -54,8 +51,7 @@ fuzz_target!(|steps: Vec<Step>| {
     let (volumes, dying) = (vec![(volume, garbage)], vec![extent]);
     let cursor = Some(Cursor { term: weir_core::Term(1), news: 0, nodes: 0 });
     let attachment = Attachment { id: AttachmentId(1), gateway: "g".into(), address: String::new() };
-    let (holding, snapshot) =
-        (Holding::default(), weir_core::VolumeId { serial: volume.serial + 1, ..volume });
+    let holding = Holding::default();
     let commit = Commit {
         volume,
         epoch,
@@ -108,28 +104,7 @@ fuzz_target!(|steps: Vec<Step>| {
         model(&ForgetNode { name: "n1".into() }),
         model(&StartScrub),
         model(&CreateSnapshots { request: 1, names: vec!["v@a".into()], together: true, unix_seconds: 1 }),
-        model(&Meet { cut: CutId(1), volume, epoch, stage: CutStage::Fixed }),
-        model(&CommitCut {
-            commit: commit.clone(),
-            cut: CutId(1),
-            at: ExtentNumber(4),
-            snapshot_garbage: garbage,
-        }),
-        model(&Review { volume, epoch, delete: vec![number], garbage, holding }),
-        model(&FlattenVolume { name: "v".into() }),
-        model(&FinishFlatten { volume, epoch, refers_from: number }),
-        model(&DeleteSnapshots { snapshots: vec![snapshot], force: true }),
-        model(&RollBack { request: 1, targets: vec![RollbackTarget { volume, snapshot }] }),
     ];
     perform(&world, CONTROLLER, &models, &steps);
-
-    let controllers = Controllers::new(&world.host(), &[CONTROLLER.into()]);
-    let answers = || {
-        let asking = async { (controllers.call(&GetStatus).await, controllers.call(&ListVolumes).await) };
-        world.try_block_on(Duration::from_secs(30), asking).is_some()
-    };
-    assert!(answers());
-    controller.crash();
-    let _successor = start_controller(&world, &store);
-    assert!(answers());
+    check_controller_and_successor(&world, &store, controller);
 });

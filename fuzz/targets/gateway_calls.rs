@@ -17,7 +17,9 @@ use weir_wire::Controllers;
 use weir_wire::admin::CreateVolumes;
 use weir_wire::control::Lookup;
 use weir_wire::forward::{Forward, Mark, Operation, Withdraw, Writer};
+use weir_wire::outline::Level;
 use weir_wire::rpc::Link;
+use weir_wire::snapshots::{CreateSnapshots, Creation};
 use weir_world::World;
 
 const PEERS: &str = "gateway:1";
@@ -53,11 +55,26 @@ fuzz_target!(|steps: Vec<Step>| {
         link.call_with(&survey, checksummed(&[])).await.unwrap().0.expect("the models are accepted");
         (client, survey)
     });
+    let (_reader, outline) = world.block_on(async {
+        let controllers = Controllers::new(&world.host(), &[CONTROLLER.into()]);
+        let take =
+            CreateSnapshots { request: 2, names: vec!["v@a".into()], together: false, unix_seconds: 1 };
+        while controllers.call(&take).await.unwrap() == Creation::Pending {
+            world.host().sleep(Duration::from_millis(10)).await;
+        }
+        let volume = controllers.call(&Lookup::of("v@a")).await.unwrap().info.id;
+        let reader = Client::connect(&world.host(), NBD, "v@a").await.unwrap();
+        reader.read(0, 1).await.unwrap();
+        let outline = Forward { volume, operation: Operation::Outline(Level::Blocks), ..survey };
+        let answer = Link::new(&world.host(), PEERS).call_with(&outline, checksummed(&[])).await;
+        answer.unwrap().0.expect("the models are accepted");
+        (reader, outline)
+    });
     // A slot ends in the checksum of its body, and so passes for a write's payload.
     let write = Forward { operation: Operation::Write, bytes: BODY_BYTES as u32, ..survey };
     let others =
         [Operation::Read, Operation::Trim, Operation::Zero].map(|operation| Forward { operation, ..survey });
-    let mut models: Vec<_> = [survey, write].iter().chain(&others).map(model).collect();
+    let mut models: Vec<_> = [survey, write, outline].iter().chain(&others).map(model).collect();
     models.push(model(&Withdraw { volume: survey.volume, ticket: survey.writer.ticket }));
     perform(&world, PEERS, &models, &steps);
 

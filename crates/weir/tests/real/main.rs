@@ -17,6 +17,7 @@ mod metadata;
 mod monitoring;
 mod plan;
 mod security;
+mod snapshots;
 mod support;
 mod threads;
 mod tiering;

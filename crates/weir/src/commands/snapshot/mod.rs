@@ -13,6 +13,7 @@ use weir_wire::snapshots::{
     DeleteSnapshots, FindSnapshots, RollBack, RollbackTarget, SnapshotReport, parse_snapshot_name,
 };
 
+use super::volume::volume_name;
 use crate::client::Client;
 use crate::terminal::phrase::{count, some_of};
 use crate::terminal::{Consent, Output};
@@ -27,7 +28,7 @@ pub enum Command {
     /// List snapshots, with their age and what deleting each would free
     List {
         /// Only those of these volumes
-        #[arg(value_name = "VOLUME")]
+        #[arg(value_name = "VOLUME", value_parser = volume_name)]
         volumes: Vec<String>,
     },
     /// Delete snapshots that nobody is reading. Their clones stay as they are

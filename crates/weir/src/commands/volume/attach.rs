@@ -7,7 +7,7 @@ use serde_json::json;
 use weir_wire::admin::{AttachMode, AttachmentChange, ChangeAttachments, Fence, FindGateway, VolumeReport};
 use weir_wire::writers::{Attachment, AttachmentId};
 
-use super::describe;
+use super::{describe, volume_name};
 use crate::client::Client;
 use crate::terminal::Output;
 
@@ -17,6 +17,7 @@ const BETWEEN_TRIES: Duration = Duration::from_millis(50);
 
 #[derive(clap::Args)]
 pub struct Attach {
+    #[arg(value_parser = volume_name)]
     name: String,
     /// The gateway on the VM's hypervisor
     #[arg(long, value_name = "NAME")]
@@ -34,6 +35,7 @@ pub struct Attach {
 
 #[derive(clap::Args)]
 pub struct Detach {
+    #[arg(value_parser = volume_name)]
     name: String,
     /// End only the attachments that were made with --migrate and have not written yet
     #[arg(long)]

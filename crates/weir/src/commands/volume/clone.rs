@@ -7,7 +7,7 @@ use serde_json::json;
 use weir_core::size::Size;
 use weir_wire::snapshots::{CloneSnapshot, FlattenVolume};
 
-use super::describe;
+use super::{describe, volume_name};
 use crate::client::Client;
 use crate::commands::snapshot::snapshot_name;
 use crate::terminal::phrase::some_of;
@@ -46,6 +46,7 @@ impl MakeClones {
 
 #[derive(clap::Args)]
 pub struct Flatten {
+    #[arg(value_parser = volume_name)]
     name: String,
     /// Return only when it is done. It goes on if this command is interrupted
     #[arg(long)]

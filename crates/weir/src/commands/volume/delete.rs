@@ -7,13 +7,14 @@ use serde_json::json;
 use weir_wire::admin::DeleteVolumes;
 use weir_wire::control::ListNames;
 
+use super::volume_name;
 use crate::client::Client;
 use crate::terminal::phrase::{count, some_of};
 use crate::terminal::{Consent, Output};
 
 #[derive(clap::Args)]
 pub struct Delete {
-    #[arg(required = true, value_name = "NAME")]
+    #[arg(required = true, value_name = "NAME", value_parser = volume_name)]
     names: Vec<String>,
     /// Delete them even if they are attached or have clients
     #[arg(long)]

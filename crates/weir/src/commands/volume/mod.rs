@@ -9,7 +9,7 @@ mod size;
 
 use std::num::NonZeroU64;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use attach::{Attach, Detach};
 use clone::{Flatten, MakeClones};
 use create::Create;
@@ -36,13 +36,17 @@ pub enum Command {
     /// List the volumes
     List,
     /// Show one volume, and who uses it
-    Show { name: String },
+    Show {
+        #[arg(value_parser = volume_name)]
+        name: String,
+    },
     /// Give a volume to one VM, and print the only URI that may write to it
     Attach(Attach),
     /// End a volume's attachment. Its URI never writes again
     Detach(Detach),
     /// Make a volume larger. Clients see the new size when they next connect
     Grow {
+        #[arg(value_parser = volume_name)]
         name: String,
         /// The new size, like 20GiB, or how much more, like +5GiB
         #[arg(long)]
@@ -56,6 +60,7 @@ pub enum Command {
 
 #[derive(clap::Args)]
 pub struct Cap {
+    #[arg(value_parser = volume_name)]
     name: String,
     /// Requests a second
     #[arg(long, value_name = "COUNT")]
@@ -66,6 +71,11 @@ pub struct Cap {
     /// Lift both caps
     #[arg(long, conflicts_with_all = ["ops", "bandwidth"], required_unless_present_any = ["ops", "bandwidth"])]
     none: bool,
+}
+
+pub fn volume_name(text: &str) -> Result<String> {
+    ensure!(!text.contains('@'), "that is a snapshot's name, and this takes a volume's");
+    Ok(text.into())
 }
 
 fn more_than_nothing(text: &str) -> Result<NonZeroU64> {

@@ -72,6 +72,12 @@ impl Machine {
         self.console().matches("wrote a file").count()
     }
 
+    /// Returns the checksum of each file that it has written and synced here, in order.
+    pub fn checksums_written(&self) -> Vec<String> {
+        let console = self.console();
+        console.split("wrote a file with ").skip(1).filter_map(|rest| Some(rest.get(..32)?.into())).collect()
+    }
+
     /// Has the guest stop writing, and read from its disk all that it wrote, wherever it ran then.
     pub fn finish(mut self) {
         writeln!(self.qemu.stdin.as_ref().unwrap(), "stop").unwrap();

@@ -161,3 +161,40 @@ fn a_guest_pauses_on_a_full_cluster_and_carries_on_once_a_node_is_added() {
     });
     guest.finish();
 }
+
+#[test]
+fn a_guest_boots_from_a_clone_of_a_snapshot_that_was_taken_while_it_wrote() {
+    let cluster = Cluster::start(&spec("gateways = 2", &[512, 256, 256, 128, 128]));
+    cluster.run("volume create disk --size 256MiB");
+    let initramfs = cluster.path("initramfs");
+    make_initramfs(&initramfs);
+    // The guest's own mke2fs makes no journal, and a power cut may leave such a file system broken.
+    let image = cluster.path("image");
+    succeed(
+        Command::new("/usr/sbin/mke2fs").args(["-t", "ext4", "-O", "^metadata_csum"]).arg(&image).arg("256M"),
+    );
+    succeed(Command::new("nbdcopy").arg(&image).arg(cluster.uri("g0", "disk")));
+
+    let guest = Machine::start(&cluster, "vm", &printed_drive(&cluster), &initramfs, 64, &[]);
+    eventually("the guest writes", || guest.files_written() >= 10);
+    let synced = guest.checksums_written();
+    cluster.run("snapshot create disk@running");
+    let begun_by_then = guest.files_written() + 2;
+    eventually("the guest writes on", || guest.files_written() >= begun_by_then + 10);
+    let all = guest.checksums_written();
+    guest.finish();
+
+    cluster.run("volume clone disk@running copy");
+    let drive = drive_at(&cluster, &cluster.uri("g1", "copy"));
+    cluster.run("snapshot delete disk@running --yes");
+    cluster.run("volume delete disk --yes");
+    let found = boot(&initramfs, &drive, "carry-on");
+    let has = |checksum: &String| found.iter().any(|file| file.starts_with(checksum));
+    // The guest has 100 files, and then rewrites them in turn.
+    let not_rewritten = begun_by_then.saturating_sub(100).min(synced.len());
+    assert!(synced[not_rewritten..].iter().all(has), "{synced:?}, {found:?}");
+    assert!(!all[begun_by_then..].iter().any(has), "{all:?}, {found:?}");
+    assert!(found.iter().any(|file| file.ends_with("/disk/new")));
+    succeed(Command::new("nbdcopy").arg(cluster.uri("g0", "copy")).arg(&image));
+    succeed(Command::new("/usr/sbin/e2fsck").arg("-fn").arg(&image));
+}

@@ -116,3 +116,31 @@ fn a_new_volume_never_shows_a_deleted_ones_bytes() {
         cluster.run("volume delete disk --yes");
     }
 }
+
+#[test]
+fn a_tenant_reads_and_compares_only_its_own_snapshots_and_the_clones_that_it_is_given() {
+    let cluster = secured("");
+    cluster.scribble("blue", "template", Some(0..MIB));
+    cluster.run("snapshot create red@a red@b blue@a blue@b");
+    cluster.run("volume clone blue@a gift --tenant red");
+    cluster.run("volume clone blue@a kept");
+    cluster.run("snapshot create gift@a");
+    let red = cluster.issue("tenant", "red");
+    assert_eq!(listed(&cluster, &red), ["gift", "red"]);
+    assert_eq!(cluster.json("volume show kept")["tenant"], "blue");
+    succeed(Command::new("nbdcopy").arg(uri(&cluster, &red, "gift@a")).arg(cluster.path("out")));
+    assert!(fs::read(cluster.path("out")).unwrap().starts_with(&pattern("template", 0..MIB)));
+
+    let refusal =
+        |export| complaint(&mut qemu_img(&cluster, &red, "info --image-opts", export)).replace(export, "");
+    assert_eq!(refusal("blue@a"), refusal("blue@absent"));
+    let compare = |export, base| {
+        let mut nbdinfo = Command::new("nbdinfo");
+        nbdinfo.arg(format!("--map=qemu:dirty-bitmap:{base}")).arg(uri(&cluster, &red, export));
+        nbdinfo
+    };
+    succeed(&mut compare("red@b", "a"));
+    succeed(&mut compare("gift@a", "red@a"));
+    let refusal = |base| complaint(&mut compare("gift@a", base)).replace(base, "");
+    assert_eq!(refusal("blue@a"), refusal("blue@absent"));
+}

@@ -1,0 +1,56 @@
+//! The lines of `docs/snapshots.md`, exactly as they are written there.
+
+use std::path::Path;
+use std::process::Command;
+use std::{env, fs};
+
+use weir_core::size::MIB;
+
+use super::start;
+use crate::support::{Cluster, items, succeed};
+
+const DOCUMENT: &str = include_str!("../../../../../docs/snapshots.md");
+
+#[track_caller]
+fn run(cluster: &Cluster, script: &str) {
+    let binaries = Path::new(env!("CARGO_BIN_EXE_weir")).parent().unwrap();
+    let mut shell = Command::new("sh");
+    shell.args(["-ec", script]).current_dir(cluster.path("")).env_remove("WEIR_CREDENTIALS");
+    shell.env("PATH", format!("{}:{}", binaries.display(), env::var("PATH").unwrap()));
+    shell.env("WEIR_CLUSTER", cluster.path("cluster"));
+    succeed(shell.env("NBD", cluster.uri("g1", "").trim_end_matches('/')));
+}
+
+#[test]
+fn every_example_works_and_an_incremental_backup_is_small_and_restores() {
+    let scripts = DOCUMENT.split("```sh\n").skip(1).map(|rest| rest.split("```").next().unwrap());
+    let [take, clone, roll_back, full, incremental, restore] = scripts.collect::<Vec<_>>()[..] else {
+        panic!("the document has an example that this test does not run");
+    };
+    let cluster = start("");
+    cluster.run("volume create disk logs --size 1GiB");
+    cluster.scribble("disk", "first", [0..24 * MIB, 1000 * MIB..1008 * MIB]);
+    let first = cluster.checksums("g0", "disk");
+
+    run(&cluster, take);
+    cluster.scribble("disk", "upgrade", [MIB..2 * MIB, 40 * MIB..41 * MIB]);
+    run(&cluster, clone);
+    run(&cluster, roll_back);
+    for volume in ["disk", "vm1", "vm2"] {
+        assert!(cluster.checksums("g0", volume) == first, "{volume}");
+    }
+
+    run(&cluster, full);
+    let scattered = (0..100).map(|n| n * 100_003..n * 100_003 + 700);
+    cluster.scribble("disk", "second", scattered.chain([300 * MIB..305 * MIB, 1023 * MIB..1024 * MIB]));
+    cluster.attach("g0", "disk", async |client| client.trim(1002 * MIB, 2 * MIB as u32).await).unwrap();
+    let second = cluster.checksums("g0", "disk");
+    run(&cluster, incremental);
+    assert!(fs::metadata(cluster.path("tuesday.qcow2")).unwrap().len() < 8 * MIB);
+
+    cluster.run("snapshot delete disk@tuesday disk@before-upgrade --yes");
+    cluster.run("volume delete disk --yes");
+    assert!(items(&cluster.json("snapshot list")).is_empty());
+    run(&cluster, restore);
+    assert!(cluster.checksums("g0", "restored") == second);
+}

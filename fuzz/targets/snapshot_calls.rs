@@ -1,0 +1,120 @@
+//! No sequence of calls about snapshots stops a controller, or leaves records that the next one cannot take over.
+//!
+//! It starts with a snapshot, a clone of it, and another snapshot that has been ordered and not yet cut.
+#![no_main]
+
+use libfuzzer_sys::fuzz_target;
+use weir_core::{ExtentId, ExtentNumber, SlotBitmap};
+use weir_fuzz::calls::{Step, model, perform};
+use weir_fuzz::cell::{Ownership, check_controller_and_successor, start_controller, start_nodes};
+use weir_fuzz::node::CONTROLLER;
+use weir_metastore::MemoryStore;
+use weir_wire::Controllers;
+use weir_wire::admin::DeleteVolumes;
+use weir_wire::control::*;
+use weir_wire::snapshots::*;
+use weir_wire::versions::*;
+use weir_world::World;
+
+const FIRST: ExtentNumber = ExtentNumber(1);
+
+fn create(request: u64, name: &str, together: bool) -> CreateSnapshots {
+    CreateSnapshots { request, names: vec![name.into()], together, unix_seconds: 1 }
+}
+
+fn clone(request: u64, snapshot: &str, name: &str) -> CloneSnapshot {
+    CloneSnapshot {
+        request,
+        snapshot: snapshot.into(),
+        names: vec![name.into()],
+        shared: false,
+        tenant: None,
+    }
+}
+
+/// Asks for a snapshot, and returns the call that would answer the order.
+async fn order(controllers: &Controllers, head: &Ownership, call: &CreateSnapshots) -> CommitCut {
+    let Ownership { session, volume, epoch } = *head;
+    controllers.call(call).await.unwrap();
+    let mut cursor = None;
+    let CutOrder { id: cut, info, .. } = loop {
+        let renewal = controllers.call(&Renew::empty(session, cursor)).await.unwrap();
+        cursor = Some(renewal.cursor);
+        let is_wanted = |order: &CutOrder| order.together == call.together;
+        let mut orders = renewal
+            .news
+            .into_iter()
+            .filter_map(|news| if let News::Cut(it) = news { Some(it) } else { None });
+        if let Some(order) = orders.find(is_wanted) {
+            break order;
+        }
+    };
+    let (serial, garbage) = (call.request, Garbage(0));
+    let holding = Holding::measure(info.keeping, [(FIRST, 4096)]);
+    let commit = Commit {
+        volume,
+        epoch,
+        serial,
+        checkpoint: vec![],
+        delete: vec![],
+        garbage,
+        holding,
+        stored_bytes: 1,
+    };
+    CommitCut { commit, cut, at: ExtentNumber(2), snapshot_garbage: garbage }
+}
+
+async fn claim(controllers: &Controllers, head: &Ownership, name: &str) -> Ownership {
+    let (session, volume) = (head.session, controllers.call(&Lookup::of(name)).await.unwrap().info.id);
+    let claim = Claim { session, volume, held: None, writer: None, seen: None };
+    let Ok(Claimed::Granted(grant)) = controllers.call(&claim).await else { panic!("not granted") };
+    Ownership { session, volume, epoch: grant.epoch }
+}
+
+fuzz_target!(|steps: Vec<Step>| {
+    let (world, store) = (World::new(0), MemoryStore::default());
+    let (controller, _nodes) = (start_controller(&world, &store), start_nodes(&world));
+    let head @ Ownership { session, volume, epoch } = Ownership::obtain(&world);
+    let (controllers, garbage) = (Controllers::new(&world.host(), &[CONTROLLER.into()]), Garbage(0));
+    let (snapshot, child, next_cut) = world.block_on(async {
+        controllers.call(&Seal { volume, epoch, lengths: vec![(FIRST, 8)], garbage }).await.unwrap();
+        let cut = order(&controllers, &head, &create(2, "v@a", false)).await;
+        assert!(matches!(controllers.call(&cut).await, Ok(CutCommitted::Done(_))));
+        controllers.call(&clone(3, "v@a", "c")).await.unwrap();
+        let (snapshot, child) =
+            (claim(&controllers, &head, "v@a").await, claim(&controllers, &head, "c").await);
+        (snapshot, child, order(&controllers, &head, &create(4, "v@b", true)).await)
+    });
+
+    let meet = |stage| model(&Meet { cut: next_cut.cut, volume, epoch, stage });
+    let review = |&Ownership { volume, epoch, .. }| {
+        model(&Review { volume, epoch, delete: vec![FIRST], garbage, holding: next_cut.commit.holding })
+    };
+    let (extent, live) = (ExtentId { volume, number: FIRST }, SlotBitmap::of(8, [1]));
+    let models = [
+        model(&Renew::empty(session, None)),
+        model(&create(4, "v@b", true)),
+        model(&create(5, "c@a", false)),
+        meet(CutStage::Ready),
+        meet(CutStage::Fixed),
+        model(&next_cut),
+        model(&next_cut.commit),
+        model(&head.open(ExtentNumber(2))),
+        model(&child.open(ExtentNumber(2))),
+        review(&head),
+        review(&snapshot),
+        model(&Squeeze { volume: snapshot.volume, epoch: snapshot.epoch, extent, live }),
+        model(&clone(6, "v@b", "d")),
+        model(&FlattenVolume { name: "c".into() }),
+        model(&FinishFlatten { volume: child.volume, epoch: child.epoch, refers_from: ExtentNumber(2) }),
+        model(&RollBack { request: 7, targets: vec![RollbackTarget { volume, snapshot: snapshot.volume }] }),
+        model(&DeleteSnapshots { snapshots: vec![snapshot.volume], force: true }),
+        model(&DeleteVolumes { names: vec!["c".into()], force: true }),
+        model(&DeleteVolumes { names: vec!["v".into()], force: true }),
+        model(&Release { volume, epoch }),
+        model(&FindSnapshots { names: vec!["v@a".into()] }),
+        model(&ListSnapshotNames { volume: "v".into() }),
+    ];
+    perform(&world, CONTROLLER, &models, &steps);
+    check_controller_and_successor(&world, &store, controller);
+});
