@@ -5,6 +5,7 @@
 mod blackout;
 mod capacity;
 mod cells;
+mod changed_blocks;
 mod cleaning;
 mod cuts;
 mod dead_links;

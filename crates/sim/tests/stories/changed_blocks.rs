@@ -1,0 +1,87 @@
+//! Comparing two snapshots, each of which may be on any thread of any gateway.
+
+use std::ops::Range;
+
+use futures::future::{join, select};
+use weir_gateway::Threads;
+use weir_nbd::{Client, ClientError};
+use weir_sim::Machine::Gateway;
+use weir_sim::{Cluster, Shape};
+use weir_wire::admin::GrowVolume;
+use weir_wire::control::Lookup;
+use weir_wire::snapshots::DeleteSnapshots;
+
+use crate::{MILLISECOND, SECOND, replicated};
+
+/// The volume has 16 GiB, so that a comparison takes many steps.
+const BLOCKS: u32 = 1 << 22;
+
+/// Takes the snapshots `disk@a` and `disk@b`, and returns the bytes that differ between them.
+fn two_snapshots(cluster: &Cluster) -> Vec<Range<u64>> {
+    let volume = replicated(cluster, 3, 64);
+    let grow = GrowVolume { name: "disk".into(), size_bytes: u64::from(BLOCKS) * 4096 };
+    cluster.ask(&grow).unwrap();
+    let client = connect(cluster, 0, "disk");
+    let write = |offset| cluster.wait("a write", client.write(offset, vec![1; 4096].into())).unwrap();
+    let offsets = (0..32).map(|nth| nth << 29);
+    offsets.clone().for_each(write);
+    cluster.snapshot(&volume, "a");
+    offsets.clone().step_by(3).for_each(write);
+    cluster.snapshot(&volume, "b");
+    offsets.step_by(3).map(|offset| offset..offset + 4096).collect()
+}
+
+fn connect(cluster: &Cluster, gateway: usize, export: &str) -> Client {
+    let (host, address) = (cluster.world.host(), Gateway(gateway).nbd_address());
+    cluster.wait("a handshake", Client::connect(&host, &address, export)).unwrap()
+}
+
+async fn compare(cluster: &Cluster, gateway: usize) -> Result<Vec<Range<u64>>, ClientError> {
+    Client::changed_ranges(&cluster.world.host(), &Gateway(gateway).nbd_address(), "disk@b", "a").await
+}
+
+#[test]
+fn snapshots_that_keep_moving_between_threads_are_compared_through_two_gateways_at_once() {
+    for seed in 0..3 {
+        let gateway_threads = Threads::between(1, 3).unwrap();
+        let cluster = Cluster::new(seed, Shape { gateway_threads, ..Shape::roomy(5) });
+        let expected = Ok(two_snapshots(&cluster));
+        cluster.world.adjust(|conditions| conditions.nudge_rate = 0.5);
+        let end = cluster.world.elapsed() + 5 * SECOND;
+        while cluster.world.elapsed() < end {
+            let (one, other) = cluster.wait("comparisons", join(compare(&cluster, 0), compare(&cluster, 1)));
+            assert_eq!((&one, &other), (&expected, &expected), "seed {seed}");
+            cluster.world.run_for(10 * MILLISECOND);
+        }
+    }
+}
+
+#[test]
+fn a_comparison_outlives_the_gateway_that_owns_its_base() {
+    let cluster = Cluster::new(1, Shape::roomy(5));
+    let expected = two_snapshots(&cluster);
+    let reader = connect(&cluster, 1, "disk@a");
+    cluster.wait("a read", reader.read(0, 4096)).unwrap();
+    cluster.process(Gateway(1)).crash();
+    assert_eq!(cluster.wait("the comparison", compare(&cluster, 0)), Ok(expected));
+}
+
+#[test]
+fn a_base_is_not_deleted_until_its_comparison_is_over() {
+    let cluster = Cluster::new(1, Shape::roomy(5));
+    let expected = two_snapshots(&cluster);
+    let base = cluster.ask(&Lookup::of("disk@a")).unwrap().info.id;
+    let delete = DeleteSnapshots { snapshots: vec![base], force: false };
+
+    (0..5).for_each(|node| cluster.keep_from_node(0, node));
+    let mut comparison = Box::pin(compare(&cluster, 0));
+    let host = cluster.world.host();
+    cluster.wait("a moment", select(&mut comparison, Box::pin(host.sleep(SECOND))));
+    let refusal = cluster.ask(&delete).unwrap_err();
+    assert!(refusal.contains("a client that compares it with disk@b"), "{refusal}");
+    cluster.heal();
+    assert_eq!(cluster.wait("the comparison", comparison), Ok(expected));
+
+    cluster.world.run_for(SECOND);
+    assert_eq!(cluster.ask(&delete), Ok(()));
+}
