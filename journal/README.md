@@ -8,6 +8,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [baseline](baseline.md): what Weir is compared with, and how
 - [real-disk](real-disk.md): measurements on a real disk
 - [many-machines](many-machines.md): a cluster on separate machines
+- [scale-runs](scale-runs.md): the figures of every run at true size and on many machines
 
 ## Volumes
 
@@ -65,7 +66,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 ## Control and operation
 
 - [rollbacks](rollbacks.md): exposing a store that has lost its last moments
-- [jury](jury.md): why no rollback lets two gateways serve one volume, after four patches that did not do
+- [rollback-quorum](rollback-quorum.md): why no rollback lets two gateways serve one volume, after four patches that did not do
 - [metadata-store](metadata-store.md): a log of batches on etcd or a file, and failover
 - [failover](failover.md): a dead gateway's lease across failovers, replacing a starved controller, and where the time after the lease goes
 - [dead-links](dead-links.md): relays that only copy bytes, and a leader that gives way to one that more nodes reach

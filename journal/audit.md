@@ -252,7 +252,7 @@ Both were found by reading 38d8eec, and shown in the simulator.
 1. **A rollback can still cut a lease short, if most nodes were away as the gateway renewed.** "All domains that are up" may then be one or two, which a new term goes without.
    The witness need not be away afterwards, as the docs had it, only be heard a little after the others. With one witness among four nodes there were stale reads in 16 of 60 seeds,
    or in 1 if the controller stayed down for 3 s. Among seven nodes it was 3 of 60 with one witness, 1 with two, and none with three.
-   **Since narrowed** ([not closed](#repeated-at-56a8218)): no inherited lease ends in a term's first half second, and all those seeds pass. One that is slower is a [stated limit](../docs/control-plane.md#rollbacks),
+   **Since narrowed** ([not closed](#repeated-at-56a8218)): no inherited lease ends in a term's first half second, and all those seeds pass. One that is slower is a [stated limit](../docs/control-plane.md#detecting-a-rollback),
    since that again takes a heartbeat's time for a heartbeat, and can add as much to the slowest failover. To ask for half of all nodes would stop reads when two large racks of four are down.
 2. **With every node's file system full, a gateway that had been silent never read again,** in 20 of 20 seeds. Such nodes serve reads but are not up, so there was no witness
    and its leases stayed at zero. **Fixed:** if no node is up, those that answer count.
@@ -303,7 +303,7 @@ and `a_gateway_whose_renewal_too_few_nodes_know_of_waits_and_status_says_so` fai
 1. **A node that is draining or in maintenance counts as a witness, but a new term does not wait for it.** So one witness too few is awaited, and the last finding returns,
    though every node is running and in reach after the rollback. With five nodes, two copies and two witnesses, there were stale reads in 65 of 100 seeds if one witness was in maintenance,
    in 60 if it was draining, and in none if it was neither. The old rule had 62 and 63. By the code the same holds for a node that the old store has as lost.
-   **Fixed** by [a redesign](jury.md).
+   **Fixed** by [a redesign](rollback-quorum.md).
 2. **The fix has a price within the policy's tolerance.** With three copies on four nodes, two of them dead, a gateway that was cut off for a lease did not read in the next minute, in 10 of 10 seeds.
    It did under the old rule, and does once the dead are forgotten. With two dead of five, or one of three or four, it read again unaided.
 3. **By reading only:** a gateway claims again only if it still holds an earlier epoch. If a delayed claim is granted after it has given the volume up,
@@ -313,7 +313,7 @@ Reading found no fault in the trims' borrowing, the memory of dead links, or the
 
 ## Repeated at 3ceb98c
 
-Two independent audits attacked [the jury](jury.md) in the simulator, and their findings are told there. An eleventh then ran the scenarios, and read all that had changed. It stopped early, to report the
+Two independent audits attacked [the jury](rollback-quorum.md) in the simulator, and their findings are told there. An eleventh then ran the scenarios, and read all that had changed. It stopped early, to report the
 first of these. By then 39 scenarios had passed, with no wrong answer or late write in 3,091,105 requests under 549 faults.
 
 1. **A stale read, an hour old.** A leader that came back from a freeze did not wait for nodes that it had as suspect, though a successor that was rolled back may have written to just those. 20 seeds of 20. **Fixed.**

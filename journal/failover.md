@@ -44,7 +44,7 @@ The records brought a trap. A leader that nobody reaches writes them for every g
 
 The next audit found that with most nodes away, the one or two witnesses might be heard just after the others. So no inherited lease now ends in a term's first half second.
 That can add as much to the figures above, which were not measured again. A third audit beat that too, with an outage of all controllers. So few witnesses no longer do:
-the gateway waits for as many domains as there are copies. Four repairs in a row is the price of leaving the design's simple rule, and a fourth audit beat the last. [The jury](jury.md) replaced them all.
+the gateway waits for as many domains as there are copies. Four repairs in a row is the price of leaving the design's simple rule, and a fourth audit beat the last. [The jury](rollback-quorum.md) replaced them all.
 
 ## A starved leader
 
@@ -71,7 +71,7 @@ That is near the limit: with every controller running for 1 ms in 500, a lease s
 
 ## After the lease
 
-**Problem.** [On 64 VMs](../docs/scale.md#1024-nodes-on-64-machines-overloaded) the clients of two dead gateways stalled for 14.3 and 15.3 s. Those logs have no
+**Problem.** [On 64 VMs](scale-runs.md#1024-nodes-on-64-machines-overloaded) the clients of two dead gateways stalled for 14.3 and 15.3 s. Those logs have no
 times for a takeover's steps, and gateways now log them. But the counts say something. Each client had two paths and waited 5 s on each, so
 **one that is not answered by 10 s goes back to the dead gateway, and loses 5 s more.** About 17 and 32 of the 64 had given up once more than the others. Their successors were the two
 slowest of the five, with 65 and 97% of their reads slow in that step. The controllers that died with them will have brought the 10 s nearer, by how much is not known.

@@ -4,7 +4,7 @@ Tests on one machine hide the network and the number of machines.
 We ran the main job on 64 VMs, and 1,000 nodes on up to 250.
 This entry records each run, how it was measured, and what it taught.
 
-The figures are in [docs/scale.md](../docs/scale.md). This is how they were taken, and what they taught.
+The figures are in [scale-runs](scale-runs.md). This is how they were taken, and what they taught.
 
 ## Spreading one skew over many load generators
 

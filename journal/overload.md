@@ -46,7 +46,7 @@ In the last three rows the longest read takes 2 to 3 s with no freeze at all, an
 and lost 10% of its requests instead of 4%. A frozen node cannot be told from a long queue in less than that queue's length.
 
 **Dips at some seeds.** The first story failed in 4 of 100 seeds, and logs moved in 8. We took the moves for the cause, but they were an effect.
-In the five such dips that we traced, all eight volumes came to have four [slivers](cleaning.md#slivers), and joined them within a few seconds. One join alone
+In the five such dips that we traced, all eight volumes came to have four [slivers](cleaning.md#small-extents), and joined them within a few seconds. One join alone
 costs 5% of the story's 10 s. Together they made the queue longer than the 700 ms after which a log leaves even a node that answers, and each move left another sliver.
 
 Now a gateway's busy volumes join one at a time, and each join is followed by a pause four times as long (`upkeep/joining`). A volume does not wait if it is at rest, has

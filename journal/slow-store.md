@@ -83,6 +83,6 @@ turn had come. A store that was away for 3.2 s and back for 0.6 s, again and aga
 
 A connection's first write needs a claim and then an extent, so two commits, and an attach needs three.
 
-If no commit ends for 3 s, the leader must assume that it [has been replaced and the store rolled back](jury.md), and it withholds leases until nodes have witnessed its
+If no commit ends for 3 s, the leader must assume that it [has been replaced and the store rolled back](rollback-quorum.md), and it withholds leases until nodes have witnessed its
 store. That takes two more commits, and on a slow store the lease runs out first. The rule stays, since a stall is better than a stale read. The leader logs a warning when it applies.
 With syncs of 1.5 s on etcd's leader and a follower it still did: a request waited 5.1 s, against 15.7 s before, in one run each.

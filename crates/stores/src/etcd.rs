@@ -20,7 +20,7 @@ use weir_host::Host;
 use weir_host::tls::host_name;
 use weir_metastore::store::{Reply, Store, StoreError, Transaction};
 
-/// What Weir asks of each member. `docs/control-plane.md` gives the reasons.
+/// What Weir asks of each member. `docs/metadata-store.md` gives the reasons.
 pub const ETCD_FLAGS: &[&str] = &[
     "--heartbeat-interval=50",
     "--election-timeout=1200",

@@ -25,7 +25,7 @@ pub enum Command {
         #[command(flatten)]
         store: CellStore,
     },
-    /// Put a backup into the store. All that was written since is lost: see docs/control-plane.md first
+    /// Put a backup into the store. All that was written since is lost: see docs/metadata-store.md first
     Restore {
         file: PathBuf,
         #[command(flatten)]
