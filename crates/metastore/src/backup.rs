@@ -10,9 +10,9 @@ use weir_host::Host;
 
 use crate::history::codec::{self, Blob};
 use crate::history::snapshot::Writer;
-use crate::history::{Damage, Follower, HEAD, Head, LINEAGE, Lineage, ReadError, Reader};
-use crate::history::{TURN, Turn, TurnError};
-use crate::store::{Patient, Store, StoreError, Transaction};
+use crate::history::{COMPACTION_LOCK, CompactionLock, WriteError};
+use crate::history::{Damage, Follower, HEAD, Head, ReadError, Reader, TERM_HISTORY, TermHistory};
+use crate::store::{RetryingStore, Store, StoreError, Transaction};
 
 const FILE: &str = "the backup";
 /// The least that a restore moves the revision ahead, should the clock be wrong.
@@ -59,7 +59,7 @@ impl Backup {
 /// Holds at least all that was durable when it was called. None if the store has never been used.
 pub async fn backup(host: &Host, store: Rc<dyn Store>) -> Result<Option<Backup>, ReadError> {
     let mut records = Records::new();
-    let head = Reader::new(&Patient::new(host, store)).catch_up(&mut records).await?;
+    let head = Reader::new(&RetryingStore::new(host, store)).catch_up(&mut records).await?;
     Ok(head.map(|head| Backup { stamp: head.stamp, term: head.term, records }))
 }
 
@@ -88,11 +88,11 @@ impl From<StoreError> for RestoreError {
     }
 }
 
-impl From<TurnError> for RestoreError {
-    fn from(error: TurnError) -> Self {
+impl From<WriteError> for RestoreError {
+    fn from(error: WriteError) -> Self {
         match error {
-            TurnError::Lost => Self::Disturbed,
-            TurnError::Failed(error) => Self::Failed(error),
+            WriteError::Lost => Self::Disturbed,
+            WriteError::Failed(error) => Self::Failed(error),
         }
     }
 }
@@ -116,23 +116,23 @@ pub async fn restore(
     let term = Term(leap(backup.term.0, MIN_TERM_LEAP)?.max(unix_time.as_secs()));
     let stamp = Stamp { revision, reign: ReignId(host.random()), ..backup.stamp };
 
-    let store = Patient::new(host, store);
-    let old_turn = store.get(TURN).await?;
-    if overwrite == Overwrite::Never && (old_turn.is_some() || store.get(HEAD).await?.is_some()) {
+    let store = RetryingStore::new(host, store);
+    let old_lock = store.get(COMPACTION_LOCK).await?;
+    if overwrite == Overwrite::Never && (old_lock.is_some() || store.get(HEAD).await?.is_some()) {
         return Err(RestoreError::NotEmpty);
     }
-    let mut turn = Turn::new(&store, stamp.reign);
-    let wipe = Transaction::default().delete(String::new()..TURN.into());
-    if !store.swap(TURN, old_turn, turn.value(), wipe).await? {
+    let mut compaction_lock = CompactionLock::new(&store, stamp.reign);
+    let wipe = Transaction::default().delete(String::new()..COMPACTION_LOCK.into());
+    if !store.swap(COMPACTION_LOCK, old_lock, compaction_lock.value(), wipe).await? {
         return Err(RestoreError::Disturbed);
     }
 
-    let mut writer = Writer::new(&mut turn, stamp);
+    let mut writer = Writer::new(&mut compaction_lock, stamp);
     for (key, value) in &backup.records {
         writer.push(key, value).await?;
     }
-    let head = codec::seal(HEAD, &Head { stamp, term, leader: None, pulse: 0, served: 0 });
-    let lineage = codec::seal(LINEAGE, &Lineage::restored_at(stamp));
-    writer.finish(Transaction::default().put(HEAD, head).put(LINEAGE, lineage)).await?;
+    let head = codec::seal(HEAD, &Head { stamp, term, leader: None, heartbeat: 0, served: 0 });
+    let term_history = codec::seal(TERM_HISTORY, &TermHistory::restored_at(stamp));
+    writer.finish(Transaction::default().put(HEAD, head).put(TERM_HISTORY, term_history)).await?;
     Ok(stamp)
 }

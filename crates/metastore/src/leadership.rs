@@ -1,8 +1,8 @@
-//! One reign: committing batches, confirming that it goes on, and keeping the log short.
+//! During its term, a leader commits batches, confirms that it still leads, and keeps the log short.
 //!
 //! The head is changed in [**rounds**](crate::rounds). A round commits whatever was queued when it began, and
-//! proves to all who asked before then that the reign goes on. Snapshots are written alongside. Finding the
-//! store changed by someone else, or giving up on reaching it, ends the reign for good.
+//! proves to all who asked before then that the term goes on. Snapshots are written alongside. Finding the
+//! store changed by someone else, or giving up on reaching it, ends the term for good.
 
 use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
@@ -17,58 +17,58 @@ use weir_core::{Stamp, Term};
 use weir_host::{Instant, Signal, Task};
 
 use crate::history::snapshot::Manifest;
-use crate::history::{self, HEAD, Head, Lineage, Turn, TurnError, codec, compaction, log};
+use crate::history::{self, CompactionLock, HEAD, Head, TermHistory, WriteError, codec, compaction, log};
 use crate::rounds::{Rounds, Swap};
-use crate::store::{Patient, Transaction};
+use crate::store::{RetryingStore, Transaction};
 
 /// How often an idle leader shows its standbys that it still reaches the store.
-const PULSE: Duration = Duration::from_millis(250);
+const HEARTBEAT: Duration = Duration::from_millis(250);
 /// While the store is slow, a round begins this long after the last, without waiting for it.
 const BETWEEN_ROUNDS: Duration = Duration::from_millis(150);
 const MAX_ROUNDS_UNDER_WAY: usize = 16;
-/// The pulse goes on while a slow store has fewer rounds than this, so that they end no further apart than they began.
+/// The heartbeat goes on while a slow store has fewer rounds than this, so that they end no further apart than they began.
 /// Otherwise one commit that took [`LONGEST_ABSENCE`] would count as an absence.
-const PULSE_WITH_FEWER_THAN: usize = 12;
+const HEARTBEAT_WITH_FEWER_THAN: usize = 12;
 /// A leader that the store has kept waiting for this long may have been replaced without knowing it.
 const OUT_OF_TOUCH: Duration = Duration::from_secs(1);
-/// Less than a failover and a rollback take together.
+/// This is less than a failover and a rollback take together.
 const LONGEST_ABSENCE: Duration = Duration::from_secs(3);
 const COMPACTION_CHECK: Duration = Duration::from_millis(500);
-/// Most of a full cell's state. A leader that falls this far behind resigns.
+/// A leader that falls this far behind resigns. It is most of a full cell's state.
 const MAX_QUEUED_BYTES: usize = 256 << 20;
 
-/// The reign is over. What was not yet durable may or may not have been committed.
+/// The term is over. What was not yet durable may or may not have been committed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("this controller no longer leads")]
 pub struct Deposed;
 
-/// A place in the sequence of one reign's writes. The default comes before all of them.
+/// A place in the sequence of one term's writes. The default comes before all of them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct WriteMark(u64);
+pub struct WritePosition(u64);
 
-/// The right to change the state. The reign ends when the last clone is dropped.
+/// The right to change the state. The term ends when the last clone is dropped.
 #[derive(Clone)]
-pub struct Leadership(Rc<Tenure>);
+pub struct Leadership(Rc<LeaderGuard>);
 
-struct Tenure {
-    reign: Rc<Reign>,
+struct LeaderGuard {
+    leader_term: Rc<LeaderTerm>,
     _tasks: [Task; 2],
 }
 
-/// What a takeover hands to the reign that it begins.
-pub(crate) struct Inheritance {
+/// What a takeover hands to the term that it begins.
+pub(crate) struct TakeoverState {
     pub head: Head,
-    pub lineage: Lineage,
-    pub turn: Turn,
+    pub term_history: TermHistory,
+    pub compaction_lock: CompactionLock,
     pub snapshot: Manifest,
     pub log_weight: u64,
     pub interregnum: Duration,
 }
 
-struct Reign {
-    store: Patient,
+struct LeaderTerm {
+    store: RetryingStore,
     term: Term,
-    lineage: Lineage,
+    term_history: TermHistory,
     interregnum: Duration,
     over: Cell<bool>,
     ended: Signal,
@@ -78,7 +78,7 @@ struct Reign {
     /// Whether anyone waits for the next round.
     wanted: Cell<bool>,
     want: Signal,
-    /// Whether a caller does. The leader's own writes do not show that anyone reaches it.
+    /// Whether a caller of the leader waits for it. The leader's own writes do not show that anyone reaches it.
     in_demand: Cell<bool>,
     rounds_begun: Cell<u64>,
     rounds: Rounds,
@@ -101,12 +101,13 @@ struct EndedRound {
 }
 
 impl Leadership {
-    pub(crate) fn begin(store: &Patient, inheritance: Inheritance) -> Self {
-        let Inheritance { head, lineage, turn, snapshot, log_weight, interregnum } = inheritance;
-        let reign = Rc::new(Reign {
+    pub(crate) fn begin(store: &RetryingStore, takeover_state: TakeoverState) -> Self {
+        let TakeoverState { head, term_history, compaction_lock, snapshot, log_weight, interregnum } =
+            takeover_state;
+        let leader_term = Rc::new(LeaderTerm {
             store: store.clone(),
             term: head.term,
-            lineage,
+            term_history,
             interregnum,
             over: Cell::new(false),
             ended: Signal::default(),
@@ -125,48 +126,49 @@ impl Leadership {
             log_weight: Cell::new(log_weight),
         });
         let _tasks = [
-            reign.spawn(async |reign| reign.run_rounds(head).await),
-            reign.spawn(async move |reign| reign.compact_log(turn, snapshot).await),
+            leader_term.spawn(async |leader_term| leader_term.run_rounds(head).await),
+            leader_term
+                .spawn(async move |leader_term| leader_term.compact_log(compaction_lock, snapshot).await),
         ];
-        Self(Rc::new(Tenure { reign, _tasks }))
+        Self(Rc::new(LeaderGuard { leader_term, _tasks }))
     }
 
     pub fn term(&self) -> Term {
-        self.0.reign.term
+        self.0.leader_term.term
     }
 
-    /// For how long, at least, the head had stood still when this reign began. No earlier one committed or
+    /// For how long, at least, the head had stood still when this term began. No earlier one committed or
     /// confirmed anything in that time.
     pub fn interregnum(&self) -> Duration {
-        self.0.reign.interregnum
+        self.0.leader_term.interregnum
     }
 
-    /// Whether, since this was last asked, the reign has come back from so long an absence that a successor may have
+    /// Whether, since this was last asked, the term has come back from so long an absence that a successor may have
     /// come and been rolled back. The head would look the same.
     pub fn take_absence(&self) -> bool {
-        self.0.reign.was_absent.take()
+        self.0.leader_term.was_absent.take()
     }
 
-    /// Of the last batch that is known to be durable.
+    /// Returns the stamp of the last batch that is known to be durable.
     pub fn stamp(&self) -> Stamp {
-        self.0.reign.committed.get()
+        self.0.leader_term.committed.get()
     }
 
     /// Whether the store holds all that a peer has `seen`. Unlike [`Stamp::follows`], this stays false for
     /// a store that was rolled back, however much it commits afterwards.
     pub fn follows(&self, seen: Stamp) -> bool {
-        self.0.reign.lineage.includes(self.stamp(), seen)
+        self.0.leader_term.term_history.includes(self.stamp(), seen)
     }
 
     /// Queues a change; `None` deletes the key. All that is queued between two awaits commits atomically.
     pub fn write(&self, key: &[u8], value: Option<&[u8]>) {
-        let reign = &self.0.reign;
-        if reign.queue.borrow().len() > MAX_QUEUED_BYTES {
-            reign.end("the store cannot keep up");
+        let leader_term = &self.0.leader_term;
+        if leader_term.queue.borrow().len() > MAX_QUEUED_BYTES {
+            leader_term.end("the store cannot keep up");
         }
-        if !reign.over.get() {
-            codec::push_change(&mut reign.queue.borrow_mut(), (key, value));
-            reign.writing_round.set(reign.ask_for_round());
+        if !leader_term.over.get() {
+            codec::push_change(&mut leader_term.queue.borrow_mut(), (key, value));
+            leader_term.writing_round.set(leader_term.ask_for_round());
         }
     }
 
@@ -179,49 +181,50 @@ impl Leadership {
     }
 
     /// Stands for all that has been queued so far.
-    pub fn last_write(&self) -> WriteMark {
-        WriteMark(self.0.reign.writing_round.get())
+    pub fn last_write(&self) -> WritePosition {
+        WritePosition(self.0.leader_term.writing_round.get())
     }
 
-    /// Asks for a round. Once this mark is durable, the reign is known to have gone on after the call.
-    pub fn next_round(&self) -> WriteMark {
-        WriteMark(self.0.reign.ask_for_round())
+    /// Asks for a round. Once this mark is durable, the term is known to have gone on after the call.
+    pub fn next_round(&self) -> WritePosition {
+        WritePosition(self.0.leader_term.ask_for_round())
     }
 
     /// As [`Self::durable`], for only what had been queued at `mark`.
-    pub fn durable_up_to(&self, mark: WriteMark) -> impl Future<Output = Result<(), Deposed>> + use<> {
-        self.0.reign.clone().wait_for(mark.0)
+    pub fn durable_up_to(&self, mark: WritePosition) -> impl Future<Output = Result<(), Deposed>> + use<> {
+        self.0.leader_term.clone().wait_for(mark.0)
     }
 
     /// Proves that this controller still led at some moment after the call. It implies [`Self::durable`].
     pub fn confirm(&self) -> impl Future<Output = Result<(), Deposed>> + use<> {
-        self.0.reign.in_demand.set(true);
-        self.0.reign.clone().wait_for(self.0.reign.ask_for_round())
+        self.0.leader_term.in_demand.set(true);
+        self.0.leader_term.clone().wait_for(self.0.leader_term.ask_for_round())
     }
 
-    /// Waits until the reign is known to be over.
+    /// Waits until the term is known to be over.
     pub fn deposed(&self) -> impl Future<Output = ()> + use<> {
-        let reign = self.0.reign.clone();
-        async move { reign.ended.until(|| reign.over.get()).await }
+        let leader_term = self.0.leader_term.clone();
+        async move { leader_term.ended.until(|| leader_term.over.get()).await }
     }
 }
 
-impl Drop for Tenure {
+impl Drop for LeaderGuard {
     fn drop(&mut self) {
-        self.reign.end("it has stepped down");
+        self.leader_term.end("it has stepped down");
     }
 }
 
-impl Reign {
+impl LeaderTerm {
     fn spawn(
         self: &Rc<Self>,
-        duty: impl AsyncFnOnce(&Self) -> Result<Infallible, TurnError> + 'static,
+        task: impl AsyncFnOnce(&Self) -> Result<Infallible, WriteError> + 'static,
     ) -> Task {
-        let reign = self.clone();
+        let leader_term = self.clone();
         self.store.host.spawn_scoped(async move {
-            let (duty, ended) = (pin!(duty(&reign)), reign.ended.until(|| reign.over.get()));
-            if let Either::Right((Err(why), _)) = select(pin!(ended), duty).await {
-                reign.end(why);
+            let (task, ended) =
+                (pin!(task(&leader_term)), leader_term.ended.until(|| leader_term.over.get()));
+            if let Either::Right((Err(why), _)) = select(pin!(ended), task).await {
+                leader_term.end(why);
             }
         })
     }
@@ -248,7 +251,7 @@ impl Reign {
         if self.over.get() { Err(Deposed) } else { Ok(()) }
     }
 
-    async fn run_rounds(&self, mut head: Head) -> Result<Infallible, TurnError> {
+    async fn run_rounds(&self, mut head: Head) -> Result<Infallible, WriteError> {
         let (host, mut under_way) = (&self.store.host, FuturesOrdered::new());
         let mut last_began = host.now();
         loop {
@@ -273,12 +276,12 @@ impl Reign {
     async fn until_round_is_due(&self, under_way: usize, last_began: Instant) {
         let (host, wanted) = (&self.store.host, self.want.until(|| self.wanted.get()));
         match (under_way, self.store.is_shared()) {
-            (0, true) => _ = host.timeout(PULSE, wanted).await,
+            (0, true) => _ = host.timeout(HEARTBEAT, wanted).await,
             (0, false) => wanted.await,
             (1..MAX_ROUNDS_UNDER_WAY, true) => {
                 host.sleep_until(last_began + BETWEEN_ROUNDS).await;
-                match under_way < PULSE_WITH_FEWER_THAN {
-                    true => _ = host.timeout(PULSE - BETWEEN_ROUNDS, wanted).await,
+                match under_way < HEARTBEAT_WITH_FEWER_THAN {
+                    true => _ = host.timeout(HEARTBEAT - BETWEEN_ROUNDS, wanted).await,
                     false => wanted.await,
                 }
             }
@@ -287,14 +290,14 @@ impl Reign {
     }
 
     /// Takes what is queued, and moves `head` on to what it will be after the round.
-    fn begin_round(&self, head: &mut Head) -> impl Future<Output = Result<EndedRound, TurnError>> + use<'_> {
+    fn begin_round(&self, head: &mut Head) -> impl Future<Output = Result<EndedRound, WriteError>> + use<'_> {
         let number = self.rounds_begun.get() + 1;
         self.rounds_begun.set(number);
         self.wanted.set(false);
         let (batch, served) = (self.queue.take(), head.served + u64::from(self.in_demand.take()));
         let from = head.stamp;
         let mut swap = |(stamp, rest)| {
-            let to = Head { stamp, pulse: head.pulse + 1, served, ..head.clone() };
+            let to = Head { stamp, heartbeat: head.heartbeat + 1, served, ..head.clone() };
             Swap::new(head, to, rest)
         };
         let swaps: Vec<Swap> = if !batch.is_empty() {
@@ -308,7 +311,7 @@ impl Reign {
         let (head, log_weight) = (head.clone(), if batch.is_empty() { 0 } else { log::weight(&batch) });
         async move {
             if swaps.is_empty() && history::read(&self.store, HEAD).await?.as_ref() != Some(&head) {
-                return Err(TurnError::Lost);
+                return Err(WriteError::Lost);
             }
             self.rounds.run(&self.store, number, swaps).await?;
             Ok(EndedRound { number, stamp: head.stamp, log_weight })
@@ -328,7 +331,11 @@ impl Reign {
         self.progress.raise();
     }
 
-    async fn compact_log(&self, mut turn: Turn, mut snapshot: Manifest) -> Result<Infallible, TurnError> {
+    async fn compact_log(
+        &self,
+        mut compaction_lock: CompactionLock,
+        mut snapshot: Manifest,
+    ) -> Result<Infallible, WriteError> {
         let host = &self.store.host;
         loop {
             host.sleep(COMPACTION_CHECK).await;
@@ -337,7 +344,7 @@ impl Reign {
                 && (compaction::is_due(&snapshot, self.log_weight.get()) || host.nudge())
             {
                 self.log_weight.set(0);
-                snapshot = compaction::compact(&self.store, &mut turn, snapshot, target).await?;
+                snapshot = compaction::compact(&self.store, &mut compaction_lock, snapshot, target).await?;
                 tracing::info!(revision = target.revision, bytes = snapshot.size_bytes(), "took a snapshot");
             }
         }

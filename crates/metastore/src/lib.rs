@@ -15,5 +15,5 @@ pub mod store;
 pub use backup::{Backup, Overwrite, Records, RestoreError, backup, restore};
 pub use election::{Fitness, Replica};
 pub use history::{Damage, Follower, ReadError};
-pub use leadership::{Deposed, Leadership, WriteMark};
+pub use leadership::{Deposed, Leadership, WritePosition};
 pub use store::{MemoryStore, Store, StoreError};

@@ -16,8 +16,8 @@ use futures::future::{pending, ready, select};
 use futures::{FutureExt, StreamExt, stream};
 use weir_host::{Host, Instant, Signal};
 
-use crate::history::{self, HEAD, Head, ReadError, TurnError, codec};
-use crate::store::{Patient, Transaction};
+use crate::history::{self, HEAD, Head, ReadError, WriteError, codec};
+use crate::store::{RetryingStore, Transaction};
 
 /// All unanswered rounds are sent again this often. It is what a lost request costs.
 const RESEND_EVERY: Duration = Duration::from_millis(400);
@@ -39,19 +39,19 @@ pub struct Swap {
 impl Swap {
     /// Moves `head` on to `to`.
     pub fn new(head: &mut Head, to: Head, rest: Transaction) -> Self {
-        assert_eq!(to.pulse, head.pulse + 1, "the head never holds the same value twice");
+        assert_eq!(to.heartbeat, head.heartbeat + 1, "the head never holds the same value twice");
         let from = std::mem::replace(head, to.clone());
         let transaction = rest.when(HEAD, Some(codec::seal(HEAD, &from))).put(HEAD, codec::seal(HEAD, &to));
         Self { transaction, to }
     }
 }
 
-/// The rounds of one reign, which are numbered from 1.
+/// The rounds of one term, which are numbered from 1.
 #[derive(Default)]
 pub struct Rounds {
     done: Cell<u64>,
-    /// Every swap up to the one with this pulse has taken effect, whatever its own answer says or will say.
-    made_pulse: Cell<u64>,
+    /// Every swap up to the one with this heartbeat has taken effect, whatever its own answer says or will say.
+    made_heartbeat: Cell<u64>,
     changed: Signal,
 }
 
@@ -66,9 +66,9 @@ impl Rounds {
         self.changed.raise();
     }
 
-    pub async fn run(&self, store: &Patient, round: u64, swaps: Vec<Swap>) -> Result<(), TurnError> {
+    pub async fn run(&self, store: &RetryingStore, round: u64, swaps: Vec<Swap>) -> Result<(), WriteError> {
         let Some(last) = swaps.last() else { return Ok(()) };
-        let is_made = self.changed.until(|| self.made_pulse.get() >= last.to.pulse);
+        let is_made = self.changed.until(|| self.made_heartbeat.get() >= last.to.heartbeat);
         let make_in_turn = async {
             self.changed.until(|| self.is_first(round)).await;
             for swap in &swaps {
@@ -91,14 +91,14 @@ impl Rounds {
         self.done.get() + 1 == round
     }
 
-    fn note_made(&self, pulse: u64) {
-        self.made_pulse.set(self.made_pulse.get().max(pulse));
+    fn note_made(&self, heartbeat: u64) {
+        self.made_heartbeat.set(self.made_heartbeat.get().max(heartbeat));
         self.changed.raise();
     }
 
     /// Sends the swap now, unless it is the first and so on its way already, and again whenever all rounds are. Only
     /// success means anything here, since an earlier swap may be missing.
-    async fn send_out_of_turn(&self, store: &Patient, round: u64, swap: &Swap) {
+    async fn send_out_of_turn(&self, store: &RetryingStore, round: u64, swap: &Swap) {
         let bytes: usize = swap.transaction.puts.iter().map(|(_, value)| value.len()).sum();
         let at_once = stream::iter((!self.is_first(round)).then_some(()));
         let again = stream::repeat(())
@@ -106,7 +106,7 @@ impl Rounds {
             .then(|()| self.until_resend(&store.host, round));
         let send = async |()| {
             if store.commit_once(&swap.transaction).await == Ok(true) {
-                self.note_made(swap.to.pulse);
+                self.note_made(swap.to.heartbeat);
             }
         };
         at_once.chain(again).for_each_concurrent(MAX_COPIES_UNDER_WAY, send).await;
@@ -121,15 +121,16 @@ impl Rounds {
     }
 
     /// All earlier swaps must have taken effect.
-    async fn make(&self, store: &Patient, swap: &Swap) -> Result<(), TurnError> {
+    async fn make(&self, store: &RetryingStore, swap: &Swap) -> Result<(), WriteError> {
         if store.commit(&swap.transaction).await.map_err(ReadError::from)? {
-            self.note_made(swap.to.pulse);
+            self.note_made(swap.to.heartbeat);
             return Ok(());
         }
         // An attempt whose answer was lost may have taken effect, and later swaps after it.
         let head: Option<Head> = history::read(store, HEAD).await?;
-        let head = head.filter(|head| head.stamp.reign == swap.to.stamp.reign && head.pulse >= swap.to.pulse);
-        self.note_made(head.ok_or(TurnError::Lost)?.pulse);
+        let head = head
+            .filter(|head| head.stamp.reign == swap.to.stamp.reign && head.heartbeat >= swap.to.heartbeat);
+        self.note_made(head.ok_or(WriteError::Lost)?.heartbeat);
         Ok(())
     }
 }

@@ -9,7 +9,7 @@ use futures::TryFutureExt;
 use rand::seq::IteratorRandom;
 use weir_core::NodeId;
 use weir_host::{Host, Signal};
-use weir_metastore::{Leadership, WriteMark};
+use weir_metastore::{Leadership, WritePosition};
 use weir_wire::control::{Answer, NotActive};
 use weir_wire::rpc::{Link, Relays, Role};
 
@@ -30,8 +30,8 @@ pub struct Office {
     pub stirred: Signal,
     links: RefCell<BTreeMap<NodeId, Link>>,
     /// For each node, the last write that one of its heartbeats caused.
-    heartbeat_writes: RefCell<BTreeMap<String, WriteMark>>,
-    after_last_pause: std::cell::Cell<WriteMark>,
+    heartbeat_writes: RefCell<BTreeMap<String, WritePosition>>,
+    after_last_pause: std::cell::Cell<WritePosition>,
 }
 
 impl Office {

@@ -1,6 +1,6 @@
 //! Standing by, and taking over.
 
-mod vigil;
+mod failure_detector;
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -11,13 +11,13 @@ use weir_host::{Host, Instant, Task};
 use weir_wire::control::{NotActive, Ping};
 use weir_wire::rpc::{Link, LinkError};
 
-pub use self::vigil::Fitness;
-use self::vigil::{Echo, Vigil};
+pub use self::failure_detector::Fitness;
+use self::failure_detector::{FailureDetector, PingResult};
 use crate::history::snapshot::Manifest;
-use crate::history::{self, Damage, Follower, HEAD, Head, LINEAGE, Lineage, ReadError, Reader};
-use crate::history::{SNAPSHOT, TURN, Turn, codec, log};
-use crate::leadership::{Inheritance, Leadership};
-use crate::store::{Patient, Store};
+use crate::history::{self, Damage, Follower, HEAD, Head, ReadError, Reader, TERM_HISTORY, TermHistory};
+use crate::history::{COMPACTION_LOCK, CompactionLock, SNAPSHOT, codec, log};
+use crate::leadership::{Leadership, TakeoverState};
+use crate::store::{RetryingStore, Store};
 
 /// How often a standby reads the head and pings the leader.
 const POLL: Duration = Duration::from_millis(100);
@@ -29,10 +29,10 @@ const PAUSE_AFTER_TROUBLE: Duration = Duration::from_secs(1);
 
 /// One controller's place among those that share a store.
 pub struct Replica {
-    store: Patient,
+    store: RetryingStore,
     address: String,
     /// The times that it has led since it last heard from another leader.
-    lone_reigns: Cell<u32>,
+    lone_terms: Cell<u32>,
     has_led: Cell<bool>,
     rests_until: Cell<Instant>,
     trouble: RefCell<Option<ReadError>>,
@@ -40,11 +40,11 @@ pub struct Replica {
     sighting: RefCell<Option<(String, Instant)>>,
 }
 
-/// What a standby knows of one reign.
+/// What a standby knows of one term.
 struct Watch {
     reign: ReignId,
-    vigil: Vigil,
-    echo: Rc<Cell<Option<Echo>>>,
+    failure_detector: FailureDetector,
+    ping_result: Rc<Cell<Option<PingResult>>>,
     _pings: Task,
 }
 
@@ -57,9 +57,9 @@ impl Watch {
 impl Replica {
     /// `own_address` is where the other controllers ping this one. No two may give the same.
     pub fn new(host: &Host, store: Rc<dyn Store>, own_address: impl Into<String>) -> Self {
-        let store = Patient::new(host, store);
-        let (lone_reigns, has_led, rests_until, trouble, sighting) = Default::default();
-        Self { store, address: own_address.into(), lone_reigns, has_led, rests_until, trouble, sighting }
+        let store = RetryingStore::new(host, store);
+        let (lone_terms, has_led, rests_until, trouble, sighting) = Default::default();
+        Self { store, address: own_address.into(), lone_terms, has_led, rests_until, trouble, sighting }
     }
 
     /// Resets `follower` and keeps it up to date until this controller leads, however long that takes. It
@@ -116,7 +116,7 @@ impl Replica {
             Some(reason) => {
                 let watched =
                     watch.as_ref().filter(|watch| head.as_ref().is_some_and(|head| watch.is_of(head)));
-                let interregnum = watched.map_or(Duration::ZERO, |watch| watch.vigil.still_for());
+                let interregnum = watched.map_or(Duration::ZERO, |watch| watch.failure_detector.still_for());
                 self.take_over(head, reader, reason, interregnum).await
             }
             None => Ok(None),
@@ -137,22 +137,24 @@ impl Replica {
         self.sighting.replace(Some((leader.clone(), host.now())));
         watch.take_if(|watch| !watch.is_of(head));
         let watch = watch.get_or_insert_with(|| {
-            let echo = Rc::default();
-            let _pings = host.spawn_scoped(ping(host.clone(), Link::new(host, leader), Rc::clone(&echo)));
+            let ping_result = Rc::default();
+            let _pings =
+                host.spawn_scoped(ping(host.clone(), Link::new(host, leader), Rc::clone(&ping_result)));
             Watch {
                 reign: head.stamp.reign,
-                vigil: Vigil::new(host.now(), self.lone_reigns.get()),
-                echo,
+                failure_detector: FailureDetector::new(host.now(), self.lone_terms.get()),
+                ping_result,
                 _pings,
             }
         });
-        let echo = watch.echo.take();
-        if echo == Some(Echo::Active) {
-            self.lone_reigns.set(0);
+        let ping_result = watch.ping_result.take();
+        if ping_result == Some(PingResult::Active) {
+            self.lone_terms.set(0);
         }
-        let failure = watch.vigil.observe(host.now(), head, echo, fitness);
+        let failure = watch.failure_detector.observe(host.now(), head, ping_result, fitness);
         let may_do_better = host.now() >= self.rests_until.get();
-        failure.or((may_do_better && watch.vigil.finds_leader_slow()).then_some("the leader keeps stalling"))
+        failure.or((may_do_better && watch.failure_detector.finds_leader_slow())
+            .then_some("the leader keeps stalling"))
     }
 
     /// Succeeds only if the head is still `old`, so the follower has missed nothing.
@@ -164,53 +166,57 @@ impl Replica {
         interregnum: Duration,
     ) -> Result<Option<Leadership>, ReadError> {
         let (store, host) = (&self.store, &self.store.host);
-        let (from, term, mut lineage, snapshot) = match &old {
+        let (from, term, mut term_history, snapshot) = match &old {
             Some(old) => {
-                let lineage = history::read(store, LINEAGE).await?;
-                let lineage = lineage.ok_or_else(|| Damage::Missing(LINEAGE.into()))?;
-                (old.stamp, old.term, lineage, Manifest::read(store).await?)
+                let term_history = history::read(store, TERM_HISTORY).await?;
+                let term_history = term_history.ok_or_else(|| Damage::Missing(TERM_HISTORY.into()))?;
+                (old.stamp, old.term, term_history, Manifest::read(store).await?)
             }
             None => {
                 let origin = Stamp { store: StoreId(host.random()), revision: 0, reign: ReignId(0) };
-                (origin, Term(0), Lineage::default(), Manifest::empty(origin))
+                (origin, Term(0), TermHistory::default(), Manifest::empty(origin))
             }
         };
         let stamp = Stamp { revision: from.revision + 1, reign: ReignId(host.random()), ..from };
         let leader = Some(self.address.clone());
-        let head = Head { stamp, term: Term(term.0 + 1), leader, pulse: 0, served: 0 };
-        let turn = Turn::new(store, stamp.reign);
-        let inherited = codec::seal(LINEAGE, &lineage);
-        lineage.begin(stamp);
+        let head = Head { stamp, term: Term(term.0 + 1), leader, heartbeat: 0, served: 0 };
+        let compaction_lock = CompactionLock::new(store, stamp.reign);
+        let inherited = codec::seal(TERM_HISTORY, &term_history);
+        term_history.begin(stamp);
 
         let (_, entry) = log::entry(from, stamp, &[]).next().expect("an empty batch has one part");
         let entry = entry.delete(log::leftovers(stamp.revision));
-        let entry = entry.put(LINEAGE, codec::seal(LINEAGE, &lineage)).put(TURN, turn.value());
+        let entry = entry
+            .put(TERM_HISTORY, codec::seal(TERM_HISTORY, &term_history))
+            .put(COMPACTION_LOCK, compaction_lock.value());
         let manifest = codec::seal(SNAPSHOT, &snapshot);
         let entry = match old {
             // These were read apart from the head, and the old leader may be finishing a snapshot.
-            Some(_) => entry.when(SNAPSHOT, Some(manifest)).when(LINEAGE, Some(inherited)),
-            None => entry.when(TURN, None).put(SNAPSHOT, manifest),
+            Some(_) => entry.when(SNAPSHOT, Some(manifest)).when(TERM_HISTORY, Some(inherited)),
+            None => entry.when(COMPACTION_LOCK, None).put(SNAPSHOT, manifest),
         };
         let seal = |head: &Head| codec::seal(HEAD, head);
         if !store.swap(HEAD, old.as_ref().map(seal), seal(&head), entry).await? {
             return Ok(None);
         }
         tracing::info!(term = %head.term, revision = stamp.revision, "leading, because {reason}");
-        self.lone_reigns.set(self.lone_reigns.get().saturating_add(1));
+        self.lone_terms.set(self.lone_terms.get().saturating_add(1));
         let log_weight = reader.log_weight(&snapshot);
         Ok(Some(Leadership::begin(
             store,
-            Inheritance { head, lineage, turn, snapshot, log_weight, interregnum },
+            TakeoverState { head, term_history, compaction_lock, snapshot, log_weight, interregnum },
         )))
     }
 }
 
-async fn ping(host: Host, link: Link, echo: Rc<Cell<Option<Echo>>>) {
+async fn ping(host: Host, link: Link, ping_result: Rc<Cell<Option<PingResult>>>) {
     loop {
         match link.call(&Ping).await {
-            Ok(Ok(())) => echo.set(Some(Echo::Active)),
-            Ok(Err(NotActive)) => echo.set(Some(Echo::NotActive)),
-            Err(LinkError::Unreachable(_) | LinkError::NoHandshake) => echo.set(Some(Echo::Refused)),
+            Ok(Ok(())) => ping_result.set(Some(PingResult::Active)),
+            Ok(Err(NotActive)) => ping_result.set(Some(PingResult::NotActive)),
+            Err(LinkError::Unreachable(_) | LinkError::NoHandshake) => {
+                ping_result.set(Some(PingResult::Refused))
+            }
             // Only the next connection will tell.
             Err(_) => {}
         }

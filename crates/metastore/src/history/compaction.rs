@@ -10,8 +10,8 @@ use weir_core::Stamp;
 
 use super::log::{self, Cursor};
 use super::snapshot::{self, Manifest, Writer};
-use super::{Turn, TurnError};
-use crate::store::{Patient, Transaction};
+use super::{CompactionLock, WriteError};
+use crate::store::{RetryingStore, Transaction};
 
 const MIN_LOG_WEIGHT: u64 = 4 << 20;
 /// A cold start reads up to a quarter more than the snapshot, and each change is written about five times.
@@ -27,37 +27,37 @@ pub fn is_due(snapshot: &Manifest, log_weight: u64) -> bool {
 
 /// Replaces the snapshot `old` by one at `target`, which is later and has been committed.
 pub async fn compact(
-    store: &Patient,
-    turn: &mut Turn,
+    store: &RetryingStore,
+    compaction_lock: &mut CompactionLock,
     old: Manifest,
     target: Stamp,
-) -> Result<Manifest, TurnError> {
+) -> Result<Manifest, WriteError> {
     let base = old.stamp.revision;
     assert!(base < target.revision, "the snapshot that is deleted is not the one that is written");
     // Clears what an interrupted run left. And since this step comes after `target`, a store that was rolled
     // back either still has `target` or fails the next step.
     let strays = Transaction::default().delete(snapshot::keys(0..base));
-    turn.commit(strays.delete(snapshot::keys(base + 1..u64::MAX))).await?;
+    compaction_lock.commit(strays.delete(snapshot::keys(base + 1..u64::MAX))).await?;
 
-    let new = merge(store, turn, old, target).await?;
+    let new = merge(store, compaction_lock, old, target).await?;
 
     store.host.sleep(LINGER).await;
-    turn.commit(Transaction::default().delete(snapshot::keys(0..target.revision))).await?;
+    compaction_lock.commit(Transaction::default().delete(snapshot::keys(0..target.revision))).await?;
     let (mut start, mut end) = (0, base);
     while end <= target.revision {
         end = (end + ENTRIES_PER_DELETE).min(target.revision + 1);
-        turn.commit(Transaction::default().delete(log::keys(start..end))).await?;
+        compaction_lock.commit(Transaction::default().delete(log::keys(start..end))).await?;
         start = end;
     }
     Ok(new)
 }
 
 async fn merge(
-    store: &Patient,
-    turn: &mut Turn,
+    store: &RetryingStore,
+    compaction_lock: &mut CompactionLock,
     old: Manifest,
     target: Stamp,
-) -> Result<Manifest, TurnError> {
+) -> Result<Manifest, WriteError> {
     let mut changes = BTreeMap::<Box<[u8]>, Option<Box<[u8]>>>::new();
     let mut cursor = Cursor { stamp: old.stamp, weight: 0 };
     cursor
@@ -65,7 +65,7 @@ async fn merge(
         .await?;
 
     let mut changes = changes.into_iter().peekable();
-    let mut writer = Writer::new(turn, target);
+    let mut writer = Writer::new(compaction_lock, target);
     old.scan(store, 1, async |records| {
         for &(key, value) in records {
             let mut kept = true;
@@ -79,7 +79,7 @@ async fn merge(
                 writer.push(key, value).await?;
             }
         }
-        Ok::<_, TurnError>(())
+        Ok::<_, WriteError>(())
     })
     .await?;
     for (key, value) in changes {

@@ -1,4 +1,4 @@
-//! The log of batches. Each names the reign that wrote the one before it, so a gap or a fork shows.
+//! The log of batches. Each names the term that wrote the one before it, so a gap or a fork shows.
 //!
 //! A large batch is stored in several parts. The head moves only with the last, and nobody reads beyond the
 //! head, so the batch is still atomic.
@@ -10,7 +10,7 @@ use weir_core::{ReignId, Stamp};
 
 use super::codec::{self, Blob, Change};
 use super::{Damage, ReadError, SLICE_BYTES};
-use crate::store::{Patient, Transaction};
+use crate::store::{RetryingStore, Transaction};
 
 /// What a read aims to fetch. Decoding it holds up the thread for a few milliseconds.
 const PAGE_BYTES: usize = 1 << 20;
@@ -70,7 +70,7 @@ impl Cursor {
     /// Applies whole batches, in order, until it stands at `target`.
     pub async fn replay(
         &mut self,
-        store: &Patient,
+        store: &RetryingStore,
         target: Stamp,
         mut apply: impl FnMut(Change),
     ) -> Result<(), ReadError> {

@@ -2,37 +2,37 @@
 //!
 //! | Key | Value | Changed |
 //! |---|---|---|
-//! | `head` | [`Head`]: the last batch, and who leads | by every commit, pulse and takeover |
+//! | `head` | [`Head`]: the last batch, and who leads | by every commit, heartbeat and takeover |
 //! | `log/REVISION/PART` | [`log::Part`]: a batch of changes, nearly always whole | with the head |
-//! | `lineage` | [`Lineage`]: where each reign began | by a takeover |
-//! | `snapshot` | [`snapshot::Manifest`]: the snapshot in force | with the turn |
-//! | `chunk/REVISION/INDEX` | [`snapshot::Chunk`]: a slice of its sorted records | with the turn |
+//! | `lineage` | [`TermHistory`]: where each term began | by a takeover |
+//! | `snapshot` | [`snapshot::Manifest`]: the snapshot in force | with the compaction lock |
+//! | `chunk/REVISION/INDEX` | [`snapshot::Chunk`]: a slice of its sorted records | with the compaction lock |
 //! | `turn` | who may write snapshots, and how far they have come | by each such step, and a takeover |
 //!
 //! Numbers in keys are in fixed-width hexadecimal. Values are described in [`codec`].
 
 pub mod codec;
 pub mod compaction;
-mod lineage;
+mod compaction_lock;
 pub mod log;
 mod reader;
 pub mod snapshot;
-mod turn;
+mod term_history;
 
-pub use lineage::Lineage;
+pub use compaction_lock::{CompactionLock, WriteError};
 pub use reader::{Follower, Reader};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-pub use turn::{Turn, TurnError};
+pub use term_history::TermHistory;
 use weir_core::{Stamp, Term};
 
-use crate::store::{Patient, StoreError};
+use crate::store::{RetryingStore, StoreError};
 
 pub const HEAD: &str = "head";
-pub const LINEAGE: &str = "lineage";
+pub const TERM_HISTORY: &str = "lineage";
 pub const SNAPSHOT: &str = "snapshot";
 /// Sorts after every other key.
-pub const TURN: &str = "turn";
+pub const COMPACTION_LOCK: &str = "turn";
 
 /// The most that one value carries. etcd takes 1.5 MiB, but small commits queue behind large ones. It is
 /// just under a power of two, to which redb rounds values up.
@@ -40,14 +40,14 @@ const SLICE_BYTES: usize = 255 << 10;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Head {
-    /// Of the last batch. A takeover commits an empty one, so this names the present reign.
+    /// Of the last batch. A takeover commits an empty one, so this names the present term.
     pub stamp: Stamp,
     pub term: Term,
     /// The leader's address. None after a restore.
     pub leader: Option<String>,
-    /// Rises with every change of the head within a reign.
-    pub pulse: u64,
-    /// Rises while the leader is asked to confirm its reign, which shows that somebody can reach it.
+    /// Rises with every change of the head within a term.
+    pub heartbeat: u64,
+    /// Rises while the leader is asked to confirm its term, which shows that somebody can reach it.
     pub served: u64,
 }
 
@@ -73,6 +73,6 @@ pub enum ReadError {
     Damaged(#[from] Damage),
 }
 
-pub async fn read<T: DeserializeOwned>(store: &Patient, key: &str) -> Result<Option<T>, ReadError> {
+pub async fn read<T: DeserializeOwned>(store: &RetryingStore, key: &str) -> Result<Option<T>, ReadError> {
     Ok(store.get(key).await?.map(|bytes| codec::open(key, &bytes)).transpose()?)
 }

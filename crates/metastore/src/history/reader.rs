@@ -4,9 +4,9 @@ use weir_core::Term;
 
 use super::log::Cursor;
 use super::snapshot::Manifest;
-use super::{Damage, HEAD, Head, ReadError, TURN};
+use super::{COMPACTION_LOCK, Damage, HEAD, Head, ReadError};
 use crate::Fitness;
-use crate::store::Patient;
+use crate::store::RetryingStore;
 
 const CHUNKS_IN_FLIGHT: usize = 8;
 
@@ -26,14 +26,14 @@ pub trait Follower {
 
 /// Knows how far one follower has come.
 pub struct Reader {
-    store: Patient,
+    store: RetryingStore,
     cursor: Option<Cursor>,
     /// The snapshot that the cursor set out from.
     origin: Option<Manifest>,
 }
 
 impl Reader {
-    pub fn new(store: &Patient) -> Self {
+    pub fn new(store: &RetryingStore) -> Self {
         Self { store: store.clone(), cursor: None, origin: None }
     }
 
@@ -65,8 +65,8 @@ impl Reader {
 
     /// Whatever is left of a history, however little, must not be written over by a new one.
     async fn store_is_unused(&self) -> Result<bool, ReadError> {
-        Ok(self.store.get(TURN).await?.is_none()
-            && self.store.range(&(String::new()..TURN.into()), 1).await?.is_empty())
+        Ok(self.store.get(COMPACTION_LOCK).await?.is_none()
+            && self.store.range(&(String::new()..COMPACTION_LOCK.into()), 1).await?.is_empty())
     }
 
     async fn advance(&mut self, follower: &mut impl Follower) -> Result<Option<Head>, ReadError> {
@@ -90,7 +90,11 @@ impl Reader {
     }
 }
 
-async fn load(store: &Patient, snapshot: &Manifest, follower: &mut impl Follower) -> Result<(), ReadError> {
+async fn load(
+    store: &RetryingStore,
+    snapshot: &Manifest,
+    follower: &mut impl Follower,
+) -> Result<(), ReadError> {
     let take = async |records: &[(&[u8], &[u8])]| {
         records.iter().for_each(|(key, value)| follower.apply(key, Some(value)));
         Ok(())

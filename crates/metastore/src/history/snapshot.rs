@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use weir_core::Stamp;
 
 use super::codec::{self, Blob};
-use super::{Damage, ReadError, SLICE_BYTES, SNAPSHOT, Turn, TurnError};
-use crate::store::{Patient, Transaction};
+use super::{CompactionLock, Damage, ReadError, SLICE_BYTES, SNAPSHOT, WriteError};
+use crate::store::{RetryingStore, Transaction};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
@@ -39,7 +39,7 @@ impl Manifest {
         Self { stamp, chunks: 0 }
     }
 
-    pub async fn read(store: &Patient) -> Result<Self, ReadError> {
+    pub async fn read(store: &RetryingStore) -> Result<Self, ReadError> {
         Ok(super::read(store, SNAPSHOT).await?.ok_or_else(|| Damage::Missing(SNAPSHOT.into()))?)
     }
 
@@ -50,7 +50,7 @@ impl Manifest {
     /// Hands `take` the records of one chunk at a time, with up to `reads` chunks on their way.
     pub async fn scan<E: From<ReadError>>(
         &self,
-        store: &Patient,
+        store: &RetryingStore,
         reads: usize,
         mut take: impl AsyncFnMut(&[(&[u8], &[u8])]) -> Result<(), E>,
     ) -> Result<(), E> {
@@ -79,18 +79,18 @@ impl Manifest {
 }
 
 pub struct Writer<'a> {
-    turn: &'a mut Turn,
+    compaction_lock: &'a mut CompactionLock,
     manifest: Manifest,
     unwritten: Vec<u8>,
 }
 
 impl<'a> Writer<'a> {
-    pub fn new(turn: &'a mut Turn, stamp: Stamp) -> Self {
-        Self { turn, manifest: Manifest::empty(stamp), unwritten: Vec::new() }
+    pub fn new(compaction_lock: &'a mut CompactionLock, stamp: Stamp) -> Self {
+        Self { compaction_lock, manifest: Manifest::empty(stamp), unwritten: Vec::new() }
     }
 
     /// Keys must come in rising order.
-    pub async fn push(&mut self, key: &[u8], value: &[u8]) -> Result<(), TurnError> {
+    pub async fn push(&mut self, key: &[u8], value: &[u8]) -> Result<(), WriteError> {
         codec::push_change(&mut self.unwritten, (key, Some(value)));
         while self.unwritten.len() >= SLICE_BYTES {
             self.write_chunk(SLICE_BYTES).await?;
@@ -99,20 +99,20 @@ impl<'a> Writer<'a> {
     }
 
     /// Puts the snapshot in force, along with `rest`.
-    pub async fn finish(mut self, rest: Transaction) -> Result<Manifest, TurnError> {
+    pub async fn finish(mut self, rest: Transaction) -> Result<Manifest, WriteError> {
         if !self.unwritten.is_empty() {
             self.write_chunk(self.unwritten.len()).await?;
         }
-        self.turn.commit(rest.put(SNAPSHOT, codec::seal(SNAPSHOT, &self.manifest))).await?;
+        self.compaction_lock.commit(rest.put(SNAPSHOT, codec::seal(SNAPSHOT, &self.manifest))).await?;
         Ok(self.manifest)
     }
 
-    async fn write_chunk(&mut self, length: usize) -> Result<(), TurnError> {
+    async fn write_chunk(&mut self, length: usize) -> Result<(), WriteError> {
         let Manifest { stamp, chunks: index } = self.manifest;
         let key = key(stamp.revision, index);
         let chunk = codec::seal(&key, &Chunk { stamp, index, records: Blob(&self.unwritten[..length]) });
         self.unwritten.drain(..length);
         self.manifest.chunks += 1;
-        self.turn.commit(Transaction::default().put(key, chunk)).await
+        self.compaction_lock.commit(Transaction::default().put(key, chunk)).await
     }
 }

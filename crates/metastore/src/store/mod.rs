@@ -1,14 +1,14 @@
 //! The little that Weir asks of a store. `weir-stores` has the real ones, and [`MemoryStore`] is simulated.
 
 mod memory;
-mod patient;
+mod retrying;
 
 use std::ops::Range;
 
 use bytes::Bytes;
 use futures::future::LocalBoxFuture;
 pub use memory::{Faults, Image, MemoryStore};
-pub(crate) use patient::Patient;
+pub(crate) use retrying::RetryingStore;
 
 /// The store did not answer. A transaction may have taken effect, or may yet.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -105,7 +105,7 @@ impl Cell {
     }
 
     /// Who leads, and in which term.
-    pub fn reign(&self) -> Option<(usize, u64)> {
+    pub fn leader_and_term(&self) -> Option<(usize, u64)> {
         self.leader().map(|(index, leadership)| (index, leadership.term().0))
     }
 

@@ -90,7 +90,8 @@ fn run(seed: u64) {
     let below = |bound: u64| host.random() % bound;
 
     for _ in 0..40 {
-        let victim = cell.reign().filter(|_| below(2) == 0).map_or(below(3) as usize, |(leader, _)| leader);
+        let victim =
+            cell.leader_and_term().filter(|_| below(2) == 0).map_or(below(3) as usize, |(leader, _)| leader);
         let name = format!("c{victim}");
         match below(10) {
             0 | 1 => {
@@ -113,9 +114,9 @@ fn run(seed: u64) {
 
     heal(&cell);
     cell.world.run_for(10 * SECOND);
-    let (reign, steps) = (cell.reign(), told.steps.get());
+    let (leader, steps) = (cell.leader_and_term(), told.steps.get());
     cell.world.run_for(10 * SECOND);
-    assert!(cell.reign() == reign && told.steps.get() > steps, "the cell did not settle");
+    assert!(cell.leader_and_term() == leader && told.steps.get() > steps, "the cell did not settle");
     for controller in cell.controllers.iter().filter(|controller| controller.leadership().is_none()) {
         assert!(steps_in(&controller.mind.records.borrow()) > steps, "a standby is not warm");
     }

@@ -11,7 +11,7 @@ fn an_idle_leader_is_left_alone_and_adds_nothing_to_the_log() {
     let cell = Cell::new(1, 3);
     let stamp = cell.leadership().stamp();
     cell.world.run_for(120 * SECOND);
-    assert_eq!((cell.reign(), cell.leadership().stamp()), (Some((0, 1)), stamp));
+    assert_eq!((cell.leader_and_term(), cell.leadership().stamp()), (Some((0, 1)), stamp));
 }
 
 #[test]
@@ -21,11 +21,11 @@ fn a_warm_standby_succeeds_a_crashed_leader_at_once() {
     cell.controllers[0].process.crash();
     cell.world.run_for(Duration::from_millis(350));
 
-    let (successor, term) = cell.reign().unwrap();
+    let (successor, term) = cell.leader_and_term().unwrap();
     let mind = &cell.controllers[successor].mind;
     assert_eq!((term, mind.resets.take(), mind.records.take()), (2, 1, records([("key", "value")])));
     cell.world.run_for(30 * SECOND);
-    assert_eq!(cell.reign(), Some((successor, 2)));
+    assert_eq!(cell.leader_and_term(), Some((successor, 2)));
 }
 
 #[test]
@@ -33,7 +33,7 @@ fn a_restarted_leader_does_not_wait_for_itself() {
     let mut cell = Cell::new(3, 1);
     cell.restart(0);
     cell.world.run_for(Duration::from_millis(50));
-    assert_eq!(cell.reign(), Some((0, 2)));
+    assert_eq!(cell.leader_and_term(), Some((0, 2)));
 }
 
 #[test]
@@ -73,7 +73,7 @@ fn a_successor_takes_for_the_interregnum_no_time_in_which_anything_was_confirmed
 fn where_leading_makes_any_controller_slow_each_has_one_turn_and_no_more() {
     let cell = Cell::new(12, 3);
     for _ in 0..400 {
-        let leader = &cell.controllers[cell.reign().unwrap().0].process;
+        let leader = &cell.controllers[cell.leader_and_term().unwrap().0].process;
         leader.pause();
         cell.world.run_for(Duration::from_millis(600));
         leader.resume();
@@ -91,7 +91,7 @@ fn a_slow_store_or_a_slow_network_is_not_held_against_the_leader() {
     let slow = weir_world::Latency::between(Duration::from_millis(250), Duration::from_millis(300));
     cell.world.adjust(|conditions| conditions.network_latency = slow);
     cell.run_in_demand(60 * SECOND);
-    assert_eq!(cell.reign(), Some((0, 1)));
+    assert_eq!(cell.leader_and_term(), Some((0, 1)));
 }
 
 #[test]
@@ -101,7 +101,7 @@ fn a_standby_does_not_blame_the_leader_for_its_own_pause() {
     cell.world.run_for(60 * SECOND);
     cell.controllers[1].process.resume();
     cell.world.run_for(10 * SECOND);
-    assert_eq!(cell.reign(), Some((0, 1)));
+    assert_eq!(cell.leader_and_term(), Some((0, 1)));
 }
 
 #[test]
@@ -119,7 +119,7 @@ fn controllers_that_cannot_hear_each_other_leave_a_useful_leader_alone() {
     cell.world.partition("c0", "c1");
     cell.world.partition("c0", "c2");
     cell.run_in_demand(120 * SECOND);
-    assert_eq!(cell.reign(), Some((0, 1)));
+    assert_eq!(cell.leader_and_term(), Some((0, 1)));
 }
 
 #[test]
@@ -128,7 +128,7 @@ fn a_leader_that_reaches_only_the_store_is_replaced_once() {
     cell.world.isolate("c0");
     cell.world.run_for(2 * SECOND);
     cell.run_in_demand(120 * SECOND);
-    assert!(matches!(cell.reign(), Some((1 | 2, 2))));
+    assert!(matches!(cell.leader_and_term(), Some((1 | 2, 2))));
 }
 
 #[test]
@@ -140,7 +140,7 @@ fn a_leader_that_nobody_reaches_is_not_kept_by_its_own_writes() {
         old.write(b"key", Some(b"value"));
         cell.world.run_for(SECOND / 10);
     }
-    assert!(matches!(cell.reign(), Some((1 | 2, 2))));
+    assert!(matches!(cell.leader_and_term(), Some((1 | 2, 2))));
 }
 
 #[test]
@@ -151,7 +151,7 @@ fn a_leader_that_reaches_only_its_peers_falls_silent_and_gives_way() {
     cell.world.run_for(2 * SECOND);
     let durable = old.durable();
     cell.world.run_for(SECOND);
-    assert!(matches!(cell.reign(), Some((1 | 2, 2))));
+    assert!(matches!(cell.leader_and_term(), Some((1 | 2, 2))));
     assert_eq!(cell.world.block_on(durable), Err(Deposed));
 }
 
@@ -167,7 +167,7 @@ fn an_outage_of_the_store_delays_commits_and_deposes_nobody() {
     cell.store.set_faults(|faults| faults.down = false);
     assert_eq!(cell.world.block_on(leader.durable()), Ok(()));
     cell.world.run_for(10 * SECOND);
-    assert_eq!(cell.reign(), Some((0, 1)));
+    assert_eq!(cell.leader_and_term(), Some((0, 1)));
 }
 
 #[test]

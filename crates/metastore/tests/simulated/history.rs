@@ -14,7 +14,7 @@ fn a_batch_whose_outcome_is_unknown_commits_exactly_once() {
     let first = cell.leadership().stamp().revision;
     cell.store.set_faults(|faults| faults.unknown_percent = 40);
     (0..200).for_each(|count| cell.commit("count", &count.to_string()));
-    assert_eq!((cell.reign(), cell.leadership().stamp().revision), (Some((0, 1)), first + 200));
+    assert_eq!((cell.leader_and_term(), cell.leadership().stamp().revision), (Some((0, 1)), first + 200));
     assert_eq!(cell.stored(), records([("count", "199")]));
 }
 
@@ -86,7 +86,7 @@ fn a_store_that_was_rolled_back_never_passes_for_what_peers_have_seen() {
     let new = cell.leadership();
     assert!(new.stamp().follows(lost), "its revision has caught up");
     assert!(new.follows(shared) && new.follows(new.stamp()) && !new.follows(lost));
-    let standby = &cell.controllers[1 - cell.reign().unwrap().0];
+    let standby = &cell.controllers[1 - cell.leader_and_term().unwrap().0];
     assert_eq!(standby.mind.records.take(), records([("before", "1"), ("after", "3")]));
 }
 
@@ -124,7 +124,7 @@ fn any_value_that_is_missing_or_corrupt_is_reported_and_nobody_leads() {
     cell.controllers[0].process.crash();
     let whole = cell.store.image();
 
-    // The turn is only ever compared, and a takeover replaces it.
+    // The compaction lock is only ever compared, and a takeover replaces it.
     for (key, value) in whole.iter().filter(|(key, _)| *key != "turn") {
         let (mut missing, mut corrupt, mut flipped) = (whole.clone(), whole.clone(), value.to_vec());
         missing.remove(key);
@@ -136,7 +136,7 @@ fn any_value_that_is_missing_or_corrupt_is_reported_and_nobody_leads() {
             cell.restart(0);
             cell.world.run_for(3 * SECOND);
             assert_eq!(cell.controllers[0].replica.trouble(), Some(ReadError::Damaged(damage)));
-            assert!(cell.reign().is_none() && cell.store.image() == image);
+            assert!(cell.leader_and_term().is_none() && cell.store.image() == image);
         }
     }
 }
@@ -186,7 +186,7 @@ fn nobody_leads_a_store_whose_restore_was_interrupted() {
     let restoring = restore(&host, store, saved, Overwrite::Anything, Duration::ZERO);
     assert_eq!(cell.world.try_block_on(Duration::from_millis(10), restoring), None);
     cell.world.run_for(10 * SECOND);
-    assert_eq!(cell.reign(), None);
+    assert_eq!(cell.leader_and_term(), None);
     assert_eq!(cell.controllers[1].replica.trouble(), Some(Damage::Headless.into()));
 }
 
@@ -207,5 +207,5 @@ fn format_1_is_still_read() {
     cell.store.replace(image);
     cell.restart(0);
     cell.world.run_for(SECOND);
-    assert_eq!((cell.reign(), cell.stored()), (Some((0, 2)), expected));
+    assert_eq!((cell.leader_and_term(), cell.stored()), (Some((0, 2)), expected));
 }

@@ -1,11 +1,11 @@
-//! Deciding when a leader should be replaced. A wrong decision costs a failover, and never safety.
+//! Decides when a leader should be replaced. A wrong decision costs a failover, and never safety.
 //!
-//! There are two witnesses: the leader's answers to pings, and its pulse in the store. With pings alone, two
+//! There are two signs: the leader's answers to pings, and its heartbeat in the store. With pings alone, two
 //! controllers that cannot hear each other would depose each other for ever, and one that has lost the store
-//! would stay. With the pulse alone, a crash would be noticed late, and a leader whom nobody can reach never.
+//! would stay. With the heartbeat alone, a crash would be noticed late, and a leader whom nobody can reach never.
 //!
 //! A leader that is starved of processor time is never silent for long, but stalls again and again. That too takes
-//! both witnesses: pings alone may be late for the network, and the pulse alone for the store.
+//! both signs: pings alone may be late for the network, and the heartbeat alone for the store.
 //!
 //! A leader that runs well may still be cut off from those it serves. The standby's [`Fitness`] tells.
 
@@ -16,16 +16,17 @@ use weir_host::Instant;
 
 use crate::history::Head;
 
+/// A leader that answers no ping for this long is replaced.
 const SILENCE: Duration = Duration::from_millis(1200);
-/// Longer than a leader needs to find another etcd member.
-const NO_PULSE: Duration = Duration::from_millis(2500);
-/// For a leader that has not answered yet, and may be busy building its state.
+/// This is longer than a leader needs to find another etcd member.
+const NO_HEARTBEAT: Duration = Duration::from_millis(2500);
+/// A leader that has not answered yet is given this long, because it may be busy building its state.
 const LOADING: Duration = Duration::from_secs(5);
-/// The most that one look counts for. The leader is not blamed for time in which this controller was
+/// One observation counts for at most this long, so the leader is not blamed for time in which this controller was
 /// paused, or the store answered nobody.
 const LONGEST_LOOK: Duration = Duration::from_millis(200);
 const MAX_DOUBLINGS: u32 = 4;
-/// Longer than lies between two pings, or two pulses of an idle leader.
+/// A wait counts as a stall from here on. Two pings, or two heartbeats of an idle leader, are closer together.
 const STALL: Duration = Duration::from_millis(380);
 /// A leader is slow once its stalls make up half of this time.
 const STALLS_REMEMBERED: Duration = Duration::from_secs(6);
@@ -45,35 +46,35 @@ pub enum Fitness {
 
 /// What came of a ping.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Echo {
+pub enum PingResult {
     Active,
     NotActive,
     Refused,
 }
 
-pub struct Vigil {
+pub struct FailureDetector {
     looked_at: Instant,
     was_active: bool,
-    pulse: Stillness,
-    served: Stillness,
-    /// The part of the pulse's stillness since the store was last out of sight. A rollback may hide in such a gap.
+    heartbeat: StallTimer,
+    served: StallTimer,
+    /// How long the heartbeat has been seen to stand still without a gap in the watching. A rollback may hide in such a gap.
     watched_still_for: Duration,
     silent_for: Duration,
     fitter_for: Duration,
-    late_pulses: Stalls,
-    late_echoes: Stalls,
-    /// For a leader that lives, but that neither this controller nor anyone else has been heard to reach.
-    stranger_patience: Duration,
+    late_heartbeats: Stalls,
+    late_pings: Stalls,
+    /// A leader that runs, but that nobody seems to reach, is given this long.
+    unreached_timeout: Duration,
 }
 
 /// How long a counter has stood still.
 #[derive(Default)]
-struct Stillness {
+struct StallTimer {
     value: u64,
     lasted: Duration,
 }
 
-impl Stillness {
+impl StallTimer {
     fn observe(&mut self, value: u64, passed: Duration) -> Duration {
         *self =
             Self { value, lasted: if value == self.value { self.lasted + passed } else { Duration::ZERO } };
@@ -103,21 +104,21 @@ impl Stalls {
     }
 }
 
-impl Vigil {
+impl FailureDetector {
     /// A controller that keeps leading without hearing from the others is probably the one that is cut off,
-    /// so each of its `lone_reigns` makes it slower to try again.
-    pub fn new(now: Instant, lone_reigns: u32) -> Self {
+    /// so each of its `lone_terms` makes it slower to try again.
+    pub fn new(now: Instant, lone_terms: u32) -> Self {
         Self {
             looked_at: now,
             was_active: false,
-            pulse: Stillness::default(),
-            served: Stillness::default(),
+            heartbeat: StallTimer::default(),
+            served: StallTimer::default(),
             watched_still_for: Duration::ZERO,
             silent_for: Duration::ZERO,
             fitter_for: Duration::ZERO,
-            late_pulses: Stalls::default(),
-            late_echoes: Stalls::default(),
-            stranger_patience: LOADING * (1 << lone_reigns.min(MAX_DOUBLINGS)),
+            late_heartbeats: Stalls::default(),
+            late_pings: Stalls::default(),
+            unreached_timeout: LOADING * (1 << lone_terms.min(MAX_DOUBLINGS)),
         }
     }
 
@@ -127,32 +128,32 @@ impl Vigil {
     }
 
     pub fn finds_leader_slow(&self) -> bool {
-        self.late_pulses.are_many() && self.late_echoes.are_many()
+        self.late_heartbeats.are_many() && self.late_pings.are_many()
     }
 
-    /// Takes a fresh head, and the echo since the last look. Returns the reason to take over, if there is one.
+    /// Takes a fresh head, and the ping's result since the last look. Returns the reason to take over, if there is one.
     pub fn observe(
         &mut self,
         now: Instant,
         head: &Head,
-        echo: Option<Echo>,
+        ping_result: Option<PingResult>,
         fitness: Fitness,
     ) -> Option<&'static str> {
         let since_last_look = now - std::mem::replace(&mut self.looked_at, now);
         let passed = since_last_look.min(LONGEST_LOOK);
-        let still_for = self.pulse.observe(head.pulse, passed);
+        let still_for = self.heartbeat.observe(head.heartbeat, passed);
         let idle_for = self.served.observe(head.served, passed);
         self.silent_for += passed;
-        if echo == Some(Echo::Active) {
+        if ping_result == Some(PingResult::Active) {
             (self.was_active, self.silent_for) = (true, Duration::ZERO);
         }
-        self.late_pulses.observe(now, still_for);
-        self.late_echoes.observe(now, self.silent_for);
+        self.late_heartbeats.observe(now, still_for);
+        self.late_pings.observe(now, self.silent_for);
         self.watched_still_for = still_for.min(self.watched_still_for + passed);
         if since_last_look >= STALL {
             self.watched_still_for = Duration::ZERO;
             // This controller would do no better.
-            (self.late_pulses, self.late_echoes) = Default::default();
+            (self.late_heartbeats, self.late_pings) = Default::default();
         }
         self.fitter_for = if fitness == Fitness::Better { self.fitter_for + passed } else { Duration::ZERO };
         if self.fitter_for >= FITTER_FOR {
@@ -162,18 +163,21 @@ impl Vigil {
 
         let reasons = if self.was_active {
             // After a long silence, a failed connection is only more of the same partition.
-            let turned_away =
-                matches!(echo, Some(Echo::NotActive | Echo::Refused)) && self.silent_for < SILENCE;
+            let turned_away = matches!(ping_result, Some(PingResult::NotActive | PingResult::Refused))
+                && self.silent_for < SILENCE;
             [
                 (turned_away, "the leader has stopped"),
                 (unheard_for >= SILENCE, "the leader is silent"),
-                (still_for >= NO_PULSE, "the leader has lost the store"),
+                (still_for >= NO_HEARTBEAT, "the leader has lost the store"),
             ]
         } else {
             [
-                (echo == Some(Echo::Refused) && still_for >= SILENCE, "the leader is not running"),
+                (
+                    ping_result == Some(PingResult::Refused) && still_for >= SILENCE,
+                    "the leader is not running",
+                ),
                 (still_for >= LOADING, "the leader never became active"),
-                (unheard_for >= self.stranger_patience, "nobody reaches the leader"),
+                (unheard_for >= self.unreached_timeout, "nobody reaches the leader"),
             ]
         };
         reasons.into_iter().find_map(|(holds, reason)| holds.then_some(reason))

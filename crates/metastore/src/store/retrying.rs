@@ -1,4 +1,4 @@
-//! Asking a store again until it answers, and settling transactions whose outcome is unknown.
+//! Asks a store again until it answers, and finds out what became of a transaction whose reply was lost.
 
 use std::ops::Range;
 use std::rc::Rc;
@@ -9,17 +9,17 @@ use weir_host::{Backoff, Host};
 
 use super::{Reply, Store, StoreError, Transaction};
 
-/// Several etcd elections. Every lease has run out by then, so a leader that gives up loses little.
-const PATIENCE: Duration = Duration::from_secs(15);
+/// This is the time of several etcd elections. Every lease has run out by then, so a leader that gives up loses little.
+const GIVE_UP_AFTER: Duration = Duration::from_secs(15);
 const BACKOFF: Backoff = Backoff { first: Duration::from_millis(2), longest: Duration::from_millis(100) };
 
 #[derive(Clone)]
-pub struct Patient {
+pub struct RetryingStore {
     pub host: Host,
     store: Rc<dyn Store>,
 }
 
-impl Patient {
+impl RetryingStore {
     pub fn new(host: &Host, store: Rc<dyn Store>) -> Self {
         Self { host: host.clone(), store }
     }
@@ -29,7 +29,7 @@ impl Patient {
     }
 
     pub async fn get(&self, key: &str) -> Result<Option<Bytes>, StoreError> {
-        self.persist(|| self.store.get(key)).await
+        self.retry(|| self.store.get(key)).await
     }
 
     /// After a failure it asks for less, in case the reply was too large to arrive in time.
@@ -39,12 +39,12 @@ impl Patient {
         limit: usize,
     ) -> Result<Vec<(String, Bytes)>, StoreError> {
         let mut limits = std::iter::successors(Some(limit), |limit| Some(limit.div_ceil(4)));
-        self.persist(|| self.store.range(keys, limits.next().unwrap_or(1))).await
+        self.retry(|| self.store.range(keys, limits.next().unwrap_or(1))).await
     }
 
     /// False does not rule out that an earlier attempt took effect.
     pub async fn commit(&self, transaction: &Transaction) -> Result<bool, StoreError> {
-        self.persist(|| self.store.commit(transaction)).await
+        self.retry(|| self.store.commit(transaction)).await
     }
 
     pub async fn commit_once(&self, transaction: &Transaction) -> Result<bool, StoreError> {
@@ -67,8 +67,8 @@ impl Patient {
         Ok(self.commit(&transaction).await? || self.get(key).await? == Some(to))
     }
 
-    async fn persist<'a, T>(&self, mut attempt: impl FnMut() -> Reply<'a, T>) -> Result<T, StoreError> {
-        let give_up_at = self.host.now() + PATIENCE;
+    async fn retry<'a, T>(&self, mut attempt: impl FnMut() -> Reply<'a, T>) -> Result<T, StoreError> {
+        let give_up_at = self.host.now() + GIVE_UP_AFTER;
         let mut pauses = 0;
         loop {
             match attempt().await {
