@@ -105,7 +105,7 @@ fuzz_target!(|steps: Vec<Step>| {
         review(&snapshot),
         model(&Squeeze { volume: snapshot.volume, epoch: snapshot.epoch, extent, live }),
         model(&clone(6, "v@b", "d")),
-        model(&FlattenVolume { name: "c".into() }),
+        model(&FlattenVolume { name: "c".into(), cancel: false }),
         model(&FinishFlatten { volume: child.volume, epoch: child.epoch, refers_from: ExtentNumber(2) }),
         model(&RollBack { request: 7, targets: vec![RollbackTarget { volume, snapshot: snapshot.volume }] }),
         model(&DeleteSnapshots { snapshots: vec![snapshot.volume], force: true }),

@@ -142,4 +142,6 @@ impl CloneSnapshot {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FlattenVolume {
     pub name: String,
+    /// Stops it instead. What has been copied stays copied.
+    pub cancel: bool,
 }

@@ -61,7 +61,10 @@ pub fn serve(desk: &Desk, call: AdminCall) {
         AdminCall::CloneSnapshot(call, to) => {
             answer(desk, to, |cell| cell.check_stands_alone().and_then(|()| cell.clone_snapshot(call)))
         }
-        AdminCall::FlattenVolume(call, to) => answer(desk, to, |cell| cell.flatten_volume(&call.name)),
+        AdminCall::FlattenVolume(call, to) => answer(desk, to, |cell| match call.cancel {
+            true => cell.stop_flattening(&call.name),
+            false => cell.flatten_volume(&call.name),
+        }),
         AdminCall::StartScrub(_, to) => answer(desk, to, Cell::start_scrub),
     }
 }

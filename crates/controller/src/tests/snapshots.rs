@@ -457,3 +457,20 @@ fn a_clone_s_records_are_small_however_many_snapshots_and_extents_are_behind_it(
     assert!(size(&rig) - before < 1000 * 160, "{} bytes", size(&rig) - before);
     assert_eq!(rig.frees("v@49").clones, 1000);
 }
+
+#[test]
+fn a_flatten_that_is_cancelled_leaves_the_clone_with_its_parent_and_allows_snapshots_again() {
+    let mut rig = rig();
+    let (gateway, head) = rig.attach(copies(3));
+    rig.snapshot(head, "v@a", &[]);
+    rig.clone_of("v@a", &["c"]).unwrap();
+    let Owned { volume, epoch } = rig.take_over(gateway, rig.id_of("c"), None);
+    rig.cell.flatten_volume("c").unwrap();
+    assert!(rig.cell.create_snapshots(&request(1, &["c@b"])).is_err());
+    rig.cell.stop_flattening("c").unwrap();
+    rig.cell.finish_flatten(FinishFlatten { volume, epoch, refers_from: ExtentNumber(9) }).unwrap();
+    assert_eq!(
+        (rig.frees("v@a").clones, rig.cell.create_snapshots(&request(1, &["c@b"]))),
+        (1, Ok(Creation::Pending))
+    );
+}

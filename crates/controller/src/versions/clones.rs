@@ -114,6 +114,13 @@ impl Cell {
         Ok(())
     }
 
+    pub fn stop_flattening(&mut self, name: &str) -> Result<(), String> {
+        self.alter_volume(name, |info| {
+            info.is_flattening = false;
+            Ok(())
+        })
+    }
+
     pub fn finish_flatten(&mut self, call: FinishFlatten) -> Result<VolumeInfo, Refusal> {
         let id = call.volume;
         self.check_writer(id, call.epoch)?;

@@ -60,10 +60,7 @@ impl Cell {
         self.volumes[head].check_is_staying()?;
         // The snapshot would keep all that has been copied, so regular snapshots would have it copied again without end.
         if let info @ VolumeInfo { is_flattening: true, .. } = &self.volumes[head].record.info {
-            return Err(format!(
-                "volume '{}' is being flattened: take the snapshot when that is done",
-                info.name
-            ));
+            return Err(format!("volume '{}' is being flattened: wait for that, or cancel it", info.name));
         }
         if self.versions.requests.is_taking(head, snapshot) {
             return Err(format!("snapshot '{snapshot}' is being taken by another call"));

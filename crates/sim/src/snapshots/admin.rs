@@ -160,7 +160,10 @@ impl Admin {
 
     pub async fn begin_flatten(&self, volume: &Volume) -> Result<(), String> {
         tracing::info!(volume.name, "flattening");
-        self.controllers_of(&volume.name).await.call(&FlattenVolume { name: volume.name.clone() }).await
+        self.controllers_of(&volume.name)
+            .await
+            .call(&FlattenVolume { name: volume.name.clone(), cancel: false })
+            .await
     }
 
     pub async fn is_flattening(&self, volume: &Volume) -> bool {

@@ -24,7 +24,6 @@ use crate::stand_in::Fleet;
 
 /// Harrowgate's 64 nodes, as counts and terabytes. A larger fleet repeats them.
 const SIZES: [(usize, u64); 7] = [(21, 48), (4, 32), (7, 24), (6, 16), (8, 12), (8, 8), (10, 4)];
-const RECORD_VERSION: u8 = 1;
 
 /// One cell.
 pub struct Rig {
@@ -108,6 +107,8 @@ impl Rig {
         self.cluster.weir(&format!("metadata backup backup --cell {}", self.cell))?;
         self.controller_names.iter().try_for_each(|name| self.cluster.kill(name))?;
         let mut backup = Backup::from_bytes(&fs::read(&path)?)?;
+        // Every record begins with the same version.
+        let version = backup.records[Key::Cell.to_string().as_bytes()][0];
         for (volume, extent) in extents {
             let ExtentState::Sealed { slots } = extent.state else { continue };
             for piece in extent.layout.pieces() {
@@ -115,7 +116,7 @@ impl Rig {
                     .plant(piece.id, extent.layout.scheme().piece_slots(slots));
             }
             let key = Key::Extent(ExtentId { volume, number: extent.number }).to_string();
-            backup.records.insert(key.into(), postcard::to_extend(&extent, vec![RECORD_VERSION])?);
+            backup.records.insert(key.into(), postcard::to_extend(&extent, vec![version])?);
         }
         fs::write(&path, backup.to_bytes())?;
         println!("metadata: {} records, {}", backup.records.len(), Size(path.metadata()?.len()));

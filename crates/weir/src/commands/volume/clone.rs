@@ -51,16 +51,29 @@ pub struct Flatten {
     /// Return only when it is done. It goes on if this command is interrupted
     #[arg(long)]
     wait: bool,
+    /// Stop flattening. What has been copied stays copied
+    #[arg(long, conflicts_with = "wait")]
+    cancel: bool,
 }
 
 impl Flatten {
     pub async fn run(self, client: &Client, output: Output) -> Result<()> {
-        let Self { name, wait } = self;
+        let Self { name, wait, cancel } = self;
         let (cell, before) = describe(client, &name).await?;
-        cell.order(&FlattenVolume { name: name.clone() }).await?;
+        cell.order(&FlattenVolume { name: name.clone(), cancel }).await?;
+        if cancel {
+            let state = json!({ "name": name, "flattening": false, "left_bytes": before.inherited_bytes });
+            return output.show(&state, || format!("{name} is not being flattened any more."));
+        }
         let (progress, mut total) = (Progress::default(), before.inherited_bytes);
         let left = loop {
             let (_, volume) = describe(cell, &name).await?;
+            ensure!(
+                volume.info.is_flattening
+                    || volume.inherited_bytes == 0
+                    || volume.snapshots > before.snapshots,
+                "flattening '{name}' has been cancelled"
+            );
             ensure!(volume.info.id == before.info.id, "'{name}' has been rolled back or replaced meanwhile");
             let left = volume.info.is_flattening.then_some(volume.inherited_bytes);
             let Some(left) = left.filter(|_| wait) else { break left };
