@@ -20,7 +20,7 @@ use crate::Config;
 use crate::estate::Estate;
 use crate::extents::{Extents, PieceIds, Room};
 use crate::membership::{History, Jury, Nodes, Settlement, Trust};
-use crate::ownership::{Lease, Session, Volumes};
+use crate::ownership::{Lease, Session, Tenants, Trash, Volumes};
 use crate::records::{self, CellRecord, Change, Key};
 use crate::upkeep::{Encoding, JobId, Jobs, Rebalancing, Repairs, Scrubbing, Squeezing};
 use crate::versions::Versions;
@@ -65,6 +65,8 @@ pub struct Cell {
     pub sessions: BTreeMap<SessionId, Session>,
     pub volumes: Volumes,
     pub versions: Versions,
+    pub tenants: Tenants,
+    pub trash: Trash,
     pub extents: Extents,
     pub piece_ids: PieceIds,
     pub ledger: Ledger,
@@ -112,6 +114,8 @@ impl Cell {
             nodes: Nodes::default(),
             volumes: Volumes::default(),
             versions: Versions::new(&records.versions, &records.volumes),
+            tenants: Tenants::new(records.quotas),
+            trash: Trash::new(records.trash_clock, &records.volumes, now),
             extents: Extents::default(),
             ledger,
             room: Room::default(),
@@ -160,6 +164,7 @@ impl Cell {
         self.offer_ownerless_volumes();
         self.remind_owners_of_garbage();
         self.watch_versions();
+        self.watch_trash();
         self.watch_repairs();
         self.watch_room();
         self.watch_balance();

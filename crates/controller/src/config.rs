@@ -20,6 +20,8 @@ pub struct Config {
     pub rebuild_after: Duration,
     /// How long an extent stays replicated after its last write.
     pub encode_after: Duration,
+    /// How long a volume that is deleted from now on can be brought back.
+    pub keep_deleted: Duration,
     pub failure_domain: FailureDomain,
     /// By default, it follows from the size of the smallest node.
     pub max_extent_slots: Option<u32>,
@@ -38,6 +40,7 @@ impl Config {
             has_directory: false,
             rebuild_after: Duration::from_secs(600),
             encode_after: Duration::from_secs(600),
+            keep_deleted: Duration::ZERO,
             failure_domain: FailureDomain::Node,
             max_extent_slots: None,
             heat_half_life: None,

@@ -8,10 +8,8 @@ use weir_core::CellId;
 use weir_host::{Host, Signal};
 use weir_wire::Controllers;
 use weir_wire::admin::Outcome;
-use weir_wire::control::VolumeInfo;
-use weir_wire::directory::{
-    CheckClone, CheckDeletion, Declined, GetRoom, MarkForDeletion, Marking, Room, TakeCensus,
-};
+use weir_wire::control::Answer;
+use weir_wire::directory::{CheckDeletion, Declined, GetRoom, MarkForDeletion, Marking, Room, TakeCensus};
 use weir_wire::rpc::Call;
 
 use crate::office::Office;
@@ -63,16 +61,15 @@ impl Envoy {
         answer.map_err(|why| NoRoom::Unreachable(why.to_string()))?.map_err(NoRoom::Refused)
     }
 
-    /// Describes the snapshot, if the cell could clone it.
-    pub async fn check_clone(
+    /// Keeps asking for as long as a failover in the cell may take.
+    pub async fn call<C: Call<Reply = Answer<T>>, T>(
         &self,
         host: &Host,
-        snapshot: &str,
+        call: &C,
         patience: Duration,
-    ) -> Result<VolumeInfo, String> {
-        let answer =
-            host.timeout(patience, self.controllers.call(&CheckClone { snapshot: snapshot.into() })).await;
-        answer.map_err(|_| format!("'{snapshot}' would be in cell {}, which does not answer", self.cell))?
+    ) -> Result<T, String> {
+        let answer = host.timeout(patience, self.controllers.call(call)).await;
+        answer.map_err(|_| format!("cell {} does not answer", self.cell))
     }
 
     /// Fails if one of the volumes has a snapshot. A cell that does not answer within the `limit` has no objection.

@@ -7,8 +7,9 @@
 //!   create -> Coming -- in a census --> There -- delete --> Going -- not in a census --> free
 //! ```
 //!
-//! A clone begins as `Cloning` instead, and its name is free again if its snapshot is deleted first. A volume that is
-//! found to have a snapshot goes back from `Going` to `There`. Snapshots' own names are not recorded.
+//! A name that is given to a clone, in a rename or to a volume that is brought back has a first stage of its own, and
+//! is free again if what it was meant for has gone. A volume that is found to have a snapshot goes back from `Going` to
+//! `There`. Snapshots' own names are not recorded.
 //!
 //! The cells have the last word on what is `There`, so a directory that has lost its store learns it all again.
 //! `docs/formats/metadata.md` has the layout.
@@ -21,7 +22,9 @@ use weir_metastore::Follower;
 use weir_wire::admin::CreateVolumes;
 use weir_wire::control::VolumeInfo;
 use weir_wire::directory::{Amend, Census, Declined};
+use weir_wire::names::{RenameVolume, UndeleteVolume};
 use weir_wire::snapshots::CloneSnapshot;
+use weir_wire::tenants::{Allocation, Quotas, TenantQuota};
 
 const VERSION: u8 = 1;
 
@@ -50,6 +53,27 @@ enum Stage {
         shared: bool,
         tenant: Option<String>,
     },
+    /// Meanwhile, the old name cannot be deleted or renamed.
+    Renaming {
+        from: String,
+    },
+    Undeleting {
+        volume: VolumeId,
+        size_bytes: u64,
+        tenant: Option<String>,
+    },
+}
+
+impl Stage {
+    /// Returns the size and the tenant of a volume that its cell may not count yet.
+    fn addition(&self) -> Option<(u64, Option<&str>)> {
+        match self {
+            Self::Coming { size_bytes, tenant, .. }
+            | Self::Cloning { size_bytes, tenant, .. }
+            | Self::Undeleting { size_bytes, tenant, .. } => Some((*size_bytes, tenant.as_deref())),
+            Self::There | Self::Going | Self::Renaming { .. } => None,
+        }
+    }
 }
 
 /// A record to write, or with no value, to delete.
@@ -62,6 +86,7 @@ pub struct Ledger {
     enrolled: BTreeSet<CellId>,
     /// How many deletions have begun for each name, and not ended. A new term has none.
     undecided: BTreeMap<String, usize>,
+    quotas: Quotas,
     pub changes: Vec<Change>,
 }
 
@@ -128,13 +153,31 @@ impl Ledger {
 
     /// The sizes of the volumes that `cell` may not have heard of yet.
     pub fn coming_bytes(&self, cell: CellId) -> u64 {
-        let size = |entry: &Entry| match entry.stage {
-            Stage::Coming { size_bytes, .. } | Stage::Cloning { size_bytes, .. } if entry.cell == cell => {
-                size_bytes
-            }
-            _ => 0,
+        let additions = self
+            .entries
+            .values()
+            .filter(|entry| entry.cell == cell)
+            .filter_map(|entry| entry.stage.addition());
+        additions.map(|(size_bytes, _)| size_bytes).fold(0, u64::saturating_add)
+    }
+
+    /// Returns what a tenant has been given that the cells may not have heard of yet.
+    pub fn coming_to(&self, tenant: &str) -> Allocation {
+        let additions = self.entries.values().filter_map(|entry| entry.stage.addition());
+        let own = additions.filter(|&(_, owner)| owner == Some(tenant));
+        own.map(|(size_bytes, _)| Allocation::of(1, size_bytes)).fold(Allocation::default(), Allocation::plus)
+    }
+
+    pub fn quotas(&self) -> &Quotas {
+        &self.quotas
+    }
+
+    pub fn set_quota(&mut self, tenant: &str, quota: Option<TenantQuota>) {
+        self.changes.push((format!("q/{tenant}"), quota.as_ref().map(encode)));
+        match quota {
+            Some(quota) => self.quotas.insert(tenant.into(), quota),
+            None => self.quotas.remove(tenant),
         };
-        self.entries.values().map(size).fold(0, u64::saturating_add)
     }
 
     /// The names must be free. `cells` has one for each.
@@ -154,7 +197,7 @@ impl Ledger {
             snapshot_name: call.snapshot.clone(),
             size_bytes: snapshot.size_bytes,
             shared: call.shared,
-            tenant: call.tenant.clone(),
+            tenant: call.tenant.clone().or_else(|| snapshot.tenant.clone()),
         };
         for name in &call.names {
             assert!(!self.entries.contains_key(name), "a name is in one cell at a time");
@@ -165,11 +208,48 @@ impl Ledger {
         }
     }
 
+    /// The new name must be free. The old one is free again once a census lacks it.
+    pub fn rename(&mut self, RenameVolume { request, from, to }: &RenameVolume) -> Result<(), String> {
+        self.check_keep_their_names(std::slice::from_ref(from))?;
+        let Entry { cell, stage, .. } =
+            self.entries.get(from).ok_or_else(|| format!("there is no volume '{from}'"))?;
+        if *stage != Stage::There || self.undecided.contains_key(from) {
+            return Err(format!("volume '{from}' is being created or deleted"));
+        }
+        self.set(
+            to,
+            Some(Entry {
+                cell: *cell,
+                request: Some(*request),
+                stage: Stage::Renaming { from: from.clone() },
+            }),
+        );
+        Ok(())
+    }
+
+    /// Fails if one of the names is the old or the new name of a volume that is being renamed.
+    fn check_keep_their_names(&self, names: &[String]) -> Result<(), String> {
+        self.entries.iter().try_for_each(|(to, entry)| match &entry.stage {
+            Stage::Renaming { from } if names.contains(from) || names.contains(to) => {
+                Err(format!("volume '{from}' is still being renamed in cell {}", entry.cell))
+            }
+            _ => Ok(()),
+        })
+    }
+
+    /// The name must be free.
+    pub fn undelete(&mut self, call: &UndeleteVolume, info: &VolumeInfo) {
+        let stage =
+            Stage::Undeleting { volume: info.id, size_bytes: info.size_bytes, tenant: info.tenant.clone() };
+        self.set(&call.name, Some(Entry { cell: info.id.cell, request: Some(call.request), stage }));
+    }
+
     /// Begins a deletion that needs the consent of the volumes' cells. It must be given to [`Self::end_deletion`].
     pub fn begin_deletion(&mut self, names: &[String]) -> Result<Deletion, String> {
+        self.check_keep_their_names(names)?;
         let with_entry = |name: &String| match self.entries.get(name) {
             None => Err(format!("there is no volume '{name}'")),
-            Some(Entry { stage: Stage::Coming { .. } | Stage::Cloning { .. }, cell, .. }) => {
+            Some(Entry { stage, cell, .. }) if stage.addition().is_some() => {
                 Err(format!("volume '{name}' is still being created in cell {cell}"))
             }
             Some(entry) => Ok((name.clone(), entry.clone())),
@@ -196,6 +276,7 @@ impl Ledger {
 
     /// All of them, or none.
     pub fn delete(&mut self, names: &[String]) -> Result<(), String> {
+        self.check_keep_their_names(names)?;
         if let Some(name) = names.iter().find(|&name| !self.entries.contains_key(name)) {
             return Err(format!("there is no volume '{name}'"));
         }
@@ -214,13 +295,13 @@ impl Ledger {
     /// Takes in what a cell holds, and returns what it has left to do. It must have been sent nothing since.
     pub fn reconcile(&mut self, cell: CellId, census: &Census) -> Option<Amend> {
         let mut unclaimed: BTreeSet<&String> = census.names.iter().collect();
-        let (mut settled, mut delete) = (Vec::new(), Vec::new());
+        let (mut settled, mut amend) = (Vec::new(), Amend::empty(census.permit));
         let mut create = BTreeMap::<u64, CreateVolumes>::new();
         let mut clone = BTreeMap::<u64, (VolumeId, CloneSnapshot)>::new();
         for (name, entry) in self.entries.iter().filter(|(_, entry)| entry.cell == cell) {
+            let request = entry.request.unwrap_or_default();
             match (&entry.stage, unclaimed.remove(name)) {
                 (&Stage::Coming { size_bytes, policy, shared, ref tenant }, false) => {
-                    let request = entry.request.unwrap_or_default();
                     let call = || CreateVolumes {
                         request,
                         names: Vec::new(),
@@ -233,7 +314,6 @@ impl Ledger {
                     create.entry(request).or_insert_with(call).names.push(name.clone());
                 }
                 (Stage::Cloning { snapshot, snapshot_name, shared, tenant, .. }, false) => {
-                    let request = entry.request.unwrap_or_default();
                     let call = || CloneSnapshot {
                         request,
                         snapshot: snapshot_name.clone(),
@@ -243,12 +323,18 @@ impl Ledger {
                     };
                     clone.entry(request).or_insert_with(|| (*snapshot, call())).1.names.push(name.clone());
                 }
-                (Stage::Going, true) => delete.push(name.clone()),
-                (Stage::Coming { .. } | Stage::Cloning { .. }, true) => {
-                    settled.push((name.clone(), Some(Entry { stage: Stage::There, ..*entry })));
+                (Stage::Renaming { from }, false) if census.names.contains(from) => {
+                    amend.rename.push(RenameVolume { request, from: from.clone(), to: name.clone() });
                 }
+                (&Stage::Undeleting { volume, .. }, false) => {
+                    amend.undelete.push(UndeleteVolume { request, volume, name: name.clone() });
+                }
+                (Stage::Going, true) => amend.delete.push(name.clone()),
                 (Stage::There, true) => {}
-                (Stage::There | Stage::Going, false) => settled.push((name.clone(), None)),
+                (_, true) => settled.push((name.clone(), Some(Entry { stage: Stage::There, ..*entry }))),
+                (Stage::There | Stage::Going | Stage::Renaming { .. }, false) => {
+                    settled.push((name.clone(), None))
+                }
             }
         }
         settled.into_iter().for_each(|(name, entry)| self.set(&name, entry));
@@ -264,22 +350,25 @@ impl Ledger {
         if self.enrolled.insert(cell) {
             self.changes.push((format!("c/{cell}"), Some(vec![VERSION])));
         }
-        let (create, clone) = (Vec::from_iter(create.into_values()), Vec::from_iter(clone.into_values()));
+        (amend.create, amend.clone) = (create.into_values().collect(), clone.into_values().collect());
         let is_called_off = |name: &&String| {
             let is_going = self.entries.get(*name).is_some_and(|entry| entry.stage == Stage::Going);
             !is_going && !self.undecided.contains_key(*name)
         };
-        let unmark: Vec<_> = census.marked.iter().filter(is_called_off).cloned().collect();
-        let has_work = !(create.is_empty() && clone.is_empty() && delete.is_empty() && unmark.is_empty());
-        has_work.then_some(Amend { permit: census.permit, create, clone, delete, unmark })
+        amend.unmark = census.marked.iter().filter(is_called_off).cloned().collect();
+        Some(amend).filter(|amend| !amend.is_empty())
     }
 
     /// Gives up what a cell has declined to do.
-    pub fn withdraw(&mut self, Declined { missing_snapshots, spared }: &Declined) {
+    pub fn withdraw(&mut self, Declined { missing, spared }: &Declined) {
         let spared = BTreeSet::from_iter(spared);
         let withdrawn = |(name, entry): (&String, &Entry)| {
             let stage = match entry.stage {
-                Stage::Cloning { snapshot, .. } if missing_snapshots.contains(&snapshot) => Stage::Going,
+                Stage::Cloning { snapshot: id, .. } | Stage::Undeleting { volume: id, .. }
+                    if missing.contains(&id) =>
+                {
+                    Stage::Going
+                }
                 Stage::Going if spared.contains(name) => Stage::There,
                 _ => return None,
             };
@@ -290,7 +379,6 @@ impl Ledger {
     }
 
     fn set(&mut self, name: &str, entry: Option<Entry>) {
-        let encode = |entry| postcard::to_extend(entry, vec![VERSION]).expect("records are plain data");
         self.changes.push((format!("n/{name}"), entry.as_ref().map(encode)));
         match entry {
             Some(entry) => self.entries.insert(name.into(), entry),
@@ -305,10 +393,18 @@ impl Ledger {
                 self.entries.insert(name.into(), postcard::from_bytes(body).ok()?);
             }
             (("n", name), None) => _ = self.entries.remove(name),
+            (("q", tenant), Some([VERSION, body @ ..])) => {
+                self.quotas.insert(tenant.into(), postcard::from_bytes(body).ok()?);
+            }
+            (("q", tenant), None) => _ = self.quotas.remove(tenant),
             _ => return None,
         }
         Some(())
     }
+}
+
+fn encode(record: &impl Serialize) -> Vec<u8> {
+    postcard::to_extend(record, vec![VERSION]).expect("records are plain data")
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -415,7 +511,7 @@ mod tests {
         let mut ledger = after_a_crash(ledger);
         let amend = ledger.reconcile(CELL, &census(&[])).unwrap();
         assert_eq!((amend.clone[0].0, amend.clone[0].1.names.len()), (snapshot, 1));
-        ledger.withdraw(&Declined { missing_snapshots: vec![snapshot], spared: Vec::new() });
+        ledger.withdraw(&Declined { missing: vec![snapshot], spared: Vec::new() });
         assert!(ledger.reconcile(CELL, &census(&[])).is_none());
         assert_eq!(after_a_crash(ledger).cell_of("a"), None);
     }
@@ -426,9 +522,22 @@ mod tests {
         ledger.create(&call(1), &[CELL]);
         let doomed = ledger.identify(&names);
         ledger.delete(&names).unwrap();
-        ledger.withdraw(&Declined { missing_snapshots: Vec::new(), spared: names });
+        ledger.withdraw(&Declined { missing: Vec::new(), spared: names });
         assert!(ledger.reconcile(CELL, &census(&["a"])).is_none());
         assert_eq!(after_a_crash(ledger).first_remaining(&doomed).as_deref(), Some("a"));
+    }
+
+    #[test]
+    fn both_names_of_a_renamed_volume_are_held_until_its_cell_is_seen_with_the_new_one() {
+        let mut ledger = Ledger::default();
+        ledger.reconcile(CELL, &census(&["a"]));
+        ledger.rename(&RenameVolume { request: 2, from: "a".into(), to: "b".into() }).unwrap();
+        let mut ledger = after_a_crash(ledger);
+        assert!(ledger.rename(&RenameVolume { request: 3, from: "a".into(), to: "c".into() }).is_err());
+        assert!(["a", "b"].iter().all(|&name| ledger.delete(&[name.into()]).is_err()));
+        assert_eq!(ledger.reconcile(CELL, &census(&["a"])).unwrap().rename[0].to, "b");
+        assert!(ledger.reconcile(CELL, &census(&["b"])).is_none());
+        assert_eq!(after_a_crash(ledger).names(), ["b"]);
     }
 
     #[test]

@@ -1,4 +1,4 @@
-//! The directory of a cluster of several cells. It is asked only to create, clone, delete or find a volume.
+//! The directory of a cluster of several cells. It is asked only to find a volume, to give or take a name, or to keep a quota.
 //!
 //! One process is active and the others stand by, as controllers do. A volume is created or deleted once the
 //! directory has recorded that. Its cell is then brought into line, however often either of them crashes.
@@ -126,6 +126,24 @@ impl Desk {
             }
             DirectoryCall::CloneSnapshot(call, to) => {
                 self.answer(to, async move |office| office.clone_snapshot(&call).await);
+            }
+            DirectoryCall::RenameVolume(call, to) => {
+                self.answer(to, async move |office| office.rename(&call).await);
+            }
+            DirectoryCall::UndeleteVolume(call, to) => {
+                self.answer(to, async move |office| office.undelete(&call).await);
+            }
+            DirectoryCall::GrowVolume(call, to) => {
+                self.answer(to, async move |office| office.grow(&call).await);
+            }
+            DirectoryCall::SetTenant(call, to) => {
+                self.answer(to, async move |office| office.set_tenant(&call).await);
+            }
+            DirectoryCall::SetQuota(call, to) => {
+                self.answer(to, async move |office| office.set_quota(&call).await);
+            }
+            DirectoryCall::ListQuotas(_, to) => {
+                self.answer(to, async |office| office.read(|ledger| ledger.quotas().clone()).await);
             }
             DirectoryCall::DeleteVolumes(call, to) => {
                 self.answer(to, async move |office| office.delete(&call).await);

@@ -69,6 +69,9 @@ enum Command {
     /// Take, list and delete snapshots, and roll volumes back to them
     #[command(subcommand)]
     Snapshot(commands::snapshot::Command),
+    /// List tenants, and set their quotas
+    #[command(subcommand)]
+    Tenant(commands::tenant::Command),
     /// List every extent and the nodes that hold it
     Extents,
     /// Check every stored piece now, and mend what is damaged
@@ -163,6 +166,7 @@ async fn run(host: Host, cli: Cli) -> Result<()> {
         Command::Top(args) => args.run(&client()?, output).await,
         Command::Volume(command) => command.run(&client()?, output).await,
         Command::Snapshot(command) => command.run(&client()?, output).await,
+        Command::Tenant(command) => command.run(&client()?, output).await,
         Command::Extents => commands::extents::run(&client()?, output).await,
         Command::Scrub(args) => args.run(&client()?, output).await,
         Command::Node { action: Some(NodeAction::Local(action)), .. } => {

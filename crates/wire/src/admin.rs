@@ -10,11 +10,13 @@ use weir_core::{CellId, ExtentId, Identity, Policy, Role, VolumeId, is_plain_nam
 
 use crate::control::{Answer, VolumeInfo};
 use crate::disk::DiskCommand;
+use crate::names::{DeletedVolume, ListDeleted, PurgeVolumes, RenameVolume, UndeleteVolume};
 use crate::snapshots::{
     CloneSnapshot, CreateSnapshots, Creation, DeleteSnapshots, FindSnapshots, FlattenVolume, ListSnapshots,
     RollBack, SnapshotReport,
 };
 use crate::status::Status;
+use crate::tenants::{Allocations, ListAllocations, ListQuotas, Quotas, SetQuota, SetTenant};
 use crate::usage::{Caps, Usage};
 use crate::writers::{Attachment, Attachments, ClientList};
 
@@ -30,9 +32,9 @@ crate::service! {
         410: CreateVolumes by Operator => Outcome<()>,
         411: ListVolumes by Operator => Answer<Vec<VolumeReport>>,
         412: DeleteVolumes by Operator => Outcome<()>,
-        413: DescribeVolume by Operator => Answer<Option<VolumeReport>>,
+        413: DescribeVolume by Controller | Operator => Answer<Option<VolumeReport>>,
         414: ListClients by Operator => Answer<ClientList>,
-        415: GrowVolume by Operator => Outcome<()>,
+        415: GrowVolume by Controller | Operator => Outcome<()>,
         416: CapVolume by Operator => Outcome<()>,
         417: ChangeAttachments by Operator => Outcome<Fence>,
         418: FindGateway by Operator => Answer<Option<String>>,
@@ -50,6 +52,14 @@ crate::service! {
         444: RollBack by Operator => Outcome<()>,
         445: CloneSnapshot by Operator => Outcome<()>,
         446: FlattenVolume by Operator => Outcome<()>,
+        450: RenameVolume by Operator => Outcome<()>,
+        451: ListDeleted by Controller | Operator => Answer<Vec<DeletedVolume>>,
+        452: UndeleteVolume by Operator => Outcome<()>,
+        453: PurgeVolumes by Operator => Outcome<()>,
+        455: SetTenant by Controller | Operator => Outcome<()>,
+        456: SetQuota by Operator => Outcome<()>,
+        457: ListQuotas by Operator => Answer<Quotas>,
+        458: ListAllocations by Controller | Operator => Answer<Allocations>,
     }
 }
 

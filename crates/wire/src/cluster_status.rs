@@ -49,6 +49,7 @@ impl Status {
             load: self.load.plus(&other.load),
             volumes: self.volumes + other.volumes,
             snapshots: self.snapshots.plus(other.snapshots),
+            deleted: self.deleted.plus(other.deleted),
             extents: self.extents + other.extents,
             gateways: self.gateways,
             nodes: self.nodes,

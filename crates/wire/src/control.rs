@@ -18,7 +18,7 @@ use crate::usage::{Caps, Usage};
 use crate::versions::{
     CommitCut, CutCommitted, CutOrder, FinishFlatten, Holding, Keeping, Meet, Met, Review, Squeeze, Squeezed,
 };
-use crate::writers::{Attachments, ConnectionId, OpenClient, ShutOuts, WriteRefusal};
+use crate::writers::{AttachmentId, Attachments, ConnectionId, OpenClient, ShutOuts, WriteRefusal};
 
 crate::service! {
     ControlCall at Controller {
@@ -31,6 +31,7 @@ crate::service! {
         313: ListNames by Gateway | Operator => Answer<Vec<String>>,
         314: WantsGateway by Gateway => Answer<bool>,
         315: ListSnapshotNames by Gateway => Answer<Vec<String>>,
+        316: FindAttachment by Gateway => Answer<Option<String>>,
         318: ReportClients by Gateway => Answer<()>,
         319: ListNamesOf by Gateway => Answer<Vec<String>>,
         320: Claim by Gateway => Answer<Result<Claimed, Refusal>>,
@@ -376,6 +377,12 @@ pub struct ListNames;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListNamesOf {
     pub tenant: String,
+}
+
+/// Asks for the name of the volume that has this attachment, which may have been renamed since it was attached.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct FindAttachment {
+    pub attachment: AttachmentId,
 }
 
 /// Lists a volume's snapshots as `VOLUME@NAME`, from oldest to newest.

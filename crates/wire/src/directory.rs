@@ -3,15 +3,20 @@
 use serde::{Deserialize, Serialize};
 use weir_core::{CellId, VolumeId};
 
-use crate::admin::{CreateVolumes, DeleteVolumes, ListCells, Outcome};
+use crate::admin::{CreateVolumes, DeleteVolumes, GrowVolume, ListCells, Outcome};
 use crate::control::{Answer, ListNames, Ping, VolumeInfo};
+use crate::names::{RenameVolume, UndeleteVolume};
 use crate::snapshots::CloneSnapshot;
+use crate::tenants::{ListQuotas, SetQuota, SetTenant};
 
 crate::service! {
     DirectoryCall at Controller {
         500: FindCell by Gateway | Operator => Answer<Option<CellId>>,
     }
-    and as a controller does { Ping, ListCells, ListNames, CreateVolumes, DeleteVolumes, CloneSnapshot, }
+    and as a controller does {
+        Ping, ListCells, ListNames, CreateVolumes, DeleteVolumes, CloneSnapshot, RenameVolume, UndeleteVolume,
+        GrowVolume, SetTenant, SetQuota, ListQuotas,
+    }
 }
 
 crate::service! {
@@ -71,16 +76,31 @@ pub struct Amend {
     pub create: Vec<CreateVolumes>,
     /// Each comes with the identifier of its snapshot.
     pub clone: Vec<(VolumeId, CloneSnapshot)>,
+    pub rename: Vec<RenameVolume>,
+    pub undelete: Vec<UndeleteVolume>,
     pub delete: Vec<String>,
     /// These were marked for a deletion that has been called off.
     pub unmark: Vec<String>,
 }
 
+impl Amend {
+    /// Returns one that asks for nothing.
+    pub fn empty(permit: Permit) -> Self {
+        let (create, clone, rename, undelete, delete, unmark) = Default::default();
+        Self { permit, create, clone, rename, undelete, delete, unmark }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        let Self { permit: _, create, clone, rename, undelete, delete, unmark } = self;
+        [create.len(), clone.len(), rename.len(), undelete.len(), delete.len(), unmark.len()] == [0; 6]
+    }
+}
+
 /// The parts of an [`Amend`] that the cell has left undone, and that asking again would not change.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Declined {
-    /// These snapshots have been deleted, so their clones were not made.
-    pub missing_snapshots: Vec<VolumeId>,
+    /// These snapshots or deleted volumes are gone, so they were not cloned or brought back.
+    pub missing: Vec<VolumeId>,
     /// These volumes have snapshots, so they were not deleted.
     pub spared: Vec<String>,
 }

@@ -38,11 +38,25 @@ pub struct Status {
     pub load: ClientLoad,
     pub volumes: u64,
     pub snapshots: SnapshotsReport,
+    pub deleted: DeletedReport,
     pub extents: u64,
     pub gateways: Vec<String>,
     pub nodes: Vec<NodeReport>,
     /// What is wrong or being waited for, and what would help, in plain words.
     pub warnings: Vec<String>,
+}
+
+/// The deleted volumes that can still be brought back. Their space counts as used.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeletedReport {
+    pub volumes: u64,
+    pub raw_bytes: u64,
+}
+
+impl DeletedReport {
+    pub fn plus(self, other: Self) -> Self {
+        Self { volumes: self.volumes + other.volumes, raw_bytes: self.raw_bytes + other.raw_bytes }
+    }
 }
 
 /// What snapshots hold.

@@ -67,6 +67,10 @@ impl Attachments {
         self.holder.iter().chain(&self.successors)
     }
 
+    pub fn has(&self, id: AttachmentId) -> bool {
+        self.all().any(|attachment| attachment.id == id)
+    }
+
     /// Checks whether a client of `gateway` may write with `attachment`, or with none.
     pub fn check(&self, attachment: Option<AttachmentId>, gateway: &str) -> Result<(), WriteRefusal> {
         let Some(id) = attachment else {

@@ -106,8 +106,11 @@ impl Cell {
     /// Begins a term. The ledger and the nodes know of these already, and most need no second look.
     pub fn inherit_extents(&mut self, all: BTreeMap<ExtentId, Extent>) {
         let (mut encodable, mut unsound) = (Vec::new(), Vec::new());
-        for (&id, extent) in &all {
-            let keeper = self.tally_in(id, extent);
+        let keepers = all.keys().copied().map(self.versions.tree().keepers_in_order());
+        let keepers: Vec<VolumeId> =
+            keepers.map(|keeper| keeper.expect("every extent has a keeper")).collect();
+        for ((&id, extent), keeper) in all.iter().zip(keepers) {
+            self.tally_in(id, keeper, extent);
             let is_replicated = matches!(extent.layout.scheme(), Scheme::Copies(_));
             if is_replicated && self.volumes[keeper].record.info.policy.stripe().is_some() {
                 encodable.push(id);
@@ -121,15 +124,12 @@ impl Cell {
         unsound.into_iter().for_each(|id| self.update_health(id));
     }
 
-    /// Returns the extent's keeper.
-    fn tally_in(&mut self, id: ExtentId, extent: &Extent) -> VolumeId {
-        let keeper = self.keeper_of(id);
+    fn tally_in(&mut self, id: ExtentId, keeper: VolumeId, extent: &Extent) {
         self.tally(keeper, extent, |total, amount| *total += amount);
         if keeper == id.volume {
             let next = &mut self.volumes[keeper].record.next_extent;
             next.0 = next.0.max(id.number.0 + 1);
         }
-        keeper
     }
 
     /// Counts an extent that is in the store already.
@@ -138,7 +138,7 @@ impl Cell {
         for piece in extent.layout.pieces() {
             self.nodes[piece.node].pieces.insert(piece.id, id);
         }
-        self.tally_in(id, &extent);
+        self.tally_in(id, self.keeper_of(id), &extent);
         assert!(self.extents.all.insert(id, extent).is_none(), "an extent is taken out before it is changed");
         self.consider_for_encoding(id, self.now);
         self.update_health(id);

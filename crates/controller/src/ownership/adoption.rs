@@ -69,7 +69,9 @@ impl Cell {
                 // One gateway for a while, so that a slow claim does not race another's. Then the next.
                 let turn = id.serial as u64 + now.0 / GARBAGE_OFFER_AGAIN_AFTER.as_nanos() as u64;
                 let news = News::Adopt(volume.record.info.clone());
-                self.tell(adopters[turn as usize % adopters.len()], news);
+                let adopter = adopters[turn as usize % adopters.len()];
+                volume.adopter = Some(adopter);
+                self.tell(adopter, news);
                 offered += 1;
             }
         }
@@ -83,6 +85,7 @@ impl Cell {
             steady().nth(place as usize).map(|(&session, _)| session)
         };
         if let Some(session) = self.live_owner_of(id).or_else(adopter) {
+            self.volumes[id].adopter = Some(session);
             self.tell(session, news);
         }
     }

@@ -16,7 +16,7 @@ impl Cell {
         let owner = self.owner_of(id);
         let record = &mut self.volumes.all.get_mut(&id).ok_or("the volume has been deleted")?.record;
         let name = &record.info.name;
-        if record.is_marked_for_deletion {
+        if record.is_marked_for_deletion || record.purged_at.is_some() {
             return Err(format!("volume '{name}' is being deleted"));
         }
         if record.info.is_snapshot {

@@ -28,8 +28,7 @@ impl Cell {
         self.check_has_domains_for(Policy::new(copies, None).map_err(|error| error.to_string())?)?;
         self.read_levels();
         self.judge_room();
-        let records = self.volumes.all.values().map(|volume| &volume.record);
-        let unwritten = records.filter(|record| !record.info.is_snapshot).map(|record| {
+        let unwritten = self.volumes.listed_heads().map(|volume| &volume.record).map(|record| {
             let own_bytes = record.stored_bytes.saturating_sub(record.holding.inherited_bytes);
             record.info.size_bytes.saturating_sub(own_bytes)
         });
@@ -58,7 +57,7 @@ impl Cell {
 
     pub fn amend(
         &mut self,
-        Amend { permit, create, clone, delete, unmark }: Amend,
+        Amend { permit, create, clone, rename, undelete, delete, unmark }: Amend,
     ) -> Result<Declined, String> {
         if !self.config.has_directory || permit != self.permit() {
             return Err("there has been another census".into());
@@ -69,14 +68,21 @@ impl Cell {
             delete.into_iter().partition(|name| self.volumes.snapshots_of(name).next().is_none());
         self.delete_volumes(&delete)?;
         create.into_iter().try_for_each(|call| self.create_volumes(call))?;
-        let mut missing_snapshots = Vec::new();
+        rename.iter().try_for_each(|call| self.rename_volume(call))?;
+        let mut missing = Vec::new();
+        for call in undelete {
+            match self.is_kept_as_deleted(call.volume) {
+                true => self.undelete_volume(&call)?,
+                false => missing.push(call.volume),
+            }
+        }
         for (snapshot, call) in clone {
             match self.volumes.listed_snapshot(snapshot) {
                 Some(_) => self.add_clones(snapshot, call)?,
-                None => missing_snapshots.push(snapshot),
+                None => missing.push(snapshot),
             }
         }
-        Ok(Declined { missing_snapshots, spared })
+        Ok(Declined { missing, spared })
     }
 
     /// The volumes have just been found unused.

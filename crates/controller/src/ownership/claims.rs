@@ -61,6 +61,11 @@ impl Cell {
             return Ok(Claimed::Wait);
         }
         let Some(volume) = self.volumes.all.get(&id) else { return Ok(Claimed::NoSuchVolume) };
+        // A deleted volume that is still kept has no clients, and is owned only for its upkeep.
+        let is_asked = || [volume.adopter, self.owner_of(id)].contains(&Some(session));
+        if volume.record.purged_at.is_some() && (claim.writer.is_some() || !is_asked()) {
+            return Ok(Claimed::NoSuchVolume);
+        }
         let VolumeRecord { epoch, ref writers, ref info, .. } = volume.record;
         let writer = claim.writer.filter(|_| !info.shared && !info.is_snapshot);
         let take_over = |writer| writers.taken_over_by(writer, &self.sessions[&session].record.name);

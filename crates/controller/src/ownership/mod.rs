@@ -7,13 +7,18 @@ mod claims;
 mod client_polls;
 mod lease;
 mod news;
+mod renaming;
 mod sessions;
+mod tenants;
 mod terms;
+mod trash;
 mod volumes;
 mod writers;
 
 pub use lease::{LONGEST_LEASE, Lease};
 pub use news::Urgency;
 pub use sessions::Session;
+pub use tenants::Tenants;
+pub use trash::Trash;
 pub use volumes::{Volume, Volumes};
 pub use writers::Writers;

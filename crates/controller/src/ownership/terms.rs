@@ -6,6 +6,7 @@ use weir_core::VolumeId;
 use weir_core::size::Size;
 use weir_wire::admin::{CapVolume, GrowVolume, check_size};
 use weir_wire::control::{Activity, News, VolumeInfo};
+use weir_wire::tenants::Allocation;
 use weir_wire::usage::Usage;
 
 use crate::cell::Cell;
@@ -17,6 +18,8 @@ impl Cell {
     /// Volumes are thin, so this takes no space. Clients hear of it when they next connect.
     pub fn grow_volume(&mut self, GrowVolume { name, size_bytes }: GrowVolume) -> Result<(), String> {
         check_size(size_bytes)?;
+        let info = &self.volumes[self.volumes.find(&name)?].record.info;
+        self.check_quota(info.tenant.as_deref(), Allocation::of_growth(info.size_bytes, size_bytes))?;
         self.alter_volume(&name, |info| {
             if size_bytes < info.size_bytes {
                 return Err(format!("volume '{name}' has {}, and cannot shrink", Size(info.size_bytes)));
@@ -42,12 +45,18 @@ impl Cell {
         let volume = &self.volumes[self.volumes.find(name)?];
         let mut info = volume.record.info.clone();
         alter(&mut info)?;
-        info.revision += 1;
-        let id = info.id;
-        self.volumes[id].record.info = info.clone();
-        self.save_volume(id);
-        self.tell_owner(id, News::Altered(info));
+        self.revise(info.id, |old| *old = info);
         Ok(())
+    }
+
+    /// Changes a volume's info, saves it and tells its owner.
+    pub fn revise(&mut self, id: VolumeId, change: impl FnOnce(&mut VolumeInfo)) {
+        let info = &mut self.volumes[id].record.info;
+        change(info);
+        info.revision += 1;
+        let news = News::Altered(info.clone());
+        self.save_volume(id);
+        self.tell_owner(id, news);
     }
 
     /// From the volume's owner. If that has missed a change, as it may in a failover, it is told again.

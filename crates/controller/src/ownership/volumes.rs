@@ -7,6 +7,7 @@ use weir_core::{Policy, SessionId, VolumeId};
 use weir_host::Instant;
 use weir_wire::admin::{CreateVolumes, VolumeReport};
 use weir_wire::control::{Garbage, News, PollId, VolumeInfo};
+use weir_wire::tenants::Allocation;
 use weir_wire::usage::{Caps, Usage};
 use weir_wire::versions::Keeping;
 
@@ -28,6 +29,8 @@ pub struct Volume {
     pub(super) ask_again: Instant,
     pub(super) is_on_offer: bool,
     pub(super) last_offered: Option<Instant>,
+    /// The session that was last asked to adopt it.
+    pub(super) adopter: Option<SessionId>,
     /// What its owner last reported, and when.
     pub(super) usage: Option<(Instant, Usage)>,
 }
@@ -129,10 +132,14 @@ impl Volumes {
         self.by_name.len()
     }
 
+    /// Returns the volumes that can be written, in no order of their names.
+    pub fn listed_heads(&self) -> impl Iterator<Item = &Volume> {
+        self.all.values().filter(|volume| volume.record.is_listed && !volume.record.info.is_snapshot)
+    }
+
     /// Returns the sum of what each volume shares with snapshots.
     pub fn inherited_bytes(&self) -> u64 {
-        let heads = self.all.values().map(|volume| &volume.record).filter(|record| !record.info.is_snapshot);
-        heads.map(|record| record.holding.inherited_bytes).fold(0, u64::saturating_add)
+        self.listed_heads().map(|volume| volume.record.holding.inherited_bytes).fold(0, u64::saturating_add)
     }
 
     pub fn names(&self) -> Vec<String> {
@@ -190,6 +197,7 @@ impl Cell {
             return Err(why);
         }
         self.check_has_domains_for(policy)?;
+        self.check_quota(tenant.as_deref(), Allocation::of(names.len(), size_bytes))?;
         for (id, name) in self.take_volume_ids(names.len())?.zip(names) {
             let info = VolumeInfo {
                 id,
@@ -305,6 +313,7 @@ impl Cell {
             ask_again: self.now,
             is_on_offer: false,
             last_offered: None,
+            adopter: None,
             usage: None,
         };
         volumes.all.insert(id, volume);

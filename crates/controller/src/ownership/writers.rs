@@ -51,6 +51,12 @@ impl Writers {
         Ok(Self { attachments, lowest_ticket: connection.ticket })
     }
 
+    /// Returns the state in which no attachment, and no connection below the `next_ticket`, may write any more.
+    pub fn all_ended(&self, next_ticket: Ticket) -> Self {
+        let attachments = Attachments { revision: self.attachments.revision + 1, ..Attachments::default() };
+        Self { attachments, lowest_ticket: next_ticket }
+    }
+
     /// Returns the state after an operator's `change`, which was decided on at `revision`. The `next_ticket` is
     /// higher than that of any connection so far.
     ///

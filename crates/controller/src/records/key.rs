@@ -16,6 +16,10 @@ pub enum Key {
     Jury,
     /// How many nodes reach the leader.
     Reach,
+    /// Those of all tenants.
+    Quotas,
+    /// The clock by which deleted volumes are purged.
+    TrashClock,
     Session(SessionId),
     /// What is left of a silent session's lease.
     Lease(SessionId),
@@ -46,6 +50,8 @@ impl Key {
             ("cell", "") => Key::Cell,
             ("jury", "") => Key::Jury,
             ("reach", "") => Key::Reach,
+            ("quotas", "") => Key::Quotas,
+            ("trash", "") => Key::TrashClock,
             ("p", first) => Key::Issued(PieceId(first.parse().ok()?)),
             ("n", id) => Key::Node(NodeId(id.parse().ok()?)),
             ("s", id) => Key::Session(SessionId(id.parse().ok()?)),
@@ -65,6 +71,8 @@ impl fmt::Display for Key {
             Key::Cell => f.write_str("cell"),
             Key::Jury => f.write_str("jury"),
             Key::Reach => f.write_str("reach"),
+            Key::Quotas => f.write_str("quotas"),
+            Key::TrashClock => f.write_str("trash"),
             Key::Issued(first) => write!(f, "p/{first}"),
             Key::Node(id) => write!(f, "n/{id}"),
             Key::Session(id) => write!(f, "s/{id}"),

@@ -18,6 +18,7 @@ use weir_core::{
 };
 use weir_wire::control::{Extent, Garbage, NodeProfile, VolumeInfo};
 use weir_wire::snapshots::volume_name_of;
+use weir_wire::tenants::Quotas;
 use weir_wire::versions::Holding;
 
 use crate::membership::DiskErrors;
@@ -89,6 +90,8 @@ pub struct VolumeRecord {
     pub unix_seconds: u64,
     /// The name of the snapshot that it was cloned from.
     pub origin: Option<String>,
+    /// If it has been deleted and is still kept, when it will be purged, by the clock of deleted volumes.
+    pub purged_at: Option<Duration>,
 }
 
 impl VolumeRecord {
@@ -111,6 +114,7 @@ impl VolumeRecord {
             is_listed: true,
             unix_seconds: 0,
             origin: None,
+            purged_at: None,
         }
     }
 
@@ -165,6 +169,8 @@ pub struct Records {
     pub nodes: BTreeMap<NodeId, NodeRecord>,
     pub jury: Option<u32>,
     pub reach: Option<(Term, Reach)>,
+    pub quotas: Quotas,
+    pub trash_clock: Duration,
     pub sessions: BTreeMap<SessionId, SessionRecord>,
     /// The most that was left of each silent session's lease, when that was committed.
     pub leases: BTreeMap<SessionId, Duration>,
@@ -192,6 +198,8 @@ impl Records {
             Key::Node(id) => set(&mut self.nodes, id, decode(key, value)?),
             Key::Jury => self.jury = decode(key, value)?,
             Key::Reach => self.reach = decode(key, value)?,
+            Key::Quotas => self.quotas = decode(key, value)?.unwrap_or_default(),
+            Key::TrashClock => self.trash_clock = decode(key, value)?.unwrap_or_default(),
             Key::Session(id) => set(&mut self.sessions, id, decode(key, value)?),
             Key::Lease(id) => set(&mut self.leases, id, decode(key, value)?),
             Key::Volume(id) => set(&mut self.volumes, id, decode(key, value)?),
@@ -224,10 +232,11 @@ impl Records {
             return Err(RecordError::Exhausted(key));
         }
         let tree = self.check_versions()?;
+        let mut keeper_of = tree.keepers_in_order();
         let dangling = self
             .extents
             .iter()
-            .find(|(id, extent)| tree.keeper_of(**id).is_none() || !extent.layout.nodes().all(is_node));
+            .find(|(id, extent)| keeper_of(**id).is_none() || !extent.layout.nodes().all(is_node));
         dangling.map_or(Ok(()), |(&id, _)| Err(RecordError::Dangling(Key::Extent(id))))
     }
 
@@ -236,12 +245,13 @@ impl Records {
         if let Some(&id) = self.versions.keys().find(|id| !self.volumes.contains_key(id)) {
             return Err(RecordError::Dangling(Key::Version(id)));
         }
-        let heads = self.volumes.values().map(|record| &record.info).filter(|info| !info.is_snapshot);
-        let heads: BTreeSet<&str> = heads.map(|info| info.name.as_str()).collect();
-        let agrees = |id, VolumeRecord { info, is_listed, .. }: &VolumeRecord| {
+        let heads = self.volumes.values().filter(|record| record.is_listed && !record.info.is_snapshot);
+        let heads: BTreeSet<&str> = heads.map(|record| record.info.name.as_str()).collect();
+        let agrees = |id, VolumeRecord { info, is_listed, purged_at, .. }: &VolumeRecord| {
             let (version, has_head) = (self.versions.get(id)?, heads.contains(volume_name_of(&info.name)));
             let fits_kind = match version.kind() {
-                VersionKind::Head => !info.is_snapshot && *is_listed,
+                VersionKind::Head => !info.is_snapshot && *is_listed == purged_at.is_none(),
+                _ if purged_at.is_some() => false,
                 VersionKind::Snapshot => info.is_snapshot && (has_head || !is_listed),
                 VersionKind::Hidden => info.is_snapshot && !is_listed,
             };

@@ -12,6 +12,7 @@ use weir_wire::directory::{CellCall, MarkForDeletion, Marking};
 use weir_wire::node::InjectLatency;
 use weir_wire::rpc::{Call, Responder};
 use weir_wire::snapshots::{CreateSnapshots, Creation, DeleteSnapshots, RollBack};
+use weir_wire::tenants::SetTenant;
 use weir_wire::writers::ClientList;
 
 use super::Desk;
@@ -65,6 +66,20 @@ pub fn serve(desk: &Desk, call: AdminCall) {
             true => cell.stop_flattening(&call.name),
             false => cell.flatten_volume(&call.name),
         }),
+        AdminCall::RenameVolume(call, to) => {
+            answer(desk, to, |cell| cell.check_stands_alone().and_then(|()| cell.rename_volume(&call)))
+        }
+        AdminCall::ListDeleted(_, to) => answer(desk, to, |cell| cell.list_deleted()),
+        AdminCall::UndeleteVolume(call, to) => {
+            answer(desk, to, |cell| cell.check_stands_alone().and_then(|()| cell.undelete_volume(&call)))
+        }
+        AdminCall::PurgeVolumes(call, to) => answer(desk, to, |cell| cell.purge_volumes(&call.volumes)),
+        AdminCall::SetTenant(call, to) => desk.answer(to, |office| set_tenant(office, call)),
+        AdminCall::SetQuota(call, to) => {
+            answer(desk, to, |cell| cell.check_stands_alone().and_then(|()| cell.set_quota(call)))
+        }
+        AdminCall::ListQuotas(_, to) => answer(desk, to, |cell| cell.tenants.quotas().clone()),
+        AdminCall::ListAllocations(_, to) => answer(desk, to, |cell| cell.allocations()),
         AdminCall::StartScrub(_, to) => answer(desk, to, Cell::start_scrub),
     }
 }
@@ -159,6 +174,14 @@ async fn roll_back(office: Rc<Office>, call: RollBack) -> Outcome<()> {
     let volumes = call.targets.iter().map(|target| target.volume).collect();
     let roll_back = |cell: &mut Cell, poll| cell.check_unused(poll, "").and_then(|()| cell.roll_back(&call));
     let outcome = after_client_poll(&office, volumes, roll_back).await?;
+    if outcome.is_ok() {
+        tell_witnesses(&office).await?;
+    }
+    office.confirmed(outcome).await
+}
+
+async fn set_tenant(office: Rc<Office>, call: SetTenant) -> Outcome<()> {
+    let outcome = office.decide(|cell| cell.set_tenant(&call));
     if outcome.is_ok() {
         tell_witnesses(&office).await?;
     }

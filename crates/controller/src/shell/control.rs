@@ -93,6 +93,11 @@ pub fn serve(desk: &Desk, call: ControlCall) {
             desk.answer(to, |office| office.confirmed(office.decide(|cell| cell.finish_flatten(call))));
         }
         ControlCall::Meet(call, to) => desk.answer(to, |office| meet(office, call)),
+        ControlCall::FindAttachment(call, to) => {
+            desk.answer(to, |office| {
+                office.confirmed(office.look(|cell| cell.name_of_attached(call.attachment)))
+            });
+        }
         ControlCall::ListSnapshotNames(call, to) => {
             desk.answer(to, |office| {
                 office.confirmed(office.look(|cell| cell.snapshot_names_of(&call.volume)))

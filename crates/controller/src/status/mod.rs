@@ -52,6 +52,7 @@ impl Cell {
             load,
             volumes: self.volumes.heads() as u64,
             snapshots: self.snapshots_report(),
+            deleted: self.deleted_report(),
             extents: self.extents.all.len() as u64,
             gateways: gateways.into_iter().cloned().collect(),
             nodes: listed.map(|(id, node)| self.node_report(id, node, space_of(id))).collect(),

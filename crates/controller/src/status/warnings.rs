@@ -21,6 +21,13 @@ impl Cell {
         warnings.extend(self.shut_out_warnings());
         self.warn_of_gateways(&mut warnings);
         self.warn_of_room(&mut warnings);
+        let deleted = self.deleted_report();
+        if deleted.raw_bytes > 0 && self.room.is_tight() {
+            warnings.push(format!(
+                "Space is short, and deleted volumes still hold {} of raw space. `weir volume purge` frees it.",
+                Size(deleted.raw_bytes)
+            ));
+        }
         self.warn_of_nodes(&mut warnings);
         warnings.extend(self.disk_warnings());
         warnings.extend(self.dead_link_warning());

@@ -1,5 +1,6 @@
 //! The state machine against nodes that are only lists of pieces.
 
+mod deleted;
 mod disks;
 mod encoding;
 mod fleet;
@@ -14,3 +15,4 @@ mod rig;
 mod snapshots;
 mod space;
 mod squeezing;
+mod tenants;

@@ -79,7 +79,7 @@ impl Rig {
         self.id_of(name)
     }
 
-    fn clone_of(&mut self, snapshot: &str, names: &[&str]) -> Result<(), String> {
+    pub fn clone_of(&mut self, snapshot: &str, names: &[&str]) -> Result<(), String> {
         let request = weir_core::checksum(names.concat().as_bytes()).into();
         let call = CloneSnapshot {
             request,

@@ -6,6 +6,7 @@ use weir_core::VolumeId;
 use weir_core::size::Size;
 use weir_wire::control::{Refusal, VolumeInfo};
 use weir_wire::snapshots::{CloneSnapshot, RollBack, RollbackTarget, volume_name_of};
+use weir_wire::tenants::Allocation;
 use weir_wire::usage::Caps;
 use weir_wire::versions::FinishFlatten;
 
@@ -37,6 +38,7 @@ impl Cell {
         let CloneSnapshot { request, snapshot: origin, names, shared, tenant } = call;
         let model = self.volumes[snapshot].record.info.clone();
         let model = VolumeInfo { shared, caps: Caps::default(), tenant: tenant.or(model.tenant), ..model };
+        self.check_quota(model.tenant.as_deref(), Allocation::of(names.len(), model.size_bytes))?;
         for (id, name) in self.take_volume_ids(names.len())?.zip(names) {
             self.add_branch(
                 snapshot,

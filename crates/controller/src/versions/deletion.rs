@@ -13,8 +13,8 @@ impl Cell {
         self.stale_store().map_or(Ok(()), Err)?;
         self.check_have_no_snapshots(volumes)?;
         for &id in volumes {
-            if self.volumes.all.contains_key(&id) {
-                self.delete_version(id);
+            if self.volumes.all.get(&id).is_some_and(|volume| volume.record.is_listed) {
+                self.discard_volume(id);
             }
         }
         self.tidy_after_deletions();
@@ -22,8 +22,11 @@ impl Cell {
     }
 
     pub fn check_have_no_snapshots(&self, volumes: &[VolumeId]) -> Result<(), String> {
-        let mut names =
-            volumes.iter().filter_map(|id| self.volumes.all.get(id)).map(|volume| &volume.record.info.name);
+        let mut names = volumes
+            .iter()
+            .filter_map(|id| self.volumes.all.get(id))
+            .filter(|volume| volume.record.is_listed)
+            .map(|volume| &volume.record.info.name);
         names.try_for_each(|name| match self.volumes.snapshots_of(name).count() {
             0 => Ok(()),
             1 => Err(format!("volume '{name}' has a snapshot: delete that first")),
@@ -50,12 +53,12 @@ impl Cell {
         }
     }
 
-    pub(super) fn tidy_after_deletions(&mut self) {
+    pub fn tidy_after_deletions(&mut self) {
         self.ask_for_reviews();
         self.dispatch();
     }
 
-    pub(super) fn delete_version(&mut self, id: VolumeId) {
+    pub fn delete_version(&mut self, id: VolumeId) {
         self.call_off_snapshots_of(id);
         // An extent must still have its keeper when it leaves the accounts.
         let freed = self.versions.tree.freed_by_deleting(id);

@@ -154,8 +154,23 @@ impl VersionTree {
 
     /// Returns None if no version can refer to the extent.
     pub fn keeper_of(&self, extent: ExtentId) -> Option<VolumeId> {
+        self.kept_span_of(extent).map(|(_, keeper)| keeper)
+    }
+
+    /// A quicker [`Self::keeper_of`], for many extents that are asked about in order.
+    pub fn keepers_in_order(&self) -> impl FnMut(ExtentId) -> Option<VolumeId> {
+        let mut last = None::<(ExtentSpan, VolumeId)>;
+        move |extent| {
+            last =
+                last.filter(|(span, _)| span.ids().contains(&extent)).or_else(|| self.kept_span_of(extent));
+            last.map(|(_, keeper)| keeper)
+        }
+    }
+
+    fn kept_span_of(&self, extent: ExtentId) -> Option<(ExtentSpan, VolumeId)> {
         let (first, &(until, keeper)) = self.keepers.range(..=extent).next_back()?;
-        (first.volume == extent.volume && extent.number < until).then_some(keeper)
+        let span = ExtentSpan { creator: first.volume, from: first.number, until };
+        span.ids().contains(&extent).then_some((span, keeper))
     }
 
     pub fn keeping(&self, id: VolumeId) -> Keeping {

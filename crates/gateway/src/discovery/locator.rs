@@ -14,14 +14,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use futures::future::{Either, join, join_all, select};
+use futures::future::{Either, join, join_all, ready, select};
 use futures::stream::FuturesUnordered;
 use weir_core::{CellId, checksum};
 use weir_host::Host;
 use weir_wire::Controllers;
 use weir_wire::admin::ListCells;
-use weir_wire::control::{ListNames, ListNamesOf, LookedUp, Lookup, WantsGateway};
+use weir_wire::control::{FindAttachment, ListNames, ListNamesOf, LookedUp, Lookup, WantsGateway};
 use weir_wire::directory::FindCell;
+use weir_wire::writers::AttachmentId;
 
 use super::SessionGuard;
 use super::membership::Membership;
@@ -188,6 +189,15 @@ impl CellLocator {
         }
         self.remembered.borrow_mut().insert(name.into(), id);
         look_in(id).await
+    }
+
+    /// Returns the present name of the volume that has an attachment, if a cell that answers has it.
+    pub async fn name_of_attached(&self, attachment: AttachmentId) -> Option<String> {
+        let ask = async |(_, cell): (CellId, Controllers)| {
+            cell.try_each(&FindAttachment { attachment }, DIRECTORY_WITHIN).await.ok().flatten()
+        };
+        let answers: FuturesUnordered<_> = self.connect_to_all().into_iter().map(ask).collect();
+        answers.filter_map(ready).next().await
     }
 
     /// Returns only with a cell that has the name.

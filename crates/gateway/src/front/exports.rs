@@ -6,7 +6,7 @@ use weir_core::{Identity, Role};
 use weir_host::{ConnectionPermit, Instant, QuotaExceeded};
 use weir_wire::control::{LookedUp, Lookup, VolumeInfo};
 use weir_wire::snapshots::parse_snapshot_name;
-use weir_wire::writers::{ConnectionId, WriteRefusal, parse_export_name};
+use weir_wire::writers::{AttachmentId, ConnectionId, WriteRefusal, parse_export_name};
 
 use super::Front;
 use super::quota::{Principal, Quota};
@@ -58,11 +58,11 @@ pub async fn open(front: &Front, client: Option<&Identity>, export: &str) -> Res
     let (found, quota) = if let Some(tenant) = tenant {
         let quota = front.quotas.admit(Principal::Tenant(tenant.into()))?;
         let turn = quota.lookups.acquire().await;
-        let found = locator.find(&lookup).await;
+        let found = find(front, &lookup, attachment).await;
         drop(turn);
         (found.ok_or(OpenError::Unknown)?, quota)
     } else {
-        let found = locator.find(&lookup).await.ok_or(OpenError::Unknown)?;
+        let found = find(front, &lookup, attachment).await.ok_or(OpenError::Unknown)?;
         let quota = front.quotas.admit(Principal::Volume(found.volume.info.id))?;
         (found, quota)
     };
@@ -84,6 +84,18 @@ pub async fn open(front: &Front, client: Option<&Identity>, export: &str) -> Res
         quota,
         opened_at: front.host.now(),
     })
+}
+
+/// An attachment's URI goes on leading to its volume after a rename, whichever volume has the old name now.
+async fn find(front: &Front, lookup: &Lookup, attachment: Option<AttachmentId>) -> Option<Found> {
+    let (locator, found) = (&front.locator, front.locator.find(lookup).await);
+    if let Some(id) =
+        attachment.filter(|&id| !found.as_ref().is_some_and(|found| found.volume.attachments.has(id)))
+        && let Some(name) = locator.name_of_attached(id).await
+    {
+        return locator.find(&Lookup { name, ..lookup.clone() }).await.or(found);
+    }
+    found
 }
 
 /// Returns the names of the other snapshots of a snapshot's volume, each without the volume's.

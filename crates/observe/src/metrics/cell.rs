@@ -40,6 +40,8 @@ pub fn report(metrics: &mut MetricSet, status: &Status) {
             "The sum of the raw space that deleting each snapshot alone would free.",
             status.snapshots.frees_raw_bytes,
         ),
+        ("deleted_volumes", "Deleted volumes that can still be brought back.", status.deleted.volumes),
+        ("deleted_raw_bytes", "The raw space that deleted volumes still take.", status.deleted.raw_bytes),
         ("extents", "Extents.", status.extents),
         ("gateways", "Gateways that are renewing their leases.", status.gateways.len() as u64),
     ];

@@ -68,6 +68,7 @@ impl Cluster {
         let config = weir_controller::Config {
             cell: CellId(cell as u16),
             has_directory: shape.cells > 1,
+            keep_deleted: shape.keep_deleted,
             rebuild_after: shape.rebuild_after,
             encode_after: shape.encode_after,
             failure_domain: if shape.nodes_per_machine > 1 {

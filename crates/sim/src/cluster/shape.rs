@@ -31,6 +31,7 @@ pub struct Shape {
     /// Failure domains are dealt to them in turn.
     pub cells: usize,
     pub max_extent_slots: u32,
+    pub keep_deleted: Duration,
     pub rebuild_after: Duration,
     pub encode_after: Duration,
 }
@@ -53,6 +54,7 @@ impl Shape {
             controllers: 1,
             cells: 1,
             max_extent_slots: 64,
+            keep_deleted: Duration::ZERO,
             rebuild_after: Duration::from_secs(5),
             encode_after: Duration::from_secs(3600),
         }
@@ -93,6 +95,7 @@ impl Shape {
             controllers: rng.one_of([1, 3]),
             cells: 1,
             max_extent_slots: if tight { rng.one_of([16, 32]) } else { rng.one_of([16, 64, 256]) },
+            keep_deleted: Duration::ZERO,
             rebuild_after: Duration::from_secs(rng.one_of([2, 5, 20])),
             encode_after: Duration::from_millis(rng.one_of([300, 1000, 5000, 3_600_000])),
         }

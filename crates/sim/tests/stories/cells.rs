@@ -85,13 +85,7 @@ fn an_order_from_before_the_last_census_creates_nothing() {
         tenant: None,
         cell: None,
     };
-    let late = Amend {
-        permit: census().permit,
-        create: vec![create],
-        clone: Vec::new(),
-        delete: Vec::new(),
-        unmark: Vec::new(),
-    };
+    let late = Amend { create: vec![create], ..Amend::empty(census().permit) };
     census();
     cluster.restart(Controller(1));
 

@@ -9,6 +9,7 @@ mod changed_blocks;
 mod cleaning;
 mod cuts;
 mod dead_links;
+mod deleted_volumes;
 mod disks;
 mod encoding;
 mod failover;

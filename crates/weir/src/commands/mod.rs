@@ -11,5 +11,6 @@ pub mod plan;
 pub mod scrub;
 pub mod snapshot;
 pub mod status;
+pub mod tenant;
 pub mod top;
 pub mod volume;

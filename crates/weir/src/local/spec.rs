@@ -38,6 +38,8 @@ pub struct Spec {
     pub rebuild_after: Option<Duration>,
     #[serde(with = "humantime_serde")]
     pub encode_after: Option<Duration>,
+    #[serde(with = "humantime_serde")]
+    pub keep_deleted: Option<Duration>,
     pub throttle: bool,
     pub tls: bool,
     nodes: Vec<NodeGroup>,
@@ -53,6 +55,7 @@ impl Default for Spec {
             failure_domain: FailureDomain::Node,
             rebuild_after: None,
             encode_after: None,
+            keep_deleted: None,
             throttle: true,
             tls: false,
             nodes: Vec::new(),

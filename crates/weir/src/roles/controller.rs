@@ -28,6 +28,9 @@ pub struct Controller {
     /// How long data stays replicated after its last write [default: 10m]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     encode_after: Option<Duration>,
+    /// How long a deleted volume can be brought back, and takes its space [default: 0s]
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    keep_deleted: Option<Duration>,
     /// What no two pieces of an extent may share
     #[arg(long, default_value = "node", value_name = "node|machine|rack")]
     failure_domain: FailureDomain,
@@ -47,6 +50,7 @@ impl Controller {
             advertise: self.common.advertised()?,
             rebuild_after: self.rebuild_after.unwrap_or(usual.rebuild_after),
             encode_after: self.encode_after.unwrap_or(usual.encode_after),
+            keep_deleted: self.keep_deleted.unwrap_or(usual.keep_deleted),
             failure_domain: self.failure_domain,
             cell,
             has_directory: self.cell.is_some(),

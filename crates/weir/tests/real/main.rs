@@ -2,6 +2,7 @@
 
 mod attachments;
 mod bench;
+mod catalogue;
 mod cells;
 mod changes;
 mod clients;

@@ -127,6 +127,14 @@ fn summary(status: &Status, cells: usize) -> String {
             Size(snapshots.frees_raw_bytes),
         );
     }
+    if status.deleted.volumes > 0 {
+        text += &format!(
+            "\n{}  {} can still be brought back, and {} of raw space counts as used until `weir volume purge`.\n",
+            paint(BOLD, "Deleted"),
+            count(status.deleted.volumes, "volume"),
+            Size(status.deleted.raw_bytes),
+        );
+    }
     if status.rebalance.gain_bytes > 0 {
         text += &format!(
             "\n{}  {} has been moved to free stranded space; room for up to {} more is to be gained.\n",

@@ -4,8 +4,10 @@ mod attach;
 mod clone;
 mod create;
 mod delete;
+mod deleted;
 mod report;
 mod size;
+mod tenant;
 
 use std::num::NonZeroU64;
 
@@ -14,10 +16,13 @@ use attach::{Attach, Detach};
 use clone::{Flatten, MakeClones};
 use create::Create;
 use delete::Delete;
+use deleted::{Purge, Undelete};
 use serde_json::json;
 use size::Growth;
+use tenant::ChangeTenant;
 use weir_core::size::Size;
 use weir_wire::admin::{CapVolume, DescribeVolume, GrowVolume, VolumeReport};
+use weir_wire::names::RenameVolume;
 use weir_wire::usage::Caps;
 
 use crate::client::Client;
@@ -34,7 +39,11 @@ pub enum Command {
     /// Give a clone its own copy of all that it shares with snapshots, in the background and while it is in use
     Flatten(Flatten),
     /// List the volumes
-    List,
+    List {
+        /// List the deleted volumes that can still be brought back instead
+        #[arg(long)]
+        deleted: bool,
+    },
     /// Show one volume, and who uses it
     Show {
         #[arg(value_parser = volume_name)]
@@ -54,8 +63,21 @@ pub enum Command {
     },
     /// Limit what a volume's clients may ask of it, from now on. A cap that is left out is lifted
     Cap(Cap),
-    /// Delete volumes that are not in use, and their data: all of them, or none
+    /// Rename a volume and its snapshots, while it is in use
+    ///
+    /// Its connections go on, and an attachment's URI stays valid. Any other client must use the new name when it next
+    /// connects.
+    Rename { name: String, new_name: String },
+    /// Give a volume and its snapshots to another tenant, and disconnect the old tenant's clients
+    SetTenant(ChangeTenant),
+    /// Delete volumes that are not in use: all of them, or none
+    ///
+    /// They can be brought back, and take their space, for as long as the controllers' --keep-deleted says.
     Delete(Delete),
+    /// Bring back a deleted volume that is still kept
+    Undelete(Undelete),
+    /// Free the space of deleted volumes now. They cannot be brought back afterwards
+    Purge(Purge),
 }
 
 #[derive(clap::Args)]
@@ -88,14 +110,17 @@ impl Command {
             Self::Create(create) => create.run(client, output).await,
             Self::Clone(clones) => clones.run(client, output).await,
             Self::Flatten(flatten) => flatten.run(client, output).await,
-            Self::List => report::list(client, output).await,
+            Self::List { deleted: true } => deleted::list(client, output).await,
+            Self::List { deleted: false } => report::list(client, output).await,
             Self::Show { name } => report::show(client, &name, output).await,
             Self::Attach(attach) => attach.run(client, output).await,
             Self::Detach(detach) => detach.run(client, output).await,
             Self::Grow { name, size } => {
                 let (cell, volume) = describe(client, &name).await?;
                 let size = size.applied_to(volume.info.size_bytes);
-                cell.order(&GrowVolume { name: name.clone(), size_bytes: size.0 }).await?;
+                // Only the directory knows the quotas.
+                let asked = if volume.info.tenant.is_some() { client } else { cell };
+                asked.order(&GrowVolume { name: name.clone(), size_bytes: size.0 }).await?;
                 output.show(&json!({ "name": name, "size_bytes": size.0 }), || {
                     format!("{name} has {size} now. Clients see that when they next connect.")
                 })
@@ -106,6 +131,16 @@ impl Command {
                 client.cell_of_volume(&call.name).await?.order(&call).await?;
                 output.show(&call, || format!("Caps of {}: {}.", call.name, limits(call.caps)))
             }
+            Self::Rename { name, new_name } => {
+                let call = RenameVolume { request: client.host().random(), from: name, to: new_name };
+                client.order(&call).await?;
+                output.show(&json!({ "name": call.to, "old_name": call.from }), || {
+                    format!("{} is {} now.", call.from, call.to)
+                })
+            }
+            Self::SetTenant(change) => change.run(client, output).await,
+            Self::Undelete(undelete) => undelete.run(client, output).await,
+            Self::Purge(purge) => purge.run(client, output).await,
             Self::Delete(delete) => delete.run(client, output).await,
         }
     }

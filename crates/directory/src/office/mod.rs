@@ -1,5 +1,8 @@
 //! One term as the active directory. No reply leaves before the store has confirmed that the term goes on.
 
+mod names;
+mod tenants;
+
 use std::cell::RefCell;
 use std::pin::pin;
 use std::rc::Rc;
@@ -7,13 +10,15 @@ use std::slice;
 use std::time::Duration;
 
 use futures::future::{join_all, select};
+use futures::lock::Mutex;
 use weir_core::CellId;
 use weir_host::{Host, Signal};
 use weir_metastore::Leadership;
 use weir_wire::admin::{CreateVolumes, DeleteVolumes, Outcome};
 use weir_wire::control::{Answer, NotActive};
-use weir_wire::directory::Room;
+use weir_wire::directory::{CheckClone, Room};
 use weir_wire::snapshots::{CloneSnapshot, volume_name_of};
+use weir_wire::tenants::Allocation;
 
 use crate::envoy::{Envoy, NoRoom};
 use crate::ledger::Ledger;
@@ -30,6 +35,8 @@ pub struct Office {
     leadership: Leadership,
     ledger: RefCell<Ledger>,
     changed: Signal,
+    /// This is held from the check of a quota until the cell has what was admitted.
+    admitting: Mutex<()>,
     /// In the order of the cells' numbers.
     envoys: Vec<Envoy>,
 }
@@ -38,7 +45,7 @@ impl Office {
     pub fn take(host: &Host, cells: &[Vec<String>], ledger: Ledger, leadership: Leadership) -> Rc<Self> {
         let envoys = cells.iter().zip(0..).map(|(cell, id)| Envoy::new(host, CellId(id), cell)).collect();
         let (ledger, changed) = (RefCell::new(ledger), Signal::default());
-        Rc::new(Self { host: host.clone(), leadership, ledger, changed, envoys })
+        Rc::new(Self { host: host.clone(), leadership, ledger, changed, admitting: Mutex::default(), envoys })
     }
 
     /// Until the term ends.
@@ -71,9 +78,12 @@ impl Office {
             return Ok(Err(malformed));
         }
         let rooms = self.survey(call.policy.copies(), call.cell).await;
+        let admission =
+            self.admit(call.tenant.as_deref(), Allocation::of(call.names.len(), call.size_bytes)).await;
         let record = |ledger: &mut Ledger| {
             if !ledger.has_recorded(call.request, &call.names)? {
                 let mut rooms = rooms?;
+                admission.as_ref()?;
                 for (cell, room) in &mut rooms {
                     room.promised_bytes = room.promised_bytes.saturating_add(ledger.coming_bytes(*cell));
                 }
@@ -91,27 +101,44 @@ impl Office {
         if let Err(malformed) = call.check() {
             return Ok(Err(malformed));
         }
-        let snapshot = async {
+        let admitted = async {
             self.learn_all_names().await?;
             let cell = self.ledger.borrow().cell_of(volume_name_of(&call.snapshot));
             let cell = cell.ok_or_else(|| format!("there is no snapshot '{}'", call.snapshot))?;
-            self.envoy(cell).check_clone(&self.host, &call.snapshot, PATIENCE).await
+            let check = CheckClone { snapshot: call.snapshot.clone() };
+            let snapshot = self.envoy(cell).call(&self.host, &check, PATIENCE).await??;
+            let tenant = call.tenant.as_deref().or(snapshot.tenant.as_deref());
+            let admission = self.admit(tenant, Allocation::of(call.names.len(), snapshot.size_bytes)).await?;
+            Ok::<_, String>((snapshot, admission))
         };
-        let snapshot = snapshot.await;
+        let admitted = admitted.await;
         let record = |ledger: &mut Ledger| {
-            if !ledger.has_recorded(call.request, &call.names)? {
-                ledger.create_clones(call, &snapshot?);
-            }
+            let (snapshot, _) = admitted.as_ref()?;
+            ledger.create_clones(call, snapshot);
             Ok(())
         };
+        let too_late = format!("snapshot '{}' has just been deleted", call.snapshot);
+        self.give_names(call.request, &call.names, "created", too_late, record).await
+    }
+
+    /// Has `record` reserve the names, unless the request is a repeat, and waits for their cell. If what they were to
+    /// be given to has gone meanwhile, the error is `too_late`.
+    async fn give_names(
+        &self,
+        request: u64,
+        names: &[String],
+        deed: &str,
+        too_late: String,
+        record: impl FnOnce(&mut Ledger) -> Result<(), String>,
+    ) -> Outcome<()> {
+        let record =
+            |ledger: &mut Ledger| if ledger.has_recorded(request, names)? { Ok(()) } else { record(ledger) };
         let outcome = match self.change(record).await? {
-            Ok(()) => self.see_through(&call.names, "created").await?,
+            Ok(()) => self.see_through(names, deed).await?,
             refused => refused,
         };
-        let exist = self.read(|ledger| ledger.has_recorded(call.request, &call.names) == Ok(true)).await?;
-        Ok(outcome.and_then(|()| {
-            exist.then_some(()).ok_or_else(|| format!("snapshot '{}' has just been deleted", call.snapshot))
-        }))
+        let exist = self.read(|ledger| ledger.has_recorded(request, names) == Ok(true)).await?;
+        Ok(outcome.and_then(|()| exist.then_some(()).ok_or(too_late)))
     }
 
     pub async fn delete(&self, DeleteVolumes { names, force }: &DeleteVolumes) -> Outcome<()> {

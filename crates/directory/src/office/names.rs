@@ -1,0 +1,54 @@
+//! Giving a new name to a volume that a cell has already. The name is reserved first, as that of a new volume is.
+
+use std::slice;
+
+use weir_wire::admin::Outcome;
+use weir_wire::control::VolumeInfo;
+use weir_wire::names::{ListDeleted, RenameVolume, UndeleteVolume};
+use weir_wire::tenants::Allocation;
+
+use super::{Office, PATIENCE};
+use crate::ledger::Ledger;
+
+impl Office {
+    pub async fn rename(&self, call: &RenameVolume) -> Outcome<()> {
+        if let Err(refusal) = call.check().and(self.learn_all_names().await) {
+            return Ok(Err(refusal));
+        }
+        let too_late = format!("there is no volume '{}'", call.from);
+        self.give_names(call.request, slice::from_ref(&call.to), "renamed", too_late, |ledger| {
+            ledger.rename(call)
+        })
+        .await
+    }
+
+    pub async fn undelete(&self, call: &UndeleteVolume) -> Outcome<()> {
+        if let Err(malformed) = call.check() {
+            return Ok(Err(malformed));
+        }
+        let admitted = async {
+            let info = self.describe_deleted(call).await?;
+            let admission = self.admit(info.tenant.as_deref(), Allocation::of(1, info.size_bytes)).await?;
+            Ok::<_, String>((info, admission))
+        };
+        let admitted = admitted.await;
+        let record = |ledger: &mut Ledger| {
+            let (info, _) = admitted.as_ref()?;
+            ledger.undelete(call, info);
+            Ok(())
+        };
+        self.give_names(call.request, slice::from_ref(&call.name), "brought back", call.too_late(), record)
+            .await
+    }
+
+    async fn describe_deleted(&self, call: &UndeleteVolume) -> Result<VolumeInfo, String> {
+        self.learn_all_names().await?;
+        let envoy = self.envoys.get(usize::from(call.volume.cell.0)).ok_or_else(|| call.too_late())?;
+        let deleted = envoy.call(&self.host, &ListDeleted, PATIENCE).await?;
+        deleted
+            .into_iter()
+            .map(|it| it.info)
+            .find(|info| info.id == call.volume)
+            .ok_or_else(|| call.too_late())
+    }
+}

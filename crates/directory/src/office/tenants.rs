@@ -1,0 +1,70 @@
+//! Quotas, which hold for all cells together. Whatever gives a tenant more is therefore asked of the directory.
+
+use futures::future::try_join_all;
+use futures::lock::MutexGuard;
+use weir_wire::admin::{DescribeVolume, GrowVolume, Outcome};
+use weir_wire::control::VolumeInfo;
+use weir_wire::rpc::Call;
+use weir_wire::tenants::{Allocation, ListAllocations, SetQuota, SetTenant};
+
+use super::{Office, PATIENCE};
+
+/// Until this is dropped, nothing else is admitted against a quota.
+pub struct Admission<'a> {
+    _turn: Option<MutexGuard<'a, ()>>,
+}
+
+impl Office {
+    pub async fn set_quota(&self, call: &SetQuota) -> Outcome<()> {
+        self.change(|ledger| call.check().map(|()| ledger.set_quota(&call.tenant, call.limits()))).await
+    }
+
+    /// Checks that a tenant may have `more`. If it has a quota, that takes an answer from every cell.
+    pub(super) async fn admit(
+        &self,
+        tenant: Option<&str>,
+        more: Allocation,
+    ) -> Result<Admission<'_>, String> {
+        let with_quota =
+            tenant.and_then(|tenant| Some((tenant, *self.ledger.borrow().quotas().get(tenant)?)));
+        let Some((tenant, quota)) = with_quota else { return Ok(Admission { _turn: None }) };
+        let turn = self.admitting.lock().await;
+        // This comes first, so a volume that its cell makes meanwhile is counted twice rather than not at all.
+        let coming = self.ledger.borrow().coming_to(tenant);
+        let answers = self.envoys.iter().map(|envoy| envoy.call(&self.host, &ListAllocations, PATIENCE));
+        let answers = try_join_all(answers).await;
+        let cells = answers.map_err(|why| format!("cannot check the quota of tenant '{tenant}': {why}"))?;
+        let held = cells.iter().filter_map(|cell| cell.get(tenant)).copied().fold(coming, Allocation::plus);
+        quota.admit(tenant, held, more).map(|()| Admission { _turn: Some(turn) })
+    }
+
+    pub async fn grow(&self, call: &GrowVolume) -> Outcome<()> {
+        let wanted =
+            |info: VolumeInfo| (info.tenant, Allocation::of_growth(info.size_bytes, call.size_bytes));
+        self.confirmed(()).await?;
+        Ok(self.pass_on_if_admitted(&call.name, call, wanted).await)
+    }
+
+    pub async fn set_tenant(&self, call: &SetTenant) -> Outcome<()> {
+        let wanted = |info: VolumeInfo| {
+            (call.tenant.clone(), Allocation::of(usize::from(info.tenant != call.tenant), info.size_bytes))
+        };
+        self.confirmed(()).await?;
+        Ok(self.pass_on_if_admitted(&call.name, call, wanted).await)
+    }
+
+    /// `wanted` says which tenant the call gives how much more.
+    async fn pass_on_if_admitted<C: Call<Reply = Outcome<()>>>(
+        &self,
+        name: &str,
+        call: &C,
+        wanted: impl FnOnce(VolumeInfo) -> (Option<String>, Allocation),
+    ) -> Result<(), String> {
+        let missing = || format!("there is no volume '{name}'");
+        let envoy = self.envoy(self.ledger.borrow().cell_of(name).ok_or_else(missing)?);
+        let report = envoy.call(&self.host, &DescribeVolume { name: name.into() }, PATIENCE).await?;
+        let (tenant, more) = wanted(report.ok_or_else(missing)?.info);
+        let _admission = self.admit(tenant.as_deref(), more).await?;
+        envoy.call(&self.host, call, PATIENCE).await?
+    }
+}

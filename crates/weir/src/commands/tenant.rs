@@ -1,0 +1,92 @@
+//! `weir tenant`.
+
+use std::collections::BTreeMap;
+
+use anyhow::Result;
+use serde::Serialize;
+use weir_core::size::Size;
+use weir_wire::tenants::{Allocation, ListAllocations, ListQuotas, SetQuota, TenantQuota};
+
+use crate::client::Client;
+use crate::terminal::{Output, Table};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// List the tenants that have volumes or a quota
+    List,
+    /// Limit a tenant's volumes in all cells together. A limit that is left out is lifted
+    ///
+    /// It is checked when a volume is created, cloned, grown, brought back or given to the tenant. No write ever fails
+    /// for it, and snapshots do not count.
+    Quota(Quota),
+}
+
+#[derive(clap::Args)]
+pub struct Quota {
+    tenant: String,
+    /// The sum of the volumes' sizes, like 2TiB
+    #[arg(long)]
+    size: Option<Size>,
+    /// The number of volumes
+    #[arg(long, value_name = "COUNT")]
+    volumes: Option<u64>,
+    /// Lift both limits
+    #[arg(long, conflicts_with_all = ["size", "volumes"], required_unless_present_any = ["size", "volumes"])]
+    none: bool,
+}
+
+#[derive(Default, Serialize)]
+struct Tenant {
+    name: String,
+    #[serde(flatten)]
+    held: Allocation,
+    quota: TenantQuota,
+}
+
+impl Command {
+    pub async fn run(self, client: &Client, output: Output) -> Result<()> {
+        match self {
+            Self::List => list(client, output).await,
+            Self::Quota(Quota { tenant, size, volumes, .. }) => {
+                let call =
+                    SetQuota { tenant, quota: TenantQuota { volumes, size_bytes: size.map(|size| size.0) } };
+                client.order(&call).await?;
+                let limits =
+                    [size.map(|size| size.to_string()), volumes.map(|most| format!("{most} volumes"))];
+                let limits =
+                    limits.into_iter().flatten().reduce(|size, volumes| format!("{size}, {volumes}"));
+                output.show(&call, || {
+                    format!("Quota of {}: {}.", call.tenant, limits.as_deref().unwrap_or("none"))
+                })
+            }
+        }
+    }
+}
+
+async fn list(client: &Client, output: Output) -> Result<()> {
+    let mut by_name = BTreeMap::<String, Tenant>::new();
+    for (name, quota) in client.ask(&ListQuotas).await? {
+        by_name.entry(name).or_default().quota = quota;
+    }
+    for (name, in_one_cell) in client.ask_all(&ListAllocations).await?.into_iter().flatten() {
+        let held = &mut by_name.entry(name).or_default().held;
+        *held = held.plus(in_one_cell);
+    }
+    let tenants = Vec::from_iter(by_name.into_iter().map(|(name, tenant)| Tenant { name, ..tenant }));
+    output.show(&tenants, || {
+        if tenants.is_empty() {
+            return "No tenant has a volume or a quota.".into();
+        }
+        let mut table = Table::new(["tenant", ">volumes", ">quota", ">size", ">quota"]);
+        for Tenant { name, held, quota } in &tenants {
+            table.row([
+                name.clone(),
+                held.volumes.to_string(),
+                quota.volumes.map_or("-".into(), |most| most.to_string()),
+                Size(held.size_bytes).to_string(),
+                quota.size_bytes.map_or("-".into(), |most| Size(most).to_string()),
+            ]);
+        }
+        table.to_string()
+    })
+}

@@ -1,0 +1,66 @@
+//! Renaming a volume, and bringing back one that has been deleted.
+//!
+//! Both give a volume a name, so in a cluster of several cells they are asked of the directory.
+
+use std::slice;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use weir_core::VolumeId;
+
+use crate::admin::check_names;
+use crate::control::VolumeInfo;
+
+/// Renames a volume and its snapshots. Its connections go on, and the URIs of its attachments stay valid.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RenameVolume {
+    /// Drawn at random, so that a repeat is not mistaken for a clash of names.
+    pub request: u64,
+    pub from: String,
+    pub to: String,
+}
+
+impl RenameVolume {
+    pub fn check(&self) -> Result<(), String> {
+        check_names(slice::from_ref(&self.to))
+    }
+}
+
+/// Lists the deleted volumes that a cell still keeps, with those that go soonest first.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ListDeleted;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DeletedVolume {
+    /// Its name is the one that it had, which may be another volume's by now.
+    pub info: VolumeInfo,
+    pub stored_bytes: u64,
+    pub raw_bytes: u64,
+    /// It is kept for at least this long from now.
+    pub kept_for: Duration,
+}
+
+/// Brings a deleted volume back, under a name that is free.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct UndeleteVolume {
+    /// Drawn at random, so that a repeat is not mistaken for a clash of names.
+    pub request: u64,
+    pub volume: VolumeId,
+    pub name: String,
+}
+
+impl UndeleteVolume {
+    pub fn check(&self) -> Result<(), String> {
+        check_names(slice::from_ref(&self.name))
+    }
+
+    pub fn too_late(&self) -> String {
+        format!("volume {} is not among the deleted volumes that are kept", self.volume)
+    }
+}
+
+/// Frees the space of deleted volumes now. Those that are gone are skipped, and it is refused if one has come back.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PurgeVolumes {
+    pub volumes: Vec<VolumeId>,
+}

@@ -1,0 +1,106 @@
+//! Which tenant a volume belongs to, and how much each tenant may have.
+//!
+//! A quota bounds the sizes of a tenant's volumes, not what has been written to them. So it is checked when an operator
+//! asks for more, and never fails a guest's write.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use weir_core::size::Size;
+
+use crate::admin::check_tenant;
+
+/// What some volumes count against a quota.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Allocation {
+    pub volumes: u64,
+    /// The sum of their sizes.
+    pub size_bytes: u64,
+}
+
+impl Allocation {
+    pub fn of(volumes: usize, size_bytes_each: u64) -> Self {
+        Self { volumes: volumes as u64, size_bytes: size_bytes_each.saturating_mul(volumes as u64) }
+    }
+
+    /// Returns what it takes to grow one volume.
+    pub fn of_growth(from_bytes: u64, to_bytes: u64) -> Self {
+        Self { volumes: 0, size_bytes: to_bytes.saturating_sub(from_bytes) }
+    }
+
+    pub fn plus(self, other: Self) -> Self {
+        Self {
+            volumes: self.volumes.saturating_add(other.volumes),
+            size_bytes: self.size_bytes.saturating_add(other.size_bytes),
+        }
+    }
+}
+
+/// By default there is no limit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TenantQuota {
+    pub volumes: Option<u64>,
+    pub size_bytes: Option<u64>,
+}
+
+impl TenantQuota {
+    /// Checks that the tenant may have `more`. One that is over a limit is refused only what adds to that limit.
+    pub fn admit(self, tenant: &str, held: Allocation, more: Allocation) -> Result<(), String> {
+        let total = held.plus(more);
+        let refusal = |wanted, most| {
+            format!("tenant '{tenant}' would have {wanted}, and its quota is {most}: see `weir tenant quota`")
+        };
+        match (self.volumes, self.size_bytes) {
+            (Some(most), _) if more.volumes > 0 && total.volumes > most => {
+                Err(refusal(format!("{} volumes", total.volumes), most.to_string()))
+            }
+            (_, Some(most)) if more.size_bytes > 0 && total.size_bytes > most => {
+                Err(refusal(format!("{} of volumes", Size(total.size_bytes)), Size(most).to_string()))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+/// Replaces a tenant's quota. It may be lower than what the tenant has.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SetQuota {
+    pub tenant: String,
+    pub quota: TenantQuota,
+}
+
+impl SetQuota {
+    pub fn check(&self) -> Result<(), String> {
+        check_tenant(Some(&self.tenant))
+    }
+
+    /// Returns none if the call lifts every limit.
+    pub fn limits(&self) -> Option<TenantQuota> {
+        Some(self.quota).filter(|&quota| quota != TenantQuota::default())
+    }
+}
+
+/// The quotas are the whole cluster's, so in one of several cells the directory has them.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ListQuotas;
+
+pub type Quotas = BTreeMap<String, TenantQuota>;
+
+/// Asks a cell what each tenant has in it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ListAllocations;
+
+pub type Allocations = BTreeMap<String, Allocation>;
+
+/// Gives a volume and its snapshots to another tenant, or to none.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SetTenant {
+    pub name: String,
+    pub tenant: Option<String>,
+}
+
+impl SetTenant {
+    pub fn check(&self) -> Result<(), String> {
+        check_tenant(self.tenant.as_deref())
+    }
+}
