@@ -18,6 +18,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [unaligned-writes](unaligned-writes.md): logging a part of a block, and filling it out later
 - [large-volumes](large-volumes.md): taking over without reading the map, and what grows in a gateway's memory
 - [snapshots](snapshots.md): snapshots and clones as a tree of versions, in which each extent has one keeper
+- [deleted-volumes](deleted-volumes.md): keeping a deleted volume for a while, renaming one in use, and quotas across cells
 - [cleaning](cleaning.md): getting back the space of overwritten blocks
 - [garbage-allowance](garbage-allowance.md): how much garbage a cell can afford, and which volumes get it
 - [gateway-threads](gateway-threads.md): shards under one session, and moving a volume with its clients

@@ -28,8 +28,8 @@ pub struct Controller {
     /// How long data stays replicated after its last write [default: 10m]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     encode_after: Option<Duration>,
-    /// How long a deleted volume can be brought back, and takes its space [default: 0s]
-    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    /// How long a deleted volume can be brought back, and takes its space. The last one given counts [default: 0s]
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration, overrides_with = "keep_deleted")]
     keep_deleted: Option<Duration>,
     /// What no two pieces of an extent may share
     #[arg(long, default_value = "node", value_name = "node|machine|rack")]

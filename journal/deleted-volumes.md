@@ -1,0 +1,42 @@
+# Deleted volumes, names and quotas
+
+An operator who tried Weir could not take back a deletion, rename a disk, or bound what a tenant is given.
+A deleted volume now only loses its name and its clients, and stays an ordinary volume to repair and cleaning until its time is up.
+Quotas bound the sizes of volumes and not their contents, so they are checked when an operator asks for more, and never fail a write.
+
+## Keeping a deleted volume
+
+| Option | Verdict |
+|---|---|
+| Take a snapshot, and delete the head | No. A cut needs an owner and some room, and deleting must work without either |
+| Give it a new identifier, as a rollback does | No. That would fence old connections for free, but its open extents and its log belong to the old identifier |
+| **Take away its name, and leave the rest** | Chosen |
+
+A real deletion simply forgets the owner. That would be wrong here: the volume may come back and be written elsewhere while the old owner, which still
+holds a lease, serves reads. So the owner is made to release it, as when an attachment ends. Afterwards only a gateway that has been asked to adopt it may claim it,
+and never for a writer. It must have an owner sometimes, or its open extents would never be sealed and repaired.
+
+The time of its purge is fixed when it is deleted. Otherwise a standby that was started without the flag would purge everything on taking over.
+That time is on a clock of the cell's own, which runs while a controller is active. With wall clocks, one wrong clock would purge a day's deletions.
+A failover sets this clock back by at most 10 s, which only keeps a volume longer.
+
+A cell that is short of space says what purging would free, and does not purge by itself. A promise that holds only while there is room could not be relied on.
+
+## Renaming
+
+Gateways know a volume by its identifier, so open connections need nothing. The difficulty is a VM that reconnects with the URI that it was started with.
+Keeping the old name as an alias would forbid the commonest use, which is to put a restored disk in the place of the old one. Instead an attachment's
+identifier, which is random and in the URI already, finds the volume when the name does not.
+
+## Quotas
+
+| What is limited | Verdict |
+|---|---|
+| The bytes that are written | No. The figure lags by a checkpoint, is shared among clones, and is spread over cells. Its refusal would pause a guest for another VM's writes |
+| **The sizes of the volumes, and their number** | Chosen. It is exact, and its refusal goes to whoever asked for more |
+
+Snapshots are not counted. Only operators can take them.
+
+With several cells the directory has the quotas, and asks every cell what the tenant has before it admits anything, one call at a time. It could have kept the sums itself,
+but then the cells would no longer have the last word. A growth or a change of tenant that the directory has given up waiting for may still land later, and so
+exceed a quota by that one call.
