@@ -22,15 +22,15 @@ mod check;
 mod cluster;
 mod dead_links;
 mod guest;
-mod rebuild_trial;
 mod run;
 mod snapshots;
 mod storm;
+mod trials;
 
 pub use cells::{run_cells, run_cells_with_snapshots};
 pub use cluster::{Cluster, Machine, Shape};
 pub use dead_links::DeadLink;
 pub use guest::{Guest, Orchestrator, Outcome, Roamer, Tally, Uri, Volume};
-pub use rebuild_trial::{RebuildFigures, RebuildTrial};
 pub use run::{Report, replay_command, run, run_with_snapshots};
 pub use snapshots::{Snapshot, SnapshotTally};
+pub use trials::{BootFigures, BootTrial, RebuildFigures, RebuildTrial, RetentionFigures, RetentionTrial};

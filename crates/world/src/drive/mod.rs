@@ -30,6 +30,14 @@ struct State {
     contents: RefCell<Rc<RefCell<Contents>>>,
     faults: Cell<DiskFaults>,
     presence: Cell<Presence>,
+    reads: Cell<Reads>,
+}
+
+/// What has been read from a drive so far.
+#[derive(Clone, Copy, Default)]
+pub struct Reads {
+    pub count: u64,
+    pub bytes: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -83,6 +91,7 @@ impl Drives {
             size_bytes: size_bytes - size_bytes % PAGE_BYTES as u64,
             contents: RefCell::default(),
             faults: Cell::default(),
+            reads: Cell::default(),
             presence: Cell::new(Presence::Working),
         }));
         if let Some(old) = self.by_path.borrow_mut().insert(path.into(), drive.clone()) {
@@ -122,6 +131,10 @@ impl Drive {
 
     pub fn size_bytes(&self) -> u64 {
         self.0.size_bytes
+    }
+
+    pub fn reads(&self) -> Reads {
+        self.0.reads.get()
     }
 
     pub fn set_faults(&self, faults: DiskFaults) {

@@ -10,7 +10,7 @@ use futures::channel::oneshot;
 use weir_host::device::{BlockDevice, Completion, Devices, Durability};
 
 use super::contents::{Contents, PAGE_BYTES, SECTOR_BYTES};
-use super::{Drive, Drives, Presence};
+use super::{Drive, Drives, Presence, Reads};
 use crate::kernel::Group;
 
 /// How often a request to a hung drive looks whether it has been revived.
@@ -109,6 +109,10 @@ impl BlockDevice for Handle {
         self.assert_fits(offset, bytes as u64, SECTOR_BYTES);
         assert!(into.is_empty() && into.capacity() >= bytes, "the buffer has no room for the read");
         assert!(into.as_ptr().addr().is_multiple_of(SECTOR_BYTES), "the buffer is not aligned");
+        self.drive
+            .0
+            .reads
+            .update(|reads| Reads { count: reads.count + 1, bytes: reads.bytes + bytes as u64 });
         self.request(move |handle| {
             if handle.drive.0.kernel.chance(handle.drive.0.faults.get().read_failure_rate) {
                 return Err(device_error());
