@@ -46,6 +46,7 @@ mod read;
 mod route;
 mod scheduler;
 mod shard;
+mod shared_work;
 mod single_flight;
 mod stopwatch;
 mod volume;

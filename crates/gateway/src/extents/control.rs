@@ -117,8 +117,14 @@ impl Extents {
 
     /// Catches up with a repair or an encoding that we have had no news of.
     pub async fn refresh(&self, number: ExtentNumber) -> Result<(), IoError> {
-        let describe = Describe { extent: self.id_of(number) };
-        if let Some(extent) = self.ownership.ask(&describe).await? {
+        let (id, known_version) = (self.id_of(number), self.all().entry(number).map(|entry| entry.version));
+        let described = match known_version {
+            Some(version) if !self.keeps(number) => {
+                self.descriptions.describe(&self.ownership, id, version).await?
+            }
+            _ => self.ownership.ask(&Describe { extent: id }).await?,
+        };
+        if let Some(extent) = described {
             self.update(&extent);
         }
         Ok(())

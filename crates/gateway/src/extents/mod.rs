@@ -1,6 +1,7 @@
 //! What an owner knows of its volume's extents, and how it has the controller open and seal them.
 
 mod control;
+mod descriptions;
 mod location;
 mod table;
 
@@ -8,6 +9,7 @@ use std::cell::{Cell, Ref, RefCell};
 use std::rc::Rc;
 
 pub use control::{OpenError, Placed};
+pub use descriptions::Descriptions;
 pub use location::Location;
 use table::ExtentTable;
 pub use table::{Entry, ExtentLayout, Stage};
@@ -20,6 +22,8 @@ use crate::ownership::Ownership;
 pub struct Extents {
     ownership: Rc<Ownership>,
     lineage: Lineage,
+    has_other_creators: bool,
+    descriptions: Rc<Descriptions>,
     table: RefCell<ExtentTable>,
     /// The extents that the controller has been asked for, and has not answered about yet.
     being_opened: RefCell<Vec<ExtentNumber>>,
@@ -46,7 +50,7 @@ fn entry_of(extent: &Extent, written_at: Instant) -> Entry {
 }
 
 impl Extents {
-    pub fn new(ownership: Rc<Ownership>, grant: &Grant) -> Self {
+    pub fn new(ownership: Rc<Ownership>, grant: &Grant, descriptions: Rc<Descriptions>) -> Self {
         let now = ownership.host.now();
         let is_addressable = |extent: &&Extent| Location::checked(extent.number, 0).is_some();
         let mut extents: Vec<&Extent> = grant.extents.iter().filter(is_addressable).collect();
@@ -55,6 +59,8 @@ impl Extents {
         let table = ExtentTable::of(extents.iter().map(|extent| (entry_of(extent, now), &extent.layout)));
         Self {
             lineage: grant.lineage.clone(),
+            has_other_creators: grant.lineage.spans().any(|span| span.creator != grant.info.id),
+            descriptions,
             above_cleaners_outputs: Cell::new(ExtentNumber(0)),
             table: table.expect("the numbers rise").into(),
             being_opened: RefCell::default(),
@@ -87,6 +93,19 @@ impl Extents {
 
     pub fn keeps(&self, number: ExtentNumber) -> bool {
         number >= self.kept_from()
+    }
+
+    pub fn has_other_creators(&self) -> bool {
+        self.has_other_creators
+    }
+
+    /// Whether this is a clone, and the extent is an ancestor's, which other clones are likely to read too.
+    pub fn is_template(&self, number: ExtentNumber) -> bool {
+        let info = &self.ownership.info;
+        self.has_other_creators
+            && !info.is_snapshot
+            && !self.keeps(number)
+            && self.creator_of(number) != info.id
     }
 
     pub fn above_cleaners_outputs(&self) -> ExtentNumber {

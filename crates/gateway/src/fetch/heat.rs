@@ -24,8 +24,11 @@ impl ExtentReader {
         Some(((preferred.piece, preferred.node.id), preferred.at))
     }
 
-    /// Frees the flash that a dead slot may have.
+    /// Frees the flash that a dead slot may have. A template's slot is still live for the other clones.
     pub fn invalidate(&self, dead: Location, listening: Listening) {
+        if self.extents.is_template(dead.extent()) {
+            return;
+        }
         let Some((extent, place)) = self.find_place(dead) else { return };
         let Some(preferred) = preferred_piece(&extent, place, 0, self.nodes()) else { return };
         let mut node = preferred.node;

@@ -49,6 +49,9 @@ pub const LATE_AFTER: Duration = Duration::from_millis(30);
 /// Long reads are cut up at multiples of this, which a full row of a stripe is too.
 pub const SLICE_SLOTS: u32 = Geometry::UNIT_SLOTS;
 
+/// This is enough to be promoted, and the node counts the clones' reads from then on.
+const TEMPLATE_MAP_HEAT: Heat = Heat::of_reads(8);
+
 /// The later a failure is in this order, the more hope there is for another attempt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Failure {
@@ -75,8 +78,9 @@ impl ReadOptions {
         Self { class, promotion: None, rotation: 0, only_tags: false, numbering: Numbering::Original }
     }
 
-    pub fn rotated(rotation: u32) -> Self {
-        Self { rotation, ..Self::plain(Class::Client) }
+    /// A read that promotes stays with the nearest copy, so that only one is kept on flash.
+    pub fn rotated(self, rotation: u32) -> Self {
+        Self { rotation: if self.promotion.is_some() { 0 } else { rotation }, ..self }
     }
 
     /// What is fetched is then the slots' tags, one after another.
@@ -100,7 +104,7 @@ impl ReadOptions {
         Self { class, ..self }
     }
 
-    pub fn map_page(heat: Heat, class: Class) -> Self {
+    fn map_page(heat: Heat, class: Class) -> Self {
         Self { promotion: (heat > Heat::COLD).then(|| Promotion::alone(heat)), ..Self::plain(class) }
     }
 
@@ -183,6 +187,12 @@ impl ExtentReader {
     /// Returns the volume that the tag of the slot `at` must name.
     pub fn creator_of(&self, at: Location) -> VolumeId {
         self.extents.creator_of(at.extent())
+    }
+
+    /// Returns how to read a part of the map that lies `at`. A template's is kept on flash, since every clone reads it.
+    pub fn options_for_map(&self, at: Location, heat: Heat) -> ReadOptions {
+        let is_template = self.extents.is_template(at.extent());
+        ReadOptions::map_page(if is_template { heat.max(TEMPLATE_MAP_HEAT) } else { heat }, Class::Client)
     }
 
     fn host(&self) -> &Host {

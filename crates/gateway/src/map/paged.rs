@@ -11,14 +11,13 @@ use futures::{StreamExt, TryStreamExt, stream};
 use weir_core::slot::BLOCK_BYTES;
 use weir_core::{ExtentNumber, Heat};
 use weir_host::Signal;
-use weir_wire::node::Class;
 use weir_wire::slow::Stage;
 
 use super::neighbours::stretch_of;
 use super::{BlockMap, LeafPin, Malformed, Missing, PageKey, SparePages, leaves_of, page};
 use crate::error::IoError;
 use crate::extents::Location;
-use crate::fetch::{ExtentReader, Failure, ReadOptions, Retry};
+use crate::fetch::{ExtentReader, Failure, Retry};
 use crate::ownership::{Ownership, Phase};
 use crate::scheduler::{self, Scheduler, Urgency};
 use crate::single_flight::SingleFlight;
@@ -133,7 +132,7 @@ impl PagedMap {
                 neighbours.iter().fold((missing.location, missing.location), |(first, last), page| {
                     (first.min(page.location), last.max(page.location))
                 });
-            let options = ReadOptions::map_page(self.page_heat(), Class::Client);
+            let options = self.extent_reader.options_for_map(first, self.page_heat());
             match self.extent_reader.fetch_remaining(first, last.slot() - first.slot() + 1, options).await {
                 Ok(slots) if slots.iter().all(|&(at, _)| at != missing.location) => {
                     retry.after(&self.extent_reader, missing.location, Failure::Gone).await?;

@@ -69,7 +69,12 @@ impl Reader {
         let mut runs = self.runs_of(blocks).await.ok()?;
         runs.truncate(stride.most_runs);
         let stored: Vec<Run> = runs.iter().copied().filter(|run| run.location.is_some()).collect();
-        let mut parts = self.read_runs(&stored, Caching::Ignore).await.ok()?.into_iter();
+        let count = stored.iter().map(|run| u64::from(run.count)).sum();
+        let caching = match stored.first() {
+            Some(run) if self.promotes_sweep(run.location, count) => self.count_window(&stored),
+            _ => Caching::Ignore,
+        };
+        let mut parts = self.read_runs(&stored, caching).await.ok()?.into_iter();
         for run in runs {
             prefetched.extend((0..run.count).map(|nth| match run.location {
                 Some(first) => Prefetched {

@@ -4,8 +4,8 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use weir_cache::volume::{Counted, Elsewhere, prefetches_for, promotion_for};
-use weir_core::{Heat, Promotion};
+use weir_cache::volume::{Counted, Elsewhere, GRANULE_BLOCKS, prefetches_for, promotion_for};
+use weir_core::{Heat, Promotion, VolumeId};
 use weir_wire::node::{Class, Prefetch};
 
 use super::{Reader, Run};
@@ -33,10 +33,24 @@ impl Reader {
         self.locality.borrow().heat_of(&self.read_counts.borrow(), self.ownership.info.id, block)
     }
 
-    pub(super) fn count_read(&self, blocks: &Range<u64>) -> Caching {
-        let (volume, now) = (self.ownership.info.id, self.ownership.cell.latency.last_reading());
+    /// The same for the version of the block that lies `at`, counting the reads of all the volumes that share it.
+    pub(super) fn heat_at(&self, block: u64, at: Location) -> Heat {
+        self.locality.borrow().heat_of(&self.read_counts.borrow(), self.extent_reader.creator_of(at), block)
+    }
+
+    /// Counts the runs that are read ahead as read, since the requests that they serve will not be.
+    pub(super) fn count_window(&self, runs: &[Run]) -> Caching {
+        for (run, at) in runs.iter().filter_map(|run| Some((run, run.location?))) {
+            let granules = run.block / GRANULE_BLOCKS..run.blocks().end.div_ceil(GRANULE_BLOCKS);
+            self.read_counts.borrow_mut().count_read(self.extent_reader.creator_of(at), granules);
+        }
+        Caching::Count
+    }
+
+    pub(super) fn count_read(&self, creator: VolumeId, blocks: &Range<u64>) -> Caching {
+        let now = self.ownership.cell.latency.last_reading();
         let counted =
-            self.locality.borrow_mut().count_read(&mut self.read_counts.borrow_mut(), volume, blocks, now);
+            self.locality.borrow_mut().count_read(&mut self.read_counts.borrow_mut(), creator, blocks, now);
         if counted == Counted::First {
             let stretch = self.locality.borrow_mut().claim_stretch(blocks, now);
             stretch.into_iter().for_each(|stretch| self.prefetch_elsewhere(stretch, blocks.end - 1));
@@ -74,7 +88,7 @@ impl Reader {
             };
             location.filter(|other| other.extent() == at.extent()).map(Location::slot)
         };
-        let heat = self.heat_of(run.block).max(Heat::of_reads(1));
+        let heat = self.heat_at(run.block, at).max(Heat::of_reads(1));
         let alone = Promotion { is_repeat: caching == Caching::Repeat, ..Promotion::alone(heat) };
         let promotion = promotion_for(alone, run.blocks(), at.slot(), &self.locality.borrow(), slot_of);
         ReadOptions::promoting(promotion)

@@ -1,12 +1,13 @@
 //! Reading blocks: from a range of bytes to runs of slots, which are [fetched](crate::fetch) and checked.
 //!
 //! A read of many runs is [gathered](gather) into one call for each node. A sequential reader is [read ahead of](ahead).
-//! Other reads carry [hints] for the flash caches of the nodes.
+//! Other reads carry [hints] for the flash caches of the nodes. Clones share their reads of a [`template`].
 
 mod ahead;
 mod gather;
 mod hints;
 mod rewarm;
+mod template;
 
 use std::cell::{Cell, RefCell};
 use std::ops::Range;
@@ -19,6 +20,8 @@ use bytes::Bytes;
 pub use hints::Caching;
 pub use rewarm::{rewarm, undo_rewarming};
 use smallvec::SmallVec;
+use template::Swept;
+pub use template::TemplateReads;
 use tokio::sync::Semaphore;
 use weir_cache::volume::{Locality, ReadCounts, is_bulk};
 use weir_core::slot::{BLOCK_BYTES, SLOT_BYTES};
@@ -29,7 +32,7 @@ use weir_wire::slow::Stage;
 use crate::blocks::{BLOCK, Parts, ZEROS, blocks_of};
 use crate::caller::Caller;
 use crate::error::IoError;
-use crate::extents::Location;
+use crate::extents::{Extents, Location};
 use crate::fetch::{ExtentReader, Failure, ReadOptions, Retry};
 use crate::log::Record;
 use crate::map::PagedMap;
@@ -72,8 +75,11 @@ fn cut_to(range: &Range<u64>, mut parts: Parts) -> Parts {
 
 pub struct Reader {
     ownership: Rc<Ownership>,
+    extents: Rc<Extents>,
     map: Rc<PagedMap>,
     extent_reader: Rc<ExtentReader>,
+    template_reads: Rc<TemplateReads>,
+    swept: Swept,
     read_ahead: ReadAhead,
     locality: RefCell<Locality>,
     read_counts: Rc<RefCell<ReadCounts>>,
@@ -86,15 +92,20 @@ pub struct Reader {
 impl Reader {
     pub fn new(
         ownership: Rc<Ownership>,
+        extents: Rc<Extents>,
         map: Rc<PagedMap>,
         extent_reader: Rc<ExtentReader>,
+        template_reads: Rc<TemplateReads>,
         read_counts: Rc<RefCell<ReadCounts>>,
         blocks_ahead: Arc<Semaphore>,
     ) -> Rc<Self> {
         Rc::new(Self {
             ownership,
+            extents,
             map,
             extent_reader,
+            template_reads,
+            swept: Swept::default(),
             read_ahead: ReadAhead::default(),
             locality: RefCell::default(),
             read_counts,
@@ -124,7 +135,10 @@ impl Reader {
                 return Ok(cut_to(&range, blocks));
             }
         }
-        let caching = if is_ignored { Caching::Ignore } else { self.count_read(&blocks) };
+        let creator = self.creator_of_block(blocks.start).await;
+        let first = || self.map.borrow().locate_for_read(blocks.start).ok().flatten();
+        let is_ignored = is_ignored && !self.promotes_sweep(first(), blocks.end - blocks.start);
+        let caching = if is_ignored { Caching::Ignore } else { self.count_read(creator, &blocks) };
         self.read_range(range, caching, caller).await
     }
 
@@ -191,7 +205,10 @@ impl Reader {
             return Ok(Parts::from_iter([Bytes::from_static(&ZEROS[..run.count as usize * BLOCK_BYTES])]));
         };
         let want = self.options_for(&run, first, caching);
-        let fetched = self.extent_reader.fetch(first, run.count, want).await;
+        let fetched = match self.extents.is_template(first.extent()) {
+            true => Box::pin(self.fetch_from_template(first, run.count, want)).await,
+            false => self.extent_reader.fetch(first, run.count, want).await,
+        };
         fetched.and_then(|slots| self.blocks_in(&slots, run)).map_err(|failure| (first, failure))
     }
 

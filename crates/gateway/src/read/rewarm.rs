@@ -119,7 +119,10 @@ impl Reader {
         let map = self.map.borrow();
         let Ok(Some(entries)) = map.page(PageKey::Leaf(leaf)) else { return 0 };
         let firsts = (leaf * page::FANOUT..).step_by(GRANULE_BLOCKS as usize);
-        let note = |(first, granule): (u64, &[Option<_>])| match self.heat_of(first) {
+        let heat_of = |first, granule: &[Option<_>]| {
+            granule.iter().flatten().next().map_or(Heat::COLD, |&at| self.heat_at(first, at))
+        };
+        let note = |(first, granule): (u64, &[Option<_>])| match heat_of(first, granule) {
             heat if heat < WORTH_A_READ => 0,
             heat => granule
                 .iter()

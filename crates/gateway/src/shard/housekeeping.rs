@@ -30,6 +30,7 @@ pub async fn keep_house(shard: Rc<Shard>) {
         if tick % TICKS_PER_SWEEP == 0 {
             cells.iter().for_each(|cell| cell.nodes.close_idle_links());
             routes.close_idle_links();
+            routes.resources.descriptions.forget_old(host.now());
         }
         shard.add_to_totals();
         let half_life = cells.iter().map(|cell| cell.settings().heat_half_life).min();

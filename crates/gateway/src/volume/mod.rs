@@ -43,7 +43,7 @@ pub use crate::blocks::Parts;
 pub use crate::caller::Caller;
 use crate::cell::CellClient;
 pub use crate::error::IoError;
-use crate::extents::Extents;
+use crate::extents::{Descriptions, Extents};
 use crate::fetch::{BitmapCache, ExtentReader};
 use crate::floods::Meter;
 use crate::gc::{Accounting, Checkpointer, Cleaner, Collector, Cutter, Squeezer};
@@ -52,7 +52,7 @@ pub use crate::map::WarmPages;
 use crate::map::{PagedMap, SparePages};
 pub use crate::ownership::VolumeLimits;
 use crate::ownership::{Ownership, Phase};
-use crate::read::{MAX_BLOCKS_AHEAD, Reader};
+use crate::read::{MAX_BLOCKS_AHEAD, Reader, TemplateReads};
 use crate::scheduler::Scheduler;
 
 /// A volume that nobody has used for this long gives back the memory of its map.
@@ -67,6 +67,8 @@ pub struct Resources {
     pub read_counts: Rc<RefCell<ReadCounts>>,
     pub spare_pages: Rc<SparePages>,
     pub bitmaps: Rc<BitmapCache>,
+    pub descriptions: Rc<Descriptions>,
+    template_reads: Rc<TemplateReads>,
     blocks_ahead: Arc<Semaphore>,
     /// The memory that the fragments of partial blocks take.
     partial_bytes: Rc<Cell<u64>>,
@@ -80,6 +82,8 @@ impl Resources {
             read_counts: Rc::new(ReadCounts::new(map_cache_bytes / MAP_BYTES_PER_READ_COUNT_BYTE).into()),
             spare_pages: Rc::default(),
             bitmaps: Rc::default(),
+            descriptions: Rc::default(),
+            template_reads: Rc::default(),
             blocks_ahead: Arc::new(Semaphore::new(MAX_BLOCKS_AHEAD)),
             partial_bytes: Rc::default(),
         }
@@ -136,16 +140,19 @@ impl Volume {
     }
 
     fn assemble(resources: &Resources, ownership: Rc<Ownership>, grant: &Grant) -> Self {
-        let Resources { host, scheduler, read_counts, spare_pages, bitmaps, blocks_ahead, partial_bytes } =
-            resources;
-        let extents = Rc::new(Extents::new(ownership.clone(), grant));
+        let Resources {
+            host, scheduler, read_counts, spare_pages, bitmaps, blocks_ahead, partial_bytes, ..
+        } = resources;
+        let extents = Rc::new(Extents::new(ownership.clone(), grant, resources.descriptions.clone()));
         let extent_reader = Rc::new(ExtentReader::new(ownership.clone(), extents.clone(), bitmaps.clone()));
         let log = Rc::new(Log::new(host));
         let map = Rc::new(PagedMap::new(ownership.clone(), extent_reader.clone(), spare_pages.clone()));
         let reader = Reader::new(
             ownership.clone(),
+            extents.clone(),
             map.clone(),
             extent_reader.clone(),
+            resources.template_reads.clone(),
             read_counts.clone(),
             blocks_ahead.clone(),
         );

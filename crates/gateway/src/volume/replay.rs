@@ -13,6 +13,7 @@ use bytes::Bytes;
 use futures::future::try_join;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::Semaphore;
+use weir_core::Heat;
 use weir_core::slot::{self, BLOCK_BYTES, SLOT_BYTES, TAG_BYTES};
 use weir_wire::control::Origin;
 
@@ -73,7 +74,7 @@ pub async fn read_summary(volume: &Volume, slots: &[Location]) -> Result<Summary
     let _permit = volume.scheduler.admit_metadata(volume.ownership.info.size_bytes).await;
     let (runs, window) = (slots.chunk_by(|one, next| one.plus(1) == *next), Semaphore::new(SLOTS_AT_ONCE));
     let reads = stream::iter(runs.flat_map(|run| run.chunks(READ_SLOTS as usize)))
-        .map(|run| read(volume, &window, run[0], run.len() as u32, in_turn(run[0])));
+        .map(|run| read(volume, &window, run[0], run.len() as u32, in_turn(volume, run[0])));
     let slots: Vec<Bytes> = reads.buffered(READS_AT_ONCE).try_collect().await?;
     let blocks = slots.iter().flat_map(|slots| slots.chunks(SLOT_BYTES)).map(|slot| &slot[..BLOCK_BYTES]);
     Ok(Summary::decode(&blocks.collect::<Vec<_>>().concat())?)
@@ -126,7 +127,7 @@ async fn replay_partials(
     });
     let reads = stream::iter(groups).map(async |group| {
         let (first, last) = (group[0].0, group[group.len() - 1].0);
-        let slots = read(volume, window, first, last.slot() - first.slot() + 1, in_turn(first)).await;
+        let slots = read(volume, window, first, last.slot() - first.slot() + 1, in_turn(volume, first)).await;
         slots.map(|slots| (group, first, slots))
     });
     let mut reads = reads.buffered(READS_AT_ONCE);
@@ -142,8 +143,8 @@ async fn replay_partials(
     Ok(())
 }
 
-fn in_turn(first: Location) -> ReadOptions {
-    ReadOptions::rotated(first.slot() / READ_SLOTS)
+fn in_turn(volume: &Volume, first: Location) -> ReadOptions {
+    volume.extent_reader.options_for_map(first, Heat::COLD).rotated(first.slot() / READ_SLOTS)
 }
 
 async fn read(
@@ -175,8 +176,8 @@ async fn read_slice(
         _ => read(volume, window, first, count, options).await,
     };
     let (tags, slots) = try_join(
-        read_unless_empty(first, first_in_full.slot() - first.slot(), in_turn(first).only_tags()),
-        read_unless_empty(first_in_full, end - first_in_full.slot(), in_turn(first)),
+        read_unless_empty(first, first_in_full.slot() - first.slot(), in_turn(volume, first).only_tags()),
+        read_unless_empty(first_in_full, end - first_in_full.slot(), in_turn(volume, first)),
     )
     .await?;
     let records = (tags.chunks(TAG_BYTES).map(|tag| Record::tagged(tag, volume.ownership.info.id)))

@@ -1,0 +1,81 @@
+//! Reading a clone's template, which hundreds of other clones may be reading too.
+//!
+//! What one clone reads only once is hot for all of them together. So reads are counted under the volume that created
+//! the extent, a sweep is promoted like any other read, and clones that want the same slots at once share one read.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use bytes::Bytes;
+use weir_core::{ExtentId, VolumeId};
+use weir_host::Instant;
+
+use super::Reader;
+use crate::extents::Location;
+use crate::fetch::{Failure, ReadOptions};
+use crate::shared_work::SharedWork;
+
+/// A clone's sweeps promote this many of its template's blocks in a period. That is 1 GiB, which is more than a boot
+/// reads. A backup of the clone soon goes beyond it, and from then on leaves flash alone.
+const SWEPT_BLOCKS: (u64, Duration) = (1 << 18, Duration::from_secs(3600));
+
+/// The reads of templates that a thread's volumes have under way, by their first slot and their length.
+pub type TemplateReads = SharedWork<(ExtentId, u32, u32), Bytes>;
+
+/// How many blocks have been swept since when.
+#[derive(Default)]
+pub struct Swept(Cell<(u64, Instant)>);
+
+impl Swept {
+    fn admit(&self, blocks: u64, now: Instant) -> bool {
+        let (swept, since) =
+            Some(self.0.get()).filter(|&(_, since)| now - since < SWEPT_BLOCKS.1).unwrap_or((0, now));
+        self.0.set((swept + blocks, since));
+        swept < SWEPT_BLOCKS.0
+    }
+}
+
+impl Reader {
+    /// Returns the volume under which reads of a block are counted. That takes the block's leaf, unless all of this
+    /// volume's extents are its own.
+    pub(super) async fn creator_of_block(&self, block: u64) -> VolumeId {
+        if !self.extents.has_other_creators() {
+            return self.ownership.info.id;
+        }
+        let found = self.map.borrow().locate_for_read(block);
+        let location = match found {
+            Ok(location) => location,
+            // The read itself will meet any failure again.
+            Err(_) => Box::pin(self.map.locate(block)).await.ok().flatten(),
+        };
+        location.map_or(self.ownership.info.id, |at| self.extents.creator_of(at.extent()))
+    }
+
+    /// Whether `count` blocks of a sweep, which begin at `first`, are worth promoting because they are a template's.
+    pub(super) fn promotes_sweep(&self, first: Option<Location>, count: u64) -> bool {
+        first.is_some_and(|at| self.extents.is_template(at.extent()))
+            && self.swept.admit(count, self.ownership.cell.latency.last_reading())
+    }
+
+    pub(super) async fn fetch_from_template(
+        &self,
+        first: Location,
+        count: u32,
+        options: ReadOptions,
+    ) -> Result<Bytes, Failure> {
+        let key = (self.extents.id_of(first.extent()), first.slot(), count);
+        self.template_reads.run(key, self.extent_reader.fetch(first, count, options)).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_sweep_stops_promoting_until_the_next_period() {
+        let (swept, (most, period)) = (Swept::default(), SWEPT_BLOCKS);
+        let admitted = |now| (0..4).filter(|_| swept.admit(most / 2, Instant(0) + now)).count();
+        assert_eq!([period, period + period / 2, 2 * period].map(admitted), [2, 0, 2]);
+    }
+}
