@@ -17,6 +17,7 @@ use crate::stopwatch;
 
 /// Of the reads that miss flash under a skewed load, five in six are no hotter.
 const HARDLY_READ: Heat = Heat::of_reads(2);
+const MAX_HEDGED_TEMPLATE_SLOTS: u32 = 8;
 /// After this long, a node that is ejected is not waited for any more in this attempt.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(2);
 pub(super) const STUCK_AFTER: Duration = Duration::from_millis(400);
@@ -40,13 +41,20 @@ impl ExtentReader {
     ) -> Result<Bytes, Failure> {
         let cost = self.extent_for(first, piece_read)?.layout.scheme().data_pieces();
         let is_time = async {
-            if piece_read.read.class == Class::Client && self.nodes().hedges.spend(cost) {
+            if self.may_hedge(first, piece_read) && self.nodes().hedges.spend(cost) {
                 piece_read.node.suspect();
             } else {
                 select(pin!(piece_read.node.found_frozen_or_unresponsive()), pin!(self.until_stuck())).await;
             }
         };
         self.read_hedged(first, piece_read, direct, is_time).await
+    }
+
+    /// A long read of a template is probably being made by every gateway, and all of their hedges would reach the spindles.
+    fn may_hedge(&self, first: Location, piece_read: &PieceRead) -> bool {
+        piece_read.read.class == Class::Client
+            && (piece_read.read.count <= MAX_HEDGED_TEMPLATE_SLOTS
+                || !self.extents.is_template(first.extent()))
     }
 
     /// One disk can hang while its node answers every probe. Unless many nodes are slow, which more reads would only
@@ -68,7 +76,7 @@ impl ExtentReader {
             .read
             .promotion
             .is_some_and(|promotion| promotion.heat <= HARDLY_READ && !promotion.is_repeat)
-            && piece_read.read.class == Class::Client
+            && self.may_hedge(first, piece_read)
             && has_copies()
             && self.nodes().immediate_hedges.spend(1)
     }

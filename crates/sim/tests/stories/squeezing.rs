@@ -1,0 +1,209 @@
+//! Getting space back from snapshots: squeezing, copying out and flattening.
+
+use std::rc::Rc;
+
+use weir_core::Policy;
+use weir_core::slot::BLOCK_BYTES;
+use weir_sim::{Cluster, Machine, Outcome, RetentionTrial, Shape, Snapshot, Volume};
+use weir_wire::snapshots::FlattenVolume;
+
+use crate::{MILLISECOND, SECOND, replicated};
+
+const BLOCKS: u32 = 1024;
+
+fn shape() -> Shape {
+    Shape { max_extent_slots: 256, encode_after: SECOND, ..Shape::roomy(8) }
+}
+
+fn squeezed(cluster: &Cluster) -> u64 {
+    cluster.status().counters.extents_squeezed
+}
+
+/// The raw space in use, in blocks.
+fn used_blocks(cluster: &Cluster) -> u64 {
+    let pieces = cluster.extents().into_iter().map(|extent| extent.piece_bytes * extent.nodes.len() as u64);
+    pieces.sum::<u64>() / BLOCK_BYTES as u64
+}
+
+/// Rewrites `count` of every four blocks, and takes a snapshot.
+fn rewrite(cluster: &Cluster, volume: &Rc<Volume>, count: u32, name: &str) -> Rc<Snapshot> {
+    let guest = cluster.attach(volume, 0);
+    (0..volume.blocks).step_by(4).for_each(|first| guest.write(first..first + count));
+    cluster.snapshot(volume, name)
+}
+
+/// Returns two snapshots, of which the second uses half of the first's blocks.
+fn half_shared(cluster: &Cluster, policy: Policy) -> (Rc<Volume>, [Rc<Snapshot>; 2]) {
+    let volume = cluster.create_volume("disk", BLOCKS, policy, false);
+    cluster.attach(&volume, 0).write(0..BLOCKS);
+    let snapshots = [cluster.snapshot(&volume, "old"), rewrite(cluster, &volume, 2, "new")];
+    cluster.world.run_for(20 * SECOND);
+    (volume, snapshots)
+}
+
+fn striped() -> Policy {
+    Policy::with_usual_stripe(3).unwrap()
+}
+
+#[test]
+fn an_extent_is_squeezed_again_and_again_under_its_readers_and_the_head_that_inherits_it_cleans_it() {
+    for (policy, expansion) in [(striped(), 1.5), (Policy::new(2, None).unwrap(), 2.0)] {
+        let cluster = Cluster::new(1, shape());
+        let (volume, [old, new]) = half_shared(&cluster, policy);
+        let is_compact = || (used_blocks(&cluster) as f64) < 1.25 * expansion * f64::from(BLOCKS);
+        let (clone, before) = (cluster.clone_snapshot(&new, "clone"), squeezed(&cluster));
+        let reader = cluster.attach(&clone, 1);
+        cluster.delete_snapshot(&old);
+        cluster.wait_until("a squeeze", || {
+            reader.verify(0..BLOCKS);
+            squeezed(&cluster) > before && is_compact()
+        });
+        cluster.verify_snapshot(&new, 1);
+        cluster.delete_volume(&clone);
+
+        let (newest, before) = (rewrite(&cluster, &volume, 3, "newest"), squeezed(&cluster));
+        cluster.delete_snapshot(&new);
+        cluster.wait_until("another squeeze", || squeezed(&cluster) > before && is_compact());
+        cluster.verify_snapshot(&newest, 1);
+
+        cluster.delete_snapshot(&newest);
+        let guest = cluster.attach(&volume, 0);
+        (3..BLOCKS).step_by(8).for_each(|block| guest.write(block..block + 1));
+        cluster.wait_until("cleaning", || cluster.status().counters.cleaned_bytes > 0 && is_compact());
+        cluster.stop_gateway(0);
+        cluster.read_back(&volume, 1);
+    }
+}
+
+#[test]
+fn a_squeezed_stripe_is_read_from_cold_without_two_nodes_and_is_repaired_and_scrubbed() {
+    let cluster = Cluster::new(2, shape());
+    let (volume, [old, new]) = half_shared(&cluster, striped());
+    cluster.delete_snapshot(&old);
+    cluster.world.run_for(20 * SECOND);
+    assert!(squeezed(&cluster) > 0);
+    // The first piece has the bitmap.
+    let homes = cluster.first_homes();
+    homes[..2].iter().for_each(|&node| cluster.process(Machine::Node(node)).crash());
+    (0..2).for_each(|gateway| cluster.restart(Machine::Gateway(gateway)));
+    cluster.verify_snapshot(&new, 1);
+    for &node in &homes[..2] {
+        cluster.destroy(node);
+        cluster.revive(Machine::Node(node));
+    }
+    cluster.settle_and_scrub();
+    homes[2..4].iter().for_each(|&node| cluster.process(Machine::Node(node)).crash());
+    cluster.read_back(&volume, 0);
+}
+
+#[test]
+fn squeezing_is_finished_whenever_the_power_is_cut() {
+    for (seed, delay_ms) in (0..).zip([0, 20, 50, 100, 150, 250, 400, 700]) {
+        let cluster = Cluster::new(seed, shape());
+        let (volume, [old, new]) = half_shared(&cluster, striped());
+        cluster.delete_snapshot(&old);
+        cluster.world.run_for(delay_ms * MILLISECOND);
+        cluster.black_out();
+        cluster.shape.machines().into_iter().for_each(|machine| cluster.revive(machine));
+        cluster.wait_until("the space to come back", || used_blocks(&cluster) < u64::from(BLOCKS) * 15 / 8);
+        cluster.verify_snapshot(&new, 0);
+        cluster.read_back(&volume, 1);
+    }
+}
+
+#[test]
+fn deleting_a_snapshot_of_scattered_blocks_gives_a_full_cell_its_room_back() {
+    let cluster = Cluster::new(3, Shape::of_mebibytes(&[8; 5]));
+    let (_volume, [old, new]) = half_shared(&cluster, Policy::new(2, None).unwrap());
+    let filler = cluster.create_volume("filler", 8192, Policy::new(2, None).unwrap(), false);
+    let guest = cluster.attach(&filler, 1);
+    let mut taken = guest.fill(8192);
+    cluster.world.run_for(20 * SECOND);
+    while guest.try_write(taken..taken + 16) == Outcome::Done {
+        taken += 16;
+    }
+    cluster.delete_snapshot(&old);
+    cluster.world.run_for(20 * SECOND);
+    guest.write(taken..taken + BLOCKS / 3);
+    cluster.check_headroom();
+    cluster.verify_snapshot(&new, 0);
+}
+
+#[test]
+fn a_head_copies_out_of_extents_that_it_hardly_uses_so_that_they_go_with_their_snapshot() {
+    let cluster = Cluster::new(4, shape());
+    let volume = replicated(&cluster, 3, 4 * BLOCKS);
+    let guest = cluster.attach(&volume, 0);
+    guest.write(0..volume.blocks);
+    let old = cluster.snapshot(&volume, "old");
+    let frozen = Vec::from_iter(cluster.extents().into_iter().map(|extent| extent.id));
+    (0..volume.blocks).step_by(32).for_each(|first| guest.write(first..first + 31));
+    cluster.world.run_for(30 * SECOND);
+    let _new = cluster.snapshot(&volume, "new");
+    cluster.verify_snapshot(&old, 1);
+    cluster.delete_snapshot(&old);
+    cluster.world.run_for(30 * SECOND);
+    let left = cluster.extents().iter().filter(|extent| frozen.contains(&extent.id)).count();
+    assert!(4 * left < frozen.len(), "{left} of {} are left", frozen.len());
+    guest.verify(0..volume.blocks);
+}
+
+#[test]
+fn a_clone_is_flattened_through_a_takeover_and_a_failover_while_it_is_written() {
+    let cluster = Cluster::new(5, shape());
+    let (volume, [old, new]) = half_shared(&cluster, striped());
+    cluster.delete_snapshot(&old);
+    cluster.world.run_for(20 * SECOND);
+    let clone = cluster.clone_snapshot(&new, "clone");
+    let (guest, shared_bytes) = (cluster.attach(&clone, 1), cluster.report_on(&clone).inherited_bytes);
+    guest.write(0..8);
+    cluster.ask(&FlattenVolume { name: clone.name.clone(), cancel: false }).unwrap();
+    while cluster.report_on(&clone).inherited_bytes > shared_bytes * 3 / 4 {
+        guest.write_part(500, 1);
+    }
+    assert!(cluster.report_on(&clone).info.is_flattening);
+    cluster.process(Machine::Gateway(1)).crash();
+    cluster.restart(Machine::Controller(0));
+    cluster.wait_until("the clone to be flat", || cluster.report_on(&clone).origin.is_none());
+
+    cluster.delete_snapshot(&new);
+    cluster.delete_volume(&volume);
+    let creator = cluster.report_on(&clone).info.id;
+    assert!(cluster.extents().iter().all(|extent| extent.id.volume == creator));
+    cluster.read_back(&clone, 0);
+}
+
+#[test]
+fn a_flatten_that_runs_out_of_room_says_so_leaves_the_reserves_alone_and_goes_on_later() {
+    let cluster = Cluster::new(6, Shape::of_mebibytes(&[8; 5]));
+    let volume = replicated(&cluster, 2, BLOCKS);
+    cluster.attach(&volume, 0).write(0..BLOCKS);
+    let snapshot = cluster.snapshot(&volume, "gold");
+    let clones = ["a", "b", "c"].map(|name| cluster.clone_snapshot(&snapshot, name));
+    let flatten =
+        |clone: &Rc<Volume>| cluster.ask(&FlattenVolume { name: clone.name.clone(), cancel: false });
+    clones.iter().for_each(|clone| flatten(clone).unwrap());
+    let is_waiting = |warning: &String| warning.contains("cannot be flattened");
+    cluster.wait_until("a warning", || cluster.status().warnings.iter().any(is_waiting));
+    assert!(flatten(&volume).unwrap_err().contains("needs"));
+    cluster.check_headroom();
+
+    clones[1..].iter().for_each(|clone| cluster.delete_volume(clone));
+    cluster.wait_until("the clone to be flat", || cluster.report_on(&clones[0]).origin.is_none());
+    cluster.read_back(&clones[0], 1);
+}
+
+#[test]
+fn a_rotation_of_snapshots_takes_little_more_than_the_blocks_that_it_refers_to() {
+    let trial = RetentionTrial {
+        policy: Policy::new(3, None).unwrap(),
+        blocks: 4096,
+        max_extent_slots: 256,
+        skew: 1.0,
+        rounds: 25,
+        kept_snapshots: 7,
+        pause: 10 * SECOND,
+    };
+    let figures = trial.run(1);
+    assert!(figures.worst_space < 1.3, "{figures:?}");
+}

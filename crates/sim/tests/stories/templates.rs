@@ -1,0 +1,21 @@
+//! Many clones that read one template.
+
+use std::time::Duration;
+
+use weir_core::Policy;
+use weir_sim::BootTrial;
+
+use crate::SECOND;
+
+#[test]
+fn forty_clones_booting_together_or_in_turn_cost_the_nodes_little_more_than_one() {
+    let policy = Policy::with_usual_stripe(3).unwrap();
+    let boot = |clones, started_within| {
+        BootTrial { policy, template_mib: 16, clones, gateways: 2, started_within }.run(1)
+    };
+    let alone = boot(1, Duration::ZERO);
+    for storm in [boot(40, Duration::ZERO), boot(40, 10 * SECOND)] {
+        assert!(storm.read_from_spindles < 1.5 * alone.read_from_spindles, "{storm:?}, {alone:?}");
+        assert!(storm.promoted_to_flash < 1.5 * alone.promoted_to_flash, "{storm:?}, {alone:?}");
+    }
+}
