@@ -20,7 +20,7 @@ pub struct Model {
 }
 
 pub fn model<C: Call>(call: &C) -> Model {
-    Model { method: C::METHOD, message: postcard::to_stdvec(call).unwrap() }
+    Model { method: C::METHOD, message: weir_core::compat::encode(call) }
 }
 
 #[derive(Arbitrary, Debug)]

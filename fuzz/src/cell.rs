@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use weir_controller::Config;
+use weir_core::compat::Software;
 use weir_core::{Epoch, ExtentNumber, Policy, SessionId, VolumeId};
 use weir_metastore::MemoryStore;
 use weir_wire::Controllers;
@@ -67,8 +68,13 @@ impl Ownership {
         let controllers = Controllers::new(&world.host(), &[CONTROLLER.into()]);
         world.block_on(async {
             controllers.call(&create("v")).await.unwrap();
-            let join =
-                Join { name: "g".into(), address: "g:1".into(), client_address: String::new(), seen: None };
+            let join = Join {
+                software: Software::default(),
+                name: "g".into(),
+                address: "g:1".into(),
+                client_address: String::new(),
+                seen: None,
+            };
             let session = controllers.call(&join).await.unwrap();
             let volume = controllers.call(&Lookup::of("v")).await.unwrap().info.id;
             let claim = Claim { session, volume, held: None, writer: None, seen: None };

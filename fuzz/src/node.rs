@@ -6,6 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
+use weir_core::compat::ClusterVersion;
 use weir_core::{Incarnation, Labels, PieceId, ReignId, Stamp, StoreId, slot};
 use weir_device::LocalDisks;
 use weir_node::Config;
@@ -49,7 +50,12 @@ pub fn start_alone(world: &World, disks: &Drives) -> Option<(Process, Incarnatio
         if let ControlCall::Heartbeat(heartbeat, responder) = call {
             hearing.set(Some(heartbeat.incarnation));
             let minute = Duration::from_secs(60);
-            let settings = Settings { encode_after: minute, heat_half_life: minute, max_extent_slots: 64 };
+            let settings = Settings {
+                cluster_version: ClusterVersion::default(),
+                encode_after: minute,
+                heat_half_life: minute,
+                max_extent_slots: 64,
+            };
             responder.reply(Ok(Ok(Welcome { stamp: STAMP, settings, reconciled: true })));
         }
     }));

@@ -2,6 +2,8 @@
 #![no_main]
 
 use libfuzzer_sys::fuzz_target;
+use weir_core::compat::Software;
+use weir_core::compat::Software;
 use weir_core::{DiskId, ExtentId, ExtentNumber, Incarnation, PieceId, Ticket};
 use weir_fuzz::calls::{Step, model, perform};
 use weir_fuzz::cell::{Ownership, check_controller_and_successor, create, start_controller, start_nodes};
@@ -17,6 +19,7 @@ use weir_world::World;
 
 fn heartbeat(name: &str) -> Heartbeat {
     let profile = NodeProfile {
+        software: Software::default(),
         name: name.into(),
         address: format!("{name}:1"),
         labels: Default::default(),
@@ -65,7 +68,13 @@ fuzz_target!(|steps: Vec<Step>| {
     let models = [
         model(&heartbeat("n0")),
         model(&heartbeat("n9")),
-        model(&Join { name: "g".into(), address: "g:1".into(), client_address: String::new(), seen: None }),
+        model(&Join {
+            software: Software::default(),
+            name: "g".into(),
+            address: "g:1".into(),
+            client_address: String::new(),
+            seen: None,
+        }),
         model(&Renew {
             session,
             seen: None,

@@ -96,14 +96,15 @@ fn inflict(disks: &Drives, damages: &[Damage<'_>]) {
     }
 }
 
-/// Changes the first copy of the header of the frame at `offset`, and makes its checksums fit.
+/// Changes the first copy of the header of the frame at `offset`, and makes its checksums fit. Its version stays,
+/// since a node rightly refuses to start on a later one.
 fn forge(drive: &Drive, offset: u64, changes: &[(u16, u8)]) {
     let mut prefix = drive.read(offset, PREFIX_BYTES);
     let header_bytes = u32::from_le_bytes(prefix[8..12].try_into().unwrap()) as usize;
-    if (1..=PAGE_BYTES as usize).contains(&header_bytes) {
+    if (2..=PAGE_BYTES as usize).contains(&header_bytes) {
         let header_offset = offset + 2 * PREFIX_BYTES as u64;
         let mut header = drive.read(header_offset, header_bytes);
-        changes.iter().for_each(|&(at, value)| header[usize::from(at) % header_bytes] = value);
+        changes.iter().for_each(|&(at, value)| header[1 + usize::from(at) % (header_bytes - 1)] = value);
         prefix[12..16].copy_from_slice(&checksum(&header).to_le_bytes());
         let sum = checksum(&prefix[..20]);
         prefix[20..].copy_from_slice(&sum.to_le_bytes());

@@ -4,6 +4,7 @@
 use libfuzzer_sys::fuzz_target;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use weir_core::compat::encode;
 use weir_wire::rpc::{Call, Visitor, frame};
 
 struct Message<'a> {
@@ -24,8 +25,8 @@ impl Visitor for Message<'_> {
 
 fn pass_on<T: Serialize + DeserializeOwned>(bytes: &[u8]) {
     if let Ok(message) = frame::decode::<T>(bytes) {
-        let sent = postcard::to_stdvec(&message).unwrap();
-        assert_eq!(postcard::to_stdvec(&frame::decode::<T>(&sent).unwrap()).unwrap(), sent);
+        let sent = encode(&message);
+        assert_eq!(encode(&frame::decode::<T>(&sent).unwrap()), sent);
     }
 }
 

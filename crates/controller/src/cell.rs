@@ -9,6 +9,7 @@ use std::mem::take;
 use std::time::Duration;
 
 use rand::rngs::SmallRng;
+use weir_core::compat::ClusterVersion;
 use weir_core::{ExtentId, NodeId, SessionId, Stamp, Term};
 use weir_host::Instant;
 use weir_placement::Ledger;
@@ -93,7 +94,11 @@ impl Cell {
         let Estate { records, ledger, pieces, .. } = estate;
         let Reign { term, stamp, history, interregnum } = reign;
         let is_new = records.cell.is_none();
-        let mut record = records.cell.unwrap_or(CellRecord { id: config.cell, ..CellRecord::default() });
+        let mut record = records.cell.unwrap_or(CellRecord {
+            id: config.cell,
+            cluster_version: ClusterVersion::OF_THIS_RELEASE,
+            ..CellRecord::default()
+        });
         // A history that the store has lost may have given out the next numbers, to gateways that still use them.
         // A reign's name is random.
         record.next_session += stamp.reign.0 % (1 << 32);

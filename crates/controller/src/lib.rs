@@ -24,6 +24,7 @@ mod shell;
 mod status;
 #[cfg(test)]
 mod tests;
+mod upgrade;
 mod upkeep;
 mod versions;
 

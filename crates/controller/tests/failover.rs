@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use weir_controller::Config;
 use weir_core::SessionId;
+use weir_core::compat::Software;
 use weir_metastore::MemoryStore;
 use weir_wire::Controllers;
 use weir_wire::admin::GetStatus;
@@ -50,7 +51,13 @@ fn a_session_outlives_a_frozen_controller_which_renews_no_lease_when_it_wakes() 
     let (world, store) = (World::new(1), MemoryStore::default());
     let processes = NAMES.map(|name| start(&world, &store, name));
     let controllers = Controllers::new(&world.host(), &NAMES.map(address));
-    let join = Join { name: "g0".into(), address: address("g0"), client_address: String::new(), seen: None };
+    let join = Join {
+        software: Software::default(),
+        name: "g0".into(),
+        address: address("g0"),
+        client_address: String::new(),
+        seen: None,
+    };
     let session = world.block_on(controllers.call(&join)).unwrap();
     let first = world.block_on(controllers.call(&GetStatus)).active_controller;
     let frozen = processes.iter().find(|process| process.name() == first).unwrap();
@@ -71,7 +78,13 @@ fn no_lease_is_renewed_while_the_store_is_out_of_reach() {
     let (world, store) = (World::new(2), MemoryStore::default());
     let _process = start(&world, &store, NAMES[0]);
     let controllers = Controllers::new(&world.host(), &[address(NAMES[0])]);
-    let join = Join { name: "g0".into(), address: address("g0"), client_address: String::new(), seen: None };
+    let join = Join {
+        software: Software::default(),
+        name: "g0".into(),
+        address: address("g0"),
+        client_address: String::new(),
+        seen: None,
+    };
     let session = world.block_on(controllers.call(&join)).unwrap();
 
     store.set_faults(|faults| faults.down = true);

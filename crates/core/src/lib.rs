@@ -1,6 +1,7 @@
 //! The words that every other crate uses. No I/O, no time, no randomness.
 
 mod bitmap;
+pub mod compat;
 mod heat;
 mod identity;
 mod ids;

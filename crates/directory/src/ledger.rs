@@ -17,6 +17,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
+use weir_core::compat::{self, ClusterVersion, DecodeError, Mismatch, UnknownFormat, VERSION};
 use weir_core::{CellId, Policy, VolumeId};
 use weir_metastore::Follower;
 use weir_wire::admin::CreateVolumes;
@@ -25,8 +26,6 @@ use weir_wire::directory::{Amend, Census, Declined};
 use weir_wire::names::{RenameVolume, UndeleteVolume};
 use weir_wire::snapshots::CloneSnapshot;
 use weir_wire::tenants::{Allocation, Quotas, TenantQuota};
-
-const VERSION: u8 = 1;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Entry {
@@ -82,8 +81,8 @@ pub type Change = (String, Option<Vec<u8>>);
 #[derive(Default)]
 pub struct Ledger {
     entries: BTreeMap<String, Entry>,
-    /// The cells whose names are all in `entries`.
-    enrolled: BTreeSet<CellId>,
+    /// The cells whose names are all in `entries`, each with its version as of its last census.
+    enrolled: BTreeMap<CellId, ClusterVersion>,
     /// How many deletions have begun for each name, and not ended. A new term has none.
     undecided: BTreeMap<String, usize>,
     quotas: Quotas,
@@ -130,13 +129,22 @@ impl Ledger {
         volumes.iter().find(remains).map(|(name, _)| name.clone())
     }
 
+    /// Returns the version that every cell is known to have switched on. There is none until a cell has been heard.
+    pub fn cluster_version(&self) -> Option<ClusterVersion> {
+        self.enrolled.values().min().copied()
+    }
+
+    pub fn has_switched_on(&self, cell: CellId, version: u8) -> bool {
+        self.enrolled.get(&cell).is_some_and(|known| known.get() >= version)
+    }
+
     /// How many cells the cluster is known to have.
     pub fn cells(&self) -> usize {
-        self.enrolled.last().map_or(0, |cell| usize::from(cell.0) + 1)
+        self.enrolled.last_key_value().map_or(0, |(cell, _)| usize::from(cell.0) + 1)
     }
 
     pub fn is_enrolled(&self, cell: CellId) -> bool {
-        self.enrolled.contains(&cell)
+        self.enrolled.contains_key(&cell)
     }
 
     /// Whether the call has been recorded already. It is refused if one of its names is another call's.
@@ -173,7 +181,7 @@ impl Ledger {
     }
 
     pub fn set_quota(&mut self, tenant: &str, quota: Option<TenantQuota>) {
-        self.changes.push((format!("q/{tenant}"), quota.as_ref().map(encode)));
+        self.changes.push((format!("q/{tenant}"), quota.as_ref().map(compat::encode)));
         match quota {
             Some(quota) => self.quotas.insert(tenant.into(), quota),
             None => self.quotas.remove(tenant),
@@ -347,8 +355,8 @@ impl Ledger {
                 }
             }
         }
-        if self.enrolled.insert(cell) {
-            self.changes.push((format!("c/{cell}"), Some(vec![VERSION])));
+        if self.enrolled.insert(cell, census.cluster_version) != Some(census.cluster_version) {
+            self.changes.push((format!("c/{cell}"), Some(compat::encode(&census.cluster_version))));
         }
         (amend.create, amend.clone) = (create.into_values().collect(), clone.into_values().collect());
         let is_called_off = |name: &&String| {
@@ -379,37 +387,47 @@ impl Ledger {
     }
 
     fn set(&mut self, name: &str, entry: Option<Entry>) {
-        self.changes.push((format!("n/{name}"), entry.as_ref().map(encode)));
+        self.changes.push((format!("n/{name}"), entry.as_ref().map(compat::encode)));
         match entry {
             Some(entry) => self.entries.insert(name.into(), entry),
             None => self.entries.remove(name),
         };
     }
 
-    fn apply(&mut self, key: &str, value: Option<&[u8]>) -> Option<()> {
-        match (key.split_once('/')?, value) {
-            (("c", cell), Some([VERSION])) => _ = self.enrolled.insert(CellId(cell.parse().ok()?)),
-            (("n", name), Some([VERSION, body @ ..])) => {
-                self.entries.insert(name.into(), postcard::from_bytes(body).ok()?);
+    fn apply(&mut self, key: &str, value: Option<&[u8]>) -> Result<(), Unreadable> {
+        let foreign = || Unreadable::Foreign(key.into());
+        let unreadable = |error| match error {
+            DecodeError::Format(why) => Unreadable::Format(key.into(), why),
+            DecodeError::Malformed(_) => foreign(),
+        };
+        match (key.split_once('/').ok_or_else(foreign)?, value) {
+            (("c", cell), Some(value)) => {
+                let cell = CellId(cell.parse().map_err(|_| foreign())?);
+                self.enrolled.insert(cell, compat::decode(value).map_err(unreadable)?);
+            }
+            (("n", name), Some(value)) => {
+                self.entries.insert(name.into(), compat::decode(value).map_err(unreadable)?);
             }
             (("n", name), None) => _ = self.entries.remove(name),
-            (("q", tenant), Some([VERSION, body @ ..])) => {
-                self.quotas.insert(tenant.into(), postcard::from_bytes(body).ok()?);
+            (("q", tenant), Some(value)) => {
+                self.quotas.insert(tenant.into(), compat::decode(value).map_err(unreadable)?);
             }
             (("q", tenant), None) => _ = self.quotas.remove(tenant),
-            _ => return None,
+            _ => return Err(foreign()),
         }
-        Some(())
+        Ok(())
     }
 }
 
-fn encode(record: &impl Serialize) -> Vec<u8> {
-    postcard::to_extend(record, vec![VERSION]).expect("records are plain data")
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Unreadable {
+    #[error("cannot read record '{0}': the store is not a directory's, or is from another version of Weir")]
+    Foreign(String),
+    #[error("cannot read record '{0}': {1}")]
+    Format(String, UnknownFormat),
+    #[error("this directory's release is refused: {0}")]
+    Release(Mismatch),
 }
-
-#[derive(Debug, thiserror::Error)]
-#[error("cannot read record '{0}': the store is not a directory's, or is from another version of Weir")]
-pub struct Unreadable(String);
 
 /// Decodes changes as they are committed.
 #[derive(Default)]
@@ -419,8 +437,15 @@ pub struct Standby {
 }
 
 impl Standby {
+    pub fn check_readable(&self) -> Result<(), Unreadable> {
+        self.trouble.clone().map_or(Ok(()), Err)?;
+        self.ledger
+            .cluster_version()
+            .map_or(Ok(()), |cluster| cluster.admit(VERSION).map_err(Unreadable::Release))
+    }
+
     pub fn into_ledger(self) -> Result<Ledger, Unreadable> {
-        self.trouble.map_or(Ok(self.ledger), Err)
+        self.check_readable().map(|()| self.ledger)
     }
 }
 
@@ -431,8 +456,8 @@ impl Follower for Standby {
 
     fn apply(&mut self, key: &[u8], value: Option<&[u8]>) {
         let key = String::from_utf8_lossy(key);
-        if self.ledger.apply(&key, value).is_none() {
-            self.trouble.get_or_insert(Unreadable(key.into()));
+        if let Err(trouble) = self.ledger.apply(&key, value) {
+            self.trouble.get_or_insert(trouble);
         }
     }
 }
@@ -460,6 +485,7 @@ mod tests {
 
     fn census(names: &[&str]) -> Census {
         Census {
+            cluster_version: ClusterVersion::default(),
             permit: Permit(7),
             names: names.iter().map(|&name| name.into()).collect(),
             marked: Vec::new(),
@@ -549,10 +575,10 @@ mod tests {
     }
 
     #[test]
-    fn records_of_format_1_are_read() {
+    fn records_of_version_8_are_read() {
         let mut standby = Standby::default();
-        standby.apply(b"c/2", Some(&[1]));
-        standby.apply(b"n/a", Some(&[1, 2, 1, 9, 1]));
+        standby.apply(b"c/2", Some(&[8, 8]));
+        standby.apply(b"n/a", Some(&[8, 2, 1, 9, 1]));
         let ledger = standby.into_ledger().unwrap();
         assert_eq!((ledger.cells(), ledger.cell_of("a")), (3, Some(CellId(2))));
         assert_eq!(ledger.has_recorded(9, &["a".into()]), Ok(true));

@@ -25,6 +25,7 @@ use weir_wire::control::{Answer, NotActive};
 use weir_wire::directory::DirectoryCall;
 use weir_wire::rpc::{self, Call, Responder};
 use weir_wire::snapshots::volume_name_of;
+use weir_wire::upgrade::{ProcessReport, ProcessRole};
 use weir_wire::vitals::{Figures, Monitor, Vitals};
 
 use crate::ledger::Standby;
@@ -71,7 +72,12 @@ pub async fn run_monitored(
     let listener = host
         .listen(&config.listen)
         .map_err(|source| StartError::Listen { address: config.listen.clone(), source })?;
-    let desk = Rc::new(Desk { host: host.clone(), cells: config.cells, office: RefCell::new(None) });
+    let desk = Rc::new(Desk {
+        host: host.clone(),
+        address: config.advertise.clone(),
+        cells: config.cells,
+        office: RefCell::new(None),
+    });
     let serving = desk.clone();
     let _server = host.spawn_scoped(rpc::serve(host.clone(), listener, move |call, _| serving.take(call)));
 
@@ -86,7 +92,7 @@ pub async fn run_monitored(
     });
     loop {
         let mut standby = Standby::default();
-        let leadership = replica.campaign(&mut standby).await;
+        let leadership = replica.campaign_while(&mut standby, Standby::check_readable).await?;
         let ledger = standby.into_ledger()?;
         let (recorded, given) = (ledger.cells(), desk.cells.len());
         if recorded > given {
@@ -103,6 +109,7 @@ pub async fn run_monitored(
 /// Where calls arrive, whether or not this process is the active one.
 struct Desk {
     host: Host,
+    address: String,
     cells: Vec<Vec<String>>,
     office: RefCell<Option<Rc<Office>>>,
 }
@@ -112,6 +119,12 @@ impl Desk {
         match call {
             // This needs no store, so that a gateway can start while the directory has no leader.
             DirectoryCall::ListCells(_, to) => to.reply(Ok(self.cells.clone())),
+            DirectoryCall::GetSoftware(_, to) => {
+                to.reply(ProcessReport::of_this_process(ProcessRole::Directory, &self.address));
+            }
+            DirectoryCall::SwitchOn(call, to) => {
+                self.answer(to, async move |office| office.follow_cells_to(call.version).await);
+            }
             DirectoryCall::Ping(_, to) => self.answer(to, async |_| Ok(())),
             DirectoryCall::FindCell(call, to) => {
                 self.answer(to, async move |office| {
@@ -157,9 +170,13 @@ impl Desk {
     {
         // Every task that waits has one reference.
         let office = self.office.borrow().clone().filter(|office| Rc::strong_count(office) < MAX_CALLS_HELD);
-        match office {
-            Some(office) => self.host.spawn(async move { responder.reply(work(&office).await) }),
-            None => responder.reply(Err(NotActive)),
+        let Some(office) = office else { return responder.reply(Err(NotActive)) };
+        let responder = match office.cluster_version() {
+            Some(cluster) => responder.if_caller_fits(cluster),
+            None => Some(responder),
+        };
+        if let Some(responder) = responder {
+            self.host.spawn(async move { responder.reply(work(&office).await) });
         }
     }
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures::future::select;
 use weir_core::Incarnation;
+use weir_core::compat::Software;
 use weir_host::{Host, Instant};
 use weir_wire::Controllers;
 use weir_wire::control::{Heartbeat, Hello, NodeProfile, PULSE, Refusal};
@@ -134,5 +135,14 @@ pub async fn beat_for_ever(node: Rc<Node>) {
 fn profile(config: &Config, store: &Store) -> NodeProfile {
     let Capacity { capacity_bytes, usable_bytes, flash_bytes, spindles } = store.capacity();
     let (name, address, labels) = (config.name.clone(), config.advertise.clone(), config.labels.clone());
-    NodeProfile { name, address, labels, capacity_bytes, usable_bytes, flash_bytes, spindles }
+    NodeProfile {
+        software: Software::default(),
+        name,
+        address,
+        labels,
+        capacity_bytes,
+        usable_bytes,
+        flash_bytes,
+        spindles,
+    }
 }

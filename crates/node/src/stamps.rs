@@ -5,6 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 use weir_core::Stamp;
+use weir_core::compat::ClusterVersion;
 use weir_wire::node::NodeError;
 
 /// As many failovers would have to pass without one heartbeat being answered.
@@ -16,6 +17,8 @@ pub struct Stamps {
     pub seen: Option<Stamp>,
     /// The others, at most one for each reign.
     pub relayed: [Option<Stamp>; MAX_RELAYED],
+    /// The highest that a controller has named. Every frame holds it, so an older release refuses the node's disks.
+    pub cluster_version: ClusterVersion,
 }
 
 impl Stamps {

@@ -17,10 +17,12 @@ mod terminal;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::sync::LazyLock;
 
 use anyhow::{Context, Result};
 use clap::error::ErrorKind;
 use clap::{CommandFactory, Parser, Subcommand};
+use weir_core::compat::VERSION;
 use weir_host::Host;
 
 use crate::client::{Client, Target};
@@ -28,7 +30,7 @@ use crate::terminal::Output;
 
 /// A block store for VM disks on nodes of unequal size.
 #[derive(Parser)]
-#[command(name = "weir", version)]
+#[command(name = "weir", version, long_version = long_version())]
 struct Cli {
     /// A local cluster's directory, or the addresses of a cluster's controllers, with commas between them.
     /// With several cells, those of its `weir directory` processes
@@ -59,6 +61,9 @@ enum Command {
     Down,
     /// Restart a local cluster's processes one at a time, with no error at its clients
     Restart(local::Restart),
+    /// Show which release each process runs, and switch a new version on
+    #[command(subcommand)]
+    Upgrade(commands::upgrade::Command),
     /// Show free space, redundancy, nodes and warnings
     Status(commands::status::Args),
     /// Watch each volume's use and latency
@@ -117,6 +122,12 @@ enum NodeAction {
     Any(commands::node::Command),
 }
 
+fn long_version() -> &'static str {
+    static TEXT: LazyLock<String> =
+        LazyLock::new(|| format!("{} (version {VERSION})", env!("CARGO_PKG_VERSION")));
+    &TEXT
+}
+
 fn main() -> ExitCode {
     allocator::allow_huge_pages_on_request();
     allocator::keep_returning_free_memory();
@@ -162,6 +173,7 @@ async fn run(host: Host, cli: Cli) -> Result<()> {
         Command::Up(up) => up.run(&host, &target()?.directory()?, output).await,
         Command::Down => local::down(&host, &target()?.directory()?, output).await,
         Command::Restart(restart) => restart.run(&host, &target()?.directory()?, output).await,
+        Command::Upgrade(command) => command.run(&client()?, output).await,
         Command::Status(args) => args.run(&client()?, output).await,
         Command::Top(args) => args.run(&client()?, output).await,
         Command::Volume(command) => command.run(&client()?, output).await,

@@ -17,6 +17,7 @@ use crate::snapshots::{
 };
 use crate::status::Status;
 use crate::tenants::{Allocations, ListAllocations, ListQuotas, Quotas, SetQuota, SetTenant};
+use crate::upgrade::{GetSoftware, ProcessReport, SwitchOn};
 use crate::usage::{Caps, Usage};
 use crate::writers::{Attachment, Attachments, ClientList};
 
@@ -28,6 +29,8 @@ crate::service! {
     AdminCall at Controller {
         400: GetStatus by Controller | Operator => Answer<Status>,
         401: ListExtents by Operator => Answer<Vec<ExtentReport>>,
+        402: GetSoftware by Operator => ProcessReport,
+        403: SwitchOn by Operator => Outcome<()>,
         405: ListCells by Gateway | Operator => Answer<Vec<Vec<String>>>,
         410: CreateVolumes by Operator => Outcome<()>,
         411: ListVolumes by Operator => Answer<Vec<VolumeReport>>,

@@ -30,6 +30,7 @@ impl Status {
         Status {
             active_controller: self.active_controller,
             term: self.term,
+            upgrade: self.upgrade.plus(other.upgrade),
             free_bytes: self.free_bytes,
             space: self.space,
             degraded_bytes: self.degraded_bytes + other.degraded_bytes,

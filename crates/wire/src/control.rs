@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use weir_core::compat::{ClusterVersion, Software};
 use weir_core::{
     CellId, DiskId, Epoch, ExtentId, ExtentNumber, Incarnation, Labels, Layout, Lineage, NodeId, PieceId,
     Policy, SessionId, Stamp, Term, Ticket, VolumeId,
@@ -77,6 +78,7 @@ pub const PULSE: Duration = Duration::from_millis(400);
 /// The same throughout a cell.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Settings {
+    pub cluster_version: ClusterVersion,
     pub encode_after: Duration,
     pub heat_half_life: Duration,
     pub max_extent_slots: u32,
@@ -118,6 +120,7 @@ pub struct Heartbeat {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeProfile {
+    pub software: Software,
     pub name: String,
     pub address: String,
     pub labels: Labels,
@@ -141,6 +144,7 @@ pub struct Welcome {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Join {
+    pub software: Software,
     pub name: String,
     /// Where other gateways forward to.
     pub address: String,

@@ -175,7 +175,11 @@ impl Controllers {
         };
         if is_mismatch && self.host.now() >= self.quiet_until.get() {
             self.quiet_until.set(self.host.now() + MISMATCH_LOGGED_EVERY);
-            tracing::error!(controller = link.address(), why, "run the same release of Weir on both");
+            tracing::error!(
+                controller = link.address(),
+                why,
+                "this release cannot work with that controller"
+            );
         }
         if self.favourite.get() == asked && !is_rerouted {
             self.favourite.set((asked + 1) % self.controllers.len());

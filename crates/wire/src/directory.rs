@@ -1,6 +1,7 @@
 //! What the directory of a cluster of several cells answers, and what it asks of each cell's controller.
 
 use serde::{Deserialize, Serialize};
+use weir_core::compat::ClusterVersion;
 use weir_core::{CellId, VolumeId};
 
 use crate::admin::{CreateVolumes, DeleteVolumes, GrowVolume, ListCells, Outcome};
@@ -8,6 +9,7 @@ use crate::control::{Answer, ListNames, Ping, VolumeInfo};
 use crate::names::{RenameVolume, UndeleteVolume};
 use crate::snapshots::CloneSnapshot;
 use crate::tenants::{ListQuotas, SetQuota, SetTenant};
+use crate::upgrade::{GetSoftware, SwitchOn};
 
 crate::service! {
     DirectoryCall at Controller {
@@ -15,7 +17,7 @@ crate::service! {
     }
     and as a controller does {
         Ping, ListCells, ListNames, CreateVolumes, DeleteVolumes, CloneSnapshot, RenameVolume, UndeleteVolume,
-        GrowVolume, SetTenant, SetQuota, ListQuotas,
+        GrowVolume, SetTenant, SetQuota, ListQuotas, GetSoftware, SwitchOn,
     }
 }
 
@@ -59,6 +61,7 @@ pub struct TakeCensus {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Census {
+    pub cluster_version: ClusterVersion,
     pub permit: Permit,
     pub names: Vec<String>,
     /// Those of them that are [marked for deletion](MarkForDeletion).

@@ -16,6 +16,7 @@ pub mod slow;
 pub mod snapshots;
 pub mod status;
 pub mod tenants;
+pub mod upgrade;
 pub mod usage;
 pub mod versions;
 pub mod vitals;

@@ -8,6 +8,7 @@ use weir_core::{Incarnation, Term};
 
 use crate::disk::DiskReport;
 use crate::latency::Latencies;
+use crate::upgrade::UpgradeReport;
 
 /// Stands for no bound at all. It is a number, so that whoever compares it with a deadline gets the right answer.
 pub const NO_BOUND_SECONDS: u64 = u32::MAX as u64;
@@ -16,6 +17,7 @@ pub const NO_BOUND_SECONDS: u64 = u32::MAX as u64;
 pub struct Status {
     pub active_controller: String,
     pub term: Term,
+    pub upgrade: UpgradeReport,
     /// By number of copies: new user data that will really be accepted from now on.
     pub free_bytes: BTreeMap<String, u64>,
     /// By number of copies: where the raw space goes.

@@ -129,7 +129,11 @@ fn a_malformed_frame_gets_a_rejection_that_says_why_and_harms_no_other_caller() 
         (b"GET /metrics HTTP/1.1\r\nHost: weir\r\n\r\n".to_vec(), "is not Weir"),
         (frame_of(frame::VERSION, 9, 1, &[0], 0), "unknown kind 9"),
         (frame_of(frame::VERSION, 1, 77, &[0], 0), "method 77 is not served"),
-        (frame_of(frame::VERSION, 1, 1, &[0xff], 0), "malformed"),
+        (frame_of(frame::VERSION, 1, 1, &[frame::VERSION, 0xff], 0), "malformed"),
+        (
+            frame_of(frame::VERSION + 1, 1, 1, &[frame::VERSION + 1, 0], 0),
+            "install a release that has version",
+        ),
         (frame_of(frame::VERSION, 1, 1, &[0], u32::MAX), "too large"),
         (damaged, "checksum"),
     ];

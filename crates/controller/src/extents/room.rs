@@ -13,6 +13,7 @@
 
 use std::time::Duration;
 
+use weir_core::compat::ClusterVersion;
 use weir_core::slot::{self, BLOCK_BYTES, MAX_EXTENT_SLOTS};
 use weir_core::{Policy, Scheme};
 use weir_host::Instant;
@@ -147,6 +148,7 @@ impl Default for Room {
                 pressed: false,
             },
             settings: Settings {
+                cluster_version: ClusterVersion::default(),
                 encode_after: Duration::ZERO,
                 heat_half_life: Duration::ZERO,
                 max_extent_slots: 1,

@@ -67,6 +67,7 @@ impl Cell {
 
     fn check_identity(&self, known: Option<NodeId>, beat: &Heartbeat) -> Result<(), String> {
         let profile = &beat.profile;
+        self.admit_software(&profile.software)?;
         let labels = [&profile.labels.machine, &profile.labels.rack].into_iter().flatten();
         let mut texts = labels.chain([&profile.name, &profile.address]);
         if texts.any(|text| text.is_empty() || text.len() > MAX_TEXT_BYTES) {

@@ -16,6 +16,7 @@ impl Cell {
         let seconds = flash_bytes / self.nodes.all.len().max(1) as u64 / HEAT_TURNOVER_BYTES_PER_SECOND;
         let derived = Duration::from_secs(seconds.clamp(HEAT_HALF_LIFE_SECONDS.0, HEAT_HALF_LIFE_SECONDS.1));
         Settings {
+            cluster_version: self.record.cluster_version,
             encode_after: self.config.encode_after,
             heat_half_life: self.config.heat_half_life.unwrap_or(derived),
             max_extent_slots,

@@ -16,7 +16,7 @@ impl Cell {
         }
     }
 
-    fn check_answers_as(&self, cell: CellId) -> Result<(), String> {
+    pub fn check_answers_as(&self, cell: CellId) -> Result<(), String> {
         if !self.config.has_directory || cell != self.record.id {
             return Err(format!("{} was not started with --cell {cell}", self.config.name));
         }
@@ -44,7 +44,12 @@ impl Cell {
         let records = self.volumes.all.values().map(|volume| &volume.record);
         let marked =
             records.filter(|record| record.is_marked_for_deletion).map(|record| record.info.name.clone());
-        Ok(Census { permit: self.permit(), names: self.volumes.names(), marked: marked.collect() })
+        Ok(Census {
+            cluster_version: self.record.cluster_version,
+            permit: self.permit(),
+            names: self.volumes.names(),
+            marked: marked.collect(),
+        })
     }
 
     fn permit(&self) -> Permit {

@@ -79,6 +79,7 @@ impl Session {
 
 impl Cell {
     pub fn join(&mut self, join: Join) -> Result<SessionId, Refusal> {
+        self.admit_software(&join.software).map_err(Refusal::Invalid)?;
         self.vouch_for_store(&join.name, join.seen)?;
         if [&join.name, &join.address, &join.client_address].iter().any(|text| text.len() > MAX_TEXT_BYTES) {
             return Err(Refusal::Invalid(format!("a name or address has at most {MAX_TEXT_BYTES} bytes")));
@@ -89,8 +90,12 @@ impl Cell {
         self.record.next_session += 1;
         self.save_cell();
         let id = SessionId(self.record.next_session);
-        let record =
-            SessionRecord { name: join.name, address: join.address, client_address: join.client_address };
+        let record = SessionRecord {
+            software: join.software,
+            name: join.name,
+            address: join.address,
+            client_address: join.client_address,
+        };
         self.changes.push(records::put(Key::Session(id), &record));
         self.sessions.insert(id, Session::new(record, Lease::new(self.now), self.now));
         Ok(id)
@@ -200,7 +205,7 @@ impl Cell {
     }
 
     /// From here on no renewal of it succeeds. Its lease must have run out.
-    pub(super) fn end_session(&mut self, id: SessionId) {
+    pub fn end_session(&mut self, id: SessionId) {
         let Some(session) = self.sessions.remove(&id) else { return };
         assert!(session.lease.has_run_out(self.now), "a session outlives its lease");
         tracing::info!(gateway = session.record.name, volumes = session.volumes.len(), "a session has ended");

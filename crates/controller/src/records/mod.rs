@@ -13,6 +13,7 @@ pub use key::Key;
 pub use restore::restore;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use weir_core::compat::{self, ClusterVersion, DecodeError, Mismatch, Software, UnknownFormat, VERSION};
 use weir_core::{
     CellId, DiskId, Epoch, ExtentId, ExtentNumber, Incarnation, NodeId, PieceId, SessionId, Term, VolumeId,
 };
@@ -26,13 +27,13 @@ use crate::membership::DiskErrors;
 use crate::ownership::Writers;
 use crate::versions::{Misfit, Version, VersionKind, VersionTree};
 
-const VERSION: u8 = 4;
 /// No stored counter is higher, which leaves every term room to count on.
 pub const MAX_NUMBER: u64 = u64::MAX - (1 << 48);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CellRecord {
     pub id: CellId,
+    pub cluster_version: ClusterVersion,
     pub next_volume: u32,
     pub next_session: u64,
     /// No piece is given an identifier below this, whether or not those below it were issued.
@@ -57,6 +58,7 @@ pub struct NodeRecord {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SessionRecord {
+    pub software: Software,
     pub name: String,
     pub address: String,
     pub client_address: String,
@@ -137,8 +139,7 @@ pub struct Reach {
 pub type Change = (String, Option<Vec<u8>>);
 
 pub fn put(key: Key, record: &impl Serialize) -> Change {
-    let value = postcard::to_extend(record, vec![VERSION]).expect("records are plain data");
-    (key.to_string(), Some(value))
+    (key.to_string(), Some(compat::encode(record)))
 }
 
 pub fn delete(key: Key) -> Change {
@@ -149,8 +150,10 @@ pub fn delete(key: Key) -> Change {
 pub enum RecordError {
     #[error("the store has a record '{0}' of a kind that this version does not know")]
     UnknownKey(String),
-    #[error("record '{key}' is in format {version}, and this version reads format {VERSION}")]
-    Version { key: Key, version: u8 },
+    #[error("record '{key}' cannot be read: {why}")]
+    Format { key: Key, why: UnknownFormat },
+    #[error("this controller's release is refused: {0}")]
+    Release(Mismatch),
     #[error("record '{0}' is malformed")]
     Malformed(Key),
     #[error("record '{0}' refers to a node, volume or extent that the store does not have")]
@@ -213,6 +216,13 @@ impl Records {
         Ok(())
     }
 
+    /// A release that is too old cannot even read the cell's record. This refuses one that is too new.
+    pub fn check_release(&self) -> Result<(), RecordError> {
+        self.cell
+            .as_ref()
+            .map_or(Ok(()), |cell| cell.cluster_version.admit(VERSION).map_err(RecordError::Release))
+    }
+
     /// Whether nodes are numbered densely, all that a record refers to exists, and counters can go on.
     pub fn check(&self) -> Result<(), RecordError> {
         let is_node = |node: NodeId| (node.0 as usize) < self.nodes.len();
@@ -265,12 +275,8 @@ impl Records {
 }
 
 fn decode<T: DeserializeOwned>(key: Key, value: Option<&[u8]>) -> Result<Option<T>, RecordError> {
-    match value {
-        None => Ok(None),
-        Some([VERSION, body @ ..]) => {
-            postcard::from_bytes(body).map(Some).map_err(|_| RecordError::Malformed(key))
-        }
-        Some(&[version, ..]) => Err(RecordError::Version { key, version }),
-        Some([]) => Err(RecordError::Malformed(key)),
-    }
+    value.map(compat::decode).transpose().map_err(|error| match error {
+        DecodeError::Format(why) => RecordError::Format { key, why },
+        DecodeError::Malformed(_) => RecordError::Malformed(key),
+    })
 }

@@ -22,6 +22,7 @@ pub fn restore(backup: &mut BTreeMap<Vec<u8>, Vec<u8>>) -> Result<(), RecordErro
     for (key, value) in &*backup {
         records.apply(key, Some(value))?;
     }
+    records.check_release()?;
     records.check()?;
     let Some(mut cell) = records.cell else { return Ok(()) };
 

@@ -13,6 +13,7 @@ use weir_wire::node::InjectLatency;
 use weir_wire::rpc::{Call, Responder};
 use weir_wire::snapshots::{CreateSnapshots, Creation, DeleteSnapshots, RollBack};
 use weir_wire::tenants::SetTenant;
+use weir_wire::upgrade::{ProcessReport, ProcessRole, SwitchOn};
 use weir_wire::writers::ClientList;
 
 use super::Desk;
@@ -35,6 +36,10 @@ const OR_FORCE: &str = ", or give --force";
 pub fn serve(desk: &Desk, call: AdminCall) {
     match call {
         AdminCall::GetStatus(_, to) => answer(desk, to, Cell::status),
+        AdminCall::GetSoftware(_, to) => {
+            to.reply(ProcessReport::of_this_process(ProcessRole::Controller, &desk.name));
+        }
+        AdminCall::SwitchOn(call, to) => desk.answer(to, |office| switch_on(office, call)),
         AdminCall::ListExtents(call, to) => answer(desk, to, |cell| cell.list_extents(call.after)),
         AdminCall::ListCells(_, to) => to.reply(Ok(Vec::new())),
         AdminCall::CreateVolumes(call, to) => {
@@ -182,6 +187,14 @@ async fn roll_back(office: Rc<Office>, call: RollBack) -> Outcome<()> {
 
 async fn set_tenant(office: Rc<Office>, call: SetTenant) -> Outcome<()> {
     let outcome = office.decide(|cell| cell.set_tenant(&call));
+    if outcome.is_ok() {
+        tell_witnesses(&office).await?;
+    }
+    office.confirmed(outcome).await
+}
+
+async fn switch_on(office: Rc<Office>, call: SwitchOn) -> Outcome<()> {
+    let outcome = office.decide(|cell| cell.switch_on(call));
     if outcome.is_ok() {
         tell_witnesses(&office).await?;
     }

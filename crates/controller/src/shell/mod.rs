@@ -19,7 +19,7 @@ use weir_metastore::{Fitness, Follower, Replica, Store};
 use weir_wire::admin::AdminCall;
 use weir_wire::control::{Answer, ControlCall, NotActive};
 use weir_wire::directory::CellCall;
-use weir_wire::rpc::{self, Call, Responder};
+use weir_wire::rpc::{self, Call, Responder, Role};
 use weir_wire::vitals::{Figures, Monitor, Vitals};
 
 use self::office::Office;
@@ -56,7 +56,12 @@ pub async fn run_monitored(
     let listener = host
         .listen(&config.listen)
         .map_err(|source| StartError::Listen { address: config.listen.clone(), source })?;
-    let desk = Rc::new(Desk { host: host.clone(), office: RefCell::new(None), callers: Rc::default() });
+    let desk = Rc::new(Desk {
+        host: host.clone(),
+        name: config.name.clone(),
+        office: RefCell::new(None),
+        callers: Rc::default(),
+    });
     let serving = desk.clone();
     let _server = host.spawn_scoped(rpc::serve(host.clone(), listener, move |call, _payload| match call {
         Either::<ControlCall, Either<AdminCall, CellCall>>::Left(call) => control::serve(&serving, call),
@@ -69,7 +74,7 @@ pub async fn run_monitored(
     monitor.attach(move || vitals(&monitored.0, &monitored.1));
     loop {
         let mut standby = Standby { desk: &desk, estate: Estate::new(config.failure_domain), trouble: None };
-        let leadership = replica.campaign(&mut standby).await;
+        let leadership = replica.campaign_while(&mut standby, Standby::check_readable).await?;
         let estate = standby.into_estate(config.cell)?;
         tracing::info!(term = %leadership.term(), extents = estate.records.extents.len(), "now the active controller");
         let office = Office::take(&host, config.clone(), estate, leadership);
@@ -117,8 +122,12 @@ impl Follower for Standby<'_> {
 
 impl Standby<'_> {
     /// A controller that cannot read every record would take the pieces of the others for rubbish.
+    fn check_readable(&self) -> Result<(), RecordError> {
+        self.trouble.clone().map_or_else(|| self.estate.records.check_release(), Err)
+    }
+
     fn into_estate(self, expected: CellId) -> Result<Estate, StartError> {
-        self.trouble.map_or_else(|| self.estate.records.check(), Err)?;
+        self.estate.records.check()?;
         match &self.estate.records.cell {
             Some(cell) if cell.id != expected => Err(StartError::WrongCell { found: cell.id, expected }),
             _ => Ok(self.estate),
@@ -129,6 +138,7 @@ impl Standby<'_> {
 /// Where calls arrive, whether or not this controller is active.
 struct Desk {
     host: Host,
+    name: String,
     office: RefCell<Option<Rc<Office>>>,
     callers: Rc<RefCell<Callers>>,
 }
@@ -143,6 +153,12 @@ impl Desk {
         // Every task that waits has one reference.
         let office = self.office.borrow().clone().filter(|office| Rc::strong_count(office) < MAX_CALLS_HELD);
         let Some(office) = office else { return responder.reply(Err(NotActive)) };
+        // Nodes and gateways are refused when they join, with an answer that they understand.
+        let responder = match C::CALLERS.contains(&Role::Operator) {
+            true => responder.if_caller_fits(office.look(|cell| cell.record.cluster_version)),
+            false => Some(responder),
+        };
+        let Some(responder) = responder else { return };
         let reply = take(office.clone());
         self.host.spawn(async move {
             responder.reply(reply.await);

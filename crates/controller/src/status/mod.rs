@@ -35,6 +35,7 @@ impl Cell {
         Status {
             active_controller: self.config.name.clone(),
             term: self.term,
+            upgrade: self.upgrade_report(),
             free_bytes: Policy::COPIES.map(free).into(),
             space: space.map(|(copies, whole)| (copies.to_string(), whole)).into(),
             degraded_bytes: forecast.degraded_bytes,

@@ -256,17 +256,17 @@ fn counters_do_not_fall_when_a_node_restarts() {
 }
 
 #[test]
-fn records_of_format_four_are_read_and_others_are_refused() {
+fn records_of_version_eight_are_read_and_others_are_refused() {
     let mut records = Records::default();
-    records.apply(b"cell", Some(&[4, 2, 7, 3, 0, 0])).unwrap();
-    records.apply(b"s/3", Some(b"\x04\x02g0\x03a:1\x03a:2")).unwrap();
-    records.apply(b"x/2.6.9", Some(&[4, 9, 0, 1, 40, 1, 0, 2, 2, 5, 0, 6, 1, 0])).unwrap();
+    records.apply(b"cell", Some(&[8, 2, 8, 7, 3, 0, 0])).unwrap();
+    records.apply(b"s/3", Some(b"\x08\x011\x08\x02g0\x03a:1\x03a:2")).unwrap();
+    records.apply(b"x/2.6.9", Some(&[8, 9, 0, 1, 40, 1, 0, 2, 2, 5, 0, 6, 1, 0])).unwrap();
     assert_eq!(records.cell.as_ref().map(|cell| (cell.id.0, cell.next_volume)), Some((2, 7)));
     let (id, extent) = records.extents.first_key_value().unwrap();
     assert_eq!((id.to_string().as_str(), extent.layout.pieces()[1].id), ("2.6.9", PieceId(6)));
     assert!(records.check().is_err());
     for (key, value) in
-        [("cell", &[3u8, 2, 7, 3, 0, 0][..]), ("cell", &[]), ("n/0", &[4, 255]), ("what", &[1])]
+        [("cell", &[7u8, 2, 8, 7, 3, 0, 0][..]), ("cell", &[]), ("n/0", &[8, 255]), ("what", &[1])]
     {
         assert!(records.apply(key.as_bytes(), Some(value)).is_err());
     }

@@ -16,3 +16,4 @@ mod snapshots;
 mod space;
 mod squeezing;
 mod tenants;
+mod upgrade;

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
+use weir_core::compat::Software;
 use weir_core::size::{GIB, MIB};
 use weir_core::*;
 use weir_host::Instant;
@@ -111,6 +112,7 @@ impl Rig {
     pub fn add_node(&mut self, mib: u64) {
         let index = self.nodes.len() as u64;
         let profile = NodeProfile {
+            software: Software::default(),
             name: format!("n{index}"),
             address: index.to_string(),
             labels: Labels::default(),
@@ -298,7 +300,13 @@ impl Rig {
     pub fn join(&mut self, name: &str) -> SessionId {
         let session = self
             .cell
-            .join(Join { name: name.into(), address: name.into(), client_address: String::new(), seen: None })
+            .join(Join {
+                software: Software::default(),
+                name: name.into(),
+                address: name.into(),
+                client_address: String::new(),
+                seen: None,
+            })
             .unwrap();
         self.gateways.insert(session, (None, Vec::new()));
         self.renew(session).unwrap();

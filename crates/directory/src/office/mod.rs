@@ -12,6 +12,7 @@ use std::time::Duration;
 use futures::future::{join_all, select};
 use futures::lock::Mutex;
 use weir_core::CellId;
+use weir_core::compat::ClusterVersion;
 use weir_host::{Host, Signal};
 use weir_metastore::Leadership;
 use weir_wire::admin::{CreateVolumes, DeleteVolumes, Outcome};
@@ -71,6 +72,21 @@ impl Office {
 
     async fn confirmed<T>(&self, reply: T) -> Answer<T> {
         self.leadership.confirm().await.map(|()| reply).map_err(|_| NotActive)
+    }
+
+    pub fn cluster_version(&self) -> Option<ClusterVersion> {
+        self.ledger.borrow().cluster_version()
+    }
+
+    /// The directory has no version of its own. Each census records that of a cell.
+    pub async fn follow_cells_to(&self, version: u8) -> Outcome<()> {
+        let lagging =
+            || self.envoys.iter().find(|it| !self.ledger.borrow().has_switched_on(it.cell, version));
+        self.envoys.iter().for_each(Envoy::stir);
+        let _ = self.host.timeout(PATIENCE, self.changed.until(|| lagging().is_none())).await;
+        let excuse =
+            |envoy: &Envoy| format!("the directory has yet to find version {version} in {}", envoy.excuse());
+        self.confirmed(lagging().map(excuse).map_or(Ok(()), Err)).await
     }
 
     pub async fn create(&self, call: &CreateVolumes) -> Outcome<()> {

@@ -23,6 +23,7 @@ pub use lease::Lease;
 pub use node::{Appending, HeatListener, Lane, Listening, Node};
 pub use nodes::Nodes;
 pub use shared::SharedCell;
+use weir_core::compat::ClusterVersion;
 use weir_core::{Labels, Policy, SessionId, Stamp};
 use weir_host::{Host, Signal};
 use weir_wire::control::{Intake, LEASE, PULSE, Settings, Space};
@@ -45,8 +46,12 @@ pub struct CellClient {
 impl CellClient {
     pub fn new(host: &Host, shared: Arc<SharedCell>, here: Labels) -> Self {
         // No volume is claimed before the first renewal replaces these.
-        let settings =
-            Settings { encode_after: Duration::MAX, heat_half_life: Duration::MAX, max_extent_slots: 0 };
+        let settings = Settings {
+            cluster_version: ClusterVersion::default(),
+            encode_after: Duration::MAX,
+            heat_half_life: Duration::MAX,
+            max_extent_slots: 0,
+        };
         let space = Space {
             intake: [Intake::Paused; 2],
             garbage_allowance: 1.0,

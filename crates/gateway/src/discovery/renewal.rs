@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures::future::select;
 use weir_core::SessionId;
+use weir_core::compat::Software;
 use weir_host::Instant;
 use weir_wire::control::{Cursor, Join, LEASE, News, PULSE, Refusal, Renew, ReportClients};
 use weir_wire::rpc::Pending;
@@ -25,6 +26,7 @@ const REPORT_ACTIVITY_AFTER: Duration = Duration::from_secs(1);
 pub async fn keep_lease(config: &Config, cell: &Rc<Membership>) {
     loop {
         let join = Join {
+            software: Software::default(),
             name: config.name.clone(),
             address: config.advertise.clone(),
             client_address: config.client_address(),

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use serde::ser::SerializeSeq;
 use serde::{Deserialize, Serialize, Serializer};
 use weir_core::ExtentNumber;
+use weir_core::compat;
 use weir_core::slot::BLOCK_BYTES;
 use weir_wire::versions::{Holding, Keeping};
 
@@ -112,14 +113,25 @@ pub struct Summary {
     pub(super) partial: PartialBlocks,
 }
 
+/// A [`Summary`] as it is decoded, before it has been checked.
+#[derive(Deserialize)]
+pub(super) struct StoredSummary<'a> {
+    directory: Directory,
+    usage: Usage,
+    stored_blocks: u64,
+    deferred: Vec<(u64, Location)>,
+    #[serde(borrow)]
+    partial: Vec<(u64, &'a [u8])>,
+}
+
 impl Summary {
     pub fn encode(&self) -> Vec<u8> {
-        postcard::to_stdvec(self).expect("plain data")
+        compat::encode(self)
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
-        let (directory, usage, stored_blocks, deferred, partial): (_, _, _, Vec<_>, _) =
-            postcard::from_bytes(bytes).map_err(|_| Malformed)?;
+        let StoredSummary { directory, usage, stored_blocks, deferred, partial } =
+            compat::decode(bytes).map_err(|_| Malformed)?;
         // An entry that is no location would otherwise read as 256 MiB of zeros.
         let Directory(Numbers(indexes)) = &directory;
         if indexes.rows().any(|row| Location::from_bits(row.get(1)).is_none()) {
@@ -186,25 +198,27 @@ pub struct Root {
     pub summary: Vec<Location>,
 }
 
-/// This is the version of a root, and of all the formats that it leads to. No other is read.
-const VERSION: u8 = 2;
+#[derive(Serialize, Deserialize)]
+pub(super) struct StoredRoot {
+    replay_from: Location,
+    /// The summary's slots, as the first of each run and its length.
+    runs: Vec<(Location, u32)>,
+}
+
 const MAX_SUMMARY_SLOTS: usize = 1 << 20;
 
 impl Root {
     pub fn encode(&self) -> Vec<u8> {
         let runs = self.summary.chunk_by(|one, next| one.extent() == next.extent() && one.plus(1) == *next);
         let runs: Vec<_> = runs.map(|run| (run[0], run.len() as u32)).collect();
-        postcard::to_stdvec(&(VERSION, self.replay_from, runs)).expect("plain data")
+        compat::encode(&StoredRoot { replay_from: self.replay_from, runs })
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
         if bytes.is_empty() {
             return Ok(Root { replay_from: Location::ORIGIN, summary: Vec::new() });
         }
-        let Ok((VERSION, replay_from, runs)) = postcard::from_bytes::<(u8, _, Vec<(Location, u32)>)>(bytes)
-        else {
-            return Err(Malformed);
-        };
+        let StoredRoot { replay_from, runs } = compat::decode(bytes).map_err(|_| Malformed)?;
         let mut summary = Vec::new();
         for (first, count) in runs {
             if summary.len() + count as usize > MAX_SUMMARY_SLOTS {

@@ -161,11 +161,12 @@ proptest! {
 #[test]
 fn a_root_and_a_summary_are_read_as_they_were_first_written_and_an_older_root_is_refused() {
     let at = Location::new(ExtentNumber(1), 2);
-    let root = Root::decode(&[2, 0x80, 0x80, 0x40, 1, 0x82, 0x80, 0x40, 2]);
+    let root = Root::decode(&[8, 0x80, 0x80, 0x40, 1, 0x82, 0x80, 0x40, 2]);
     assert_eq!(root, Ok(Root { replay_from: Location::ORIGIN, summary: vec![at, at.plus(1)] }));
     assert_eq!(Root::decode(&[1, 0x80, 0x80, 0x40, 1, 0x82, 0x80, 0x40, 0]), Err(Malformed));
-    let map =
-        BlockMap::new(Summary::decode(&[1, 3, 0x82, 0x80, 0x40, 1, 1, 9, 7, 0, 1, 5, 2, 8, 8, 0]).unwrap());
+    let map = BlockMap::new(
+        Summary::decode(&[8, 1, 3, 0x82, 0x80, 0x40, 1, 1, 9, 7, 0, 1, 5, 2, 8, 8, 0]).unwrap(),
+    );
     assert_eq!(map.stored_at(PageKey::Index(3)), Ok(Some(at)));
     assert_eq!((map.summary().usage.live_bytes(at.extent()), map.summary().stored_blocks), (9, 7));
     assert_eq!(map.partial().overlay(4..8).lay_over_hole().concat(), [0, 8, 8, 0]);

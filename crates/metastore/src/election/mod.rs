@@ -3,6 +3,7 @@
 mod failure_detector;
 
 use std::cell::{Cell, RefCell};
+use std::convert::Infallible;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -65,14 +66,31 @@ impl Replica {
     /// Resets `follower` and keeps it up to date until this controller leads, however long that takes. It
     /// then holds all that was ever committed. A store that is damaged is never led: see [`Self::trouble`].
     pub async fn campaign(&self, follower: &mut impl Follower) -> Leadership {
+        let Ok(leadership) = self.campaign_while(follower, |_| Ok::<(), Infallible>(())).await;
+        leadership
+    }
+
+    /// Likewise, but the follower is checked each time that it has caught up. If it fails, the campaign ends, and has
+    /// written nothing.
+    pub async fn campaign_while<F: Follower, E>(
+        &self,
+        follower: &mut F,
+        check: impl Fn(&F) -> Result<(), E>,
+    ) -> Result<Leadership, E> {
         let (mut reader, mut watch) = (Reader::new(&self.store), None);
         let rests_for = if self.has_led.replace(true) { TURN_LASTS } else { Duration::ZERO };
         self.rests_until.set(self.store.host.now() + rests_for);
         loop {
-            let round = self.round(&mut reader, &mut watch, follower).await;
+            let round = match reader.catch_up(follower).await {
+                Ok(head) => {
+                    check(follower)?;
+                    self.round(head, &reader, &mut watch, follower).await
+                }
+                Err(error) => Err(error),
+            };
             let earlier = self.trouble.replace(round.as_ref().err().cloned());
             match round {
-                Ok(Some(leadership)) => return leadership,
+                Ok(Some(leadership)) => return Ok(leadership),
                 Ok(None) => self.store.host.sleep(POLL).await,
                 Err(error) => {
                     if earlier.as_ref() != Some(&error) {
@@ -105,11 +123,11 @@ impl Replica {
 
     async fn round(
         &self,
-        reader: &mut Reader,
+        head: Option<Head>,
+        reader: &Reader,
         watch: &mut Option<Watch>,
-        follower: &mut impl Follower,
+        follower: &impl Follower,
     ) -> Result<Option<Leadership>, ReadError> {
-        let head = reader.catch_up(follower).await?;
         let reason =
             head.as_ref().map(|head| self.reason_to_succeed(head, follower.fitness(head.term), watch));
         match reason.unwrap_or(Some("the store is new")) {

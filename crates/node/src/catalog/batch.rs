@@ -4,6 +4,7 @@
 
 use bytes::Bytes;
 use weir_core::PieceId;
+use weir_core::compat::max_encoded_bytes;
 use weir_core::slot::{self, SLOT_BYTES};
 use weir_device::PAGE_BYTES;
 
@@ -88,13 +89,13 @@ impl Batch {
     }
 
     pub fn push_membership(&mut self, membership: &Membership) -> bool {
-        let frame = self.frame_with_room(encoded_bytes(membership), 0, 0);
+        let frame = self.frame_with_room(max_encoded_bytes(membership), 0, 0);
         frame.map(|frame| frame.header.membership = Some(membership.clone())).is_some()
     }
 
     pub fn push_change(&mut self, spindle: DeviceId, change: Change) -> bool {
         let change = (spindle, change);
-        self.frame_with_room(encoded_bytes(&change), 0, 0)
+        self.frame_with_room(max_encoded_bytes(&change), 0, 0)
             .map(|frame| frame.header.changes.push(change))
             .is_some()
     }
@@ -173,8 +174,4 @@ impl Batch {
         frame.header_bytes += header_bytes;
         Some(frame)
     }
-}
-
-fn encoded_bytes(value: &impl serde::Serialize) -> usize {
-    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default()).expect("it can be encoded")
 }

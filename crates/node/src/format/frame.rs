@@ -11,6 +11,7 @@ use bytes::{Buf, BufMut, Bytes};
 use serde::de::{DeserializeOwned, Error};
 use serde::{Deserialize, Deserializer, Serialize};
 use weir_core::checksum;
+use weir_core::compat::{self, DecodeError, UnknownFormat};
 use weir_core::slot::SLOT_BYTES;
 use weir_device::PAGE_BYTES;
 
@@ -39,7 +40,7 @@ impl Frames {
 
     /// Encodes all of a frame that comes before its slots.
     pub fn encode_start(self, header: &impl Serialize, slots: u32) -> Vec<u8> {
-        let header = postcard::to_stdvec(header).expect("a header can be encoded");
+        let header = compat::encode(header);
         let mut bytes = Vec::with_capacity(Self::unpadded_bytes(header.len(), 0));
         bytes.put_u64_le(self.0.0);
         bytes.put_u32_le(u32::try_from(header.len()).expect("a header is smaller than 4 GiB"));
@@ -72,17 +73,23 @@ impl Frames {
     }
 
     /// Decodes the frame at the start of `bytes`, if all of it is there and a copy of its header is intact.
-    pub fn decode<H: DeserializeOwned>(self, bytes: &[u8]) -> Option<(H, Prefix)> {
-        let prefix = self.prefix(bytes).filter(|prefix| prefix.frame_bytes() <= bytes.len())?;
-        Some((prefix.header(bytes)?, prefix))
+    pub fn decode<H: DeserializeOwned>(self, bytes: &[u8]) -> Result<Option<(H, Prefix)>, UnknownFormat> {
+        let whole = self.prefix(bytes).filter(|prefix| prefix.frame_bytes() <= bytes.len());
+        let Some(prefix) = whole else { return Ok(None) };
+        Ok(prefix.header(bytes)?.map(|header| (header, prefix)))
     }
 }
 
 impl Prefix {
     /// Decodes the first intact copy of the header. The bytes start with the frame, and reach at least to its slots.
-    pub fn header<H: DeserializeOwned>(&self, bytes: &[u8]) -> Option<H> {
+    ///
+    /// A header that a later release has written is an error. To step over it, as over damage, would lose what it holds.
+    pub fn header<H: DeserializeOwned>(&self, bytes: &[u8]) -> Result<Option<H>, UnknownFormat> {
         let copy = |nth| &bytes[2 * PREFIX_BYTES + nth * self.header_bytes..][..self.header_bytes];
-        postcard::from_bytes((0..2).map(copy).find(|header| checksum(header) == self.header_checksum)?).ok()
+        match (0..2).map(copy).find(|header| checksum(header) == self.header_checksum).map(compat::decode) {
+            Some(Err(DecodeError::Format(later @ UnknownFormat::Later(_)))) => Err(later),
+            decoded => Ok(decoded.and_then(Result::ok)),
+        }
     }
 
     /// Where in the frame its slots start.

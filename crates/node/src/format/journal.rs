@@ -5,6 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 use weir_core::PieceId;
+use weir_core::compat::UnknownFormat;
 use weir_core::slot::{MAX_EXTENT_SLOTS, SLOT_BYTES};
 use weir_device::PAGE_BYTES;
 
@@ -100,11 +101,17 @@ pub struct SegmentContents {
 
 impl SegmentContents {
     /// Finds the frames in all the `bytes` of a segment, stepping over damage. Only intact slots are listed.
-    pub fn scan(frames: Frames, salt: Salt, geometry: &FlashGeometry, segment: u32, bytes: &[u8]) -> Self {
+    pub fn scan(
+        frames: Frames,
+        salt: Salt,
+        geometry: &FlashGeometry,
+        segment: u32,
+        bytes: &[u8],
+    ) -> Result<Self, UnknownFormat> {
         let (mut contents, mut offset) = (Self::default(), geometry.summary_bytes);
         while offset < bytes.len() {
             // A frame with a lower sequence is left over from an earlier use of the segment.
-            let found = frames.decode::<JournalHeader>(&bytes[offset..]).filter(|(header, prefix)| {
+            let found = frames.decode::<JournalHeader>(&bytes[offset..])?.filter(|(header, prefix)| {
                 let slots: u64 = header.runs.iter().map(|run| u64::from(run.slots)).sum();
                 let is_in_range = |run: &Run| run.first <= MAX_EXTENT_SLOTS && run.slots <= MAX_EXTENT_SLOTS;
                 header.sequence > contents.last_sequence
@@ -123,7 +130,7 @@ impl SegmentContents {
             offset += prefix.frame_bytes();
             contents.add(header, address, offset, is_intact);
         }
-        contents
+        Ok(contents)
     }
 
     /// Adds a frame whose slots start at `address`. Each slot is offered to `keep`, in order.

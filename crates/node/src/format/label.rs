@@ -6,7 +6,8 @@ use weir_core::{DiskId, checksum};
 use weir_device::{PAGE_BYTES, Tier};
 
 const MAGIC: &[u8; 8] = b"WEIRNODE";
-const FORMAT: u32 = 5;
+/// This covers the label, the geometry and the frames' prefixes. Each frame's header has a version of its own.
+const FORMAT: u32 = 6;
 /// Every format has kept the magic, the format's number and the checksum at the same places in this many bytes.
 const COPY_BYTES: usize = 512;
 /// Two pages of copies, so that the label survives the loss of a sector of any size.

@@ -4,6 +4,7 @@
 //! generation starts with a snapshot in the other. Nothing that is needed is ever overwritten.
 
 use serde::{Deserialize, Serialize};
+use weir_core::compat::UnknownFormat;
 use weir_device::PAGE_BYTES;
 
 use super::frame::counter;
@@ -39,14 +40,19 @@ pub struct TableArea {
 impl TableArea {
     /// Goes on through `bytes`, which start where the area does. Returns how many bytes it wants to see next time,
     /// or None if it has found the end.
-    pub fn scan(&mut self, frames: Frames, bytes: &[u8], area_bytes: usize) -> Option<usize> {
+    pub fn scan(
+        &mut self,
+        frames: Frames,
+        bytes: &[u8],
+        area_bytes: usize,
+    ) -> Result<Option<usize>, UnknownFormat> {
         while self.next_offset < area_bytes.min(self.last_frame_end + MAX_GAP_BYTES) {
             let rest = &bytes[self.next_offset..];
             let frame_bytes = frames.prefix(rest).map_or(PAGE_BYTES, |prefix| prefix.frame_bytes());
             if (bytes.len() + 1..=area_bytes).contains(&(self.next_offset + frame_bytes)) {
-                return Some(area_bytes.min(self.next_offset + frame_bytes + MAX_GAP_BYTES));
+                return Ok(Some(area_bytes.min(self.next_offset + frame_bytes + MAX_GAP_BYTES)));
             }
-            match frames.decode::<TableBatch>(rest) {
+            match frames.decode::<TableBatch>(rest)? {
                 Some((batch, _)) if batch.generation >= self.generation() => {
                     if batch.generation > self.generation() {
                         self.batches.clear();
@@ -58,7 +64,7 @@ impl TableArea {
                 _ => self.next_offset += PAGE_BYTES,
             }
         }
-        None
+        Ok(None)
     }
 
     fn generation(&self) -> u64 {

@@ -30,7 +30,7 @@ fn area(batches: &[Option<TableBatch>]) -> TableArea {
     let frame =
         |batch: &Option<_>| batch.as_ref().map_or(vec![0xee; PAGE_BYTES].into(), |it| FRAMES.encode(it));
     let (bytes, mut area) = (batches.iter().map(frame).collect::<Vec<_>>().concat(), TableArea::default());
-    assert_eq!(area.scan(FRAMES, &bytes, bytes.len()), None);
+    assert_eq!(area.scan(FRAMES, &bytes, bytes.len()), Ok(None));
     area
 }
 
@@ -43,7 +43,7 @@ fn a_label_has_these_bytes_and_survives_the_loss_of_a_page() {
     let label = Label { node: DiskId(1), device: DeviceId(2), tier: Tier::Flash, size_bytes: 3 };
     let mut bytes = label.encode().to_vec();
     let fields =
-        [b"WEIRNODE".as_slice(), &5u32.to_le_bytes(), &[1u64, 2, 3, 1].map(u64::to_le_bytes).concat()];
+        [b"WEIRNODE".as_slice(), &6u32.to_le_bytes(), &[1u64, 2, 3, 1].map(u64::to_le_bytes).concat()];
     assert_eq!(bytes[..44], fields.concat());
     assert_eq!(bytes[508..512], checksum(&bytes[..508]).to_le_bytes());
     bytes[..PAGE_BYTES + 1].fill(0xee);
@@ -54,8 +54,8 @@ fn a_label_has_these_bytes_and_survives_the_loss_of_a_page() {
 #[test]
 fn a_frame_of_a_table_has_these_bytes() {
     let header = [
-        [2, 1, 9].as_slice(),              // generation, snapshot, covered sequence
-        &[0, 0, 0, 0, 0, 0],               // no stamps
+        [8, 2, 1, 9].as_slice(),           // version, generation, snapshot, covered sequence
+        &[0, 0, 0, 0, 0, 0, 8],            // no stamps, the cluster's version
         &[0, 1],                           // no membership, one change
         &[0, 9, 3, 0x80, 2, 100, 1, 0, 1], // a record
         &[1, 5, 0x81, 2],                  // its span
@@ -78,7 +78,7 @@ fn a_frame_of_the_journal_has_these_bytes() {
     let header =
         JournalHeader { sequence: 6, first_unconfirmed: 5, changes, runs, ..JournalHeader::default() };
     let start = FRAMES.encode_start(&header, 1);
-    assert_eq!(start[48..65], [6, 5, 0, 0, 0, 0, 0, 0, 0, 1, 7, 1, 8, 1, 9, 4, 1]);
+    assert_eq!(start[48..67], [8, 6, 5, 0, 0, 0, 0, 0, 0, 8, 0, 1, 7, 1, 8, 1, 9, 4, 1]);
     assert_eq!(start.len(), 96);
 }
 
@@ -87,10 +87,14 @@ fn no_single_damaged_byte_costs_a_frame_and_no_other_device_accepts_it() {
     let mut bytes = FRAMES.encode(&batch(1, true, 1)).to_vec();
     for at in 0..200 {
         bytes[at] ^= 0xff;
-        assert_eq!(FRAMES.decode(&bytes).map(|(header, _)| header), Some(batch(1, true, 1)), "byte {at}");
+        assert_eq!(
+            FRAMES.decode(&bytes).unwrap().map(|(header, _)| header),
+            Some(batch(1, true, 1)),
+            "byte {at}"
+        );
         bytes[at] ^= 0xff;
     }
-    assert!(Frames(DeviceId(1)).decode::<TableBatch>(&bytes).is_none());
+    assert!(Frames(DeviceId(1)).decode::<TableBatch>(&bytes).unwrap().is_none());
 }
 
 #[test]

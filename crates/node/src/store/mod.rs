@@ -140,6 +140,8 @@ impl Store {
             self.change_stamps(|stamps| stamps.forget_vouched(&heartbeat.relayed));
             let _ = self.see(welcome.stamp);
             self.change_stamps(|stamps| stamps.forget_vouched(heartbeat.seen.as_slice()));
+            let heard = welcome.settings.cluster_version;
+            self.change_stamps(|stamps| stamps.cluster_version = stamps.cluster_version.max(heard));
             if welcome.reconciled && self.phase.get() == Phase::Recovered {
                 self.phase.set(Phase::Reconciled);
             }

@@ -1,6 +1,7 @@
 //! What a node does with disks that are not what it expects.
 
 use weir_core::checksum;
+use weir_core::compat::{UnknownFormat, VERSION};
 use weir_node::{DiskError, StartError};
 use weir_wire::disk::DiskState;
 use weir_world::Drive;
@@ -37,6 +38,36 @@ fn disks_of_an_earlier_format_are_refused_even_if_others_may_be_formatted() {
     rig.drives("").iter().for_each(|drive| drive.overwrite(0, &label.repeat(8)));
     rig.config.format_foreign = true;
     assert_eq!(refusal(&rig), DiskError::OtherFormat { path: "slow/spindle-0".into(), format: 3 });
+}
+
+/// Gives the next version to the last frame that the drive has, as if a later release had written it.
+fn forge_later_frame(drive: &Drive) {
+    const PAGE: usize = 4096;
+    let bytes = drive.read(0, drive.size_bytes() as usize);
+    let device = &bytes[20..28];
+    let at = bytes.chunks(PAGE).rposition(|page| page.starts_with(device)).unwrap() * PAGE;
+    let mut frame = bytes[at..at + PAGE].to_vec();
+    let header_bytes = u32::from_le_bytes(frame[8..12].try_into().unwrap()) as usize;
+    frame[48] = VERSION + 1;
+    let header_checksum = checksum(&frame[48..48 + header_bytes]);
+    frame[12..16].copy_from_slice(&header_checksum.to_le_bytes());
+    let prefix_checksum = checksum(&frame[..20]);
+    frame[20..24].copy_from_slice(&prefix_checksum.to_le_bytes());
+    drive.overwrite(at as u64, &frame);
+}
+
+#[test]
+fn one_frame_from_a_later_release_is_not_taken_for_damage_and_stops_the_start() {
+    for tier in ["flash", "slow"] {
+        let mut rig = Rig::small(1);
+        rig.append(1, 10, 0..10).unwrap();
+        rig.process.crash();
+        forge_later_frame(&rig.drives(tier)[0]);
+        rig.config.format_foreign = true;
+        let error = refusal(&rig);
+        let later = UnknownFormat::Later(VERSION + 1);
+        assert!(matches!(error, DiskError::LaterRelease { why, .. } if why == later), "{error}");
+    }
 }
 
 #[test]

@@ -6,6 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
+use weir_core::compat::ClusterVersion;
 use weir_core::{Heat, Incarnation, PieceId, Promotion, ReignId, Stamp, StoreId, slot};
 use weir_device::{LocalDisks, StandInModel};
 use weir_node::Config;
@@ -84,8 +85,12 @@ impl Rig {
         host.spawn(rpc::serve(host.clone(), host.listen("test:1").unwrap(), move |call, _| {
             let ControlCall::Heartbeat(heartbeat, responder) = call else { return };
             heard.last_heartbeat.replace(Some(heartbeat));
-            let settings =
-                Settings { encode_after: SECOND, heat_half_life: HALF_LIFE, max_extent_slots: 256 };
+            let settings = Settings {
+                cluster_version: ClusterVersion::default(),
+                encode_after: SECOND,
+                heat_half_life: HALF_LIFE,
+                max_extent_slots: 256,
+            };
             responder.reply(Ok(Ok(Welcome {
                 stamp: stamp(1),
                 settings,

@@ -1,6 +1,7 @@
 //! A cell's status, as metrics.
 
 use weir_wire::status::{NodeReport, NodeState, Status};
+use weir_wire::upgrade::UpgradeReport;
 
 use super::metric_set::MetricSet;
 
@@ -49,6 +50,7 @@ pub fn report(metrics: &mut MetricSet, status: &Status) {
         metrics.gauge(&format!("cell_{name}"), help, value as f64);
     }
     space(metrics, status);
+    upgrade(metrics, &status.upgrade);
     nodes(metrics, &status.nodes);
     super::disks::report(metrics, &status.nodes);
     super::counters(metrics, "cell", status.counters);
@@ -71,6 +73,15 @@ fn space(metrics: &mut MetricSet, status: &Status) {
         parts.map(|(part, bytes)| ([copies.as_str(), part], bytes as f64))
     });
     metrics.gauges("cell_raw_bytes", "Where the members' raw capacity goes.", ["copies", "part"], parts);
+}
+
+fn upgrade(metrics: &mut MetricSet, report: &UpgradeReport) {
+    metrics.gauge("cell_version", "The version that is switched on.", report.cluster_version.get());
+    let each = report.processes.iter().map(|process| {
+        ([process.role.name(), &process.name, &process.software.release], process.software.version.into())
+    });
+    let help = "The version of each node and gateway, as last heard, and of the active controller.";
+    metrics.gauges("cell_process_version", help, ["role", "process", "release"], each);
 }
 
 fn nodes(metrics: &mut MetricSet, nodes: &[NodeReport]) {

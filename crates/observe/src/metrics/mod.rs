@@ -9,6 +9,7 @@ mod metric_set;
 
 use std::time::Duration;
 
+use weir_core::compat::VERSION;
 use weir_wire::latency::Latencies;
 use weir_wire::slow::Stage;
 use weir_wire::status::{Counters, NodeLoad};
@@ -52,6 +53,7 @@ pub fn render(subject: &Subject, vitals: &Vitals) -> String {
     let mut metrics = MetricSet::default();
     let who = [subject.role, &subject.name, env!("CARGO_PKG_VERSION")];
     metrics.gauges("process_info", "Which process this is.", ["role", "name", "version"], [(who, 1.0)]);
+    metrics.gauge("process_version", "The newest version of the formats that this process has.", VERSION);
     metrics.gauge("ready", "Whether /ready says yes.", vitals.hindrance.is_none());
     match &vitals.figures {
         Figures::Starting => {}

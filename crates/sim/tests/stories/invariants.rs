@@ -13,7 +13,7 @@ fn undercounting_summary() -> Vec<u8> {
     let (no_directory, stored_blocks) = ([0], [0]);
     let usage = [2, 1, 0x80, 0x20, 9, 0x80, 0x20];
     let deferred = [2, 0, 0x80, 0x80, 0x40, 1, 0x81, 0x80, 0x40];
-    [&no_directory[..], &usage, &stored_blocks, &deferred].concat()
+    [&[weir_core::compat::FIRST_VERSION][..], &no_directory, &usage, &stored_blocks, &deferred].concat()
 }
 
 #[test]

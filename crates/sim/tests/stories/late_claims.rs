@@ -3,6 +3,7 @@
 use std::rc::Rc;
 
 use weir_core::SessionId;
+use weir_core::compat::Software;
 use weir_sim::Machine::Gateway;
 use weir_sim::{Cluster, Shape, Volume};
 use weir_wire::control::{Claim, Claimed, Join, LEASE};
@@ -17,6 +18,7 @@ fn with_a_known_session() -> (Cluster, Rc<Volume>, SessionId) {
     cluster.revive(Gateway(0));
     cluster.world.run_for(SECOND);
     let next = cluster.ask(&Join {
+        software: Software::default(),
         name: "stranger".into(),
         address: "stranger:1".into(),
         client_address: String::new(),

@@ -8,6 +8,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use bytes::{Bytes, BytesMut};
 use futures::{StreamExt, TryStreamExt, stream};
 use rand::Rng;
+use weir_core::compat::ClusterVersion;
 use weir_core::slot::{self, BLOCK_BYTES, SLOT_BYTES};
 use weir_core::{PieceId, ReignId, Stamp, StoreId};
 use weir_host::{Host, Task};
@@ -42,6 +43,7 @@ impl Rig {
         let [address, controller] = [7100, 7000].map(|port| format!("127.77.{a}.{b}:{port}"));
         let welcome = |call, _| {
             let settings = Settings {
+                cluster_version: ClusterVersion::default(),
                 encode_after: Duration::from_secs(3600),
                 heat_half_life: Duration::from_secs(60),
                 max_extent_slots: PIECE_SLOTS,

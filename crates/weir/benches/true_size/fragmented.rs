@@ -36,8 +36,7 @@ impl Fragmented {
         let usage: BTreeMap<_, _> = (1..volume.last().0).map(|number| (number, live_bytes)).collect();
         let (deferred_blocks, fragments) = (0_u8, 0_u8);
         volume.summary =
-            postcard::to_stdvec(&(directory, usage, 1_u64 << volume.bits, deferred_blocks, fragments))
-                .expect("plain data");
+            weir_core::compat::encode(&(directory, usage, 1_u64 << volume.bits, deferred_blocks, fragments));
         volume
     }
 

@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
+use weir_core::compat::Software;
 use weir_core::{Epoch, ExtentNumber, SessionId, VolumeId};
 use weir_host::Task;
 use weir_wire::control::{
@@ -25,6 +26,7 @@ impl Session {
         let id = rig
             .controllers
             .call(&Join {
+                software: Software::default(),
                 name: "bench".into(),
                 address: "none".into(),
                 client_address: String::new(),

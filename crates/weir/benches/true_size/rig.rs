@@ -107,8 +107,6 @@ impl Rig {
         self.cluster.weir(&format!("metadata backup backup --cell {}", self.cell))?;
         self.controller_names.iter().try_for_each(|name| self.cluster.kill(name))?;
         let mut backup = Backup::from_bytes(&fs::read(&path)?)?;
-        // Every record begins with the same version.
-        let version = backup.records[Key::Cell.to_string().as_bytes()][0];
         for (volume, extent) in extents {
             let ExtentState::Sealed { slots } = extent.state else { continue };
             for piece in extent.layout.pieces() {
@@ -116,7 +114,7 @@ impl Rig {
                     .plant(piece.id, extent.layout.scheme().piece_slots(slots));
             }
             let key = Key::Extent(ExtentId { volume, number: extent.number }).to_string();
-            backup.records.insert(key.into(), postcard::to_extend(&extent, vec![version])?);
+            backup.records.insert(key.into(), weir_core::compat::encode(&extent));
         }
         fs::write(&path, backup.to_bytes())?;
         println!("metadata: {} records, {}", backup.records.len(), Size(path.metadata()?.len()));

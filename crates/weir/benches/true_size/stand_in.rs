@@ -12,6 +12,7 @@ use std::time::Duration;
 use anyhow::Result;
 use bytes::{Bytes, BytesMut};
 use futures::future::join_all;
+use weir_core::compat::Software;
 use weir_core::slot::{self, BLOCK_BYTES, SLOT_BYTES};
 use weir_core::{DiskId, Incarnation, PieceId, Stamp};
 use weir_host::{Host, Instant};
@@ -76,6 +77,7 @@ impl Fleet {
             let socket = TcpListener::bind(format!("127.{b}.{c}.{d}:0"))?;
             let capacity_bytes = size * TERABYTE / 100 * 95;
             let profile = NodeProfile {
+                software: Software::default(),
                 name: format!("n{index}"),
                 address: socket.local_addr()?.to_string(),
                 labels: Default::default(),

@@ -1,6 +1,7 @@
 //! How an operator's command reaches the active controller.
 
 mod cells;
+mod software;
 
 use std::cell::{Cell, RefCell};
 use std::path::PathBuf;
@@ -17,6 +18,7 @@ use weir_wire::control::Answer;
 use weir_wire::rpc::{Call, Link, LinkError};
 use weir_wire::status::Status;
 
+pub use self::software::Unheard;
 use crate::local::Manifest;
 
 /// Outlasts a failover, even one that needs an election in etcd first.

@@ -13,4 +13,5 @@ pub mod snapshot;
 pub mod status;
 pub mod tenant;
 pub mod top;
+pub mod upgrade;
 pub mod volume;

@@ -1,4 +1,4 @@
-//! Peers from a release that speaks another protocol.
+//! Peers from a release that is more than one version away.
 
 use std::fs;
 use std::io::{Read, Write};
@@ -10,11 +10,11 @@ use crate::support::{Cluster, Load, eventually, refuse, spec, weir};
 
 /// Of a frame, every release keeps the place of the version.
 fn frame_from_the_future() -> [u8; HEADER_BYTES] {
-    std::array::from_fn(|at| if at == 4 { VERSION + 1 } else { 0 })
+    std::array::from_fn(|at| if at == 4 { VERSION + 2 } else { 0 })
 }
 
 fn mismatch() -> String {
-    format!("protocol version {}, or is not Weir; this is version {VERSION}", VERSION + 1)
+    format!("protocol version {}, or is not Weir; this is version {VERSION}", VERSION + 2)
 }
 
 #[test]

@@ -5,8 +5,9 @@
 //! | CRC-32C | version | kind | method | call | message bytes | payload bytes | message | payload |
 //! ```
 //!
-//! The message is in postcard's format. The checksum covers the rest of the header and the message. A payload
-//! is made of slots, which carry their own.
+//! The version is that of the sender's release, and every release keeps it in this place. The message begins with its own
+//! [format](compat), which may be older. The checksum covers the rest of the header and the message. A payload is made
+//! of slots, which carry their own.
 
 use std::io;
 
@@ -14,11 +15,12 @@ use bytes::{Buf, BufMut, Bytes, BytesMut};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use weir_core::checksum;
+pub use weir_core::compat::VERSION;
+use weir_core::compat::{self, DecodeError, UnknownFormat};
 use weir_host::{Inbox, Outbox, QuotaExceeded};
 
 use super::Forbidden;
 
-pub const VERSION: u8 = 7;
 pub const HEADER_BYTES: usize = 24;
 pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
 pub const MAX_PAYLOAD_BYTES: usize = 40 << 20;
@@ -42,7 +44,10 @@ pub enum Kind {
 pub enum FrameError {
     #[error(transparent)]
     Io(#[from] io::Error),
-    #[error("the peer speaks protocol version {0}, or is not Weir; this is version {VERSION}")]
+    #[error(
+        "the peer speaks protocol version {0}, or is not Weir; this is version {VERSION}. A release works only beside \
+         the one before it, so upgrade the older of the two, one version at a time"
+    )]
     Version(u8),
     #[error("a frame is of unknown kind {0}")]
     UnknownKind(u8),
@@ -53,7 +58,9 @@ pub enum FrameError {
     #[error("method {0} is not served here")]
     UnknownMethod(u16),
     #[error("a message is malformed: {0}")]
-    Malformed(#[from] postcard::Error),
+    Malformed(postcard::Error),
+    #[error("a message cannot be read: {0}")]
+    Format(UnknownFormat),
     #[error(transparent)]
     Forbidden(#[from] Forbidden),
     #[error(transparent)]
@@ -79,13 +86,18 @@ impl Head {
 
 pub struct Frame {
     pub head: Head,
+    /// The version of the sender's release.
+    pub sender: u8,
     pub message: Bytes,
     /// The receiver may change it in place.
     pub payload: BytesMut,
 }
 
 pub fn decode<T: DeserializeOwned>(message: &[u8]) -> Result<T, FrameError> {
-    Ok(postcard::from_bytes(message)?)
+    compat::decode(message).map_err(|error| match error {
+        DecodeError::Format(unknown) => FrameError::Format(unknown),
+        DecodeError::Malformed(why) => FrameError::Malformed(why),
+    })
 }
 
 pub fn send(outbox: &Outbox, head: Head, message: &impl Serialize, payload: Bytes) {
@@ -103,7 +115,7 @@ pub fn send_head(outbox: &Outbox, head: Head, message: &impl Serialize, payload_
         out.put_u64_le(head.call);
         out.put_u32_le(0);
         out.put_u32_le(payload_bytes as u32);
-        postcard::to_io(message, (&mut *out).writer()).expect("messages are plain data");
+        compat::append(message, out);
         let frame = &mut out[start..];
         let message_bytes = (frame.len() - HEADER_BYTES) as u32;
         frame[16..20].copy_from_slice(&message_bytes.to_le_bytes());
@@ -123,7 +135,7 @@ pub fn parse(buffer: &mut BytesMut) -> Result<Parsed, FrameError> {
     let (sum, version, kind) = (header.get_u32_le(), header.get_u8(), header.get_u8());
     let (method, call) = (header.get_u16_le(), header.get_u64_le());
     let (message_bytes, payload_bytes) = (header.get_u32_le() as usize, header.get_u32_le() as usize);
-    if version != VERSION {
+    if !compat::is_neighbour(version) {
         return Err(FrameError::Version(version));
     }
     let kinds =
@@ -142,7 +154,7 @@ pub fn parse(buffer: &mut BytesMut) -> Result<Parsed, FrameError> {
     buffer.advance(HEADER_BYTES);
     let message = buffer.split_to(message_bytes).freeze();
     let payload = if payload_bytes == 0 { BytesMut::new() } else { buffer.split_to(payload_bytes) };
-    Ok(Parsed::Frame(Frame { head: Head { kind, method, call }, message, payload }))
+    Ok(Parsed::Frame(Frame { head: Head { kind, method, call }, sender: version, message, payload }))
 }
 
 pub async fn receive(inbox: &mut Inbox) -> Result<Frame, FrameError> {

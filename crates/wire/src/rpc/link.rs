@@ -49,8 +49,9 @@ pub enum LinkError {
     /// One end does not accept the other's credentials.
     #[error("{0}")]
     Untrusted(Rc<str>),
-    #[error("{}", FrameError::Version(*.0))]
-    Incompatible(u8),
+    /// The peer's release, or the format of its reply, is too far from this one.
+    #[error("{0}")]
+    Incompatible(Rc<str>),
     #[error("the peer is not reading what it is sent")]
     Congested,
     /// The next call goes by that other path.
@@ -70,7 +71,9 @@ impl From<FrameError> for LinkError {
             FrameError::Io(error) if error.kind() == io::ErrorKind::PermissionDenied => {
                 LinkError::Untrusted(error.to_string().into())
             }
-            FrameError::Version(version) => LinkError::Incompatible(version),
+            FrameError::Version(_) | FrameError::Format(_) => {
+                LinkError::Incompatible(error.to_string().into())
+            }
             _ => LinkError::Broken(error.to_string().into()),
         }
     }
@@ -234,7 +237,7 @@ impl Drop for Driver {
 impl Connection {
     async fn take_replies(&self, mut inbox: Inbox) -> LinkError {
         loop {
-            let Frame { head, message, payload } = match self.receive(&mut inbox).await {
+            let Frame { head, message, payload, .. } = match self.receive(&mut inbox).await {
                 Ok(frame) => frame,
                 Err(_)
                     if inbox.buffer.len() < frame::HEADER_BYTES && inbox.buffer.starts_with(&TLS_ALERT) =>

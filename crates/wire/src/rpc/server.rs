@@ -9,6 +9,7 @@ use std::time::Duration;
 use bytes::{Bytes, BytesMut};
 use futures::future::Either;
 use tokio::sync::Semaphore;
+use weir_core::compat::ClusterVersion;
 use weir_core::{Identity, Role};
 use weir_host::net::{Listener, Stream};
 use weir_host::{ConnectionPermit, ConnectionQuota, HandshakeLimiter, Host, Inbox, Outbox};
@@ -56,6 +57,7 @@ impl<A: Service, B: Service> Service for Either<A, B> {
 pub struct Replier {
     line: Rc<Line>,
     call: u64,
+    caller_version: u8,
 }
 
 #[derive(Default)]
@@ -117,6 +119,14 @@ impl<C: Call> Responder<C> {
         let outbox = &self.0.line.outbox;
         frame::send_head(outbox, self.head(), &reply, parts.iter().map(Bytes::len).sum());
         parts.into_iter().for_each(|part| outbox.push(part));
+    }
+
+    /// Passes the call on unless its caller's release does not fit the cluster. Such a caller is told why instead.
+    pub fn if_caller_fits(self, cluster: ClusterVersion) -> Option<Self> {
+        let Err(mismatch) = cluster.admit(self.0.caller_version) else { return Some(self) };
+        let why = format!("the caller's release is refused: {mismatch}");
+        frame::send(&self.0.line.outbox, Head::bare(Kind::Rejection), &why, Bytes::new());
+        None
     }
 
     fn head(&self) -> Head {
@@ -265,7 +275,7 @@ impl<F> Server<F> {
         let mut has_called = false;
         loop {
             line.outbox.drained_to(MAX_UNREAD_BYTES).await;
-            let Frame { head, message, payload } = self.receive(&mut inbox, &permit).await?;
+            let Frame { head, sender, message, payload } = self.receive(&mut inbox, &permit).await?;
             let may_be_tunnel = !has_called && !line.is_relayed && inbox.buffer.is_empty();
             match head.kind {
                 Kind::Relay if may_be_tunnel => {
@@ -275,7 +285,7 @@ impl<F> Server<F> {
                 Kind::Relayed if may_be_tunnel && is_relay => return Ok(Tunnel::FromRelay),
                 Kind::Call => {
                     has_called = true;
-                    let replier = Replier { line: line.clone(), call: head.call };
+                    let replier = Replier { line: line.clone(), call: head.call, caller_version: sender };
                     (self.handle)(S::decode(head.method, &message, &replier)?, payload);
                 }
                 Kind::Ping => frame::send(&line.outbox, Head::bare(Kind::Pong), &(), Bytes::new()),

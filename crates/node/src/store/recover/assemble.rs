@@ -65,6 +65,7 @@ pub async fn assemble(
     for found in join_all(loads).await {
         match found {
             Ok((disk, metadata)) => assembly.add(disk, metadata),
+            Err((_, error @ DiskError::LaterRelease { .. })) => return Err(error),
             Err(failure) => unusable.push(failure),
         }
     }

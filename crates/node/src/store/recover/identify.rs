@@ -3,6 +3,7 @@
 use std::io;
 
 use weir_core::DiskId;
+use weir_core::compat::UnknownFormat;
 use weir_core::size::Size;
 use weir_device::{Device, Tier};
 use weir_host::Host;
@@ -22,6 +23,8 @@ pub enum DiskError {
          and erase its disks"
     )]
     OtherFormat { path: String, format: u32 },
+    #[error("{path} has been written by a later release: {why}")]
+    LaterRelease { path: String, why: UnknownFormat },
     #[error("{path} holds something else: erase it, or allow it to be formatted")]
     Foreign { path: String },
     #[error("{path} belongs to another node: erase it, or allow it to be formatted")]
@@ -55,7 +58,11 @@ impl DiskError {
     }
 
     pub(super) fn io(device: &Device, error: &io::Error) -> Self {
-        Self::Io { path: device.config().path.clone(), why: error.to_string() }
+        let path = device.config().path.clone();
+        match error.get_ref().and_then(|cause| cause.downcast_ref()) {
+            Some(&why) => Self::LaterRelease { path, why },
+            None => Self::Io { path, why: error.to_string() },
+        }
     }
 }
 

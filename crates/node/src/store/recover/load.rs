@@ -55,7 +55,9 @@ pub async fn read_table(device: &Device, frames: Frames, geometry: SpindleGeomet
     let mut areas: [TableArea; 2] = Default::default();
     for (number, area) in areas.iter_mut().enumerate() {
         let mut bytes = BytesMut::new();
-        while let Some(wanted) = area.scan(frames, &bytes, geometry.table_bytes as usize) {
+        while let Some(wanted) =
+            area.scan(frames, &bytes, geometry.table_bytes as usize).map_err(io::Error::other)?
+        {
             let offset = geometry.table_offset(number) + bytes.len() as u64;
             bytes.put_slice(&read_persistently(device, offset, wanted - bytes.len()).await?);
         }
@@ -171,7 +173,7 @@ impl JournalReader<'_> {
                 read_persistently(self.device, offset, prefix.slots_offset().next_multiple_of(PAGE_BYTES))
                     .await?;
         }
-        Ok(prefix.header(&bytes))
+        prefix.header(&bytes).map_err(io::Error::other)
     }
 
     async fn scan(self, segment: u32) -> io::Result<SegmentContents> {
@@ -181,6 +183,7 @@ impl JournalReader<'_> {
             self.geometry.segment_bytes,
         )
         .await?;
-        Ok(SegmentContents::scan(self.frames, self.salt, &self.geometry, segment, &bytes))
+        SegmentContents::scan(self.frames, self.salt, &self.geometry, segment, &bytes)
+            .map_err(io::Error::other)
     }
 }

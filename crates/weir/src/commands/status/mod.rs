@@ -4,6 +4,8 @@ mod cells;
 mod nodes;
 mod space;
 
+use std::time::Duration;
+
 use anyhow::{Result, bail};
 use futures::future::join_all;
 use serde::Serialize;
@@ -15,6 +17,9 @@ use self::cells::CellStatus;
 use crate::client::Client;
 use crate::terminal::phrase::{count, percent, share, within};
 use crate::terminal::{BAD, BOLD, DIM, GOOD, Output, WARY, paint};
+
+/// A controller that is frozen must not hold status up. `weir upgrade status` waits for longer.
+const STANDBYS_ANSWER_WITHIN: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -55,6 +60,7 @@ impl Args {
         let answering = cells.filter(|&(id, _)| report.cells.get(id).is_none_or(|cell| cell.error.is_none()));
         let objections = join_all(answering.map(|(_, cell)| cell.objection_to_directory())).await;
         status.warnings.splice(..0, objections.into_iter().flatten());
+        client.add_standbys(&mut status.upgrade, STANDBYS_ANSWER_WITHIN).await?;
         status.nodes.sort_by_cached_key(|node| in_counting_order(&node.name));
         status.gateways.sort_by_cached_key(|name| in_counting_order(name));
         output.show(&report, || render(&report.status, &report.cells, self.all_nodes))?;
@@ -67,7 +73,7 @@ impl Args {
 }
 
 /// Puts n9 before n10.
-fn in_counting_order(name: &str) -> (String, usize, String) {
+pub(super) fn in_counting_order(name: &str) -> (String, usize, String) {
     (name.trim_end_matches(|c: char| c.is_ascii_digit()).into(), name.len(), name.into())
 }
 
@@ -142,6 +148,9 @@ fn summary(status: &Status, cells: usize) -> String {
             Size(status.rebalance.moved_bytes),
             Size(status.rebalance.gain_bytes),
         );
+    }
+    if let Some(lines) = super::upgrade::under_way(&status.upgrade) {
+        text += &format!("\n{}  {}\n", paint(BOLD, "Upgrade"), lines.join("\n         "));
     }
     let scrub = status.scrub;
     if scrub.checked_bytes > 0 && scrub.checked_bytes < scrub.total_bytes {

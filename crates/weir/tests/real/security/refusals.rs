@@ -6,6 +6,7 @@ use std::path::Path;
 use std::process::Command;
 
 use weir_core::PieceId;
+use weir_core::compat::Software;
 use weir_wire::admin::DeleteVolumes;
 use weir_wire::control::{Claim, Claimed, Garbage, Join, Lookup, Refusal, Seal};
 use weir_wire::node::{Class, Read};
@@ -91,6 +92,7 @@ fn a_gateway_acts_only_under_its_own_name() {
             |name| Link::new(&holding(host, &cluster.issue("gateway", name)), &cluster.at("c0", "address"));
         let (honest, impostor) = (link("honest"), link("impostor"));
         let join = Join {
+            software: Software::default(),
             name: "honest".into(),
             address: "127.0.0.1:1".into(),
             client_address: String::new(),

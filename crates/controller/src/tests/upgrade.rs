@@ -1,0 +1,46 @@
+//! Who is let in, and who keeps the next version from being switched on. A real test switches it on.
+
+use weir_core::compat::VERSION;
+use weir_wire::upgrade::SwitchOn;
+
+use super::rig::Rig;
+
+const NEXT: u8 = VERSION + 1;
+
+fn refusal(rig: &mut Rig) -> String {
+    rig.cell.switch_on(SwitchOn { version: NEXT, cell: None }).unwrap_err()
+}
+
+#[test]
+fn a_node_that_is_away_is_remembered_to_be_behind_through_a_failover_until_it_is_forgotten() {
+    let mut rig = Rig::new(&[64; 5]);
+    rig.join("g0");
+    for node in 1..5 {
+        rig.nodes[node].beat.profile.software.version = NEXT;
+        rig.restart(node);
+    }
+    rig.kill(0);
+    rig.run(1.0);
+    rig.fail_over();
+    rig.run(10.0);
+    let behind = format!(
+        "controller c0 (version {VERSION}), node n0 (version {VERSION}, away), gateway g0 (version {VERSION})."
+    );
+    assert!(refusal(&mut rig).contains(&behind), "{}", refusal(&mut rig));
+
+    rig.cell.forget_node("n0").unwrap();
+    assert!(!refusal(&mut rig).contains("n0"));
+    assert_eq!(rig.cell.status().upgrade.cluster_version.get(), VERSION);
+}
+
+#[test]
+fn a_node_that_is_too_old_or_too_new_is_refused_with_both_numbers_and_status_says_so() {
+    let mut rig = Rig::new(&[64; 3]);
+    for version in [VERSION - 1, VERSION + 2] {
+        let mut beat = rig.nodes[0].beat.clone();
+        beat.profile.software.version = version;
+        let why = rig.cell.heartbeat(beat).unwrap_err().to_string();
+        assert!([version, VERSION].iter().all(|number| why.contains(&format!("version {number}"))), "{why}");
+        assert!(rig.warns(&why));
+    }
+}

@@ -1,0 +1,101 @@
+//! The encoding of every message and record: one byte that gives the format's version, and then postcard.
+//!
+//! Serde cannot pass the format down to a field, so it is kept in a variable of the thread while a value is being
+//! encoded or decoded.
+
+use std::cell::Cell;
+
+use bytes::{BufMut, BytesMut};
+use serde::{Deserialize, Serialize};
+
+use super::{FIRST_VERSION, VERSION};
+
+const PLAIN_DATA: &str = "messages and records are plain data";
+
+thread_local! {
+    /// The format of the value under way, if there is one.
+    static FORMAT: Cell<Option<u8>> = const { Cell::new(None) };
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum UnknownFormat {
+    #[error(
+        "it is of version {0}, and this release has version {VERSION}: install a release that has version {0}"
+    )]
+    Later(u8),
+    #[error("it is of version {0}, and this release reads none before version {FIRST_VERSION}")]
+    Earlier(u8),
+}
+
+impl UnknownFormat {
+    pub(super) fn check(format: u8) -> Result<(), Self> {
+        match format {
+            ..FIRST_VERSION => Err(Self::Earlier(format)),
+            _ if format > VERSION => Err(Self::Later(format)),
+            _ => Ok(()),
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DecodeError {
+    #[error(transparent)]
+    Format(#[from] UnknownFormat),
+    #[error("it is malformed: {0}")]
+    Malformed(#[from] postcard::Error),
+}
+
+/// Encodes a value in the oldest format that can hold it.
+pub fn encode(value: &impl Serialize) -> Vec<u8> {
+    in_oldest_format(|format| postcard::to_extend(value, vec![format]).expect(PLAIN_DATA))
+}
+
+/// Does as [`encode`], at the end of a buffer.
+pub fn append(value: &impl Serialize, buffer: &mut BytesMut) {
+    let start = buffer.len();
+    in_oldest_format(|format| {
+        buffer.truncate(start);
+        buffer.put_u8(format);
+        postcard::to_io(value, (&mut *buffer).writer()).expect(PLAIN_DATA);
+    });
+}
+
+/// Returns the most that a value takes as a part of another, whichever format that one needs.
+pub fn max_encoded_bytes(value: &impl Serialize) -> usize {
+    let size = postcard::ser_flavors::Size::default();
+    with_format(VERSION, || postcard::serialize_with_flavor(value, size)).expect(PLAIN_DATA)
+}
+
+/// Bytes that follow the value are ignored.
+pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError> {
+    let (&format, body) = bytes.split_first().ok_or(postcard::Error::DeserializeUnexpectedEnd)?;
+    UnknownFormat::check(format)?;
+    Ok(with_format(format, || postcard::from_bytes(body))?)
+}
+
+/// Lets `work` encode or decode in this format.
+pub fn with_format<T>(format: u8, work: impl FnOnce() -> T) -> T {
+    let outer = FORMAT.replace(Some(format));
+    let outcome = work();
+    FORMAT.set(outer);
+    outcome
+}
+
+/// Nearly every value fits the first format. Any other raises the format on the way, and is encoded once more.
+fn in_oldest_format<T>(mut encode: impl FnMut(u8) -> T) -> T {
+    let (encoded, needed) = with_format(FIRST_VERSION, || (encode(FIRST_VERSION), current()));
+    match needed {
+        Some(format) if format > FIRST_VERSION => with_format(format, || encode(format)),
+        _ => encoded,
+    }
+}
+
+/// Returns the format of the value under way. There is none if postcard has been called directly.
+pub(super) fn current() -> Option<u8> {
+    FORMAT.get()
+}
+
+/// Notes that the value being encoded does not fit an older format than this.
+pub(super) fn require(format: u8) {
+    FORMAT.set(current().map(|current| current.max(format)));
+}

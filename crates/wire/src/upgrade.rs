@@ -1,0 +1,103 @@
+//! Who runs which release, and switching a new version on. See [`weir_core::compat`].
+
+use serde::{Deserialize, Serialize};
+use weir_core::CellId;
+use weir_core::compat::{ClusterVersion, Software};
+
+/// A controller or a directory process describes itself, even while it stands by.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct GetSoftware;
+
+/// Raises a cell's version for good. It is refused while one of the cell's nodes or gateways is behind.
+///
+/// A directory answers once it has recorded that all of its cells have the version.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct SwitchOn {
+    pub version: u8,
+    /// A cell that has a directory insists on its number, which shows that the caller has looked at the whole cluster.
+    pub cell: Option<CellId>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UpgradeReport {
+    /// Of several cells, the lowest.
+    pub cluster_version: ClusterVersion,
+    /// A controller lists itself, its nodes and its gateways. The other controllers are asked by [`GetSoftware`].
+    pub processes: Vec<ProcessReport>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ProcessReport {
+    pub role: ProcessRole,
+    pub name: String,
+    pub software: Software,
+    /// It has not been heard from lately, and this is what it ran before that.
+    pub is_away: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum ProcessRole {
+    Controller,
+    Directory,
+    Node,
+    Gateway,
+}
+
+impl ProcessRole {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Controller => "controller",
+            Self::Directory => "directory",
+            Self::Node => "node",
+            Self::Gateway => "gateway",
+        }
+    }
+}
+
+impl ProcessReport {
+    pub fn of_this_process(role: ProcessRole, name: &str) -> Self {
+        Self { role, name: name.into(), software: Software::default(), is_away: false }
+    }
+}
+
+impl UpgradeReport {
+    /// A gateway that is in both cells is listed once, and is away only if both say so.
+    pub fn plus(mut self, other: Self) -> Self {
+        self.processes.extend(other.processes);
+        Self { cluster_version: self.cluster_version.min(other.cluster_version), ..self }.tidied()
+    }
+
+    /// Sorts the processes, and lists each of them once for each release that it runs.
+    pub fn tidied(mut self) -> Self {
+        self.processes.sort();
+        self.processes.dedup_by(|later, first| {
+            (later.role, &later.name, &later.software) == (first.role, &first.name, &first.software)
+        });
+        self
+    }
+
+    pub fn behind(&self, version: u8) -> impl Iterator<Item = &ProcessReport> {
+        self.processes.iter().filter(move |process| process.software.version < version)
+    }
+
+    /// Says who keeps the version from being switched on, if anybody does.
+    pub fn check_all_have(&self, version: u8) -> Result<(), String> {
+        const MAX_NAMES: usize = 20;
+        let describe = |process: &ProcessReport| {
+            let away = if process.is_away { ", away" } else { "" };
+            format!("{} {} (version {}{away})", process.role.name(), process.name, process.software.version)
+        };
+        let mut names: Vec<_> = self.behind(version).map(describe).collect();
+        if names.is_empty() {
+            return Ok(());
+        }
+        if names.len() > MAX_NAMES {
+            let others = names.drain(MAX_NAMES..).count();
+            names.push(format!("and {others} more"));
+        }
+        let misses_a_node = self.behind(version).any(|it| it.is_away && it.role == ProcessRole::Node);
+        let or_forget = if misses_a_node { ", or `weir node forget` one that is gone for good" } else { "" };
+        Err(format!("not all have version {version} yet: {}. Upgrade them{or_forget}", names.join(", ")))
+    }
+}
