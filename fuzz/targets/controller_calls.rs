@@ -3,7 +3,6 @@
 
 use libfuzzer_sys::fuzz_target;
 use weir_core::compat::Software;
-use weir_core::compat::Software;
 use weir_core::{DiskId, ExtentId, ExtentNumber, Incarnation, PieceId, Ticket};
 use weir_fuzz::calls::{Step, model, perform};
 use weir_fuzz::cell::{Ownership, check_controller_and_successor, create, start_controller, start_nodes};

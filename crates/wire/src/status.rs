@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 use weir_core::{Incarnation, Term};
 
 use crate::disk::DiskReport;
@@ -232,9 +232,17 @@ pub struct NodeLoad {
 macro_rules! counters {
     ($($name:ident),* $(,)?) => {
         /// Totals that only rise. Each process fills in its own, and the controller adds them up.
-        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+        #[serde(from = "Vec<u64>")]
         pub struct Counters {
             $(pub $name: u64,)*
+        }
+
+        impl From<Vec<u64>> for Counters {
+            fn from(values: Vec<u64>) -> Self {
+                let mut values = values.into_iter();
+                Self { $($name: values.next().unwrap_or(0),)* }
+            }
         }
 
         impl Counters {
@@ -251,6 +259,18 @@ macro_rules! counters {
             }
         }
     };
+}
+
+/// They are sent as a list without its last zeros. A release ignores those that it does not know, so a counter can be
+/// added at the end without a new version.
+impl Serialize for Counters {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if serializer.is_human_readable() {
+            return serializer.collect_map(self.by_name());
+        }
+        let values: Vec<u64> = self.by_name().map(|(_, value)| value).collect();
+        values[..values.iter().rposition(|&value| value > 0).map_or(0, |last| last + 1)].serialize(serializer)
+    }
 }
 
 counters! {
