@@ -32,16 +32,16 @@ pub async fn rewrite_page(
     fill_spare(zeros(PAGE_BYTES)).await
 }
 
-/// Repairs the page whose rewrite was interrupted, if there is one and it was torn.
+/// Makes all earlier writes durable, and repairs the page whose rewrite was interrupted, if there is one and it was torn.
 pub async fn restore_saved_page(device: &Device, id: DeviceId, geometry: SpindleGeometry) -> io::Result<()> {
+    // After this, a page that reads as intact can no longer be torn, even if the record of its rewrite has been lost.
+    // One that is torn and has no such record shows that the spare page is durable.
+    device.sync(Class::Client).await?;
     let spare = read_persistently(device, SpindleGeometry::SPARE_OFFSET, PAGE_BYTES).await?;
     let saved = spare.first_chunk().and_then(|spare| SavedPage::decode(spare, id));
     let Some(SavedPage { page, start }) = saved.filter(|saved| saved.page < geometry.data_pages) else {
         return Ok(());
     };
-    // After this, a page that reads as intact can no longer be torn. One that is torn shows that its rewrite had
-    // begun, and so that the spare page is durable.
-    device.sync(Class::Client).await?;
     let offset = geometry.page_offset(page);
     if !read_persistently(device, offset, PAGE_BYTES).await?.starts_with(&start) {
         tracing::warn!(disk = device.config().path, page, "restoring a page that was torn");

@@ -107,7 +107,7 @@ async fn load(device: &Device, label: Label) -> Result<(Disk, Metadata), DiskErr
         && let Err(error) = restore_saved_page(device, label.device, geometry).await
     {
         // The check of a failed device tries again.
-        device.fail(&format!("its spare page cannot be restored: {error}"));
+        device.fail(&format!("its interrupted writes cannot be settled: {error}"));
     }
     Ok((Disk::new(label.device, device.clone(), label.size_bytes, Condition::Working), metadata))
 }
