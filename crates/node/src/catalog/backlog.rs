@@ -4,7 +4,6 @@
 //! is destaged at a size proportional to the square root of its rate, and that is what choosing the highest product
 //! of slots and age comes to.
 
-use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
@@ -17,14 +16,18 @@ use super::space::{Access, Space};
 use super::write_buffer::WriteBuffer;
 use crate::format::{Address, DeviceId};
 
-/// Above this fill, pieces are scheduled until the lower one is reached. The rest of the journal absorbs bursts.
+/// Pieces are scheduled while more than this is waiting. The rest of the journal absorbs bursts.
 const HIGH_FILL: f32 = 0.72;
-const LOW_FILL: f32 = 0.6;
-/// Above this fill, however it came about, each spindle should have a piece or two to destage. More would be
-/// destaged while they were still small, and their seeks would keep the journal full.
+/// Above this fill, a small piece that has been closed waits for its turn like any other, and shares a sync with them.
+const LOW_FILL: f32 = 0.5;
+/// Above this fill, however it came about, every spindle destages, and room soon counts for more than seeks later.
 const TIGHT_FILL: f32 = 0.9;
 /// A piece is destaged along with another on its spindle if it is worth this much of what that one is.
-const COMPANION_PERCENT: u128 = 50;
+const COMPANION_SHARE: f32 = 0.4;
+/// No room comes back until a round's sync, and a longer round would let a fast piece fill a small journal meanwhile.
+const MAX_PIECES_FOR_ROOM: usize = 5;
+/// A piece that cannot grow any more counts as this many times as old.
+const CLOSED_AGE_FACTOR: f32 = 4.0;
 /// A piece with this many slots in the journal gains little by waiting for more.
 const READY_SLOTS: usize = 256;
 /// One destage of a piece takes no more.
@@ -46,8 +49,18 @@ struct Tail {
     addresses: VecDeque<Address>,
     since: Instant,
     is_ready: bool,
+    may_grow: bool,
     /// Its size when it was scheduled for destaging, until that is over.
     scheduled: Option<u32>,
+}
+
+impl Tail {
+    /// The piece with the highest is destaged first.
+    fn worth(&self, fill: f32, now: Instant) -> f32 {
+        let age =
+            (now - self.since).as_secs_f32().max(1e-9) * if self.may_grow { 1.0 } else { CLOSED_AGE_FACTOR };
+        self.addresses.len() as f32 * if fill > TIGHT_FILL { age.sqrt() } else { age }
+    }
 }
 
 #[derive(Default)]
@@ -57,7 +70,8 @@ pub struct Backlog {
     tails: FxHashMap<PieceId, Tail>,
     slots: u32,
     scheduled_slots: u32,
-    scheduled_pieces: usize,
+    /// How many are scheduled on each spindle that has any.
+    scheduled_pieces: FxHashMap<DeviceId, u32>,
     /// The pieces that gain nothing by waiting for more slots, oldest first. Some may have gone since.
     ready: VecDeque<PieceId>,
     due: Vec<(DeviceId, PieceId)>,
@@ -136,6 +150,7 @@ impl Backlog {
             addresses: VecDeque::new(),
             since: now,
             is_ready: false,
+            may_grow: true,
             scheduled: None,
         });
         if index + 1 == tail.first {
@@ -170,13 +185,18 @@ impl Backlog {
         tail.is_ready = false;
         if let Some(slots) = tail.scheduled.take() {
             self.scheduled_slots -= slots;
-            self.scheduled_pieces -= 1;
+            let pieces = self.scheduled_pieces.get_mut(&tail.spindle).expect("this piece is counted");
+            *pieces -= 1;
+            if *pieces == 0 {
+                self.scheduled_pieces.remove(&tail.spindle);
+            }
         }
     }
 
     /// Notes that a piece's tail has grown, or that it cannot grow any more.
     pub fn review(&mut self, piece: PieceId, may_grow: bool) {
         let Some(tail) = self.tails.get_mut(&piece) else { return };
+        tail.may_grow = may_grow;
         if !tail.is_ready && (!may_grow || tail.addresses.len() >= READY_SLOTS) {
             tail.is_ready = true;
             self.ready.push_back(piece);
@@ -208,7 +228,10 @@ impl Backlog {
         while (delayed_slots == 0 || self.slots > self.scheduled_slots + delayed_slots)
             && let Some(piece) = self.ready.pop_front()
         {
-            self.schedule(piece, space);
+            let is_large = self.tails.get(&piece).is_some_and(|tail| tail.addresses.len() >= READY_SLOTS);
+            if is_large || !self.has_more_waiting_than(LOW_FILL) {
+                self.schedule(piece, space);
+            }
         }
         // A few of those that have gone are dropped each time, so that the queue cannot grow without bound.
         while self.ready.pop_front_if(|piece| !self.tails.contains_key(piece)).is_some() {}
@@ -221,34 +244,32 @@ impl Backlog {
         self.nominal_slots.saturating_sub(ESSENTIAL_SLOTS) / 2
     }
 
+    fn has_more_waiting_than(&self, fill: f32) -> bool {
+        self.slots > self.scheduled_slots + (self.nominal_slots as f32 * fill) as u32
+    }
+
+    /// Gives a round to spindles that have finished their last. Choosing any sooner would queue small pieces ahead of
+    /// those that have grown large by the time that the spindle is free.
     fn schedule_for_room(&mut self, fill: f32, space: &Space, now: Instant) {
-        // Slow syncs fill the journal with slots that are destaged and not yet free. Idle spindles then make room.
-        let wants_more = |backlog: &Self, pieces_per_spindle| {
-            fill > TIGHT_FILL && backlog.scheduled_pieces < space.writable_spindles() * pieces_per_spindle
-        };
-        let is_above = |backlog: &Self, mark: f32| {
-            backlog.slots > backlog.scheduled_slots + (backlog.nominal_slots as f32 * mark) as u32
-        };
-        if !is_above(self, HIGH_FILL) && !wants_more(self, 1) {
+        let needs_room = |backlog: &Self| fill > TIGHT_FILL || backlog.has_more_waiting_than(HIGH_FILL);
+        if !needs_room(self) || self.scheduled_pieces.len() >= space.writable_spindles() {
             return;
         }
-        let worth = |tail: &Tail| tail.addresses.len() as u128 * (now - tail.since).as_nanos().max(1);
-        let unscheduled = self.tails.iter().filter(|(_, tail)| tail.scheduled.is_none());
+        let on_idle_spindles =
+            self.tails.iter().filter(|(_, tail)| !self.scheduled_pieces.contains_key(&tail.spindle));
         let mut ranked: Vec<_> =
-            unscheduled.map(|(&piece, tail)| (Reverse(worth(tail)), piece, tail.spindle)).collect();
-        ranked.sort_unstable();
-        // Each round on a spindle ends with a sync, which costs a seek too. So the pieces that come next on the same
-        // spindle are taken along.
-        for &(Reverse(leader_worth), leader, spindle) in &ranked {
-            if !is_above(self, LOW_FILL) && !wants_more(self, 2) {
+            on_idle_spindles.map(|(&piece, tail)| (tail.worth(fill, now), piece, tail.spindle)).collect();
+        ranked.sort_unstable_by(|one, other| other.0.total_cmp(&one.0).then(one.1.cmp(&other.1)));
+        for (place, &(best, _, spindle)) in ranked.iter().enumerate() {
+            if !needs_room(self) {
                 break;
-            } else if self.tails[&leader].scheduled.is_none() {
-                let close = ranked
-                    .iter()
-                    .take_while(|(Reverse(worth), ..)| *worth * 100 >= leader_worth * COMPANION_PERCENT);
-                close
-                    .filter(|(.., other)| *other == spindle)
-                    .for_each(|&(_, piece, _)| self.schedule(piece, space));
+            } else if !self.scheduled_pieces.contains_key(&spindle)
+                && space.access(spindle) >= Access::Draining
+            {
+                // Each round ends with a sync, which costs a seek too. So the next best pieces are taken along.
+                let close = ranked[place..].iter().take_while(|(worth, ..)| *worth >= best * COMPANION_SHARE);
+                let round = close.filter(|(.., other)| *other == spindle).take(MAX_PIECES_FOR_ROOM);
+                round.for_each(|&(_, piece, _)| self.schedule(piece, space));
             }
         }
     }
@@ -258,7 +279,7 @@ impl Backlog {
         if tail.scheduled.is_none() && space.access(tail.spindle) >= Access::Draining {
             tail.scheduled = Some(tail.addresses.len() as u32);
             self.scheduled_slots += tail.addresses.len() as u32;
-            self.scheduled_pieces += 1;
+            *self.scheduled_pieces.entry(tail.spindle).or_default() += 1;
             self.due.push((tail.spindle, piece));
         }
     }

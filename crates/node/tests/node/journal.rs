@@ -49,6 +49,28 @@ fn hundreds_of_trickling_pieces_leave_the_spindles_mostly_to_readers() {
     assert!(trickle(disks, 270, 8000, 8) < 0.33);
 }
 
+/// The fastest pieces would fill the journal in a quarter of a second, so they must not wait for a long round of slow ones.
+#[test]
+fn one_spindle_with_a_small_journal_keeps_up_with_fast_and_slow_pieces_together() {
+    let rig = Rig::new(
+        1,
+        config_of(LocalDisks { capacity_bytes: 972 << 20, spindles: 1, flash_bytes: 13 << 20 }, true),
+    );
+    let rates = WeightedIndex::new([600, 400, 200, 100].into_iter().chain([4; 24])).unwrap();
+    let (mut rng, mut written, mut calls, mut waiting) = (rig.world.host().rng(), [0; 28], Vec::new(), 0);
+    for _ in 0..20_000 {
+        let stream = rates.sample(&mut rng);
+        let (piece, at) =
+            (stream as u64 * 1000 + u64::from(written[stream] / PIECE_SLOTS), written[stream] % PIECE_SLOTS);
+        written[stream] += 1;
+        calls.push(rig.send_append(piece, PIECE_SLOTS, at..at + 1, Heat::COLD));
+        rig.world.run_for(SECOND / 1400);
+        calls.retain_mut(|call| call.now_or_never().is_none());
+        waiting += u32::from(calls.len() > 28);
+    }
+    assert!(waiting < 10, "{waiting} appends found others that had waited 20 ms");
+}
+
 #[test]
 fn a_small_journal_takes_appends_to_more_pieces_than_it_has_slots() {
     let mut rig = Rig::new(1, config(64, 512, false));

@@ -10,7 +10,9 @@ use crate::rig::*;
 
 const SPINDLE: &str = "slow/spindle-1";
 const PIECE_SLOTS: u32 = 200;
-const SEEDS: u64 = 48;
+const SEEDS: u64 = 60;
+/// From this seed on, the spindle disappears when its slots take about half of the largest journal.
+const FIRST_HALF_FULL_SEED: u64 = 48;
 
 struct Stranded {
     rig: Rig,
@@ -23,7 +25,11 @@ struct Stranded {
 /// A spindle hangs while appends go on, until the journal has no more room or for a while less. Then it disappears,
 /// and with some seeds the node loses its power too.
 fn strand_slots(seed: u64) -> Stranded {
-    let mut rig = Rig::new(seed, config(512, [512, 2 << 10, 13 << 10][seed as usize % 3], false));
+    let (flash_kib, mut slots_left) = match seed {
+        ..FIRST_HALF_FULL_SEED => ([512, 2 << 10, 13 << 10][seed as usize % 3], u32::MAX),
+        _ => (13 << 10, 650),
+    };
+    let mut rig = Rig::new(seed, config(512, flash_kib, false));
     let mut rng = rig.world.host().rng();
     let mut lengths: BTreeMap<u64, u32> = (0..rng.random_range(24..150)).map(|piece| (piece, 3)).collect();
     lengths.keys().for_each(|&piece| rig.append(piece, PIECE_SLOTS, 0..3).unwrap());
@@ -37,6 +43,8 @@ fn strand_slots(seed: u64) -> Stranded {
         let append = rig.send_append(piece, PIECE_SLOTS, indices.clone(), Heat::COLD);
         let Some(Ok((Ok(_), _))) = rig.world.try_block_on(2 * SECOND, append) else { break };
         lengths.insert(piece, indices.end);
+        let Some(left) = slots_left.checked_sub(indices.len() as u32) else { break };
+        slots_left = left;
     }
     rig.drives(SPINDLE)[0].unplug();
     for _ in 0..seed / 4 % 3 {
