@@ -1,7 +1,8 @@
 //! The waiting requests of one class, and their order.
 //!
 //! Clients are served by start-time fair queueing: in order of arrival within a flow, and in equal shares among flows.
-//! A quiet flow has a head start of one round, so it does not wait for each of a crowd of busy ones, and starves none.
+//! On a device that seeks, quiet flows and busy ones wait apart, and the quiet ones get most of the turns. They ask for
+//! little, and unlike a busy flow they have nothing else that could be answered while they wait.
 //! Background work is served in ascending order of offset, which saves seeks, unless the oldest has waited long.
 
 use std::collections::BTreeMap;
@@ -18,16 +19,24 @@ use super::{MAX_GAP_BYTES, Op, SEEK_COST_BYTES};
 const DEADLINE: Duration = Duration::from_millis(100);
 /// What a request costs its flow besides its bytes, unless it needs a seek of its own.
 const REQUEST_COST_BYTES: u64 = 16 << 10;
+/// While both kinds wait, quiet flows get this many turns for each that busy flows get.
+const QUIET_TURNS: u32 = 4;
 /// The table of flows is pruned when it has this many more entries than there are requests.
 const SPARE_FLOWS: usize = 256;
+
+/// Each kind of flow has an order and a virtual time of its own. All background work counts as busy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+enum Kind {
+    Quiet,
+    Busy,
+}
 
 /// Where a request stands in its queue.
 #[derive(Clone, Copy, Debug)]
 pub struct Position {
     /// The virtual time at which its flow may go on.
     start_tag: u64,
-    /// How much later than its start tag it is ranked, because its flow is not quiet.
-    handicap: u64,
+    kind: Kind,
     /// What it costs besides its bytes, until its first slice has been served.
     overhead: u64,
     serial: u64,
@@ -37,18 +46,20 @@ pub struct Position {
 }
 
 impl Position {
-    fn rank(&self) -> (u64, u64) {
-        (self.start_tag + self.handicap, self.serial)
+    fn rank(&self) -> (Kind, u64, u64) {
+        (self.kind, self.start_tag, self.serial)
     }
 }
 
 pub struct Queue {
     is_fair: bool,
-    in_order: BTreeMap<(u64, u64), (usize, Position)>,
+    in_order: BTreeMap<(Kind, u64, u64), (usize, Position)>,
     by_offset: BTreeMap<(u64, u64), usize>,
     /// The start tag of each flow's next request, where that is still ahead of the virtual time.
-    next_tags: FxHashMap<u32, u64>,
-    virtual_time: u64,
+    next_tags: FxHashMap<(Kind, u32), u64>,
+    virtual_times: [u64; 2],
+    /// How many requests of quiet flows have begun since one of a busy flow did.
+    quiet_turns: u32,
     next_serial: u64,
     /// Where this class's last slice ended.
     last_end: u64,
@@ -61,7 +72,8 @@ impl Queue {
             in_order: BTreeMap::new(),
             by_offset: BTreeMap::new(),
             next_tags: FxHashMap::default(),
-            virtual_time: 0,
+            virtual_times: [0; 2],
+            quiet_turns: 0,
             next_serial: 0,
             last_end: 0,
         }
@@ -84,10 +96,10 @@ impl Queue {
         let near = range.start.saturating_sub(MAX_GAP_BYTES)..=range.end + MAX_GAP_BYTES;
         let seeks = is_seek_bound && self.starting_in(near).next().is_none();
         let overhead = if seeks { SEEK_COST_BYTES } else { REQUEST_COST_BYTES };
-        let start_tag = if self.is_fair { self.take_tag(flow.id, overhead + bytes) } else { 0 };
-        let handicap = if self.is_fair && is_seek_bound && !flow.is_quiet { SEEK_COST_BYTES } else { 0 };
+        let kind = if self.is_fair && is_seek_bound && flow.is_quiet { Kind::Quiet } else { Kind::Busy };
+        let start_tag = if self.is_fair { self.take_tag(kind, flow.id, overhead + bytes) } else { 0 };
         self.next_serial += 1;
-        Position { start_tag, handicap, overhead, serial: self.next_serial, arrived: now, offset }
+        Position { start_tag, kind, overhead, serial: self.next_serial, arrived: now, offset }
     }
 
     pub fn insert(&mut self, position: Position, id: usize) {
@@ -104,7 +116,9 @@ impl Queue {
 
     /// The request to serve next. The queue must not be empty.
     pub fn first(&self, now: Instant) -> usize {
-        let (_, &(oldest, position)) = self.in_order.first_key_value().expect("a class that is chosen waits");
+        let kind = if self.quiet_turns < QUIET_TURNS { Kind::Quiet } else { Kind::Busy };
+        let mut waiting = self.in_order.range((kind, 0, 0)..).chain(&self.in_order);
+        let (_, &(oldest, position)) = waiting.next().expect("a class that is chosen waits");
         if self.is_fair || position.offset.is_none() || now - position.arrived > DEADLINE {
             return oldest;
         }
@@ -126,20 +140,27 @@ impl Queue {
         // Virtual time goes on even while only first requests are served. Otherwise a stream of new flows would keep
         // every flow's second request waiting for as long as it lasted.
         let each_share = (position.overhead + bytes) / (self.in_order.len() as u64 + 1);
-        self.virtual_time =
-            self.virtual_time.max(position.start_tag) + if self.is_empty() { 0 } else { each_share };
+        let passed = if self.is_empty() { 0 } else { each_share };
+        let virtual_time = &mut self.virtual_times[position.kind as usize];
+        *virtual_time = position.start_tag.max(*virtual_time) + passed;
+        self.quiet_turns = match position.kind {
+            Kind::Quiet if !self.is_empty() => {
+                self.quiet_turns.saturating_add((position.overhead > 0).into())
+            }
+            _ => 0,
+        };
         Position { start_tag: position.start_tag + bytes, overhead: 0, offset, ..position }
     }
 
-    fn take_tag(&mut self, flow: u32, cost: u64) -> u64 {
+    fn take_tag(&mut self, kind: Kind, flow: u32, cost: u64) -> u64 {
         if self.is_empty() {
             // Nobody is waiting, so no flow has anything to make up for.
             self.next_tags.clear();
         } else if self.next_tags.len() > 2 * self.in_order.len() + SPARE_FLOWS {
-            self.next_tags.retain(|_, tag| *tag > self.virtual_time);
+            self.next_tags.retain(|&(kind, _), tag| *tag > self.virtual_times[kind as usize]);
         }
-        let next = self.next_tags.entry(flow).or_default();
-        let tag = self.virtual_time.max(*next);
+        let next = self.next_tags.entry((kind, flow)).or_default();
+        let tag = self.virtual_times[kind as usize].max(*next);
         *next = tag + cost;
         tag
     }

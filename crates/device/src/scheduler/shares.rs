@@ -64,6 +64,10 @@ impl Shares {
     /// `holder` is the class whose transfer the device is in the middle of.
     pub fn choose(&self, waits: impl Fn(Class) -> bool, holder: Option<Class>) -> Option<Turn> {
         let turn = |class, is_guaranteed| Some(Turn { class, is_guaranteed, is_resumed: false });
+        // Interrupting a client's transfer would cost one more seek, and background work is owed the time anyway.
+        if holder == Some(Class::Client) && self.owed_by_clients < 2.0 * self.grace {
+            return Some(Turn::CLIENT);
+        }
         let clients_wait = waits(Class::Client);
         let background = || CLASSES[1..].iter().copied().filter(|&class| waits(class));
         let holder = holder.filter(|&class| class != Class::Client);

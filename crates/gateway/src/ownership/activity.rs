@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use weir_host::Instant;
 
-/// The count decays by a factor of e in this long.
-const MEMORY: Duration = Duration::from_secs(2);
+/// The count decays by a factor of e in this long. It is short, so that volumes which start up together are soon told apart.
+const MEMORY: Duration = Duration::from_millis(500);
 /// A volume with more requests than this has some answered every few tens of milliseconds, even while one is held up.
 const FEW_PER_SECOND: f32 = 50.0;
 /// A large request counts once more for each of these.
