@@ -14,14 +14,14 @@ use weir_cache::{Reserved, Runs, Wanted};
 use weir_core::slot::{self, MAX_EXTENT_SLOTS};
 use weir_device::Priority;
 use weir_host::Host;
-use weir_wire::node::{Class, MAX_CALL_SLOTS, NodeError, Prefetch, Read, Served};
+use weir_wire::node::{Class, Flow, MAX_CALL_SLOTS, NodeError, Prefetch, Read, Served};
 
 use crate::cache::{FlashCache, Shard};
 use crate::store::Store;
 
-/// How long a client waits for slots that another read is promoting. That is longer than a client's read takes, but
-/// the other may be a warming read, which waits behind all clients.
-const FILL_AWAITED: Duration = Duration::from_millis(40);
+/// How long a client waits for slots that another read is promoting. That is longer than a client's read usually
+/// takes, but the other may be in a long queue, or be a warming read, which waits behind all clients.
+const FILL_AWAITED: Duration = Duration::from_millis(25);
 /// This many slots are a whole number of 512-byte sectors, so a read that starts at a multiple of it continues the
 /// one before without a seek.
 const SLOTS_PER_WHOLE_SECTORS: u32 = 32;
@@ -82,7 +82,12 @@ impl Reader<'_> {
             return Err(NodeError::Invalid);
         }
         let arrived = self.host.now();
-        let plan = self.plan(read, self.look_up(&read).await);
+        let found = self.look_up(&read).await;
+        // If it still needs the spindle, then the slots are so hot that more clients ask for them the longer they wait.
+        // So it goes ahead like a quiet flow's read, and the read that it has waited for shares its seek.
+        let flow = Flow { is_quiet: read.flow.is_quiet || found.has_waited, ..read.flow };
+        let read = Read { flow, ..read };
+        let plan = self.plan(read, found);
         let fetched = if plan.stored.is_empty() && read.count > 0 {
             Ok(Bytes::new())
         } else {
