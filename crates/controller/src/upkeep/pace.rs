@@ -5,6 +5,7 @@
 //! clients, repair starts at a floor, speeds up slowly for as long as they feel nothing, and falls back when they do.
 //! It never goes below the floor, from which the bound is stated. With no clients it is not paced at all.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use weir_core::Urgency;
@@ -35,8 +36,8 @@ const HARMLESS_SLOW_GROWTH: f64 = 1.2;
 const HARMLESS_MEAN: (f64, f64) = (1.5, 0.0002);
 /// In a window with few requests, this many seconds of waiting in all are put down to chance.
 const CHANCE_SECONDS: f64 = 0.03;
-/// The weight that the past keeps in the usual latency with each window. It halves in ten seconds.
-const MEMORY: f64 = 0.966;
+/// The usual latency is that of this many windows.
+const REMEMBERED_WINDOWS: usize = 40;
 
 /// Some reads, or some writes.
 #[derive(Clone, Copy, Default)]
@@ -53,21 +54,35 @@ impl Requests {
         Self { count: histogram.count() as f64, slow, seconds: histogram.total().as_secs_f64() }
     }
 
-    fn remember(&mut self, new: Requests) {
-        if new.count > 0.0 {
-            self.count = self.count * MEMORY + new.count;
-            self.slow = self.slow * MEMORY + new.slow;
-            self.seconds = self.seconds * MEMORY + new.seconds;
+    fn are_worse_than(self, usual: &Usual) -> bool {
+        let usual_slow_share = usual.median(|window| window.slow).unwrap_or(0.0);
+        let harmless_slow = self.count * HARMLESS_SLOW_SHARE.max(HARMLESS_SLOW_GROWTH * usual_slow_share);
+        let harmless_mean =
+            usual.median(|window| window.seconds).map(|mean| HARMLESS_MEAN.0 * mean + HARMLESS_MEAN.1);
+        let by_chance = 2.0 * harmless_slow.sqrt() + 1.0;
+        self.slow > harmless_slow + by_chance
+            || harmless_mean.is_some_and(|mean| self.seconds > self.count * mean + CHANCE_SECONDS)
+    }
+}
+
+/// The last windows with requests in which nothing was degraded.
+#[derive(Default)]
+struct Usual(VecDeque<Requests>);
+
+impl Usual {
+    fn remember(&mut self, window: Requests) {
+        if window.count > 0.0 {
+            self.0.push_front(window);
+            self.0.truncate(REMEMBERED_WINDOWS);
         }
     }
 
-    fn are_worse_than(self, usual: Requests) -> bool {
-        let usual_slow_share = usual.slow / usual.count.max(1.0);
-        let harmless_slow = self.count * HARMLESS_SLOW_SHARE.max(HARMLESS_SLOW_GROWTH * usual_slow_share);
-        let harmless_mean = HARMLESS_MEAN.0 * usual.seconds / usual.count.max(1.0) + HARMLESS_MEAN.1;
-        let by_chance = 2.0 * harmless_slow.sqrt() + 1.0;
-        self.slow > harmless_slow + by_chance
-            || (usual.count > 0.0 && self.seconds > self.count * harmless_mean + CHANCE_SECONDS)
+    /// Returns a figure for each request. A mean would not do, because a node has been dead for a few windows before
+    /// anything counts as degraded, and those are the worst that clients ever have.
+    fn median(&self, total_of: fn(&Requests) -> f64) -> Option<f64> {
+        let mut figures: Vec<_> = self.0.iter().map(|window| total_of(window) / window.count).collect();
+        figures.sort_unstable_by(f64::total_cmp);
+        figures.get(figures.len() / 2).copied()
     }
 }
 
@@ -83,7 +98,7 @@ pub struct Pace {
     window_start: Option<(Instant, Latencies)>,
     client_requests: u64,
     /// What reads and writes were like while nothing was degraded.
-    usual: [Requests; 2],
+    usual: [Usual; 2],
 }
 
 impl Default for Pace {
@@ -117,7 +132,7 @@ impl Pace {
         if !is_degraded {
             self.usual.iter_mut().zip(recent).for_each(|(usual, recent)| usual.remember(recent));
             (self.speed, self.is_holding_back, self.next_start) = (1.0, false, now);
-        } else if recent.iter().zip(self.usual).any(|(recent, usual)| recent.are_worse_than(usual)) {
+        } else if recent.iter().zip(&self.usual).any(|(recent, usual)| recent.are_worse_than(usual)) {
             self.speed = (self.speed * STEP_DOWN).max(1.0);
         } else if has_held_back {
             self.speed += STEP_UP;
@@ -231,6 +246,16 @@ mod tests {
             bench.run(5, None, as_usual);
             assert!(bench.run(20, Some(Urgency::Normal), as_usual) > 1.0);
         }
+    }
+
+    #[test]
+    fn the_bad_second_before_a_loss_is_noticed_does_not_pass_for_the_usual() {
+        let (mut bench, with_slow) =
+            (Bench::default(), |slow| move |nth, _| if nth < slow { 12_000 } else { 300 });
+        bench.run(20, None, with_slow(5));
+        bench.run(1, None, |nth, _| if nth < 150 { 100_000 } else { 300 });
+        let part = bench.run(10, Some(Urgency::Normal), with_slow(10));
+        assert!((part - Urgency::Normal.floor()).abs() < 0.002, "{part}");
     }
 
     #[test]
