@@ -229,11 +229,13 @@ impl Cleaner {
         }
     }
 
-    /// When room is short, it is the cleaners that clients are waiting for. A cleaner that is behind is treated
-    /// alike, because they would be waiting for it as soon as a node was lost.
+    /// When room is short, it is the cleaners that clients are waiting for. A cleaner that is behind is not paced
+    /// either, because they would be waiting for it as soon as a node was lost.
     fn urgency(&self) -> Urgency {
-        if self.ownership.cell.space().pressed || self.is_behind.get() {
+        if self.ownership.cell.space().pressed {
             Urgency::ClientsAreWaiting
+        } else if self.is_behind.get() {
+            Urgency::IsBehind
         } else {
             Urgency::CanWait
         }

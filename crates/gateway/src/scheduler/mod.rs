@@ -19,6 +19,8 @@ use weir_host::{Host, Instant, Signal};
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Urgency {
     CanWait,
+    /// It is not paced, but can still be put off for a moment.
+    IsBehind,
     ClientsAreWaiting,
 }
 
@@ -97,9 +99,12 @@ impl Scheduler {
     /// Waits until work of this cost may start. Work that costs nothing needs no capacity.
     pub async fn admit(&self, class: Class, cost: u32, urgency: Urgency) -> Permit<'_> {
         let (host, queue, rule) = (&self.host, self.queue(class), class.rule());
-        if urgency == Urgency::CanWait {
+        if urgency != Urgency::ClientsAreWaiting {
             let now = host.now();
-            let start = queue.pacer.borrow_mut().book(now, cost, self.is_thread_busy.get());
+            let start = match urgency {
+                Urgency::CanWait => queue.pacer.borrow_mut().book(now, cost, self.is_thread_busy.get()),
+                _ => now,
+            };
             let start = start.max(queue.put_off_until.get());
             if start > now {
                 host.sleep_until(start).await;
