@@ -22,6 +22,9 @@ const HEDGE_SHARE: f32 = 0.002;
 /// Reads that will probably miss flash may add this share, by asking two copies at once. Where many more miss,
 /// that could not save the p99.
 const IMMEDIATE_HEDGE_SHARE: f32 = 0.01;
+/// It is unlikely that more disks than this hang at once.
+const MOST_HUNG_DISKS: usize = 2;
+const STUCK_REMEMBERED_FOR: Duration = Duration::from_secs(1);
 const RELAYS_TRIED: usize = 3;
 
 pub struct Nodes {
@@ -128,6 +131,13 @@ impl Nodes {
     /// Whether networks or processors are so full that many nodes are late even with probes of their reads.
     pub fn are_overloaded(&self) -> bool {
         self.reference.is_panic_mode()
+    }
+
+    /// Whether reads are stuck at so many nodes that the cause must be long queues at their spindles.
+    pub fn have_long_queues(&self) -> bool {
+        let known = self.known.borrow();
+        let stuck = known.values().filter(|node| node.has_had_stuck_read_within(STUCK_REMEMBERED_FOR));
+        stuck.filter(|node| !node.is_ejected()).count() > MOST_HUNG_DISKS
     }
 
     /// Returns how long a copy may take before its node is probed.

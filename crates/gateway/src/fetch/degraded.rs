@@ -12,6 +12,7 @@ use weir_wire::node::Class;
 use weir_wire::slow::Stage;
 
 use super::{ExtentReader, Failure, PieceRead};
+use crate::cell::Node;
 use crate::extents::{ExtentLayout, Location};
 use crate::stopwatch;
 
@@ -21,6 +22,8 @@ const MAX_HEDGED_TEMPLATE_SLOTS: u32 = 8;
 /// After this long, a node that is ejected is not waited for any more in this attempt.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(2);
 pub(super) const STUCK_AFTER: Duration = Duration::from_millis(400);
+/// While many spindles have long queues, a read is waited for this much longer before it counts as stuck.
+const LONGEST_QUEUE: Duration = Duration::from_secs(4);
 
 /// Why a piece is read around. Other nodes keep its slots on flash only if it is out.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -44,7 +47,11 @@ impl ExtentReader {
             if self.may_hedge(first, piece_read) && self.nodes().hedges.spend(cost) {
                 piece_read.node.suspect();
             } else {
-                select(pin!(piece_read.node.found_frozen_or_unresponsive()), pin!(self.until_stuck())).await;
+                select(
+                    pin!(piece_read.node.found_frozen_or_unresponsive()),
+                    pin!(self.until_stuck(&piece_read.node)),
+                )
+                .await;
             }
         };
         self.read_hedged(first, piece_read, direct, is_time).await
@@ -57,11 +64,14 @@ impl ExtentReader {
                 || !self.extents.is_template(first.extent()))
     }
 
-    /// One disk can hang while its node answers every probe. Unless many nodes are slow, which more reads would only
-    /// make worse, a read that has waited this long is taken to be on such a disk.
-    pub(super) async fn until_stuck(&self) {
+    /// One disk can hang while its node answers every probe, and a read that has waited this long for `node` is taken to
+    /// be on such a disk. That is not so while many nodes are slow, which more reads would only make worse.
+    pub(super) async fn until_stuck(&self, node: &Node) {
         self.host().sleep(STUCK_AFTER).await;
-        while self.nodes().are_overloaded() {
+        node.note_stuck_read();
+        let patient_until = self.host().now() + LONGEST_QUEUE;
+        let is_queued = || self.host().now() < patient_until && self.nodes().have_long_queues();
+        while self.nodes().are_overloaded() || is_queued() {
             self.host().sleep(STUCK_AFTER).await;
         }
     }

@@ -68,6 +68,8 @@ pub struct Node {
     times_late: Cell<u64>,
     /// When it was last ejected although it was only slow.
     ejected_while_slow_at: Cell<Option<Instant>>,
+    /// When a read last waited for it so long that a disk might have hung.
+    stuck_at: Cell<Option<Instant>>,
     absence: Absence,
     is_dismissed: Cell<bool>,
     /// How often it had been heard from when it was found to [seem frozen](Self::seems_frozen).
@@ -124,6 +126,7 @@ impl Node {
             appended_at: Cell::default(),
             above_watermark_until: Cell::default(),
             unanswered_slots: Cell::new(0),
+            stuck_at: Cell::new(None),
             absence: Absence::default(),
             is_dismissed: Cell::new(false),
             frozen_after_hearing: Cell::new(None),
@@ -244,6 +247,14 @@ impl Node {
         let count = slot::count(&slots);
         self.unanswered_slots.update(|unanswered| unanswered + count);
         Appending { node: self.clone(), answer: self.call_in(lane, call, slots), count }
+    }
+
+    pub fn note_stuck_read(&self) {
+        self.stuck_at.set(Some(self.host.now()));
+    }
+
+    pub(super) fn has_had_stuck_read_within(&self, period: Duration) -> bool {
+        self.stuck_at.get().is_some_and(|at| self.host.now() - at < period)
     }
 
     /// Whether reads should start elsewhere.
