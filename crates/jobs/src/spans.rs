@@ -9,13 +9,13 @@ use futures::StreamExt;
 use futures::future::{Either, select, try_join_all};
 use futures::stream::FuturesUnordered;
 use weir_core::Scheme;
-use weir_wire::node::{JobError, Read, Source};
+use weir_wire::node::{Flow, JobError, Read, Source};
 
 use crate::Shared;
 use crate::source::Reader;
 
 /// Just after a node has died, some spindles' queues grow far longer than others. So a read that has lacked only one
-/// piece for this long asks a spare one too.
+/// piece for this long asks a spare one too. Only quiet flows do, or the spare reads would lengthen all the queues.
 const HEDGE_AFTER: Duration = Duration::from_millis(30);
 
 /// Returns the `spans` of the piece at `place`. The reads of all spans reach a spindle together, and share a seek there.
@@ -29,9 +29,12 @@ pub async fn read(
     let (Scheme::Stripe(stripe), None) = (source.scheme, &source.pieces[place].1) else {
         let mut copies = reader.offered_places();
         copies.retain(|&other| other == place || matches!(source.scheme, Scheme::Copies(_)));
-        return Ok(read_enough(shared, &reader, copies, 1, spans).await?.remove(0).1);
+        // Clients are reading this node's own copy too, and their reads can share the seek.
+        copies.sort_by_key(|&other| other != place);
+        return Ok(read_enough(shared, (&reader, read.flow), copies, 1, spans).await?.remove(0).1);
     };
-    let have = read_enough(shared, &reader, reader.offered_places(), stripe.data(), spans).await?;
+    let have =
+        read_enough(shared, (&reader, read.flow), reader.offered_places(), stripe.data(), spans).await?;
     let decode = async |nth: usize| {
         let have: Vec<_> = have.iter().map(|(peer, spans)| (*peer, spans[nth].clone())).collect();
         shared.compute.rebuild(stripe, &have, place).await
@@ -42,7 +45,7 @@ pub async fn read(
 /// Returns the spans of as many pieces as are `needed`, each with its place. It asks the `places` in order.
 async fn read_enough(
     shared: &Shared,
-    reader: &Reader<'_>,
+    (reader, flow): (&Reader<'_>, Flow),
     places: Vec<usize>,
     needed: usize,
     spans: &[Range<u32>],
@@ -56,7 +59,7 @@ async fn read_enough(
     let mut asked: FuturesUnordered<_> = unasked.by_ref().take(needed).map(read_peer).collect();
     let mut have = Vec::new();
     while have.len() < needed {
-        let may_hedge = have.len() + 1 == needed && unasked.len() > 0;
+        let may_hedge = flow.is_quiet && have.len() + 1 == needed && unasked.len() > 0;
         let answer = match select(asked.next(), pin!(shared.host.sleep(HEDGE_AFTER))).await {
             Either::Left((answer, _)) => answer,
             Either::Right(_) => {

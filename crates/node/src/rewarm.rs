@@ -26,8 +26,11 @@ impl Node {
         if self.rewarming_slots.get() >= limit {
             return Err(NodeError::Busy.into());
         }
+        // Where misses are quick, so are decodes, and only what a client is waiting for is kept.
+        let hot = if self.cache.benefit.borrow().is_worth_filling() { &call.hot[..] } else { &[] };
         let shard = self.cache.shard_for(read.piece);
-        let admitted = shard.as_ref().map_or(Vec::new(), |shard| admit(&mut shard.cache.borrow_mut(), call));
+        let admitted =
+            shard.as_ref().map_or(Vec::new(), |shard| admit(&mut shard.cache.borrow_mut(), call, hot));
         let ranges = admitted.iter().map(|run| run.slots.clone()).chain([wanted.clone()]);
         // A node that is about to stop is the only source, and has the slots on flash but not those between them.
         let sources = call.source.pieces.iter().filter(|(_, address)| address.is_some()).count();
@@ -66,7 +69,7 @@ fn validate(Rewarm { read, hot, source }: &Rewarm) -> Result<Range<u32>, NodeErr
 
 /// Makes room for the slots that deserve it, and returns them. The room is not held while they are fetched, or readers
 /// would wait for this call, which may itself be waiting for them.
-fn admit(cache: &mut Cache, Rewarm { read, hot, source }: &Rewarm) -> Vec<HotRun> {
+fn admit(cache: &mut Cache, Rewarm { read, source, .. }: &Rewarm, hot: &[HotRun]) -> Vec<HotRun> {
     let mut reserved = Vec::new();
     if let Some(promotion) = read.promotion.filter(|_| read.count > 0) {
         // Prefetching would cost several spindles' time.

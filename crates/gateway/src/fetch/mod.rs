@@ -216,6 +216,7 @@ impl ExtentReader {
             return Box::pin(self.fetch_in_two(first, piece_read.read.count, count, options)).await;
         }
         self.nodes().note_read();
+        self.rewarm_along_with(first, &piece_read);
         let outcome = if piece_read.node.is_ejected() {
             Box::pin(self.read_around(first, &piece_read)).await
         } else if self.is_worth_an_immediate_hedge(first, &piece_read) {

@@ -9,10 +9,10 @@ use std::rc::Rc;
 use bytes::Bytes;
 use weir_core::slot::are_intact;
 use weir_core::{ExtentNumber, Heat, NodeId, PieceId, Scheme};
-use weir_wire::node::{Class, HotRun, Read, Rewarm, Source};
+use weir_wire::node::{Class, Flow, HotRun, Read, Rewarm, Source};
 
-use super::ExtentReader;
 use super::preferred::usual_piece;
+use super::{ExtentReader, PieceRead};
 use crate::cell::Node;
 use crate::extents::{ExtentLayout, Location};
 
@@ -93,12 +93,32 @@ impl ExtentReader {
         let source = self.source_of(&extent, |other| (other == place) == is_there);
         let piece = if let Scheme::Copies(_) = scheme { kept.id } else { stretch.piece };
         let class = if is_urgent && !is_there { Class::Client } else { Class::Warming };
-        let flow = self.ownership.flow_of_reads();
+        // No client is waiting yet, so it need not go ahead of those who are.
+        let flow = Flow { is_quiet: false, ..self.ownership.flow_of_reads() };
         let read = Read { piece, at, count: 0, class, flow, promotion: None };
         let _leader = self.decoding.try_begin((stretch, class == Class::Client));
         let done = substitute.while_responsive(self.call_substitute(&substitute, read, runs, source));
         // Readers may be waiting for the stretch, and have better ways round a disk that hangs.
         self.host().timeout(super::degraded::STUCK_AFTER, done).await.ok()??.map(drop)
+    }
+
+    /// Goes with a client's read of a copy. If that copy has taken the place of one whose node is away, its node is asked
+    /// for the other hot slots of the stretch too, which then share the read's seek.
+    pub(super) fn rewarm_along_with(&self, first: Location, piece_read: &PieceRead) {
+        if self.hot_stretches.borrow().0.is_empty() || piece_read.read.promotion.is_none() {
+            return;
+        }
+        let Some(extent) = self.extents.get(first.extent()) else { return };
+        let Some(usual) = usual_piece(&extent, first.slot(), self.nodes()) else { return };
+        if usual.index == piece_read.index || self.nodes().are_overloaded() {
+            return;
+        }
+        let hot = self.take_hot_runs(Stretch::around(usual.piece, usual.at));
+        if !hot.is_empty() {
+            let read = Read { count: 0, promotion: None, ..piece_read.read };
+            let source = self.source_of(&extent, |place| place != usual.index);
+            drop(piece_read.node.call(&Rewarm { read, hot, source }, Bytes::new()));
+        }
     }
 
     /// Returns the slots of `read`.

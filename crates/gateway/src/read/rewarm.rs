@@ -5,6 +5,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -13,15 +14,18 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use weir_cache::volume::GRANULE_BLOCKS;
 use weir_core::{Heat, NodeId};
-use weir_host::Host;
+use weir_host::{Host, Instant};
 use weir_wire::node::Demote;
 
 use super::Reader;
 use crate::fetch::Stretch;
 use crate::map::{PageKey, page};
 
-/// A granule that was read once or twice is not worth a read on speculation.
-const WORTH_A_READ: Heat = Heat::of_reads(3);
+/// These granules are rewarmed first.
+const HOT: RangeInclusive<Heat> = Heat::of_reads(3)..=Heat::HOTTEST;
+/// These follow once the spindles have time, if the substitutes' caches want them. A client that has to wait for a decode
+/// is almost sure to be slow, while a decode in the background seldom delays anyone.
+const WARM: RangeInclusive<Heat> = Heat::of_reads(1)..=Heat::of_reads(2);
 /// This bounds the memory of the plan, to about 15 MiB if each stretch has one hot granule.
 const MAX_SLOTS: usize = 1 << 20;
 /// The thread goes through this many leaves of the map, and then serves clients for a moment.
@@ -47,7 +51,12 @@ pub async fn rewarm(host: Host, readers: Vec<Rc<Reader>>, away: Vec<NodeId>) {
         host.sleep(RESTART_TAKES).await;
     }
     let began = host.now();
-    let stretches = plan(&host, &readers, &away).await;
+    for heats in [HOT, WARM] {
+        rewarm_in_order(&host, plan(&host, &readers, &away, heats).await, began).await;
+    }
+}
+
+async fn rewarm_in_order(host: &Host, stretches: Vec<(&Reader, Stretch)>, began: Instant) {
     let rewarm_one = async |(reader, stretch): (&Reader, Stretch)| {
         let started = host.now();
         reader.extent_reader.rewarm(stretch, started - began < URGENT_FOR).await;
@@ -70,13 +79,18 @@ pub async fn rewarm(host: Host, readers: Vec<Rc<Reader>>, away: Vec<NodeId>) {
 }
 
 /// Returns the stretches with the most reads for a seek first.
-async fn plan<'a>(host: &Host, readers: &'a [Rc<Reader>], away: &[NodeId]) -> Vec<(&'a Reader, Stretch)> {
+async fn plan<'a>(
+    host: &Host,
+    readers: &'a [Rc<Reader>],
+    away: &[NodeId],
+    heats: RangeInclusive<Heat>,
+) -> Vec<(&'a Reader, Stretch)> {
     let leaves = readers.iter().flat_map(|reader| {
         reader.map.borrow().leaves_in_memory().into_iter().map(move |leaf| (reader, leaf))
     });
     let mut slots = 0;
     for (seen, (reader, leaf)) in (1usize..).zip(leaves) {
-        slots += reader.note_hot_slots(leaf, away);
+        slots += reader.note_hot_slots(leaf, away, &heats);
         let nodes = &reader.ownership.cell.nodes;
         if slots >= MAX_SLOTS || nodes.are_overloaded() || !away.iter().any(|&node| nodes.get(node).is_away())
         {
@@ -114,8 +128,8 @@ pub async fn undo_rewarming(host: Host, readers: Vec<Rc<Reader>>, back: Vec<Node
 }
 
 impl Reader {
-    /// Notes the hot blocks of a leaf that are usually read from `nodes`, and returns how many there are.
-    fn note_hot_slots(&self, leaf: u64, nodes: &[NodeId]) -> usize {
+    /// Notes the blocks of a leaf that have one of the `heats` and are usually read from `nodes`, and returns how many there are.
+    fn note_hot_slots(&self, leaf: u64, nodes: &[NodeId], heats: &RangeInclusive<Heat>) -> usize {
         let map = self.map.borrow();
         let Ok(Some(entries)) = map.page(PageKey::Leaf(leaf)) else { return 0 };
         let firsts = (leaf * page::FANOUT..).step_by(GRANULE_BLOCKS as usize);
@@ -123,7 +137,7 @@ impl Reader {
             granule.iter().flatten().next().map_or(Heat::COLD, |&at| self.heat_at(first, at))
         };
         let note = |(first, granule): (u64, &[Option<_>])| match heat_of(first, granule) {
-            heat if heat < WORTH_A_READ => 0,
+            heat if !heats.contains(&heat) => 0,
             heat => granule
                 .iter()
                 .flatten()

@@ -113,6 +113,26 @@ fn a_dead_nodes_hot_blocks_are_on_flash_again_before_anyone_reads_them() {
 }
 
 #[test]
+fn a_dead_nodes_blocks_that_were_read_only_once_come_back_to_flash_too_if_it_has_room() {
+    for node in 0..7 {
+        let shape = Shape {
+            encode_after: SECOND,
+            rebuild_after: 600 * SECOND,
+            flash_bytes: 1 << 20,
+            ..Shape::roomy(7)
+        };
+        let cluster = Cluster::new(1, shape);
+        let volume = cluster.create_volume("disk", 8192, Policy::with_usual_stripe(3).unwrap(), false);
+        cluster.attach(&volume, 0).write(0..4096);
+        cluster.world.run_for(30 * SECOND);
+        misses_of_hot_blocks(&cluster, &volume, 0);
+        cluster.process(Machine::Node(node)).crash();
+        cluster.world.run_for(3 * SECOND);
+        assert_eq!(misses_of_hot_blocks(&cluster, &volume, 0), 0, "node {node}");
+    }
+}
+
+#[test]
 fn a_node_in_maintenance_passes_on_its_hot_blocks_before_it_stops_and_is_warm_when_it_is_back() {
     let (cluster, volume) = hot_stripe(1);
     let (node, decodes) = (cluster.first_homes()[0], cluster.status().counters.decoded_reads);
