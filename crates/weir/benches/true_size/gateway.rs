@@ -23,7 +23,7 @@ use crate::rig::Rig;
 
 const BLOCK: u64 = BLOCK_BYTES as u64;
 /// The usual one. Stand-ins never finish a repair.
-const REBUILD_AFTER: Duration = Duration::from_secs(600);
+pub const REBUILD_AFTER: Duration = Duration::from_secs(600);
 const SAMPLES: usize = 300;
 /// Several times what the map cache holds.
 const RANDOM_REQUESTS: usize = 400_000;
@@ -54,8 +54,7 @@ pub async fn run(host: &Host, flags: Flags) -> Result<()> {
     }
     join_all(rigs.iter().map(|rig| rig.all_up())).await;
     let rig = &rigs[0];
-    rig.cluster.weir("up --detach g0")?;
-    let bench = Bench { rig, address: rig.cluster.fact("g0", "nbd")?, blocks: flags.size.0 / BLOCK };
+    let bench = Bench::start(rig, flags.size)?;
     let memory = |after: &str| {
         println!("peak memory after {after}: {}", rig.cluster.peak_memory("g0")?);
         anyhow::Ok(())
@@ -100,7 +99,7 @@ pub async fn run(host: &Host, flags: Flags) -> Result<()> {
     Ok(())
 }
 
-async fn plant(rig: &Rc<Rig>, numbers: impl Iterator<Item = usize>, size: Size) -> Result<()> {
+pub async fn plant(rig: &Rc<Rig>, numbers: impl Iterator<Item = usize>, size: Size) -> Result<()> {
     let content = rig.fleet.common.content.get_or_init(|| Fragmented::new(size.0));
     let volumes = rig.create_volumes(numbers, &format!("--size {} --stripe none", size.0)).await?;
     let session = Session::join(rig).await?;
@@ -127,36 +126,42 @@ async fn plant(rig: &Rc<Rig>, numbers: impl Iterator<Item = usize>, size: Size) 
     }))
 }
 
-struct Bench<'a> {
+pub struct Bench<'a> {
     rig: &'a Rig,
     address: String,
     blocks: u64,
 }
 
-impl Bench<'_> {
+impl<'a> Bench<'a> {
+    /// Starts the gateway, for volumes of that size.
+    pub fn start(rig: &'a Rig, size: Size) -> Result<Self> {
+        rig.cluster.weir("up --detach g0")?;
+        Ok(Self { rig, address: rig.cluster.fact("g0", "nbd")?, blocks: size.0 / BLOCK })
+    }
+
     fn read_from(&self, tier: &str) {
         self.rig.fleet.common.reads_from_spindles.store(tier == "spindles", Relaxed);
     }
 
-    fn any(&self) -> u64 {
+    pub fn any(&self) -> u64 {
         self.rig.host.random() % self.blocks
     }
 
     /// Every block begins with its number, whether it was planted or written.
-    async fn read(&self, client: &Client, block: u64) -> Result<Duration> {
+    pub async fn read(&self, client: &Client, block: u64) -> Result<Duration> {
         let started = self.rig.host.now();
         let data = client.read(block * BLOCK, BLOCK as u32).await?;
         ensure!(data.starts_with(&block.to_le_bytes()), "block {block} is wrong");
         Ok(self.rig.host.now() - started)
     }
 
-    async fn write(&self, client: &Client) -> Result<Duration> {
+    pub async fn write(&self, client: &Client) -> Result<Duration> {
         let (block, started) = (self.any(), self.rig.host.now());
         client.write(block * BLOCK, Bytes::from(block.to_le_bytes().repeat(BLOCK_BYTES / 8))).await?;
         Ok(self.rig.host.now() - started)
     }
 
-    async fn attach(&self, volume: usize) -> Result<(Client, Duration)> {
+    pub async fn attach(&self, volume: usize) -> Result<(Client, Duration)> {
         let started = self.rig.host.now();
         let client = Client::connect(&self.rig.host, &self.address, &format!("v{volume}")).await?;
         self.read(&client, self.any()).await?;

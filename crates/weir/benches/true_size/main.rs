@@ -2,6 +2,7 @@
 //!
 //!     cargo bench -p weir --bench true_size -- cell
 //!     cargo bench -p weir --bench true_size -- gateway
+//!     cargo bench -p weir --bench true_size -- snapshot
 //!
 //! The nodes are stand-ins that hold no data. The stores live in `TMPDIR`.
 
@@ -10,6 +11,7 @@ mod fragmented;
 mod gateway;
 mod owner;
 mod rig;
+mod snapshot;
 mod stand_in;
 
 use std::time::Duration;
@@ -23,6 +25,8 @@ enum Bench {
     Cell(cell::Flags),
     /// One gateway with fragmented volumes: memory, attaching, map misses and takeover
     Gateway(gateway::Flags),
+    /// Snapshots of a fragmented volume under load: how long they take, and how long requests wait
+    Snapshot(snapshot::Flags),
 }
 
 fn main() -> Result<()> {
@@ -30,6 +34,7 @@ fn main() -> Result<()> {
     weir_linux::run(async |host| match bench {
         Bench::Cell(flags) => cell::run(&host, flags).await,
         Bench::Gateway(flags) => gateway::run(&host, flags).await,
+        Bench::Snapshot(flags) => snapshot::run(&host, flags).await,
     })?
 }
 
