@@ -61,11 +61,14 @@ impl Session {
 
     pub async fn claim<'a>(&self, rig: &'a Rig, volume: VolumeId) -> Result<Owner<'a>> {
         let claim = Claim { session: self.id, volume, held: None, writer: None, seen: None };
-        match rig.controllers.call(&claim).await? {
-            Claimed::Granted(granted) => {
-                Ok(Owner { rig, volume, epoch: granted.epoch, next: granted.next_extent })
+        loop {
+            match rig.controllers.call(&claim).await? {
+                Claimed::Granted(granted) => {
+                    return Ok(Owner { rig, volume, epoch: granted.epoch, next: granted.next_extent });
+                }
+                Claimed::Wait => rig.host.sleep(Duration::from_millis(20)).await,
+                other => bail!("a claim was not granted: {other:?}"),
             }
-            other => bail!("a claim was not granted: {other:?}"),
         }
     }
 }
