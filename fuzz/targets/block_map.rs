@@ -14,11 +14,10 @@ fuzz_target!(|bytes: &[u8]| {
     }
     for page in map_page::unpack(bytes).unwrap_or_default() {
         if let Ok(entries) = page.entries()
-            && let Some(encoded) = map_page::encode(page.key, &entries)
+            && let Some(block) = map_page::pack([(page.key, &*entries)]).blocks.pop()
         {
-            let (blocks, _) = map_page::pack([&encoded[..]]);
-            assert!(blocks[0].len() <= BLOCK_BYTES);
-            let again = map_page::unpack(&blocks[0]).unwrap().remove(0);
+            assert!(block.len() <= BLOCK_BYTES);
+            let again = map_page::unpack(&block).unwrap().remove(0);
             assert_eq!((again.key, again.entries()), (page.key, Ok(entries)));
         }
     }

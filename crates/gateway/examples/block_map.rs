@@ -83,17 +83,16 @@ impl Volume {
 
     fn checkpoint(&mut self) {
         let mut image = self.map.image();
-        let mut changes = self.map.encode_leaves(usize::MAX).expect("there was no limit");
-        for (pages, bytes) in &mut self.stored {
-            let encoded = || changes.iter().filter_map(|change| change.encoded.as_deref());
-            (*pages, *bytes) = (*pages + changes.len(), *bytes + encoded().map(<[u8]>::len).sum::<usize>());
-            let (blocks, homes) = map_page::pack(encoded());
-            for (change, home) in changes.iter().zip(homes) {
-                let home = Some(location(self.slots + home as u64));
-                self.map.stored(&mut image, change.key, change.stored_bytes(), home);
+        for (count, bytes) in &mut self.stored {
+            let changes = self.map.take_unstored(usize::MAX);
+            let packed = map_page::pack(changes.iter().map(|change| (change.key, &*change.entries)));
+            for page in packed.pages {
+                (*count, *bytes) = (*count + 1, *bytes + page.stored_bytes as usize);
+                let home = page.home.map(|home| location(self.slots + home as u64));
+                self.map.stored(&mut image, page.key, page.stored_bytes, home);
             }
-            self.slots += blocks.len() as u64;
-            changes = self.map.changed_indexes(&mut image);
+            self.slots += packed.blocks.len() as u64;
+            self.map.add_indexes(&mut image);
         }
         self.slots += image.summary.encode().len().div_ceil(BLOCK_BYTES) as u64;
     }

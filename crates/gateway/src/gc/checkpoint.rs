@@ -7,9 +7,10 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
+use futures::{StreamExt, stream};
 use tokio::sync::{Mutex, MutexGuard};
 use weir_core::slot::{BLOCK_BYTES, SLOT_BYTES};
-use weir_core::{ExtentNumber, Heat};
+use weir_core::{ExtentNumber, Heat, VolumeId};
 use weir_host::Instant;
 use weir_wire::control::{Commit, Origin};
 use weir_wire::versions::{Holding, Keeping};
@@ -19,15 +20,18 @@ use super::precedence::Precedence;
 use crate::error::IoError;
 use crate::extents::{Extents, Location, Stage};
 use crate::log::{Log, Need, Record, Remainder};
-use crate::map::{Change, Image, PagedMap, Root, page};
+use crate::map::page::{self, Packed, PackedPage};
+use crate::map::{Change, Image, PagedMap, Root};
 use crate::ownership::Ownership;
 use crate::scheduler::Scheduler;
 use crate::wakeup::Wakeup;
 
 /// This bounds what the next owner has to replay, at 64 MiB.
 const MAX_UNSAVED_RECORDS: u32 = 16384;
-/// Encoding this many takes about 100 µs.
-const LEAVES_PER_STEP: usize = 16;
+/// Pages are stored this many at a time, which is up to 1 MiB. Clients' writes go into the log in between.
+const PAGES_PER_BATCH: usize = 512;
+/// Encoding a page takes as long as copying or checking about this many bytes.
+const COST_OF_A_PAGE: usize = 16 << 10;
 /// Preparing a cut takes less than this.
 const A_MOMENT: Duration = Duration::from_millis(100);
 
@@ -179,11 +183,11 @@ impl Checkpointer {
     /// Stores the pages and the summary, and returns the commit that must follow.
     pub(super) async fn store(&self, begun: Begun, mut to: Destination<'_>) -> Result<Commit, IoError> {
         let Begun { mut image, replay_from, keeping, deletable } = begun;
-        let leaves = self.encode_leaves().await;
-        self.store_pages(&mut image, leaves, &mut to).await?;
-        let indexes = self.map.borrow_mut().changed_indexes(&mut image);
-        self.store_pages(&mut image, indexes, &mut to).await?;
-        let slots = self.slots_of(Record::Summary, image.summary.encode().chunks(BLOCK_BYTES));
+        self.store_pages(&mut image, &mut to).await?;
+        self.map.borrow_mut().add_indexes(&mut image);
+        self.store_pages(&mut image, &mut to).await?;
+        let slots =
+            slots_of(Record::Summary, self.ownership.info.id, image.summary.encode().chunks(BLOCK_BYTES));
         let delete = self.map.borrow_mut().unused_extents(&image, deletable);
         let delete = delete.map_err(|broken| self.ownership.close_as_broken(broken))?;
         let (stored_bytes, holding) = (image.summary.stored_bytes(), image.summary.holding(keeping));
@@ -260,40 +264,26 @@ impl Checkpointer {
             .collect()
     }
 
-    /// Thousands of leaves take tens of milliseconds, so clients' requests go in between.
-    async fn encode_leaves(&self) -> Vec<Change> {
-        loop {
-            let all_leaves = self.map.borrow_mut().encode_leaves(LEAVES_PER_STEP);
-            match all_leaves {
-                Some(leaves) => return leaves,
-                None => self.ownership.host.yield_now().await,
+    /// Thousands of pages take a tenth of a second to encode. So another thread does that, a batch ahead of the log.
+    async fn store_pages(&self, image: &mut Image, to: &mut Destination<'_>) -> Result<(), IoError> {
+        let (host, volume) = (&self.ownership.host, self.ownership.info.id);
+        let next_batch =
+            || Some(self.map.borrow_mut().take_unstored(PAGES_PER_BATCH)).filter(|batch| !batch.is_empty());
+        let encode = |batch: Vec<Change>| {
+            host.offload_if_large(batch.len() * COST_OF_A_PAGE, move || {
+                let Packed { blocks, pages } =
+                    page::pack(batch.iter().map(|page| (page.key, &*page.entries)));
+                (slots_of(Record::Pages, volume, blocks.into_iter()), pages)
+            })
+        };
+        let mut batches = stream::iter(std::iter::from_fn(next_batch)).map(encode).buffered(2);
+        while let Some((slots, pages)) = batches.next().await {
+            let locations = self.append(slots, self.map.page_heat(), to).await?;
+            for PackedPage { key, stored_bytes, home } in pages {
+                self.map.borrow_mut().stored(image, key, stored_bytes, home.map(|home| locations[home]));
             }
         }
-    }
-
-    /// While the log takes the pages, only one copy of them is kept: they may be a good part of the map's cache.
-    async fn store_pages(
-        &self,
-        image: &mut Image,
-        changes: Vec<Change>,
-        to: &mut Destination<'_>,
-    ) -> Result<(), IoError> {
-        let (blocks, homes) = page::pack(changes.iter().filter_map(|change| change.encoded.as_deref()));
-        let slots = self.slots_of(Record::Pages, blocks.into_iter());
-        let sizes: Vec<_> = changes.into_iter().map(|change| (change.key, change.stored_bytes())).collect();
-        let locations = self.append(slots, self.map.page_heat(), to).await?;
-        let mut homes = homes.into_iter().map(|home| locations[home]);
-        for (key, bytes) in sizes {
-            let location = if bytes > 0 { homes.next() } else { None };
-            self.map.borrow_mut().stored(image, key, bytes, location);
-        }
         Ok(())
-    }
-
-    fn slots_of(&self, record: Record, blocks: impl ExactSizeIterator<Item = impl AsRef<[u8]>>) -> Bytes {
-        let mut slots = BytesMut::with_capacity(blocks.len() * SLOT_BYTES);
-        blocks.for_each(|block| record.push(&mut slots, self.ownership.info.id, block.as_ref()));
-        slots.freeze()
     }
 
     async fn append(
@@ -310,4 +300,14 @@ impl Checkpointer {
         locations.extend(self.log.append(slots, heat, Need::Upkeep, None).await?);
         Ok(locations)
     }
+}
+
+fn slots_of(
+    record: Record,
+    volume: VolumeId,
+    blocks: impl ExactSizeIterator<Item = impl AsRef<[u8]>>,
+) -> Bytes {
+    let mut slots = BytesMut::with_capacity(blocks.len() * SLOT_BYTES);
+    blocks.for_each(|block| record.push(&mut slots, volume, block.as_ref()));
+    slots.freeze()
 }

@@ -93,7 +93,7 @@ mod tests {
     fn stored(key: PageKey, entries: &[(usize, Location)]) -> StoredPage {
         let mut all = [None; page::FANOUT as usize];
         entries.iter().for_each(|&(nth, location)| all[nth] = Some(location));
-        let (blocks, _) = page::pack([&page::encode(key, &all).unwrap()[..]]);
+        let blocks = page::pack([(key, &all)]).blocks;
         page::unpack(&blocks[0]).unwrap().remove(0)
     }
 

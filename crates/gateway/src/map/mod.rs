@@ -27,7 +27,7 @@ mod tests;
 mod warm;
 
 use std::cell::Cell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 pub use invariants::BrokenInvariant;
@@ -56,9 +56,8 @@ pub struct BlockMap {
     summary: Summary,
     pages: FxHashMap<PageKey, Page>,
     changed: BTreeSet<PageKey>,
-    /// The leaves of the latest image. Each is encoded before it next changes, if its turn has not come by then.
-    unencoded: BTreeSet<PageKey>,
-    encoded: Vec<Change>,
+    /// The pages of the latest image that are still to be stored. One that changes before its turn is copied here first.
+    unstored: BTreeMap<PageKey, Option<Box<Entries>>>,
     pins: LeafPins,
     /// Where deferred blocks turned out to have been, until their flash has been freed.
     superseded: Vec<(u64, Location)>,
@@ -93,21 +92,15 @@ pub struct Image {
     pins: Vec<LeafPin>,
 }
 
-/// A page to store. One that has become empty has no bytes.
+/// A copy of a page, to be stored.
 pub struct Change {
     pub key: PageKey,
-    pub encoded: Option<Vec<u8>>,
+    pub entries: Box<Entries>,
 }
 
 impl Image {
     pub fn partial_bytes(&self) -> u64 {
         self.summary.partial.data_bytes()
-    }
-}
-
-impl Change {
-    pub fn stored_bytes(&self) -> u32 {
-        self.encoded.as_ref().map_or(0, |bytes| bytes.len() as u32)
     }
 }
 
@@ -250,8 +243,8 @@ impl BlockMap {
 
     /// The page must be in memory, or have nothing under it.
     fn change(&mut self, key: PageKey) -> &mut Page {
-        if self.unencoded.remove(&key) {
-            self.encoded.push(self.encode(key));
+        if let Some(copy @ None) = self.unstored.get_mut(&key) {
+            *copy = Some(self.pages[&key].entries.clone());
         }
         if self.changed.insert(key)
             && let PageKey::Leaf(leaf) = key
@@ -261,37 +254,31 @@ impl BlockMap {
         self.pages.entry(key).or_insert_with(Page::empty)
     }
 
-    /// Begins a checkpoint with the changed leaves. [Encode](Self::encode_leaves) and store them and report each as
-    /// [`Self::stored`], then do the same with [`Self::changed_indexes`]. The image's summary then describes the
-    /// stored tree.
+    /// Begins a checkpoint with the changed leaves. [Take](Self::take_unstored) and store them all, and report each as
+    /// [`Self::stored`]. Then [add the index pages](Self::add_indexes) and do the same. The image's summary then
+    /// describes the stored tree.
     pub fn image(&mut self) -> Image {
-        // Some are left only if a checkpoint was broken off, which closes the volume.
-        self.encoded.clear();
-        self.unencoded = self.changed.extract_if(.., |key| matches!(key, PageKey::Leaf(_))).collect();
-        let leaves = self.unencoded.iter().map(|&(PageKey::Leaf(n) | PageKey::Index(n))| n..n + 1);
-        Image { summary: self.summary.clone(), pins: leaves.map(|leaf| self.pin(leaf)).collect() }
+        let mut image = Image { summary: self.summary.clone(), pins: Vec::new() };
+        self.add_changed(&mut image, |key| matches!(key, PageKey::Leaf(_)));
+        image
     }
 
-    /// Encodes up to `most` more of the image's leaves, as they were when it was taken. Returns them all at the end.
-    pub fn encode_leaves(&mut self, most: usize) -> Option<Vec<Change>> {
-        let keys: Vec<_> = std::iter::from_fn(|| self.unencoded.pop_first()).take(most).collect();
-        keys.into_iter().for_each(|key| self.encoded.push(self.encode(key)));
-        let mut leaves = self.unencoded.is_empty().then(|| std::mem::take(&mut self.encoded))?;
-        leaves.sort_by_key(|leaf| leaf.key);
-        Some(leaves)
+    pub fn add_indexes(&mut self, image: &mut Image) {
+        self.add_changed(image, |key| matches!(key, PageKey::Index(_)));
     }
 
-    pub fn changed_indexes(&mut self, image: &mut Image) -> Vec<Change> {
-        let keys: Vec<_> = self.changed.extract_if(.., |key| matches!(key, PageKey::Index(_))).collect();
-        let changes: Vec<_> = keys.into_iter().map(|key| self.encode(key)).collect();
-        for Change { key: PageKey::Leaf(n) | PageKey::Index(n), .. } in &changes {
-            image.pins.push(self.pin(n * FANOUT..n * FANOUT + 1));
-        }
-        changes
+    fn add_changed(&mut self, image: &mut Image, is_wanted: impl Fn(&PageKey) -> bool) {
+        // Some are left over only if a checkpoint was broken off, which closes the volume.
+        self.unstored = self.changed.extract_if(.., is_wanted).map(|key| (key, None)).collect();
+        let first_leaves = self.unstored.keys().map(|key| key.blocks().start / FANOUT);
+        image.pins.extend(first_leaves.map(|leaf| self.pin(leaf..leaf + 1)));
     }
 
-    fn encode(&self, key: PageKey) -> Change {
-        Change { key, encoded: page::encode(key, &self.pages[&key].entries) }
+    /// Returns up to `most` more of the image's pages, in order, as they were when they were added to it.
+    pub fn take_unstored(&mut self, most: usize) -> Vec<Change> {
+        let next = std::iter::from_fn(|| self.unstored.pop_first()).take(most);
+        let copy_of = |key| self.pages[&key].entries.clone();
+        next.map(|(key, copy)| Change { key, entries: copy.unwrap_or_else(|| copy_of(key)) }).collect()
     }
 
     pub fn stored(&mut self, image: &mut Image, key: PageKey, new_bytes: u32, location: Option<Location>) {
@@ -314,7 +301,7 @@ impl BlockMap {
     pub fn evict_unused(&mut self) -> usize {
         let before = self.pages.len();
         let mut needed: FxHashSet<PageKey> = self.pins.leaves().into_iter().map(PageKey::Leaf).collect();
-        needed.extend(self.changed.iter().chain(&self.unencoded));
+        needed.extend(self.changed.iter().chain(self.unstored.keys()));
         needed.extend(self.pages.iter().filter(|(_, page)| page.recently_used.take()).map(|(key, _)| *key));
         let parent = |key: &PageKey| {
             if let PageKey::Leaf(leaf) = key { Some(PageKey::Index(leaf / FANOUT)) } else { None }

@@ -107,20 +107,43 @@ impl StoredPage {
     }
 }
 
-/// Packs encoded pages into blocks, each a count and then that many pages. Also returns each page's block.
-pub fn pack<'a>(pages: impl IntoIterator<Item = &'a [u8]>) -> (Vec<Vec<u8>>, Vec<usize>) {
-    let mut blocks: Vec<Vec<u8>> = Vec::new();
-    let mut homes = Vec::new();
-    for page in pages {
-        if blocks.last().is_none_or(|block| block[0] == u8::MAX || block.len() + page.len() > BLOCK_BYTES) {
-            blocks.push(vec![0]);
-        }
-        let home = blocks.len() - 1;
-        blocks[home][0] += 1;
-        blocks[home].extend_from_slice(page);
-        homes.push(home);
+/// Pages as they are stored. Each block is a count and then that many pages.
+#[derive(Default)]
+pub struct Packed {
+    pub blocks: Vec<Vec<u8>>,
+    pub pages: Vec<PackedPage>,
+}
+
+pub struct PackedPage {
+    pub key: PageKey,
+    pub stored_bytes: u32,
+    /// The index of its block. A page that is empty has none.
+    pub home: Option<usize>,
+}
+
+pub fn pack<'a>(pages: impl IntoIterator<Item = (PageKey, &'a Entries)>) -> Packed {
+    let mut packed = Packed::default();
+    for (key, entries) in pages {
+        let encoded = encode(key, entries);
+        let home = encoded.as_deref().map(|page| add_to_last(&mut packed.blocks, page));
+        packed.pages.push(PackedPage {
+            key,
+            stored_bytes: encoded.map_or(0, |page| page.len() as u32),
+            home,
+        });
     }
-    (blocks, homes)
+    packed
+}
+
+/// Returns the index of the block that has taken the page, which is a new one if the last was too full.
+fn add_to_last(blocks: &mut Vec<Vec<u8>>, page: &[u8]) -> usize {
+    if blocks.last().is_none_or(|block| block[0] == u8::MAX || block.len() + page.len() > BLOCK_BYTES) {
+        blocks.push(vec![0]);
+    }
+    let home = blocks.len() - 1;
+    blocks[home][0] += 1;
+    blocks[home].extend_from_slice(page);
+    home
 }
 
 pub fn unpack(block: &[u8]) -> Result<Vec<StoredPage>, Malformed> {

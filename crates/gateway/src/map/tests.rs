@@ -40,24 +40,26 @@ impl Backed {
     }
 
     fn store(&mut self, image: &mut Image, changes: Vec<Change>) {
-        for change in changes {
-            let location = change.encoded.as_deref().map(|encoded| {
+        for Change { key, entries } in changes {
+            let mut packed = page::pack([(key, &*entries)]);
+            let location = packed.blocks.pop().map(|block| {
                 let location = self.next_location();
-                self.blocks.insert(location, page::pack([encoded]).0.remove(0));
+                self.blocks.insert(location, block);
                 location
             });
-            self.map.stored(image, change.key, change.stored_bytes(), location);
+            self.map.stored(image, key, packed.pages[0].stored_bytes, location);
         }
     }
 
     fn checkpoint_around(&mut self, meanwhile: impl FnOnce(&mut Self)) -> Summary {
         let mut image = self.map.image();
-        let all_leaves = self.map.encode_leaves(2);
+        let mut leaves = self.map.take_unstored(2);
         meanwhile(self);
-        let leaves = all_leaves.or_else(|| self.map.encode_leaves(usize::MAX)).unwrap();
+        leaves.extend(self.map.take_unstored(usize::MAX));
         self.store(&mut image, leaves);
-        let indexes = self.map.changed_indexes(&mut image);
+        self.map.add_indexes(&mut image);
         self.forget();
+        let indexes = self.map.take_unstored(usize::MAX);
         self.store(&mut image, indexes);
         Summary::decode(&image.summary.encode()).unwrap()
     }
@@ -219,7 +221,8 @@ fn the_worst_page_fits_in_a_slot() {
     let entries: Entries = std::array::from_fn(|index| Some(far(index)));
     let encoded = page::encode(PageKey::Leaf(u64::MAX), &entries).unwrap();
     assert!(encoded.len() < BLOCK_BYTES);
-    assert_eq!(*page::unpack(&page::pack([&encoded[..]]).0[0]).unwrap()[0].entries().unwrap(), entries);
+    let packed = page::pack([(PageKey::Leaf(u64::MAX), &entries)]);
+    assert_eq!(*page::unpack(&packed.blocks[0]).unwrap()[0].entries().unwrap(), entries);
 }
 
 #[test]
@@ -241,6 +244,6 @@ fn neighbours_on_either_side_of_an_extents_end_are_not_stored_as_one_run() {
     let mut entries = [None; page::FANOUT as usize];
     entries[0] = Some(Location::new(ExtentNumber(1), (1 << 20) - 1));
     entries[1] = Some(Location::new(ExtentNumber(2), 0));
-    let encoded = page::encode(PageKey::Leaf(0), &entries).unwrap();
-    assert_eq!(page::unpack(&page::pack([&encoded[..]]).0[0]).unwrap()[0].entries(), Ok(Box::new(entries)));
+    let packed = page::pack([(PageKey::Leaf(0), &entries)]);
+    assert_eq!(page::unpack(&packed.blocks[0]).unwrap()[0].entries(), Ok(Box::new(entries)));
 }

@@ -72,7 +72,7 @@ impl Fragmented {
         let key = if level == 1 { PageKey::Leaf(number) } else { PageKey::Index(number) };
         let entries =
             std::array::from_fn(|entry| Some(self.locate(level - 1, number * FANOUT + entry as u64)));
-        let (blocks, _) = map_page::pack(map_page::encode(key, &entries).as_deref());
+        let blocks = map_page::pack([(key, &entries)]).blocks;
         Record::Pages.push(slots, volume, &blocks[0]);
     }
 
