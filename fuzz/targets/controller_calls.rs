@@ -9,7 +9,7 @@ use weir_fuzz::cell::{Ownership, check_controller_and_successor, create, start_c
 use weir_fuzz::node::CONTROLLER;
 use weir_metastore::MemoryStore;
 use weir_wire::admin::*;
-use weir_wire::admin::{AttachMode, AttachmentChange, ChangeAttachments, ListClients};
+use weir_wire::admin::{AttachMode, AttachmentChange, ChangeAttachments, EvictClients, ListClients};
 use weir_wire::control::*;
 use weir_wire::snapshots::CreateSnapshots;
 use weir_wire::versions::Holding;
@@ -108,6 +108,7 @@ fuzz_target!(|steps: Vec<Step>| {
             change: AttachmentChange::Attach(attachment, AttachMode::Force),
         }),
         model(&ListClients { volumes: vec![volume] }),
+        model(&EvictClients { volumes: vec![volume], whom: weir_wire::writers::Whom::Tenant("t".into()) }),
         model(&DrainNode { name: "n0".into() }),
         model(&ForgetNode { name: "n1".into() }),
         model(&StartScrub),

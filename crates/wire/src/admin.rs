@@ -19,7 +19,7 @@ use crate::status::Status;
 use crate::tenants::{Allocations, ListAllocations, ListQuotas, Quotas, SetQuota, SetTenant};
 use crate::upgrade::{GetSoftware, ProcessReport, SwitchOn};
 use crate::usage::{Caps, Usage};
-use crate::writers::{Attachment, Attachments, ClientList};
+use crate::writers::{Attachment, Attachments, ClientList, Whom};
 
 const MAX_VOLUME_BYTES: u64 = 64 * TIB;
 pub(crate) const MAX_NAME_BYTES: usize = 128;
@@ -63,6 +63,7 @@ crate::service! {
         456: SetQuota by Operator => Outcome<()>,
         457: ListQuotas by Operator => Answer<Quotas>,
         458: ListAllocations by Controller | Operator => Answer<Allocations>,
+        470: EvictClients by Operator => Answer<ClientList>,
     }
 }
 
@@ -186,6 +187,13 @@ pub struct DescribeVolume {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListClients {
     pub volumes: Vec<VolumeId>,
+}
+
+/// Has the gateways disconnect some clients of these volumes. The answer lists the clients that they have afterwards.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EvictClients {
+    pub volumes: Vec<VolumeId>,
+    pub whom: Whom,
 }
 
 /// The answer is the address at which that gateway takes clients, if it has a session in the cell.

@@ -19,7 +19,7 @@ use crate::usage::{Caps, Usage};
 use crate::versions::{
     CommitCut, CutCommitted, CutOrder, FinishFlatten, Holding, Keeping, Meet, Met, Review, Squeeze, Squeezed,
 };
-use crate::writers::{AttachmentId, Attachments, ConnectionId, OpenClient, ShutOuts, WriteRefusal};
+use crate::writers::{AttachmentId, Attachments, ConnectionId, OpenClient, ShutOuts, Whom, WriteRefusal};
 
 crate::service! {
     ControlCall at Controller {
@@ -306,7 +306,9 @@ pub enum News {
     Altered(VolumeInfo),
     /// An operator is waiting to hear who has these volumes open, or is opening one by its name. Answer with
     /// [`ReportClients`].
-    ListClients(PollId, Vec<VolumeInfo>),
+    ///
+    /// If it says whom, those clients are disconnected first.
+    ListClients(PollId, Vec<VolumeInfo>, Option<Whom>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -132,6 +132,29 @@ pub struct OpenClient {
     pub name: String,
     /// Whether it is the one connection that may write to a volume that is not shared.
     pub is_writer: bool,
+    /// A client that is still connecting has none.
+    pub ticket: Option<Ticket>,
+    /// The tenant that its certificate names.
+    pub tenant: Option<String>,
+    pub open_for: Option<Duration>,
+}
+
+/// Which clients are to be disconnected.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Whom {
+    Connections(Vec<Ticket>),
+    Tenant(String),
+}
+
+impl Whom {
+    /// A client that is still connecting may turn out to be any tenant's.
+    pub fn may_include(&self, client: &OpenClient) -> bool {
+        match (self, client.ticket) {
+            (Whom::Connections(tickets), ticket) => ticket.is_some_and(|ticket| tickets.contains(&ticket)),
+            (Whom::Tenant(tenant), Some(_)) => client.tenant.as_ref() == Some(tenant),
+            (Whom::Tenant(_), None) => true,
+        }
+    }
 }
 
 /// Who has some volumes open, as the gateways have just said.
@@ -141,12 +164,14 @@ pub struct ClientList {
     pub clients: Vec<(String, OpenClient)>,
     /// Gateways that did not answer, each with a volume that it owns and may still be serving.
     pub silent_owners: Vec<(String, VolumeId)>,
+    /// All the gateways that have a lease and did not answer.
+    pub silent_gateways: Vec<String>,
 }
 
 impl ClientList {
     /// Describes each client, and each gateway that may have some, together with the volume.
     pub fn in_words(&self) -> impl Iterator<Item = (VolumeId, String)> {
-        let clients = self.clients.iter().map(|(gateway, OpenClient { volume, name, is_writer })| {
+        let clients = self.clients.iter().map(|(gateway, OpenClient { volume, name, is_writer, .. })| {
             (*volume, format!("{name} at {gateway}{}", if *is_writer { " (writing)" } else { "" }))
         });
         let silent = self.silent_owners.iter();

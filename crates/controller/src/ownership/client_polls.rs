@@ -7,8 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use weir_core::{SessionId, VolumeId};
 use weir_wire::control::{News, PollId, ReportClients};
-use weir_wire::writers::ClientList;
+use weir_wire::writers::{ClientList, Whom};
 
+use super::Session;
 use crate::cell::Cell;
 
 /// Enough to tell an operator who uses a volume, and small enough for one message.
@@ -26,6 +27,15 @@ pub struct ClientPoll {
 impl Cell {
     /// The poll is kept until [`Self::end_client_poll`] is called.
     pub fn begin_client_poll(&mut self, volumes: Vec<VolumeId>) -> PollId {
+        self.begin_poll(volumes, None)
+    }
+
+    /// A poll that the gateways answer once they have disconnected `whom`.
+    pub fn begin_eviction(&mut self, volumes: Vec<VolumeId>, whom: Whom) -> PollId {
+        self.begin_poll(volumes, Some(whom))
+    }
+
+    fn begin_poll(&mut self, volumes: Vec<VolumeId>, evicted: Option<Whom>) -> PollId {
         let id = PollId(self.issue_ticket().0);
         let renewing = self
             .sessions
@@ -34,7 +44,11 @@ impl Cell {
         let awaited: BTreeSet<SessionId> = renewing.map(|(&session, _)| session).collect();
         let info_of = |id: &VolumeId| Some(self.volumes.all.get(id)?.record.info.clone());
         let infos: Vec<_> = volumes.iter().filter_map(info_of).collect();
-        awaited.iter().for_each(|&session| self.tell(session, News::ListClients(id, infos.clone())));
+        // A gateway that is silent now hears of an eviction with the renewal that revives its lease.
+        let told = self.sessions.keys().copied().filter(|id| evicted.is_some() || awaited.contains(id));
+        for session in told.collect::<Vec<_>>() {
+            self.tell(session, News::ListClients(id, infos.clone(), evicted.clone()));
+        }
         let poll = ClientPoll {
             volumes: volumes.into_iter().collect(),
             awaited,
@@ -76,6 +90,10 @@ impl Cell {
                 poll.list.silent_owners.push((self.sessions[&owner].record.name.clone(), volume));
             }
         }
+        let is_silent =
+            |id, session: &Session| !poll.answered.contains(id) && !session.lease.has_run_out(self.now);
+        let silent = self.sessions.iter().filter(|(id, session)| is_silent(*id, session));
+        poll.list.silent_gateways = silent.map(|(_, session)| session.record.name.clone()).collect();
         poll.list
     }
 

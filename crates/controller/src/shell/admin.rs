@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use weir_core::{NodeId, VolumeId};
 use weir_wire::admin::{
-    AdminCall, ChangeAttachments, CommandDisk, DeleteVolumes, Fence, ListClients, Outcome, ThrottleNode,
+    AdminCall, ChangeAttachments, CommandDisk, DeleteVolumes, EvictClients, Fence, ListClients, Outcome,
+    ThrottleNode,
 };
 use weir_wire::control::{Answer, PollId};
 use weir_wire::directory::{CellCall, MarkForDeletion, Marking};
@@ -49,6 +50,7 @@ pub fn serve(desk: &Desk, call: AdminCall) {
         AdminCall::DeleteVolumes(call, to) => desk.answer(to, |office| delete_volumes(office, call)),
         AdminCall::DescribeVolume(call, to) => answer(desk, to, |cell| cell.describe_volume(&call.name)),
         AdminCall::ListClients(call, to) => desk.answer(to, |office| list_clients(office, call)),
+        AdminCall::EvictClients(call, to) => desk.answer(to, |office| evict_clients(office, call)),
         AdminCall::ChangeAttachments(call, to) => desk.answer(to, |office| change_attachments(office, call)),
         AdminCall::FindGateway(call, to) => answer(desk, to, |cell| cell.client_address_of(&call.name)),
         AdminCall::GrowVolume(call, to) => answer(desk, to, |cell| cell.grow_volume(call)),
@@ -116,6 +118,14 @@ async fn after_client_poll<T>(
     step: impl FnOnce(&mut Cell, PollId) -> T,
 ) -> Answer<T> {
     let poll = office.decide(|cell| cell.begin_client_poll(volumes));
+    after_answers(office, poll, step).await
+}
+
+async fn after_answers<T>(
+    office: &Rc<Office>,
+    poll: PollId,
+    step: impl FnOnce(&mut Cell, PollId) -> T,
+) -> Answer<T> {
     let answered = office.stirred.until(|| office.look(|cell| cell.is_client_poll_answered(poll)));
     let _ = office.host.timeout(CLIENTS_LISTED_WITHIN, answered).await;
     office.confirmed(office.decide(|cell| step(cell, poll))).await
@@ -123,6 +133,14 @@ async fn after_client_poll<T>(
 
 async fn list_clients(office: Rc<Office>, call: ListClients) -> Answer<ClientList> {
     after_client_poll(&office, call.volumes, Cell::end_client_poll).await
+}
+
+async fn evict_clients(
+    office: Rc<Office>,
+    EvictClients { volumes, whom }: EvictClients,
+) -> Answer<ClientList> {
+    let poll = office.decide(|cell| cell.begin_eviction(volumes, whom));
+    after_answers(&office, poll, Cell::end_client_poll).await
 }
 
 async fn delete_volumes(office: Rc<Office>, DeleteVolumes { names, force }: DeleteVolumes) -> Outcome<()> {

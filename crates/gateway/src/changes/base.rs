@@ -10,6 +10,7 @@ use std::task::Poll;
 use futures::StreamExt;
 use futures::channel::{mpsc, oneshot};
 use futures::future::LocalBoxFuture;
+use weir_core::Ticket;
 use weir_host::Signal;
 use weir_wire::writers::ConnectionId;
 
@@ -101,6 +102,10 @@ impl Caller for BaseReader {
 impl Client for BaseReader {
     fn name(&self) -> String {
         self.name.clone()
+    }
+
+    fn ticket(&self) -> Ticket {
+        self.id.ticket
     }
 
     fn disconnect(&self) {

@@ -123,10 +123,10 @@ fn pass_on(cell: &Rc<Membership>, session: SessionId, news: News) {
         News::SharedMoved(..) => return cell.dispatcher.tell_all(cell.shared.id, &news),
         News::Cut(ref order) => order.info.id,
         News::Close(extent) => extent.volume,
-        News::ListClients(poll, volumes) => {
+        News::ListClients(poll, volumes, evicted) => {
             let asked = cell.clone();
             return cell.host.spawn(async move {
-                let clients = asked.dispatcher.open_clients_of(&volumes).await;
+                let clients = asked.dispatcher.open_clients_of(&volumes, evicted).await;
                 drop(
                     asked
                         .controllers

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use weir_core::{CellId, VolumeId};
 use weir_wire::control::{Lookup, News, Renew, VolumeInfo};
-use weir_wire::writers::{OpenClient, ShutOuts};
+use weir_wire::writers::{OpenClient, ShutOuts, Whom};
 
 use super::Dispatcher;
 
@@ -74,7 +74,8 @@ impl Dispatcher {
         Connecting { dispatcher: self.clone(), lookup: lookup.clone() }
     }
 
-    pub async fn open_clients_of(&self, volumes: &[VolumeInfo]) -> Vec<OpenClient> {
+    /// Lists those that are left once the `evicted` have been disconnected.
+    pub async fn open_clients_of(&self, volumes: &[VolumeInfo], evicted: Option<Whom>) -> Vec<OpenClient> {
         let connecting = volumes.iter().filter(|info| {
             let by =
                 |tenant| self.connecting.borrow().contains_key(&Lookup { name: info.name.clone(), tenant });
@@ -84,10 +85,18 @@ impl Dispatcher {
             volume: info.id,
             name: "a client that is connecting".into(),
             is_writer: false,
+            ticket: None,
+            tenant: None,
+            open_for: None,
         };
         let mut clients: Vec<OpenClient> = connecting.map(describe).collect();
         let ask = |&VolumeInfo { id, .. }| {
-            self.call(id, async move |shard| Some(shard.routes.get(id)?.open_clients()))
+            let evicted = evicted.clone();
+            self.call(id, async move |shard| {
+                let route = shard.routes.get(id)?;
+                evicted.inspect(|whom| route.evict(whom));
+                Some(route.open_clients())
+            })
         };
         clients.extend(join_all(volumes.iter().map(ask)).await.into_iter().flatten().flatten().flatten());
         clients

@@ -3,6 +3,7 @@
 use std::rc::Rc;
 
 use futures::future::LocalBoxFuture;
+use weir_core::Ticket;
 use weir_host::Instant;
 use weir_wire::forward::Mark;
 
@@ -18,6 +19,17 @@ pub type Resume = Box<dyn FnOnce(Rc<Route>) + Send>;
 pub trait Client: Caller {
     /// Names the client for an operator.
     fn name(&self) -> String;
+
+    fn ticket(&self) -> Ticket;
+
+    /// Returns the tenant that the client's certificate names.
+    fn tenant(&self) -> Option<String> {
+        None
+    }
+
+    fn opened_at(&self) -> Option<Instant> {
+        None
+    }
 
     /// Ends the connection, so that the client has to make another. Nothing that it has queued is answered.
     fn disconnect(&self);

@@ -30,7 +30,7 @@ use weir_host::{Host, Instant};
 use weir_wire::control::{Claim, Claimed, Release, VolumeInfo};
 use weir_wire::forward::{Mark, Operation};
 use weir_wire::rpc::Link;
-use weir_wire::writers::{ConnectionId, OpenClient, ShutOuts, WriteRefusal};
+use weir_wire::writers::{ConnectionId, OpenClient, ShutOuts, Whom, WriteRefusal};
 
 use crate::cell::CellClient;
 use crate::volume::{IoError, Request, Volume, VolumeLimits, WarmPages};
@@ -141,13 +141,32 @@ impl Route {
     }
 
     pub fn open_clients(&self) -> Vec<OpenClient> {
-        let (clients, permit) = (self.clients.borrow(), self.permit.borrow());
-        let describe = |client: &Rc<dyn Client>| OpenClient {
+        let clients = self.clients.borrow();
+        clients.iter().filter(|client| !client.has_hung_up()).map(|client| self.describe(client)).collect()
+    }
+
+    fn describe(&self, client: &Rc<dyn Client>) -> OpenClient {
+        OpenClient {
             volume: self.info.id,
             name: client.name(),
-            is_writer: permit.as_ref().is_some_and(|permit| Rc::ptr_eq(&permit.client, client)),
-        };
-        clients.iter().filter(|client| !client.has_hung_up()).map(describe).collect()
+            is_writer: self.permit.borrow().as_ref().is_some_and(|permit| Rc::ptr_eq(&permit.client, client)),
+            ticket: Some(client.ticket()),
+            tenant: client.tenant(),
+            open_for: client.opened_at().map(|at| self.host.now() - at),
+        }
+    }
+
+    /// What they have queued is dropped, as if they had hung up.
+    pub fn evict(&self, whom: &Whom) {
+        let clients = self.clients.borrow();
+        for client in clients.iter().filter(|client| whom.may_include(&self.describe(client))) {
+            tracing::warn!(
+                volume = self.info.name,
+                client = client.name(),
+                "an operator has evicted a client"
+            );
+            client.disconnect();
+        }
     }
 
     pub fn shut_outs(&self, now: Instant) -> Option<ShutOuts> {

@@ -4,6 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use futures::future::LocalBoxFuture;
+use weir_core::{Role, Ticket};
 use weir_host::net::Stream;
 use weir_host::{Host, Instant};
 use weir_nbd::Replies;
@@ -90,6 +91,19 @@ impl Client for Connection {
             (None, Some(address)) => format!("a client from {address}"),
             (None, None) => "a local client".into(),
         }
+    }
+
+    fn ticket(&self) -> Ticket {
+        self.admission.id.ticket
+    }
+
+    fn tenant(&self) -> Option<String> {
+        let peer = self.with_stream(|stream| stream.peer().cloned())??;
+        (peer.role() == Role::Tenant).then(|| peer.name().into())
+    }
+
+    fn opened_at(&self) -> Option<Instant> {
+        Some(self.admission.opened_at)
     }
 
     fn disconnect(&self) {

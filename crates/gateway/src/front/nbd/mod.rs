@@ -59,6 +59,7 @@ async fn hand_off(front: &Front, negotiated: Negotiated<Front>) {
     };
     let admission = Admission {
         id: export.connection,
+        opened_at: export.opened_at,
         dialect,
         bases: bases.iter().map(|base| exports::read_as_base(front, base, &export)).collect(),
         principal_budget: export.quota.budget.clone(),

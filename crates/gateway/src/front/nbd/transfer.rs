@@ -21,6 +21,7 @@ use crate::route::{Client, Resume};
 #[derive(Clone)]
 pub struct Admission {
     pub id: ConnectionId,
+    pub opened_at: Instant,
     pub dialect: Dialect,
     /// The base of each dirty bitmap that the client has selected.
     pub bases: Vec<Base>,

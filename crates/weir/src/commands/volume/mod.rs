@@ -1,6 +1,7 @@
 //! `weir volume`.
 
 mod attach;
+mod clients;
 mod clone;
 mod create;
 mod delete;
@@ -13,6 +14,7 @@ use std::num::NonZeroU64;
 
 use anyhow::{Context, Result, ensure};
 use attach::{Attach, Detach};
+use clients::Evict;
 use clone::{Flatten, MakeClones};
 use create::Create;
 use delete::Delete;
@@ -49,6 +51,15 @@ pub enum Command {
         #[arg(value_parser = volume_name)]
         name: String,
     },
+    /// List the connections that have a volume or a snapshot open, at every gateway
+    Clients {
+        /// A volume, or a snapshot as VOLUME@NAME
+        name: String,
+    },
+    /// Disconnect clients of a volume or a snapshot: all that are named, or none
+    ///
+    /// A client may connect again. To keep one from writing, give the volume to another with `attach --force`.
+    Evict(Evict),
     /// Give a volume to one VM, and print the only URI that may write to it
     Attach(Attach),
     /// End a volume's attachment. Its URI never writes again
@@ -113,6 +124,8 @@ impl Command {
             Self::List { deleted: true } => deleted::list(client, output).await,
             Self::List { deleted: false } => report::list(client, output).await,
             Self::Show { name } => report::show(client, &name, output).await,
+            Self::Clients { name } => clients::list(client, &name, output).await,
+            Self::Evict(evict) => evict.run(client, output).await,
             Self::Attach(attach) => attach.run(client, output).await,
             Self::Detach(detach) => detach.run(client, output).await,
             Self::Grow { name, size } => {
