@@ -74,6 +74,7 @@ impl Ownership {
                 address: "g:1".into(),
                 client_address: String::new(),
                 seen: None,
+                succession: Default::default(),
             };
             let session = controllers.call(&join).await.unwrap();
             let volume = controllers.call(&Lookup::of("v")).await.unwrap().info.id;

@@ -73,6 +73,7 @@ fuzz_target!(|steps: Vec<Step>| {
             address: "g:1".into(),
             client_address: String::new(),
             seen: None,
+            succession: Default::default(),
         }),
         model(&Renew {
             session,

@@ -37,6 +37,7 @@ fuzz_target!(|steps: Vec<Step>| {
         labels: Default::default(),
         map_cache_bytes: 64 << 10,
         threads: Default::default(),
+        succession: Default::default(),
     };
     let gateway = world.start("gateway");
     let serving = weir_gateway::run(gateway.host(), config, pending());

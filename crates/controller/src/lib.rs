@@ -29,6 +29,6 @@ mod upkeep;
 mod versions;
 
 pub use config::{Config, FailureDomain, UnknownFailureDomain};
-pub use records::{Key, RecordError, VERSION as RECORD_VERSION, restore};
+pub use records::{Key, RecordError, restore};
 pub use shell::{StartError, run, run_monitored};
 pub use versions::{Inheritance, Misfit, Outcome, Version, VersionKind, VersionTree};

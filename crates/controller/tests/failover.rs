@@ -57,6 +57,7 @@ fn a_session_outlives_a_frozen_controller_which_renews_no_lease_when_it_wakes() 
         address: address("g0"),
         client_address: String::new(),
         seen: None,
+        succession: Default::default(),
     };
     let session = world.block_on(controllers.call(&join)).unwrap();
     let first = world.block_on(controllers.call(&GetStatus)).active_controller;
@@ -84,6 +85,7 @@ fn no_lease_is_renewed_while_the_store_is_out_of_reach() {
         address: address("g0"),
         client_address: String::new(),
         seen: None,
+        succession: Default::default(),
     };
     let session = world.block_on(controllers.call(&join)).unwrap();
 

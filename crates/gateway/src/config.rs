@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 use std::str::FromStr;
 
 use weir_core::Labels;
+use weir_wire::control::Succession;
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -19,6 +20,7 @@ pub struct Config {
     /// For the pages of all block maps together.
     pub map_cache_bytes: u64,
     pub threads: Threads,
+    pub succession: Succession,
 }
 
 impl Config {

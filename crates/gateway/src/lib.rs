@@ -73,6 +73,9 @@ use crate::front::Front;
 
 /// How long a gateway that is told to stop spends on handing its volumes back.
 const SHUTDOWN_GRACE: Duration = Duration::from_millis(1800);
+/// Clients are served for this long after the last has been accepted. Whoever restarts the gateway may bind its sockets
+/// meanwhile, so that they are not refused when they connect again.
+const SOCKETS_TAKEN_WITHIN: Duration = Duration::from_millis(30);
 
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
@@ -125,6 +128,7 @@ pub async fn run_monitored(
     let leave = async {
         dispatcher.prepare_to_leave().await;
         drop(accepting);
+        host.sleep(SOCKETS_TAKEN_WITHIN).await;
         tracing::info!("disconnecting clients, and handing volumes back");
         dispatcher.leave().await;
     };

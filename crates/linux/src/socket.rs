@@ -24,6 +24,7 @@ use weir_host::net::{Detached, Listener, Network, Stream, slices_of, sole_owner}
 use crate::bulk_receive::BulkReceive;
 use crate::bulk_send::BulkSend;
 use crate::event_loop::EventLoop;
+use crate::inherited;
 use crate::poller::Watched;
 use crate::read_budget::{READ_BUDGET_BYTES, ReadBudget};
 use crate::{Linux, local_transport};
@@ -53,13 +54,15 @@ impl Network for Linux {
     fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {
         let events = self.events.clone();
         if address.contains('/') {
-            remove_abandoned_socket(address)?;
+            let listener = inherited::unix_listener(address).map_or_else(|| bind_unix(address), Ok)?;
+            listener.set_nonblocking(true)?;
             return Ok(Box::new(Listening {
                 events,
-                listeners: Listeners::Unix(UnixListener::bind(address)?),
+                listeners: Listeners::Unix(UnixListener::from_std(listener)?),
             }));
         }
-        let listener = std::net::TcpListener::bind(address)?;
+        let listener =
+            inherited::tcp_listener(address).map_or_else(|| std::net::TcpListener::bind(address), Ok)?;
         rustix::net::listen(&listener, BACKLOG)?;
         listener.set_nonblocking(true)?;
         let local = local_transport::listen(listener.local_addr()?)?;
@@ -67,12 +70,15 @@ impl Network for Linux {
     }
 }
 
-fn remove_abandoned_socket(path: &str) -> io::Result<()> {
+/// Replaces a socket that nobody listens on any more.
+fn bind_unix(path: &str) -> io::Result<std::os::unix::net::UnixListener> {
     let is_socket = std::fs::metadata(path).is_ok_and(|found| found.file_type().is_socket());
     if is_socket && std::os::unix::net::UnixStream::connect(path).is_err() {
         std::fs::remove_file(path)?;
     }
-    Ok(())
+    let listener = std::os::unix::net::UnixListener::bind(path)?;
+    rustix::net::listen(&listener, BACKLOG)?;
+    Ok(listener)
 }
 
 struct Listening {

@@ -151,6 +151,25 @@ pub struct Join {
     /// Where clients connect.
     pub client_address: String,
     pub seen: Option<Stamp>,
+    pub succession: Succession,
+}
+
+/// Drawn at random for one run of a gateway's process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunId(pub u64);
+
+/// Lets a gateway that has been started again take its volumes back without waiting out its old lease.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Succession {
+    /// A gateway that keeps no lock has none, since no successor could prove its death.
+    pub run: Option<RunId>,
+    /// Earlier runs of this gateway of which no thread is left.
+    pub dead_runs: Vec<RunId>,
+}
+
+impl Succession {
+    /// A gateway names no more than this many. Several in a row may die before they have joined.
+    pub const MAX_DEAD_RUNS: usize = 32;
 }
 
 /// Whether the cell has too few gateways to adopt its ownerless volumes.

@@ -71,6 +71,10 @@ impl Process {
         self.0.group.is_alive()
     }
 
+    pub fn has_lost_power(&self) -> bool {
+        self.0.group.life.get() == Life::LostPower
+    }
+
     /// As `SIGSTOP`: its clock runs on, and its sockets accept and buffer.
     pub fn pause(&self) {
         self.become_if_alive(Life::Paused);

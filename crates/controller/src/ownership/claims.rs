@@ -85,6 +85,7 @@ impl Cell {
             }
             Some(owner) if owner == session => {}
             Some(owner) if self.sessions[&owner].lease.has_run_out(self.now) => self.end_session(owner),
+            Some(owner) if self.sessions[&owner].reported_dead_at.is_some() => return Ok(Claimed::Wait),
             Some(owner) if writer.is_some() => {
                 self.volumes[id].wanted = Some((session, self.now + KEPT_FOR_WRITER));
                 self.ask_for_hand_over(id, owner);

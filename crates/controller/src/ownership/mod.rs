@@ -9,6 +9,7 @@ mod lease;
 mod news;
 mod renaming;
 mod sessions;
+mod succession;
 mod tenants;
 mod terms;
 mod trash;

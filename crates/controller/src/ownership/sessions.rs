@@ -36,6 +36,8 @@ pub struct Session {
     pub relayed_since: Option<Instant>,
     /// Whether its volumes have been put up for adoption since it last renewed.
     bereft: bool,
+    /// When a [successor](super::succession) said that its process had ended.
+    pub(super) reported_dead_at: Option<Instant>,
     pub volumes: BTreeSet<VolumeId>,
     pub mailbox: Mailbox,
     counters: Counters,
@@ -53,6 +55,7 @@ impl Session {
             steady_since: None,
             relayed_since: None,
             bereft: false,
+            reported_dead_at: None,
             volumes: BTreeSet::new(),
             mailbox: Mailbox::default(),
             counters: Counters::default(),
@@ -72,6 +75,11 @@ impl Session {
         self.steady_since.is_none() && now - self.renewed < SUSPECT_AFTER
     }
 
+    /// The controller's own pauses do not count.
+    pub(super) fn silent_for(&self, now: Instant) -> Duration {
+        now - self.renewed
+    }
+
     pub fn excuse(&mut self, pause: Duration) {
         self.renewed += pause;
     }
@@ -87,6 +95,7 @@ impl Cell {
         if self.sessions.len() >= MAX_SESSIONS {
             return Err(Refusal::Invalid(format!("the cell has {MAX_SESSIONS} sessions already")));
         }
+        self.note_dead_runs(&join);
         self.record.next_session += 1;
         self.save_cell();
         let id = SessionId(self.record.next_session);
@@ -95,6 +104,7 @@ impl Cell {
             name: join.name,
             address: join.address,
             client_address: join.client_address,
+            run: join.succession.run,
         };
         self.changes.push(records::put(Key::Session(id), &record));
         self.sessions.insert(id, Session::new(record, Lease::new(self.now), self.now));
@@ -127,6 +137,7 @@ impl Cell {
         let terms = LeaseTerms { lasts: session.lease.lasts(), revives };
         session.mailbox.note_terms(terms);
         session.bereft = false;
+        session.doubt_report_of_death(self.now);
         if let Some(cursor) = renew.cursor.filter(|cursor| cursor.term == self.term) {
             session.mailbox.confirm(cursor.news);
         }
@@ -189,6 +200,10 @@ impl Cell {
     pub fn watch_sessions(&mut self) {
         let mut abandoned = Vec::new();
         for (&id, session) in &mut self.sessions {
+            if session.is_surely_dead(self.now) {
+                abandoned.push(id);
+                continue;
+            }
             let left = session.lease.run_down(self.now, self.now - session.renewed);
             self.changes.extend(left.map(|left| records::put(Key::Lease(id), &left)));
             if !session.lease.has_run_out(self.now) {
@@ -204,10 +219,11 @@ impl Cell {
         abandoned.into_iter().for_each(|id| self.end_session(id));
     }
 
-    /// From here on no renewal of it succeeds. Its lease must have run out.
+    /// From here on no renewal of it succeeds. Its lease must have run out, unless its gateway is dead.
     pub fn end_session(&mut self, id: SessionId) {
         let Some(session) = self.sessions.remove(&id) else { return };
-        assert!(session.lease.has_run_out(self.now), "a session outlives its lease");
+        let has_stopped = session.lease.has_run_out(self.now) || session.is_surely_dead(self.now);
+        assert!(has_stopped, "a session ends only once its gateway has stopped serving");
         tracing::info!(gateway = session.record.name, volumes = session.volumes.len(), "a session has ended");
         self.changes.extend([Key::Session(id), Key::Lease(id)].map(records::delete));
         session.volumes.into_iter().for_each(|volume| self.volumes.put_up_for_adoption(volume, self.now));

@@ -17,7 +17,7 @@ use weir_core::compat::{self, ClusterVersion, DecodeError, Mismatch, Software, U
 use weir_core::{
     CellId, DiskId, Epoch, ExtentId, ExtentNumber, Incarnation, NodeId, PieceId, SessionId, Term, VolumeId,
 };
-use weir_wire::control::{Extent, Garbage, NodeProfile, VolumeInfo};
+use weir_wire::control::{Extent, Garbage, NodeProfile, RunId, VolumeInfo};
 use weir_wire::snapshots::volume_name_of;
 use weir_wire::tenants::Quotas;
 use weir_wire::versions::Holding;
@@ -62,6 +62,7 @@ pub struct SessionRecord {
     pub name: String,
     pub address: String,
     pub client_address: String,
+    pub run: Option<RunId>,
 }
 
 /// A snapshot has one too.

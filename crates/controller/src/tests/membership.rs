@@ -259,7 +259,7 @@ fn counters_do_not_fall_when_a_node_restarts() {
 fn records_of_version_eight_are_read_and_others_are_refused() {
     let mut records = Records::default();
     records.apply(b"cell", Some(&[8, 2, 8, 7, 3, 0, 0])).unwrap();
-    records.apply(b"s/3", Some(b"\x08\x011\x08\x02g0\x03a:1\x03a:2")).unwrap();
+    records.apply(b"s/3", Some(b"\x08\x011\x08\x02g0\x03a:1\x03a:2\x00")).unwrap();
     records.apply(b"x/2.6.9", Some(&[8, 9, 0, 1, 40, 1, 0, 2, 2, 5, 0, 6, 1, 0])).unwrap();
     assert_eq!(records.cell.as_ref().map(|cell| (cell.id.0, cell.next_volume)), Some((2, 7)));
     let (id, extent) = records.extents.first_key_value().unwrap();

@@ -306,6 +306,7 @@ impl Rig {
                 address: name.into(),
                 client_address: String::new(),
                 seen: None,
+                succession: Default::default(),
             })
             .unwrap();
         self.gateways.insert(session, (None, Vec::new()));

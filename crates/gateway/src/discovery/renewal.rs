@@ -31,6 +31,7 @@ pub async fn keep_lease(config: &Config, cell: &Rc<Membership>) {
             address: config.advertise.clone(),
             client_address: config.client_address(),
             seen: cell.shared.seen(),
+            succession: config.succession.clone(),
         };
         match cell.controllers.call(&join).await {
             Ok(session) => {

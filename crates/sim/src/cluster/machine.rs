@@ -6,6 +6,7 @@ use futures::FutureExt;
 use futures::channel::oneshot;
 use weir_controller::FailureDomain;
 use weir_core::{CellId, Labels};
+use weir_wire::control::{RunId, Succession};
 use weir_world::{Drive, Process};
 
 use super::{Cluster, Shape};
@@ -121,6 +122,13 @@ impl Cluster {
         });
     }
 
+    /// A gateway can prove that its predecessor is dead, unless the machine has lost power since.
+    fn succession_of(&self, gateway: usize) -> Succession {
+        let run = *self.gateway_runs.borrow_mut().entry(gateway).and_modify(|runs| *runs += 1).or_default();
+        let is_same_boot = run > 0 && !self.process(Machine::Gateway(gateway)).has_lost_power();
+        Succession { run: Some(RunId(run)), dead_runs: Vec::from_iter(is_same_boot.then(|| RunId(run - 1))) }
+    }
+
     fn launch_gateway(&self, number: usize, process: &Process) {
         let machine = Machine::Gateway(number);
         let config = weir_gateway::Config {
@@ -135,6 +143,7 @@ impl Cluster {
             labels: on_machine(&self.shape, number),
             map_cache_bytes: self.shape.map_cache_bytes,
             threads: self.shape.gateway_threads.clone(),
+            succession: self.succession_of(number),
         };
         let (stop, stopped) = oneshot::channel();
         self.stop_buttons.borrow_mut().insert(number, stop);

@@ -34,6 +34,8 @@ pub struct Cluster {
     processes: RefCell<BTreeMap<Machine, Process>>,
     /// Dropping one tells its gateway to stop.
     stop_buttons: RefCell<BTreeMap<usize, oneshot::Sender<()>>>,
+    /// How many times each gateway has been started.
+    gateway_runs: RefCell<BTreeMap<usize, u64>>,
     /// The directory, or the only cell.
     pub(crate) front: Rc<Controllers>,
     pub(crate) cells: Vec<Rc<Controllers>>,
@@ -50,6 +52,7 @@ impl Cluster {
             disks: (0..shape.nodes()).map(|_| world.drives()).collect(),
             processes: RefCell::default(),
             stop_buttons: RefCell::default(),
+            gateway_runs: RefCell::default(),
             front: Rc::new(Controllers::new(&world.host(), &shape.front_addresses())),
             cells: (0..shape.cells)
                 .map(|cell| Controllers::new(&world.host(), &shape.controller_addresses(cell)))
@@ -73,7 +76,10 @@ impl Cluster {
         let running = self.processes.borrow().get(&machine).filter(|process| process.is_alive()).cloned();
         match running {
             Some(process) => process.resume(),
-            None => drop(self.processes.borrow_mut().insert(machine, self.launch(machine))),
+            None => {
+                let process = self.launch(machine);
+                self.processes.borrow_mut().insert(machine, process);
+            }
         }
     }
 

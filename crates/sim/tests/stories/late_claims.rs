@@ -23,6 +23,7 @@ fn with_a_known_session() -> (Cluster, Rc<Volume>, SessionId) {
         address: "stranger:1".into(),
         client_address: String::new(),
         seen: None,
+        succession: Default::default(),
     });
     let volume = replicated(&cluster, 3, 8);
     (cluster, volume, SessionId(next.unwrap().0 - 1))

@@ -26,6 +26,7 @@ mod overload;
 mod ownership;
 mod repair;
 mod repair_pace;
+mod restarts;
 mod rollbacks;
 mod sharing;
 mod slow_requests;

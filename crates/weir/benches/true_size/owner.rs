@@ -31,6 +31,7 @@ impl Session {
                 address: "none".into(),
                 client_address: String::new(),
                 seen: None,
+                succession: Default::default(),
             })
             .await?;
         let longest_gap = Rc::<Cell<Duration>>::default();

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
-use weir_controller::{Key, RECORD_VERSION};
+use weir_controller::Key;
 use weir_core::size::{KIB, Size};
 use weir_core::{ExtentId, VolumeId};
 use weir_host::Host;

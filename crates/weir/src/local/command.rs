@@ -115,6 +115,7 @@ impl Line {
         self.joining(gateway.labels(), member, manifest);
         self.flags("nbd", manifest.nbd(member).map(|address| address.to_string()));
         self.flags("nbd", manifest.nbd_socket(member));
+        self.flag("lock-file", manifest.root().join(format!("run/{member}.lock")));
         self.flags("threads", manifest.spec.gateway_threads.as_ref());
     }
 

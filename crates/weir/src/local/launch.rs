@@ -11,6 +11,7 @@ use weir_host::Host;
 use weir_wire::status::{NodeReport, NodeState, Status};
 
 use super::command;
+use super::held_sockets::HeldSockets;
 use super::manifest::Manifest;
 use super::member::{Member, Role};
 use super::process::Process;
@@ -31,8 +32,19 @@ pub async fn start<'a>(
     processes: &mut ProcessTable,
     members: &[Member],
 ) -> Result<Launch<'a>> {
+    start_with(HeldSockets::default(), host, manifest, processes, members).await
+}
+
+/// The first of the members is passed the `held` sockets.
+pub async fn start_with<'a>(
+    held: HeldSockets,
+    host: &'a Host,
+    manifest: &'a Manifest,
+    processes: &mut ProcessTable,
+    members: &[Member],
+) -> Result<Launch<'a>> {
     manifest.issue_credentials()?;
-    let mut launch = Launch::new(host, manifest);
+    let mut launch = Launch { held, ..Launch::new(host, manifest) };
     launch.spawn_all(members, processes)?;
     launch.until_listening().await.map(|()| launch)
 }
@@ -42,11 +54,12 @@ pub struct Launch<'a> {
     host: &'a Host,
     manifest: &'a Manifest,
     children: Vec<(Member, Child)>,
+    held: HeldSockets,
 }
 
 impl<'a> Launch<'a> {
     pub fn new(host: &'a Host, manifest: &'a Manifest) -> Self {
-        Self { host, manifest, children: Vec::new() }
+        Self { host, manifest, children: Vec::new(), held: HeldSockets::default() }
     }
 
     /// Starts all that can be started, saves the process table, and returns the first failure.
@@ -65,7 +78,8 @@ impl<'a> Launch<'a> {
 
     fn spawn(&mut self, member: Member, barrier: &StartBarrier, processes: &mut ProcessTable) -> Result<()> {
         // Otherwise a stranger on one of its ports would later pass for the member, listening.
-        for address in self.manifest.addresses(member).all() {
+        let held = std::mem::take(&mut self.held);
+        for address in self.manifest.addresses(member).all().filter(|&address| !held.holds(address)) {
             TcpListener::bind(address).context(address)?;
         }
         let path = self.manifest.log(member);
@@ -79,6 +93,7 @@ impl<'a> Launch<'a> {
             .stdin(barrier.reader()?)
             .stdout(log.try_clone()?)
             .stderr(log);
+        held.pass_to(&mut command)?;
         let child = command.spawn().context("cannot run a shell")?;
         processes.record(member, Process::identify(child.id())?);
         self.children.push((member, child));

@@ -6,13 +6,14 @@
 //! n0/ c0/ e0/ ...  what each process stores
 //! logs/n0.log ...
 //! tls/             with TLS, the authority and everyone's credentials
-//! run/             the gateways' Unix sockets, long jobs, and the lock that one command holds at a time
+//! run/             the gateways' Unix sockets and locks, long jobs, and the lock that one command holds at a time
 //! ```
 
 mod addresses;
 mod command;
 mod disks;
 mod down;
+mod held_sockets;
 mod job;
 mod launch;
 mod manifest;

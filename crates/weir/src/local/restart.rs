@@ -14,6 +14,7 @@ use weir_host::Host;
 use weir_wire::admin::{GetStatus, MaintainNode, ResumeNode};
 use weir_wire::status::{NodeReport, NodeState};
 
+use super::held_sockets::HeldSockets;
 use super::job::{self, Job, Summary};
 use super::manifest::Manifest;
 use super::member::{Member, Role};
@@ -161,8 +162,10 @@ impl Round<'_> {
         // Nodes may have been added or replaced since the last step.
         let manifest = Manifest::load(self.manifest.root())?;
         ensure!(processes.life(member) == Life::Alive, "{name} has stopped meanwhile");
-        down::stop(host, &processes, &[member]).await?;
-        let mut launch = launch::start(host, &manifest, &mut processes, &[member]).await?;
+        let (members, taking) = ([member], HeldSockets::take_from(host, &manifest, member));
+        let (stopped, held) = futures::future::join(down::stop(host, &processes, &members), taking).await;
+        stopped?;
+        let mut launch = launch::start_with(held, host, &manifest, &mut processes, &[member]).await?;
         drop(processes);
 
         if let Some(before) = node {

@@ -10,10 +10,10 @@ use std::process::Command;
 /// How the shell exits if there is no such program.
 pub const NOT_FOUND: i32 = 127;
 
-/// Its standard input must be the reading end of a [`StartBarrier`].
+/// Its standard input must be the reading end of a [`StartBarrier`]. Any sockets that it is passed are marked as its own.
 pub fn command(program: impl AsRef<OsStr>) -> Command {
     let mut command = Command::new("/bin/sh");
-    command.args(["-c", r#"read -r _ && exec "$@" </dev/null"#, "sh"]).arg(program);
+    command.args(["-c", r#"read -r _ && export LISTEN_PID=$$ && exec "$@" </dev/null"#, "sh"]).arg(program);
     command
 }
 

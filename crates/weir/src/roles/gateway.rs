@@ -1,13 +1,16 @@
 //! `weir gateway`. Asked to stop, it first hands its volumes back, so that no successor waits out its lease.
 
+use std::path::PathBuf;
+
 use anyhow::Result;
 use weir_core::Role;
 use weir_core::size::Size;
 use weir_gateway::{Cluster, Config, Threads};
 use weir_host::Host;
 use weir_observe::Dashboard;
+use weir_wire::control::Succession;
 
-use super::{CommonFlags, LabelFlags};
+use super::{CommonFlags, LabelFlags, gateway_lock};
 use crate::signals;
 use crate::terminal::Output;
 
@@ -33,12 +36,20 @@ pub struct Gateway {
     /// of the machine's cores, and 12 at most
     #[arg(long, default_value = "auto", env = "WEIR_GATEWAY_THREADS", value_name = "N|MIN-MAX")]
     threads: Threads,
+    /// A local file to keep locked while it runs. The next gateway that gets the lock knows that this one is dead, and
+    /// takes its volumes back without waiting 6 s for its lease
+    #[arg(long, env = "WEIR_GATEWAY_LOCK_FILE", value_name = "PATH")]
+    lock_file: Option<PathBuf>,
 }
 
 impl Gateway {
     pub async fn run(self, host: Host, output: Output) -> Result<()> {
         self.common.check_exposure(&host, Role::Gateway, &self.nbd)?;
         super::begin("gateway", &self.common, output)?;
+        let succession = match &self.lock_file {
+            Some(path) => gateway_lock::take(&host, path).await?,
+            None => Succession::default(),
+        };
         let monitor = self.common.observed(&host, "gateway", Dashboard::None)?;
         let config = Config {
             advertise: self.common.advertised()?,
@@ -52,6 +63,7 @@ impl Gateway {
             },
             map_cache_bytes: self.map_cache.0,
             threads: self.threads,
+            succession,
         };
         weir_gateway::run_monitored(host, config, signals::stop_request()?, monitor).await?;
         tracing::info!("stopped");

@@ -4,6 +4,7 @@ mod controller;
 mod directory;
 mod exposure;
 mod gateway;
+mod gateway_lock;
 mod node;
 
 use std::io::IsTerminal;

@@ -11,6 +11,7 @@ mod deployed;
 mod disks;
 mod faults;
 mod fleet;
+mod gateways;
 mod guest;
 mod launcher;
 mod malformed_nbd;

@@ -92,6 +92,9 @@ impl Evict {
     pub async fn run(self, client: &Client, output: Output) -> Result<()> {
         let (name, (cell, volume)) = (&self.name, find(client, &self.name).await?);
         let list = cell.ask(&ListClients { volumes: vec![volume] }).await?;
+        if self.all && !list.silent_gateways.is_empty() {
+            bail!("none was evicted: {}", note_on(&list.silent_gateways));
+        }
         let is_chosen = |id: u64| self.all || self.ids.contains(&id);
         let chosen =
             list.clients.into_iter().map(Listed::new).filter(|client| client.id.is_some_and(is_chosen));
@@ -101,7 +104,7 @@ impl Evict {
             bail!("{}", format!("'{name}' has no client {id}, so none was evicted. {note}").trim_end());
         }
         let tickets = chosen.iter().filter_map(|client| client.id.map(Ticket)).collect();
-        let may_have_one = |gateway: &str| self.all || chosen.iter().any(|client| client.gateway == gateway);
+        let may_have_one = |gateway: &str| chosen.iter().any(|client| client.gateway == gateway);
         evict(cell, vec![volume], Whom::Connections(tickets), may_have_one).await?;
         output.show(&json!({ "name": name, "evicted": chosen }), || {
             format!("Disconnected {} of {name}. A client may connect again.", count(chosen.len(), "client"))

@@ -97,6 +97,7 @@ fn a_gateway_acts_only_under_its_own_name() {
             address: "127.0.0.1:1".into(),
             client_address: String::new(),
             seen: None,
+            succession: Default::default(),
         };
         assert_says(impostor.call(&join).await.unwrap_err(), "may not act as \"honest\"");
 

@@ -1,0 +1,48 @@
+//! Ending a session before its lease has run out, because its gateway has been started again on the same machine.
+//!
+//! The new run names those that it knows to be dead. That is a fact about the past, so it does no harm if it arrives
+//! late or twice. It is not recorded: after a failover the lease is waited out, as for any other gateway.
+//!
+//! A machine that was cloned with its memory has a copy of the run, which may die while the original serves. So the
+//! session must also have fallen silent, and one that goes on renewing is taken to be alive.
+
+use std::time::Duration;
+
+use weir_host::Instant;
+use weir_wire::control::{Join, PULSE};
+
+use super::Session;
+use crate::cell::Cell;
+
+/// A gateway that is alive sends a renewal as soon as the last has been answered, which takes one pulse at most.
+const SILENT_AFTER: Duration = PULSE.saturating_add(Duration::from_millis(150));
+/// What a run sent before it died has arrived by then.
+const STRAGGLERS_WITHIN: Duration = Duration::from_secs(1);
+
+impl Session {
+    pub(super) fn is_surely_dead(&self, now: Instant) -> bool {
+        self.reported_dead_at.is_some() && self.silent_for(now) > SILENT_AFTER
+    }
+
+    /// It has just renewed.
+    pub(super) fn doubt_report_of_death(&mut self, now: Instant) {
+        if self.reported_dead_at.take_if(|at| now - *at > STRAGGLERS_WITHIN).is_some() {
+            let gateway = &self.record.name;
+            tracing::warn!(
+                gateway,
+                "a gateway that was reported dead is alive: has its machine been cloned?"
+            );
+        }
+    }
+}
+
+impl Cell {
+    pub(super) fn note_dead_runs(&mut self, join: &Join) {
+        for session in self.sessions.values_mut().filter(|session| session.record.name == join.name) {
+            if session.record.run.is_some_and(|run| join.succession.dead_runs.contains(&run)) {
+                tracing::info!(gateway = join.name, "a gateway reports that its predecessor is dead");
+                session.reported_dead_at.get_or_insert(self.now);
+            }
+        }
+    }
+}
