@@ -9,7 +9,6 @@ use std::time::Duration;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use weir_host::Instant;
 
-const BETWEEN_REVIEWS: Duration = Duration::from_secs(1);
 /// A disk that takes a quarter of a core raises about 7,000.
 const BUSY_ABOVE_PER_SECOND: f32 = 2000.0;
 /// At most one core in this many is given up.
@@ -27,11 +26,7 @@ pub struct Affinity {
 impl Affinity {
     /// Whatever fails, the thread stays where it may run.
     pub fn review(&mut self, now: Instant) {
-        let elapsed = now - self.reviewed_at;
-        if elapsed < BETWEEN_REVIEWS {
-            return;
-        }
-        self.reviewed_at = now;
+        let elapsed = now - std::mem::replace(&mut self.reviewed_at, now);
         let (Ok(table), Ok(mut cores)) = (std::fs::read_to_string("/proc/softirqs"), sched_getaffinity(None))
         else {
             return;

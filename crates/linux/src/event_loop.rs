@@ -17,11 +17,13 @@ use crate::clock::{self, Clock};
 use crate::coalescing::Coalescer;
 use crate::mailbox::Mailbox;
 use crate::poller::Poller;
+use crate::preemption::Preemption;
 use crate::tasks::Tasks;
-use crate::wake;
+use crate::{spare_blocks, wake};
 
 /// Tasks that keep each other ready are interrupted after this long, for a look at the sockets.
 const LONGEST_TURN: Duration = Duration::from_micros(500);
+const BETWEEN_REVIEWS: Duration = Duration::from_secs(1);
 const POLLS_PER_CLOCK_READING: u32 = 16;
 /// By default Linux lets a sleep run 50 µs over, which is much of a pause.
 const TIMER_SLACK_NANOS: u64 = 1000;
@@ -35,6 +37,7 @@ pub struct EventLoop {
     pub clock: Clock,
     pub coalescer: RefCell<Coalescer>,
     pub admission: RefCell<Admission>,
+    pub preemption: Preemption,
     /// An answer is expected by then, so the loop polls for it and does not sleep.
     pub awake_until: Cell<Instant>,
     /// The sum of all turns, by the clock.
@@ -46,11 +49,20 @@ impl EventLoop {
     pub fn new() -> io::Result<Rc<Self>> {
         let (mailbox, clock) = (Mailbox::new()?, Clock::new()?);
         let poller = Rc::new(Poller::new([mailbox.doorbell(), clock.doorbell()])?);
-        let (tasks, coalescer, admission, awake_until, working_time) = Default::default();
+        let (tasks, coalescer, admission, preemption, awake_until, working_time) = Default::default();
         rustix::thread::set_current_timer_slack(NonZero::new(TIMER_SLACK_NANOS))?;
         wake::adopt(mailbox.owner);
-        let events =
-            Rc::new(Self { tasks, mailbox, poller, clock, coalescer, admission, awake_until, working_time });
+        let events = Rc::new(Self {
+            tasks,
+            mailbox,
+            poller,
+            clock,
+            coalescer,
+            admission,
+            preemption,
+            awake_until,
+            working_time,
+        });
         CURRENT.set(Rc::downgrade(&events));
         Ok(events)
     }
@@ -67,6 +79,7 @@ impl EventLoop {
     pub fn run<T>(&self, main: impl Future<Output = T>) -> T {
         let outcome = self.turn_until(main);
         self.tasks.clear();
+        spare_blocks::release();
         outcome
     }
 
@@ -74,8 +87,14 @@ impl EventLoop {
         let (mut main, main_id) = (pin!(main), self.tasks.reserve());
         wake::make_ready(main_id);
         let (mut began, mut affinity) = (clock::now(), Affinity::default());
+        let (mut reviewed_at, mut prefetched) = (Instant::default(), None);
         loop {
             for (task, polls) in std::iter::from_fn(wake::next_ready).zip(1..) {
+                // The next task's state arrives while this one runs.
+                if std::mem::replace(&mut prefetched, wake::first_ready()) != Some(task) {
+                    self.tasks.prefetch(task);
+                }
+                prefetched.inspect(|&next| self.tasks.prefetch(next));
                 let waker = wake::waker(self.mailbox.owner, task);
                 let cx = &mut Context::from_waker(&waker);
                 if task != main_id {
@@ -87,11 +106,22 @@ impl EventLoop {
                     break;
                 }
             }
-            if self.coalescer.borrow().has_many_streams() {
-                affinity.review(began);
+            if began - reviewed_at >= BETWEEN_REVIEWS {
+                reviewed_at = began;
+                self.review(&mut affinity, began);
             }
             began = self.find_work(began);
         }
+    }
+
+    /// Adapts the thread to its load.
+    fn review(&self, affinity: &mut Affinity, now: Instant) {
+        let has_many_streams = self.coalescer.borrow().has_many_streams();
+        self.preemption.review(has_many_streams);
+        if has_many_streams {
+            affinity.review(now);
+        }
+        spare_blocks::renew();
     }
 
     /// Follows the turn that `began` then, and returns when the next begins.

@@ -14,8 +14,10 @@ mod inherited;
 mod local_transport;
 mod mailbox;
 mod poller;
+mod preemption;
 mod read_budget;
 mod socket;
+mod spare_blocks;
 mod tasks;
 mod thread;
 mod wake;
@@ -35,6 +37,8 @@ pub use crate::device::{IoEngine, devices};
 use crate::event_loop::EventLoop;
 pub use crate::hang_up::hang_up_everywhere;
 pub use crate::local_transport::use_tcp_only;
+pub use crate::preemption::spare_wakers_when_busy;
+pub use crate::spare_blocks::WithSpareBlocks;
 
 /// Runs `main` and the tasks that it spawns on this thread, until `main` returns.
 pub fn run<T>(main: impl AsyncFnOnce(Host) -> T) -> io::Result<T> {

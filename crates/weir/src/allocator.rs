@@ -6,7 +6,9 @@
 use std::time::Duration;
 
 use libmimalloc_sys::{mi_collect, mi_option_set, mi_option_t};
+use mimalloc::MiMalloc;
 use rustix::time::{ClockId, clock_gettime};
+use weir_linux::WithSpareBlocks;
 
 const BETWEEN_LOOKS: Duration = Duration::from_secs(2);
 /// A process is idle if it has used less processor time than this between two looks.
@@ -17,7 +19,8 @@ const PURGE_DELAY: mi_option_t = 15;
 
 /// Built without transparent huge pages, which would count 2 MiB for each arena that an idle node has touched.
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+// SAFETY: it is the global allocator.
+static ALLOCATOR: WithSpareBlocks<MiMalloc> = unsafe { WithSpareBlocks::new(MiMalloc) };
 
 /// The allocator turns huge pages off for the whole process. Since Linux 6.18, memory that asks for them can be exempt.
 pub fn allow_huge_pages_on_request() {

@@ -118,6 +118,7 @@ impl Node {
             self.io_threads.unwrap_or((host.cores() / CORES_PER_IO_THREAD).min(USUAL_MAX_IO_THREADS));
         let engine = if self.no_io_uring { IoEngine::ThreadPool } else { IoEngine::Uring { io_threads } };
         let devices = weir_linux::devices(&host, engine);
+        weir_linux::spare_wakers_when_busy()?;
         match weir_node::run_monitored(host, config, devices, monitor).await? {}
     }
 

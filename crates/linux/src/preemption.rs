@@ -1,0 +1,71 @@
+//! Whether a thread that has been woken takes its core from whatever is running there.
+//!
+//! Linux often wakes a thread on its waker's core, expecting the waker to sleep. An event loop that sends to several
+//! others does not sleep, and each of them would interrupt its turn and displace what it has in the processor's cache.
+
+use std::cell::Cell;
+use std::io;
+
+use crate::event_loop::EventLoop;
+
+/// Has the calling thread's loop leave its wakers their cores, for as long as it serves many streams. That suits a
+/// node. A gateway shares its machine with guests, which it would then have to wait for.
+pub fn spare_wakers_when_busy() -> io::Result<()> {
+    EventLoop::current().map(|events| events.preemption.spares_wakers.set(true))
+}
+
+/// Each loop has its own.
+#[derive(Default)]
+pub struct Preemption {
+    spares_wakers: Cell<bool>,
+    is_given_up: Cell<bool>,
+}
+
+impl Preemption {
+    /// A few clients that each wait for their answers lose more by the wait for a core than their gateways gain.
+    pub fn review(&self, has_many_streams: bool) {
+        let gives_up = self.spares_wakers.get() && has_many_streams;
+        if self.is_given_up.replace(gives_up) != gives_up {
+            preempt_when_woken(!gives_up);
+        }
+    }
+}
+
+/// Sets this for the calling thread. Its share of the processors stays the same. A thread that an operator has given
+/// another policy, such as a real-time one, keeps that.
+pub fn preempt_when_woken(preempts: bool) {
+    let (from, to) = match preempts {
+        true => (libc::SCHED_BATCH, libc::SCHED_OTHER),
+        false => (libc::SCHED_OTHER, libc::SCHED_BATCH),
+    };
+    // SAFETY: the parameters are valid for the length of the calls. If they fail, the thread is scheduled as before.
+    unsafe {
+        if libc::sched_getscheduler(0) == from {
+            libc::sched_setscheduler(0, to, &libc::sched_param { sched_priority: 0 });
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_loop_that_was_told_to_stops_preempting_and_only_while_it_has_many_streams() {
+        let story = || {
+            let preemption = Preemption::default();
+            let policy_with = |has_many_streams| {
+                preemption.review(has_many_streams);
+                // SAFETY: the call passes no memory.
+                unsafe { libc::sched_getscheduler(0) }
+            };
+            preempt_when_woken(true);
+            let usual = policy_with(false);
+            let busy = if usual == libc::SCHED_OTHER { libc::SCHED_BATCH } else { usual };
+            assert_eq!(policy_with(true), usual);
+            preemption.spares_wakers.set(true);
+            assert_eq!([true, false].map(policy_with), [busy, usual]);
+        };
+        std::thread::spawn(story).join().unwrap();
+    }
+}
