@@ -5,7 +5,7 @@ FUZZ_SECONDS ?= 60
 export PROPTEST_RNG_SEED ?= 1
 WEIR := target/release/weir --cluster $(CLUSTER)
 
-.PHONY: run hints stop test fuzz build
+.PHONY: run hints stop test fuzz build deb
 
 # Starts eight unequal nodes on this machine, with a volume. Whatever is there already is kept.
 run: build
@@ -51,6 +51,12 @@ fuzz: fuzz/Cargo.lock
 # So that what is fuzzed is what is built.
 fuzz/Cargo.lock: Cargo.lock
 	cp $< $@
+
+# Leaves a Debian package in target/deb.
+deb: build
+	@scripts/install-tools package
+	lintian --fail-on error,warning $$(scripts/build-deb target/release/weir target/deb)
+	@ls target/deb/weir_*.deb
 
 build:
 	@scripts/install-tools build

@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use weir_core::Identity;
+use weir_host::tls::Credentials;
 use weir_tls::{Authority, Issued};
 
 use crate::credentials::{self, AUTHORITY_CERTIFICATE, REVOCATIONS, read};
@@ -57,11 +58,20 @@ impl Home {
 
     pub fn issue(&self, to: &Identity, hosts: &[String], lifetime: Duration, out: &Path) -> Result<()> {
         ensure!(!Self::is_at(out), "{} holds an authority's key, which must not travel", out.display());
+        credentials::save(out, &self.credentials_for(to, hosts, lifetime)?)
+    }
+
+    pub fn credentials_for(
+        &self,
+        to: &Identity,
+        hosts: &[String],
+        lifetime: Duration,
+    ) -> Result<Credentials> {
         let mut credentials = self.authority.issue(to, hosts, lifetime)?;
         credentials.revocations = Some(self.authority.revocation_list(&self.shelved(REVOKED)?)?);
         // First, so that no certificate is out that could not be revoked.
         self.shelve(ISSUED, &Issued::parse(&credentials.certificate)?)?;
-        credentials::save(out, &credentials)
+        Ok(credentials)
     }
 
     /// Those that are revoked already are among them.

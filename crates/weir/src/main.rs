@@ -1,7 +1,7 @@
 //! The one binary. It reads configuration and connects parts.
 //!
 //! [`roles`] runs a node, gateway, controller or directory. [`local`] launches a whole cluster of those on one machine.
-//! [`commands`] are what an operator asks of a running cluster.
+//! [`install`] puts a real machine into a cluster. [`commands`] are what an operator asks of a running cluster.
 
 mod allocator;
 mod authority;
@@ -9,6 +9,7 @@ mod client;
 mod commands;
 mod credentials;
 mod files;
+mod install;
 mod local;
 mod roles;
 mod signals;
@@ -101,6 +102,8 @@ enum Command {
     /// Make a certificate authority, and issue and revoke credentials. Needs no cluster
     #[command(subcommand)]
     Ca(commands::ca::Command),
+    /// Put this machine into a cluster, and start its services
+    Join(install::Join),
     /// Back up and restore the metadata
     #[command(subcommand)]
     Metadata(commands::metadata::Command),
@@ -112,6 +115,9 @@ enum Command {
     Bench(weir_bench::Args),
     /// Print a completion script for a shell
     Completions { shell: clap_complete::Shell },
+    /// Write a manual page for each command into a directory
+    #[command(hide = true)]
+    Manual { directory: PathBuf },
 }
 
 #[derive(Subcommand)]
@@ -164,7 +170,9 @@ async fn run(host: Host, cli: Cli) -> Result<()> {
     let output = Output { json: cli.json };
     let host = match &cli.credentials {
         // Credentials that have expired must not stand in the way of new ones.
-        Some(directory) if !matches!(cli.command, Command::Ca(_)) => credentials::secure(&host, directory)?,
+        Some(directory) if !matches!(cli.command, Command::Ca(_) | Command::Join(_)) => {
+            credentials::secure(&host, directory)?
+        }
         _ => host,
     };
     let target = || Target::parse(cli.cluster.as_deref());
@@ -193,6 +201,7 @@ async fn run(host: Host, cli: Cli) -> Result<()> {
         Command::Controller(role) => role.run(host, output).await,
         Command::Directory(role) => role.run(host, output).await,
         Command::Ca(command) => command.run(output),
+        Command::Join(join) => join.run(output),
         Command::Metadata(command) => command.run(&host, target(), output).await,
         Command::Plan(args) => args.run(client, output).await,
         Command::Assign(args) => args.run(output),
@@ -201,6 +210,10 @@ async fn run(host: Host, cli: Cli) -> Result<()> {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Cli::command(), "weir", &mut script);
             terminal::print(&String::from_utf8(script)?)
+        }
+        Command::Manual { directory } => {
+            files::create_directory(&std::path::absolute(&directory)?)?;
+            Ok(clap_mangen::generate_to(Cli::command(), directory)?)
         }
     }
 }

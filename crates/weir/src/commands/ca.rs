@@ -10,6 +10,7 @@ use weir_tls::Issued;
 
 use crate::authority::Home;
 use crate::credentials;
+use crate::install::MakeBundle;
 use crate::terminal::phrase::count;
 use crate::terminal::{Consent, Output};
 
@@ -24,6 +25,8 @@ pub enum Command {
     },
     /// Issue credentials, as a directory for --credentials, QEMU or libnbd
     Issue(Issue),
+    /// Issue all that one machine needs for `weir join`, as one file
+    Bundle(MakeBundle),
     /// Take back every certificate that has been issued to somebody
     Revoke(Revoke),
 }
@@ -74,6 +77,7 @@ impl Command {
                 })
             }
             Self::Issue(issue) => issue.run(output),
+            Self::Bundle(bundle) => bundle.run(output),
             Self::Revoke(revoke) => revoke.run(output),
         }
     }

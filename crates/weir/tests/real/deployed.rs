@@ -159,7 +159,7 @@ impl Site {
         let line = line
             .replace(" /etc/", &format!(" {root}/etc/"))
             .replace(" /var/", &format!(" {root}/var/"))
-            .replace("/usr/local/bin/weir", env!("CARGO_BIN_EXE_weir"))
+            .replace("/usr/bin/weir", env!("CARGO_BIN_EXE_weir"))
             .replace("0.0.0.0", &address)
             .replace("127.0.0.1", &address);
         fs::create_dir_all(self.cluster.path("cluster/logs")).unwrap();

@@ -1,0 +1,180 @@
+//! `weir join`. Everything is checked before anything is changed, and it can be run again, as with renewed credentials.
+//!
+//! It writes to no disk of the node's, and restarts nothing.
+
+use std::fs;
+use std::io::ErrorKind;
+use std::os::unix::fs::FileTypeExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::{Context, Result, bail, ensure};
+use serde_json::json;
+
+use super::bundle::{Bundle, Packed, Service};
+use super::settings::Settings;
+use crate::terminal::Output;
+use crate::{credentials, files};
+
+const HOME: &str = "/etc/weir";
+const UDEV_RULES: &str = "/etc/udev/rules.d/90-weir.rules";
+/// The node's unit lets it write nowhere else, but for devices.
+const MOUNT_POINTS: &str = "/srv/weir";
+
+#[derive(clap::Args)]
+pub struct Join {
+    /// This machine's file from `weir ca bundle`
+    bundle: PathBuf,
+    /// Each of a node's spindles: a name under /dev/disk/by-id, or a mount point under /srv/weir
+    #[arg(long, requires = "flash_disk", value_delimiter = ',', value_name = "PATH,...")]
+    slow_disk: Vec<String>,
+    /// Each of its flash devices, likewise
+    #[arg(long, requires = "slow_disk", value_delimiter = ',', value_name = "PATH,...")]
+    flash_disk: Vec<String>,
+}
+
+impl Join {
+    pub fn run(self, output: Output) -> Result<()> {
+        let bundle = Bundle::read(&self.bundle)?;
+        ensure!(rustix::process::geteuid().is_root(), "joining takes root");
+        let machine_file = Path::new(HOME).join("machine.env");
+        let machine = self.settings_for(&bundle, &machine_file)?;
+        let disks: Vec<_> = self
+            .slow_disk
+            .iter()
+            .chain(&self.flash_disk)
+            .map(|disk| Disk::check(disk))
+            .collect::<Result<_>>()?;
+        bundle.services.keys().try_for_each(|&service| check_is_installed(service))?;
+
+        files::create_directory(Path::new(HOME))?;
+        files::replace(&Path::new(HOME).join("cluster.env"), bundle.settings.as_bytes())?;
+        files::replace(&machine_file, machine.text().as_bytes())?;
+        let mut units = Vec::new();
+        for (service, Packed(credentials)) in &bundle.services {
+            let (directory, user) =
+                (format!("{HOME}/{}", service.name()), format!("weir-{}", service.name()));
+            credentials::save(Path::new(&directory), credentials)?;
+            run("chown", ["--recursive", &user, &directory])?;
+            units.push(user);
+        }
+        give_to_node(&disks)?;
+        run("systemctl", ["enable", "--now"].into_iter().chain(units.iter().map(String::as_str)))?;
+        if bundle.services.contains_key(&Service::Gateway) {
+            // It waits for the cluster, so it is left for the next boot.
+            run("systemctl", ["enable", "weir-gateway-ready"])?;
+        }
+        output.show(&json!({ "machine": bundle.machine, "units": units }), || {
+            format!(
+                "{} runs {}. `weir status` shows when it is up.\n{} holds its keys, and can be deleted now.",
+                bundle.machine,
+                units.join(", "),
+                self.bundle.display()
+            )
+        })
+    }
+
+    /// Returns what the machine's own file is to say.
+    fn settings_for(&self, bundle: &Bundle, file: &Path) -> Result<Settings> {
+        let mut settings = match fs::read_to_string(file) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Settings::default(),
+            read => Settings::parse(&read.with_context(|| format!("cannot read {}", file.display()))?),
+        };
+        for (name, value) in [("MACHINE", &bundle.machine), ("RACK", &bundle.rack)] {
+            if let Some(before) = settings.get(name).filter(|before| before != value) {
+                bail!(
+                    "the bundle has {name}={value}, and this machine has joined with {before}: see {}",
+                    file.display()
+                );
+            }
+            settings.set(name, value);
+        }
+        let is_node = bundle.services.contains_key(&Service::Node);
+        if self.slow_disk.is_empty() {
+            ensure!(
+                !is_node || settings.get("SLOW_DISKS").is_some(),
+                "a node needs --slow-disk and --flash-disk"
+            );
+        } else {
+            ensure!(is_node, "the bundle of {} has no node to give disks to", bundle.machine);
+            settings.set("SLOW_DISKS", &self.slow_disk.join(","));
+            settings.set("FLASH_DISKS", &self.flash_disk.join(","));
+        }
+        Ok(settings)
+    }
+}
+
+fn check_is_installed(service: Service) -> Result<()> {
+    let user = format!("weir-{}", service.name());
+    run("id", [&*user])
+        .ok()
+        .with_context(|| format!("there is no user {user}: install Weir's package first"))?;
+    let lacks_etcd = service == Service::Etcd && !Path::new("/usr/bin/etcd").exists();
+    ensure!(!lacks_etcd, "etcd is missing: run `systemctl mask etcd && apt-get install etcd-server`");
+    Ok(())
+}
+
+enum Disk<'a> {
+    /// By its path below `/dev`.
+    Device {
+        name: &'a str,
+        is_link: bool,
+    },
+    MountPoint(&'a str),
+}
+
+impl<'a> Disk<'a> {
+    /// A mount point may have `=SIZE` after it, as for `weir node`.
+    fn check(flag: &'a str) -> Result<Self> {
+        let is_plain = |c: char| c.is_ascii_alphanumeric() || "/-_.:=+@".contains(c);
+        ensure!(
+            flag.chars().all(is_plain),
+            "{flag:?} has a character that a unit or a udev rule would misread"
+        );
+        let path = flag.rsplit_once('=').map_or(flag, |(path, _)| path);
+        let kind = fs::metadata(path).with_context(|| format!("cannot find {path}"))?.file_type();
+        match path.strip_prefix("/dev/") {
+            Some(name) if kind.is_block_device() => {
+                Ok(Self::Device { name, is_link: Path::new(path).is_symlink() })
+            }
+            None if kind.is_dir() && fs::canonicalize(path)?.starts_with(MOUNT_POINTS) => {
+                Ok(Self::MountPoint(path))
+            }
+            _ => bail!("{path} is neither a block device nor a directory under {MOUNT_POINTS}"),
+        }
+    }
+}
+
+/// The node's user gets just these disks. The rules for those that it had before stay, since it may still use them.
+fn give_to_node(disks: &[Disk]) -> Result<()> {
+    let before = fs::read_to_string(UDEV_RULES).unwrap_or_default();
+    let mut rules = before.clone();
+    for disk in disks {
+        match *disk {
+            Disk::Device { name, is_link } => {
+                let key = if is_link { "SYMLINK" } else { "KERNEL" };
+                let rule = format!("SUBSYSTEM==\"block\", {key}==\"{name}\", OWNER=\"weir-node\"\n");
+                rules.extend((!rules.contains(&rule)).then_some(rule));
+                run("chown", ["weir-node", &format!("/dev/{name}")])?;
+            }
+            Disk::MountPoint(path) => run("chown", ["weir-node", path])?,
+        }
+    }
+    if rules != before {
+        files::create_directory(Path::new(UDEV_RULES).parent().expect("it is in a directory"))?;
+        files::replace(Path::new(UDEV_RULES), rules.as_bytes())?;
+        // udev sets a device's owner again whenever it has been written and closed.
+        if Path::new("/run/udev/control").exists() {
+            run("udevadm", ["control", "--reload"])?;
+        }
+    }
+    Ok(())
+}
+
+fn run<'a>(program: &str, arguments: impl IntoIterator<Item = &'a str>) -> Result<()> {
+    let ended =
+        Command::new(program).args(arguments).output().with_context(|| format!("cannot run {program}"))?;
+    let complaint = String::from_utf8_lossy(&ended.stderr);
+    ensure!(ended.status.success(), "{program} failed: {}", complaint.lines().last().unwrap_or_default());
+    Ok(())
+}
