@@ -177,6 +177,10 @@ impl Cutter {
             if outcome.is_ok() && !meeting.all_reach(CutStage::Ready, OTHERS_READY_WITHIN * factor).await? {
                 return Ok(None);
             }
+            // The simulator has one owner fix its cut well after the others.
+            if self.ownership.host.nudge() {
+                self.ownership.host.sleep(LONGEST_HOLD / 2).await;
+            }
         }
         if outcome.is_ok() {
             outcome = cutting.carry_out(order(meeting.map_or(Goal::Fix, |_| Goal::FixAndHold))).await;

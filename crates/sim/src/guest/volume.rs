@@ -36,7 +36,9 @@ pub struct Volume {
     pub(crate) is_on_trial: Cell<bool>,
     /// Its workload is to hang up and wait.
     is_stopped: Cell<bool>,
-    stopped_or_started: Signal,
+    /// How often its workload has been asked for a burst by somebody who has only the volume.
+    stirrings: Cell<u64>,
+    ordered: Signal,
 }
 
 /// What a volume shares with its clones, since they hold its writes.
@@ -87,7 +89,8 @@ impl Volume {
             needs_attachment: Cell::new(false),
             is_on_trial: Cell::new(false),
             is_stopped: Cell::new(false),
-            stopped_or_started: Signal::default(),
+            stirrings: Cell::new(0),
+            ordered: Signal::default(),
         }
     }
 
@@ -116,11 +119,21 @@ impl Volume {
 
     pub(crate) fn set_stopped(&self, is_stopped: bool) {
         self.is_stopped.set(is_stopped);
-        self.stopped_or_started.raise();
+        self.ordered.raise();
+    }
+
+    pub(crate) fn stir(&self) {
+        self.stirrings.update(|stirrings| stirrings + 1);
+        self.ordered.raise();
+    }
+
+    pub(super) async fn until_stirred(&self) {
+        let before = self.stirrings.get();
+        self.ordered.until(|| self.stirrings.get() > before).await;
     }
 
     pub(super) async fn until_stopped_is(&self, is_stopped: bool) {
-        self.stopped_or_started.until(|| self.is_stopped.get() == is_stopped).await;
+        self.ordered.until(|| self.is_stopped.get() == is_stopped).await;
     }
 
     pub(super) fn now(&self) -> Moment {

@@ -203,7 +203,8 @@ impl Vm {
     async fn rest(&self, rng: &mut SmallRng) {
         let asked = self.bursts_asked.get();
         let rested = self.host.sleep(self.habits.rest.mul_f64(rng.random()));
-        select(rested, pin!(self.asked.until(|| self.bursts_asked.get() > asked))).await;
+        let is_asked = pin!(self.asked.until(|| self.bursts_asked.get() > asked));
+        select(rested, select(is_asked, pin!(self.volume.until_stirred()))).await;
     }
 
     /// Returns whether the connection is worth keeping.

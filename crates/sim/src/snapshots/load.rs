@@ -22,6 +22,7 @@ use crate::{Cluster, Volume};
 
 /// To keep a seed cheap.
 const MAX_CLONES: usize = 4;
+const BETWEEN_BURSTS: Duration = Duration::from_millis(4);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Action {
@@ -256,7 +257,15 @@ impl Shared {
         }
         let volumes: Vec<_> = heads.iter().map(|head| head.volume.clone()).collect();
         let together = count > 1 && rng.random_bool(0.8);
-        let outcome = self.admin.snapshot(&volumes, &self.new_name("s"), together).await;
+        // A cut must meet writes, and one of several volumes must meet a write that follows another's acknowledgement.
+        let bursts = rng.one_of([0, 1, if together { 12 } else { 4 }]);
+        let stir = async {
+            for _ in 0..bursts {
+                volumes.iter().for_each(|volume| volume.stir());
+                self.admin.host.sleep(BETWEEN_BURSTS).await;
+            }
+        };
+        let (outcome, ()) = join(self.admin.snapshot(&volumes, &self.new_name("s"), together), stir).await;
         let taken = self.count(outcome, |tally| {
             tally.snapshots += volumes.len() as u32;
             tally.taken_together += u32::from(together && volumes.len() > 1);

@@ -59,15 +59,22 @@ impl Join {
             units.push(user);
         }
         give_to_node(&disks)?;
-        run("systemctl", ["enable", "--now"].into_iter().chain(units.iter().map(String::as_str)))?;
+        let systemctl = |verb| run("systemctl", [verb].into_iter().chain(units.iter().map(String::as_str)));
+        systemctl("enable")?;
+        // systemd is not running in an image that is being prepared.
+        let is_booted = Path::new("/run/systemd/system").exists();
+        if is_booted {
+            systemctl("start")?;
+        }
         if bundle.services.contains_key(&Service::Gateway) {
             // It waits for the cluster, so it is left for the next boot.
             run("systemctl", ["enable", "weir-gateway-ready"])?;
         }
-        output.show(&json!({ "machine": bundle.machine, "units": units }), || {
+        output.show(&json!({ "machine": bundle.machine, "units": units, "started": is_booted }), || {
             format!(
-                "{} runs {}. `weir status` shows when it is up.\n{} holds its keys, and can be deleted now.",
+                "{} {} {}. `weir status` shows when it is up.\n{} holds its keys, and can be deleted now.",
                 bundle.machine,
+                if is_booted { "runs" } else { "will boot with" },
                 units.join(", "),
                 self.bundle.display()
             )

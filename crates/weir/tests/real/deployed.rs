@@ -125,7 +125,7 @@ impl Site {
         self.start(machine, role);
     }
 
-    /// The guide's `cluster.env` and `machine.env`.
+    /// The guide's `cluster.env`, and the `machine.env` that `weir join` would write.
     fn settings(&self, machine: &str) -> BTreeMap<String, String> {
         let is_name = |name: &str| {
             !name.is_empty() && name.bytes().all(|byte| byte.is_ascii_uppercase() || byte == b'_')
@@ -141,12 +141,8 @@ impl Site {
             assignments.map(|(name, value)| (name.to_owned(), on_loopback(value))).collect();
         settings.extend([("MACHINE".into(), self.address(machine)), ("RACK".into(), "r1".into())]);
         if let Some([first, second, flash]) = self.disks.get(machine) {
-            for (name, value) in [
-                ("SLOW_DISKS", format!("{},{}", first.path, second.path)),
-                ("FLASH_DISKS", flash.path.clone()),
-            ] {
-                settings.insert(name.into(), value).expect("the guide sets it");
-            }
+            settings.insert("SLOW_DISKS".into(), format!("{},{}", first.path, second.path));
+            settings.insert("FLASH_DISKS".into(), flash.path.clone());
         }
         settings
     }

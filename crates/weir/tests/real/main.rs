@@ -17,6 +17,7 @@ mod launcher;
 mod malformed_nbd;
 mod metadata;
 mod monitoring;
+mod package;
 mod plan;
 mod security;
 mod snapshots;

@@ -1,0 +1,121 @@
+//! The Debian package, in a clean root: installing, joining, upgrading and purging.
+//!
+//! systemd does not run there, so units are enabled and not started. `deployed` runs their command lines.
+
+use std::fs;
+use std::path::PathBuf;
+use std::process::Command;
+
+use tempfile::TempDir;
+
+use crate::support::{refuse, succeed, unpacked};
+
+const GUIDE: &str = include_str!("../../../../docs/deploying.md");
+/// The names, owners, times and contents of all that a machine stores.
+const LIST_DATA: &str =
+    "find /srv/weir /var/lib/weir-etcd /dev/disk -printf '%p %u %m %T@\\n' -type f -exec cat {} +";
+
+struct Root(TempDir);
+
+impl Root {
+    fn unpack() -> Self {
+        let root = Self(tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap());
+        succeed(
+            Command::new("tar").arg("-xf").arg(unpacked("clean-root-1.tar")).arg("-C").arg(root.0.path()),
+        );
+        root
+    }
+
+    fn path(&self, inside: &str) -> PathBuf {
+        self.0.path().join(inside)
+    }
+
+    /// Returns the package's path inside the root.
+    fn build_package(&self, version: &str) -> String {
+        let mut build = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/build-deb"));
+        build.env("DPKG_DEB_COMPRESSOR_LEVEL", "0").env("DEB_BUILD_OPTIONS", "noautodbgsym");
+        let built = succeed(build.arg(env!("CARGO_BIN_EXE_weir")).arg(self.path("tmp")).arg(version));
+        format!("/tmp/{}", built.trim().rsplit('/').next().unwrap())
+    }
+
+    /// Its mounts and its network are its own, and end with it.
+    fn command(&self, script: &str) -> Command {
+        let mut command = Command::new("unshare");
+        command.args(["--net", "--pid", "--fork", "--mount-proc", "--wd=/root", "--root"]).arg(self.0.path());
+        command.env_clear().env("PATH", "/usr/sbin:/usr/bin");
+        command.args(["sh", "-ec", script]);
+        command
+    }
+
+    #[track_caller]
+    fn run(&self, script: &str) -> String {
+        succeed(&mut self.command(script))
+    }
+
+    fn enabled_units(&self) -> String {
+        self.run("ls /etc/systemd/system/multi-user.target.wants | sed -n 's/^weir-//p' | xargs")
+            .trim()
+            .into()
+    }
+}
+
+#[test]
+fn the_package_is_installed_joined_upgraded_and_purged_and_the_data_stays() {
+    let root = Root::unpack();
+    let [old, new] = ["0.1.0", "0.1.1"].map(|version| root.build_package(version));
+    succeed(Command::new("lintian").args(["--fail-on", "error,warning"]).arg(root.path(&old[1..])));
+
+    root.run(&format!("apt-get install -y {old}"));
+    assert_eq!(root.enabled_units(), "", "nothing runs until the machine joins");
+    root.run("cd /usr/share; ls man/man1/weir-snapshot-create.1.gz bash-completion/completions/weir");
+
+    let settings = GUIDE.split("<<'END'\n").nth(1).and_then(|rest| rest.split("END\n").next()).unwrap();
+    fs::write(root.path("root/cluster.env"), settings).unwrap();
+    root.run("weir ca create ca; weir ca bundle s1 etcd controller node gateway --ca ca; weir ca bundle s2 node --ca ca");
+    assert_eq!(root.run("stat -c %a s1.bundle"), "600\n");
+    // The device's number is one that is set aside for local use, so no disk has it.
+    root.run("mkdir -p /srv/weir/flash /dev/disk/by-id; mknod /dev/sdx b 240 0; ln -s ../../sdx /dev/disk/by-id/wwn-1");
+    let join = "weir join s1.bundle --slow-disk /dev/disk/by-id/wwn-1 --flash-disk /srv/weir/flash";
+    for (mistake, complaint) in [
+        ("weir ca bundle s3 directory --ca ca", "lacks DIRECTORY_FLAGS"),
+        ("weir join cluster.env", "is not a bundle"),
+        ("weir join s1.bundle", "needs --slow-disk"),
+        (&join.replace("wwn-1", "wwn-2"), "cannot find"),
+        (&join.replace("/srv/weir/flash", "/srv/weir/../../etc"), "neither a block device nor"),
+    ] {
+        assert!(refuse(&mut root.command(mistake)).contains(complaint), "{mistake}");
+        assert!(!root.path("etc/weir").exists(), "{mistake} has changed something");
+    }
+
+    root.run(join);
+    let units = "controller.service etcd.service gateway-ready.service gateway.service node.service";
+    assert_eq!(root.enabled_units(), units);
+    let owners = root.run("stat -L -c '%U %a' /etc/weir/node/client-key.pem /etc/weir/etcd/client-key.pem");
+    assert_eq!(owners, "weir-node 600\nweir-etcd 600\n");
+    assert_eq!(root.run("stat -c %U /dev/sdx /srv/weir/flash"), "weir-node\nweir-node\n");
+    root.run("grep -q 'SYMLINK==\"disk/by-id/wwn-1\", OWNER=\"weir-node\"' /etc/udev/rules.d/90-weir.rules");
+    root.run("systemd-analyze verify --man=no /lib/systemd/system/weir-*.service");
+    assert!(refuse(&mut root.command("weir join s2.bundle")).contains("has joined with s1"));
+
+    // Joining again renews the credentials, and keeps the disks and what an operator has added.
+    let (machine, key) = ("sort /etc/weir/machine.env", "cat /etc/weir/node/client-key.pem");
+    root.run("echo STORE_STATE=existing >> /etc/weir/machine.env");
+    let before = [machine, key].map(|script| root.run(script));
+    root.run("weir ca bundle s1 etcd controller node gateway --ca ca; weir join s1.bundle");
+    assert!(root.run(machine) == before[0] && root.run(key) != before[1]);
+
+    root.run("install -d -o weir-etcd /var/lib/weir-etcd; echo 1 > /var/lib/weir-etcd/db; echo 2 > /srv/weir/flash/disk");
+    let (data, configuration) = (root.run(LIST_DATA), root.run("grep -r . /etc/weir | sort"));
+    root.run(&format!("apt-get install -y {new}"));
+    assert_eq!(root.run("dpkg-query -W -f '${Version}' weir"), "0.1.1");
+    assert_eq!(root.enabled_units(), units);
+    assert_eq!(root.run("grep -r . /etc/weir | sort"), configuration);
+
+    root.run("apt-get purge -y weir");
+    assert_eq!(root.enabled_units(), "");
+    root.run("for gone in /etc/weir /usr/bin/weir /etc/udev/rules.d/90-weir.rules; do test ! -e $gone; done");
+    assert_eq!(root.run(LIST_DATA), data);
+
+    root.run(&format!("apt-get install -y {new}; {join}"));
+    assert_eq!((root.enabled_units(), root.run(LIST_DATA)), (units.into(), data));
+}
