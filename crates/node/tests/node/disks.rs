@@ -235,3 +235,24 @@ fn a_disk_that_could_not_be_read_at_the_start_is_taken_back_once_it_can() {
         assert_eq!((state_of(&rig, path), whole_pieces(&rig).len()), (DiskState::Active, 9));
     }
 }
+
+/// The label can then be read from the drive's cache, and nothing that the node writes later flushes that.
+#[test]
+fn a_node_that_is_killed_while_it_formats_its_disks_loses_nothing_in_a_later_power_cut() {
+    for seed in 0..60 {
+        let mut rig = Rig::small(seed);
+        rig.process.lose_power();
+        rig.drives.restore(&Default::default());
+        rig.start();
+        let is_labelled = |drive: &Drive| drive.used_bytes() > 0;
+        while !rig.drives(["flash", "slow"][seed as usize % 2]).iter().any(is_labelled) {
+            rig.world.run_for(SECOND / 1_000_000);
+        }
+        rig.restart();
+
+        rig.append(1, 10, 0..10).unwrap();
+        rig.process.lose_power();
+        rig.restart();
+        assert_eq!(rig.read(1, 0..10), Ok(()), "seed {seed}");
+    }
+}

@@ -9,7 +9,7 @@ use weir_core::DiskId;
 use weir_device::{Device, Tier};
 use weir_host::Host;
 
-use super::identify::{DiskError, Identity, check_fit, format, identify};
+use super::identify::{DiskError, Identity, check_fit, format, identify, write_label};
 use super::load::{JournalReader, JournalRecords, read_table};
 use crate::format::{
     DeviceId, FlashGeometry, Frames, Label, Membership, Salt, SavedStamps, SpindleGeometry, Table,
@@ -68,6 +68,9 @@ pub async fn assemble(
             Err((_, error @ DiskError::LaterRelease { .. })) => return Err(error),
             Err(failure) => unusable.push(failure),
         }
+    }
+    for label in labels {
+        unusable.extend(assembly.secure_label(label).await.err());
     }
     if assembly.disks.is_empty() {
         return Err(unusable.pop().map_or(DiskError::NoDisks, |(_, error)| error));
@@ -157,6 +160,22 @@ impl Assembly {
         }
         self.metadata.insert(disk.id, metadata);
         self.disks.push(disk);
+    }
+
+    /// A device becomes a member only once its label is durable. One that has a label and is no member may have been
+    /// formatted by a run that ended too soon, and its label may be only in its cache. So that is written again.
+    async fn secure_label(&mut self, label: Label) -> Result<(), (Device, DiskError)> {
+        let is_member = self.membership.members.iter().any(|member| member.device == label.device);
+        let place = self.disks.iter().position(|disk| disk.id == label.device).filter(|_| !is_member);
+        if let Some(place) = place
+            && let Some(device) = self.disks[place].device.clone()
+            && let Err(error) = write_label(&device, label).await
+        {
+            self.disks.remove(place);
+            self.metadata.remove(&label.device);
+            return Err((device, error));
+        }
+        Ok(())
     }
 
     /// A member that is not here has been replaced if a new device has its path. Otherwise it is waited for.

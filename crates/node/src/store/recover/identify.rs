@@ -133,14 +133,16 @@ pub fn check_fit(device: &Device, label: &Label) -> Result<(), DiskError> {
     }
 }
 
+pub async fn write_label(device: &Device, label: Label) -> Result<(), DiskError> {
+    let written = device.write_durably(Class::Client, 0, vec![label.encode()]).await;
+    written.map_err(|error| DiskError::io(device, &error))
+}
+
 /// Only the label is written. Its new identity disowns every frame that the device holds.
 pub async fn format(host: &Host, node: DiskId, device: Device) -> Result<Disk, DiskError> {
     let (tier, size_bytes) = (device.config().tier, device.size_bytes());
     let label = Label { node, device: DeviceId(host.random()), tier, size_bytes };
-    device
-        .write_durably(Class::Client, 0, vec![label.encode()])
-        .await
-        .map_err(|error| DiskError::io(&device, &error))?;
+    write_label(&device, label).await?;
     tracing::info!(disk = device.config().path, "formatted");
     Ok(Disk::new(label.device, device, size_bytes, Condition::Working))
 }
