@@ -1,8 +1,12 @@
 CLUSTER ?= local
 VOLUME ?= demo
 FUZZ_SECONDS ?= 60
-# So that `make test` cannot fail by luck. A bare `cargo test` draws new cases.
-export PROPTEST_RNG_SEED ?= 1
+# `make test` always runs the same property cases and seeds, so that it cannot fail by luck. `make test DRAW=new` draws
+# others, and prints the number that repeats them.
+DRAW ?= 0
+DRAWN := $(if $(filter new,$(DRAW)),$(strip $(shell od -An -N4 -tu4 /dev/urandom)),$(DRAW))
+export PROPTEST_RNG_SEED ?= $(if $(filter 0,$(DRAWN)),1,$(DRAWN))
+export WEIR_FIRST_SEED ?= $(DRAWN)
 WEIR := target/release/weir --cluster $(CLUSTER)
 
 .PHONY: run hints stop test fuzz build deb
@@ -37,7 +41,8 @@ test: fuzz/Cargo.lock
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
 	cd fuzz && cargo fmt --check && cargo clippy --target-dir ../target -- -D warnings
-	cargo test --workspace --locked --no-fail-fast
+	cargo test --workspace --locked --no-fail-fast; outcome=$$?; \
+	  echo "Property cases from $(PROPTEST_RNG_SEED), seeds from $(WEIR_FIRST_SEED). To repeat: make test DRAW=$(DRAWN)"; exit $$outcome
 
 # Runs each target in turn. It needs a nightly toolchain.
 # The roles are large and slow. The entropic schedule stalls on their many features, and inputs would grow too late.

@@ -2,8 +2,15 @@ use std::ops::Range;
 
 use weir_sim::{replay_command, run, run_cells, run_cells_with_snapshots, run_with_snapshots};
 
+/// `make test DRAW=new` moves every range.
+fn drawn(seeds: Range<u64>) -> Range<u64> {
+    let first =
+        std::env::var("WEIR_FIRST_SEED").map_or(0, |first| first.parse().expect("a seed is a number"));
+    first + seeds.start..first + seeds.end
+}
+
 fn keep_every_promise(seeds: Range<u64>) {
-    for seed in seeds {
+    for seed in drawn(seeds) {
         assert!(std::panic::catch_unwind(|| run(seed)).is_ok(), "replay with: {}", replay_command(seed));
     }
 }
@@ -18,7 +25,7 @@ fn the_same_seed_gives_the_same_run() {
 
 #[test]
 fn clusters_of_several_cells_keep_every_promise() {
-    for seed in 0..20 {
+    for seed in drawn(0..20) {
         assert!(std::panic::catch_unwind(|| run_cells(seed)).is_ok(), "seed {seed} of `run_cells`");
     }
 }
@@ -26,7 +33,7 @@ fn clusters_of_several_cells_keep_every_promise() {
 /// Every kind of command must have been carried out, or the seeds would prove nothing about it.
 fn keep_every_promise_with_snapshots(seeds: Range<u64>) {
     let mut totals = [0; 7];
-    for seed in seeds {
+    for seed in drawn(seeds) {
         let report = std::panic::catch_unwind(|| run_with_snapshots(seed));
         let tally =
             report.unwrap_or_else(|_| panic!("replay with: {} --snapshots", replay_command(seed))).snapshots;
@@ -68,7 +75,7 @@ fn the_same_seed_gives_the_same_run_with_snapshots() {
 
 #[test]
 fn clusters_of_several_cells_keep_every_promise_with_snapshots() {
-    for seed in 0..10 {
+    for seed in drawn(0..10) {
         let outcome = std::panic::catch_unwind(|| run_cells_with_snapshots(seed));
         assert!(outcome.is_ok(), "replay with: {} --cells --snapshots", replay_command(seed));
     }
