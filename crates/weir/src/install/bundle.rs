@@ -149,7 +149,7 @@ impl MakeBundle {
         let home = Home::open(&ca)?;
         let issue = |&service: &Service| {
             let hosts = match service {
-                Service::Etcd => [&[machine.clone()], &hosts[..]].concat(),
+                Service::Etcd => [std::slice::from_ref(&machine), &hosts].concat(),
                 Service::Gateway => [&["localhost".into()], &hosts[..]].concat(),
                 _ => Vec::new(),
             };
