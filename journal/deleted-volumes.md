@@ -28,6 +28,12 @@ Gateways know a volume by its identifier, so open connections need nothing. The 
 Keeping the old name as an alias would forbid the commonest use, which is to put a restored disk in the place of the old one. Instead an attachment's
 identifier, which is random and in the URI already, finds the volume when the name does not.
 
+## Changing the tenant
+
+The record changes first, so that the old tenant's lookups fail. The command then has every gateway disconnect all tenants but the new one, since a
+repeat of it no longer knows the old one. A client in the middle of its handshake is marked and turned away. Waiting for such clients instead would have let any tenant
+hold the command up by asking for the name. If the command is interrupted between the two steps, the old tenant's connections stay until it is repeated.
+
 ## Quotas
 
 | What is limited | Verdict |

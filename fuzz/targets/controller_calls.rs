@@ -109,7 +109,7 @@ fuzz_target!(|steps: Vec<Step>| {
             change: AttachmentChange::Attach(attachment, AttachMode::Force),
         }),
         model(&ListClients { volumes: vec![volume] }),
-        model(&EvictClients { volumes: vec![volume], whom: weir_wire::writers::Whom::Tenant("t".into()) }),
+        model(&EvictClients { volumes: vec![volume], whom: weir_wire::writers::Whom::OtherTenants(None) }),
         model(&DrainNode { name: "n0".into() }),
         model(&ForgetNode { name: "n1".into() }),
         model(&StartScrub),

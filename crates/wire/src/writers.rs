@@ -143,17 +143,20 @@ pub struct OpenClient {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Whom {
     Connections(Vec<Ticket>),
-    Tenant(String),
+    /// The clients of every tenant but this one. Those that are still connecting are turned away too.
+    OtherTenants(Option<String>),
 }
 
 impl Whom {
-    /// A client that is still connecting may turn out to be any tenant's.
-    pub fn may_include(&self, client: &OpenClient) -> bool {
-        match (self, client.ticket) {
-            (Whom::Connections(tickets), ticket) => ticket.is_some_and(|ticket| tickets.contains(&ticket)),
-            (Whom::Tenant(tenant), Some(_)) => client.tenant.as_ref() == Some(tenant),
-            (Whom::Tenant(_), None) => true,
+    pub fn includes(&self, client: &OpenClient) -> bool {
+        match self {
+            Whom::Connections(tickets) => client.ticket.is_some_and(|ticket| tickets.contains(&ticket)),
+            Whom::OtherTenants(_) => self.includes_tenant(&client.tenant),
         }
+    }
+
+    pub fn includes_tenant(&self, tenant: &Option<String>) -> bool {
+        matches!(self, Whom::OtherTenants(spared) if tenant.is_some() && tenant != spared)
     }
 }
 

@@ -9,7 +9,7 @@ mod peers;
 mod remote_clients;
 mod reports;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::io;
 use std::rc::Rc;
@@ -43,8 +43,8 @@ pub struct Dispatcher {
     placements: RefCell<BTreeMap<VolumeId, Placement>>,
     /// What every shard has been told, and a new one must be.
     cells: RefCell<BTreeMap<CellId, CellState>>,
-    /// How many clients are in the middle of a handshake, by what they have asked for.
-    connecting: RefCell<BTreeMap<Lookup, usize>>,
+    /// What the clients in the middle of a handshake have asked for. Each has a reference to the flag that evicts them.
+    connecting: RefCell<BTreeMap<Lookup, Rc<Cell<bool>>>>,
     move_ended: Signal,
 }
 

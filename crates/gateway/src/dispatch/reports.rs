@@ -1,5 +1,7 @@
 //! Gathering what the shards have to tell the controller, and passing on what it tells them.
 
+use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -16,15 +18,21 @@ const MAX_WAITS_REPORTED: usize = 8;
 pub struct Connecting {
     dispatcher: Rc<Dispatcher>,
     lookup: Lookup,
+    is_evicted: Rc<Cell<bool>>,
+}
+
+impl Connecting {
+    /// Whether the volume has been given to another tenant since the client asked for it.
+    pub fn is_evicted(&self) -> bool {
+        self.is_evicted.get()
+    }
 }
 
 impl Drop for Connecting {
     fn drop(&mut self) {
-        let mut connecting = self.dispatcher.connecting.borrow_mut();
-        let clients = connecting.get_mut(&self.lookup).expect("the client was counted");
-        *clients -= 1;
-        if *clients == 0 {
-            connecting.remove(&self.lookup);
+        // The other reference is the table's. An evicted client has been taken out of it already.
+        if !self.is_evicted() && Rc::strong_count(&self.is_evicted) == 2 {
+            self.dispatcher.connecting.borrow_mut().remove(&self.lookup);
         }
     }
 }
@@ -70,12 +78,21 @@ impl Dispatcher {
     /// Lists a client as connecting to the volume that `lookup` finds, until the result is dropped. That must not be before
     /// the client has been sent to its shard, or has been refused.
     pub fn note_connecting(self: &Rc<Self>, lookup: &Lookup) -> Connecting {
-        *self.connecting.borrow_mut().entry(lookup.clone()).or_default() += 1;
-        Connecting { dispatcher: self.clone(), lookup: lookup.clone() }
+        let is_evicted = self.connecting.borrow_mut().entry(lookup.clone()).or_default().clone();
+        Connecting { dispatcher: self.clone(), lookup: lookup.clone(), is_evicted }
+    }
+
+    fn evict_connecting(&self, volumes: &[VolumeInfo], whom: &Whom) {
+        let names: BTreeSet<&String> = volumes.iter().map(|info| &info.name).collect();
+        self.connecting.borrow_mut().retain(|lookup, is_evicted| {
+            is_evicted.set(names.contains(&lookup.name) && whom.includes_tenant(&lookup.tenant));
+            !is_evicted.get()
+        });
     }
 
     /// Lists those that are left once the `evicted` have been disconnected.
     pub async fn open_clients_of(&self, volumes: &[VolumeInfo], evicted: Option<Whom>) -> Vec<OpenClient> {
+        evicted.iter().for_each(|whom| self.evict_connecting(volumes, whom));
         let connecting = volumes.iter().filter(|info| {
             let by =
                 |tenant| self.connecting.borrow().contains_key(&Lookup { name: info.name.clone(), tenant });

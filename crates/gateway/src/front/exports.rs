@@ -54,19 +54,18 @@ pub async fn open(front: &Front, client: Option<&Identity>, export: &str) -> Res
     let (name, attachment) = parse_export_name(export).ok_or(OpenError::Unknown)?;
     // With the tenant in it, asking for another tenant's volume does not count as a use of that volume.
     let lookup = Lookup { name: name.into(), tenant: tenant.map(Into::into) };
-    let connecting = locator.dispatcher.note_connecting(&lookup);
     let (found, quota) = if let Some(tenant) = tenant {
         let quota = front.quotas.admit(Principal::Tenant(tenant.into()))?;
         let turn = quota.lookups.acquire().await;
-        let found = find(front, &lookup, attachment).await;
+        let found = find(front, lookup, attachment).await;
         drop(turn);
         (found.ok_or(OpenError::Unknown)?, quota)
     } else {
-        let found = find(front, &lookup, attachment).await.ok_or(OpenError::Unknown)?;
-        let quota = front.quotas.admit(Principal::Volume(found.volume.info.id))?;
+        let found = find(front, lookup, attachment).await.ok_or(OpenError::Unknown)?;
+        let quota = front.quotas.admit(Principal::Volume(found.0.volume.info.id))?;
         (found, quota)
     };
-    let Found { guard, volume: LookedUp { info, ticket, attachments } } = found;
+    let (Found { guard, volume: LookedUp { info, ticket, attachments } }, connecting) = found;
     let is_read_only = match attachments.check(attachment, &locator.config.name) {
         Ok(()) => info.is_snapshot,
         Err(_) if attachment.is_none() => true,
@@ -87,13 +86,22 @@ pub async fn open(front: &Front, client: Option<&Identity>, export: &str) -> Res
 }
 
 /// An attachment's URI goes on leading to its volume after a rename, whichever volume has the old name now.
-async fn find(front: &Front, lookup: &Lookup, attachment: Option<AttachmentId>) -> Option<Found> {
-    let (locator, found) = (&front.locator, front.locator.find(lookup).await);
-    if let Some(id) =
-        attachment.filter(|&id| !found.as_ref().is_some_and(|found| found.volume.attachments.has(id)))
+async fn find(
+    front: &Front,
+    lookup: Lookup,
+    attachment: Option<AttachmentId>,
+) -> Option<(Found, Connecting)> {
+    let locator = &front.locator;
+    let look_up = async |lookup: &Lookup| {
+        let connecting = locator.dispatcher.note_connecting(lookup);
+        Some((locator.find(lookup).await?, connecting))
+    };
+    let found = look_up(&lookup).await;
+    let is_elsewhere = |&id: &_| !found.as_ref().is_some_and(|(found, _)| found.volume.attachments.has(id));
+    if let Some(id) = attachment.filter(is_elsewhere)
         && let Some(name) = locator.name_of_attached(id).await
     {
-        return locator.find(&Lookup { name, ..lookup.clone() }).await.or(found);
+        return look_up(&Lookup { name, ..lookup }).await.or(found);
     }
     found
 }

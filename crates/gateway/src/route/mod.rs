@@ -159,7 +159,7 @@ impl Route {
     /// What they have queued is dropped, as if they had hung up.
     pub fn evict(&self, whom: &Whom) {
         let clients = self.clients.borrow();
-        for client in clients.iter().filter(|client| whom.may_include(&self.describe(client))) {
+        for client in clients.iter().filter(|client| whom.includes(&self.describe(client))) {
             tracing::warn!(
                 volume = self.info.name,
                 client = client.name(),

@@ -52,6 +52,12 @@ async fn serve_client(front: Rc<Front>, stream: Rc<dyn Stream>) {
 /// Hands the connection to its volume's shard, and holds its export and its bases until it has ended.
 async fn hand_off(front: &Front, negotiated: Negotiated<Front>) {
     let Negotiated { export, bitmaps: bases, stream, inbox, dialect } = negotiated;
+    if bases.iter().chain([&export]).any(|opened| opened.connecting.is_evicted()) {
+        return tracing::warn!(
+            volume = export.info.name,
+            "an operator has evicted a client that was connecting"
+        );
+    }
     let (unread, (is_open, ended)) = (inbox.into_buffer(), oneshot::channel());
     let stream = match stream.detach() {
         Ok(stream) => stream,

@@ -122,7 +122,7 @@ pub async fn evict(
     let (call, deadline) = (EvictClients { volumes, whom }, cell.host().now() + EVICTED_WITHIN);
     loop {
         let ClientList { clients, silent_gateways, .. } = cell.ask(&call).await?;
-        let left = clients.into_iter().filter(|(_, client)| call.whom.may_include(client));
+        let left = clients.into_iter().filter(|(_, client)| call.whom.includes(client));
         let silent = silent_gateways.into_iter().filter(|gateway| may_have_one(gateway));
         let Some(gateway) = left.map(|(gateway, _)| gateway).chain(silent).next() else { return Ok(()) };
         if cell.host().now() >= deadline {

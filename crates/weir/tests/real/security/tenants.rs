@@ -144,3 +144,29 @@ fn a_tenant_reads_and_compares_only_its_own_snapshots_and_the_clones_that_it_is_
     let refusal = |base| complaint(&mut compare("gift@a", base)).replace(base, "");
     assert_eq!(refusal("blue@a"), refusal("blue@absent"));
 }
+
+#[test]
+fn a_volume_that_is_given_to_another_tenant_loses_the_old_one_s_clients_and_keeps_an_operator_s() {
+    let cluster = secured("gateways = 2");
+    cluster.run("snapshot create red@s");
+    let [red, blue, ada] = [("tenant", "red"), ("tenant", "blue"), ("operator", "ada")]
+        .map(|(role, name)| cluster.issue(role, name));
+    on_host(async |host| {
+        let connect = async |credentials: &Path, gateway, export| {
+            weir_nbd::Client::connect(&holding(host, credentials), &cluster.at(gateway, "nbd"), export).await
+        };
+        let (writer, reader) =
+            (connect(&red, "g0", "red").await.unwrap(), connect(&red, "g1", "red@s").await.unwrap());
+        let operator = connect(&ada, "g1", "red").await.unwrap();
+        writer.write(0, vec![7; 512].into()).await.unwrap();
+
+        assert_eq!(cluster.json("volume set-tenant red blue")["tenant"], "blue");
+        assert!(writer.write(0, vec![8; 512].into()).await.is_err() && reader.read(0, 512).await.is_err());
+        assert!(connect(&red, "g0", "red").await.is_err() && connect(&red, "g0", "red@s").await.is_err());
+        for client in [operator, connect(&blue, "g0", "red").await.unwrap()] {
+            assert_eq!(client.read(0, 512).await.unwrap(), vec![7; 512]);
+        }
+        connect(&blue, "g1", "red@s").await.unwrap();
+    });
+    assert_eq!((listed(&cluster, &red).len(), listed(&cluster, &blue).len()), (0, 2));
+}
