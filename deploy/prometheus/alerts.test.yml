@@ -103,3 +103,24 @@ tests:
         exp_alerts:
           - exp_labels: { severity: ticket, node: n3, disk: sdb }
             exp_annotations: { summary: Disk sdb of n3 has failed or is missing. Replace it or remove it. }
+
+  - name: a certificate that is due is named once, however many processes see it, and pages in its last two days
+    interval: 1m
+    input_series:
+      - { series: 'weir_credential_due{instance="n0", holder="the authority"}', values: "0x4 1x15" }
+      - { series: 'weir_credential_due{instance="n1", holder="the authority"}', values: "0x4 1x15" }
+      - { series: 'weir_credential_left_seconds{instance="n0", holder="the authority"}', values: "173400-60x20" }
+    alert_rule_test:
+      - { eval_time: 3m, alertname: WeirCredentialDue }
+      - { eval_time: 8m, alertname: WeirCredentialExpiring }
+      - eval_time: 8m
+        alertname: WeirCredentialDue
+        exp_alerts:
+          - exp_labels: { severity: ticket, holder: the authority }
+            exp_annotations: { summary: "The certificate of the authority is due for renewal. `weir status` says how." }
+      - eval_time: 15m
+        alertname: WeirCredentialExpiring
+        exp_alerts:
+          - exp_labels: { severity: page, holder: the authority }
+            exp_annotations:
+              summary: "The certificate of the authority expires within two days. After that, no new connection works with it."

@@ -63,3 +63,15 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: Reads take over 10 ms at p99. Look at the flash hit ratio, and for a slow node.
+
+      - alert: WeirCredentialDue
+        expr: max without (instance) (weir_credential_due) == 1
+        labels: { severity: ticket }
+        annotations:
+          summary: "The certificate of {{ $labels.holder }} is due for renewal. `weir status` says how."
+
+      - alert: WeirCredentialExpiring
+        expr: min without (instance) (weir_credential_left_seconds and weir_credential_due == 1) < 2 * 86400
+        labels: { severity: page }
+        annotations:
+          summary: "The certificate of {{ $labels.holder }} expires within two days. After that, no new connection works with it."

@@ -23,6 +23,7 @@ use crate::extents::{Extents, PieceIds, Room};
 use crate::membership::{History, Jury, Nodes, Settlement, Trust};
 use crate::ownership::{Lease, Session, Tenants, Trash, Volumes};
 use crate::records::{self, CellRecord, Change, Key};
+use crate::status::Expiries;
 use crate::upkeep::{Encoding, JobId, Jobs, Rebalancing, Repairs, Scrubbing, Squeezing};
 use crate::versions::Versions;
 
@@ -81,6 +82,7 @@ pub struct Cell {
     /// The sum of what nodes and gateways have reported, and of the controller's own.
     pub counters: Counters,
     pub latencies: Latencies,
+    pub expiries: Expiries,
 
     pub changes: Vec<Change>,
     pub chores: Vec<(NodeId, Chore)>,
@@ -132,6 +134,7 @@ impl Cell {
             scrubbing: Scrubbing::new(records.inconsistent),
             counters: Counters::default(),
             latencies: Latencies::default(),
+            expiries: Expiries::default(),
             changes: Vec::new(),
             chores: Vec::new(),
             stirred: false,

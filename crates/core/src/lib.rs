@@ -2,6 +2,7 @@
 
 mod bitmap;
 pub mod compat;
+mod expiry;
 mod heat;
 mod identity;
 mod ids;
@@ -16,6 +17,7 @@ mod stripe;
 mod urgency;
 
 pub use bitmap::{MalformedBitmap, SlotBitmap, SlotBitmapBuilder};
+pub use expiry::Expiry;
 pub use heat::{Heat, Promotion};
 pub use identity::{Identity, IdentityError, Role, is_plain_name};
 pub use ids::*;

@@ -2,9 +2,10 @@
 
 use std::io;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use futures::future::LocalBoxFuture;
-use weir_core::{Identity, Role};
+use weir_core::{Expiry, Identity, Role};
 
 use crate::net::Stream;
 
@@ -21,14 +22,23 @@ pub trait Tls {
     /// Returns how many those were.
     fn revoke(&self, list: &str) -> io::Result<usize>;
 
+    /// Takes these authorities, this certificate and its key for all later handshakes, or changes nothing. The
+    /// certificate must be for the same identity. It closes the streams of peers whose authority is no longer among
+    /// those trusted, and returns how many those were. It ignores the revocations.
+    fn renew(&self, credentials: Credentials) -> io::Result<usize>;
+
     fn identity(&self) -> &Identity;
 
-    /// For libraries and threads that make connections of their own. They are as they were at the start.
-    fn credentials(&self) -> &Credentials;
+    /// Returns the expiry of our own certificate and of its authority's. It adds the peers that cannot speak for
+    /// themselves: the members of etcd as last met, and the connected tenants whose certificates are due.
+    fn expiries(&self) -> Vec<Expiry>;
+
+    /// For libraries and threads that make connections of their own. A renewal replaces them.
+    fn credentials(&self) -> Arc<Credentials>;
 }
 
 /// In PEM.
-#[derive(Clone)]
+#[derive(Clone, PartialEq, Eq)]
 pub struct Credentials {
     /// The certificates of the authorities that are trusted.
     pub authorities: String,

@@ -33,8 +33,11 @@ pub fn start(host: &Host, address: &str, subject: Subject, monitor: &Monitor) ->
     let listener = TcpListener::bind(address)?;
     let bound = listener.local_addr()?;
     let (own, source) = (monitor.clone(), Source::new(host, &subject.dashboard, monitor));
+    let secured = host.clone();
     let vitals = StateCache::of(host, async move || own.read());
+    let expiries =
+        StateCache::of(host, async move || secured.tls().map(|tls| tls.expiries()).unwrap_or_default());
     let status = StateCache::of(host, async move || source.status().await);
-    server::spawn(listener, routes::router(AppState { subject, vitals, status }))?;
+    server::spawn(listener, routes::router(AppState { subject, vitals, expiries, status }))?;
     Ok(bound)
 }

@@ -10,6 +10,7 @@ use axum::middleware::map_response;
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use prometheus_client::encoding::prometheus_text;
+use weir_core::Expiry;
 use weir_wire::status::Status;
 use weir_wire::vitals::{Figures, Vitals};
 
@@ -31,6 +32,7 @@ const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; c
 pub struct AppState {
     pub subject: Subject,
     pub vitals: StateCache<Vitals>,
+    pub expiries: StateCache<Vec<Expiry>>,
     pub status: StateCache<Result<Status, String>>,
 }
 
@@ -83,7 +85,8 @@ async fn ready(State(app): State<Arc<AppState>>) -> Result<&'static str, Unavail
 
 async fn scrape(State(app): State<Arc<AppState>>) -> Result<impl IntoResponse, Unavailable> {
     let vitals = app.vitals.fresh().await.ok_or_else(Unavailable::stuck)?;
-    let body = vitals.body(|| metrics::render(&app.subject, &vitals.value));
+    let expiries = app.expiries.fresh().await.ok_or_else(Unavailable::stuck)?;
+    let body = vitals.body(|| metrics::render(&app.subject, &vitals.value, &expiries.value));
     Ok(([(CONTENT_TYPE, prometheus_text::CONTENT_TYPE)], body))
 }
 

@@ -4,8 +4,9 @@
 //! member, and the first answer counts. It is not given up, since on slow disks every member is late, and giving up would
 //! only add to their work. gRPC's own balancing would keep sending a share of the requests to a member that is frozen.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -17,7 +18,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use weir_core::Role;
 use weir_host::Host;
-use weir_host::tls::host_name;
+use weir_host::tls::{Credentials, host_name};
 use weir_metastore::store::{Reply, Store, StoreError, Transaction};
 
 /// What Weir asks of each member. `docs/metadata-store.md` gives the reasons.
@@ -59,16 +60,40 @@ pub enum BadEndpoints {
 pub struct EtcdStore {
     host: Host,
     prefix: String,
-    members: Vec<Member>,
+    endpoints: Vec<String>,
+    /// There is one for each endpoint.
+    clients: RefCell<Vec<KvClient>>,
+    /// Those that the clients were made with.
+    credentials: RefCell<Option<Arc<Credentials>>>,
     favourite: Cell<usize>,
     /// About the longest that recent answers took.
     usual_time: Cell<Duration>,
     history_bytes: Cell<usize>,
 }
 
-struct Member {
-    endpoint: String,
-    client: KvClient,
+/// Returns a client for each member. None connects until it is used.
+async fn clients_of(
+    endpoints: &[String],
+    credentials: Option<&Credentials>,
+) -> Result<Vec<KvClient>, BadEndpoints> {
+    let mut options = ConnectOptions::new()
+        .with_connect_timeout(CONNECT_TIMEOUT)
+        .with_keep_alive(KEEP_ALIVE, KEEP_ALIVE_TIMEOUT)
+        .with_keep_alive_while_idle(false);
+    if let Some(credentials) = credentials {
+        let tls = TlsOptions::new()
+            .ca_certificate(Certificate::from_pem(&credentials.authorities))
+            .identity(Identity::from_pem(&credentials.certificate, &credentials.key))
+            .domain_name(host_name(Role::Etcd));
+        options = options.with_tls(tls);
+    }
+    let mut clients = Vec::new();
+    for endpoint in endpoints {
+        let client = Client::connect([endpoint], Some(options.clone())).await;
+        let client = client.map_err(|error| BadEndpoints::Invalid(endpoint.clone(), error.into()))?;
+        clients.push(client.kv_client().max_decoding_message_size(MAX_REPLY_BYTES));
+    }
+    Ok(clients)
 }
 
 impl EtcdStore {
@@ -77,35 +102,36 @@ impl EtcdStore {
     ///
     /// A host with credentials uses TLS, and accepts only members whose certificates are etcd's.
     pub async fn connect(host: &Host, endpoints: &[String], prefix: &str) -> Result<Self, BadEndpoints> {
-        let mut options = ConnectOptions::new()
-            .with_connect_timeout(CONNECT_TIMEOUT)
-            .with_keep_alive(KEEP_ALIVE, KEEP_ALIVE_TIMEOUT)
-            .with_keep_alive_while_idle(false);
-        if let Some(credentials) = host.tls().map(|tls| tls.credentials()) {
-            let tls = TlsOptions::new()
-                .ca_certificate(Certificate::from_pem(&credentials.authorities))
-                .identity(Identity::from_pem(&credentials.certificate, &credentials.key))
-                .domain_name(host_name(Role::Etcd));
-            options = options.with_tls(tls);
-        }
-        let mut members = Vec::new();
-        for endpoint in endpoints {
-            let client = Client::connect([endpoint], Some(options.clone())).await;
-            let client = client.map_err(|error| BadEndpoints::Invalid(endpoint.clone(), error.into()))?;
-            let client = client.kv_client().max_decoding_message_size(MAX_REPLY_BYTES);
-            members.push(Member { endpoint: endpoint.clone(), client });
-        }
-        if members.is_empty() {
+        let credentials = host.tls().map(|tls| tls.credentials());
+        let clients = clients_of(endpoints, credentials.as_deref()).await?;
+        if clients.is_empty() {
             return Err(BadEndpoints::None);
         }
         Ok(Self {
             host: host.clone(),
             prefix: format!("{}/", prefix.trim_end_matches('/')),
-            members,
+            endpoints: endpoints.into(),
+            clients: clients.into(),
+            credentials: credentials.into(),
             favourite: Cell::new(0),
             usual_time: Cell::default(),
             history_bytes: Cell::new(0),
         })
+    }
+
+    /// Makes new clients if the host's credentials have been renewed. Requests that are under way keep the old ones.
+    async fn follow_renewal(&self) -> Result<(), StoreError> {
+        let current = self.host.tls().map(|tls| tls.credentials());
+        if current != *self.credentials.borrow() {
+            let clients = clients_of(&self.endpoints, current.as_deref()).await;
+            self.clients.replace(clients.map_err(|error| StoreError(error.to_string()))?);
+            self.credentials.replace(current);
+        }
+        Ok(())
+    }
+
+    fn client(&self, member: usize) -> KvClient {
+        self.clients.borrow()[member].clone()
     }
 
     fn key(&self, key: &str) -> String {
@@ -118,11 +144,12 @@ impl EtcdStore {
         &self,
         request: impl AsyncFn(KvClient) -> Result<T, etcd_client::Error>,
     ) -> Result<T, StoreError> {
-        let (first, count) = (self.favourite.get(), self.members.len());
+        self.follow_renewal().await?;
+        let (first, count) = (self.favourite.get(), self.endpoints.len());
         let late_after = (self.usual_time.get() * 2).clamp(LATE_AFTER.0, LATE_AFTER.1);
         let attempt = async |member: usize| {
             let began = self.host.now();
-            (member, request(self.members[member].client.clone()).await, self.host.now() - began)
+            (member, request(self.client(member)).await, self.host.now() - began)
         };
         let (mut unasked, mut attempts) = ((first..count).chain(0..first), FuturesUnordered::new());
         loop {
@@ -144,7 +171,7 @@ impl EtcdStore {
                 Ok(None) | Err(_) => (first, "timed out".into()),
             };
             if next.is_none() || (attempts.is_empty() && unasked.size_hint().0 == 0) {
-                return Err(StoreError(format!("etcd at {}: {why}", self.members[member].endpoint)));
+                return Err(StoreError(format!("etcd at {}: {why}", self.endpoints[member])));
             }
         }
     }
@@ -167,7 +194,7 @@ impl EtcdStore {
         self.history_bytes.set(self.history_bytes.get() + added_bytes + REVISION_BYTES);
         if self.history_bytes.get() >= HISTORY_BYTES {
             self.history_bytes.set(0);
-            let (host, mut client) = (self.host.clone(), self.members[self.favourite.get()].client.clone());
+            let (host, mut client) = (self.host.clone(), self.client(self.favourite.get()));
             self.host.spawn(async move {
                 // Another cell may have been quicker. Anything else is made up for next time.
                 if let Ok(Err(error)) = host.timeout(COMPACTION_TIMEOUT, client.compact(revision, None)).await

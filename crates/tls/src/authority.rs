@@ -13,7 +13,8 @@ use weir_core::{Identity, Role};
 use weir_host::tls::{Credentials, DOMAIN};
 
 use crate::certificate::{self, Issued};
-use crate::endpoint::{CredentialsError, Endpoint};
+use crate::endpoint::Endpoint;
+use crate::terms::CredentialsError;
 
 /// A certificate is good at once, even on a machine whose clock is behind.
 const BACKDATED: Duration = Duration::from_secs(24 * 3600);

@@ -7,12 +7,16 @@
 //! | `metadata.weir` | Those of controllers and operators | etcd, which would otherwise let any certificate in |
 //! | Host names and addresses | As the operator asks | QEMU, libnbd and etcd's peers |
 
-use rustls::pki_types::CertificateDer;
+use std::net::IpAddr;
+
 use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, TrustAnchor};
 use weir_core::{Identity, Role};
 use weir_host::tls::host_name;
+use x509_parser::extensions::GeneralName;
 
-use crate::endpoint::CredentialsError;
+use crate::terms::CredentialsError;
+use crate::validity::Validity;
 
 /// For etcd's `--client-cert-allowed-hostname`.
 pub const STORE_CLIENT: &str = "metadata.weir";
@@ -23,6 +27,9 @@ pub struct Issued {
     pub pem: String,
     pub holder: Identity,
     pub serial: Vec<u8>,
+    pub validity: Validity,
+    /// The names and addresses that the operator asked for.
+    pub hosts: Vec<String>,
 }
 
 impl Issued {
@@ -31,8 +38,29 @@ impl Issued {
         let serial =
             webpki::EndEntityCert::try_from(&certificate).ok().map(|parsed| parsed.serial().to_vec());
         let (holder, serial) = identity(&certificate).zip(serial).ok_or(CredentialsError::Nameless)?;
-        Ok(Self { pem: pem.into(), holder, serial })
+        let validity = Validity::of(&certificate).ok_or(CredentialsError::Malformed)?;
+        let mut hosts = host_names(&certificate).ok_or(CredentialsError::Malformed)?;
+        hosts.retain(|host| reserved_names(holder.role()).all(|reserved| reserved != *host));
+        Ok(Self { pem: pem.into(), holder, serial, validity, hosts })
     }
+}
+
+fn host_names(certificate: &CertificateDer<'_>) -> Option<Vec<String>> {
+    let (_, parsed) = x509_parser::parse_x509_certificate(certificate).ok()?;
+    let in_words = |name: &GeneralName<'_>| match *name {
+        GeneralName::DNSName(name) => Some(name.to_owned()),
+        GeneralName::IPAddress(bytes) => {
+            let v4 = <[u8; 4]>::try_from(bytes).map(IpAddr::from);
+            v4.or_else(|_| <[u8; 16]>::try_from(bytes).map(IpAddr::from)).ok().map(|at| at.to_string())
+        }
+        _ => None,
+    };
+    Some(parsed.subject_alternative_name().ok()??.value.general_names.iter().filter_map(in_words).collect())
+}
+
+/// Whether the certificate names that authority as its issuer. It checks no signature.
+pub fn names_issuer(certificate: &CertificateDer<'_>, authority: &TrustAnchor<'_>) -> bool {
+    webpki::EndEntityCert::try_from(certificate).is_ok_and(|parsed| parsed.issuer() == &*authority.subject)
 }
 
 pub fn decode(pem: &str) -> Result<CertificateDer<'static>, CredentialsError> {

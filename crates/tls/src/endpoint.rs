@@ -1,49 +1,29 @@
 //! One process's credentials, made ready for handshakes in both directions.
 
 use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::io;
 use std::rc::Rc;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::Duration;
 
 use futures::future::LocalBoxFuture;
-use rustls::client::{Resumption, UnbufferedClientConnection, WebPkiServerVerifier};
-use rustls::crypto::CryptoProvider;
-use rustls::crypto::aws_lc_rs::{self, cipher_suite};
-use rustls::pki_types::pem::{self, PemObject};
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
-use rustls::server::{
-    NoServerSessionStorage, UnbufferedServerConnection, VerifierBuilderError, WebPkiClientVerifier,
-};
-use rustls::{ClientConfig, RootCertStore, ServerConfig};
-use weir_core::{Identity, Role};
+use rustls::client::UnbufferedClientConnection;
+use rustls::pki_types::ServerName;
+use rustls::server::UnbufferedServerConnection;
+use weir_core::{Expiry, Identity, Role};
 use weir_host::Host;
 use weir_host::net::Stream;
 use weir_host::tls::{Credentials, Tls, host_name};
 
-use crate::certificate;
 use crate::handshake::{Handshake, Side};
 use crate::refusal::{PEER_IS_REVOKED, denied};
 use crate::revocation::{Peer, Revocations};
+use crate::terms::{CredentialsError, Parsed, Terms};
+use crate::validity::Validity;
 
 /// Anybody can make a server sign, on the thread that serves everybody else. This caps the share of its time.
 const BETWEEN_HANDSHAKES: Duration = Duration::from_micros(500);
-
-#[derive(Debug, thiserror::Error)]
-pub enum CredentialsError {
-    #[error("the {0} is not in PEM: {1}")]
-    Pem(&'static str, pem::Error),
-    #[error("there is no authority to trust: {0}")]
-    NoAuthority(#[from] VerifierBuilderError),
-    #[error("the certificate names no role: it was not issued by Weir")]
-    Nameless,
-    #[error("the revocation list is empty or damaged")]
-    RevocationList,
-    #[error("the certificate has been revoked")]
-    Revoked,
-    #[error(transparent)]
-    Invalid(#[from] rustls::Error),
-}
 
 /// Of one thread.
 pub struct Endpoint {
@@ -55,85 +35,38 @@ pub struct Endpoint {
 
 /// What the threads of a process have in common.
 pub struct Shared {
-    credentials: Credentials,
-    own: Parsed,
+    identity: Identity,
     trust: Mutex<Trust>,
 }
 
 struct Trust {
+    own: Parsed,
     terms: Terms,
     /// Of every stream whose handshake is over, so that those of a revoked peer can be closed.
     peers: Vec<Weak<Peer>>,
+    /// The certificate that each member of etcd has shown last.
+    etcd_members: BTreeMap<Identity, Validity>,
 }
 
-/// Credentials that are valid now, by their own authority.
-struct Parsed {
-    provider: Arc<CryptoProvider>,
-    roots: Arc<RootCertStore>,
-    certificate: CertificateDer<'static>,
-    key: PrivateKeyDer<'static>,
-    identity: Identity,
-}
+impl Trust {
+    fn accepts(&self, peer: &Peer) -> bool {
+        !self.terms.revocations.include(&peer.certificate) && self.own.trusts_issuer_of(&peer.certificate)
+    }
 
-/// Whom a handshake accepts. They change with each revocation list.
-struct Terms {
-    revocations: Revocations,
-    client: Arc<ClientConfig>,
-    server: Arc<ServerConfig>,
-}
+    /// Closes the streams whose peers are no longer accepted, and returns how many those were.
+    fn close_the_unaccepted(&self) -> usize {
+        let open = self.peers.iter().filter_map(Weak::upgrade);
+        open.filter(|peer| !self.accepts(peer)).inspect(|peer| peer.revoke()).count()
+    }
 
-impl Parsed {
-    fn from(credentials: &Credentials) -> Result<Self, CredentialsError> {
-        let malformed = |what| move |error| CredentialsError::Pem(what, error);
-        let mut roots = RootCertStore::empty();
-        for authority in CertificateDer::pem_slice_iter(credentials.authorities.as_bytes()) {
-            roots.add(authority.map_err(malformed("authority's certificate"))?)?;
+    /// Returns the terms for credentials that have not been revoked.
+    fn terms_for(own: &Parsed, revocations: Arc<Revocations>) -> Result<Terms, CredentialsError> {
+        if revocations.include(&own.certificate) {
+            Err(CredentialsError::Revoked)
+        } else {
+            own.terms(revocations)
         }
-        let certificate = certificate::decode(&credentials.certificate)?;
-        let key = PrivateKeyDer::from_pem_slice(credentials.key.as_bytes()).map_err(malformed("key"))?;
-        let (provider, roots) = (Arc::new(provider()), Arc::new(roots));
-        let verifier =
-            WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?;
-        verifier.verify_client_cert(&certificate, &[], UnixTime::now())?;
-        let identity = certificate::identity(&certificate).ok_or(CredentialsError::Nameless)?;
-        Ok(Self { provider, roots, certificate, key, identity })
     }
-
-    /// No session is ever resumed, so every connection checks a certificate and nothing is kept for strangers.
-    /// An authority that has given no list has revoked nothing.
-    fn terms(&self, revocations: Revocations) -> Result<Terms, CredentialsError> {
-        let Self { provider, roots, certificate, key, .. } = self;
-        let of_servers = WebPkiServerVerifier::builder_with_provider(roots.clone(), provider.clone())
-            .with_crls(revocations.encoded.clone())
-            .allow_unknown_revocation_status();
-        let of_clients = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone())
-            .with_crls(revocations.encoded.clone())
-            .allow_unknown_revocation_status();
-        let mut client = ClientConfig::builder_with_provider(provider.clone())
-            .with_protocol_versions(&[&rustls::version::TLS13])?
-            .with_webpki_verifier(of_servers.build()?)
-            .with_client_auth_cert(vec![certificate.clone()], key.clone_key())?;
-        client.resumption = Resumption::disabled();
-        let mut server = ServerConfig::builder_with_provider(provider.clone())
-            .with_protocol_versions(&[&rustls::version::TLS13])?
-            .with_client_cert_verifier(of_clients.build()?)
-            .with_single_cert(vec![certificate.clone()], key.clone_key())?;
-        (client.enable_secret_extraction, server.enable_secret_extraction) = (true, true);
-        server.ignore_client_order = true;
-        server.send_tls13_tickets = 0;
-        server.session_storage = Arc::new(NoServerSessionStorage {});
-        Ok(Terms { revocations, client: client.into(), server: server.into() })
-    }
-}
-
-/// TLS 1.3 only, and its fastest cipher first.
-fn provider() -> CryptoProvider {
-    let cipher_suites = vec![
-        cipher_suite::TLS13_AES_128_GCM_SHA256,
-        cipher_suite::TLS13_AES_256_GCM_SHA384,
-        cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
-    ];
-    CryptoProvider { cipher_suites, ..aws_lc_rs::default_provider() }
 }
 
 impl Endpoint {
@@ -144,12 +77,10 @@ impl Endpoint {
     pub fn new(host: &Host, credentials: Credentials) -> Result<Self, CredentialsError> {
         let own = Parsed::from(&credentials)?;
         let revocations = credentials.revocations.as_deref().map(Revocations::parse);
-        let terms = own.terms(revocations.transpose()?.unwrap_or_default())?;
-        if terms.revocations.include(&own.certificate) {
-            return Err(CredentialsError::Revoked);
-        }
-        let trust = Mutex::new(Trust { terms, peers: Vec::new() });
-        Ok(Self::sharing(host, Arc::new(Shared { credentials, own, trust })))
+        let terms = Trust::terms_for(&own, revocations.transpose()?.unwrap_or_default().into())?;
+        let identity = own.identity.clone();
+        let trust = Mutex::new(Trust { own, terms, peers: Vec::new(), etcd_members: BTreeMap::new() });
+        Ok(Self::sharing(host, Arc::new(Shared { identity, trust })))
     }
 
     /// For another thread of the same process.
@@ -167,10 +98,14 @@ impl Endpoint {
 
     async fn shake_hands(&self, handshake: Handshake<impl Side>) -> io::Result<Rc<dyn Stream>> {
         let stream = handshake.finish().await?;
-        let Trust { terms, peers } = &mut *self.trust();
-        // A handshake goes by the list that there was when it began.
-        if terms.revocations.include(&stream.peer.certificate) {
+        let mut trust = self.trust();
+        // A handshake goes by the terms that there were when it began.
+        if !trust.accepts(&stream.peer) {
             return Err(denied(PEER_IS_REVOKED));
+        }
+        let Trust { peers, etcd_members, .. } = &mut *trust;
+        if stream.peer.identity.role() == Role::Etcd {
+            etcd_members.insert(stream.peer.identity.clone(), stream.peer.validity);
         }
         if peers.len() == peers.capacity() {
             peers.retain(|peer| peer.strong_count() > 0);
@@ -221,18 +156,50 @@ impl Tls for Endpoint {
     }
 
     fn revoke(&self, list: &str) -> io::Result<usize> {
-        let terms = Revocations::parse(list).and_then(|parsed| self.shared.own.terms(parsed));
-        let Trust { terms: current, peers } = &mut *self.trust();
-        *current = terms.map_err(io::Error::other)?;
-        let is_revoked = |peer: &Arc<Peer>| current.revocations.include(&peer.certificate);
-        Ok(peers.iter().filter_map(Weak::upgrade).filter(is_revoked).inspect(|peer| peer.revoke()).count())
+        let revocations = Revocations::parse(list).map_err(io::Error::other)?;
+        let mut trust = self.trust();
+        trust.terms = trust.own.terms(revocations.into()).map_err(io::Error::other)?;
+        Ok(trust.close_the_unaccepted())
+    }
+
+    fn renew(&self, credentials: Credentials) -> io::Result<usize> {
+        let own = Parsed::from(&credentials).map_err(io::Error::other)?;
+        if own.identity != self.shared.identity {
+            return Err(io::Error::other(CredentialsError::Anothers(own.identity)));
+        }
+        let mut trust = self.trust();
+        trust.terms = Trust::terms_for(&own, trust.terms.revocations.clone()).map_err(io::Error::other)?;
+        trust.own = own;
+        Ok(trust.close_the_unaccepted())
     }
 
     fn identity(&self) -> &Identity {
-        &self.shared.own.identity
+        &self.shared.identity
     }
 
-    fn credentials(&self) -> &Credentials {
-        &self.shared.credentials
+    fn expiries(&self) -> Vec<Expiry> {
+        let trust = self.trust();
+        let mut tenants = BTreeMap::<Identity, Validity>::new();
+        for peer in trust.peers.iter().filter_map(Weak::upgrade) {
+            // A guest keeps the certificate that it started with, so a tenant's oldest is the one that counts.
+            if peer.identity.role() == Role::Tenant
+                && tenants.get(&peer.identity).is_none_or(|known| peer.validity.until < known.until)
+            {
+                tenants.insert(peer.identity.clone(), peer.validity);
+            }
+        }
+        let expiry = |(holder, validity): (&Identity, &Validity)| validity.expiry(holder);
+        let due_tenants = tenants.iter().map(expiry).filter(|expiry| expiry.is_due);
+        trust
+            .own
+            .expiries()
+            .into_iter()
+            .chain(trust.etcd_members.iter().map(expiry))
+            .chain(due_tenants)
+            .collect()
+    }
+
+    fn credentials(&self) -> Arc<Credentials> {
+        self.trust().own.credentials.clone()
     }
 }

@@ -11,11 +11,11 @@ use rustls::unbuffered::{ConnectionState, EncodeTlsData, UnbufferedStatus};
 use rustls::{CommonState, Error};
 use weir_host::net::Stream;
 
+use crate::record;
 use crate::refusal::{denied, explain};
 use crate::revocation::Peer;
 use crate::session::Session;
 use crate::stream::TlsStream;
-use crate::{certificate, record};
 
 /// Several times what a handshake needs. It is all that a stranger can make us hold.
 const MAX_HANDSHAKE_BYTES: usize = 16 << 10;
@@ -92,7 +92,7 @@ impl<S: Side> Handshake<S> {
             self.show_more().await?;
         }
         let shown = self.side.state().peer_certificates().and_then(<[_]>::first).cloned();
-        let peer = shown.and_then(|shown| Some(Peer::new(certificate::identity(&shown)?, shown)));
+        let peer = shown.and_then(Peer::showing);
         let peer = peer.ok_or_else(|| denied("the peer's certificate names no role"))?;
         let session = self.side.into_session().map_err(|error| denied(explain(&error)))?;
         Ok(TlsStream::new(self.below, session, BytesMut::from(&self.incoming[..]), peer.into()))

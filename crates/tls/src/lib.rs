@@ -13,8 +13,11 @@ mod revocation;
 mod secured;
 mod session;
 mod stream;
+mod terms;
+mod validity;
 
 pub use authority::{Authority, AuthorityError};
 pub use certificate::{Issued, STORE_CLIENT};
-pub use endpoint::CredentialsError;
 pub use secured::secure;
+pub use terms::CredentialsError;
+pub use validity::Validity;

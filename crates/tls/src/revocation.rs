@@ -8,7 +8,9 @@ use rustls::pki_types::{CertificateDer, CertificateRevocationListDer};
 use webpki::{CertRevocationList, EndEntityCert, OwnedCertRevocationList};
 use weir_core::Identity;
 
-use crate::endpoint::CredentialsError;
+use crate::certificate;
+use crate::terms::CredentialsError;
+use crate::validity::Validity;
 
 /// One list for each authority that has given one.
 #[derive(Default)]
@@ -41,15 +43,18 @@ impl Revocations {
 pub struct Peer {
     pub identity: Identity,
     pub certificate: CertificateDer<'static>,
+    pub validity: Validity,
     is_revoked: AtomicBool,
     pub reader: AtomicWaker,
     pub writer: AtomicWaker,
 }
 
 impl Peer {
-    pub fn new(identity: Identity, certificate: CertificateDer<'static>) -> Self {
+    /// Returns none unless the certificate is one of Weir's.
+    pub fn showing(certificate: CertificateDer<'static>) -> Option<Self> {
+        let (identity, validity) = (certificate::identity(&certificate)?, Validity::of(&certificate)?);
         let (reader, writer) = (AtomicWaker::new(), AtomicWaker::new());
-        Self { identity, certificate, is_revoked: AtomicBool::new(false), reader, writer }
+        Some(Self { identity, certificate, validity, is_revoked: AtomicBool::new(false), reader, writer })
     }
 
     pub fn revoke(&self) {

@@ -10,7 +10,8 @@ use weir_host::net::{Listener, Network, Stream};
 use weir_host::tls::{Credentials, Tls};
 use weir_host::{AlarmId, Host, Instant, Platform, ThreadMain};
 
-use crate::endpoint::{CredentialsError, Endpoint};
+use crate::endpoint::Endpoint;
+use crate::terms::CredentialsError;
 
 /// Fails if the credentials are malformed, out of date, or not from an authority that they themselves trust.
 pub fn secure(host: &Host, credentials: Credentials) -> Result<Host, CredentialsError> {

@@ -7,6 +7,8 @@
 //! revoked/SERIAL.pem
 //! ```
 
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -77,6 +79,16 @@ impl Home {
     /// Those that are revoked already are among them.
     pub fn issued_to(&self, holder: &Identity) -> Result<Vec<Issued>> {
         Ok(self.shelved(ISSUED)?.into_iter().filter(|issued| issued.holder == *holder).collect())
+    }
+
+    /// Returns the certificate that was issued last to each holder, among those that are not revoked.
+    pub fn latest(&self) -> Result<Vec<Issued>> {
+        let revoked: BTreeSet<_> = self.shelved(REVOKED)?.into_iter().map(|issued| issued.serial).collect();
+        let mut good = self.shelved(ISSUED)?;
+        good.retain(|issued| !revoked.contains(&issued.serial));
+        good.sort_by_key(|issued| (issued.holder.clone(), Reverse(issued.validity.from)));
+        good.dedup_by(|later, first| later.holder == first.holder);
+        Ok(good)
     }
 
     /// Returns where the new list is.

@@ -1,13 +1,13 @@
 //! Credentials as a directory, with the file names that QEMU and libnbd look for.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, thread};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Error, Result};
 use tokio::sync::mpsc;
 use weir_host::Host;
-use weir_host::tls::Credentials;
+use weir_host::tls::{Credentials, Tls};
 
 use crate::files;
 
@@ -16,50 +16,80 @@ pub const REVOCATIONS: &str = "ca-crl.pem";
 pub const CERTIFICATE: &str = "client-cert.pem";
 pub const KEY: &str = "client-key.pem";
 
-/// How soon a new revocation list takes effect.
+/// How soon new credentials or a new revocation list take effect.
 const BETWEEN_LOOKS: Duration = Duration::from_secs(1);
 
-/// The host, with the credentials in `directory`.
+/// The host, with the credentials in `directory` as they are from time to time.
 pub fn secure(host: &Host, directory: &Path) -> Result<Host> {
-    let has_list = directory.join(REVOCATIONS).exists();
-    let credentials = Credentials {
-        authorities: read(directory, AUTHORITY_CERTIFICATE)?,
-        revocations: has_list.then(|| read(directory, REVOCATIONS)).transpose()?,
-        certificate: read(directory, CERTIFICATE)?,
-        key: read(directory, KEY)?,
-    };
-    let secured = weir_tls::secure(host, credentials)
+    let (own, revocations) = (read_own(directory)?, read_revocations(directory)?);
+    let secured = weir_tls::secure(host, Credentials { revocations: revocations.clone(), ..own.clone() })
         .with_context(|| format!("the credentials in {} are unusable", directory.display()))?;
-    follow_revocations(&secured, directory)?;
+    follow(&secured, directory.into(), own, revocations)?;
     Ok(secured)
 }
 
-/// The file is read on a thread of its own, so that a stuck system disk holds up no client.
-fn follow_revocations(host: &Host, directory: &Path) -> Result<()> {
-    let (path, (sender, mut lists)) = (directory.join(REVOCATIONS), mpsc::channel(1));
-    let mut known = host.tls().and_then(|tls| tls.credentials().revocations.clone()).map(Ok);
-    thread::Builder::new().name("revocations".into()).spawn(move || {
+/// Reads all but the revocations.
+fn read_own(directory: &Path) -> Result<Credentials> {
+    Ok(Credentials {
+        authorities: read(directory, AUTHORITY_CERTIFICATE)?,
+        revocations: None,
+        certificate: read(directory, CERTIFICATE)?,
+        key: read(directory, KEY)?,
+    })
+}
+
+fn read_revocations(directory: &Path) -> Result<Option<String>> {
+    directory.join(REVOCATIONS).exists().then(|| read(directory, REVOCATIONS)).transpose()
+}
+
+/// What has been found in the directory, or why it could not be read. A fault in one does not hold up the other.
+#[derive(Clone, PartialEq)]
+enum Found {
+    Own(Result<Credentials, String>),
+    Revocations(Result<Option<String>, String>),
+}
+
+/// The files are read on a thread of their own, so that a stuck system disk holds up no client.
+fn follow(host: &Host, directory: PathBuf, own: Credentials, revocations: Option<String>) -> Result<()> {
+    let (sender, mut changes) = mpsc::channel(1);
+    let mut known = [Found::Own(Ok(own)), Found::Revocations(Ok(revocations))];
+    thread::Builder::new().name("credentials".into()).spawn(move || {
+        let in_words = |error: Error| format!("{error:#}");
         while !sender.is_closed() {
             thread::sleep(BETWEEN_LOOKS);
-            let found = match fs::read_to_string(&path) {
-                Err(_) if known.is_none() && !path.exists() => continue,
-                read => read.map_err(|error| error.to_string()),
-            };
-            if known.as_ref() != Some(&found) {
-                drop(sender.blocking_send(known.insert(found).clone()));
+            let own = Found::Own(read_own(&directory).map_err(in_words));
+            let revocations = Found::Revocations(read_revocations(&directory).map_err(in_words));
+            for (known, found) in
+                known.iter_mut().zip([own, revocations]).filter(|(known, found)| *known != found)
+            {
+                known.clone_from(&found);
+                drop(sender.blocking_send(found));
             }
         }
     })?;
     let secured = host.clone();
     host.spawn(async move {
-        while let (Some(list), Some(tls)) = (lists.recv().await, secured.tls()) {
+        while let (Some(found), Some(tls)) = (changes.recv().await, secured.tls()) {
+            take(tls, found);
+        }
+    });
+    Ok(())
+}
+
+fn take(tls: &dyn Tls, found: Found) {
+    match found {
+        Found::Own(own) => match own.and_then(|own| tls.renew(own).map_err(|error| error.to_string())) {
+            Ok(connections_closed) => tracing::info!(connections_closed, "took new credentials"),
+            Err(error) => tracing::warn!(error, "keeping the old credentials"),
+        },
+        Found::Revocations(list) => {
+            let list = list.and_then(|list| list.ok_or_else(|| format!("{REVOCATIONS} has been removed")));
             match list.and_then(|list| tls.revoke(&list).map_err(|error| error.to_string())) {
                 Ok(connections_closed) => tracing::info!(connections_closed, "took a new revocation list"),
                 Err(error) => tracing::warn!(error, "keeping the old revocation list"),
             }
         }
-    });
-    Ok(())
+    }
 }
 
 /// The key is written last, so a directory that has one is whole.

@@ -99,7 +99,7 @@ enum Command {
     Controller(roles::Controller),
     /// Run the directory of a cluster of several cells
     Directory(roles::Directory),
-    /// Make a certificate authority, and issue and revoke credentials. Needs no cluster
+    /// Make a certificate authority, and issue, list and revoke credentials. Needs no cluster
     #[command(subcommand)]
     Ca(commands::ca::Command),
     /// Put this machine into a cluster, and start its services

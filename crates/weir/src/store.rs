@@ -48,6 +48,10 @@ impl Location {
         format!("weir/cell{cell}")
     }
 
+    pub fn etcd_members(&self) -> &[String] {
+        if let Self::Etcd { members, .. } = self { members } else { &[] }
+    }
+
     /// An embedded store is created if it is missing, and only one process can have it open.
     pub async fn open(&self, host: &Host) -> Result<Rc<dyn Store>> {
         Ok(match self {

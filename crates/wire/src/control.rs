@@ -8,8 +8,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use weir_core::compat::{ClusterVersion, Software};
 use weir_core::{
-    CellId, DiskId, Epoch, ExtentId, ExtentNumber, Incarnation, Labels, Layout, Lineage, NodeId, PieceId,
-    Policy, SessionId, Stamp, Term, Ticket, VolumeId,
+    CellId, DiskId, Epoch, Expiry, ExtentId, ExtentNumber, Incarnation, Labels, Layout, Lineage, NodeId,
+    PieceId, Policy, SessionId, Stamp, Term, Ticket, VolumeId,
 };
 
 use crate::disk::Disks;
@@ -26,6 +26,7 @@ crate::service! {
         300: Heartbeat by Node as profile.name => Answer<Result<Welcome, Refusal>>,
         301: Ping by Controller => Answer<()>,
         302: Hello by Node as name => (),
+        303: ReportExpiries by Node | Gateway | Controller as name => Answer<()>,
         310: Join by Gateway as name => Answer<Result<SessionId, Refusal>>,
         311: Renew by Gateway => Answer<Result<Renewal, Refusal>>,
         312: Lookup by Gateway => Answer<Option<LookedUp>>,
@@ -87,6 +88,18 @@ pub struct Settings {
 /// From a controller that stands by. Answered at once, and with `Ok` only by the active one.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Ping;
+
+/// Tells of the certificates that a process depends on and that are due for renewal. It replaces that process's last report.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReportExpiries {
+    pub name: String,
+    pub due: Vec<Expiry>,
+}
+
+impl ReportExpiries {
+    /// A report has no more than this many, and those that expire first.
+    pub const MAX_DUE: usize = 16;
+}
 
 // Nodes
 

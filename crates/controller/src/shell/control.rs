@@ -31,6 +31,10 @@ pub fn serve(desk: &Desk, call: ControlCall) {
     let Some(call) = impostors::screen(desk, call) else { return };
     match call {
         ControlCall::Ping(_, to) => desk.answer(to, |_| ready(Ok(()))),
+        ControlCall::ReportExpiries(call, to) => desk.answer(to, |office| {
+            office.decide(|cell| cell.expiries.hear(cell.now, call));
+            ready(Ok(()))
+        }),
         ControlCall::Hello(call, to) => {
             desk.callers.borrow_mut().note_hello(&call.name, desk.host.now());
             to.reply(());

@@ -2,6 +2,7 @@
 
 mod dead_links;
 mod disks;
+mod expiries;
 mod node_space;
 mod shut_outs;
 mod traffic;
@@ -9,6 +10,7 @@ mod warnings;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+pub use expiries::Expiries;
 pub use traffic::Traffic;
 use weir_core::{NodeId, Policy, Scheme};
 use weir_wire::status::{

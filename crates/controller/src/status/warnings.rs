@@ -31,6 +31,7 @@ impl Cell {
         self.warn_of_nodes(&mut warnings);
         warnings.extend(self.disk_warnings());
         warnings.extend(self.dead_link_warning());
+        warnings.extend(self.expiries.warnings(self.now));
         for (policy, why) in &self.encoding.pointless {
             if self.volumes.policies().any(|used| used == *policy) {
                 warnings

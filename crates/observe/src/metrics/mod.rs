@@ -9,6 +9,7 @@ mod metric_set;
 
 use std::time::Duration;
 
+use weir_core::Expiry;
 use weir_core::compat::VERSION;
 use weir_wire::latency::Latencies;
 use weir_wire::slow::Stage;
@@ -49,12 +50,13 @@ const COUNTERS: [(&str, &str, &str); 19] = [
     ("pieces_rebuilt", "controller", "Pieces that repair has written."),
 ];
 
-pub fn render(subject: &Subject, vitals: &Vitals) -> String {
+pub fn render(subject: &Subject, vitals: &Vitals, expiries: &[Expiry]) -> String {
     let mut metrics = MetricSet::default();
     let who = [subject.role, &subject.name, env!("CARGO_PKG_VERSION")];
     metrics.gauges("process_info", "Which process this is.", ["role", "name", "version"], [(who, 1.0)]);
     metrics.gauge("process_version", "The newest version of the formats that this process has.", VERSION);
     metrics.gauge("ready", "Whether /ready says yes.", vitals.hindrance.is_none());
+    credentials(&mut metrics, expiries);
     match &vitals.figures {
         Figures::Starting => {}
         Figures::Node(counted, load) => {
@@ -74,6 +76,14 @@ pub fn render(subject: &Subject, vitals: &Vitals) -> String {
         Figures::Directory { is_active } => activity(&mut metrics, "directory", *is_active),
     }
     metrics.into_text()
+}
+
+fn credentials(metrics: &mut MetricSet, expiries: &[Expiry]) {
+    let each = |value: fn(&Expiry) -> f64| expiries.iter().map(move |it| ([it.holder.as_str()], value(it)));
+    let help = "How long a certificate that this process depends on is still good for.";
+    metrics.gauges("credential_left_seconds", help, ["holder"], each(|it| it.seconds_left as f64));
+    let help = "Whether it is time to renew that certificate.";
+    metrics.gauges("credential_due", help, ["holder"], each(|it| it.is_due.into()));
 }
 
 fn activity(metrics: &mut MetricSet, role: &str, is_active: bool) {

@@ -16,7 +16,8 @@ pub fn run(
 ) -> Result<()> {
     let client = args.needs_gateways().then(client).transpose()?;
     let gateways = client.as_ref().map(Client::nbd_addresses).unwrap_or_default();
-    args.credentials = client.as_ref().map_or(host, Client::host).tls().map(|tls| tls.credentials().clone());
+    args.credentials =
+        client.as_ref().map_or(host, Client::host).tls().map(|tls| (*tls.credentials()).clone());
     let report = weir_bench::run(&args, &gateways)?;
     output.show(&report, || report.to_string().trim_end().into())?;
     Ok(report.verdict()?)

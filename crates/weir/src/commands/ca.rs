@@ -12,7 +12,7 @@ use crate::authority::Home;
 use crate::credentials;
 use crate::install::MakeBundle;
 use crate::terminal::phrase::count;
-use crate::terminal::{Consent, Output};
+use crate::terminal::{Consent, Output, PLAIN, Table, WARY, paint};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -27,6 +27,12 @@ pub enum Command {
     Issue(Issue),
     /// Issue all that one machine needs for `weir join`, as one file
     Bundle(MakeBundle),
+    /// List who holds a certificate, and when the latest of each expires
+    List {
+        /// The authority's directory
+        #[arg(long, value_name = "DIR")]
+        ca: PathBuf,
+    },
     /// Take back every certificate that has been issued to somebody
     Revoke(Revoke),
 }
@@ -48,7 +54,8 @@ pub struct Issue {
     hosts: Vec<String>,
     #[arg(long, default_value = "2years", value_name = "DURATION", value_parser = humantime::parse_duration)]
     valid_for: Duration,
-    /// Replace the credentials that are there
+    /// Replace the credentials that are there. A running process takes the new ones within a second. Without --host,
+    /// they have the host names of the holder's latest certificate
     #[arg(long)]
     renew: bool,
 }
@@ -78,16 +85,38 @@ impl Command {
             }
             Self::Issue(issue) => issue.run(output),
             Self::Bundle(bundle) => bundle.run(output),
+            Self::List { ca } => list(&Home::open(&ca)?, output),
             Self::Revoke(revoke) => revoke.run(output),
         }
     }
+}
+
+fn list(home: &Home, output: Output) -> Result<()> {
+    let mut issued = home.latest()?;
+    issued.sort_by_key(|issued| issued.validity.until);
+    let (mut values, mut table) = (Vec::new(), Table::new(["role", "name", "certificate", "hosts"]));
+    for Issued { holder, validity, hosts, .. } in issued {
+        let (role, name, expiry) = (holder.role().name(), holder.name(), validity.expiry(&holder));
+        let style = if expiry.is_due { WARY } else { PLAIN };
+        table.row([role.into(), name.into(), paint(style, &expiry), hosts.join(", ")]);
+        values.push(json!({
+            "role": role, "name": name, "expires": validity.until, "due": expiry.is_due, "hosts": hosts,
+        }));
+    }
+    output.show(&values, || table.to_string())
 }
 
 impl Issue {
     fn run(self, output: Output) -> Result<()> {
         let (identity, out) = (Identity::new(self.role, &self.name)?, &self.out);
         ensure!(self.renew || !credentials::are_in(out), "{} holds credentials: give --renew", out.display());
-        Home::open(&self.ca)?.issue(&identity, &self.hosts, self.valid_for, out)?;
+        let (home, mut hosts) = (Home::open(&self.ca)?, self.hosts);
+        if self.renew && hosts.is_empty() {
+            let issued = home.issued_to(&identity)?.into_iter();
+            hosts =
+                issued.max_by_key(|issued| issued.validity.from).map(|last| last.hosts).unwrap_or_default();
+        }
+        home.issue(&identity, &hosts, self.valid_for, out)?;
         output.show(&json!({ "role": self.role.name(), "name": self.name, "credentials": out }), || {
             format!("Issued credentials to {identity}, in {}.", out.display())
         })

@@ -9,6 +9,7 @@ use weir_host::Host;
 use weir_observe::Dashboard;
 
 use super::CommonFlags;
+use super::expiries::{self, Audience};
 use crate::signals;
 use crate::store::{Location, StoreFlags};
 use crate::terminal::Output;
@@ -45,6 +46,9 @@ impl Controller {
         super::begin("controller", &self.common, output)?;
         signals::exit_on_stop_request()?;
         let monitor = self.common.observed(&host, "controller", Dashboard::OwnCell)?;
+        let audience = Audience::OwnCell(monitor.clone(), self.common.advertised()?);
+        expiries::keep_reporting(&host, &self.common.name, audience);
+        expiries::keep_visiting_etcd(&host, location.etcd_members());
         let usual = Config::new(&self.common.name, &self.common.listen);
         let config = Config {
             advertise: self.common.advertised()?,

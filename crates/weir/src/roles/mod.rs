@@ -2,6 +2,7 @@
 
 mod controller;
 mod directory;
+mod expiries;
 mod exposure;
 mod gateway;
 mod gateway_lock;

@@ -10,7 +10,7 @@ use serde_json::Value;
 use crate::support::{Cluster, Load, PATIENCE, eventually, items, refuse, spec, succeed, unpacked, weir};
 
 /// The body. Empty if nothing answers.
-fn get(cluster: &Cluster, name: &str, path: &str) -> String {
+pub fn get(cluster: &Cluster, name: &str, path: &str) -> String {
     let mut reply = String::new();
     let _unanswered =
         TcpStream::connect(cluster.process(name)["http"].as_str().unwrap()).and_then(|mut stream| {

@@ -61,6 +61,9 @@ impl Args {
         let objections = join_all(answering.map(|(_, cell)| cell.objection_to_directory())).await;
         status.warnings.splice(..0, objections.into_iter().flatten());
         client.add_standbys(&mut status.upgrade, STANDBYS_ANSWER_WITHIN).await?;
+        // No process reports an operator's certificate.
+        let own = client.host().tls().and_then(|tls| tls.expiries().into_iter().next());
+        status.warnings.extend(own.filter(|own| own.is_due).map(|own| own.warning("")));
         status.nodes.sort_by_cached_key(|node| in_counting_order(&node.name));
         status.gateways.sort_by_cached_key(|name| in_counting_order(name));
         output.show(&report, || render(&report.status, &report.cells, self.all_nodes))?;

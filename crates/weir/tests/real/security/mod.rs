@@ -3,6 +3,7 @@
 mod clocks;
 mod hostile;
 mod refusals;
+mod renewal;
 mod revocation;
 mod tenants;
 

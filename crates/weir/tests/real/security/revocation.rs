@@ -9,18 +9,18 @@ use super::tenants::{complaint, qemu_img};
 use super::{holding, on_host, secured};
 use crate::support::{Cluster, eventually, refuse, succeed};
 
-fn revoke(cluster: &Cluster, words: &str) -> Command {
+pub fn revoke(cluster: &Cluster, words: &str) -> Command {
     let mut command = cluster.command(&format!("ca revoke --ca cluster/tls/ca {words}"));
     command.current_dir(cluster.path(""));
     command
 }
 
-fn hand_list_to(cluster: &Cluster, holder: &str) {
+pub fn hand_list_to(cluster: &Cluster, holder: &str) {
     let home = cluster.path("cluster/tls");
     fs::copy(home.join("ca/ca-crl.pem"), home.join(holder).join("ca-crl.pem")).unwrap();
 }
 
-fn await_log(cluster: &Cluster, process: &str, words: &str) {
+pub fn await_log(cluster: &Cluster, process: &str, words: &str) {
     eventually(words, || fs::read_to_string(cluster.at(process, "log")).unwrap().contains(words));
 }
 
