@@ -1,6 +1,8 @@
 // Fetches the status again and again, and fills in everything beside the picture.
 
+import { drawHistory } from "./history.js";
 import { drawPicture } from "./picture.js";
+import { showVolumes } from "./volumes.js";
 import { byId, count, html, latency, percent, size, someOf, sum, svg, whole, within } from "./words.js";
 
 const REFRESH_MS = 2000;
@@ -113,22 +115,36 @@ function showWater() {
   drawPicture(latest, copies);
 }
 
-async function refresh() {
+// Fetches a file again and again. Each has its own loop, so that a slow one holds up no other.
+async function follow(file, show, fail) {
   try {
-    const response = await fetch("status.json", { signal: AbortSignal.timeout(PATIENCE_MS) });
+    const response = await fetch(file, { signal: AbortSignal.timeout(PATIENCE_MS) });
     if (!response.ok) throw new Error(await response.text());
-    latest = await response.json();
-    [showSummary, showRepair, showLoad, showSnapshots, showWater].forEach((show) => show(latest));
-    document.body.className = "";
+    show(await response.json());
   } catch (error) {
-    // Old figures stay, faded, so that nobody takes them for the present.
-    document.body.className = "stale";
-    judge("Out of touch", "bad");
-    say("facts", error.message);
+    fail(error.message);
   }
-  setTimeout(refresh, REFRESH_MS);
+  setTimeout(follow, REFRESH_MS, file, show, fail);
+}
+
+function showStatus(status) {
+  latest = status;
+  [showSummary, showRepair, showLoad, showSnapshots, showWater].forEach((show) => show(latest));
+  document.body.className = "";
+}
+
+// Old figures stay, faded, so that nobody takes them for the present.
+function loseTouch(why) {
+  document.body.className = "stale";
+  judge("Out of touch", "bad");
+  say("facts", why);
 }
 
 addEventListener("hashchange", showWater);
 new ResizeObserver(showWater).observe(byId("frame"));
-refresh();
+follow("status.json", showStatus, loseTouch);
+follow("history.json", drawHistory, (why) => say("history-words", why));
+follow("volumes.json", showVolumes, (why) => {
+  byId("volume-rows").replaceChildren();
+  say("volume-words", `They cannot be listed: ${why}`);
+});

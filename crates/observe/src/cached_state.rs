@@ -7,8 +7,6 @@ use bytes::Bytes;
 use tokio::sync::{Notify, watch};
 use weir_host::Host;
 
-/// How long one copy of the state serves, and the least time between two.
-const FRESH: Duration = Duration::from_millis(500);
 /// A role that has not got round to answering by then is stuck.
 const PATIENCE: Duration = Duration::from_secs(3);
 
@@ -26,13 +24,15 @@ impl<T> CachedState<T> {
 }
 
 pub struct StateCache<T> {
+    /// How long one copy of the state serves, and the least time between two.
+    fresh_for: Duration,
     wanted: Arc<Notify>,
     latest: watch::Receiver<Option<Arc<CachedState<T>>>>,
 }
 
 impl<T: 'static> StateCache<T> {
     /// `look` runs on the thread of `host`, and only when somebody is waiting for it.
-    pub fn of(host: &Host, look: impl AsyncFn() -> T + 'static) -> Self {
+    pub fn of(host: &Host, fresh_for: Duration, look: impl AsyncFn() -> T + 'static) -> Self {
         let (wanted, (publish, latest)) = (Arc::new(Notify::new()), watch::channel(None));
         let (asked, clock) = (wanted.clone(), host.clone());
         host.spawn(async move {
@@ -44,16 +44,17 @@ impl<T: 'static> StateCache<T> {
                     taken: Instant::now(),
                     rendered: OnceLock::new(),
                 })));
-                clock.sleep(FRESH).await;
+                clock.sleep(fresh_for).await;
             }
         });
-        Self { wanted, latest }
+        Self { fresh_for, wanted, latest }
     }
 
     /// None if the role's thread is stuck.
     pub async fn fresh(&self) -> Option<Arc<CachedState<T>>> {
         let mut latest = self.latest.clone();
-        let known = latest.borrow_and_update().clone().filter(|cached| cached.taken.elapsed() < FRESH);
+        let known =
+            latest.borrow_and_update().clone().filter(|cached| cached.taken.elapsed() < self.fresh_for);
         if known.is_some() {
             return known;
         }

@@ -1,60 +1,78 @@
-//! Where the dashboard's status comes from. The page itself is in `dashboard/`.
+//! Where the dashboard's figures come from. The page itself is in `dashboard/`.
 
+use std::cell::RefCell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join_all;
 use weir_host::Host;
 use weir_wire::Controllers;
-use weir_wire::admin::GetStatus;
+use weir_wire::admin::{GetStatus, ListVolumes};
+use weir_wire::control::Answer;
+use weir_wire::rpc::Call;
 use weir_wire::status::Status;
 use weir_wire::vitals::{Figures, Monitor};
+
+use crate::volumes::Volumes;
 
 const ANSWER_WITHIN: Duration = Duration::from_millis(900);
 /// Less than the state cache waits, so that a silent cell does not make this process look stuck.
 const CELL_ANSWERS_WITHIN: Duration = Duration::from_secs(2);
+const NO_CONTROLLER: &str = "no controller is known to be active";
+const NO_CELL: &str = "no cell has a controller that answers";
 
 /// What a process's dashboard shows.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Dashboard {
     None,
-    OwnCell,
+    /// The cell of this controller, whose own address this is.
+    OwnCell(String),
     /// All these together. Each is given by its controllers' addresses.
     Cells(Vec<Vec<String>>),
 }
 
 pub struct Source {
     host: Host,
-    monitor: Monitor,
-    cells: Vec<Controllers>,
+    cells: Cells,
+}
+
+enum Cells {
+    Own {
+        monitor: Monitor,
+        address: String,
+        /// The controller that was asked last, whose connection is kept.
+        last: RefCell<Option<(String, Rc<Controllers>)>>,
+    },
+    All(Vec<Controllers>),
 }
 
 impl Source {
-    pub fn new(host: &Host, dashboard: &Dashboard, monitor: &Monitor) -> Self {
-        let cells = match dashboard {
-            Dashboard::Cells(cells) => cells.iter().map(|cell| Controllers::new(host, cell)).collect(),
-            Dashboard::None | Dashboard::OwnCell => Vec::new(),
+    pub fn new(host: &Host, dashboard: &Dashboard, monitor: &Monitor) -> Option<Self> {
+        let cells = match dashboard.clone() {
+            Dashboard::None => return None,
+            Dashboard::OwnCell(address) => {
+                Cells::Own { monitor: monitor.clone(), address, last: None.into() }
+            }
+            Dashboard::Cells(cells) => {
+                Cells::All(cells.iter().map(|cell| Controllers::new(host, cell)).collect())
+            }
         };
-        Self { host: host.clone(), monitor: monitor.clone(), cells }
-    }
-
-    pub async fn status(&self) -> Result<Status, String> {
-        if !self.cells.is_empty() {
-            return self.of_cells().await;
-        }
-        match self.monitor.read().figures {
-            Figures::Active(status) => Ok(*status),
-            // So that any controller's dashboard will do.
-            Figures::Standby(Some(active)) => self.ask(&Controllers::new(&self.host, &[active])).await,
-            _ => Err("no controller is known to be active".into()),
-        }
+        Some(Self { host: host.clone(), cells })
     }
 
     /// A cell that does not answer is left out, and that is the first warning.
-    async fn of_cells(&self) -> Result<Status, String> {
-        let answers = join_all(self.cells.iter().map(|cell| self.ask(cell))).await;
-        if answers.iter().all(Result::is_err) {
-            return Err("no cell has a controller that answers".into());
-        }
+    pub async fn status(&self) -> Result<Status, String> {
+        let answers = match &self.cells {
+            Cells::Own { monitor, last, .. } => {
+                return match monitor.read().figures {
+                    Figures::Active(status) => Ok(*status),
+                    // So that any controller's dashboard will do.
+                    Figures::Standby(Some(active)) => self.ask(&self.reach(last, active), &GetStatus).await,
+                    _ => Err(NO_CONTROLLER.into()),
+                };
+            }
+            Cells::All(cells) => self.ask_each(cells, &GetStatus).await?,
+        };
         let numbered = answers.iter().enumerate();
         let mut status = Status::of_cells(
             numbered.clone().filter_map(|(cell, answer)| Some((cell, answer.as_ref().ok()?))),
@@ -66,8 +84,42 @@ impl Source {
         Ok(status)
     }
 
-    async fn ask(&self, cell: &Controllers) -> Result<Status, String> {
-        match self.host.timeout(CELL_ANSWERS_WITHIN, cell.try_each(&GetStatus, ANSWER_WITHIN)).await {
+    pub async fn volumes(&self) -> Result<Volumes, String> {
+        let reports = match &self.cells {
+            Cells::Own { monitor, address, last } => {
+                let active = match monitor.read().figures {
+                    Figures::Active(_) => address.clone(),
+                    Figures::Standby(Some(active)) => active,
+                    _ => return Err(NO_CONTROLLER.into()),
+                };
+                self.ask(&self.reach(last, active), &ListVolumes).await?
+            }
+            Cells::All(cells) => {
+                self.ask_each(cells, &ListVolumes).await?.into_iter().flatten().flatten().collect()
+            }
+        };
+        Ok(Volumes::busiest_of(reports))
+    }
+
+    fn reach(&self, last: &RefCell<Option<(String, Rc<Controllers>)>>, address: String) -> Rc<Controllers> {
+        let mut last = last.borrow_mut();
+        last.take_if(|(known, _)| *known != address);
+        let connect = || (address.clone(), Rc::new(Controllers::new(&self.host, &[address])));
+        last.get_or_insert_with(connect).1.clone()
+    }
+
+    /// It fails only if no cell answers.
+    async fn ask_each<C: Call<Reply = Answer<T>>, T>(
+        &self,
+        cells: &[Controllers],
+        call: &C,
+    ) -> Result<Vec<Result<T, String>>, String> {
+        let answers = join_all(cells.iter().map(|cell| self.ask(cell, call))).await;
+        if answers.iter().all(Result::is_err) { Err(NO_CELL.into()) } else { Ok(answers) }
+    }
+
+    async fn ask<C: Call<Reply = Answer<T>>, T>(&self, cell: &Controllers, call: &C) -> Result<T, String> {
+        match self.host.timeout(CELL_ANSWERS_WITHIN, cell.try_each(call, ANSWER_WITHIN)).await {
             Ok(answer) => answer.map_err(|unreachable| unreachable.to_string()),
             Err(_) => Err("no controller answers".into()),
         }

@@ -1,16 +1,21 @@
 //! What a process shows over HTTP: its health, its metrics and, on a controller or directory, the dashboard.
 //!
 //! HTTP has a thread of its own, which sleeps until somebody connects. The role's thread is only asked to copy
-//! out its figures, and however many clients there are, only twice a second. Nothing here changes anything.
+//! out its figures, and however many clients there are, only twice a second. A process with a
+//! dashboard also notes the status every few seconds, for its history. Nothing here changes anything.
 
 mod cached_state;
 mod dashboard;
+mod history;
 mod metrics;
 mod routes;
 mod server;
+mod volumes;
 
 use std::io;
 use std::net::{SocketAddr, TcpListener};
+use std::rc::Rc;
+use std::time::Duration;
 
 use weir_host::Host;
 use weir_wire::vitals::Monitor;
@@ -18,7 +23,12 @@ use weir_wire::vitals::Monitor;
 use crate::cached_state::StateCache;
 pub use crate::dashboard::Dashboard;
 use crate::dashboard::Source;
-use crate::routes::AppState;
+use crate::history::History;
+use crate::routes::{AppState, DashboardState};
+
+const FRESH_FOR: Duration = Duration::from_millis(500);
+/// A list of all volumes costs a controller more than a status does.
+const VOLUMES_FRESH_FOR: Duration = Duration::from_millis(1900);
 
 /// Which process this is.
 #[derive(Clone, Debug)]
@@ -32,12 +42,23 @@ pub struct Subject {
 pub fn start(host: &Host, address: &str, subject: Subject, monitor: &Monitor) -> io::Result<SocketAddr> {
     let listener = TcpListener::bind(address)?;
     let bound = listener.local_addr()?;
-    let (own, source) = (monitor.clone(), Source::new(host, &subject.dashboard, monitor));
-    let secured = host.clone();
-    let vitals = StateCache::of(host, async move || own.read());
-    let expiries =
-        StateCache::of(host, async move || secured.tls().map(|tls| tls.expiries()).unwrap_or_default());
-    let status = StateCache::of(host, async move || source.status().await);
-    server::spawn(listener, routes::router(AppState { subject, vitals, expiries, status }))?;
+    let (own, secured) = (monitor.clone(), host.clone());
+    let expiries = async move || secured.tls().map(|tls| tls.expiries()).unwrap_or_default();
+    let app = AppState {
+        vitals: StateCache::of(host, FRESH_FOR, async move || own.read()),
+        expiries: StateCache::of(host, FRESH_FOR, expiries),
+        dashboard: Source::new(host, &subject.dashboard, monitor).map(|source| follow(host, source.into())),
+        subject,
+    };
+    server::spawn(listener, routes::router(app))?;
     Ok(bound)
+}
+
+fn follow(host: &Host, source: Rc<Source>) -> DashboardState {
+    let (history, of_status) = (History::record(host, source.clone()), source.clone());
+    DashboardState {
+        status: StateCache::of(host, FRESH_FOR, async move || of_status.status().await),
+        volumes: StateCache::of(host, VOLUMES_FRESH_FOR, async move || source.volumes().await),
+        history: StateCache::of(host, FRESH_FOR, async move || history.borrow().points()),
+    }
 }

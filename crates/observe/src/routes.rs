@@ -10,18 +10,23 @@ use axum::middleware::map_response;
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use prometheus_client::encoding::prometheus_text;
+use serde::Serialize;
 use weir_core::Expiry;
 use weir_wire::status::Status;
 use weir_wire::vitals::{Figures, Vitals};
 
 use crate::cached_state::StateCache;
-use crate::{Dashboard, Subject, metrics};
+use crate::history::Point;
+use crate::volumes::Volumes;
+use crate::{Subject, metrics};
 
 const SCRIPT: &str = "text/javascript; charset=utf-8";
-const DASHBOARD: [(&str, &str, &str); 5] = [
+const DASHBOARD: [(&str, &str, &str); 7] = [
     ("/", "text/html; charset=utf-8", include_str!("../dashboard/index.html")),
     ("/style.css", "text/css; charset=utf-8", include_str!("../dashboard/style.css")),
     ("/main.js", SCRIPT, include_str!("../dashboard/main.js")),
+    ("/history.js", SCRIPT, include_str!("../dashboard/history.js")),
+    ("/volumes.js", SCRIPT, include_str!("../dashboard/volumes.js")),
     ("/picture.js", SCRIPT, include_str!("../dashboard/picture.js")),
     ("/words.js", SCRIPT, include_str!("../dashboard/words.js")),
 ];
@@ -33,14 +38,24 @@ pub struct AppState {
     pub subject: Subject,
     pub vitals: StateCache<Vitals>,
     pub expiries: StateCache<Vec<Expiry>>,
-    pub status: StateCache<Result<Status, String>>,
+    pub dashboard: Option<DashboardState>,
 }
 
-pub fn router(app: AppState) -> Router {
+pub struct DashboardState {
+    pub status: StateCache<Result<Status, String>>,
+    pub volumes: StateCache<Result<Volumes, String>>,
+    pub history: StateCache<Vec<Point>>,
+}
+
+pub fn router(mut app: AppState) -> Router {
     let mut router =
         Router::new().route("/alive", get(alive)).route("/ready", get(ready)).route("/metrics", get(scrape));
-    if app.subject.dashboard != Dashboard::None {
-        router = router.route("/status.json", get(status));
+    if let Some(dashboard) = app.dashboard.take() {
+        let figures = Router::new()
+            .route("/status.json", get(status))
+            .route("/volumes.json", get(volumes))
+            .route("/history.json", get(history));
+        router = router.merge(figures.with_state(Arc::new(dashboard)));
         for (path, kind, text) in DASHBOARD {
             router = router.route(path, get(move || async move { ([(CONTENT_TYPE, kind)], text) }));
         }
@@ -90,10 +105,24 @@ async fn scrape(State(app): State<Arc<AppState>>) -> Result<impl IntoResponse, U
     Ok(([(CONTENT_TYPE, prometheus_text::CONTENT_TYPE)], body))
 }
 
-async fn status(State(app): State<Arc<AppState>>) -> Result<impl IntoResponse, Unavailable> {
-    let cached = app.status.fresh().await.ok_or_else(Unavailable::stuck)?;
-    let status = cached.value.as_ref().map_err(|why| Unavailable(why.clone()))?;
-    let body =
-        cached.body(|| serde_json::to_string(status).expect("a status has only strings and numbers as keys"));
-    Ok(([(CONTENT_TYPE, "application/json")], body))
+async fn status(State(dashboard): State<Arc<DashboardState>>) -> Result<Response, Unavailable> {
+    json(&dashboard.status, |status| status.as_ref().map_err(String::clone)).await
+}
+
+async fn volumes(State(dashboard): State<Arc<DashboardState>>) -> Result<Response, Unavailable> {
+    json(&dashboard.volumes, |volumes| volumes.as_ref().map_err(String::clone)).await
+}
+
+async fn history(State(dashboard): State<Arc<DashboardState>>) -> Result<Response, Unavailable> {
+    json(&dashboard.history, |points| Ok(points)).await
+}
+
+async fn json<T: 'static, V: Serialize>(
+    cache: &StateCache<T>,
+    value_of: impl Fn(&T) -> Result<&V, String>,
+) -> Result<Response, Unavailable> {
+    let cached = cache.fresh().await.ok_or_else(Unavailable::stuck)?;
+    let value = value_of(&cached.value).map_err(Unavailable)?;
+    let body = cached.body(|| serde_json::to_string(value).expect("it has only strings and numbers as keys"));
+    Ok(([(CONTENT_TYPE, "application/json")], body).into_response())
 }

@@ -33,7 +33,7 @@ crate::service! {
         403: SwitchOn by Operator => Outcome<()>,
         405: ListCells by Gateway | Operator => Answer<Vec<Vec<String>>>,
         410: CreateVolumes by Operator => Outcome<()>,
-        411: ListVolumes by Operator => Answer<Vec<VolumeReport>>,
+        411: ListVolumes by Controller | Operator => Answer<Vec<VolumeReport>>,
         412: DeleteVolumes by Operator => Outcome<()>,
         413: DescribeVolume by Controller | Operator => Answer<Option<VolumeReport>>,
         414: ListClients by Operator => Answer<ClientList>,

@@ -3,6 +3,7 @@
 use weir_wire::disk::{DiskReport, DiskState, Tier};
 
 use crate::cell::Cell;
+use crate::membership::Node;
 
 /// Beyond this many, the rest are only counted.
 const MAX_DISKS_NAMED: usize = 8;
@@ -14,9 +15,7 @@ impl Cell {
         let members = self.nodes.iter().filter(|(_, node)| !node.record.forgotten);
         let mut ailing: Vec<_> = members
             .flat_map(|(_, node)| node.disk_reports().into_iter().map(move |disk| (node, disk)))
-            .filter_map(|(node, disk)| {
-                Some((!disk.state.is_lost(), warning(node.name(), &disk, node.disks.refuses_new_data)?))
-            })
+            .filter_map(|(node, disk)| Some((!disk.state.is_lost(), warning(node, &disk)?)))
             .collect();
         ailing.sort_by_key(|(is_working, _)| *is_working);
         let more = ailing.len().checked_sub(MAX_DISKS_NAMED).filter(|&more| more > 0);
@@ -25,12 +24,21 @@ impl Cell {
     }
 }
 
-fn warning(node: &str, disk: &DiskReport, refuses_new_data: bool) -> Option<String> {
-    let path = &disk.path;
-    let effect = if disk.tier == Tier::Flash && refuses_new_data {
-        format!("{node} serves what is on its slow disks, but takes no new data")
-    } else {
-        "What it held is rebuilt elsewhere".into()
+pub(super) fn has_lost_every_slow_disk(node: &Node) -> bool {
+    let slow: Vec<_> = node.disk_reports().into_iter().filter(|disk| disk.tier == Tier::Slow).collect();
+    !slow.is_empty() && slow.iter().all(|disk| disk.state.is_lost())
+}
+
+fn warning(owner: &Node, disk: &DiskReport) -> Option<String> {
+    let (node, path) = (owner.name(), &disk.path);
+    let effect = match disk.tier {
+        _ if disk.state.is_lost() && has_lost_every_slow_disk(owner) => {
+            format!("What it held is rebuilt elsewhere, and {node} can store nothing without a slow disk")
+        }
+        Tier::Flash if owner.disks.refuses_new_data => {
+            format!("{node} serves what is on its slow disks, but takes no new data")
+        }
+        _ => "What it held is rebuilt elsewhere".into(),
     };
     let remedy =
         format!("Replace it with `weir disk add`, or give it up with `weir disk remove {node} {path}`");

@@ -7,6 +7,7 @@ use weir_core::size::Size;
 use weir_wire::control::Intake;
 use weir_wire::control::PULSE;
 
+use super::disks::has_lost_every_slow_disk;
 use crate::cell::Cell;
 
 const MAX_NAMES: usize = 5;
@@ -32,12 +33,7 @@ impl Cell {
         warnings.extend(self.disk_warnings());
         warnings.extend(self.dead_link_warning());
         warnings.extend(self.expiries.warnings(self.now));
-        for (policy, why) in &self.encoding.pointless {
-            if self.volumes.policies().any(|used| used == *policy) {
-                warnings
-                    .push(format!("Data stays as {} copies: {why}. More nodes would help.", policy.copies()));
-            }
-        }
+        warnings.extend(self.striping_warning());
         warnings
     }
 
@@ -113,7 +109,8 @@ impl Cell {
                 left.as_secs() + 1
             ));
         }
-        for copies in self.volumes.copies_in_use().filter(|&copies| !self.has_heard_enough_nodes(copies)) {
+        let unconfirmed = self.volumes.copies_in_use().filter(|&copies| !self.has_heard_enough_nodes(copies));
+        if let Some(copies) = either(unconfirmed) {
             let silent = self.nodes.iter().filter(|(_, node)| !node.has_spoken() && !node.record.forgotten);
             let advice = match self.wait_for_witnesses().as_secs() {
                 seconds @ 1.. if self.nodes.iter().any(|(_, node)| node.heard) => {
@@ -140,20 +137,30 @@ impl Cell {
 
     fn warn_of_room(&self, warnings: &mut Vec<String>) {
         let (domains, deficit_bytes) = (self.room.domains, self.room.deficit_bytes);
-        for copies in self.volumes.copies_in_use() {
-            let level = self.room.level(copies);
-            let shortage = || match deficit_bytes {
-                _ if domains <= copies.into() => {
-                    format!("they need {} failure domains, and there are {domains}", copies + 1)
+        let is_at_risk = |copies: u8| {
+            domains <= usize::from(copies) + 1 || !self.ledger.keeps_headroom_after_largest_loss()
+        };
+        // Volumes that are in the same position get one warning, however many copies they have.
+        for intake in [Intake::Nothing, Intake::Paused, Intake::Overwrites, Intake::Everything] {
+            let concerned = self.volumes.copies_in_use().filter(|&copies| {
+                self.room.level(copies).intake == intake
+                    && (intake != Intake::Everything || is_at_risk(copies))
+            });
+            let concerned: Vec<u8> = concerned.collect();
+            let Some(copies) = either(concerned.iter().copied()) else { continue };
+            let too_many = concerned.iter().find(|&&copies| domains <= copies.into());
+            let shortage = || match (too_many, deficit_bytes) {
+                (Some(copies), _) => {
+                    format!("{copies} copies need {} failure domains, and there are {domains}", copies + 1)
                 }
-                0 => "there is no room left beside what a rebuild would need".into(),
-                _ => format!(
+                (None, 0) => "there is no room left beside what a rebuild would need".into(),
+                (None, _) => format!(
                     "there would be {} too little room to rebuild after a failure",
                     Size(deficit_bytes)
                 ),
             };
             let volumes = format!("volumes with {copies} copies");
-            warnings.push(match level.intake {
+            warnings.push(match intake {
                 Intake::Nothing => format!(
                     "All writes to {volumes} are refused: {}. Bring back a node, add one, or delete data.",
                     shortage()
@@ -166,17 +173,20 @@ impl Cell {
                      of the space is needed to rebuild after a failure and to clean, or has no partner on other \
                      nodes. Add nodes, or trim or delete data."
                 ),
-                Intake::Everything
-                    if domains <= usize::from(copies) + 1 || !self.ledger.keeps_headroom_after_largest_loss() =>
-                {
-                    format!(
-                        "Losing the largest failure domain would lose no data, but could stop writes to {volumes}. \
-                         Add nodes to be sure that it will not."
-                    )
-                }
-                Intake::Everything => continue,
+                Intake::Everything => format!(
+                    "Losing the largest failure domain would lose no data, but could stop writes to {volumes}. \
+                     Add nodes to be sure that it will not."
+                ),
             });
         }
+    }
+
+    fn striping_warning(&self) -> Option<String> {
+        let is_used = |policy| self.volumes.policies().any(|used| used == policy);
+        let unstriped = || self.encoding.pointless.iter().filter(|&(&policy, _)| is_used(policy));
+        let copies = either(unstriped().map(|(policy, _)| policy.copies()))?;
+        let reasons: Vec<_> = unstriped().map(|(_, why)| why.to_string()).collect();
+        Some(format!("Data stays as {copies} copies: {}. More nodes would help.", reasons.join("; ")))
     }
 
     fn warn_of_nodes(&self, warnings: &mut Vec<String>) {
@@ -192,7 +202,8 @@ impl Cell {
             ));
         }
         for (_, node) in self.nodes.iter().filter(|(_, node)| node.answers(self.now)) {
-            if let Some(trouble) = &node.trouble {
+            // The warning about a disk that is lost says what follows from that.
+            if let Some(trouble) = node.trouble.as_ref().filter(|_| !has_lost_every_slow_disk(node)) {
                 warnings.push(format!("{} can store nothing: {trouble}.", node.name()));
             }
             if node.inventory.foreign_bytes > 0 {
@@ -215,4 +226,10 @@ pub(super) fn list<'a>(names: impl Iterator<Item = &'a str>) -> String {
     let names: Vec<&str> = names.collect::<BTreeSet<_>>().into_iter().collect();
     let more = if names.len() > MAX_NAMES { " and more" } else { "" };
     names[..names.len().min(MAX_NAMES)].join(", ") + more
+}
+
+/// Returns `2`, or `2 or 3`.
+fn either(copies: impl Iterator<Item = u8>) -> Option<String> {
+    let distinct = copies.collect::<BTreeSet<_>>().into_iter().map(|copies| copies.to_string());
+    distinct.reduce(|some, last| format!("{some} or {last}"))
 }

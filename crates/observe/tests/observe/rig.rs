@@ -23,7 +23,11 @@ pub fn serve(read: impl Fn() -> Vitals + Send + 'static) -> SocketAddr {
         weir_linux::run(async |host| {
             let monitor = Monitor::default();
             monitor.attach(read);
-            let subject = Subject { role: "controller", name: "c0".into(), dashboard: Dashboard::OwnCell };
+            let subject = Subject {
+                role: "controller",
+                name: "c0".into(),
+                dashboard: Dashboard::OwnCell("127.0.0.1:1".into()),
+            };
             tell.send(weir_observe::start(&host, "127.0.0.1:0", subject, &monitor).unwrap()).unwrap();
             std::future::pending::<()>().await
         })

@@ -45,7 +45,8 @@ impl Controller {
         self.common.check_exposure(&host, Role::Controller, &[])?;
         super::begin("controller", &self.common, output)?;
         signals::exit_on_stop_request()?;
-        let monitor = self.common.observed(&host, "controller", Dashboard::OwnCell)?;
+        let monitor =
+            self.common.observed(&host, "controller", Dashboard::OwnCell(self.common.advertised()?))?;
         let audience = Audience::OwnCell(monitor.clone(), self.common.advertised()?);
         expiries::keep_reporting(&host, &self.common.name, audience);
         expiries::keep_visiting_etcd(&host, location.etcd_members());

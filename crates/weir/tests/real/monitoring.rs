@@ -81,6 +81,81 @@ fn clients_requests_show_in_status_and_in_every_roles_metrics() {
     cluster.await_status("the load is seen to end", |status| status["load"]["write_p99_seconds"] == 0.0);
 }
 
+/// Returns the page, once its scripts have run in a real browser.
+fn browse(cluster: &Cluster, name: &str, path: &str) -> String {
+    let mut chromium = Command::new("chromium");
+    chromium.args("--headless --no-sandbox --disable-gpu --no-proxy-server".split(' '));
+    chromium.args(["--disable-background-networking", "--virtual-time-budget=1000", "--dump-dom"]);
+    chromium.arg(format!("--user-data-dir={}", cluster.path("profile").display()));
+    let page =
+        succeed(chromium.arg(format!("http://{}{path}", cluster.process(name)["http"].as_str().unwrap())));
+    assert!(!page.contains("NaN") && !page.contains("undefined"), "{page}");
+    page
+}
+
+#[test]
+fn the_dashboard_lists_volumes_and_its_last_hour_outlives_a_failover() {
+    let cluster = Cluster::start(&spec("metadata = \"etcd\"\ntls = true\nrebuild_after = \"1h\"", &[128; 5]));
+    cluster.store("template", 8, "--tenant acme --copies 2");
+    cluster.run("snapshot create template@a template@b");
+    cluster.run("volume clone template@a vm");
+    let uri = cluster.run("volume attach vm --gateway g0");
+    let load = Load::start(&cluster, "--copies 2", "");
+    cluster.kill(&[items(&cluster.json("extents")[0]["nodes"])[0].as_str().unwrap()]);
+
+    let active = cluster.json("status")["active_controller"].as_str().unwrap().to_owned();
+    let standby = ["c0", "c1"].into_iter().find(|&name| name != active).unwrap();
+    let history = || serde_json::from_str::<Value>(&get(&cluster, standby, "/history.json")).unwrap();
+    let is_of_the_loss = |point: &Value| point["degraded_bytes"] != 0 && point["write_p99_seconds"] != 0.0;
+    eventually("the loss is recorded", || items(&history()).iter().any(is_of_the_loss));
+    let recorded = items(&history()).len();
+    cluster.kill(&[&active]);
+    eventually("the record goes on", || items(&history()).len() > recorded + 1);
+
+    let row = |page: &str, volume: &str| {
+        let rows = page.split("<tr>").filter(|row| row.starts_with(&format!("<td class=\"\">{volume}<")));
+        rows.filter_map(|row| row.split("</tr>").next()).collect::<String>()
+    };
+    eventually("the page shows it all", || {
+        let page = browse(&cluster, standby, "/");
+        let drawn = ["reads", "writes", "degraded"].map(|kind| format!("<path class=\"{kind}\" d=\"M"));
+        drawn.iter().all(|path| page.contains(path))
+            && row(&page, "load-0").contains("iB/s")
+            && row(&page, "template").contains(">2<")
+            && ["acme", "from template@a", "attached at g0"]
+                .iter()
+                .all(|words| row(&page, "vm").contains(words))
+    });
+    eventually("the search finds the tenant's", || {
+        browse(&cluster, standby, "/?volume=ACME").contains(">2 volumes.<")
+    });
+    assert!(!get(&cluster, standby, "/volumes.json").contains(uri.trim().rsplit('/').next().unwrap()));
+    load.finish();
+}
+
+#[test]
+fn a_node_that_is_being_replaced_raises_each_warning_once() {
+    let cluster = Cluster::start(&spec("", &[512, 128, 128, 128, 128]));
+    cluster.store("three", 4, "");
+    cluster.store("two", 4, "--copies 2");
+    cluster.run("node drain n1 --wait");
+    let says = |status: &Value, words: &str| {
+        items(&status["warnings"]).iter().filter(|warning| warning.as_str().unwrap().contains(words)).count()
+    };
+    cluster.await_status("both policies are warned of together", |status| {
+        items(&status["warnings"]).len() == 2 && says(status, "2 or 3 copies") == 2
+    });
+
+    cluster.run("node resume n1");
+    let holder = items(&cluster.json("extents")[0]["nodes"])[0].as_str().unwrap().to_owned();
+    cluster.run(&format!("node throttle {holder} --fail-disk 0"));
+    eventually("the only slow disk has failed", || {
+        cluster.run("scrub --wait");
+        says(&cluster.json("status"), "has failed") > 0
+    });
+    assert_eq!(says(&cluster.json("status"), &format!("/{holder}/")), 1);
+}
+
 #[test]
 fn promtool_and_chromium_accept_what_a_loaded_cluster_serves_while_a_node_is_lost() {
     let cluster = Cluster::start(&spec("rebuild_after = \"1s\"", &[128; 5]));
@@ -96,14 +171,8 @@ fn promtool_and_chromium_accept_what_a_loaded_cluster_serves_while_a_node_is_los
         );
     }
 
-    let mut chromium = Command::new("chromium");
-    chromium.args("--headless --no-sandbox --disable-gpu --no-proxy-server".split(' '));
-    chromium.args(["--disable-background-networking", "--virtual-time-budget=1000", "--dump-dom"]);
-    chromium.arg(format!("--user-data-dir={}", cluster.path("profile").display()));
-    chromium.arg(format!("http://{}/", cluster.process("c0")["http"].as_str().unwrap()));
     eventually("the page shows the loss", || {
-        let page = succeed(&mut chromium);
-        assert!(!page.contains("NaN") && !page.contains("undefined"), "{page}");
+        let page = browse(&cluster, "c0", "/");
         page.contains(">n0<") && page.contains(">lost<")
     });
     load.finish();
