@@ -42,6 +42,7 @@ function showSummary(status) {
     `${whole(up)} of ${count(status.nodes.length, "node")} up`,
     count(status.gateways.length, "gateway"),
     count(status.volumes, "volume"),
+    ...(status.deleted.volumes ? [`${whole(status.deleted.volumes)} deleted, still taking ${size(status.deleted.raw_bytes)} raw`] : []),
     `controller ${status.active_controller}`,
   ].join(" · "));
   const items = warnings.map((warning) => html("li", { class: "wary" }, warning));
