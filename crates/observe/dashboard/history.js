@@ -2,7 +2,8 @@
 
 import { byId, latency, size, svg } from "./words.js";
 
-const HOUR = 3600;
+// The plot covers the first of these numbers of seconds that holds the whole record.
+const SPANS = [360, 720, 1800, 3600];
 // Points come every 5 s. A longer wait means that no controller answered, and the line is broken there.
 const LONGEST_STEP = 9;
 const MARGIN = { left: 62, right: 8 };
@@ -11,6 +12,7 @@ const REPAIR = { top: 156, bottom: 212 };
 const GOAL_SECONDS = 0.01;
 
 let points = [];
+let span = SPANS[0];
 let x = () => 0;
 
 // Splits the points into stretches that have a value and no gap.
@@ -26,7 +28,7 @@ function stretches(valueOf) {
 }
 
 const rule = (y, words, kind = "rule") => [
-  svg("path", { class: kind, d: `M${x(HOUR)},${y}H${x(0)}` }),
+  svg("path", { class: kind, d: `M${x(span)},${y}H${x(0)}` }),
   svg("text", { class: "tick", x: MARGIN.left - 8, y: y + 4 }, words),
 ];
 
@@ -49,7 +51,7 @@ function repairs() {
   const most = Math.max(...points.map((point) => point.degraded_bytes), 0);
   const y = (point) => REPAIR.bottom - (point.degraded_bytes / (most || 1)) * (REPAIR.bottom - REPAIR.top);
   const area = (stretch) => `M${stretch[0][0]},${REPAIR.bottom}L${stretch.join("L")}V${REPAIR.bottom}z`;
-  const middle = { x: x(HOUR / 2), y: (REPAIR.top + REPAIR.bottom) / 2 + 4 };
+  const middle = { x: x(span / 2), y: (REPAIR.top + REPAIR.bottom) / 2 + 4 };
   return [
     ...rule(REPAIR.bottom, "0"),
     ...(most > 0 ? rule(REPAIR.top, size(most)) : [svg("text", middle, points.length ? "Nothing was degraded." : "Nothing has been recorded yet.")]),
@@ -61,8 +63,9 @@ export function drawHistory(latest = points) {
   points = latest;
   const plot = byId("history");
   const width = plot.clientWidth - MARGIN.left - MARGIN.right;
-  x = (secondsAgo) => MARGIN.left + width * (1 - secondsAgo / HOUR);
-  const times = (width > 500 ? [60, 50, 40, 30, 20, 10, 0] : [60, 30, 0]).map((minutes) =>
+  span = SPANS.find((seconds) => seconds >= (points[0]?.seconds_ago ?? 0)) ?? SPANS.at(-1);
+  x = (secondsAgo) => MARGIN.left + width * (1 - secondsAgo / span);
+  const times = (width > 500 ? [6, 5, 4, 3, 2, 1, 0] : [6, 3, 0]).map((sixths) => (sixths * span) / 360).map((minutes) =>
     svg("text", { class: minutes ? "" : "tick", x: x(minutes * 60), y: REPAIR.bottom + 18 }, minutes ? `${minutes} min ago` : "now"),
   );
   plot.replaceChildren(...latencies(), ...repairs(), ...times, svg("path", { id: "history-cursor" }));

@@ -6,7 +6,9 @@ use std::sync::mpsc;
 use std::time::Duration;
 
 use weir_core::size::TIB;
+use weir_core::{Identity, Role};
 use weir_observe::{Dashboard, Subject};
+use weir_tls::Authority;
 use weir_wire::disk::{DiskReport, DiskState, ErrorCounts, Tier};
 use weir_wire::latency::Latencies;
 use weir_wire::status::{
@@ -21,6 +23,9 @@ pub fn serve(read: impl Fn() -> Vitals + Send + 'static) -> SocketAddr {
     let (tell, told) = mpsc::channel();
     std::thread::spawn(move || {
         weir_linux::run(async |host| {
+            let (identity, lifetime) = (Identity::new(Role::Controller, "c0").unwrap(), 100 * PATIENCE);
+            let credentials = Authority::create(lifetime).unwrap().issue(&identity, &[], lifetime).unwrap();
+            let host = weir_tls::secure(&host, credentials).unwrap();
             let monitor = Monitor::default();
             monitor.attach(read);
             let subject = Subject {
