@@ -18,6 +18,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [unaligned-writes](unaligned-writes.md): logging a part of a block, and filling it out later
 - [large-volumes](large-volumes.md): taking over without reading the map, and what grows in a gateway's memory
 - [snapshots](snapshots.md): snapshots and clones as a tree of versions, in which each extent has one keeper
+- [cutting-the-log](cutting-the-log.md): taking a snapshot of a busy volume without making a write wait
 - [deleted-volumes](deleted-volumes.md): keeping a deleted volume for a while, renaming one in use, and quotas across cells
 - [cleaning](cleaning.md): getting back the space of overwritten blocks
 - [garbage-allowance](garbage-allowance.md): how much garbage a cell can afford, and which volumes get it
@@ -70,6 +71,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [rollback-quorum](rollback-quorum.md): why no rollback lets two gateways serve one volume, after four patches that did not do
 - [metadata-store](metadata-store.md): a log of batches on etcd or a file, and failover
 - [failover](failover.md): a dead gateway's lease across failovers, replacing a starved controller, and where the time after the lease goes
+- [gateway-restarts](gateway-restarts.md): proving that a gateway's predecessor is dead, and keeping its port open
 - [dead-links](dead-links.md): relays that only copy bytes, and a leader that gives way to one that more nodes reach
 - [slow-store](slow-store.md): serving while etcd takes a second for each commit
 - [cells](cells.md): growing past one controller
