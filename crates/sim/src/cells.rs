@@ -45,8 +45,9 @@ pub fn run_cells_with_snapshots(seed: u64) {
 fn run_nudged(seed: u64, nudge_rate: f64, has_snapshots: bool) {
     let rng = &mut SmallRng::seed_from_u64(seed);
     let (cells, controllers) = (rng.random_range(2..=3), rng.one_of([1, 3]));
-    let cluster =
-        Cluster::new(rng.random(), Shape { cells, controllers, gateways: 3, ..Shape::roomy(4 * cells) });
+    let keep_deleted = if has_snapshots { rng.one_of(Shape::TIMES_TO_KEEP_DELETED) } else { Duration::ZERO };
+    let shape = Shape { cells, controllers, gateways: 3, keep_deleted, ..Shape::roomy(4 * cells) };
+    let cluster = Cluster::new(rng.random(), shape);
     cluster.world.adjust(|conditions| conditions.nudge_rate = nudge_rate);
     let (host, orders) = (cluster.world.host(), Orders::default());
     let volumes: Vec<_> =

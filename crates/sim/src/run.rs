@@ -51,7 +51,10 @@ pub fn run_with_snapshots(seed: u64) -> Report {
 fn run_seed(seed: u64, has_snapshots: bool) -> Report {
     let rng = &mut SmallRng::seed_from_u64(seed);
     let tight = rng.random_bool(0.3);
-    let shape = Shape::random(rng, tight);
+    let mut shape = Shape::random(rng, tight);
+    if has_snapshots {
+        shape.keep_deleted = rng.one_of(Shape::TIMES_TO_KEEP_DELETED);
+    }
     let fault_share = rng.one_of([0.15, 0.4, 1.0]);
     let faults: Vec<Fault> = Fault::ALL.into_iter().filter(|_| rng.random_bool(fault_share)).collect();
     let conditions = random_conditions(rng);
@@ -150,6 +153,7 @@ fn finish(cluster: &Cluster, volumes: &[Rc<Volume>], rng: &mut SmallRng) {
         cluster.check_trims_free_space(volumes, rng.random_range(0..cluster.shape.gateways));
     }
     volumes.iter().for_each(|volume| cluster.delete_volume(volume));
+    cluster.purge_deleted();
     cluster.check_nothing_is_left();
 }
 

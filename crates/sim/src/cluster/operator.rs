@@ -12,6 +12,7 @@ use weir_wire::admin::{
     VolumeReport,
 };
 use weir_wire::control::Answer;
+use weir_wire::names::{ListDeleted, PurgeVolumes};
 use weir_wire::rpc::Call;
 use weir_wire::status::{NodeState, Status};
 
@@ -77,6 +78,14 @@ impl Cluster {
         // A repeat finds it gone, so only the list tells whether it worked.
         let outcome = self.ask_front(&DeleteVolumes { names: vec![volume.name.clone()], force: true });
         assert!(self.volumes().iter().all(|left| left.info.name != volume.name), "{outcome:?}");
+    }
+
+    /// Frees all the deleted volumes that the cells keep.
+    pub(crate) fn purge_deleted(&self) {
+        for cell in (0..self.shape.cells).filter(|_| !self.shape.keep_deleted.is_zero()) {
+            let volumes = self.ask_cell(cell, &ListDeleted).iter().map(|deleted| deleted.info.id).collect();
+            self.ask_cell(cell, &PurgeVolumes { volumes }).expect("none of them has come back");
+        }
     }
 
     pub fn report_on(&self, volume: &Volume) -> VolumeReport {

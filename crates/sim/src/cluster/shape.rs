@@ -40,6 +40,9 @@ impl Shape {
     /// Three copies, and a place to rebuild one.
     pub(crate) const FEWEST_DOMAINS: usize = 4;
 
+    /// No seed lasts as long as the second.
+    pub(crate) const TIMES_TO_KEEP_DELETED: [Duration; 2] = [Duration::ZERO, Duration::from_secs(86_400)];
+
     /// Nodes of these sizes, two gateways and one controller.
     pub fn of_mebibytes(sizes: &[u64]) -> Self {
         Self {

@@ -61,6 +61,7 @@ impl Connection {
             }
             Err(ClientError::Disconnected(_)) => None,
             Err(ClientError::Refused(why)) if uri.export != volume.name && why.contains("attach") => None,
+            Err(ClientError::Refused(_)) if volume.is_leaving.get() => None,
             Err(error) => panic!("g{gateway} would not open {}: {error}", volume.name),
         }
     }

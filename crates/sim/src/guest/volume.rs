@@ -24,7 +24,7 @@ pub struct Volume {
     pub(super) tally: RefCell<Tally>,
     timeline: Rc<Timeline>,
     family: Rc<Family>,
-    histories: RefCell<Vec<History>>,
+    histories: Rc<RefCell<Vec<History>>>,
     /// The lowest [generation](super::Uri) that may still write, and when the newest of its connections was opened
     /// that has had a write acknowledged.
     newest_writer: Cell<(u64, Moment)>,
@@ -34,6 +34,8 @@ pub struct Volume {
     /// A check of liveness is attaching it. Nothing is promised to a VM whose attachment is ended by force again and
     /// again, so the workload makes no new attachments meanwhile. It goes on trying its old ones.
     pub(crate) is_on_trial: Cell<bool>,
+    /// It is being renamed or deleted, so gateways may not know its name.
+    pub(crate) is_leaving: Cell<bool>,
     /// Its workload is to hang up and wait.
     is_stopped: Cell<bool>,
     /// How often its workload has been asked for a burst by somebody who has only the volume.
@@ -83,11 +85,12 @@ impl Volume {
             tally: RefCell::default(),
             timeline: timeline.clone(),
             family: Rc::new(Family { salt: timeline.host.random() as u32, senders: RefCell::default() }),
-            histories: RefCell::new(vec![History::default(); (blocks * REGISTERS_PER_BLOCK) as usize]),
+            histories: Rc::new(vec![History::default(); (blocks * REGISTERS_PER_BLOCK) as usize].into()),
             newest_writer: Cell::default(),
             plain_generation: Cell::new(0),
             needs_attachment: Cell::new(false),
             is_on_trial: Cell::new(false),
+            is_leaving: Cell::new(false),
             is_stopped: Cell::new(false),
             stirrings: Cell::new(0),
             ordered: Signal::default(),
@@ -99,8 +102,17 @@ impl Volume {
         Self {
             blocks: self.blocks,
             family: self.family.clone(),
-            histories: RefCell::new(content.iter().copied().map(History::starting_with).collect()),
+            histories: Rc::new(RefCell::new(content.iter().copied().map(History::starting_with).collect())),
             ..Self::new(&self.timeline, name, 0, self.policy, shared)
+        }
+    }
+
+    /// Returns the same volume under another name.
+    pub(crate) fn renamed(&self, name: &str) -> Self {
+        Self {
+            histories: self.histories.clone(),
+            newest_writer: self.newest_writer.clone(),
+            ..self.relative(name, self.shared, &[])
         }
     }
 

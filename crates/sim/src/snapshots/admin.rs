@@ -6,12 +6,14 @@ use std::time::Duration;
 
 use weir_host::Host;
 use weir_wire::Controllers;
-use weir_wire::admin::{DeleteVolumes, DescribeVolume};
+use weir_wire::admin::{DeleteVolumes, DescribeVolume, EvictClients, ListClients, VolumeReport};
 use weir_wire::directory::FindCell;
+use weir_wire::names::{RenameVolume, UndeleteVolume};
 use weir_wire::snapshots::{
     CloneSnapshot, CreateSnapshots, Creation, DeleteSnapshots, FindSnapshots, FlattenVolume, RollBack,
     RollbackTarget, SnapshotReport,
 };
+use weir_wire::writers::Whom;
 
 use super::Snapshot;
 use crate::check::cut::Cut;
@@ -166,9 +168,48 @@ impl Admin {
             .await
     }
 
-    pub async fn is_flattening(&self, volume: &Volume) -> bool {
+    pub async fn describe(&self, volume: &Volume) -> VolumeReport {
         let describe = DescribeVolume { name: volume.name.clone() };
         let report = self.controllers_of(&volume.name).await.call(&describe).await;
-        report.unwrap_or_else(|| panic!("{} is lost", volume.name)).info.is_flattening
+        report.unwrap_or_else(|| panic!("{} is lost", volume.name))
+    }
+
+    /// Asks until it is done.
+    pub async fn rename(&self, volume: &Volume, to: &str) {
+        let call = RenameVolume { request: self.host.random(), from: volume.name.clone(), to: to.into() };
+        tracing::info!(?call);
+        while let Err(why) = self.front.call(&call).await {
+            tracing::info!(why, "a rename was refused");
+            self.host.sleep(BETWEEN_TRIES).await;
+        }
+    }
+
+    /// Deletes the volume, and brings it back under another name, which a late repeat of the deletion cannot hit.
+    /// Returns None if it cannot be deleted, because it has a snapshot that had been refused.
+    pub async fn delete_and_undelete(&self, volume: &Volume, name: &str, pause: Duration) -> Option<()> {
+        let (controllers, id) =
+            (self.controllers_of(&volume.name).await, self.describe(volume).await.info.id);
+        let call = UndeleteVolume { request: self.host.random(), volume: id, name: name.into() };
+        loop {
+            self.delete_volume(volume).await;
+            self.host.sleep(pause).await;
+            let Err(why) = self.front.call(&call).await else { return Some(()) };
+            tracing::info!(why, ?call, "an undelete was refused");
+            let report = controllers.call(&DescribeVolume { name: volume.name.clone() }).await;
+            if report.is_some_and(|report| report.snapshots > 0) {
+                return None;
+            }
+            self.host.sleep(BETWEEN_TRIES).await;
+        }
+    }
+
+    /// Disconnects all of the volume's clients once. They are free to come back.
+    pub async fn evict_clients(&self, volume: &Volume) {
+        let controllers = self.controllers_of(&volume.name).await;
+        let volumes = vec![self.describe(volume).await.info.id];
+        let listed = controllers.call(&ListClients { volumes: volumes.clone() }).await.clients;
+        let whom = Whom::Connections(listed.iter().filter_map(|(_, client)| client.ticket).collect());
+        tracing::info!(volume.name, ?whom, "evicting");
+        controllers.call(&EvictClients { volumes, whom }).await;
     }
 }

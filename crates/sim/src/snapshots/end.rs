@@ -66,6 +66,7 @@ impl SnapshotLoad {
                 cluster.delete_volume(&head.volume);
             }
         }
+        cluster.purge_deleted();
         cluster.wait_until("the last volumes to keep every extent", || {
             let kept: u64 = cluster.volumes().iter().map(|report| report.extents).sum();
             kept == cluster.extents().len() as u64

@@ -1,4 +1,5 @@
 //! Operators who take, read, compare, clone, roll back and delete snapshots at random, and the VMs of the clones.
+//! They also rename clones, delete them and bring them back, and evict clients.
 //!
 //! Whoever uses a listed volume or snapshot holds its entry, and only an entry that nobody holds is deleted. The
 //! races with a deletion are staged on purpose, since the loser of those may be refused.
@@ -36,6 +37,9 @@ enum Action {
     RollBack,
     DeleteSnapshot,
     DeleteClone,
+    RenameClone,
+    UndeleteClone,
+    Evict,
 }
 
 /// How often each thing was done.
@@ -48,6 +52,8 @@ pub struct SnapshotTally {
     pub flattens: u32,
     pub rollbacks: u32,
     pub deletions: u32,
+    pub renames: u32,
+    pub undeletions: u32,
     pub refusals: u32,
 }
 
@@ -115,10 +121,22 @@ impl SnapshotLoad {
     /// Each seed leaves out some of the actions.
     pub fn start(cluster: &Cluster, volumes: &[Rc<Volume>], rng: &mut SmallRng) -> Self {
         use Action::*;
+        let optional = [
+            SnapshotSeveral,
+            Read,
+            Compare,
+            Clone,
+            CloneDuringDeletion,
+            Flatten,
+            RollBack,
+            DeleteClone,
+            RenameClone,
+            Evict,
+        ];
         let optional =
-            [SnapshotSeveral, Read, Compare, Clone, CloneDuringDeletion, Flatten, RollBack, DeleteClone];
+            optional.into_iter().chain((!cluster.shape.keep_deleted.is_zero()).then_some(UndeleteClone));
         let share = rng.one_of([0.4, 0.7, 1.0]);
-        let chosen = optional.into_iter().filter(|_| rng.random_bool(share));
+        let chosen = optional.filter(|_| rng.random_bool(share));
         let actions = chosen.chain([Snapshot, Snapshot, DeleteSnapshot]).collect();
         let (operators, max_snapshots) = (rng.one_of([1, 2, 3]), rng.one_of([2, 5, 10]));
         let rest = Duration::from_millis(rng.one_of([1000, 4000, 15_000]));
@@ -215,6 +233,11 @@ impl Shared {
             }
             Action::Clone | Action::CloneDuringDeletion | Action::DeleteClone => {
                 self.delete_clone(rng).await?
+            }
+            Action::RenameClone | Action::UndeleteClone => self.give_new_name(action, rng).await?,
+            Action::Evict => {
+                let head = self.heads.borrow().choose(rng).cloned()?;
+                self.admin.evict_clients(&head.volume).await;
             }
             Action::Flatten => {
                 let head = self.heads.borrow().choose(rng).cloned()?;
@@ -329,6 +352,27 @@ impl Shared {
             delete.await;
         }
         self.tally.borrow_mut().deletions += 1;
+    }
+
+    /// The clone's VM runs until that is done, and is then started again under the new name.
+    async fn give_new_name(&self, action: Action, rng: &mut SmallRng) -> Option<()> {
+        let Admin { host, gateways, .. } = &self.admin;
+        let (head, name) = (unlist(&mut self.heads.borrow_mut(), Head::is_clone, rng)?, self.new_name("c"));
+        head.volume.is_leaving.set(true);
+        head.volume.stir();
+        if action == Action::RenameClone {
+            self.admin.rename(&head.volume, &name).await;
+            self.tally.borrow_mut().renames += 1;
+        } else {
+            let pause = rng.duration_up_to(Duration::from_secs(20));
+            self.admin.delete_and_undelete(&head.volume, &name, pause).await?;
+            self.tally.borrow_mut().undeletions += 1;
+        }
+        head.workload.take();
+        let volume = Rc::new(head.volume.renamed(&name));
+        let workload = Workload::start(host, &volume, *gateways, Habits::random(rng), None);
+        self.heads.borrow_mut().push(Head::new(volume, head.family.clone(), Some(workload)));
+        Some(())
     }
 
     /// Its snapshots must go first.

@@ -80,6 +80,6 @@ impl Cluster {
     #[track_caller]
     pub(super) fn wait_until_flat(&self, volume: &Volume) {
         let (admin, what) = (Admin::of(self), format!("{} to be flat", volume.name));
-        self.wait_until(&what, || !self.wait("a report", admin.is_flattening(volume)));
+        self.wait_until(&what, || !self.wait("a report", admin.describe(volume)).info.is_flattening);
     }
 }
