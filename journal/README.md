@@ -58,6 +58,9 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [placement](placement.md): choosing among unequal nodes, and admitting only what could be rebuilt
 - [space-accounting](space-accounting.md): who stops first when space runs out
 - [when-data-is-cold](when-data-is-cold.md): when copies become a stripe
+- [squeezing](squeezing.md): getting snapshots' space back, with the bitmap stored in the pieces that it describes
+- [boot-storms](boot-storms.md): two hundred clones that read their template about once
+- [changing-policies](changing-policies.md): converting what is stored, shared extents too, and what will fit as stripes
 - [codec](codec.md): the choice of a Reed-Solomon library
 - [repair](repair.md): planning a rebuild so that no piece is stranded
 - [repair-dead-links](repair-dead-links.md): repair that goes around a dead link, and a bound that is kept or withdrawn

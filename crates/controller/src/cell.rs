@@ -24,7 +24,7 @@ use crate::membership::{History, Jury, Nodes, Settlement, Trust};
 use crate::ownership::{Lease, Session, Tenants, Trash, Volumes};
 use crate::records::{self, CellRecord, Change, Key};
 use crate::status::Expiries;
-use crate::upkeep::{Encoding, JobId, Jobs, Rebalancing, Repairs, Scrubbing, Squeezing};
+use crate::upkeep::{Conversions, Encoding, JobId, Jobs, Rebalancing, Repairs, Scrubbing, Squeezing};
 use crate::versions::Versions;
 
 /// How often the shell calls [`Cell::tick`].
@@ -77,6 +77,7 @@ pub struct Cell {
     pub repairs: Repairs,
     pub encoding: Encoding,
     pub squeezing: Squeezing,
+    pub conversions: Conversions,
     pub rebalancing: Rebalancing,
     pub scrubbing: Scrubbing,
     /// The sum of what nodes and gateways have reported, and of the controller's own.
@@ -130,6 +131,7 @@ impl Cell {
             repairs: Repairs::default(),
             encoding: Encoding::default(),
             squeezing: Squeezing::default(),
+            conversions: Conversions::default(),
             rebalancing: Rebalancing::default(),
             scrubbing: Scrubbing::new(records.inconsistent),
             counters: Counters::default(),
@@ -144,6 +146,8 @@ impl Cell {
         }
         records.nodes.into_values().zip(pieces).for_each(|(node, pieces)| cell.inherit_node(node, pieces));
         records.volumes.into_values().for_each(|volume| cell.add_volume(volume));
+        cell.work_out_shared_policies();
+        cell.weigh_stripes();
         cell.inherit_extents(records.extents);
         cell.measure_members();
         cell.room.shake(now);
@@ -190,6 +194,7 @@ impl Cell {
             self.start_repairs();
             self.start_squeezes();
             self.start_encodings();
+            self.start_conversions();
             self.start_scrubs();
         }
     }

@@ -48,6 +48,21 @@ impl Policy {
         usize::from(self.copies() > Self::COPIES[0])
     }
 
+    /// Whether an extent may stay in this scheme.
+    pub fn allows(self, scheme: Scheme) -> bool {
+        scheme == Scheme::Copies(self.copies) || Some(scheme) == self.stripe.map(Scheme::Stripe)
+    }
+
+    /// Returns a policy that survives as many failures as either does, both while data is new and once it is cold. It
+    /// differs from this one no more than it must.
+    pub fn strengthened_by(self, other: Self) -> Self {
+        let survived_when_cold =
+            |policy: Self| policy.stripe.map_or(usize::from(policy.copies) - 1, Stripe::parity);
+        let stripe =
+            if survived_when_cold(other) > survived_when_cold(self) { other.stripe } else { self.stripe };
+        Self { copies: self.copies.max(other.copies), stripe }
+    }
+
     pub fn copies(self) -> u8 {
         self.copies
     }
@@ -129,6 +144,22 @@ impl fmt::Display for Scheme {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn two_policies_together_are_as_strong_as_each_and_are_a_valid_policy() {
+        let stripes = ["none", "4+1", "4+2", "8+2", "8+3"].map(|stripe| stripe.parse().ok());
+        let valid =
+            Policy::COPIES.iter().flat_map(|&copies| stripes.map(|stripe| Policy::new(copies, stripe)));
+        let all = Vec::from_iter(valid.flatten());
+        let strength = |policy: Policy| {
+            [policy.copies().into(), policy.stripe().map_or(policy.copies().into(), |s| s.parity() + 1)]
+        };
+        for (&one, &other) in all.iter().flat_map(|one| all.iter().map(move |other| (one, other))) {
+            let both = one.strengthened_by(other);
+            assert_eq!(Policy::new(both.copies(), both.stripe()), Ok(both));
+            assert_eq!(strength(both), [0, 1].map(|nth| strength(one)[nth].max(strength(other)[nth])));
+        }
+    }
 
     #[test]
     fn a_stripe_weaker_than_the_copies_is_refused_with_the_reason() {

@@ -39,6 +39,7 @@ crate::service! {
         414: ListClients by Operator => Answer<ClientList>,
         415: GrowVolume by Controller | Operator => Outcome<()>,
         416: CapVolume by Operator => Outcome<()>,
+        480: ChangePolicy by Operator => Outcome<()>,
         417: ChangeAttachments by Operator => Outcome<Fence>,
         418: FindGateway by Operator => Answer<Option<String>>,
         420: ThrottleNode by Operator => Outcome<()>,
@@ -174,6 +175,8 @@ pub struct VolumeReport {
     pub snapshots: u64,
     /// The raw bytes of the extents that its snapshots keep.
     pub snapshot_raw_bytes: u64,
+    /// The data that it can refer to, and that does not have its present policy yet.
+    pub converting_bytes: u64,
     /// None while it is idle.
     pub usage: Option<Usage>,
 }
@@ -251,6 +254,13 @@ pub struct GrowVolume {
 pub struct CapVolume {
     pub name: String,
     pub caps: Caps,
+}
+
+/// Gives a volume and its snapshots other copies or another stripe. Its report shows how much is left to convert.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ChangePolicy {
+    pub name: String,
+    pub policy: Policy,
 }
 
 /// Deletes all of them or none.

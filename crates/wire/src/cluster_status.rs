@@ -17,6 +17,9 @@ impl Status {
         for (copies, bytes) in other.free_bytes {
             *self.free_bytes.entry(copies).or_default() += bytes;
         }
+        for (copies, bytes) in other.free_once_striped_bytes {
+            *self.free_once_striped_bytes.entry(copies).or_default() += bytes;
+        }
         for (copies, space) in other.space {
             let sum = self.space.entry(copies).or_default();
             *sum = sum.plus(space);
@@ -32,6 +35,8 @@ impl Status {
             term: self.term,
             upgrade: self.upgrade.plus(other.upgrade),
             free_bytes: self.free_bytes,
+            free_once_striped_bytes: self.free_once_striped_bytes,
+            converting_bytes: self.converting_bytes + other.converting_bytes,
             space: self.space,
             degraded_bytes: self.degraded_bytes + other.degraded_bytes,
             redundancy_bound_seconds: self.redundancy_bound_seconds.max(other.redundancy_bound_seconds),

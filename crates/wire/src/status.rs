@@ -20,6 +20,10 @@ pub struct Status {
     pub upgrade: UpgradeReport,
     /// By number of copies: new user data that will really be accepted from now on.
     pub free_bytes: BTreeMap<String, u64>,
+    /// By number of copies: about how much new user data will fit, if it is given time to be striped. It is no promise.
+    pub free_once_striped_bytes: BTreeMap<String, u64>,
+    /// Data that is waiting to be rewritten because its volume's copies or stripe have been changed.
+    pub converting_bytes: u64,
     /// By number of copies: where the raw space goes.
     pub space: BTreeMap<String, SpaceReport>,
     /// Data in extents that lack their full count of good pieces on nodes that are up.

@@ -15,6 +15,7 @@ use std::ops::Bound;
 
 pub use garbage::WriteHistory;
 pub use piece_ids::PieceIds;
+pub use reserve::Limits;
 pub use room::Room;
 use weir_core::{ExtentId, ExtentNumber, ExtentSpan, Scheme, VolumeId, slot};
 use weir_wire::admin::{ExtentReport, ListExtents};
@@ -105,14 +106,17 @@ pub fn share_of(bytes: u64, part: u64, whole: u64) -> u64 {
 impl Cell {
     /// Begins a term. The ledger and the nodes know of these already, and most need no second look.
     pub fn inherit_extents(&mut self, all: BTreeMap<ExtentId, Extent>) {
-        let (mut encodable, mut unsound) = (Vec::new(), Vec::new());
+        let (mut encodable, mut convertible, mut unsound) = (Vec::new(), Vec::new(), Vec::new());
         let keepers = all.keys().copied().map(self.versions.tree().keepers_in_order());
         let keepers: Vec<VolumeId> =
             keepers.map(|keeper| keeper.expect("every extent has a keeper")).collect();
         for ((&id, extent), keeper) in all.iter().zip(keepers) {
             self.tally_in(id, keeper, extent);
             let is_replicated = matches!(extent.layout.scheme(), Scheme::Copies(_));
-            if is_replicated && self.volumes[keeper].record.info.policy.stripe().is_some() {
+            let policy = self.policy_of_keeper(keeper);
+            if !policy.allows(extent.layout.scheme()) {
+                convertible.push(id);
+            } else if is_replicated && policy.stripe().is_some() {
                 encodable.push(id);
             }
             if !self.is_sound(extent) {
@@ -121,6 +125,7 @@ impl Cell {
         }
         self.extents.all = all;
         encodable.into_iter().for_each(|id| self.consider_for_encoding(id, self.now));
+        convertible.into_iter().for_each(|id| self.consider_for_conversion(id));
         unsound.into_iter().for_each(|id| self.update_health(id));
     }
 
@@ -141,6 +146,7 @@ impl Cell {
         self.tally_in(id, self.keeper_of(id), &extent);
         assert!(self.extents.all.insert(id, extent).is_none(), "an extent is taken out before it is changed");
         self.consider_for_encoding(id, self.now);
+        self.consider_for_conversion(id);
         self.update_health(id);
     }
 
@@ -154,6 +160,7 @@ impl Cell {
         self.abandon_job_on(id);
         self.remove_pending_repair(id);
         self.withdraw_from_encoding(id);
+        self.conversions.withdraw(id);
         let extent = self.extents.all.remove(&id).expect("the extent exists");
         self.ledger.remove(extent.layout.nodes(), piece_bytes(&extent));
         for piece in extent.layout.pieces() {

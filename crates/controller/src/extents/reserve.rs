@@ -71,6 +71,12 @@ impl Cell {
         Limits { mode, guarded: self.floors(Level::tight_bytes) }
     }
 
+    /// A conversion that `grows` is held to what new blocks may take.
+    pub fn conversion_limits(&self, policy: Policy, grows: bool) -> Limits {
+        let mode = if grows { Mode::KeepHeadroom } else { self.encoding_limits(policy).mode };
+        Limits { mode, guarded: self.floors(|level| level.growth_bytes) }
+    }
+
     pub(super) fn lend(&mut self, to: VolumeId) {
         self.room.loan = Some(Loan { to, drawn_at: self.now });
         // No reserve is sized for what a log must write again.

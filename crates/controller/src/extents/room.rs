@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use weir_core::compat::ClusterVersion;
 use weir_core::slot::{self, BLOCK_BYTES, MAX_EXTENT_SLOTS};
-use weir_core::{Policy, Scheme};
+use weir_core::{Policy, Scheme, Stripe};
 use weir_host::Instant;
 use weir_placement::{less_block_maps, less_copied_leaves};
 use weir_wire::control::{Intake, Settings, Space};
@@ -286,9 +286,10 @@ impl Cell {
     /// New user data that will be accepted.
     pub fn writable_bytes(&self, copies: u8) -> u64 {
         let shared_bytes = self.volumes.inherited_bytes();
+        let converting_bytes = self.conversions.reserved_bytes() / u64::from(copies);
         let writable = |level: &Level| {
             let bytes = level.writable_bytes(self.volumes.heads(), self.room.settings.max_extent_slots);
-            less_copied_leaves(bytes, shared_bytes)
+            less_copied_leaves(bytes, shared_bytes).saturating_sub(converting_bytes)
         };
         let level = self.room.level(copies);
         let Some(wider) = self.wider_level(copies) else { return writable(level) };
@@ -296,6 +297,26 @@ impl Cell {
         // is that a new extent lowers the wider level by no more than its two pieces.
         let are_in_step = level.free_bytes / 16 * 10 <= wider.free_bytes;
         writable(level).min(writable(wider) / 2 * if are_in_step { 3 } else { 1 })
+    }
+
+    /// An estimate of the new user data that will fit, if it and all that is stored already is striped as it goes cold.
+    /// It is for the most compact stripe that a volume with these copies has, or else for the usual one.
+    pub fn writable_once_striped_bytes(&self, copies: u8) -> u64 {
+        let in_use =
+            self.volumes.policies().filter(|policy| policy.copies() == copies).filter_map(Policy::stripe);
+        let usual = || Policy::with_usual_stripe(copies).ok()?.stripe();
+        let stripe = in_use.min_by_key(|stripe| 1000 * stripe.width() / stripe.data()).or_else(usual);
+        let (level, promised_bytes) = (self.room.level(copies), self.writable_bytes(copies));
+        let is_useful =
+            |&stripe: &Stripe| self.ledger.stripe_gain(stripe, copies).is_ok() && !level.is_short();
+        let Some(scheme) = stripe.filter(is_useful).map(Scheme::Stripe) else { return promised_bytes };
+        // New data arrives as copies, so it is their reserve that stays free.
+        let kept_bytes = level.growth_bytes * u64::from(copies) + self.conversions.reserved_bytes();
+        let gained_bytes = self.encoding.gain_bytes() as f64 - kept_bytes as f64;
+        let room_bytes = self.ledger.free_bytes(scheme) as f64 + gained_bytes / scheme.expansion();
+        let piece_slots = scheme.piece_slots(self.room.settings.max_extent_slots);
+        let block_bytes = slot::slots_in(room_bytes as u64, piece_slots) * BLOCK_BYTES as u64;
+        less_block_maps(block_bytes).max(promised_bytes)
     }
 
     /// Raw bytes that are in use, and will be free without any data being given up or encoded.

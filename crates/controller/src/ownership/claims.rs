@@ -146,6 +146,7 @@ impl Cell {
         let record = &mut volume.record;
         record.epoch.0 += 1;
         record.owner = Some(session);
+        record.has_new_policy = false;
         if let Some(writers) = new_writers {
             record.writers = writers;
         }

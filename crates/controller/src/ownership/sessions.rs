@@ -192,9 +192,12 @@ impl Cell {
     /// A rollback may have forgotten a successor, and what it wrote. So this takes all that a grant does.
     fn is_surely_not_replaced(&self, id: SessionId, copies: u8) -> bool {
         let mut volumes = self.sessions.get(&id).into_iter().flat_map(|session| &session.volumes);
+        let may_have_these_copies = |id: &VolumeId| {
+            let record = &self.volumes[*id].record;
+            record.info.policy.copies() == copies || record.has_new_policy
+        };
         self.stale_store().is_none()
-            && (self.has_heard_enough_nodes(copies)
-                || volumes.all(|&id| self.volumes[id].record.info.policy.copies() != copies))
+            && (self.has_heard_enough_nodes(copies) || !volumes.any(may_have_these_copies))
     }
 
     pub fn watch_sessions(&mut self) {

@@ -160,6 +160,21 @@ impl Volumes {
         }
     }
 
+    /// The caller saves the record.
+    pub fn set_policy(&mut self, id: VolumeId, policy: Policy) {
+        let record = &mut self[id].record;
+        record.info.revision += 1;
+        record.has_new_policy = true;
+        let old = std::mem::replace(&mut record.info.policy, policy);
+        *self.policies.entry(policy).or_default() += 1;
+        self.uncount_policy(old);
+    }
+
+    fn uncount_policy(&mut self, policy: Policy) {
+        self.policies.entry(policy).and_modify(|count| *count -= 1);
+        self.policies.retain(|_, count| *count > 0);
+    }
+
     pub fn policies(&self) -> impl Iterator<Item = Policy> {
         self.policies.keys().copied()
     }
@@ -219,7 +234,7 @@ impl Cell {
         Ok(())
     }
 
-    pub(super) fn check_has_domains_for(&self, policy: Policy) -> Result<(), String> {
+    pub fn check_has_domains_for(&self, policy: Policy) -> Result<(), String> {
         let (copies, domains) = (policy.copies(), self.room.domains);
         if domains <= copies.into() {
             return Err(format!(
@@ -264,8 +279,7 @@ impl Cell {
         self.take_from_owner(id);
         let Volume { record, kept, .. } = self.volumes.all.remove(&id).expect("the volume exists");
         assert!(!record.is_listed && kept == Tally::default(), "volume {id} is removed while it is needed");
-        self.volumes.policies.entry(record.info.policy).and_modify(|count| *count -= 1);
-        self.volumes.policies.retain(|_, count| *count > 0);
+        self.volumes.uncount_policy(record.info.policy);
         self.changes.push(records::delete(Key::Volume(id)));
     }
 
@@ -293,6 +307,7 @@ impl Cell {
             origin: self.versions.tree()[id].parent().and(volume.record.origin.clone()),
             snapshots: snapshots().count() as u64,
             snapshot_raw_bytes: snapshots().map(|id| self.volumes[id].kept.raw_bytes).sum(),
+            converting_bytes: self.conversions.data_bytes_in(self.versions.tree()[id].lineage()),
             usage: self.usage_of(id),
         }
     }

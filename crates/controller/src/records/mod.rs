@@ -79,6 +79,8 @@ pub struct VolumeRecord {
     pub must_release: Option<SessionId>,
     /// It was unused, and must stay so while the directory decides whether to delete it.
     pub is_marked_for_deletion: bool,
+    /// Its policy has been changed during this epoch, so its owner may still go by the old one.
+    pub has_new_policy: bool,
     /// Above every extent that has been deleted. Those that exist speak for themselves.
     pub next_extent: ExtentNumber,
     /// The serial of this epoch's last commit.
@@ -108,6 +110,7 @@ impl VolumeRecord {
             writers: Writers::default(),
             must_release: None,
             is_marked_for_deletion: false,
+            has_new_policy: false,
             next_extent: ExtentNumber(1),
             committed: None,
             checkpoint: Vec::new(),

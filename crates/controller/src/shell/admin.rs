@@ -54,6 +54,7 @@ pub fn serve(desk: &Desk, call: AdminCall) {
         AdminCall::ChangeAttachments(call, to) => desk.answer(to, |office| change_attachments(office, call)),
         AdminCall::FindGateway(call, to) => answer(desk, to, |cell| cell.client_address_of(&call.name)),
         AdminCall::GrowVolume(call, to) => answer(desk, to, |cell| cell.grow_volume(call)),
+        AdminCall::ChangePolicy(call, to) => answer(desk, to, |cell| cell.change_policy(call)),
         AdminCall::CapVolume(call, to) => answer(desk, to, |cell| cell.cap_volume(call)),
         AdminCall::ThrottleNode(call, to) => desk.answer(to, |office| throttle(office, call)),
         AdminCall::CommandDisk(call, to) => desk.answer(to, |office| command_disk(office, call)),

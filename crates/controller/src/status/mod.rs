@@ -39,6 +39,10 @@ impl Cell {
             term: self.term,
             upgrade: self.upgrade_report(),
             free_bytes: Policy::COPIES.map(free).into(),
+            free_once_striped_bytes: Policy::COPIES
+                .map(|copies| (copies.to_string(), self.writable_once_striped_bytes(copies)))
+                .into(),
+            converting_bytes: self.conversions.data_bytes(),
             space: space.map(|(copies, whole)| (copies.to_string(), whole)).into(),
             degraded_bytes: forecast.degraded_bytes,
             redundancy_bound_seconds: forecast

@@ -29,6 +29,7 @@ impl Cell {
                 Size(deleted.raw_bytes)
             ));
         }
+        warnings.extend(self.conversion_warning());
         self.warn_of_nodes(&mut warnings);
         warnings.extend(self.disk_warnings());
         warnings.extend(self.dead_link_warning());

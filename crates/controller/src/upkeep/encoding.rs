@@ -14,7 +14,7 @@ use weir_wire::status::NodeState;
 
 use super::jobs::Kind;
 use crate::cell::Cell;
-use crate::extents::{is_open, piece_bytes, raw_bytes, slots};
+use crate::extents::{Limits, is_open, piece_bytes, raw_bytes, slots};
 
 /// A smaller extent costs more in seeks and records than its stripe would save.
 const MIN_SLOTS: u32 = 32;
@@ -46,14 +46,15 @@ struct Queue {
 #[derive(Default)]
 pub struct Encoding {
     queues: BTreeMap<Policy, Queue>,
-    sealed_at: FxHashMap<ExtentId, Instant>,
+    /// The queue that each waiting extent is in, and when it was sealed.
+    queued: FxHashMap<ExtentId, (Policy, Instant)>,
     /// Extents whose turn came while they awaited repair.
     set_aside: FxHashSet<ExtentId>,
     /// Until when, and the place in its queue that each then takes.
     backing_off: BTreeSet<(Instant, ExtentId, Instant)>,
     /// The policies in use whose stripes the present members do not suit.
     pub pointless: BTreeMap<Policy, NoGain>,
-    /// Raw bytes of the stripes and the squeezed extents that are being built.
+    /// Raw bytes of the new pieces of the extents that are being rewritten.
     pub building_bytes: u64,
     /// Whether the last job that ended had failed.
     pub(super) is_failing: bool,
@@ -72,7 +73,8 @@ impl Cell {
         let verdict = |policy: Policy| {
             Some((policy, self.ledger.stripe_gain(policy.stripe()?, policy.copies()).err()?))
         };
-        self.encoding.pointless = self.volumes.policies().filter_map(verdict).collect();
+        self.encoding.pointless =
+            self.volumes.policies().chain(self.versions.shared_policies()).filter_map(verdict).collect();
     }
 
     /// The stripe that cold data of this length should be written as, if any.
@@ -95,12 +97,12 @@ impl Cell {
 
     pub fn consider_for_encoding(&mut self, id: ExtentId, sealed_at: Instant) {
         let Some(extent) = self.extents.all.get(&id) else { return };
-        let policy = self.keeper_record(id).info.policy;
-        let is_replicated = matches!(extent.layout.scheme(), Scheme::Copies(_));
+        let policy = self.policy_of(id);
+        let is_replicated = extent.layout.scheme() == Scheme::Copies(policy.copies());
         let gain_bytes = gain_bytes(policy, slots(extent));
         let is_worthwhile = slots(extent) >= self.min_striped_slots() && gain_bytes > 0;
-        if is_replicated && !is_open(extent) && is_worthwhile && !self.encoding.sealed_at.contains_key(&id) {
-            self.encoding.sealed_at.insert(id, sealed_at);
+        if is_replicated && !is_open(extent) && is_worthwhile && !self.encoding.queued.contains_key(&id) {
+            self.encoding.queued.insert(id, (policy, sealed_at));
             let queue = self.encoding.queues.entry(policy).or_default();
             queue.waiting.insert((sealed_at, id));
             queue.gain_bytes += gain_bytes;
@@ -109,8 +111,7 @@ impl Cell {
 
     pub fn withdraw_from_encoding(&mut self, id: ExtentId) {
         self.encoding.set_aside.remove(&id);
-        let Some(sealed_at) = self.encoding.sealed_at.remove(&id) else { return };
-        let policy = self.keeper_record(id).info.policy;
+        let Some((policy, sealed_at)) = self.encoding.queued.remove(&id) else { return };
         let queue = self.encoding.queues.entry(policy).or_default();
         queue.waiting.remove(&(sealed_at, id));
         queue.gain_bytes -= gain_bytes(policy, slots(&self.extents.all[&id]));
@@ -190,9 +191,16 @@ impl Cell {
         self.may_start_rewrite(policy.copies()).then_some(id)
     }
 
-    /// Whether another encoding or squeeze may run. Each takes room before it gives any, so the lower the level, the
+    /// Squeezes and conversions wait for repairs and moves, unless room is short.
+    pub(super) fn may_start_optional_rewrite(&self) -> bool {
+        let is_calm = self.repairs.degraded_bytes == 0 && self.jobs.running(Kind::Move) == 0;
+        (is_calm || self.room.is_tight())
+            && self.volumes.copies_in_use().all(|copies| self.may_start_rewrite(copies))
+    }
+
+    /// Whether another rewrite may run. Each takes room before it gives any, so the lower the level, the
     /// fewer at once.
-    pub(super) fn may_start_rewrite(&self, copies: u8) -> bool {
+    fn may_start_rewrite(&self, copies: u8) -> bool {
         let level = self.room.level(copies);
         let running: usize = Kind::REWRITES.map(|kind| self.jobs.running(kind)).iter().sum();
         let has_room = running == 0 || level.free_bytes > level.last_bytes() || self.room.deficit_bytes > 0;
@@ -207,7 +215,7 @@ impl Cell {
         self.volumes.garbage_bytes > self.encoding.gain_bytes().max(self.extents.raw_bytes / 32)
     }
 
-    /// How many encodings and squeezes a node runs at once.
+    /// How many rewrites a node runs at once.
     fn encode_concurrency(&self, node: NodeId) -> usize {
         self.nodes[node].spindles().clamp(JOBS_PER_NODE.0, JOBS_PER_NODE.1)
     }
@@ -215,7 +223,7 @@ impl Cell {
     fn start_encoding(&mut self, policy: Policy, id: ExtentId) -> Result<(), Unstarted> {
         let slots = slots(&self.extents.all[&id]);
         let scheme = self.stripe_for(policy, slots).ok_or(Unstarted::NoRoom)?;
-        let nodes = self.place_rewrite(policy, id, scheme, slots)?;
+        let nodes = self.place_rewrite(&self.encoding_limits(policy), id, scheme, slots)?;
         let worker = self.worker_for_rewrite(id, &nodes).ok_or(Unstarted::NoRoom)?;
         self.withdraw_from_encoding(id);
         let layout = self.new_layout(scheme, &nodes);
@@ -227,14 +235,13 @@ impl Cell {
     /// Chooses the nodes for pieces that will replace all of an extent's, and will hold `slots` slots between them.
     pub(super) fn place_rewrite(
         &mut self,
-        policy: Policy,
+        limits: &Limits,
         id: ExtentId,
         scheme: Scheme,
         slots: u32,
     ) -> Result<Nodes, Unstarted> {
         let extent = &self.extents.all[&id];
         let old_nodes: Vec<NodeId> = extent.layout.nodes().collect();
-        let limits = self.encoding_limits(policy);
         let request = Request {
             mode: limits.mode,
             guarded: &limits.guarded,

@@ -35,11 +35,13 @@ pub enum Kind {
     Move,
     Encode,
     Squeeze,
+    /// A rewrite for a new policy.
+    Convert,
 }
 
 impl Kind {
     /// These replace all of an extent's pieces, and need room for the new ones beside the old.
-    pub const REWRITES: [Kind; 2] = [Kind::Encode, Kind::Squeeze];
+    pub const REWRITES: [Kind; 3] = [Kind::Encode, Kind::Squeeze, Kind::Convert];
 
     fn is_rewrite(self) -> bool {
         Self::REWRITES.contains(&self)
@@ -252,6 +254,7 @@ impl Cell {
                     self.repair_failed(job.extent, blame, description);
                 }
                 Kind::Encode => self.encoding_failed(job.extent, blame != Blame::Sources),
+                Kind::Convert => self.conversions.note_failure(self.now),
                 // The snapshot's owner will ask again.
                 Kind::Squeeze => self.consider_for_encoding(job.extent, self.now),
             }
@@ -303,6 +306,7 @@ impl Cell {
                 self.counters.extents_encoded += 1;
                 self.encoding.is_failing = false;
             }
+            Kind::Convert => {}
             Kind::Squeeze => {
                 self.counters.extents_squeezed += 1;
                 self.counters.squeezed_bytes += slot::bytes_of(job.slots);

@@ -1,9 +1,10 @@
-//! The work that nodes do for the controller: repair, encoding, squeezing, rebalancing and scrub.
+//! The work that nodes do for the controller: repair, encoding, squeezing, conversion, rebalancing and scrub.
 //!
 //! Each keeps a queue, starts a bounded number of chores from it, and can begin again from the records and the
 //! inventories alone.
 
 mod bound;
+mod conversion;
 mod emergency_rebalance;
 mod encoding;
 mod jobs;
@@ -17,6 +18,7 @@ mod repair;
 mod scrub;
 mod squeezing;
 
+pub use conversion::Conversions;
 pub use encoding::Encoding;
 pub use jobs::{JobId, Jobs};
 pub use pending::Repairs;

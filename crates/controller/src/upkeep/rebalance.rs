@@ -100,7 +100,7 @@ impl Cell {
 
     /// Copies that are yet to become a stripe will be placed afresh anyway, or be cleaned away before that.
     fn is_at_rest(&self, id: ExtentId, extent: &Extent) -> bool {
-        let policy = self.keeper_record(id).info.policy;
+        let policy = self.policy_of(id);
         let stays_copied = policy.stripe().is_none() || self.encoding.pointless.contains_key(&policy);
         let is_final = stays_copied || matches!(extent.layout.scheme(), Scheme::Stripe(_));
         is_final && !is_open(extent) && !self.jobs.is_busy(id)

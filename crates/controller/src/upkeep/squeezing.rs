@@ -92,17 +92,13 @@ impl Cell {
         self.set_garbage(keeper, Garbage(left_bytes.min(volume.record.garbage.0)));
     }
 
-    /// Squeezes wait for repairs and moves, unless room is short.
     fn may_start_squeeze(&self) -> bool {
-        let is_calm = self.repairs.degraded_bytes == 0 && self.jobs.running(Kind::Move) == 0;
-        self.now >= self.squeezing.not_before
-            && (is_calm || self.room.is_tight())
-            && self.volumes.copies_in_use().all(|copies| self.may_start_rewrite(copies))
+        self.now >= self.squeezing.not_before && self.may_start_optional_rewrite()
     }
 
     /// The schemes in which the squeezed extent would be smaller than it is now, the best first. Frozen data is cold.
     fn schemes_for_squeezing(&self, id: ExtentId, live: &SlotBitmap) -> Vec<Scheme> {
-        let (extent, policy) = (&self.extents.all[&id], self.keeper_record(id).info.policy);
+        let (extent, policy) = (&self.extents.all[&id], self.policy_of(id));
         let (present, new_slots) = (extent.layout.scheme(), live.stored_slots());
         let stripe = self.stripe_for(policy, new_slots).filter(|&stripe| stripe != present);
         let is_smaller = |&scheme: &Scheme| {
@@ -113,11 +109,12 @@ impl Cell {
 
     /// Returns the bitmap if there is no room for the new pieces, or no node is free to build them.
     fn start_squeeze(&mut self, id: ExtentId, live: SlotBitmap) -> Result<(), SlotBitmap> {
-        let (policy, new_slots) = (self.keeper_record(id).info.policy, live.stored_slots());
+        let (policy, new_slots) = (self.policy_of(id), live.stored_slots());
+        let limits = self.encoding_limits(policy);
         let anywhere = self
             .schemes_for_squeezing(id, &live)
             .into_iter()
-            .find_map(|scheme| Some((scheme, self.place_rewrite(policy, id, scheme, new_slots).ok()?)));
+            .find_map(|scheme| Some((scheme, self.place_rewrite(&limits, id, scheme, new_slots).ok()?)));
         let Some((scheme, nodes)) = anywhere.or_else(|| self.place_on_same_nodes(policy, id, new_slots))
         else {
             return Err(live);

@@ -86,12 +86,17 @@ impl Cell {
             let tally = std::mem::take(&mut self.volumes[from].kept);
             self.volumes[heir].kept.combine(tally, |total, amount| *total += amount);
             self.set_garbage(heir, garbage);
+            let has_other_policy = self.policy_of_keeper(from) != self.policy_of_keeper(heir);
             self.remove_version(from);
+            if has_other_policy {
+                self.apply_policy_of(heir);
+            }
             self.update_keeping(heir);
             self.save_version(heir);
             self.update_keeping_below(heir);
             self.volumes.put_up_for_adoption(heir, self.now);
         }
+        self.note_departure_for_policies();
         parent.into_iter().for_each(|parent| self.update_keeping_below(parent));
     }
 

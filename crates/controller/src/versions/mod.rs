@@ -5,11 +5,13 @@
 //! - `requests` follows the snapshots that operators are waiting for, and `cuts` has owners take them.
 //! - `clones` starts heads from snapshots, for clones and rollbacks, and cuts them loose again.
 //! - `deletion` frees extents or passes them on, and `reviews` has the heir look at them.
+//! - `policies` says how well a shared extent is protected, and changes a volume's policy.
 //! - `reports` says what snapshots hold.
 
 mod clones;
 mod cuts;
 mod deletion;
+mod policies;
 mod readers;
 mod reports;
 mod requests;
@@ -18,9 +20,10 @@ mod tree;
 
 use std::collections::BTreeMap;
 
+use policies::SharedPolicies;
 use requests::Requests;
 pub use tree::{Inheritance, Misfit, Outcome, Version, VersionKind, VersionTree};
-use weir_core::{ExtentId, SessionId, VolumeId};
+use weir_core::{ExtentId, Policy, SessionId, VolumeId};
 use weir_host::Instant;
 use weir_wire::control::Intake;
 
@@ -30,6 +33,7 @@ use crate::records::{self, Key, VolumeRecord};
 /// Only the tree is durable.
 pub struct Versions {
     tree: VersionTree,
+    policies: SharedPolicies,
     requests: Requests,
     /// Snapshots that were taken for a request which is gone. They never got their names, and are about to be deleted.
     unwanted: Vec<VolumeId>,
@@ -50,9 +54,15 @@ impl Versions {
             unwanted: nameless.map(|(id, _)| id).collect(),
             reviews: versions.keys().map(|&id| (id, Instant::default())).collect(),
             tree,
+            policies: SharedPolicies::default(),
             requests: Requests::default(),
             readers: BTreeMap::new(),
         }
+    }
+
+    /// The policies that hold for shared extents, where those are not their keepers' own.
+    pub fn shared_policies(&self) -> impl Iterator<Item = Policy> {
+        self.policies.all()
     }
 
     pub fn tree(&self) -> &VersionTree {
@@ -65,6 +75,7 @@ impl Cell {
         self.watch_snapshot_requests();
         self.delete_unwanted_snapshots();
         self.ask_for_reviews();
+        self.watch_shared_policies();
     }
 
     /// Returns the version that decides what is live in an extent. Its creator may be gone.

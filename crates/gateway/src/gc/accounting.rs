@@ -58,7 +58,8 @@ impl Accounting {
 
     /// Returns the sealed extents that the volume keeps, and their totals. It also brings up to date what the controller is told.
     pub fn measure(&self) -> (Vec<Candidate>, GcStats) {
-        let (now, policy, map) = (self.ownership.host.now(), self.ownership.info.policy, self.map.borrow());
+        let (now, policy, map) =
+            (self.ownership.host.now(), self.ownership.limits.policy(), self.map.borrow());
         let (extents, mut live_bytes) = (self.extents.all(), map.summary().usage.in_order());
         let mut candidates = Vec::with_capacity(extents.len());
         let sealed =
@@ -101,7 +102,7 @@ impl Accounting {
             live_bytes,
             expansion: entry.scheme.expansion(),
             age: now - entry.written_at,
-            awaits_encoding: self.ownership.info.policy.stripe().is_some() && is_replicated,
+            awaits_encoding: self.ownership.limits.policy().stripe().is_some() && is_replicated,
         }
     }
 

@@ -174,7 +174,7 @@ impl Collector {
 
     /// Works out how much garbage may stay, given the raw bytes that are `live`.
     fn params(&self, live: f64) -> GcParams {
-        let Ownership { host, cell, info, .. } = &*self.ownership;
+        let Ownership { host, cell, limits, .. } = &*self.ownership;
         let (space, at_rest) = (cell.space(), self.is_at_rest());
         let allowance = if host.nudge() {
             0.0
@@ -182,7 +182,7 @@ impl Collector {
             f64::from(space.garbage_allowance).min(ALLOWANCE_AT_REST)
         } else {
             let recent_bytes = f64::from(self.log.slots_in(KEEP_WRITES_FOR)) * BLOCK_BYTES as f64;
-            let most = 1.0 + recent_bytes * f64::from(info.policy.copies()) / live.max(1.0);
+            let most = 1.0 + recent_bytes * f64::from(limits.policy().copies()) / live.max(1.0);
             self.share_of_allowance().min(most)
         };
         GcParams {

@@ -50,6 +50,10 @@ impl OpenExtent<Replicas> {
     }
 
     /// Whether another extent is likely to be placed without that node.
+    pub fn copy_count(&self) -> usize {
+        self.copies.copies.len()
+    }
+
     pub fn could_avoid(&self, node: NodeId) -> bool {
         !self.copies.avoided.contains(&node)
     }

@@ -331,7 +331,7 @@ impl Writer {
             }
         };
         let stragglers: Vec<Straggler> = answers.stragglers().map(describe).collect();
-        let is_every_copy_late = stragglers.len() == usize::from(self.ownership.info.policy.copies());
+        let is_every_copy_late = stragglers.len() == extent.copy_count();
         Lateness { waited, patience, is_every_copy_late, is_overloaded: self.nodes().are_overloaded() }
             .judge(&stragglers)
     }

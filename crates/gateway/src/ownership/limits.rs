@@ -1,10 +1,11 @@
-//! What may change about a volume while it is in use: its size, its caps, and which extents it keeps.
+//! What may change about a volume while it is in use: its size, its caps, its policy, and which extents it keeps.
 //!
 //! Lookups, grants and news all bring them, in any order, so the highest revision wins.
 
 use std::cell::Cell;
 use std::time::Duration;
 
+use weir_core::Policy;
 use weir_host::{Host, Instant, Signal};
 use weir_wire::control::VolumeInfo;
 use weir_wire::usage::Caps;
@@ -23,6 +24,7 @@ pub struct VolumeLimits {
     caps: Cell<Caps>,
     keeping: Cell<Keeping>,
     is_flattening: Cell<bool>,
+    policy: Cell<Option<Policy>>,
     changed: Signal,
     /// The first is for requests, and the second for bytes.
     buckets: Cell<[Bucket; 2]>,
@@ -35,6 +37,7 @@ impl VolumeLimits {
             self.revision.set(info.revision);
             self.size_bytes.set(info.size_bytes);
             self.keeping.set(info.keeping);
+            self.policy.set(Some(info.policy));
             self.is_flattening.set(info.is_flattening);
             if self.caps.replace(info.caps) != info.caps {
                 self.buckets.take();
@@ -53,6 +56,10 @@ impl VolumeLimits {
 
     pub fn keeping(&self) -> Keeping {
         self.keeping.get()
+    }
+
+    pub fn policy(&self) -> Policy {
+        self.policy.get().expect("a volume's limits are learnt before it is used")
     }
 
     pub fn is_flattening(&self) -> bool {

@@ -175,7 +175,7 @@ impl Ownership {
 
     /// Returns at an instant at which the lease holds, or else the volume has closed.
     pub async fn leased_or_closed(&self) {
-        let is_decided = || self.is_closed() || self.cell.may_serve(self.session, self.info.policy);
+        let is_decided = || self.is_closed() || self.cell.may_serve(self.session, self.limits.policy());
         if !is_decided() {
             stopwatch::lap(Stage::Network, self.host.now());
             self.cell.lease_changed.until(is_decided).await;
@@ -223,7 +223,7 @@ impl Ownership {
 
     /// Returns which writes the cell has room for under this volume's policy.
     pub fn intake(&self) -> Intake {
-        self.cell.space().intake[self.info.policy.rank()]
+        self.cell.space().intake[self.limits.policy().rank()]
     }
 
     /// Whether the cell takes new blocks, and is in no hurry to have garbage back.

@@ -103,7 +103,7 @@ impl Session {
     /// attachment has ended, and a write that entered the log then would be replayed by the next owner.
     fn usable_permit(&self) -> Option<(Rc<Volume>, Rc<WritePermit>)> {
         let held = self.route.permit_of(self.id.ticket);
-        held.filter(|(_, permit)| self.route.cell.may_serve(permit.lease, self.route.info.policy))
+        held.filter(|(_, permit)| self.route.cell.may_serve(permit.lease, self.route.limits.policy()))
     }
 
     async fn obtain_permit(&self) -> Result<(Rc<Volume>, Rc<WritePermit>), IoError> {

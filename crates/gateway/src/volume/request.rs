@@ -116,7 +116,7 @@ impl Volume {
             Some(bytes) => Box::pin(self.wait_for_caps(bytes, &*caller)).await?,
             None => false,
         };
-        let copies = if request.operation.writes() { self.ownership.info.policy.copies() } else { 1 };
+        let copies = if request.operation.writes() { self.ownership.limits.policy().copies() } else { 1 };
         let network_bytes = moved_bytes.unwrap_or(0) * u64::from(copies);
         if self.is_flood_limited() {
             let mut turn = Box::pin(self.keep_to_flood_limit(network_bytes));

@@ -60,6 +60,12 @@ pub fn report(metrics: &mut MetricSet, status: &Status) {
 fn space(metrics: &mut MetricSet, status: &Status) {
     let free = status.free_bytes.iter().map(|(copies, &bytes)| ([copies.as_str()], bytes as f64));
     metrics.gauges("cell_free_bytes", "New user data that will really be accepted.", ["copies"], free);
+    let striped =
+        status.free_once_striped_bytes.iter().map(|(copies, &bytes)| ([copies.as_str()], bytes as f64));
+    let help = "About how much new user data will fit, once cold data has been striped.";
+    metrics.gauges("cell_free_once_striped_bytes", help, ["copies"], striped);
+    let help = "Data that has yet to get its volume's new copies or stripe.";
+    metrics.gauge("cell_converting_bytes", help, status.converting_bytes as f64);
 
     let parts = status.space.iter().flat_map(|(copies, space)| {
         let parts = [

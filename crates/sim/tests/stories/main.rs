@@ -24,6 +24,7 @@ mod neighbours;
 mod one_writer;
 mod overload;
 mod ownership;
+mod policies;
 mod repair;
 mod repair_pace;
 mod restarts;

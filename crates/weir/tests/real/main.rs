@@ -19,6 +19,7 @@ mod metadata;
 mod monitoring;
 mod package;
 mod plan;
+mod policies;
 mod security;
 mod snapshots;
 mod support;

@@ -18,6 +18,20 @@ fn a_change_gives_the_plan_of_the_changed_nodes() {
 }
 
 #[test]
+fn a_plan_gives_all_its_sizes_in_one_unit() {
+    for (line, unit) in [("6x24GiB --add 2x48GiB", "GiB"), ("5x256MiB", "MiB"), ("5x300GB --add 48TB", "TB")]
+    {
+        let text = succeed(weir().arg("plan").args(line.split(' ')));
+        let units = ["KiB", "MiB", "GiB", "TiB", "TB"];
+        let rows = text.lines().filter(|line| !line.starts_with("With"));
+        assert!(
+            rows.flat_map(str::split_whitespace).filter(|word| units.contains(word)).all(|word| word == unit),
+            "{text}"
+        );
+    }
+}
+
+#[test]
 fn a_plan_is_what_an_empty_cluster_of_those_nodes_offers() {
     let cluster = Cluster::start(&spec("", &[512, 256, 256, 128, 128]));
     let offered = cluster.json("status")["free_bytes"].take();

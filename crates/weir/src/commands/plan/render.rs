@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use weir_core::size::{KIB, Size};
+use weir_core::size::{GIB, MIB};
 use weir_placement::Plan;
 
 use super::{Outlook, Report};
@@ -10,34 +10,36 @@ use crate::terminal::phrase::{count, percent, share, within};
 use crate::terminal::{BAD, BOLD, Table, paint};
 
 pub(super) fn render(Report { now, after }: &Report) -> String {
-    let Some(after) = after else { return outlook(now) };
+    let raw_bytes = after.as_ref().map_or(0, |after| after.plan.raw_bytes).max(now.plan.raw_bytes);
+    let unit = Unit::for_raw(raw_bytes);
+    let Some(after) = after else { return outlook(now, unit) };
     let refusal = after.refused_because.iter().map(|why| format!("\n{} {why}.\n", paint(BAD.bold(), "!")));
     format!(
         "{} {}\n{} {}\n{}{}",
         paint(BOLD, "Now:"),
-        outlook(now),
+        outlook(now, unit),
         paint(BOLD, "After:"),
-        outlook(after),
-        changes(&now.plan, &after.plan),
+        outlook(after, unit),
+        changes(&now.plan, &after.plan, unit),
         refusal.collect::<String>()
     )
 }
 
-fn outlook(Outlook { plan, free_bytes, .. }: &Outlook) -> String {
-    let free = |(copies, &bytes): (&String, &u64)| format!("{} with {copies} copies", decimal(bytes));
+fn outlook(Outlook { plan, free_bytes, .. }: &Outlook, unit: Unit) -> String {
+    let free = |(copies, &bytes): (&String, &u64)| format!("{} with {copies} copies", unit.show(bytes));
     let free = free_bytes.iter().map(|by_copies| by_copies.iter().map(free).collect::<Vec<_>>().join(" or "));
-    capacities(plan)
+    capacities(plan, unit)
         + &free.map(|free| format!("Beside what is stored, there is room for {free}.\n")).collect::<String>()
 }
 
-fn changes(now: &Plan, after: &Plan) -> Table {
+fn changes(now: &Plan, after: &Plan, unit: Unit) -> Table {
     let mut table = Table::new(["change", ">can hold", ">stranded", ">worst rebuild"]);
     for ((scheme, old), new) in now.schemes.iter().zip(after.schemes.values()) {
         let has_data = old.space.usable_bytes > 0 && new.space.usable_bytes > 0;
         table.row([
             policy_name(scheme),
-            paint(BOLD, difference(old.space.usable_bytes, new.space.usable_bytes, decimal)),
-            difference(old.space.stranded_bytes, new.space.stranded_bytes, decimal),
+            paint(BOLD, difference(old.space.usable_bytes, new.space.usable_bytes, |bytes| unit.show(bytes))),
+            difference(old.space.stranded_bytes, new.space.stranded_bytes, |bytes| unit.show(bytes)),
             if has_data {
                 difference(old.worst_rebuild_seconds, new.worst_rebuild_seconds, within)
             } else {
@@ -48,7 +50,7 @@ fn changes(now: &Plan, after: &Plan) -> Table {
     table
 }
 
-fn difference(old: u64, new: u64, show: fn(u64) -> String) -> String {
+fn difference(old: u64, new: u64, show: impl Fn(u64) -> String) -> String {
     match show(new.abs_diff(old)) {
         by if by == show(0) => "none".into(),
         by => format!("{}{by}", if new > old { '+' } else { '-' }),
@@ -59,7 +61,7 @@ fn policy_name(scheme: &str) -> String {
     if scheme.contains('+') { scheme.into() } else { format!("{scheme} copies") }
 }
 
-fn capacities(plan: &Plan) -> String {
+fn capacities(plan: &Plan, unit: Unit) -> String {
     let mut table = Table::new([
         "policy",
         ">can hold",
@@ -77,13 +79,13 @@ fn capacities(plan: &Plan) -> String {
         let space = details.space;
         table.row([
             policy.clone(),
-            paint(BOLD, decimal(space.usable_bytes)),
+            paint(BOLD, unit.show(space.usable_bytes)),
             percent(share(space.usable_bytes, plan.raw_bytes)),
-            decimal(plan.bound_bytes[scheme]),
-            decimal(space.redundancy_bytes),
-            decimal(space.headroom_bytes),
-            decimal(space.stranded_bytes),
-            decimal(space.reserve_bytes),
+            unit.show(plan.bound_bytes[scheme]),
+            unit.show(space.redundancy_bytes),
+            unit.show(space.headroom_bytes),
+            unit.show(space.stranded_bytes),
+            unit.show(space.reserve_bytes),
             if space.usable_bytes == 0 { "-".into() } else { within(details.worst_rebuild_seconds) },
         ]);
         let stranded = details.stranded_because.iter().map(|why| format!("space is stranded: {why}"));
@@ -97,12 +99,31 @@ fn capacities(plan: &Plan) -> String {
         .map(|(remark, with)| format!("With {}, {remark}.\n", with.join(" or ")))
         .collect();
     remarks.sort();
-    format!("{}, {} raw\n\n{table}\n{}", count(plan.nodes, "node"), decimal(plan.raw_bytes), remarks.concat())
+    format!(
+        "{}, {} raw\n\n{table}\n{}",
+        count(plan.nodes, "node"),
+        unit.show(plan.raw_bytes),
+        remarks.concat()
+    )
 }
 
-/// Disks are sold in terabytes. Scaled-down ones are given in binary units.
-fn decimal(bytes: u64) -> String {
-    // A few bytes are what division by the width leaves over.
-    let bytes = if bytes < KIB { 0 } else { bytes };
-    if bytes < 100_000_000_000 { Size(bytes).to_string() } else { format!("{:.1} TB", bytes as f64 / 1e12) }
+/// The one unit in which all sizes of a report are given, so that they can be compared at a glance.
+#[derive(Clone, Copy)]
+struct Unit {
+    name: &'static str,
+    bytes: u64,
+    decimals: usize,
+}
+
+impl Unit {
+    /// Disks are sold in terabytes. Scaled-down ones are given in binary units.
+    fn for_raw(raw_bytes: u64) -> Self {
+        let units = [("TB", 10u64.pow(12)), ("GiB", GIB), ("MiB", MIB)];
+        let (name, bytes) = units.into_iter().find(|&(_, bytes)| raw_bytes >= 2 * bytes).unwrap_or(units[2]);
+        Self { name, bytes, decimals: if raw_bytes < 20 * bytes { 2 } else { 1 } }
+    }
+
+    fn show(self, bytes: u64) -> String {
+        format!("{:.*} {}", self.decimals, bytes as f64 / self.bytes as f64, self.name)
+    }
 }

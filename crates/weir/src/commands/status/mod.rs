@@ -144,6 +144,11 @@ fn summary(status: &Status, cells: usize) -> String {
             Size(status.deleted.raw_bytes),
         );
     }
+    if status.converting_bytes > 0 {
+        let left = Size(status.converting_bytes);
+        text +=
+            &format!("\n{}  {left} has yet to get its new copies or stripe.\n", paint(BOLD, "Converting"));
+    }
     if status.rebalance.gain_bytes > 0 {
         text += &format!(
             "\n{}  {} has been moved to free stranded space; room for up to {} more is to be gained.\n",

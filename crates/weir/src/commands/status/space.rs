@@ -35,7 +35,12 @@ pub fn render(status: &Status) -> String {
         let style = if space.writable_bytes == 0 { BAD } else { GOOD };
         format!("{} with {copies} copies", paint(style.bold(), Size(space.writable_bytes)))
     });
-    let mut text = format!("{}  {}\n\n", paint(BOLD, "Free"), free.collect::<Vec<_>>().join(", or "));
+    let mut text = format!(
+        "{}  {}\n{}\n",
+        paint(BOLD, "Free"),
+        free.collect::<Vec<_>>().join(", or "),
+        once_striped(status)
+    );
     for (copies, space) in &status.space {
         text += &format!("{}  {}\n", paint(DIM, format_args!("{copies} copies")), bar(space));
     }
@@ -51,6 +56,15 @@ pub fn render(status: &Status) -> String {
         table.row([format!("{} {}", paint(part.style, part.glyph), part.name)].into_iter().chain(figures));
     }
     format!("{text}\n{table}")
+}
+
+/// Returns a line with what will fit as stripes, unless that is no more.
+fn once_striped(status: &Status) -> String {
+    if status.free_once_striped_bytes == status.free_bytes {
+        return String::new();
+    }
+    let sizes = Vec::from_iter(status.free_once_striped_bytes.values().map(|&bytes| Size(bytes).to_string()));
+    format!("      About {} will fit, given time for cold data to be striped.\n", sizes.join(" or "))
 }
 
 fn total(space: &SpaceReport) -> u64 {

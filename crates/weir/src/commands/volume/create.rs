@@ -2,10 +2,11 @@
 
 use anyhow::Result;
 use serde_json::json;
+use weir_core::CellId;
 use weir_core::size::Size;
-use weir_core::{CellId, Policy, PolicyError};
 use weir_wire::admin::CreateVolumes;
 
+use super::policy::policy_of;
 use super::size::volume_size;
 use crate::client::Client;
 use crate::terminal::Output;
@@ -36,18 +37,10 @@ pub struct Create {
 }
 
 impl Create {
-    fn policy(&self) -> Result<Policy, PolicyError> {
-        match self.stripe.as_deref() {
-            None => Policy::with_usual_stripe(self.copies),
-            Some("none") => Policy::new(self.copies, None),
-            Some(stripe) => Policy::new(self.copies, Some(stripe.parse()?)),
-        }
-    }
-
     pub async fn run(self, client: &Client, output: Output) -> Result<()> {
         let call = CreateVolumes {
             request: client.host().random(),
-            policy: self.policy()?,
+            policy: policy_of(self.copies, self.stripe.as_deref())?,
             names: self.names,
             size_bytes: self.size.0,
             shared: self.shared,

@@ -6,6 +6,7 @@ mod clone;
 mod create;
 mod delete;
 mod deleted;
+mod policy;
 mod report;
 mod size;
 mod tenant;
@@ -72,6 +73,10 @@ pub enum Command {
         #[arg(long)]
         size: Growth,
     },
+    /// Change a volume's copies or stripe while it is in use. Its data is converted in the background
+    ///
+    /// Its snapshots change with it. Data that it shares with clones keeps the strongest policy among them.
+    Policy(policy::Change),
     /// Limit what a volume's clients may ask of it, from now on. A cap that is left out is lifted
     Cap(Cap),
     /// Rename a volume and its snapshots, while it is in use
@@ -121,6 +126,7 @@ impl Command {
             Self::Create(create) => create.run(client, output).await,
             Self::Clone(clones) => clones.run(client, output).await,
             Self::Flatten(flatten) => flatten.run(client, output).await,
+            Self::Policy(change) => change.run(client, output).await,
             Self::List { deleted: true } => deleted::list(client, output).await,
             Self::List { deleted: false } => report::list(client, output).await,
             Self::Show { name } => report::show(client, &name, output).await,

@@ -69,6 +69,7 @@ struct Volume {
     origin: Option<String>,
     inherited_bytes: u64,
     flattening: bool,
+    converting_bytes: u64,
     snapshots: u64,
     snapshot_raw_bytes: u64,
 }
@@ -101,6 +102,7 @@ impl Volume {
             origin: report.origin,
             inherited_bytes: report.inherited_bytes,
             flattening: report.info.is_flattening,
+            converting_bytes: report.converting_bytes,
             snapshots: report.snapshots,
             snapshot_raw_bytes: report.snapshot_raw_bytes,
         }
@@ -198,5 +200,9 @@ fn sharing(volume: &Volume) -> impl Iterator<Item = (&'static str, String)> {
 }
 
 fn protection(volume: &Volume) -> String {
-    format!("{}{}", volume.policy, if volume.shared { ", shared" } else { "" })
+    let converting = match volume.converting_bytes {
+        0 => String::new(),
+        bytes => format!(" ({} is left to convert)", Size(bytes)),
+    };
+    format!("{}{converting}{}", volume.policy, if volume.shared { ", shared" } else { "" })
 }

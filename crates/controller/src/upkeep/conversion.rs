@@ -1,0 +1,164 @@
+//! Rewriting the extents whose scheme is not one that their policy allows, because the policy has been changed.
+//!
+//! Which they are follows from the records alone, so a new controller simply goes on. A conversion that takes more room
+//! than it gives is growth, and leaves the reserves alone.
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+use std::time::Duration;
+
+use weir_core::size::Size;
+use weir_core::{ExtentId, Lineage, Policy, Scheme, slot};
+use weir_host::Instant;
+use weir_wire::control::{Extent, News};
+
+use super::jobs::Kind;
+use crate::cell::Cell;
+use crate::extents::{is_open, raw_bytes, slots};
+
+/// After this many extents that could not be started on, the queue rests.
+const MAX_FRUITLESS_TRIALS: usize = 16;
+const REST: Duration = Duration::from_millis(100);
+const REST_AFTER_A_FAILURE: Duration = Duration::from_secs(1);
+/// Status warns once no conversion has found room for this long.
+const STALLED_AFTER: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Copy)]
+struct Due {
+    data_bytes: u64,
+    /// The raw bytes that the extent will take more. It is negative if it will take fewer.
+    growth_bytes: i64,
+}
+
+#[derive(Default)]
+pub struct Conversions {
+    due: BTreeMap<ExtentId, Due>,
+    data_bytes: u64,
+    growth_bytes: i64,
+    /// The extents take turns, so that one which cannot be converted holds up no others.
+    last_tried: Option<ExtentId>,
+    not_before: Instant,
+    lacks_room_since: Option<Instant>,
+}
+
+impl Conversions {
+    /// The size of the data that has yet to be converted.
+    pub fn data_bytes(&self) -> u64 {
+        self.data_bytes
+    }
+
+    /// The part of that which a version can refer to.
+    pub fn data_bytes_in(&self, lineage: &Lineage) -> u64 {
+        lineage.spans().flat_map(|span| self.due.range(span.ids())).map(|(_, due)| due.data_bytes).sum()
+    }
+
+    /// The raw bytes that are spoken for, since the conversions will take them.
+    pub fn reserved_bytes(&self) -> u64 {
+        u64::try_from(self.growth_bytes).unwrap_or(0)
+    }
+
+    pub fn withdraw(&mut self, id: ExtentId) {
+        if let Some(due) = self.due.remove(&id) {
+            self.data_bytes -= due.data_bytes;
+            self.growth_bytes -= due.growth_bytes;
+            self.lacks_room_since.take_if(|_| self.due.is_empty());
+        }
+    }
+
+    pub(super) fn note_failure(&mut self, now: Instant) {
+        self.not_before = now + REST_AFTER_A_FAILURE;
+    }
+
+    fn take_turn(&mut self) -> Option<ExtentId> {
+        let after =
+            self.due.range((self.last_tried.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
+        self.last_tried = after.chain(&self.due).map(|(&id, _)| id).next();
+        self.last_tried
+    }
+}
+
+impl Cell {
+    pub fn consider_for_conversion(&mut self, id: ExtentId) {
+        self.conversions.withdraw(id);
+        let (extent, policy) = (&self.extents.all[&id], self.policy_of(id));
+        if !policy.allows(extent.layout.scheme()) {
+            let due = Due {
+                data_bytes: slot::bytes_of(slots(extent)),
+                growth_bytes: self.growth_bytes(extent, policy),
+            };
+            self.conversions.data_bytes += due.data_bytes;
+            self.conversions.growth_bytes += due.growth_bytes;
+            self.conversions.due.insert(id, due);
+        }
+    }
+
+    /// By how much more an extent would grow under another policy than it is due to.
+    pub fn further_growth_bytes(&self, id: ExtentId, extent: &Extent, policy: Policy) -> i64 {
+        self.growth_bytes(extent, policy) - self.conversions.due.get(&id).map_or(0, |due| due.growth_bytes)
+    }
+
+    fn growth_bytes(&self, extent: &Extent, policy: Policy) -> i64 {
+        let (present, slots) = (extent.layout.scheme(), slots(extent));
+        let target = if policy.allows(present) { present } else { self.best_scheme(policy, slots) };
+        raw_bytes(target, slots) as i64 - raw_bytes(present, slots) as i64
+    }
+
+    /// Data that is converted is taken to be cold, since it would otherwise be rewritten twice.
+    fn best_scheme(&self, policy: Policy, slots: u32) -> Scheme {
+        self.stripe_for(policy, slots).unwrap_or(Scheme::Copies(policy.copies()))
+    }
+
+    pub fn start_conversions(&mut self) {
+        let mut fruitless = 0;
+        while !self.conversions.due.is_empty()
+            && self.now >= self.conversions.not_before
+            && self.may_start_optional_rewrite()
+        {
+            let id = self.conversions.take_turn().expect("some are due");
+            if !self.start_conversion(id) {
+                fruitless += 1;
+            }
+            if fruitless >= MAX_FRUITLESS_TRIALS.min(self.conversions.due.len()) {
+                self.conversions.not_before = self.now + REST;
+            }
+        }
+    }
+
+    /// Returns whether a job has started.
+    fn start_conversion(&mut self, id: ExtentId) -> bool {
+        let (extent, policy) = (&self.extents.all[&id], self.policy_of(id));
+        if is_open(extent) {
+            self.tell_owner(id.volume, News::Close(id));
+            return false;
+        }
+        if self.repairs.pending.contains_key(&id) || self.jobs.is_busy(id) {
+            return false;
+        }
+        let (slots, is_replicated) = (slots(extent), matches!(extent.layout.scheme(), Scheme::Copies(_)));
+        let limits = self.conversion_limits(policy, self.growth_bytes(extent, policy) > 0);
+        // If too few nodes are left for the stripe, copies at least get their new number.
+        let best = self.best_scheme(policy, slots);
+        let copies = Some(Scheme::Copies(policy.copies())).filter(|&copies| is_replicated && copies != best);
+        let mut schemes = [best].into_iter().chain(copies);
+        let Some((scheme, nodes)) =
+            schemes.find_map(|scheme| Some((scheme, self.place_rewrite(&limits, id, scheme, slots).ok()?)))
+        else {
+            self.conversions.lacks_room_since.get_or_insert(self.now);
+            return false;
+        };
+        self.conversions.lacks_room_since = None;
+        let Some(worker) = self.worker_for_rewrite(id, &nodes) else { return false };
+        let layout = self.new_layout(scheme, &nodes);
+        self.start_job(Kind::Convert, id, layout, worker, None);
+        self.judge_room();
+        true
+    }
+
+    pub fn conversion_warning(&self) -> Option<String> {
+        self.conversions.lacks_room_since.filter(|&since| self.now - since >= STALLED_AFTER)?;
+        Some(format!(
+            "{} keeps its old copies or stripe, because there is no room for the new: delete something, or add a node.",
+            Size(self.conversions.data_bytes)
+        ))
+    }
+}

@@ -1,0 +1,80 @@
+//! Changing the copies and the stripe of volumes that are in use, and the space that stripes add.
+
+use std::collections::BTreeSet;
+
+use weir_core::size::MIB;
+
+use crate::support::{Cluster, Load, items, refuse, spec};
+
+/// The numbers of pieces that a volume's own extents have.
+fn widths(cluster: &Cluster, volume: &str) -> BTreeSet<usize> {
+    let prefix = format!("{}.", cluster.json(&format!("volume show {volume}"))["id"].as_str().unwrap());
+    let extents = cluster.json("extents");
+    let own = items(&extents).iter().filter(|extent| extent["id"].as_str().unwrap().starts_with(&prefix));
+    own.map(|extent| items(&extent["nodes"]).len()).collect()
+}
+
+#[test]
+fn volumes_get_a_third_copy_under_load_and_then_survive_two_failures() {
+    let cluster = Cluster::start(&spec("", &[128; 8]));
+    cluster.store("resting", 32, "--copies 2");
+    cluster.run("snapshot create resting@old");
+    let load = Load::start(&cluster, "--copies 2 --stripe none", "");
+    let changed = cluster.json("volume policy resting --copies 3 --wait");
+    assert_eq!((&changed["stripe"], &changed["converting_bytes"]), (&"4+2".into(), &0.into()));
+    assert!(widths(&cluster, "resting").is_subset(&[3, 6].into()));
+    for volume in (0..4).map(|nth| format!("load-{nth}")) {
+        assert!(cluster.run(&format!("volume policy {volume} --copies 3 --wait")).contains("has 3 copies."));
+        assert!(widths(&cluster, &volume).is_subset(&[3].into()));
+    }
+    assert_eq!(cluster.json("status")["converting_bytes"], 0);
+    cluster.kill(&["n0", "n1"]);
+    load.await_progress();
+    load.finish();
+    cluster.verify("g0", "resting");
+}
+
+#[test]
+fn a_policy_that_is_weak_or_has_no_room_is_refused_and_changes_nothing() {
+    let cluster = Cluster::start(&spec("", &[64; 4]));
+    let free_mib = cluster.json("status")["free_bytes"]["2"].as_u64().unwrap() / MIB;
+    cluster.store("large", free_mib * 9 / 10, "--copies 2 --stripe none");
+    for (flags, reason) in [("--copies 3", "takes"), ("--copies 3 --stripe 4+1", "survives only 1")] {
+        assert!(refuse(&mut cluster.command(&format!("volume policy large {flags}"))).contains(reason));
+    }
+    assert!(refuse(&mut cluster.command("volume policy other --copies 3")).contains("no volume"));
+    assert_eq!(
+        (&cluster.json("volume show large")["copies"], widths(&cluster, "large")),
+        (&2.into(), [2].into())
+    );
+}
+
+#[test]
+fn what_status_says_will_fit_as_stripes_is_close_to_what_a_fill_gets() {
+    let cluster = Cluster::start(&spec("encode_after = \"100ms\"", &[128; 8]));
+    let status = cluster.json("status");
+    let [promised, estimated] =
+        ["free_bytes", "free_once_striped_bytes"].map(|figure| status[figure]["3"].as_u64().unwrap() / MIB);
+    assert!(cluster.run("status").contains("given time for cold data to be striped"));
+    cluster.run("volume create big --size 1GiB");
+    let (mut taken, mut taken_before) = (0, None);
+    // A write is refused while its room is still in copies, so the fill goes on until a pause has gained nothing.
+    while taken_before.replace(taken) != Some(taken) {
+        let fill = async |client: &weir_nbd::Client| {
+            while client.write(taken * MIB, vec![1; MIB as usize].into()).await.is_ok() {
+                taken += 1;
+            }
+            Ok(())
+        };
+        cluster.attach("g0", "big", fill).unwrap();
+        cluster.await_status("all is striped", |status| {
+            let nodes = items(&status["nodes"]);
+            let sum = |field: &str| nodes.iter().map(|node| node[field].as_u64().unwrap()).sum::<u64>();
+            sum("striped_bytes") > sum("used_bytes") / 100 * 97
+        });
+    }
+    assert!(
+        estimated > promised * 3 / 2 && taken.abs_diff(estimated) < estimated / 12,
+        "{promised}, {estimated}, {taken}"
+    );
+}
