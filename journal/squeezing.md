@@ -35,6 +35,19 @@ The controller keeps nothing durable about a request. References only shrink, so
 is short enough. Squeezes share the limits of encoding, and like it they need no checkpoint to give their room back, so they work in the last reserve. They wait for repair unless room is tight.
 A snapshot reports as garbage only what deleting or squeezing will free.
 
+## Its pace
+
+At first squeezes ran as many at once as encodings do, and a snapshot of 750 volumes started over 2,000 of them within seconds. While there are clients and
+room is not tight, they and conversions now get a tenth of the spindles' time, by the model that paces repair. We simulated eight spindles with 250 reads a second that all miss flash:
+
+| | Read p50 | Read p99, second by second | Squeezed |
+|---|---|---|---|
+| No squeezing | 9.1 ms | 21 to 30 ms | |
+| Unpaced | 12.4 ms | 30 to 34 ms | 45 MB/s |
+| **Paced** | 9.6 ms | 22 to 36 ms | 6 MB/s |
+
+By calculation, that share is about twice what a cell at true size needs if a tenth of its data is rewritten each day.
+
 ## The measurement
 
 `cargo run --release -p weir-sim --example snapshot_space` runs the real code in simulated time: a 128 MiB volume in 4+2 stripes, with extents of up to 4 MiB.

@@ -24,7 +24,9 @@ use crate::membership::{History, Jury, Nodes, Settlement, Trust};
 use crate::ownership::{Lease, Session, Tenants, Trash, Volumes};
 use crate::records::{self, CellRecord, Change, Key};
 use crate::status::Expiries;
-use crate::upkeep::{Conversions, Encoding, JobId, Jobs, Rebalancing, Repairs, Scrubbing, Squeezing};
+use crate::upkeep::{
+    Conversions, Encoding, JobId, Jobs, OptionalPace, Rebalancing, Repairs, Scrubbing, Squeezing,
+};
 use crate::versions::Versions;
 
 /// How often the shell calls [`Cell::tick`].
@@ -78,6 +80,7 @@ pub struct Cell {
     pub encoding: Encoding,
     pub squeezing: Squeezing,
     pub conversions: Conversions,
+    pub optional_pace: OptionalPace,
     pub rebalancing: Rebalancing,
     pub scrubbing: Scrubbing,
     /// The sum of what nodes and gateways have reported, and of the controller's own.
@@ -132,6 +135,7 @@ impl Cell {
             encoding: Encoding::default(),
             squeezing: Squeezing::default(),
             conversions: Conversions::default(),
+            optional_pace: OptionalPace::default(),
             rebalancing: Rebalancing::default(),
             scrubbing: Scrubbing::new(records.inconsistent),
             counters: Counters::default(),

@@ -105,6 +105,19 @@ fn squeezes_wait_for_a_repair_and_a_squeezed_extent_is_repaired_at_its_new_lengt
 }
 
 #[test]
+fn squeezes_are_spaced_out_only_while_there_are_clients() {
+    let mut frozen = Frozen::new(&[64; 8], copies(3), 40);
+    (0..10).for_each(|_| {
+        frozen.rig.cell.counters.client_reads += 1000;
+        frozen.rig.run(0.1);
+    });
+    (0..40).for_each(|nth| _ = frozen.ask(nth, 100));
+    assert!((1..5).contains(&frozen.rig.cell.counters.extents_squeezed));
+    frozen.rig.run(30.0);
+    assert_eq!(frozen.rig.cell.counters.extents_squeezed, 40);
+}
+
+#[test]
 fn squeezes_work_when_the_cell_has_no_room_even_for_overwrites_however_unequal_its_nodes() {
     for (node_mib, policy) in [(&[24; 5][..], copies(3)), (&[200, 24, 24, 16, 16, 16, 16, 16], striped(3))] {
         let mut frozen = Frozen::new(node_mib, policy, 8);

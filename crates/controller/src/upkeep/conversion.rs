@@ -149,6 +149,7 @@ impl Cell {
         self.conversions.lacks_room_since = None;
         let Some(worker) = self.worker_for_rewrite(id, &nodes) else { return false };
         let layout = self.new_layout(scheme, &nodes);
+        self.charge_optional_rewrite(id, &layout);
         self.start_job(Kind::Convert, id, layout, worker, None);
         self.judge_room();
         true

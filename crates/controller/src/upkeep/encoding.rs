@@ -191,16 +191,9 @@ impl Cell {
         self.may_start_rewrite(policy.copies()).then_some(id)
     }
 
-    /// Squeezes and conversions wait for repairs and moves, unless room is short.
-    pub(super) fn may_start_optional_rewrite(&self) -> bool {
-        let is_calm = self.repairs.degraded_bytes == 0 && self.jobs.running(Kind::Move) == 0;
-        (is_calm || self.room.is_tight())
-            && self.volumes.copies_in_use().all(|copies| self.may_start_rewrite(copies))
-    }
-
     /// Whether another rewrite may run. Each takes room before it gives any, so the lower the level, the
     /// fewer at once.
-    fn may_start_rewrite(&self, copies: u8) -> bool {
+    pub(super) fn may_start_rewrite(&self, copies: u8) -> bool {
         let level = self.room.level(copies);
         let running: usize = Kind::REWRITES.map(|kind| self.jobs.running(kind)).iter().sum();
         let has_room = running == 0 || level.free_bytes > level.last_bytes() || self.room.deficit_bytes > 0;

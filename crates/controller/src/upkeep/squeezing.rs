@@ -123,6 +123,7 @@ impl Cell {
         let is_source_squeezed = self.extents.all[&id].squeezed_from.is_some();
         self.withdraw_from_encoding(id);
         let layout = self.new_layout(scheme, &nodes);
+        self.charge_optional_rewrite(id, &layout);
         self.start_job(Kind::Squeeze, id, layout, worker, Some(Selection { live, is_source_squeezed }));
         self.judge_room();
         Ok(())

@@ -1,0 +1,47 @@
+//! When a squeeze or a conversion may start. Nothing waits for either, unless room is tight.
+//!
+//! A snapshot of every volume calls for thousands of squeezes at once. Nodes serve clients first, but a client's read
+//! still waits for the seek that is under way. So while there are clients, these jobs get a small share of the spindles.
+
+use std::time::Duration;
+
+use weir_core::{ExtentId, Layout};
+use weir_host::Instant;
+use weir_placement::RepairModel;
+
+use super::jobs::Kind;
+use crate::cell::{Cell, TICK};
+use crate::extents::piece_bytes;
+
+/// At true size this is about twice what daily snapshots need, if a tenth of all data is rewritten each day.
+const SHARE_OF_SPINDLES: f64 = 0.1;
+
+#[derive(Default)]
+pub struct OptionalPace {
+    next_start: Instant,
+}
+
+impl Cell {
+    pub(super) fn may_start_optional_rewrite(&self) -> bool {
+        let is_calm = self.repairs.degraded_bytes == 0 && self.jobs.running(Kind::Move) == 0;
+        let is_its_turn =
+            !self.repairs.pace.has_clients(self.now) || self.now >= self.optional_pace.next_start;
+        ((is_calm && is_its_turn) || self.room.is_tight())
+            && self.volumes.copies_in_use().all(|copies| self.may_start_rewrite(copies))
+    }
+
+    /// Puts off the next job by what the rewriting of this extent into a `new` layout will cost.
+    pub(super) fn charge_optional_rewrite(&mut self, id: ExtentId, new: &Layout) {
+        if !self.repairs.pace.has_clients(self.now) || self.room.is_tight() {
+            return;
+        }
+        let old = &self.extents.all[&id];
+        let seconds =
+            RepairModel::default().job_seconds(old.layout.scheme(), piece_bytes(old), new.pieces().len());
+        let spindles: usize = self.survivors().map(|(_, node)| node.spindles()).sum();
+        let gap = Duration::from_secs_f64(seconds / spindles.max(1) as f64 / SHARE_OF_SPINDLES);
+        // Jobs may be started only once in a tick, so a tick's worth is carried over.
+        let next_start = &mut self.optional_pace.next_start;
+        *next_start = (*next_start).max(Instant(self.now.0.saturating_sub(TICK.as_nanos() as u64))) + gap;
+    }
+}
