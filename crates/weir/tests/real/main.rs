@@ -25,5 +25,6 @@ mod snapshots;
 mod support;
 mod threads;
 mod tiering;
+mod upgrades;
 mod versions;
 mod volumes;

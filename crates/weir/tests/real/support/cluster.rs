@@ -1,13 +1,14 @@
 //! A local cluster in a temporary directory, driven through the `weir` command.
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::Mutex;
 
 use serde_json::Value;
 use tempfile::TempDir;
 
-use super::{succeed, weir};
+use super::{succeed, weir, weir_at};
 
 /// A spec with unthrottled nodes of these sizes. `settings` are its first lines, such as `gateways = 2`.
 pub fn spec(settings: &str, node_mib: &[u64]) -> String {
@@ -20,6 +21,8 @@ pub struct Cluster {
     home: TempDir,
     /// The controllers of a cluster that the test has started by hand.
     remote: Option<String>,
+    /// The `weir` that runs commands, if it is not this build.
+    binary: Mutex<Option<PathBuf>>,
 }
 
 impl Cluster {
@@ -32,7 +35,11 @@ impl Cluster {
 
     /// Only writes `spec.toml`.
     pub fn unstarted(spec: &str) -> Self {
-        let cluster = Self { home: TempDir::with_prefix("weir-test-").unwrap(), remote: None };
+        let cluster = Self {
+            home: TempDir::with_prefix("weir-test-").unwrap(),
+            remote: None,
+            binary: Mutex::default(),
+        };
         fs::write(cluster.path("spec.toml"), spec).unwrap();
         cluster
     }
@@ -47,9 +54,14 @@ impl Cluster {
         self.remote = Some(controllers.into());
     }
 
+    /// From now on, commands are run by this binary, and so are the processes that they start. None is this build.
+    pub fn install(&self, binary: Option<&Path>) {
+        *self.binary.lock().unwrap() = binary.map(Into::into);
+    }
+
     /// `weir` with the words of `line`, aimed at this cluster.
     pub fn command(&self, line: &str) -> Command {
-        let mut command = weir();
+        let mut command = self.binary.lock().unwrap().as_deref().map_or_else(weir, weir_at);
         command.env("WEIR_CLUSTER", self.path("cluster")).args(line.split_whitespace());
         if let Some(controllers) = &self.remote {
             command

@@ -6,7 +6,7 @@ mod faults;
 mod load;
 
 use std::env;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
 use std::time::{Duration, Instant};
 
@@ -19,7 +19,11 @@ pub use load::Load;
 pub const PATIENCE: Duration = Duration::from_secs(120);
 
 pub fn weir() -> Command {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_weir"));
+    weir_at(env!("CARGO_BIN_EXE_weir").as_ref())
+}
+
+fn weir_at(binary: &Path) -> Command {
+    let mut command = Command::new(binary);
     command.env_remove("WEIR_CLUSTER").env_remove("WEIR_CREDENTIALS");
     command
 }
