@@ -81,6 +81,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [security](security.md): mutual TLS, and bounds on what a client can hold
 - [monitoring](monitoring.md): metrics and a dashboard that cannot hold up a role
 - [deploying](deploying.md): following the guide under systemd and libvirt
+- [upgrades](upgrades.md): releases that work side by side, by writing each value in the oldest format that holds it
 - [launcher](launcher.md): a whole cluster on one machine
 
 ## Finding out whether it is right

@@ -1,0 +1,49 @@
+# Upgrades with no outage
+
+Any change to a message or a record stopped every VM, because a peer of another version was refused and postcard cannot skip a field.
+Now each value is written in the oldest format that can hold it, and types keep new fields, variants and calls from being made before the operator switches their version on.
+It costs one byte in each message and record. Samples that are made up from the types, and a real upgrade to a patched build, hold it to that.
+
+## How to add a field
+
+Only the last option was built. The others were turned down on paper.
+
+| Option | Verdict |
+|---|---|
+| A format that describes itself, or protobuf | No. Every field of every read and append would pay for a tag, and journal headers have a fixed budget. Worse, an old process would skip a field in silence and then write the record back without it |
+| New fields only at the end, and ignore what follows | No. It works only for the outermost struct, and most changes are to nested ones such as `VolumeInfo` |
+| A copy of each type for each version, with conversions | No. One field in `VolumeInfo` would copy a dozen messages |
+| Agree on a version for each connection | No. Records and forwarded values outlive the connection, and the first call would wait for a round trip |
+| Encode in the cluster's version, held in each process | No. A process that has not heard of the switch would drop a field that it has just been given. A gateway is also in several cells at once, and the simulator has all processes on one thread |
+| **Encode in the oldest format that holds the value, and guard the making of new values** | Chosen |
+
+The encoder has no state, and what is decoded is always what was encoded. The danger is a developer who fills in a new field too early, so the constructors ask for the cluster's
+version. A value that uses an addition is encoded twice, since the need is found on the way. Nothing does so yet. Serde has no way to hand the format down to a field, so it is
+in a variable of the thread; an addition that meets plain postcard is an error rather than a guess.
+
+## Making an old binary refuse
+
+A `ClusterVersion` is itself written in its own format. It lies in the cell's record, in the directory's record of each cell, in every frame on a node's disks, and in what a
+controller tells nodes and gateways. So one rule makes all of them unreadable to the old release, with both numbers in the error.
+
+Two things stood in the way. A node took a frame that it could not decode for damage, and stepped over it: an old node would have started on new disks and lost the newest
+writes. And a standby found out that it could not read the records only after it had taken over. Rewriting the nodes' labels at the switch was the other choice for the first, but a
+node can be handed a new field before it hears of the switch, so the frames had to be checked in any case.
+
+## Who must have it
+
+Nodes and sessions have records, so their releases are durable, and a node that is away counts. Standbys have none. Recording them would need a command to forget one, so
+`weir upgrade finish` asks every address instead. A standby that it was not told of does no harm: it stops when it reads the new record.
+
+The directory has no version of its own, because one that has lost its store could not know which to begin with. It takes the lowest of its cells'.
+
+## Samples
+
+Samples written by hand would miss the next variant. `serde-reflection` makes them up, but finds its way past a type that checks its values only by a container's name, and
+`Layout` and `Policy` are sent as bare tuples. It would also have to be taught to leave out what a later version added. So a small deserializer of our own makes up values, takes every variant
+at every place, and writes down the names and types that it was asked for. The bytes alone would not notice two numbers that change places.
+
+## The second build
+
+A cargo feature would have left test code in every file that it touches. A patch leaves none, and reads as the change that a developer would really make. Its price is that it must
+be kept applying, and a second build of the workspace: 7 minutes of processor time from nothing, and under a second when nothing has changed.
