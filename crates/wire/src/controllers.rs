@@ -159,7 +159,7 @@ impl Controllers {
                 Either::Right((reply, _)) => return Ok(reply),
             }
         };
-        let is_mismatch = matches!(outcome, Ok(Err(LinkError::Incompatible(_))));
+        let is_mismatch = matches!(outcome, Ok(Err(LinkError::Incompatible(_) | LinkError::Misfit(_))));
         let is_rerouted = matches!(outcome, Ok(Err(LinkError::Rerouted)));
         let why = match outcome {
             Ok(Ok((Ok(reply), _))) => {

@@ -146,7 +146,8 @@ impl Client {
                 Err(LinkError::Rejected(_) | LinkError::Untrusted(_) | LinkError::Incompatible(_))
             ));
             complaints.borrow_mut()[index] = match outcome {
-                Ok(Ok(reply)) => return Some(reply),
+                Ok(Ok(reply)) => return Some(Ok(reply)),
+                Err(misfit @ LinkError::Misfit(_)) => return Some(Err(misfit)),
                 Ok(Err(_)) => "standing by".into(),
                 Err(broken) => broken.to_string(),
             };
@@ -160,7 +161,7 @@ impl Client {
         };
         let first = select_all((0..self.controllers.len()).map(|index| Box::pin(pester(index))));
         if let Ok((Some(reply), ..)) = self.host.timeout(PATIENCE, first).await {
-            return Ok(reply);
+            return reply.map_err(|misfit| Error::msg(misfit.to_string()));
         }
         let whom = match self.peer {
             Peer::OnlyCell | Peer::Unknown => "controller".into(),

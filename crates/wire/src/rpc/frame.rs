@@ -38,6 +38,8 @@ pub enum Kind {
     Relay = 6,
     /// From a relay. After the `Pong`, a new connection begins inside this one.
     Relayed = 7,
+    /// Says, in a string, why the caller's release does not fit the cluster's version. Asking elsewhere would not help.
+    Misfit = 8,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -138,8 +140,16 @@ pub fn parse(buffer: &mut BytesMut) -> Result<Parsed, FrameError> {
     if !compat::is_neighbour(version) {
         return Err(FrameError::Version(version));
     }
-    let kinds =
-        [Kind::Call, Kind::Reply, Kind::Ping, Kind::Pong, Kind::Rejection, Kind::Relay, Kind::Relayed];
+    let kinds = [
+        Kind::Call,
+        Kind::Reply,
+        Kind::Ping,
+        Kind::Pong,
+        Kind::Rejection,
+        Kind::Relay,
+        Kind::Relayed,
+        Kind::Misfit,
+    ];
     let kind = kinds.into_iter().find(|&known| known as u8 == kind).ok_or(FrameError::UnknownKind(kind))?;
     let frame_bytes = HEADER_BYTES + message_bytes + payload_bytes;
     if message_bytes > MAX_MESSAGE_BYTES || payload_bytes > MAX_PAYLOAD_BYTES {

@@ -52,6 +52,8 @@ pub enum LinkError {
     /// The peer's release, or the format of its reply, is too far from this one.
     #[error("{0}")]
     Incompatible(Rc<str>),
+    #[error("the cluster refuses this release: {0}")]
+    Misfit(Rc<str>),
     #[error("the peer is not reading what it is sent")]
     Congested,
     /// The next call goes by that other path.
@@ -249,6 +251,9 @@ impl Connection {
             self.awaiting.set(false);
             if head.kind == Kind::Rejection {
                 return LinkError::rejection(&message);
+            }
+            if head.kind == Kind::Misfit {
+                return LinkError::Misfit(frame::decode::<String>(&message).unwrap_or_default().into());
             }
             if head.kind == Kind::Reply
                 && let Some(progress) = self.calls.borrow_mut().get_mut(&head.call)

@@ -124,8 +124,7 @@ impl<C: Call> Responder<C> {
     /// Passes the call on unless its caller's release does not fit the cluster. Such a caller is told why instead.
     pub fn if_caller_fits(self, cluster: ClusterVersion) -> Option<Self> {
         let Err(mismatch) = cluster.admit(self.0.caller_version) else { return Some(self) };
-        let why = format!("the caller's release is refused: {mismatch}");
-        frame::send(&self.0.line.outbox, Head::bare(Kind::Rejection), &why, Bytes::new());
+        frame::send(&self.0.line.outbox, Head::bare(Kind::Misfit), &mismatch.to_string(), Bytes::new());
         None
     }
 
