@@ -140,6 +140,11 @@ impl Device {
         let _ = self.change_pages(Op::Discard, who.into(), offset, bytes, Vec::new()).await;
     }
 
+    /// Whether clients' short random reads have lately been answered sooner than any spindle could.
+    pub fn has_quick_reads(&self) -> bool {
+        self.0.dispatcher.has_quick_reads()
+    }
+
     /// Says how full the journal is, from 0 to 1. The share of the class that empties it rises with that.
     pub fn set_journal_fill(&self, fill: f32) {
         self.0.dispatcher.set_journal_fill(fill);

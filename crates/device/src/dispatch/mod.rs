@@ -118,6 +118,10 @@ impl Dispatcher {
         }
     }
 
+    pub fn has_quick_reads(&self) -> bool {
+        self.schedulers.borrow().get(CLIENT_READS).is_some_and(Scheduler::has_quick_reads)
+    }
+
     pub fn set_journal_fill(&self, fill: f32) {
         self.schedulers.borrow_mut().iter_mut().for_each(|scheduler| scheduler.set_journal_fill(fill));
     }

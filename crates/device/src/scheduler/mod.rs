@@ -125,6 +125,10 @@ impl<J: Merge> Scheduler<J> {
         }
     }
 
+    pub fn has_quick_reads(&self) -> bool {
+        self.window.has_quick_reads()
+    }
+
     pub fn set_journal_fill(&mut self, fill: f32) {
         self.shares.journal_fill = fill;
     }

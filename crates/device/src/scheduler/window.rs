@@ -121,7 +121,12 @@ impl Window {
     /// An SSD or a network disk that has run out of bandwidth completes as few requests as a spindle does. If it were
     /// then made to read a spindle's gaps, it would stay overloaded.
     pub fn are_gaps_worth_reading(&self) -> bool {
-        self.is_seek_bound() && self.seek_seconds >= QUICK_READ_SECONDS
+        self.is_seek_bound() && !self.has_quick_reads()
+    }
+
+    /// Whether short random reads have lately been answered sooner than any spindle could.
+    pub fn has_quick_reads(&self) -> bool {
+        self.seek_seconds < QUICK_READ_SECONDS
     }
 
     /// Whether the device behaves like spindles, for which each request is costly whatever its size.

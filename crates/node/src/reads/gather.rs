@@ -15,6 +15,8 @@ const MAX_GAP_SLOTS: u32 = 16;
 /// Where a call wants little else, copying is no concern. This takes over a third of the time of a seek.
 const MAX_SPARSE_GAP_SLOTS: u32 = 128;
 const SPARSE_READS: usize = 16;
+/// On a device that does not seek, a longer gap costs more to copy and check than another request does.
+const MAX_QUICK_GAP_SLOTS: u32 = 2;
 
 /// One read from the store, and the plans that it serves, each with its place in the call.
 struct Pass<'a> {
@@ -41,7 +43,11 @@ impl Reader<'_> {
             plans.iter().enumerate().partition(|(_, plan)| plan.stored.is_empty());
         let from_cache =
             hits.into_iter().map(async |(nth, plan)| (nth, self.answer(plan, Ok(Bytes::new())).await));
-        let max_gap = if reads.len() <= SPARSE_READS { MAX_SPARSE_GAP_SLOTS } else { MAX_GAP_SLOTS };
+        let max_gap = |piece| match () {
+            _ if self.store.is_on_quick_device(piece) => MAX_QUICK_GAP_SLOTS,
+            _ if reads.len() <= SPARSE_READS => MAX_SPARSE_GAP_SLOTS,
+            _ => MAX_GAP_SLOTS,
+        };
         let from_store = passes_for(misses, max_gap).into_iter().map(|pass| self.carry_out(pass));
         let (mut answers, from_store) = join(join_all(from_cache), join_all(from_store)).await;
         answers.extend(from_store.into_iter().flatten());
@@ -73,7 +79,7 @@ impl Reader<'_> {
     }
 }
 
-fn passes_for(mut plans: Vec<(usize, &Plan)>, max_gap: u32) -> Vec<Pass<'_>> {
+fn passes_for(mut plans: Vec<(usize, &Plan)>, max_gap: impl Fn(PieceId) -> u32) -> Vec<Pass<'_>> {
     plans.sort_unstable_by_key(|(_, plan)| (plan.read.piece, plan.fetched.start));
     let mut passes = Vec::<Pass>::new();
     for (nth, plan) in plans {
@@ -83,7 +89,7 @@ fn passes_for(mut plans: Vec<(usize, &Plan)>, max_gap: u32) -> Vec<Pass<'_>> {
             Some(pass)
                 if pass.piece == piece
                     && plan.is_miss
-                    && slots.start <= pass.slots.end + max_gap
+                    && slots.start <= pass.slots.end + max_gap(piece)
                     && slots.end - pass.slots.start <= MAX_CALL_SLOTS =>
             {
                 pass.slots.end = pass.slots.end.max(slots.end);

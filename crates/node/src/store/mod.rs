@@ -163,6 +163,12 @@ impl Store {
         self.catalog.borrow().piece(id).map(|piece| piece.destaged)
     }
 
+    /// Whether the piece's device in the slow tier has shown that it needs no time to seek, as an SSD does.
+    pub fn is_on_quick_device(&self, id: PieceId) -> bool {
+        let disk = self.catalog.borrow().piece(id).and_then(|piece| self.disk_with(piece.spindle));
+        disk.is_some_and(|disk| disk.device.as_ref().is_some_and(|device| device.has_quick_reads()))
+    }
+
     pub fn damaged(&self, limit: usize) -> Vec<PieceId> {
         self.catalog.borrow().damaged().iter().copied().take(limit).collect()
     }

@@ -104,3 +104,16 @@ fn separate_reads_that_wait_for_a_spindle_share_seeks_and_are_charged_for_the_ga
     let took = (rig.world.elapsed() - started).as_millis();
     assert!((11..60).contains(&took), "{took} ms");
 }
+
+#[test]
+fn gaps_are_read_only_until_the_device_has_shown_that_it_does_not_seek() {
+    let finds_damage_in_a_gap = |earlier_reads: u32| {
+        let rig = Rig::new(1, config(16, 2048, false));
+        rig.put(1, 400).unwrap();
+        (0..earlier_reads).map(|nth| nth * 37 % 400).for_each(|at| rig.read(1, at..at + 1).unwrap());
+        rig.flip("slow", 1, 5);
+        gather(&rig, &[(1, 0..1), (1, 10..11)], None).unwrap();
+        !rig.next_heartbeat().damaged.is_empty()
+    };
+    assert_eq!([0, 200].map(finds_damage_in_a_gap), [true, false]);
+}
