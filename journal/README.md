@@ -49,6 +49,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [flash-admission](flash-admission.md): the first policy, by frequency alone, which real traces overturned
 - [flash-index](flash-index.md): indexing terabytes of flash in eight bytes a granule
 - [busy-gateways](busy-gateways.md): when threads split and pause, and keeping their turns short
+- [cache-misses](cache-misses.md): warm memory, nodes that do not preempt their gateways, and where the goals for speed stand
 - [wake-ups](wake-ups.md): when a role's thread sleeps, and what waking it costs
 - [event-loop](event-loop.md): a loop of our own, epoll against io_uring, and 40,000 op/s on one gateway
 - [small-requests](small-requests.md): the processor time of a 4 KiB request, and much that did not lessen it

@@ -71,12 +71,12 @@ Timing every poll showed that over half of the cleaner's time was in polls of mo
 rows on another thread. The brake on cleaning waited for a load of 80%, which a shard no longer reaches. It now applies above 40%.
 With cleaning always paced, `one-gateway` had under half as many reads that took over 10 ms inside the gateway (two runs against one).
 
-**Still open:** a checkpoint encodes all its leaves in one poll, and they may be 16,384. The cleaner's task still had polls of 2 ms on volumes of
-256 MiB, which are probably those. Encoding 16 at a time, and any leaf first that is about to change, was built and left out. With it, the story of quiet
-volumes beside sequential floods had a write p99 of 11.1 ms against its limit of 10, on the story's own seed. The change is probably not the cause:
-twelve other seeds gave 4.9 to 9.2 ms with it, and 5.9 to 11.1 without. That tail should be mended first.
+A checkpoint used to encode all its leaves in one poll, and they may be 16,384. It now encodes 16 at a time, and any leaf first that is about to change.
+That change was held back at first, because it tipped a story that passed only by its seed. [That tail has been mended](neighbours.md).
 
 ## What is missed
+
+[Cache misses](cache-misses.md) has later figures.
 
 `one-gateway` failed all four runs on a quiet VM, with a read p99 of 0.9 to 5.7 s. Those came before the last changes above: the rules for
 pauses, the brake, and undoing the wrong turn. The last changes were run only on a shared, busy VM, at 90,000 op/s. That failed too,

@@ -45,5 +45,7 @@ there fell from about 1,500 op/s to 830, and the quiet volumes gained nothing. T
 
 **`neighbours` does not pass reliably.** A shortened run, alone on a quiet 32-core VM, had a quiet write p99 of 7.4 ms. As written at 49aedd4, on half of such a VM
 beside another cluster, it had 13.4 ms. Three quarters of its slow writes' time was at the nodes, which this limit does not see.
+Since [floods' commits stay small](neighbours.md), it passed once on 16 cores of a busy VM, at real-time priority, with a quiet read p99 of 2.7 ms and a write p99 of 5.1.
+On a quiet VM of only 8 cores it failed, with 8.7 and 12.8 ms. There, loops often waited for a core for over a millisecond.
 
 It has not been tried on a real link that is the bottleneck. A single request of many megabytes is not spread out in time.

@@ -39,7 +39,7 @@ They account for about half of the loss. No other function's share rose by as mu
 | Sequential reads, and writes, MiB/s | 1,690 against 1,718; 786 against 747 |
 
 **The stacks were taken out again** (f76cf1a, removed in 9004a00). All three changes together saved 2%, and the stacks were a hundred lines of unsafe code under
-every buffer of a block store. The figures above include them.
+every buffer of a block store. The figures above include them. They have since [come back](cache-misses.md).
 
 **Found on the way:** after a burst an idle node kept 21 MiB, against 12 at 1719e7a and a goal of 20. The memory was free, but mimalloc looks
 for what it can return only when more is freed. A thread now has it look every 2 s, and the node keeps 15 to 16 MiB.
