@@ -81,7 +81,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [cells](cells.md): growing past one controller
 - [security](security.md): mutual TLS, and bounds on what a client can hold
 - [monitoring](monitoring.md): metrics and a dashboard that cannot hold up a role
-- [deploying](deploying.md): following the guide under systemd and libvirt
+- [deploying](deploying.md): following the guide under systemd and libvirt, and the package
 - [upgrades](upgrades.md): releases that work side by side, by writing each value in the oldest format that holds it
 - [launcher](launcher.md): a whole cluster on one machine
 
@@ -89,6 +89,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 
 - [simulator](simulator.md): whole clusters from a seed, planted bugs, and what the hunts found
 - [takeover-model](takeover-model.md): every ordering of sealing, fencing and takeover
+- [checking-snapshots](checking-snapshots.md): every ordering of cuts, clones and deletions, and snapshots checked as reads
 - [fuzzing](fuzzing.md): getting behind the checksums
 - [audit](audit.md): an independent attempt to break each promise
 - [review](review.md): the code as a newcomer reads it, and tests that were changed after they failed

@@ -15,3 +15,23 @@ These went wrong:
 | libvirt 9.0 took the disk and dropped its `reconnect` line. A gateway's restart then gave the guest I/O errors | The guide installs the backport. With 11.3, a restart and a SIGKILL of the gateway were pauses |
 | The tenant's key was in a place that libvirt's AppArmor profile does not list (read, not run) | It is under `/etc/pki/qemu` |
 | A directory in front of controllers that lacked `--cell` made the gateway find no volume, while status said "Healthy" | `weir status` asks each cell what its directory would, and warns |
+
+That run was on ten Debian 12 containers on one machine, with 3 GB of plain directories for each node. A guest under libvirt 11.3 wrote through the loss of a machine and
+a restart of every unit. The runbook's blocks, a full cluster, a power cut and the directory's unit (with one cell) were run there too, but not the loss of etcd's majority.
+The containers had no AppArmor or KVM, and the power cut was a kill, which loses no unsynced write.
+
+## The package, and `weir join`
+
+Half of the guide copied files, made users and wrote udev rules. A package now does the part that is the same everywhere, and `weir join` the rest, from one file that
+`weir ca bundle` makes. The guide went from 208 lines and 1,546 words to about 100 lines and 700 words. Some of that moved: the notes on disks to `operations.md`, and several cells to `cells.md`.
+
+- **A file, and not a token that is traded for credentials.** A token would need the authority's key on a machine that is always reachable, and it is meant to be on none.
+- **debhelper packs a binary that cargo has built.** Debian 12's own Rust is too old for a source package. So this package could not go into Debian itself. Its maintainer's address is a placeholder.
+- **An upgrade restarts nothing,** since a tool that upgrades all machines at once would otherwise stop the cell. Purging removes, by name, only the files that `weir join` wrote.
+
+| What | How it has been run |
+|---|---|
+| lintian; installing, joining, mistakes, joining again, upgrading and purging | `tests/real/package.rs`, in a clean Debian root in which systemd does not run |
+| The units' command lines, on loop devices, with a disk that dies | `tests/real/deployed.rs` |
+| The guide's blocks, up to libvirt | Once by hand, on ten containers with their own systemd and addresses. Disks were files under `/srv/weir`, and etcd was installed already. QEMU wrote 32 MiB over TLS. A reinstall left the processes running. The package was then purged from all nine machines, and after they had joined again the data read back |
+| udev's rules, RAID sets and network disks | Never. The libvirt step has not been run again since the package |

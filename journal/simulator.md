@@ -71,7 +71,7 @@ Each is a patch in `crates/sim/plants`. `scripts/plant` applies them one at a ti
 | `no-ticket` | 2 | A superseded connection wrote. It had passed 400 seeds, until the checker asked for that outright and clients left unused connections behind |
 | `no-rivals` | 199 | An abandoned write landed late |
 
-The bugs that were planted since are listed with [unaligned writes](unaligned-writes.md#checks) and the [checked counts](gateway-floors.md).
+The bugs that were planted since are listed with [unaligned writes](unaligned-writes.md#checks), the [checked counts](gateway-floors.md) and [snapshots](checking-snapshots.md#planted-bugs).
 That is the latest run of these, made just as [withdrawals](abandoned-writes.md#lines-that-grew-faster-than-they-moved) were added. Five patches had to be brought up to date first.
 Seeds 199 and 280 pass without their patches.
 

@@ -31,7 +31,7 @@ impl Cluster {
     /// In a cluster at rest, half of the space that status offers must be accepted.
     #[track_caller]
     pub(crate) fn check_free_space(&self, volume: &Rc<Volume>, gateway: usize) {
-        let free_bytes = self.status().free_bytes[&volume.policy.copies().to_string()];
+        let free_bytes = self.status().free_bytes[&volume.copies.get().to_string()];
         let blocks = (free_bytes / 2 / BLOCK_BYTES as u64).min(volume.blocks.min(64).into()) as u32;
         let outcome = self.attach(volume, gateway).try_write(0..blocks);
         assert_eq!(
@@ -51,7 +51,7 @@ impl Cluster {
             guest.verify(0..volume.blocks.min(64));
         }
         for volume in volumes {
-            let most_bytes = u64::from(volume.policy.copies())
+            let most_bytes = u64::from(volume.copies.get())
                 * slot::bytes_of(EMPTY_VOLUME_SLOTS + self.shape.max_extent_slots);
             self.wait_until("trimmed space to come back", || self.report_on(volume).raw_bytes <= most_bytes);
         }

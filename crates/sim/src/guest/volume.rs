@@ -17,7 +17,10 @@ const CLOSE_ARRIVES_WITHIN: Duration = Duration::from_millis(100);
 pub struct Volume {
     pub name: String,
     pub blocks: u32,
+    /// What it was created with. No random change makes it weaker.
     pub policy: Policy,
+    /// How many copies its new data gets, as last reported.
+    pub(crate) copies: Cell<u8>,
     pub shared: bool,
     /// Raised as a client hears that a write is durable.
     pub acknowledged: Signal,
@@ -80,6 +83,7 @@ impl Volume {
             name: name.into(),
             blocks,
             policy,
+            copies: Cell::new(policy.copies()),
             shared,
             acknowledged: Signal::default(),
             tally: RefCell::default(),

@@ -4,9 +4,12 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
+use weir_core::Policy;
 use weir_host::Host;
 use weir_wire::Controllers;
-use weir_wire::admin::{DeleteVolumes, DescribeVolume, EvictClients, ListClients, VolumeReport};
+use weir_wire::admin::{
+    ChangePolicy, DeleteVolumes, DescribeVolume, EvictClients, ListClients, VolumeReport,
+};
 use weir_wire::directory::FindCell;
 use weir_wire::names::{RenameVolume, UndeleteVolume};
 use weir_wire::snapshots::{
@@ -165,6 +168,14 @@ impl Admin {
         self.controllers_of(&volume.name)
             .await
             .call(&FlattenVolume { name: volume.name.clone(), cancel: false })
+            .await
+    }
+
+    pub async fn change_policy(&self, volume: &Volume, policy: Policy) -> Result<(), String> {
+        tracing::info!(volume.name, %policy, "changing the policy");
+        self.controllers_of(&volume.name)
+            .await
+            .call(&ChangePolicy { name: volume.name.clone(), policy })
             .await
     }
 

@@ -35,10 +35,14 @@ impl SnapshotLoad {
             cluster.read_back(volume, any_gateway(rng));
             if !cluster.shape.is_tight() {
                 cluster.wait_until_flat(volume);
+                cluster.wait_until("a new policy to be in force", || {
+                    cluster.report_on(volume).converting_bytes == 0
+                });
             }
+            volume.copies.set(cluster.report_on(volume).info.policy.copies());
             // Overwriting what a snapshot shares takes new space, so this is a harder test than it is without.
             cluster.check_free_space(volume, any_gateway(rng));
-            let free_bytes = cluster.status().free_bytes[&volume.policy.copies().to_string()];
+            let free_bytes = cluster.status().free_bytes[&volume.copies.get().to_string()];
             if free_bytes >= ROOM_FOR_A_SNAPSHOT && !cluster.report_on(volume).info.is_flattening {
                 snapshots.push(cluster.snapshot(volume, "last"));
             }

@@ -1,5 +1,5 @@
 //! Operators who take, read, compare, clone, roll back and delete snapshots at random, and the VMs of the clones.
-//! They also rename clones, delete them and bring them back, and evict clients.
+//! They also rename clones, delete them and bring them back, evict clients, and change policies.
 //!
 //! Whoever uses a listed volume or snapshot holds its entry, and only an entry that nobody holds is deleted. The
 //! races with a deletion are staged on purpose, since the loser of those may be refused.
@@ -13,6 +13,7 @@ use futures::future::{join, select};
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
+use weir_core::{Policy, Stripe};
 use weir_host::{Signal, Task};
 
 use super::Snapshot;
@@ -40,6 +41,7 @@ enum Action {
     RenameClone,
     UndeleteClone,
     Evict,
+    ChangePolicy,
 }
 
 /// How often each thing was done.
@@ -54,6 +56,7 @@ pub struct SnapshotTally {
     pub deletions: u32,
     pub renames: u32,
     pub undeletions: u32,
+    pub policy_changes: u32,
     pub refusals: u32,
 }
 
@@ -132,6 +135,7 @@ impl SnapshotLoad {
             DeleteClone,
             RenameClone,
             Evict,
+            ChangePolicy,
         ];
         let optional =
             optional.into_iter().chain((!cluster.shape.keep_deleted.is_zero()).then_some(UndeleteClone));
@@ -238,6 +242,15 @@ impl Shared {
             Action::Evict => {
                 let head = self.heads.borrow().choose(rng).cloned()?;
                 self.admin.evict_clients(&head.volume).await;
+            }
+            Action::ChangePolicy => {
+                let head = self.heads.borrow().choose(rng).cloned()?;
+                let copies = rng.random_range(head.volume.policy.copies()..=3);
+                let stripe =
+                    Stripe::new(rng.one_of([2, 3, 4]), copies - 1).ok().filter(|_| rng.random_bool(0.7));
+                let policy = Policy::new(copies, stripe).expect("the stripe is as strong as the copies");
+                let outcome = self.admin.change_policy(&head.volume, policy).await;
+                self.count(outcome, |tally| tally.policy_changes += 1)?;
             }
             Action::Flatten => {
                 let head = self.heads.borrow().choose(rng).cloned()?;
