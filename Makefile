@@ -9,7 +9,7 @@ export PROPTEST_RNG_SEED ?= $(if $(filter 0,$(DRAWN)),1,$(DRAWN))
 export WEIR_FIRST_SEED ?= $(DRAWN)
 WEIR := target/release/weir --cluster $(CLUSTER)
 
-.PHONY: run hints stop test fuzz build deb
+.PHONY: run hints stop test samples fuzz build deb
 
 # Starts eight unequal nodes on this machine, with a volume. Whatever is there already is kept.
 run: build
@@ -43,6 +43,10 @@ test: fuzz/Cargo.lock
 	cd fuzz && cargo fmt --check && cargo clippy --target-dir ../target -- -D warnings
 	cargo test --workspace --locked --no-fail-fast; outcome=$$?; \
 	  echo "Property cases from $(PROPTEST_RNG_SEED), seeds from $(WEIR_FIRST_SEED). To repeat: make test DRAW=$(DRAWN)"; exit $$outcome
+
+# Writes the samples of this version's messages and formats. See docs/changing-formats.md first.
+samples:
+	WEIR_WRITE_SAMPLES=1 cargo test --quiet --workspace --lib formats_match_their_samples
 
 # Runs each target in turn. It needs a nightly toolchain.
 # The roles are large and slow. The entropic schedule stalls on their many features, and inputs would grow too late.

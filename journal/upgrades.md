@@ -2,7 +2,7 @@
 
 Any change to a message or a record stopped every VM, because a peer of another version was refused and postcard cannot skip a field.
 Now each value is written in the oldest format that can hold it, and types keep new fields, variants and calls from being made before the operator switches their version on.
-It costs one byte in each message and record. Samples that are made up from the types, and a real upgrade to a patched build, hold it to that.
+It costs one byte and about 30 ns in each message. Samples that are made up from the types, and a real upgrade to a patched build, hold it to that.
 
 ## How to add a field
 
@@ -21,6 +21,8 @@ The encoder has no state, and what is decoded is always what was encoded. The da
 version. A value that uses an addition is encoded twice, since the need is found on the way. Nothing does so yet. Serde has no way to hand the format down to a field, so it is
 in a variable of the thread; an addition that meets plain postcard is an error rather than a guess.
 
+Encoding and decoding a `Read` takes 84 ns this way and 55 ns with plain postcard (the best of 40 rounds, without LTO, on a busy machine).
+
 ## Making an old binary refuse
 
 A `ClusterVersion` is itself written in its own format. It lies in the cell's record, in the directory's record of each cell, in every frame on a node's disks, and in what a
@@ -29,6 +31,8 @@ controller tells nodes and gateways. So one rule makes all of them unreadable to
 Two things stood in the way. A node took a frame that it could not decode for damage, and stepped over it: an old node would have started on new disks and lost the newest
 writes. And a standby found out that it could not read the records only after it had taken over. Rewriting the nodes' labels at the switch was the other choice for the first, but a
 node can be handed a new field before it hears of the switch, so the frames had to be checked in any case.
+
+The real test found that an old command took 15 s to be refused: the standbys told it to ask elsewhere. That refusal is now a kind of frame of its own.
 
 ## Who must have it
 

@@ -499,6 +499,15 @@ mod tests {
     }
 
     #[test]
+    fn formats_match_their_samples() {
+        weir_samples::check("directory", |samples| {
+            samples.of::<ClusterVersion>("c/CELL");
+            samples.of::<Entry>("n/NAME");
+            samples.of::<TenantQuota>("q/TENANT");
+        });
+    }
+
+    #[test]
     fn a_creation_that_was_recorded_is_finished_after_a_crash() {
         let mut ledger = Ledger::default();
         ledger.create(&call(1), &[CELL]);

@@ -12,6 +12,8 @@ pub mod names;
 pub mod node;
 pub mod outline;
 pub mod rpc;
+#[cfg(test)]
+mod samples;
 pub mod slow;
 pub mod snapshots;
 pub mod status;

@@ -5,6 +5,8 @@
 
 mod key;
 mod restore;
+#[cfg(test)]
+mod samples;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

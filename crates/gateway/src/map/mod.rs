@@ -20,6 +20,8 @@ pub mod page;
 mod paged;
 mod partial;
 mod pins;
+#[cfg(test)]
+mod samples;
 mod scan;
 mod summary;
 #[cfg(test)]

@@ -114,7 +114,7 @@ pub struct Summary {
 }
 
 /// A [`Summary`] as it is decoded, before it has been checked.
-#[derive(Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub(super) struct StoredSummary<'a> {
     directory: Directory,
     usage: Usage,

@@ -16,6 +16,8 @@ pub mod compaction;
 mod compaction_lock;
 pub mod log;
 mod reader;
+#[cfg(test)]
+mod samples;
 pub mod snapshot;
 mod term_history;
 

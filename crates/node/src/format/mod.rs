@@ -6,6 +6,8 @@ mod journal;
 mod label;
 mod record;
 mod salt;
+#[cfg(test)]
+mod samples;
 mod spare;
 mod table;
 #[cfg(test)]

@@ -42,6 +42,19 @@ pub enum Kind {
     Misfit = 8,
 }
 
+impl Kind {
+    pub const ALL: [Kind; 8] = [
+        Kind::Call,
+        Kind::Reply,
+        Kind::Ping,
+        Kind::Pong,
+        Kind::Rejection,
+        Kind::Relay,
+        Kind::Relayed,
+        Kind::Misfit,
+    ];
+}
+
 #[derive(Debug, thiserror::Error)]
 pub enum FrameError {
     #[error(transparent)]
@@ -140,17 +153,8 @@ pub fn parse(buffer: &mut BytesMut) -> Result<Parsed, FrameError> {
     if !compat::is_neighbour(version) {
         return Err(FrameError::Version(version));
     }
-    let kinds = [
-        Kind::Call,
-        Kind::Reply,
-        Kind::Ping,
-        Kind::Pong,
-        Kind::Rejection,
-        Kind::Relay,
-        Kind::Relayed,
-        Kind::Misfit,
-    ];
-    let kind = kinds.into_iter().find(|&known| known as u8 == kind).ok_or(FrameError::UnknownKind(kind))?;
+    let kind =
+        Kind::ALL.into_iter().find(|&known| known as u8 == kind).ok_or(FrameError::UnknownKind(kind))?;
     let frame_bytes = HEADER_BYTES + message_bytes + payload_bytes;
     if message_bytes > MAX_MESSAGE_BYTES || payload_bytes > MAX_PAYLOAD_BYTES {
         return Err(FrameError::TooLarge(frame_bytes as u64));

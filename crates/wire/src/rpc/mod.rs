@@ -13,6 +13,8 @@ mod server;
 pub use access::{Forbidden, admit};
 pub use connect::Relays;
 pub use link::{Link, LinkError, Pending};
+#[cfg(test)]
+pub(crate) use relay::Destination;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 pub use server::{Presence, Replier, Responder, Service, serve};

@@ -1,0 +1,54 @@
+//! Holds every kind of record to the samples of each version.
+
+use std::collections::BTreeMap;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use weir_samples::Samples;
+
+use super::{Key, Records};
+
+/// The record is given only for its type.
+fn one<T: Serialize + DeserializeOwned>(samples: &mut Samples, key: &str, _: Option<T>) {
+    assert_eq!(Key::parse(key).map(|parsed| parsed.to_string()).as_deref(), Some(key));
+    samples.of::<T>(key);
+}
+
+fn table<K, T: Serialize + DeserializeOwned>(samples: &mut Samples, key: &str, _: BTreeMap<K, T>) {
+    one(samples, key, None::<T>);
+}
+
+#[test]
+fn formats_match_their_samples() {
+    weir_samples::check("controller", |samples| {
+        // Every field is named, so that a new kind of record cannot be left without a sample.
+        let Records {
+            cell,
+            issued,
+            nodes,
+            jury,
+            reach,
+            quotas,
+            trash_clock,
+            sessions,
+            leases,
+            volumes,
+            versions,
+            extents,
+            inconsistent: _,
+        } = Records::default();
+        one(samples, "cell", cell);
+        one(samples, "jury", jury);
+        one(samples, "reach", reach);
+        one(samples, "quotas", Some(quotas));
+        one(samples, "trash", Some(trash_clock));
+        one(samples, "i/1.2.3", Some(()));
+        table(samples, "p/1", issued);
+        table(samples, "n/1", nodes);
+        table(samples, "s/1", sessions);
+        table(samples, "l/1", leases);
+        table(samples, "v/1.2", volumes);
+        table(samples, "t/1.2", versions);
+        table(samples, "x/1.2.3", extents);
+    });
+}

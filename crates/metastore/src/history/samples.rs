@@ -1,0 +1,26 @@
+//! Holds the store's own values to their samples. A simulated test reads a whole store that was kept.
+
+use weir_core::{ReignId, Stamp, StoreId, Term};
+
+use super::{Head, TermHistory, codec, log, snapshot};
+use crate::Backup;
+
+#[test]
+fn formats_match_their_samples() {
+    weir_samples::check("metastore", |samples| {
+        samples.of::<Head>("head");
+        samples.of::<TermHistory>("term history");
+        samples.of::<log::Part>("log");
+        samples.of::<snapshot::Manifest>("snapshot");
+        samples.of::<snapshot::Chunk>("chunk");
+        samples.bytes("envelope", &codec::seal("key", &7_u8));
+        let mut changes = Vec::new();
+        codec::push_change(&mut changes, (b"set", Some(b"value")));
+        codec::push_change(&mut changes, (b"deleted", None));
+        samples.bytes("changes", &changes);
+
+        let stamp = Stamp { store: StoreId(1), revision: 2, reign: ReignId(3) };
+        let records = [(b"key".to_vec(), b"value".to_vec())].into();
+        samples.bytes("backup", &Backup { stamp, term: Term(4), records }.to_bytes());
+    });
+}
