@@ -28,6 +28,7 @@ pub enum UnknownFormat {
 }
 
 impl UnknownFormat {
+    #[inline]
     pub(super) fn check(format: u8) -> Result<(), Self> {
         match format {
             ..FIRST_VERSION => Err(Self::Earlier(format)),
@@ -55,7 +56,7 @@ pub fn append(value: &impl Serialize, buffer: &mut BytesMut) {
     let start = buffer.len();
     in_oldest_format(|format| {
         buffer.truncate(start);
-        buffer.put_u8(format);
+        buffer.extend_from_slice(&[format]);
         postcard::to_io(value, (&mut *buffer).writer()).expect(PLAIN_DATA);
     });
 }
@@ -74,6 +75,7 @@ pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError>
 }
 
 /// Lets `work` encode or decode in this format.
+#[inline]
 pub fn with_format<T>(format: u8, work: impl FnOnce() -> T) -> T {
     let outer = FORMAT.replace(Some(format));
     let outcome = work();
@@ -82,6 +84,7 @@ pub fn with_format<T>(format: u8, work: impl FnOnce() -> T) -> T {
 }
 
 /// Nearly every value fits the first format. Any other raises the format on the way, and is encoded once more.
+#[inline]
 fn in_oldest_format<T>(mut encode: impl FnMut(u8) -> T) -> T {
     let (encoded, needed) = with_format(FIRST_VERSION, || (encode(FIRST_VERSION), current()));
     match needed {
@@ -91,6 +94,7 @@ fn in_oldest_format<T>(mut encode: impl FnMut(u8) -> T) -> T {
 }
 
 /// Returns the format of the value under way. There is none if postcard has been called directly.
+#[inline]
 pub(super) fn current() -> Option<u8> {
     FORMAT.get()
 }
