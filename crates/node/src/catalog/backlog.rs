@@ -17,7 +17,7 @@ use super::write_buffer::WriteBuffer;
 use crate::format::{Address, DeviceId};
 
 /// Pieces are scheduled while more than this is waiting. The rest of the journal absorbs bursts.
-const HIGH_FILL: f32 = 0.72;
+const HIGH_FILL: f32 = 0.68;
 /// Above this fill, a small piece that has been closed waits for its turn like any other, and shares a sync with them.
 const LOW_FILL: f32 = 0.5;
 /// Above this fill, however it came about, every spindle destages, and room soon counts for more than seeks later.

@@ -117,6 +117,15 @@ impl Segments {
         self.free.len().saturating_sub(RESERVE_FROM_APPENDS) as u32 * self.segment_slots()
     }
 
+    /// The same, with the room that compaction is sure to make without any destage. That does not count once appends are
+    /// down to their last segment.
+    pub fn room_after_compaction(&self) -> u32 {
+        match self.room_for_appends() {
+            room if room <= self.segment_slots() => room,
+            room => room.max(self.nominal_slots().saturating_sub(self.live_slots)),
+        }
+    }
+
     /// Makes `segment` the head, and returns the one before.
     pub fn open(&mut self, segment: u32, contents: SegmentContents) -> Option<Head> {
         self.free.pop_front_if(|first| *first == segment);
@@ -223,7 +232,7 @@ impl Segments {
     }
 
     pub fn is_short_of_segments(&self) -> bool {
-        self.free.len() < (self.all.len() / 5).max(RESERVE_FROM_APPENDS + 2)
+        self.free.len() < (self.all.len() * 7 / 32).max(RESERVE_FROM_APPENDS + 2)
     }
 
     /// The emptiest segments that are worth compacting: enough to gain a segment or two, if there is room to move

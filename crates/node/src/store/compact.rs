@@ -13,7 +13,9 @@ use super::Store;
 use crate::catalog::{JournalSlot, RESERVE_FROM_APPENDS};
 
 /// Appends share a commit with the slots of one step.
-const MAX_STEP_SLOTS: u32 = 128;
+const STEP_SLOTS: u32 = 128;
+/// Once appends are about to run out of segments, it matters more to them that compaction keeps up.
+const HURRIED_STEP_SLOTS: u32 = 384;
 /// Reading this much that is not needed costs flash about as much as another request.
 const MAX_GAP_BYTES: u64 = 12 << 10;
 /// A segment may hold only slots that the commit then releases. Appends may be waiting for the next one to be compacted.
@@ -54,11 +56,12 @@ impl Store {
     fn next_to_move(&self) -> Option<Vec<JournalSlot>> {
         let (mut catalog, unconfirmed) = (self.catalog.borrow_mut(), self.unconfirmed_slots.borrow());
         let segments = catalog.segments.as_ref()?;
+        let is_hurried = segments.room_for_appends() <= segments.segment_slots();
+        let step_slots = if is_hurried { HURRIED_STEP_SLOTS } else { STEP_SLOTS };
         let mut slots: Vec<_> = if !unconfirmed.is_empty() && segments.free().len() >= RESERVE_FROM_APPENDS {
             unconfirmed.iter().take(segments.segment_slots() as usize / 2).copied().collect()
         } else if segments.is_short_of_segments() {
-            let victims =
-                Some(segments.choose_victims(MAX_STEP_SLOTS)).filter(|victims| !victims.is_empty())?;
+            let victims = Some(segments.choose_victims(step_slots)).filter(|victims| !victims.is_empty())?;
             victims.into_iter().flat_map(|victim| catalog.slots_in(victim)).collect()
         } else {
             return None;
@@ -66,7 +69,7 @@ impl Store {
         if !self.journal_is_writable() {
             return None;
         }
-        slots.truncate(MAX_STEP_SLOTS as usize);
+        slots.truncate(step_slots as usize);
         slots.sort_unstable();
         let segments = catalog.segments.as_mut()?;
         segments.victims = slots.iter().map(|slot| slot.address.segment(&segments.geometry)).collect();

@@ -117,7 +117,8 @@ impl Store {
 fn room_in(segments: &Segments) -> Room {
     Room {
         batch_slots: MAX_BATCH_SLOTS,
-        free_slots: segments.room_for_appends(),
+        // Compaction begins only when few segments are free, so those alone would hold up heavy flows every time.
+        free_slots: segments.room_after_compaction(),
         limit_slots: segments.nominal_slots(),
     }
 }
