@@ -80,6 +80,11 @@ impl Store {
                 .map_err(|it| DiskError::io(reader.device, &it))?,
             None => Vec::new(),
         };
+        if let Some(reader) = reader {
+            // If a frame that has just been read were lost later, the older one beneath it would count again at the
+            // next start. A sync that fails takes the device out of service by itself.
+            let _ = reader.device.sync(Class::Client).await;
+        }
 
         let store = Rc::new(Store {
             host: host.clone(),
