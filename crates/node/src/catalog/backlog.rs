@@ -49,6 +49,8 @@ struct Tail {
     addresses: VecDeque<Address>,
     since: Instant,
     is_ready: bool,
+    /// It was found at the start. Recovery may be waiting for its segments, however few slots there are in all.
+    is_recovered: bool,
     may_grow: bool,
     /// Its size when it was scheduled for destaging, until that is over.
     scheduled: Option<u32>,
@@ -150,6 +152,7 @@ impl Backlog {
             addresses: VecDeque::new(),
             since: now,
             is_ready: false,
+            is_recovered: false,
             may_grow: true,
             scheduled: None,
         });
@@ -209,6 +212,12 @@ impl Backlog {
         }
     }
 
+    /// Notes that a tail which has been found at the start is complete.
+    pub fn recovered(&mut self, piece: PieceId) {
+        self.tails.get_mut(&piece).into_iter().for_each(|tail| tail.is_recovered = true);
+        self.review(piece, false);
+    }
+
     pub fn max_age(&self) -> Duration {
         MAX_AGE * (self.nominal_slots / ESSENTIAL_SLOTS).max(1)
     }
@@ -228,8 +237,8 @@ impl Backlog {
         while (delayed_slots == 0 || self.slots > self.scheduled_slots + delayed_slots)
             && let Some(piece) = self.ready.pop_front()
         {
-            let is_large = self.tails.get(&piece).is_some_and(|tail| tail.addresses.len() >= READY_SLOTS);
-            if is_large || !self.has_more_waiting_than(LOW_FILL) {
+            let goes_at_once = |tail: &Tail| tail.is_recovered || tail.addresses.len() >= READY_SLOTS;
+            if self.tails.get(&piece).is_some_and(goes_at_once) || !self.has_more_waiting_than(LOW_FILL) {
                 self.schedule(piece, space);
             }
         }

@@ -245,7 +245,7 @@ impl Catalog {
         if let Some(index) = first_gap {
             self.mark_damaged(id, index);
         }
-        self.backlog.review(id, false);
+        self.backlog.recovered(id);
     }
 }
 
