@@ -45,6 +45,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [flash-policy](flash-policy.md): what goes to flash, in what size, and who keeps the heat, tried on real traces
 - [flash-granules](flash-granules.md): granules that stay together, groups of granules, and what short runs cost at true size
 - [rewarming](rewarming.md): bringing an absent node's hot blocks back to flash, and where slow reads come from
+- [slow-reads](slow-reads.md): writes that held up reads, queues at spindles after a loss, and a pace that was misled
 - [flash-layout](flash-layout.md): packed slots on aligned devices, and an index that survives a crash
 - [flash-admission](flash-admission.md): the first policy, by frequency alone, which real traces overturned
 - [flash-index](flash-index.md): indexing terabytes of flash in eight bytes a granule

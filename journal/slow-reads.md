@@ -1,0 +1,89 @@
+# Slow reads through a node's loss, traced
+
+The worst seconds of the main job were not misses. Writes waited for the journal, used up a volume's 128 requests in flight, and its reads then waited in the client.
+Destages are now chosen when a spindle is free, compaction no longer holds up heavy flows, and quiet volumes have a queue of their own at each spindle.
+What is left is about 1.1% of reads that miss, of which six in ten are slow. That is near what this much flash and these spindles allow.
+
+All figures are single runs on a shared, busy 32-core VM, with files in memory, at real-time priority. A temporary trace logged every access to a spindle, every
+miss and every append that was held. Most runs were of two smaller jobs, with the same load for each spindle:
+
+- **A third of `quarter-peak`:** 16 nodes with 35 spindles, 262 volumes and 26,250 op/s. It has relatively more of the smallest nodes, and misses about a tenth more.
+- **Half of `long-rebuild`:** 14 nodes with 16 spindles, 80 volumes and 12,000 op/s.
+
+## Where slow reads come from
+
+In the first of those, as it is now:
+
+| | Misses, % of reads | Slow, % of reads | Spindles busy | Destaging | Cleaning and encoding | Repair | Clients |
+|---|---|---|---|---|---|---|---|
+| Before the kill | 0.95 | 0.48 | 35% | 26% | 5% | | 5% |
+| During the repair | 1.2 | 0.78 | 54% | 28% | 6% | 13% | 7% |
+
+Nearly all misses are of stripes, and are a granule's first to fourth read. The steady windows had not become worse: the figures in [rewarming](rewarming.md) were the machine's noise.
+
+## A small journal and a fast piece
+
+Destages were scheduled in advance, until enough was promised. While a fast piece waited in that queue it kept growing, and ever smaller pieces were scheduled to make up for
+it. A spindle then spent 130 ms on twelve pieces of four to ten slots, and no room came back before their sync. Now a spindle gets its round when it has finished the last, and the round has five pieces at most.
+
+We compared rules in a throwaway model of one node. Each cell has the seeks a second for each spindle, and the share of appends that waited 20 ms.
+
+| Rule | One spindle | Four | Four, at 2.5 times the load |
+|---|---|---|---|
+| In advance, as before | 38.7, 4.9% | 29.4, 0% | 69.8, 52% |
+| When free, four pieces at most | 36.1, 2.3% | 28.4, 0% | 70.3, 10% |
+| **And by the square root of the age when the journal is nearly full** | 36.1, 1.4% | 28.1, 0% | 69.8, 7% |
+| And by size alone then | 36.8, 2.3% | 29.4, 0% | 87.9, 90% |
+
+On the cluster, write p99 fell from between 31 and 73 ms to between 5 and 6, and later seconds with 5% of reads slow were gone.
+
+## Heavy flows and compaction
+
+The smaller job hid a worse fault, because it has no node of twelve spindles. `quarter-peak` itself fell 20 to 35 s behind before anything had failed. Heavy flows must leave a tenth of the journal free, which was counted
+in free segments. In a journal of 32 segments, compaction began only when there were fewer than that. So every compaction stopped every heavy flow, and on a busy machine they hardly ran. The change above had made it worse, by keeping the journal fuller.
+
+Room that compaction is sure to make now counts, except in the last segment. Compaction begins a segment sooner, and takes longer steps when it is late. Destaging begins at 68% and not 72%. These were measured only together.
+A journal of true size begins to compact long before that reserve.
+
+## Two faults of recovery that the new timing showed
+
+Both need a spindle's table to have lost its last batches, and then a power loss. Writes from before a crash could still be unsynced long after the restart. On a spindle, a page that had been written again could be torn with no
+copy in the journal. On flash, older frames came back. Every device that is recovered from is now synced at the start. We also had to keep destaging recovered slots at once, since an overfull journal waits for their segments.
+
+## Stalls
+
+**The wrong guess** was that the longest stall came from the kill. In both jobs it came as often from the first seconds, when flash is cold and the load is already at its peak.
+
+| Cause | Change |
+|---|---|
+| A quiet volume's head start of one round was lost whenever it had two requests, and it waited behind dozens of busy ones | Quiet volumes have their own queue, and four turns in five |
+| Every volume passed for quiet in its first second or two | The count's memory is 0.5 s and not 2 |
+| A read that had waited 400 ms was taken to be on a hung disk and decoded, which took a third of the spindles' time when they were fullest | Not while reads are stuck at more than two nodes, for up to 4 s |
+| A substitute asked a spare piece after 30 ms, when every read was that late | Only for quiet volumes |
+| Each hot block of a copy was fetched by its own seek | Its first reader brings the whole stretch |
+| The hottest blocks waited their turn behind their volume's other reads, while dozens more readers came | A read that has waited 25 ms for another's goes in the quiet queue, and takes that one along |
+| A cleaner that was behind was not put off by a loss, and took 15% of the spindles | It is, unless room is short |
+
+| Longest stall, ms | After the kill | From a cold start |
+|---|---|---|
+| Half of `long-rebuild`, with the quiet queue and whole stretches | 148 | 264 |
+| And without decodes around long queues | 66 | 199 |
+| A third of `quarter-peak`, before and after the quiet queue and the journal's rounds | 398, then 138 | 379, then 345 |
+| The same with 2 copies and 4+1 | 138 | 151 |
+
+## Repair ran faster than clients could bear
+
+[The pace](repair-pace.md) compares latency with the time before anything was degraded. But a node has been dead for 1.5 s by then, and those seconds raised the mean so far that repair took 48% of the spindles while slow reads doubled. The usual
+latency is now a median. Repair took 20% in the next run, and 33 s where it had taken 22, within a bound of 59.
+
+## What would not help
+
+| Idea | Finding |
+|---|---|
+| Another admission rule, or longer memories | 0.797% misses in the cache's model, and 0.777% at best. Knowing every granule's true rate would give 0.47% |
+| A smaller journal | Each 1% of room is 2.5% of the misses, but the added seeks make more of them slow. By calculation 13% in place of 16% gains a twentieth |
+| Hedging a stripe's miss by a decode | Four of five other spindles are all quick one time in ten |
+| Keeping logs and stripes on different spindles of a node | By calculation 15% fewer slow reads here, and none at true size. It would crowd repair onto half of the spindles, which the bound does not allow for |
+| Rewarming blocks that were read once or twice | Built, as a second pass. No gain could be told from chance on a cluster |
+
+At Zipf 1.0, even true rates would miss 1.8% once an eighth of flash is lost, so 1% of slow reads is out of reach during the repair.
