@@ -73,9 +73,12 @@ Now their workloads run during a snapshot, and a nudged owner fixes its cut 20 m
 | 832f114, without waiting for flattening, which was not built yet | 8,000,000 | 600 | |
 | 66c966b, with `--cells`, likewise | 8,000,000 | 150 | |
 | 4669125 | 8,020,000 | 1,542 | 8020619, since fixed |
-| With that fix | 8,030,000 | 851 | |
+| With that fix, just before 0a929f9 was rebased | 8,030,000 | 851 | |
+| aadca5e, without and with `--cells` | 8,050,000 | 342 and 372 | |
+| 3c218e1, with every kind of command, without and with `--cells` | 8,070,000 | 373 and 220 | |
 
-That is few seeds, on a machine whose load was two or three times its cores. None found a fault in snapshots.
+That is few seeds, on a machine whose load was two or three times its cores. None found a fault in snapshots. One seed of a trial run, 8040000 with `--cells`, failed by a mistake in the
+checker: a renamed clone took its history away from snapshots that still needed it.
 
 **Seed 8020619 lost an acknowledged write, for a reason that is older than snapshots.** A node was killed while it wrote the label of its empty flash. The next run read that label from the
 drive's cache and trusted it. The journal makes only its own writes durable, so the label never was, and a power cut 27 s later removed it. The node then formatted its flash again, just as the other copy's
