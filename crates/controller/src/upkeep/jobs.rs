@@ -346,6 +346,15 @@ impl Cell {
         }
     }
 
+    /// Abandons a rewrite that would give the extent a scheme that its policy no longer allows.
+    pub fn abandon_outdated_rewrite(&mut self, extent: ExtentId) {
+        let job = self.jobs.by_extent.get(&extent).map(|job| &self.jobs.all[job]);
+        if job.is_some_and(|job| job.kind.is_rewrite() && !self.policy_of(extent).allows(job.layout.scheme()))
+        {
+            self.abandon_job_on(extent);
+        }
+    }
+
     /// A piece that was built before its node restarted may be gone, and no inventory would have judged it.
     pub fn abandon_jobs_of(&mut self, node: NodeId) {
         let involves =

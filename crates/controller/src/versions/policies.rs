@@ -144,6 +144,7 @@ impl Cell {
     pub(super) fn apply_policy_of(&mut self, keeper: VolumeId) {
         let kept = self.versions.tree[keeper].kept_spans().flat_map(|span| self.extents.within(span));
         for id in Vec::from_iter(kept.map(|(&id, _)| id)) {
+            self.abandon_outdated_rewrite(id);
             self.withdraw_from_encoding(id);
             self.consider_for_encoding(id, self.now);
             self.consider_for_conversion(id);

@@ -180,3 +180,19 @@ fn about_as_much_fits_as_status_expects_of_stripes_on_equal_and_unequal_nodes() 
         );
     }
 }
+
+#[test]
+fn a_conversion_that_is_taken_back_never_weakens_the_data_afterwards() {
+    for seed in 0..8 {
+        let cluster = Cluster::new(seed, shape());
+        let volume = filled(&cluster, BLOCKS, policy(3, "none"));
+        change(&cluster, &volume, policy(2, "none")).unwrap();
+        cluster.world.run_for(seed as u32 * 5 * MILLISECOND);
+        change(&cluster, &volume, policy(3, "none")).unwrap();
+        cluster.wait_until("the conversion", || cluster.status().converting_bytes == 0);
+        for _ in 0..200 {
+            assert!(cluster.extents().iter().all(|extent| extent.nodes.len() == 3), "seed {seed}");
+            cluster.world.run_for(5 * MILLISECOND);
+        }
+    }
+}
