@@ -335,7 +335,11 @@ impl Ledger {
                     amend.rename.push(RenameVolume { request, from: from.clone(), to: name.clone() });
                 }
                 (&Stage::Undeleting { volume, .. }, false) => {
-                    amend.undelete.push(UndeleteVolume { request, volume, name: name.clone() });
+                    // A second name for one volume waits for the next round. Its refusal names only the volume, and
+                    // would otherwise be taken for a refusal of the first too.
+                    if amend.undelete.iter().all(|call| call.volume != volume) {
+                        amend.undelete.push(UndeleteVolume { request, volume, name: name.clone() });
+                    }
                 }
                 (Stage::Going, true) => amend.delete.push(name.clone()),
                 (Stage::There, true) => {}
@@ -591,5 +595,19 @@ mod tests {
         let ledger = standby.into_ledger().unwrap();
         assert_eq!((ledger.cells(), ledger.cell_of("a")), (3, Some(CellId(2))));
         assert_eq!(ledger.has_recorded(9, &["a".into()]), Ok(true));
+    }
+
+    #[test]
+    fn only_one_of_two_names_for_a_deleted_volume_is_sent_at_a_time_and_it_survives_the_other_s_refusal() {
+        let (mut ledger, volume) = (Ledger::default(), VolumeId { cell: CELL, serial: 1 });
+        for (request, name) in [(1, "a"), (2, "b")] {
+            let stage = Stage::Undeleting { volume, size_bytes: 4096, tenant: None };
+            ledger.set(name, Some(Entry { cell: CELL, request: Some(request), stage }));
+        }
+        assert_eq!(ledger.reconcile(CELL, &census(&[])).unwrap().undelete.len(), 1);
+        assert_eq!(ledger.reconcile(CELL, &census(&["a"])).unwrap().undelete.len(), 1);
+        ledger.withdraw(&Declined { missing: vec![volume], spared: Vec::new() });
+        assert!(ledger.reconcile(CELL, &census(&["a"])).is_none());
+        assert_eq!((ledger.cell_of("a"), ledger.cell_of("b")), (Some(CELL), None));
     }
 }
