@@ -372,6 +372,8 @@ pub struct VolumeInfo {
     pub keeping: Keeping,
     /// Its owner is to copy all that it does not keep, and then to call [`FinishFlatten`].
     pub is_flattening: bool,
+    /// It has been deleted, and is only kept in case it is wanted back. Its owner must serve no client.
+    pub is_deleted: bool,
 }
 
 impl VolumeInfo {
@@ -382,7 +384,7 @@ impl VolumeInfo {
 }
 
 /// Made for each client connection.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lookup {
     pub name: String,
     /// If a tenant asks, only its own volumes are found.

@@ -62,6 +62,7 @@ impl Cell {
         record.is_marked_for_deletion = false;
         record.writers = record.writers.all_ended(next_ticket);
         record.info.is_flattening = false;
+        record.info.is_deleted = true;
         record.info.revision += 1;
         // The volume may come back, so its owner must not just be forgotten while it could still be serving reads.
         record.must_release = owner;
@@ -88,7 +89,7 @@ impl Cell {
         let record = &mut self.volumes[id].record;
         (record.request, record.info.name) = (call.request, call.name.clone());
         self.volumes.set_listed(id, true);
-        self.revise(id, |_| {});
+        self.revise(id, |info| info.is_deleted = false);
         Ok(())
     }
 

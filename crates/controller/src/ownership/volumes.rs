@@ -226,6 +226,7 @@ impl Cell {
                 is_snapshot: false,
                 keeping: Keeping::default(),
                 is_flattening: false,
+                is_deleted: false,
             };
             self.add_empty_volume(VolumeRecord::new(info, request));
         }

@@ -193,6 +193,7 @@ impl Cell {
             revision: 0,
             is_snapshot: true,
             is_flattening: false,
+            is_deleted: false,
             ..head.info.clone()
         };
         VolumeRecord { is_listed: false, holding: head.holding, ..head.copied_as(info, request) }

@@ -29,9 +29,9 @@ pub struct Base {
 
 impl Base {
     /// Also returns the job that opens it, which must be run with its route. `name` describes the client to an operator.
-    pub fn new(size_bytes: u64, id: ConnectionId, name: String) -> (Self, Resume) {
+    pub fn new(size_bytes: u64, id: ConnectionId, name: String, tenant: Option<String>) -> (Self, Resume) {
         let (questions, received) = mpsc::unbounded();
-        (Self { size_bytes, questions }, BaseReader::resumption(id, name, received))
+        (Self { size_bytes, questions }, BaseReader::resumption(id, name, tenant, received))
     }
 
     pub(super) fn size_bytes(&self) -> u64 {
@@ -48,6 +48,7 @@ impl Base {
 struct BaseReader {
     id: ConnectionId,
     name: String,
+    tenant: Option<String>,
     /// It is taken out when the reader is disconnected, or moves to another thread.
     questions: RefCell<Option<mpsc::UnboundedReceiver<Question>>>,
     is_paused: Cell<bool>,
@@ -56,11 +57,16 @@ struct BaseReader {
 }
 
 impl BaseReader {
-    fn resumption(id: ConnectionId, name: String, questions: mpsc::UnboundedReceiver<Question>) -> Resume {
+    fn resumption(
+        id: ConnectionId,
+        name: String,
+        tenant: Option<String>,
+        questions: mpsc::UnboundedReceiver<Question>,
+    ) -> Resume {
         Box::new(move |route: Rc<Route>| {
             let (is_paused, under_way, changed) = Default::default();
             let questions = Some(questions).into();
-            let reader = Rc::new(Self { id, name, questions, is_paused, under_way, changed });
+            let reader = Rc::new(Self { id, name, tenant, questions, is_paused, under_way, changed });
             let (host, opening) = (route.host.clone(), Session::open(route, id, reader.clone()));
             host.spawn(async move { reader.serve(Rc::new(opening.await)).await });
         })
@@ -108,6 +114,10 @@ impl Client for BaseReader {
         self.id.ticket
     }
 
+    fn tenant(&self) -> Option<String> {
+        self.tenant.clone()
+    }
+
     fn disconnect(&self) {
         self.questions.take();
         self.changed.raise();
@@ -130,7 +140,7 @@ impl Client for BaseReader {
         Box::pin(async {
             let questions = self.questions.take()?;
             self.changed.raise();
-            Some(Self::resumption(self.id, self.name.clone(), questions))
+            Some(Self::resumption(self.id, self.name.clone(), self.tenant.clone(), questions))
         })
     }
 }

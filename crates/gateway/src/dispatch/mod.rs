@@ -4,12 +4,13 @@
 //! here, in the order in which it was sent. While a volume [moves](moves), what is sent for it waits in the table.
 
 mod balance;
+mod handshakes;
 mod moves;
 mod peers;
 mod remote_clients;
 mod reports;
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::io;
 use std::rc::Rc;
@@ -17,12 +18,13 @@ use std::sync::Arc;
 
 use futures::channel::oneshot;
 use futures::future::join_all;
+pub use handshakes::Connecting;
+use handshakes::Handshakes;
 pub use moves::keep_balanced;
 pub use peers::serve_peers;
-pub use reports::Connecting;
 use weir_core::{CellId, VolumeId};
 use weir_host::{Host, Remote, Signal};
-use weir_wire::control::{Lookup, VolumeInfo};
+use weir_wire::control::VolumeInfo;
 
 use crate::config::Config;
 use crate::floods::FloodControl;
@@ -43,8 +45,7 @@ pub struct Dispatcher {
     placements: RefCell<BTreeMap<VolumeId, Placement>>,
     /// What every shard has been told, and a new one must be.
     cells: RefCell<BTreeMap<CellId, CellState>>,
-    /// What the clients in the middle of a handshake have asked for. Each has a reference to the flag that evicts them.
-    connecting: RefCell<BTreeMap<Lookup, Rc<Cell<bool>>>>,
+    pub handshakes: Handshakes,
     move_ended: Signal,
 }
 
@@ -74,7 +75,7 @@ impl Dispatcher {
             shards: RefCell::default(),
             placements: RefCell::default(),
             cells: RefCell::default(),
-            connecting: RefCell::default(),
+            handshakes: Handshakes::default(),
             move_ended: Signal::default(),
         };
         for _ in 0..*dispatcher.config.threads.range(host.cores()).start() {

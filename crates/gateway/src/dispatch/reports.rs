@@ -1,41 +1,16 @@
 //! Gathering what the shards have to tell the controller, and passing on what it tells them.
 
-use std::cell::Cell;
-use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join_all;
 use weir_core::{CellId, VolumeId};
-use weir_wire::control::{Lookup, News, Renew, VolumeInfo};
+use weir_wire::control::{News, Renew, VolumeInfo};
 use weir_wire::writers::{OpenClient, ShutOuts, Whom};
 
 use super::Dispatcher;
 
 const MAX_WAITS_REPORTED: usize = 8;
-
-/// See [`Dispatcher::note_connecting`].
-pub struct Connecting {
-    dispatcher: Rc<Dispatcher>,
-    lookup: Lookup,
-    is_evicted: Rc<Cell<bool>>,
-}
-
-impl Connecting {
-    /// Whether the volume has been given to another tenant since the client asked for it.
-    pub fn is_evicted(&self) -> bool {
-        self.is_evicted.get()
-    }
-}
-
-impl Drop for Connecting {
-    fn drop(&mut self) {
-        // The other reference is the table's. An evicted client has been taken out of it already.
-        if !self.is_evicted() && Rc::strong_count(&self.is_evicted) == 2 {
-            self.dispatcher.connecting.borrow_mut().remove(&self.lookup);
-        }
-    }
-}
 
 impl Dispatcher {
     /// Fills in the lists of a renewal, which come empty. See [`Shard::report`](crate::shard::Shard::report).
@@ -75,38 +50,18 @@ impl Dispatcher {
         renew.shut_outs.truncate(ShutOuts::MAX_REPORTED);
     }
 
-    /// Lists a client as connecting to the volume that `lookup` finds, until the result is dropped. That must not be before
-    /// the client has been sent to its shard, or has been refused.
-    pub fn note_connecting(self: &Rc<Self>, lookup: &Lookup) -> Connecting {
-        let is_evicted = self.connecting.borrow_mut().entry(lookup.clone()).or_default().clone();
-        Connecting { dispatcher: self.clone(), lookup: lookup.clone(), is_evicted }
-    }
-
-    fn evict_connecting(&self, volumes: &[VolumeInfo], whom: &Whom) {
-        let names: BTreeSet<&String> = volumes.iter().map(|info| &info.name).collect();
-        self.connecting.borrow_mut().retain(|lookup, is_evicted| {
-            is_evicted.set(names.contains(&lookup.name) && whom.includes_tenant(&lookup.tenant));
-            !is_evicted.get()
-        });
-    }
-
     /// Lists those that are left once the `evicted` have been disconnected.
     pub async fn open_clients_of(&self, volumes: &[VolumeInfo], evicted: Option<Whom>) -> Vec<OpenClient> {
-        evicted.iter().for_each(|whom| self.evict_connecting(volumes, whom));
-        let connecting = volumes.iter().filter(|info| {
-            let by =
-                |tenant| self.connecting.borrow().contains_key(&Lookup { name: info.name.clone(), tenant });
-            by(None) || by(info.tenant.clone())
-        });
-        let describe = |info: &VolumeInfo| OpenClient {
-            volume: info.id,
+        evicted.iter().for_each(|whom| self.handshakes.evict(volumes, whom));
+        let describe = |volume| OpenClient {
+            volume,
             name: "a client that is connecting".into(),
             is_writer: false,
             ticket: None,
             tenant: None,
             open_for: None,
         };
-        let mut clients: Vec<OpenClient> = connecting.map(describe).collect();
+        let mut clients: Vec<OpenClient> = self.handshakes.among(volumes).into_iter().map(describe).collect();
         let ask = |&VolumeInfo { id, .. }| {
             let evicted = evicted.clone();
             self.call(id, async move |shard| {

@@ -93,8 +93,10 @@ async fn find(
 ) -> Option<(Found, Connecting)> {
     let locator = &front.locator;
     let look_up = async |lookup: &Lookup| {
-        let connecting = locator.dispatcher.note_connecting(lookup);
-        Some((locator.find(lookup).await?, connecting))
+        let connecting = locator.dispatcher.handshakes.begin(lookup);
+        let found = locator.find(lookup).await?;
+        connecting.note_found(found.volume.info.id);
+        Some((found, connecting))
     };
     let found = look_up(&lookup).await;
     let is_elsewhere = |&id: &_| !found.as_ref().is_some_and(|(found, _)| found.volume.attachments.has(id));
@@ -137,7 +139,8 @@ pub async fn open_base(
 /// Starts to read `base` on its own shard, for the client of `export`.
 pub fn read_as_base(front: &Front, base: &Export, export: &Export) -> Base {
     let client = format!("a client that compares it with {}", export.info.name);
-    let (handle, opening) = Base::new(base.info.size_bytes, base.connection, client);
+    let (handle, opening) =
+        Base::new(base.info.size_bytes, base.connection, client, base.connecting.tenant());
     front.locator.dispatcher.with_route(base.guard.cell.shared.id, base.info.clone(), opening);
     handle
 }

@@ -24,6 +24,7 @@ pub struct VolumeLimits {
     caps: Cell<Caps>,
     keeping: Cell<Keeping>,
     is_flattening: Cell<bool>,
+    is_deleted: Cell<bool>,
     policy: Cell<Option<Policy>>,
     changed: Signal,
     /// The first is for requests, and the second for bytes.
@@ -39,6 +40,7 @@ impl VolumeLimits {
             self.keeping.set(info.keeping);
             self.policy.set(Some(info.policy));
             self.is_flattening.set(info.is_flattening);
+            self.is_deleted.set(info.is_deleted);
             if self.caps.replace(info.caps) != info.caps {
                 self.buckets.take();
                 self.changed.raise();
@@ -64,6 +66,10 @@ impl VolumeLimits {
 
     pub fn is_flattening(&self) -> bool {
         self.is_flattening.get()
+    }
+
+    pub fn is_deleted(&self) -> bool {
+        self.is_deleted.get()
     }
 
     /// Whether requests must go through [`Self::admit`]. After a cap is lifted they do until the queue is empty.

@@ -169,6 +169,14 @@ impl Route {
         }
     }
 
+    /// A deleted volume that is still kept gets an owner for its background work. That gateway may have had a client of
+    /// it, or may get one that looked the volume up before the deletion.
+    fn disconnect_clients_if_deleted(&self) {
+        if self.limits.is_deleted() {
+            self.clients.borrow().iter().for_each(|client| client.disconnect());
+        }
+    }
+
     pub fn shut_outs(&self, now: Instant) -> Option<ShutOuts> {
         self.shut_outs.borrow_mut().report(self.info.id, now)
     }
@@ -313,6 +321,8 @@ impl Route {
         self.routes().map_err(|_| ClaimError::Closed)?;
         if let Ok(Claimed::Granted(grant)) = &claimed {
             cell.see(grant.stamp, claim.seen);
+            self.limits.learn(&grant.info);
+            self.disconnect_clients_if_deleted();
         }
         let owner = match claimed {
             _ if cell.session() != Some(session) => return Ok(None),

@@ -46,6 +46,7 @@ impl Session {
     pub fn open(route: Rc<Route>, id: ConnectionId, client: Rc<dyn Client>) -> impl Future<Output = Self> {
         let older = if route.info.shared { route.clients.borrow().clone() } else { Vec::new() };
         route.clients.borrow_mut().push(client.clone());
+        route.disconnect_clients_if_deleted();
         let session = Self { host: route.host.clone(), route, id, client };
         async move {
             for older in older {

@@ -1,6 +1,6 @@
 //! A deleted volume that the cell keeps is as safe as any other, and comes back with all that was acknowledged.
 
-use weir_core::VolumeId;
+use weir_core::{Policy, VolumeId};
 use weir_sim::Machine::{Controller, Gateway};
 use weir_sim::{Cluster, Outcome, Shape, Volume};
 use weir_wire::names::{PurgeVolumes, UndeleteVolume};
@@ -82,4 +82,21 @@ fn a_deleted_clone_holds_on_to_what_it_shares_until_it_is_purged() {
     cluster.read_back(&clone, 0);
     cluster.ask(&PurgeVolumes { volumes: vec![delete(&cluster, &clone)] }).unwrap();
     cluster.check_nothing_is_left();
+}
+
+#[test]
+fn a_gateway_that_adopts_a_deleted_volume_serves_none_of_its_old_clients() {
+    for seed in 0..8 {
+        let cluster = keeping(seed);
+        let volume = cluster.create_volume("disk", BLOCKS, Policy::new(3, None).unwrap(), true);
+        cluster.attach(&volume, 0).write(0..BLOCKS);
+        let idle = cluster.attach(&volume, 1);
+        idle.verify(0..1);
+        let id = delete(&cluster, &volume);
+        cluster.process(Gateway(0)).lose_power();
+        cluster.world.run_for(20 * SECOND);
+        assert_ne!(idle.try_write(0..1), Outcome::Done, "seed {seed}");
+        undelete(&cluster, &volume, id);
+        cluster.read_back(&volume, 1);
+    }
 }

@@ -1,0 +1,133 @@
+//! The clients that have asked for a volume, and have not reached its shard yet.
+//!
+//! They count as clients when a volume is to be deleted, and they are evicted when it is given to another tenant. A volume
+//! may be renamed while a client is in its handshake, so an eviction goes by the volume's identifier.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use slab::Slab;
+use weir_core::VolumeId;
+use weir_wire::control::{Lookup, VolumeInfo};
+use weir_wire::writers::Whom;
+
+#[derive(Clone, Default)]
+pub struct Handshakes(Rc<RefCell<Slab<Entry>>>);
+
+struct Entry {
+    lookup: Lookup,
+    /// It is None until the lookup has been answered.
+    volume: Option<VolumeId>,
+    /// The volumes that have been taken from the client's tenant since it asked.
+    barred: Vec<Rc<BTreeSet<VolumeId>>>,
+}
+
+impl Entry {
+    fn is_evicted(&self) -> bool {
+        self.volume.is_some_and(|id| self.barred.iter().any(|volumes| volumes.contains(&id)))
+    }
+}
+
+impl Handshakes {
+    /// Lists a client as connecting until the result is dropped. That must not be before the client has been sent to its
+    /// shard, or has been refused.
+    pub fn begin(&self, lookup: &Lookup) -> Connecting {
+        let key =
+            self.0.borrow_mut().insert(Entry { lookup: lookup.clone(), volume: None, barred: Vec::new() });
+        Connecting { handshakes: self.clone(), key }
+    }
+
+    pub fn evict(&self, volumes: &[VolumeInfo], whom: &Whom) {
+        let ids = Rc::new(BTreeSet::from_iter(volumes.iter().map(|info| info.id)));
+        for (_, entry) in self.0.borrow_mut().iter_mut() {
+            if whom.includes_tenant(&entry.lookup.tenant) && entry.volume.is_none_or(|id| ids.contains(&id)) {
+                entry.barred.push(ids.clone());
+            }
+        }
+    }
+
+    /// Returns those of the `volumes` that a client is connecting to.
+    pub fn among(&self, volumes: &[VolumeInfo]) -> Vec<VolumeId> {
+        let entries = self.0.borrow();
+        let (mut found, mut asked_for) = (BTreeSet::new(), BTreeSet::new());
+        for (_, entry) in entries.iter().filter(|(_, entry)| !entry.is_evicted()) {
+            match entry.volume {
+                Some(id) => found.insert(id),
+                None => asked_for.insert((&entry.lookup.name, &entry.lookup.tenant)),
+            };
+        }
+        let is_wanted = |info: &&VolumeInfo| {
+            let is_asked_for = |tenant| asked_for.contains(&(&info.name, tenant));
+            found.contains(&info.id) || is_asked_for(&None) || is_asked_for(&info.tenant)
+        };
+        volumes.iter().filter(is_wanted).map(|info| info.id).collect()
+    }
+}
+
+/// One client's place in [`Handshakes`].
+pub struct Connecting {
+    handshakes: Handshakes,
+    key: usize,
+}
+
+impl Connecting {
+    pub fn note_found(&self, volume: VolumeId) {
+        self.handshakes.0.borrow_mut()[self.key].volume = Some(volume);
+    }
+
+    pub fn tenant(&self) -> Option<String> {
+        self.handshakes.0.borrow()[self.key].lookup.tenant.clone()
+    }
+
+    /// Whether the volume has been given to another tenant since the client asked for it.
+    pub fn is_evicted(&self) -> bool {
+        self.handshakes.0.borrow()[self.key].is_evicted()
+    }
+}
+
+impl Drop for Connecting {
+    fn drop(&mut self) {
+        self.handshakes.0.borrow_mut().remove(self.key);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use weir_core::Policy;
+
+    use super::*;
+
+    fn volume(serial: u32, name: &str, tenant: &str) -> VolumeInfo {
+        VolumeInfo {
+            id: VolumeId { serial, ..VolumeId::default() },
+            name: name.into(),
+            size_bytes: 4096,
+            policy: Policy::new(3, None).unwrap(),
+            shared: false,
+            caps: Default::default(),
+            revision: 0,
+            tenant: Some(tenant.into()),
+            is_snapshot: false,
+            keeping: Default::default(),
+            is_flattening: false,
+            is_deleted: false,
+        }
+    }
+
+    #[test]
+    fn a_client_is_evicted_from_a_volume_that_was_renamed_during_its_handshake() {
+        let handshakes = Handshakes::default();
+        let ask = |name: &str| handshakes.begin(&Lookup { name: name.into(), tenant: Some("old".into()) });
+        let (answered, unanswered, bystander) = (ask("a"), ask("a"), ask("other"));
+        let given = [volume(1, "b", "new")];
+        answered.note_found(given[0].id);
+        assert_eq!(handshakes.among(&given), [given[0].id]);
+
+        handshakes.evict(&given, &Whom::OtherTenants(Some("new".into())));
+        unanswered.note_found(given[0].id);
+        bystander.note_found(volume(2, "other", "old").id);
+        assert!(answered.is_evicted() && unanswered.is_evicted() && !bystander.is_evicted());
+        assert!(handshakes.among(&given).is_empty());
+    }
+}
