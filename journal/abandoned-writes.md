@@ -28,7 +28,7 @@ The 98 blocks were first written off as unavoidable, since the hang-up itself wa
 within a retransmission of its data, so waiting 250 ms catches it. That also covers a client that returns to the same gateway, on any
 volume. [The rules, and what is left](../docs/abandoned-writes.md).
 
-Each of the four rules was taken out in turn, and a story failed for each.
+Each of the four rules was taken out in turn, and a scenario failed for each.
 
 ## A hang-up can trail by seconds
 
@@ -45,11 +45,11 @@ hang-up arrive 250 to 450 ms after their writes, and **three after 7 s**. That i
 | **Wait for TCP to acknowledge one early byte of the next reply** | Kept. No stale block in twelve of those runs, and it needs no guess about time |
 
 A later reader found that the byte was sent as the 250 ms began. A client could acknowledge it, give up unheard and write elsewhere,
-and the wait itself then made its write late. A story showed that. The byte is now sent as the wait ends, which costs one more round trip.
+and the wait itself then made its write late. A scenario showed that. The byte is now sent as the wait ends, which costs one more round trip.
 
 ## Read by an adversary
 
-Someone who had not written it found three faults. Each has a story that failed before its fix.
+Someone who had not written it found three faults. Each has a scenario that failed before its fix.
 
 - **A write landed late on a volume that is not shared.** Only a *newer* connection raised doubt, but a client with several sends
   again over one that it already has. While such a volume has several clients, its route now counts their writes as a shared volume's owner does.
@@ -74,7 +74,7 @@ In the 15 s after the fault, 618 of 877, 705 of 705 and 475 of 507 answers to fo
 
 In a fourth seed, abandoned connections took all 1,024 seats of a volume. **The wrong guess** was writes that were held for space: the log's queue was empty.
 It was reads. Clients that kept giving up had filled two spindles' queues, the nodes refused more, and the gateway retried each for ever: 307,000 times in the last 30 s.
-Writes could do the same, though, behind one whose client was patient. [Each has a story](../crates/sim/tests/stories/impatience.rs) that failed before.
+Writes could do the same, though, behind one whose client was patient. [Each has a scenario](../crates/sim/tests/scenarios/impatience.rs) that failed before.
 The seeds themselves take another course with any new timer, so their passing shows nothing.
 
 Left as it is: reads that a node has queued are carried out, so clients that give up within a second can keep a spindle busy for nobody.

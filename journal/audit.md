@@ -81,7 +81,7 @@ A second independent audit ran the same twelve scenarios once, and the run on ni
 
 ## Repeated at 552b937
 
-A third independent audit aimed at what had changed since: the event loop, large requests, doubt, stamps, refusals, deferred
+A third independent audit aimed at what had changed since: the event loop, large requests, doubt, metadata versions, refusals, deferred
 replay and the drains. **It saw none of the five promises broken.**
 
 ### On one machine
@@ -214,15 +214,15 @@ the closest had 7.0 s to spare. The new scenarios are:
 
 In the simulator 3,794 new seeds were clean, and 687 of several cells. So were 1,389 nearly full cells that lost a node after a drain had only just been allowed
 (in 307 it had already ended), and 4,000 seeds of `however_controllers_fail_an_owner_has_stopped_serving_before_its_successor_writes`.
-That story catches a doubled interregnum, and a lease's record that is not deleted.
+That scenario catches a doubled leaderless interval, and a lease's record that is not deleted.
 
 ### Found
 
 1. **A rollback can cut a lease short.** A silent gateway's lease is on record as over. It renews, and is cut off again, and the store goes back to the record.
-   Its volumes are taken at once, while it still answers reads. The guard against that assumes that the nodes have a later stamp half a second after the record
+   Its volumes are taken at once, while it still answers reads. The guard against that assumes that the nodes have a later metadata version half a second after the record
    is deleted, and only the controller that deleted it knows to wait. In the simulator there were stale reads in 57 of 60 seeds with the nodes cut off from the controller meanwhile,
    and in 19 of 60 with the controller restarted around the renewal. By the code it is new: every successor used to wait a whole lease.
-   **Fixed** in 38d8eec: a record is kept until heartbeats bring the later stamp back, and all 120 seeds pass.
+   **Fixed** in 38d8eec: a record is kept until heartbeats bring the later metadata version back, and all 120 seeds pass.
 2. **Abandoned trims kept their connections' seats.** One change dropped abandoned requests from two lanes of the log's queue, as another gave trims a third.
    Behind a trim that was held up, a volume refused connections after 1,024. **Fixed.**
 3. The promises did not say that upkeep may enter the headroom after a fault, even a mere change of controller. They do now. The scenarios did not catch it happening.
@@ -270,12 +270,12 @@ no wrong answer or late write in 3,834,986 aligned requests, no wrong byte in 1,
 Of 23 recoveries that were held to their bounds, the closest had 5.8 s to spare. The machine's load was up to three and a half times its cores.
 Stalls over 10 s were of the same kinds as before, and were not traced: up to 40.3 s under faults that never let up, and 60.8 s where writes were refused.
 
-Both new stories fail without their fixes. `a_rollback_that_few_nodes_could_expose_waits_for_them` has the steps and seeds of the last audit's probe.
+Both new scenarios fail without their fixes. `a_rollback_that_few_nodes_could_expose_waits_for_them` has the steps and seeds of the last audit's probe.
 Of its six shapes it leaves out one that passed before the fix, and one whose volume cannot be created.
 
 ### Found
 
-**Half a second is too short for a healthy witness, if the cell has three controllers.** The story has one. With three that all lose power for up to 2.1 s as the store is rolled back,
+**Half a second is too short for a healthy witness, if the cell has three controllers.** The scenario has one. With three that all lose power for up to 2.1 s as the store is rolled back,
 a witness misses an answer from the one that will lead, and passes it over for 2 s. Nodes that know less are heard meanwhile, and the lease is cut short.
 **Fixed** in b4160df for every shape below, but [not if a witness is draining or in maintenance](#repeated-at-b4160df).
 
@@ -330,7 +330,7 @@ Both findings above were gone. Its own probes found more:
 1. **The first fix was incomplete.** The five minutes for which a node is awaited ran from when it was last heard, so one that had been suspect for longer was not waited for. They now run from the absence. **Fixed.**
 2. **A large stuck write landed on a later one,** in 5 of 17 runs, on a connection that was still open. The socket ran dry in the middle of it, which passed for the end of the backlog. **Fixed.**
 3. **So does the write of a client that half closes,** goes on reading, and has its hang-up stuck behind a long backlog. Nothing tells it from a busy client. It is now a [stated limit](../docs/abandoned-writes.md#what-no-server-can-stop).
-4. The simulator's story of the nearest copy had no reader that shares only a rack. It has now.
+4. The simulator's scenario of the nearest copy had no reader that shares only a rack. It has now.
 
 ## Repeated at 6b81270
 

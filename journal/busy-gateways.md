@@ -72,7 +72,7 @@ rows on another thread. The brake on cleaning waited for a load of 80%, which a 
 With cleaning always paced, `one-gateway` had under half as many reads that took over 10 ms inside the gateway (two runs against one).
 
 A checkpoint used to encode all its leaves in one poll, and they may be 16,384. It now encodes 16 at a time, and any leaf first that is about to change.
-That change was held back at first, because it tipped a story that passed only by its seed. [That tail has been mended](neighbours.md).
+That change was held back at first, because it tipped a scenario that passed only by its seed. [That tail has been mended](neighbours.md).
 
 ## What is missed
 

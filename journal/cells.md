@@ -16,8 +16,8 @@ heartbeats were the wrong worry. Cells are needed for the number of extents, and
 | Record the name, create it, and undo if a cell fails | The undoing could delete a volume that a guest has written to, and a late repeat could create one whose name has been given away |
 | **Record the whole call, and roll forward** | Chosen |
 
-A late order is stopped by a census, which spends one of the cell's volume serials. An order names the serial that it
-expects, so the cell needed no new record. The same census refills an empty directory. None of the others was built.
+A late order is stopped by a volume list, which spends one of the cell's volume serials. An order names the serial that it
+expects, so the cell needed no new record. The same volume list refills an empty directory. None of the others was built.
 
 The directory is a process of its own. Inside cell 0's controllers, that cell's failure would have affected the others.
 
@@ -35,20 +35,20 @@ repair depend on it. So each gateway visits one other cell a second, and joins i
 ## Leaving
 
 A gateway used to stay in every cell, and keep every connection, for good. It now gives back its idle volumes and stops renewing, so its session ends as any may, and the
-controller needed no new call. It keeps the cell's newest stamp. The question that it asks before joining also says whether it may go, or the last two gateways
+controller needed no new call. It keeps the cell's newest metadata version. The question that it asks before joining also says whether it may go, or the last two gateways
 would leave and be called back for ever. Several may still leave at once, and then some come back.
 
 A flag that ties a gateway to a cell was not built: it would either refuse a migrating guest or change nothing. Naming a new volume's cell is enough.
 
 ## True size broke the failover
 
-The first run of a full cell never got a controller. Each leader built its ledger and its index of 9 million pieces in one
+The first run of a full cell never got a controller. Each leader built its space map and its index of 9 million pieces in one
 step, and was replaced as "never active" before it had finished. It had an eighth of a core, which made that easy to see.
 Comparing all inventories at once, and planning a whole repair, were steps of the same kind.
 
 | Step | Now |
 |---|---|
-| Ledger and index | Kept up to date on standbys, which now take as much memory as the leader. Taking over costs 0.6 s of CPU |
+| Space map and index | Kept up to date on standbys, which now take as much memory as the leader. Taking over costs 0.6 s of CPU |
 | Inventories | Paced at 1.5 µs a piece, [counted in ticks](large-volumes.md#stalls-of-half-a-minute), with returning nodes first |
 | Repair plans | 32,768 extents at a time, most endangered first. A later slice cannot move what an earlier one placed |
 

@@ -34,8 +34,8 @@ A gateway that had not yet heard of a change would have used that empty answer. 
 
 ## What will fit as stripes
 
-The estimate is the ledger's free space for the stripe, plus what encoding the present copies will give back, less the reserve for copies, in which new data arrives.
-The story `about_as_much_fits_as_status_expects_of_stripes_on_equal_and_unequal_nodes` fills cells until writes are refused:
+The estimate is the space map's free space for the stripe, plus what encoding the present copies will give back, less the reserve for copies, in which new data arrives.
+The scenario `about_as_much_fits_as_status_expects_of_stripes_on_equal_and_unequal_nodes` fills cells until writes are refused:
 
 | Nodes, in MiB | Taken over estimated, 4+1 | 4+2 |
 |---|---|---|

@@ -1,7 +1,7 @@
 # Dead links, and leaders that give way
 
 A link whose path is dead goes through a third server, which only copies bytes, so TLS stays end to end. One mechanism
-serves every pair of roles, and a dead link costs a client at most 0.3 s in the simulator's stories. A leader that few
+serves every pair of roles, and a dead link costs a client at most 0.3 s in the simulator's scenarios. A leader that few
 nodes reach gives way to a standby that more reach, and one that cannot give way no longer starts a storm of cleaning.
 
 ## The problem
@@ -34,7 +34,7 @@ Controllers relay for callers of controllers. Nodes relay for everything else, s
 | The same, and then the relay loses power | 0.01 s |
 | Two gateways of a shared volume | 0.21 s |
 
-**What we had not expected.** Three stories used a partition to keep a gateway from a node, or the leader from its witnesses, and the
+**What we had not expected.** Three scenarios used a partition to keep a gateway from a node, or the leader from its witnesses, and the
 relay went around it. One then failed, another said that it no longer reached the state that it tests, and the third would have
 passed while testing nothing. They now cut the relays off too.
 

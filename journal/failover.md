@@ -5,8 +5,8 @@ The controller now records what is left of a silent lease, and a standby replace
 In the simulator, the slowest of these cases fell from over 22 s to 9.3 s.
 
 **Problem.** A client should be served within 10 s of its gateway's death. [Starved VMs](many-machines.md#250-machines) took 16 and 21 s, and one kept a starved controller
-as leader for 14 s. [The audit](audit.md) saw nearly 30 s with a lone controller that kept dying. Each wait on the way was listed, and given a story in
-`sim/tests/stories/failover.rs`. Times are virtual, from one seed each, with a client that gives up after 5 s.
+as leader for 14 s. [The audit](audit.md) saw nearly 30 s with a lone controller that kept dying. Each wait on the way was listed, and given a scenario in
+`sim/tests/scenarios/failover.rs`. Times are virtual, from one seed each, with a client that gives up after 5 s.
 
 | The gateway loses power, and | Before | After | The wait |
 |---|---|---|---|
@@ -34,11 +34,11 @@ The design had a new controller wait a whole lease. That is safe, and without bo
 Every renewal is confirmed by a change of the head, so none was answered after the standby first saw the head that it then replaced. Time in which the standby could not see the store
 is not taken off: a rollback may hide in it. The record is deleted in the round that confirms a renewal. 
 A rollback of just that round brought the record back, and a gateway that was cut off again then served old data. We first wrote that down as a limit.
-Then a story showed the stale read. Holding that renewal for a heartbeat, by when the nodes would expose the rollback, mended it, but let leases lapse under
+Then a scenario showed the stale read. Holding that renewal for a heartbeat, by when the nodes would expose the rollback, mended it, but let leases lapse under
 starved controllers. So for that long it was granted only what the record had left.
 
 That was still wrong: it took a heartbeat's time for a heartbeat. An independent audit cut the nodes off, or restarted the controller just then, and had stale
-reads in 57 and 19 of 60 seeds. The limit is now in the record, so it outlives a term, and ends only when heartbeats bring the later stamp back.
+reads in 57 and 19 of 60 seeds. The limit is now in the record, so it outlives a term, and ends only when heartbeats bring the later metadata version back.
 
 The records brought a trap. A leader that nobody reaches writes them for every gateway, and its own writes used to count as proof that somebody reached it. Only confirmations count now.
 

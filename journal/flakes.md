@@ -37,10 +37,10 @@ once a second, for a random time of up to 0.6, 0.9 or 1.5 s. Six of the first 11
 
 | What went wrong | Cause | Now |
 |---|---|---|
-| The directory refused a volume | Its 6 s of patience ended at the first round of refusals, and standbys refuse at once while the active controller is slow or changing | It keeps asking. A story failed before |
+| The directory refused a volume | Its 6 s of patience ended at the first round of refusals, and standbys refuse at once while the active controller is slow or changing | It keeps asking. A scenario failed before |
 | A rolling restart gave up | A node was suspected between the look at status and the request for maintenance | It waits and asks again, up to ten times |
 | A test's load had no gateway | It took them from status, which leaves out one whose renewal is late | It takes them from `processes.json` |
-| A second copy was promoted, in 11 of 237 runs | The gateway had rightly gone around a node. Once it had logged nothing: a silent node was not logged, and another gateway may adopt the volume | The reader first writes, and silence is logged. Another copy is allowed only if the reader has logged going around that very node. The simulator has the story with no such excuse, and a reader that never writes |
+| A second copy was promoted, in 11 of 237 runs | The gateway had rightly gone around a node. Once it had logged nothing: a silent node was not logged, and another gateway may adopt the volume | The reader first writes, and silence is logged. Another copy is allowed only if the reader has logged going around that very node. The simulator has the scenario with no such excuse, and a reader that never writes |
 | Data was degraded while nodes were added or replaced | Other nodes had stood still for over a second, and were rightly suspected | Left as it is: it takes a stall of 1.5 s |
 
 Those two were first told again whenever any log showed a stall. An independent audit found that weaker, and it is a rerun by another name.

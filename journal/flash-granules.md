@@ -38,7 +38,7 @@ each that it read. The model had no such load, and now has `flat-wide`. Above si
 
 ## Writes while nobody reads
 
-A story about carrying heat passed only for some seeds. We first blamed the read that carries it, which indeed did not raise a slot that was already on flash. But the cause was a flood of writes on a node that nobody read from: they
+A scenario about carrying heat passed only for some seeds. We first blamed the read that carries it, which indeed did not raise a slot that was already on flash. But the cause was a flood of writes on a node that nobody read from: they
 aged the cache until the hot blocks were the coldest. Without reads, the cache now ages by at most three half-lives. The traces did not change.
 
 ## The index at true size

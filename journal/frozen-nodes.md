@@ -53,7 +53,7 @@ It spares most quiet volumes, and not the unluckiest. Under this skew about half
 
 ## Waiting for the network
 
-One seed in 240 of the story of volumes that catch up through a narrow network stalled for 10.03 s. [The overload's entry](overload.md) had the
+One seed in 240 of the scenario of volumes that catch up through a narrow network stalled for 10.03 s. [The overload's entry](overload.md) had the
 cause: a log waited longer for a queue in the network only once a third of the nodes were known to be slow. That takes a few rounds of probes, and by then
 logs had moved and sent their records again. Now each straggler is judged by its own probe of reads. If that is late too, and no other node has done better, the queue is not the node's.
 Over the same 240 seeds the longest stall is 9.04 s, and only that one is over 9 s.

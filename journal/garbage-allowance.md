@@ -15,7 +15,7 @@ that gives the cleaners only `rebuild_after`. At true size, that is minutes in w
 | Option | Verdict |
 |---|---|
 | Let overwrites go on while garbage covers the missing headroom | No. Garbage is not room until it is cleaned, and promise 4 says that writes are refused without headroom |
-| Search the ledger as it would be without the largest nodes | Not built. With much garbage its answer is far below zero, and cannot tell whether the live data alone would fit |
+| Search the space map as it would be without the largest nodes | Not built. With much garbage its answer is far below zero, and cannot tell whether the live data alone would fit |
 | **The water-filling bound of the nodes that would be left, less the live bytes** | Chosen. It changes only with the members, and so costs nothing |
 
 The controller plans for the largest number of losses that both the policy and the live data would survive: two, one or none.

@@ -18,7 +18,7 @@ read waited 2.7 to 3.8 ms. [The event loop](event-loop.md) had done what could b
 The main thread serves no volume, even when there is one shard. So there is one path for every connection, which every test takes, and
 neither TLS handshakes nor renewals wait behind clients' requests.
 
-**The wrong guess** was that shards could call the controller on connections of their own. The simulator's story of a failover failed at
+**The wrong guess** was that shards could call the controller on connections of their own. The simulator's scenario of a failover failed at
 once. Only the renewals show which controller is active, and whether it is slow or dead, so each shard waited out the dead one again.
 Their calls now go through the main thread, which also keeps the controller at one connection for each gateway.
 
@@ -53,7 +53,7 @@ In the simulator a thread's load is its polls times a cost. Random seeds also mo
 threads for up to 8 s.
 
 Two faults were found in moves after they had landed. A move stalled for a second when background work opened an extent after the log had been told to
-rest (5 seeds of 60 in the simulator's story, and none of 40 since). And two hot volumes could stay together once every thread was in use, since no thread had room
+rest (5 seeds of 60 in the simulator's scenario, and none of 40 since). And two hot volumes could stay together once every thread was in use, since no thread had room
 for either. One of them now changes places with cooler volumes.
 
 ## Figures, and the goals that were missed

@@ -10,7 +10,7 @@ served, sealed or repaired. [Three seeds](many-machines.md#100000-seeds) showed 
 
 | Option | |
 |---|---|
-| Wait a fixed time for the recovery | Tried, with 3 s. It only moves the limit: a story with a longer replay was still stuck after 120 s |
+| Wait a fixed time for the recovery | Tried, with 3 s. It only moves the limit: a scenario with a longer replay was still stuck after 120 s |
 | Checkpoint part of a replay | The log cannot be written until its old end is settled, and a stuck owner cannot write at all |
 | Let the controller refuse to move a recovering volume | It would have to be told of progress, and the owner knows already |
 | **The owner waits while its recovery advances** | Chosen. No message or record changes |

@@ -18,7 +18,7 @@ as well: a real tail also holds the last checkpoint's pages. It does now.
 | **Keep replayed blocks in the summary until their leaf is read** | Chosen. Checkpoints come no more often. The format has a new version |
 
 That gave 0.15 s from flash and 0.77 s from spindles, nearly all of it reading the tail from one copy. The copies now take
-turns; on a busier machine that gave 0.33 and 0.87 s, so its gain is not shown. Three reads at a time was too few for a log of small extents, as a hand-over story showed, so the bound is in slots.
+turns; on a busier machine that gave 0.33 and 0.87 s, so its gain is not shown. Three reads at a time was too few for a log of small extents, as a hand-over scenario showed, so the bound is in slots.
 Trims still read their leaves first, so a tail of scattered trims is as slow as before.
 
 One of 3,000 seeds then had a read that never ended. By our reading, its index page was evicted each time before its leaf came from a slow
@@ -56,10 +56,10 @@ An extent's pieces are numbered in a row, so one identifier does for all. Rebuil
 A unit test holds a stripe of any age to 25 bytes, and a rebuilt piece to 9 more. Usage and two index pages add about 16, by calculation.
 The tables take up to half of the map's cache. Attached, 100 volumes of 1 TiB fell from 59 to 35 MiB, and those of 64 TiB take 399.
 
-What is done for a whole volume at once had to be bounded too. Large volumes take turns to be claimed, and to read or store their summaries. One with very many extents takes its census less often.
+What is done for a whole volume at once had to be bounded too. Large volumes take turns to be claimed, and to read or store their summaries. One with very many extents takes its volume list less often.
 
 Under random writes the gateway then reached 845 MiB, in a run that we cut short. **We guessed that changed pages were piling up**, since nothing held writes back for checkpoints. Now something does,
-a census is cheaper, and a checkpoint is not asked for twice. The peaks were then 835 and 862 MiB, so the guess was wrong, or too small to show. The bound [stays](#whether-writes-should-wait-for-checkpoints).
+a volume list is cheaper, and a checkpoint is not asked for twice. The peaks were then 835 and 862 MiB, so the guess was wrong, or too small to show. The bound [stays](#whether-writes-should-wait-for-checkpoints).
 By our estimate about 170 MiB of the peak is not accounted for; it may be the allocator's.
 
 **What it cost,** with 100 volumes of 1 TiB. Each figure is one run, and the build before these changes ran its own benchmark.

@@ -38,7 +38,7 @@ With nothing failing, 0.67, 0.64, 0.91 and 1.26% of reads were slow at 100,000, 
 
 ## 64 machines again
 
-On the commit "Tell the stories of stalled disks, grouped decodes and raced reads", on 64 four-core VMs. By then repair was paced, the event loop rewritten and
+On the commit "Tell the scenarios of stalled disks, grouped decodes and raced reads", on 64 four-core VMs. By then repair was paced, the event loop rewritten and
 decodes grouped. The VMs were others and the scripts were written anew, so no gain can be put down to one change. Three 48 TB nodes were cut off, each 44 s into 100 s at
 300,000 op/s: one on a fresh cluster, and two in turn on another. Their clients ran on neighbours throughout. Reads over 10 ms, by second from the cut, without those of the node just cut off:
 
@@ -89,7 +89,7 @@ Both long tails came when a 48 TB node had returned 29 s before, so one guess is
 that had been cut off was found silent. Links were not looked at during this tail, and the earlier build finished its second rebuild in time. **Neither guess is shown.**
 
 The tail's 3 MiB a second is what one node's six lanes do if every job first waits 3 s for a source, and each job did find out about a dead link for itself. In the simulator,
-one dead link between two survivors held a rebuild past its bound. A node now remembers such a link for 30 s, and that story passes.
+one dead link between two survivors held a rebuild past its bound. A node now remembers such a link for 30 s, and that scenario passes.
 
 ## The same cuts, and a dead link on purpose
 
@@ -201,4 +201,4 @@ In the four, the map pointed past an extent's end, or into one that was gone, an
 doubtful tail of the log once it has written the replayed part of it again. By our reading, one was interrupted between its checkpoint and its seal, and the next
 found more of the tail in doubt, replayed none of it, and cut it off all the same. Now only what was replayed may be cut. With that change alone
 the four seeds pass. Reviewing that showed a second way: the checkpoint's own pages may lie in an extent that is still open. Nothing before the
-last summary is cut now, the four seeds pass with that too, and a unit test pins the rule. A story and [a model](takeover-model.md#the-cut-which-that-model-left-out) followed.
+last summary is cut now, the four seeds pass with that too, and a unit test pins the rule. A scenario and [a model](takeover-model.md#the-cut-which-that-model-left-out) followed.

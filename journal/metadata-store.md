@@ -58,8 +58,8 @@ anyone has asked it for anything. A silent leader that others still reach is lef
 ## A rollback must not catch up
 
 A count of commits cannot tell: a rolled-back store keeps committing, and passes what its peers saw. Putting the
-term in the count is worse, since the first takeover leaps past them. Each reign therefore draws a random identifier,
-a stamp names it, and the store lists where the last 4,096 reigns began. `Leadership::follows` is exact within those.
+term in the count is worse, since the first takeover leaps past them. Each term therefore draws a random identifier,
+a metadata version names it, and the store lists where the last 4,096 terms began. `Leadership::follows` is exact within those.
 A restore leaps to the wall clock, because a fixed leap would put a second restore of one backup behind the first.
 
 ## Do the tests bite?

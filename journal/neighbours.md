@@ -9,7 +9,7 @@ Every request carries a stopwatch, so `weir top` and the metrics say what slow o
 In the `neighbours` scenario, floods took the quiet volumes' read p99 from 2.6 to 53 ms, and their write p99 from 3 to 184.
 A shared, busy 32-core VM cannot measure that, so the figures here are from the simulator, whose time is exact and whose
 devices are the same stand-ins. It charges nothing for processor time. Eight volumes make 1,000 small requests a second,
-while two flood with writes and two with reads (`crates/sim/tests/stories/neighbours.rs`).
+while two flood with writes and two with reads (`crates/sim/tests/scenarios/neighbours.rs`).
 
 | Six nodes, 1 MiB sequential floods | Quiet read p99 | Quiet write p99 | Floods write |
 |---|---|---|---|
@@ -73,7 +73,7 @@ A gateway's network card and threads are shared [in another way](floods.md).
 Nodes say in each answer how long they had the call, and whether a spindle was needed. What no stage claims counts as network,
 which therefore includes waiting for a processor.
 
-Its first use was on a story that had failed after a change of timing: a node freezes while the gateway's network is full. Over
+Its first use was on a scenario that had failed after a change of timing: a node freezes while the gateway's network is full. Over
 twelve seeds, seven had a write that took over 2.5 s, and nearly all of it was queueing. Logs gave up on nodes that were no later than the
 rest, and sent everything again through the full link. Then they opened a replacement extent only after giving up. Now they
 wait while every copy is late in an overload, and open the replacement while they wait for a straggler. Two of the twelve seeds still take 2.6 and 3.0 s.

@@ -1,7 +1,7 @@
 # One writer at a time, and attachments
 
 A write that was abandoned could land late through the same gateway, and a VM that was started twice had two writers for ever.
-Now one connection writes at a time, by the order of tickets, and an attachment says whose connections count.
+Now one connection writes at a time, by the order of fencing tokens, and an attachment says whose connections count.
 Guessing from TCP whether a client is still there remains for shared volumes only.
 
 ## The problem
@@ -24,7 +24,7 @@ kernel whether its client has hung up, which was a system call each time the log
 remembers its last 4,096 writes, and a new connection no longer waits for the backlogs of older ones.
 
 An older connection is not closed when it loses the right to write, only when it next tries to. Closing it at once
-would make every QEMU with `reconnect-delay` come back with a newer ticket, even one that had nothing more to write, and
+would make every QEMU with `reconnect-delay` come back with a newer fencing token, even one that had nothing more to write, and
 nobody could tell a client that was shut out from one that had merely reconnected. Now each entry in the log and in
 status is a live client that wanted to write.
 
@@ -63,4 +63,4 @@ A gateway lists a client from before its lookup, and the controller notes the lo
 
 With several cells, our first design had each cell check and delete by itself. The simulator's seeds at once found calls that had deleted only some of their volumes.
 So it is a commit in two phases: each cell marks its volumes, and the directory records the deletion or has the marks taken off. The seeds then found a mark
-that had arrived after the directory gave up, and stayed. A mark now needs the permit of a census, as every other change does.
+that had arrived after the directory gave up, and stayed. A mark now needs the permit of a volume list, as every other change does.

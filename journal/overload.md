@@ -15,7 +15,7 @@ in a closed loop, first with a short queue and then with a long one. Figures are
 | The gateway, 4 MiB/s, with 40 nodes | 8, 128, 8 | **228, 0, 0** | 5,248, 5,222, 5,277 |
 | Each of 12 nodes, 2 MiB/s | 16, 512 | 7,251, **433** | 9,192, 13,935 |
 
-Before, even the short queue could tip over. In another run of the first story it did not (5,315, 251, 0), and requests were still stuck two minutes after the load. This shows that the loop exists, and not that it was all that happened on the VMs.
+Before, even the short queue could tip over. In another run of the first scenario it did not (5,315, 251, 0), and requests were still stuck two minutes after the load. This shows that the loop exists, and not that it was all that happened on the VMs.
 
 **The loop.** A probe had 100 ms at most. Once a queue was longer, nodes failed their probes. Each read of their pieces became four or five, and filling
 stand-ins added many times that. What was given up on stayed in the queues, so they grew until heartbeats were late too. Meanwhile each
@@ -45,9 +45,9 @@ the median of the longest read after a freeze, and the mean of the requests answ
 In the last three rows the longest read takes 2 to 3 s with no freeze at all, and the seeds differ widely. With 100 and 300 ms, the first row was no better (1.5 s),
 and lost 10% of its requests instead of 4%. A frozen node cannot be told from a long queue in less than that queue's length.
 
-**Dips at some seeds.** The first story failed in 4 of 100 seeds, and logs moved in 8. We took the moves for the cause, but they were an effect.
+**Dips at some seeds.** The first scenario failed in 4 of 100 seeds, and logs moved in 8. We took the moves for the cause, but they were an effect.
 In the five such dips that we traced, all eight volumes came to have four [slivers](cleaning.md#small-extents), and joined them within a few seconds. One join alone
-costs 5% of the story's 10 s. Together they made the queue longer than the 700 ms after which a log leaves even a node that answers, and each move left another sliver.
+costs 5% of the scenario's 10 s. Together they made the queue longer than the 700 ms after which a log leaves even a node that answers, and each move left another sliver.
 
 Now a gateway's busy volumes join one at a time, and each join is followed by a pause four times as long (`upkeep/joining`). A volume does not wait if it is at rest, has
 sixteen slivers to join, or room is short. Not joining during an overload was not tried: it would only move the burst to when the queue is short and the network still full.
@@ -57,11 +57,11 @@ sixteen slivers to join, or room is short. Not joining during an overload was no
 | Before | 4 | 8 | 52% |
 | After | 0 | 0 | 84% |
 
-**Volumes that only seemed to be at rest.** Later the story of a node that freezes during an overload passed only by chance. We expected the frozen node to be noticed
-late, but it was not the cause. Clients that are held up write in bursts, and with the story's `encode_after` of one second, a volume was at rest between two bursts.
+**Volumes that only seemed to be at rest.** Later the scenario of a node that freezes during an overload passed only by chance. We expected the frozen node to be noticed
+late, but it was not the cause. Clients that are held up write in bursts, and with the scenario's `encode_after` of one second, a volume was at rest between two bursts.
 It then merged its small extents without waiting for its turn, up to five volumes at once. That rule was older, and we did not find which change made it matter.
 
-| In an overload | Longest request over 40 seeds, s | Seeds over the story's 2.5 s |
+| In an overload | Longest request over 40 seeds, s | Seeds over the scenario's 2.5 s |
 |---|---|---|
 | No rule, at 5a1a03f | 1.9 | 0 |
 | No rule, before this change | 3.4 | 14 |
@@ -70,10 +70,10 @@ It then merged its small extents without waiting for its turn, up to five volume
 | **No volume merges, unless it has sixteen small extents or room is short** | 1.3 | 0 |
 
 We chose the last, because rest also seals logs and gives room back, which must go on while many nodes limp. The burst that we had feared afterwards did not come: over 40 seeds
-of the first story, the worst 10 s carried 98% of the first.
+of the first scenario, the worst 10 s carried 98% of the first.
 
 **Logs that move while volumes catch up.** After a takeover through a narrow network, all volumes catch up at once, and the queue passes 700 ms. A log waited longer only if every
-copy was late, but one queue serves the copies in turn, so usually one had answered. The records were then sent again. These are the longest stalls in 240 seeds of that story, whose limit is 10 s:
+copy was late, but one queue serves the copies in turn, so usually one had answered. The records were then sent again. These are the longest stalls in 240 seeds of that scenario, whose limit is 10 s:
 
 | In an overload, a log waits up to 3 s | Seeds over 9 s | Over 10 s | Worst, s |
 |---|---|---|---|
@@ -84,7 +84,7 @@ copy was late, but one queue serves the copies in turn, so usually one had answe
 
 We chose the last, because the third would also wait 3 s for a hung journal on a node that is otherwise quick. The longest request after a freeze rose from 1.3 to 1.5 s.
 
-**Queues that move.** The story of nodes whose networks are full failed on 6 seeds of 36. One to four nodes were slow at a time, which is too few for panic mode. Reading around
+**Queues that move.** The scenario of nodes whose networks are full failed on 6 seeds of 36. One to four nodes were slow at a time, which is too few for panic mode. Reading around
 them made others slow, and by then the first had recovered. So a node that was read around although it was only slow now counts towards panic mode for a while.
 Nodes that were merely as late as all others are not remembered, because one pause of a gateway would then stop rewarming for as long.
 

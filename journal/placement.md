@@ -37,10 +37,10 @@ Hall's condition needs D(Z), the bytes of all extents that have a piece in every
   searches go deep, have little to scan. The search's own bound is the fast path, so there is no second test
   to keep in step, and no credit of unchecked extents.
 
-One step asks for free bytes and least slack, places an extent and adds it. Each ledger was filled until it
+One step asks for free bytes and least slack, places an extent and adds it. Each space map was filled until it
 refused, reached 100.00% of its ceiling, and then lost its largest node with no piece stranded.
 
-| Ledger | Extents | Mean step | In the last 1% | p99.9 | Worst | Repair plan |
+| Space map | Extents | Mean step | In the last 1% | p99.9 | Worst | Repair plan |
 |---|---|---|---|---|---|---|
 | 10 unequal nodes, 4+2 | 74,503 | 5 µs | 6 µs | 31 µs | 67 µs | 63,929 pieces in 18 ms |
 | 64 nodes, 3 copies | 110,343 | 14 µs | 31 µs | 71 µs | 1.3 ms | 9,946 in 8 ms |

@@ -29,7 +29,7 @@ into it adds one piece of slack, unless the extent then covers Z, when it adds n
 
 - The slack of a single domain never changes, and gives a ceiling. If free bytes are at the ceiling, there is nothing to
   do. That is the usual case, and the look took 3 µs on the 64-node fleet with 98,000 extents.
-- Otherwise only extents that lack two domains of Z are candidates. A round rehearses up to 64 moves on the ledger, and
+- Otherwise only extents that lack two domains of Z are candidates. A round rehearses up to 64 moves on the space map, and
   keeps those that break no headroom while under way, and lower no scheme in use. It took 2 to 5 ms on that fleet.
 - Where two sets tie, no single move gains, so a round is judged as a whole and cut after its last gain. Every round
   raises one scheme and lowers none, so rounds come to an end.

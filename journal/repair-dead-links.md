@@ -14,8 +14,8 @@ answered "unreadable", which blamed nobody, so the same target tried again for e
 |---|---|
 | Blame the target, and plan the piece elsewhere | Not enough. On six nodes a 4+1 stripe has one possible target, and on a full cell the plan has little choice. It is kept as the last resort |
 | Run the job on a node other than the target | The controller would have to learn the graph of dead links, one failed job at a time. With a dead link at every survivor, no node can run it |
-| Jobs relay their reads and puts through a third node (ee50ae2) | It passed every story, and needs nothing of the controller but a few addresses. It took three messages and a search for routes of its own |
-| **Jobs use the relays that every link has since gained** (546350c) | Chosen, and the former was removed. It passes the same stories, and TLS stays end to end |
+| Jobs relay their reads and puts through a third node (ee50ae2) | It passed every scenario, and needs nothing of the controller but a few addresses. It took three messages and a search for routes of its own |
+| **Jobs use the relays that every link has since gained** (546350c) | Chosen, and the former was removed. It passes the same scenarios, and TLS stays end to end |
 
 A relay reaches whatever another worker could have: if some node reaches all sources and the target, the target reaches all
 sources through that node. A path of three hops is not found. The piece then goes to another target, and if there is none the

@@ -11,7 +11,7 @@ node that was only rebooting.
 |---|---|
 | Choose each target when its job starts | Greedy repair strands pieces on full clusters, and writes take the room meanwhile |
 | Record the plan, or drop lost pieces from layouts | Writes a record for each piece at each loss, and forgets pieces that may return |
-| **Plan everything at the loss, and move it in the ledger only** | Chosen |
+| **Plan everything at the loss, and move it in the space map only** | Chosen |
 
 The plan is soft state, so a new controller just plans again. Admission always sees extents at full width on their
 future homes, and so measures headroom against the nodes that are left without knowing about repair.
@@ -37,7 +37,7 @@ The state machine alone, on synthetic metadata and one thread, with a load of 70
 | Twice Harrowgate, 4+2 | 3,000,000 | 269,832 | 2.1 s | 17 ms | 2.9 GiB |
 
 An idle tick takes 1 µs. 4,000 random histories of kills, wipes, drains, failovers, encodings and deletions all came
-to rest with the store, the ledger and the disks in agreement. The tests run 100 of them.
+to rest with the store, the space map and the disks in agreement. The tests run 100 of them.
 
 ## Pacing by the processors
 

@@ -44,7 +44,7 @@ simulator gave the same digests as before it, so every poll and every byte sent 
 | Second ideas in a node's store, files and heartbeat; in leaving a volume; in the controller's heartbeat; in `weir up` | `store/writing.rs`, `store/health.rs`, `load.rs`; `volume/progress.rs`; `membership/settings.rs`; `local/launch.rs` |
 | Slots were cut out of a buffer by hand in seven places. Plain names were checked in two, and two more pauses doubled by hand | `slot::slice`, `is_plain_name`, `Backoff` |
 | A node's jobs had a second bound that was never reached. A restore had a hook that only tests used | Both are gone |
-| "Probe" was also a role's vitals, "cell" a part of a block in the simulator, and "identity" a group of flags | A monitor, a register, and common flags |
+| "Probe" was also a role's health report, "cell" a part of a block in the simulator, and "identity" a group of flags | A monitor, a register, and common flags |
 
 It also found three faults:
 
@@ -56,7 +56,7 @@ It also found three faults:
 
 Left as it is:
 
-- `Room`, `Writer`, `Terms`, `Place` and `Census` each name a different type in two or more modules. Few of them meet in one file.
+- `Room`, `Writer`, `Terms`, `Place` and `VolumeList` each name a different type in two or more modules. Few of them meet in one file.
 - The controller's upkeep was being changed at the time. "Is up, or answers" and a node's free bytes are each written out
   in several places.
 - The Fenwick tree, the bitmap of vacancies and the latency histogram are written by hand. Each is shaped by a budget
@@ -78,9 +78,9 @@ A later round, again by someone who had changed none of them:
 | The random histories let a claim wait while three nodes are dead and unheard | No. It counted nodes that were lost before the term, and took a grant for as good as a wait | It must wait exactly while three that took pieces as the term began are unheard, and be granted otherwise |
 | `once_the_silent_nodes_are_suspect…` became `nodes_that_were_lost_before_the_term_began…` | For its new name, yes. But no test was left of the majority lapsing once the silent are suspect | That has a test again. So has each end of the [wait for witnesses](rollbacks.md), which was unbounded |
 | `an_inventory_does_not_judge…` expects no wounds, not zero degraded bytes | Yes. The old figure was a sum over the wounds | Unchanged |
-| The story of a short rollback restores the store in its last step | Yes. The refusals are asserted before that, and a restore cannot bring back a write that was deleted | It also asserts that there are witnesses, and that they are a minority |
-| The stuck owner's story speeds up the network for the successor | Yes, but nothing showed that the owner was still recovering | That is asserted |
-| The catch-up story rests for 15 s first | Yes. It fails without the second request, and asserts that the backlog outlasts the write | Unchanged |
+| The scenario of a short rollback restores the store in its last step | Yes. The refusals are asserted before that, and a restore cannot bring back a write that was deleted | It also asserts that there are witnesses, and that they are a minority |
+| The stuck owner's scenario speeds up the network for the successor | Yes, but nothing showed that the owner was still recovering | That is asserted |
+| The catch-up scenario rests for 15 s first | Yes. It fails without the second request, and asserts that the backlog outlasts the write | Unchanged |
 | The checker fences an abandoned write by when the later one was sent, not by its connection's first | Stricter: it fences all that it did, and more | Unchanged |
 | `a_forwarded_write_gets_its_turn…` | Yes. It fails if no place is kept | It also reads the blocks back |
 
@@ -103,10 +103,10 @@ A fourth round, by someone who had changed none of these:
 | The test of a packed layout went with its type | No. The catalogue's had only likely numbers | The extreme ones are back |
 | A new controller no longer waits a whole lease from its own start | That is the [change itself](failover.md). The lease from the last renewal is now asserted at every tick, for a failover at each of 64 | Unchanged |
 | The interrupted takeover is swept from 300 ms, not from a second | Yes. It still goes on until a takeover completes, and must meet the gap | Unchanged |
-| The story of a recovery behind a backlog has 32 times the data, on three nodes | Yes. Its limits are the same, it asserts the backlog, and it fails without the second request | Unchanged |
+| The scenario of a recovery behind a backlog has 32 times the data, on three nodes | Yes. Its limits are the same, it asserts the backlog, and it fails without the second request | Unchanged |
 | The controller's rig answers `Inconsistent`, and a node in trouble settles nothing | Yes. The one older test of wrong parity has a single piece, and gets the same answer as before | Unchanged |
 | The guest boots with `no_timer_check`. `status_warns_of_a_directory…` waits until it listens | Yes. Both concern only the setting up | Unchanged |
-| Two stories share an ending, `carried` calls `load`, restores edit the backup, and a drain's test moved | Yes. The steps and assertions are the same | Unchanged |
+| Two scenarios share an ending, `carried` calls `load`, restores edit the backup, and a drain's test moved | Yes. The steps and assertions are the same | Unchanged |
 
 A fifth round, by someone else again, checked what that one had changed, and two more:
 
@@ -115,14 +115,14 @@ A fifth round, by someone else again, checked what that one had changed, and two
 | Real tests of several cells name the cell | [The choice depends on timing](flakes.md) | Yes. They demand 501 volumes in each cell, not over 400. The simulator asserts the old spread of the same 1,000, and one volume in each of two cells |
 | `a_volume_goes_to_the_cell_that_is_named…` asks once and waits 15 s, as the command does | The refusal now takes longer than the 1.5 s after which it used to ask again | Yes. The assertions are the same, and it no longer has 120 s of retries |
 | A late write is allowed only from a connection that was open while its own gateway was cut off | One cut used to excuse every connection for the rest of the run. Seeds 0 to 1,999 are clean | Stricter. Whatever it excuses was excused before |
-| The story of a gateway's full network runs five seeds | [Four of them dipped](overload.md) | Stricter. The old seed, load and limit are kept |
+| The scenario of a gateway's full network runs five seeds | [Four of them dipped](overload.md) | Stricter. The old seed, load and limit are kept |
 | `a_rollback_that_no_node_could_expose…` replaces the audit's probe | It must assert, not print | Yes, with the same 120 seeds and faults. With the nodes cut off the first read may now go unanswered, which is the fix. It fails if every renewal counts as witnessed, and if a new term forgets the limit |
 
 ## Tests that were changed with the new node
 
-An independent review read about 90 changes to existing tests between 5a1a03f and 4debd44. Seven had been weakened. Six were put back as they were, and pass: a story of a slow store that
+An independent review read about 90 changes to existing tests between 5a1a03f and 4debd44. Seven had been weakened. Six were put back as they were, and pass: a scenario of a slow store that
 loses requests, a damaged copy on flash, the time for a disk to return, the seeds of the hung disk, the scheduler's shares, and the error of a full file system. The seventh is
 [a real loss in the cache's hit ratio](flash-policy.md#at-true-size).
 
-It left two doubts. Random storms roll back only one failure domain between healings, so two rollbacks at once are checked only by the model and one story. And no planted bug covers the
+It left two doubts. Random storms roll back only one failure domain between healings, so two rollbacks at once are checked only by the model and one scenario. And no planted bug covers the
 journal's copy of a page that is written again, because only the node's own tests noticed it.

@@ -9,7 +9,7 @@ closed the case that an audit had found, and the next audit found a narrower one
 other nodes: those that take pieces. So the nodes that had to know and the nodes that were waited for were chosen by different predicates, and did not always overlap.
 
 Writing the argument down, instead of the fifth patch, showed a hole that the design's own rule has too. It waits a whole lease before it *takes* a volume from anyone.
-But a store that has forgotten a grant takes nothing: it gives away a volume that has no owner. A gateway that has only read has told no node. A story had its stale read at once.
+But a store that has forgotten a grant takes nothing: it gives away a volume that has no owner. A gateway that has only read has told no node. A scenario had its stale read at once.
 
 | Option | |
 |---|---|
@@ -28,13 +28,13 @@ Each of these was a gap in the first draft of it.
 |---|---|
 | A witness restarts and forgets, or comes back wiped | It vouches only after a whole lease in touch. Then it has been told again, or the rollback is older than any lease |
 | Comparing incarnations with the store would do that too, but a term that dies young records the new ones for the next | The same: the node counts, and not the store |
-| A heartbeat that was sent before the witnessing arrives after the rollback | Only one with the new term's own stamp vouches. And a stamp of another reign is kept until a controller has checked it |
+| A heartbeat that was sent before the witnessing arrives after the rollback | Only one with the new term's own metadata version vouches. And a metadata version of another term is kept until a controller has checked it |
 | A deposed controller gathers its witnesses after they have vouched for its successor | It confirms its term after witnessing, and not before |
 | The witnesses joined after the point that the store goes back to | A newcomer's enrolment is witnessed first |
 | No node objects to a restored store | A restore empties the jury, so its first term waits |
 | A standby counts time in which the leader stood still, but a rollback hides in a gap of its watch | The count starts again after a gap |
 
-`rollbacks.rs` has a story that draws faults and the point of the rollback at random, over 1,500 seeds. It fails without witnessing, without probation, and without the rule for restarts.
+`rollbacks.rs` has a scenario that draws faults and the point of the rollback at random, over 1,500 seeds. It fails without witnessing, without probation, and without the rule for restarts.
 
 ## What an audit found in it
 
@@ -47,7 +47,7 @@ The argument was about grants, and an independent audit found three stale reads 
 | A frozen leader finds its own head again, and carries on without probation | Probation begins again after 3 s out of touch. Resigning was tried first, but then every outage of etcd is a failover |
 | A newcomer's seat is rolled back, but not its enrolment | Every node must vouch, seated or not |
 
-The audit's own random story, with three gateways and many rollbacks, had failed in 19 of 9,400 seeds. It is now among the tests.
+The audit's own random scenario, with three gateways and many rollbacks, had failed in 19 of 9,400 seeds. It is now among the tests.
 
 A second audit was asked first whether *ordinary* faults had got worse. They had, and that mattered more than the two stale reads that it also found.
 
@@ -57,7 +57,7 @@ A second audit was asked first whether *ordinary* faults had got worse. They had
 | A volume with 2 copies that had to wait for two dead nodes held up its gateway's volumes with 3 | A lease is revived for each number of copies apart |
 | The first renewal after an outage was held for news, so a store that kept going away never gave a lease | It is answered at once |
 | A join is rolled back, and the next gateway gets the same session. Older than the jury | Each term skips a random stretch of numbers |
-| A heartbeat from before the last write counts as its node's word. Older too | Only one with the term's stamp does |
+| A heartbeat from before the last write counts as its node's word. Older too | Only one with the term's metadata version does |
 
 **Not mended.** A new leader that reaches gateways but no nodes now stops reads too, where it stopped only writes. Resigning would help, but with every node really gone the leaders would take turns,
 and each term starts the long waits again. Lapsed leases come back 0.2 to 0.8 s later than they did. A lease or a grant now takes several commits, so a store that keeps going away
@@ -71,5 +71,5 @@ stalled reads for up to 54 s where it had been 17, and a hand-over on a busy sto
 
 It also gives something back. The last patch needed as many live domains as copies before a lapsed gateway could read. A third of them now do.
 
-**A surprise.** The story with every controller starved began to fail. Its cause was older: a gateway threw away renewals that came late, though a lease counts from when it was
+**A surprise.** The scenario with every controller starved began to fail. Its cause was older: a gateway threw away renewals that came late, though a lease counts from when it was
 asked for and is good whenever it arrives. It now takes them.

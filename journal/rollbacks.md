@@ -4,24 +4,24 @@ A metadata store that was rolled back by less than one heartbeat could serve a v
 The first append to an extent now carries the metadata's version, so the nodes that hold a write can show that the store is behind.
 It costs at most one more page in that sync.
 
-**Problem.** Nodes learned the store's stamp from heartbeats, 0.4 s apart. With every process killed at once and the store
-put back into that gap, a volume was served without the writes in its newest extent. A story now shows it.
+**Problem.** Nodes learned the store's metadata version from heartbeats, 0.4 s apart. With every process killed at once and the store
+put back into that gap, a volume was served without the writes in its newest extent. A scenario now shows it.
 
 | Option | Why not, or why |
 |---|---|
 | Take a piece that the store never issued for proof | No cost to writes, but it needs every inventory before the first grant, and such pieces are normal after a restore |
-| The gateway's newest stamp in every append | It changes with each renewal, and each change is a write of the label |
-| **The opening's stamp in an extent's first append** | One more page in that sync, and none if a heartbeat came between. Later seals and checkpoints need no witness: a replay makes up for them |
+| The gateway's newest metadata version in every append | It changes with each renewal, and each change is a write of the label |
+| **The opening's metadata version in an extent's first append** | One more page in that sync, and none if a heartbeat came between. Later seals and checkpoints need no witness: a replay makes up for them |
 
 The cost to writes was not measured.
 
 Three things that I had wrong at first:
 
-- **An append's stamp must not replace the node's.** A rolled-back store soon commits past it, and would erase the evidence
-  through a gateway before the node had been heard. Stamps from appends are kept apart, one for each reign, until a controller has vouched for them.
+- **An append's metadata version must not replace the node's.** A rolled-back store soon commits past it, and would erase the evidence
+  through a gateway before the node had been heard. Metadata versions from appends are kept apart, one for each term, until a controller has vouched for them.
 - **A majority of nodes is not enough.** Two nodes of seven may be the only witnesses. A grant now waits while the silent
   could be all the copies of a write.
-- **Nor is a silent node done with once it has been rebuilt.** The story's witnesses held nothing that the old store knew of,
+- **Nor is a silent node done with once it has been rebuilt.** The scenario's witnesses held nothing that the old store knew of,
   so they were rebuilt at once, and the stale read came back.
 
 At first only the operator could give a silent node up. But then three machines that do not survive a power cut keep down every volume

@@ -259,5 +259,5 @@ No request failed, and none of 47,000 extents had two pieces on one machine, or 
    spent about 50 µs on such a read, and 90 to 210 µs on such a write with its cleaning. See [the block map](block-map.md).
 5. **Sessions.** A gateway renews 2.5 times a second in each cell that it is in. It closes idle connections, and leaves a cell that its guests have left. But unless the
    operator [keeps gateways to one cell](../docs/cells.md#keeping-each-gateway-to-one-cell), one with many guests still talks to every node. On 250 VMs, that is what broke first.
-6. **The directory's census,** which lists all of a cell's names twice for each call that creates or deletes there.
+6. **The directory's volume list,** which lists all of a cell's names twice for each call that creates or deletes there.
 7. **Repair on a slow network.** It is paced by spindles, not by the network. On 64 VMs, 1 to 2% of reads were slow for as long as it ran, and more on slower ones, and at true size that is hours.

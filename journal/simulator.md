@@ -26,7 +26,7 @@ the cluster, its clients and its checkers.
 ## What it does not check
 
 - A write left in an abandoned connection may land late where [no gateway could tell](../docs/abandoned-writes.md).
-- Nothing is limited by CPU or bandwidth. A store is rolled back only in a story. Several cells have seeds of
+- Nothing is limited by CPU or bandwidth. A store is rolled back only in a scenario. Several cells have seeds of
   their own (`--cells`), which leave the nodes alone.
 - Extents have 16 to 256 slots, so reserves are thinner and padding weighs more than in any real cell.
 
@@ -47,7 +47,7 @@ overwrote full clusters and trimmed at the end. Seeds are as they were then; eac
 | 5847 | A shared volume held data again after a trim. A forwarded write could outlive its client, and be overtaken at the owner or on the way there | `a_forwarded_write_that_waits_at_the_owner_does_not_land_on_the_trim_of_a_new_connection` |
 | 183 | A takeover tried only once to even out its copies. With too few nodes to write on, reads hung beside a node that was up | `a_takeover_with_too_few_nodes_to_write_on_goes_on_when_the_copy_that_it_missed_returns` |
 
-Only 5847 could give a wrong answer. The seeds changed along with its fix, so it is the story that shows the cause.
+Only 5847 could give a wrong answer. The seeds changed along with its fix, so it is the scenario that shows the cause.
 [Its fix](abandoned-writes.md) took two attempts.
 
 ## Planted bugs
@@ -68,7 +68,7 @@ Each is a patch in `crates/sim/plants`. `scripts/plant` applies them one at a ti
 | `blind-switch` | 13 | Leaked space |
 | `closed-connection` | 0 | An abandoned write landed late |
 | `orphans` | 2 | Leaked space |
-| `no-ticket` | 2 | A superseded connection wrote. It had passed 400 seeds, until the checker asked for that outright and clients left unused connections behind |
+| `no-fencing_token` | 2 | A superseded connection wrote. It had passed 400 seeds, until the checker asked for that outright and clients left unused connections behind |
 | `no-rivals` | 199 | An abandoned write landed late |
 
 The bugs that were planted since are listed with [unaligned writes](unaligned-writes.md#checks), the [checked counts](gateway-floors.md) and [snapshots](checking-snapshots.md#planted-bugs).
@@ -101,7 +101,7 @@ machine was too busy to time the gain.
 Seeds 2,000,000 to 2,009,999: 9,999 were clean. Seed 2005367 got ENOSPC on a nearly full cluster where it expected none. Another volume's
 spare extent had taken the room: see [space accounting](space-accounting.md#enospc-beside-free-bytes).
 
-With that fix and the [stamps in appends](rollbacks.md), seeds 3,000,000 to 3,005,240 were clean. The machine was too busy to finish the 10,000.
+With that fix and the [metadata versions in appends](rollbacks.md), seeds 3,000,000 to 3,005,240 were clean. The machine was too busy to finish the 10,000.
 
 ## 100,000 seeds at 552b937
 
@@ -128,7 +128,7 @@ These are fixed too:
 |---|---|---|
 | 5092628, 5096827, 5097930 | A write to a shared volume took 15 to 82 s after the last fault | It waited behind forwarded writes whose clients had gone. [They are now withdrawn](abandoned-writes.md#lines-that-grew-faster-than-they-moved) |
 | 5038555 | A gateway refused a connection, because the volume had 1,024 | Abandoned reads were retried for ever, and kept their seats. They now end |
-| 5015657, 5074409, 6273083, 5043509 | With no fault, a full cell of small nodes broke its headroom by 145 to 369 KiB, or refused overwrites | [Four ways to take the reserve and not give it back](space-accounting.md#why-the-reserve-ran-out). The tests are in the stories of capacity, and the controller's `tests/reserve.rs` |
+| 5015657, 5074409, 6273083, 5043509 | With no fault, a full cell of small nodes broke its headroom by 145 to 369 KiB, or refused overwrites | [Four ways to take the reserve and not give it back](space-accounting.md#why-the-reserve-ran-out). The tests are in the scenarios of capacity, and the controller's `tests/reserve.rs` |
 | 5009527 | ENOSPC for one block, where status had offered three | [The wait for room ended at a bad moment](space-accounting.md#enospc-beside-free-bytes). The test is `new_blocks_go_on_waiting_while_a_cleaners_output_is_sealed_and_its_victims_are_not_yet_garbage` |
 | 5001907 | Killed on the slowest VM | The history checker looked at every write of a block for each answer. It now stops where no earlier one can matter: 8 s of CPU instead of 40, on a busy machine. A test compares it with the full search |
 | 6251605 | A read took over 15 s. Given more time, redundancy missed its bound | One node had thousands of reads pending, and repair's reads waited for cache fills in that queue. [They no longer do](repair.md#nothing-else-may-hold-up-a-repair), and with only that changed the seed passes. A client's own read still waits its turn in such a queue |
@@ -149,7 +149,7 @@ An overwrite in that state waited for ever too, and is now [refused](space-accou
 A second hunt, at 66c7337, was cut short after finding 9100441, in which a read waited for ever. By its trace, a claim that a partition had held up was granted a second time, so the
 controller named an owner under an epoch that the gateway had never heard of. A gateway that is asked for a later epoch than it has now claims again. That seed passes.
 
-That fix was too narrow, as `stories/late_claims.rs` showed. A gateway that had handed the volume over meanwhile did not claim again, so reads still hung. And with no reader, nothing told
+That fix was too narrow, as `scenarios/late_claims.rs` showed. A gateway that had handed the volume over meanwhile did not claim again, so reads still hung. And with no reader, nothing told
 it at all, so the volume's open extent was never repaired. It now also claims a volume that it is told to close an extent of, and a pressed cell reminds owners of their volumes with garbage.
 Refusing stale claims at the controller would take a number on every attempt, remembered across failovers.
 

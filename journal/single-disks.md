@@ -8,7 +8,7 @@ A disk that hangs was the hard case: its node answers every probe, so nothing re
 
 | Option | Verdict |
 |---|---|
-| Each disk is a member, as Ceph's OSDs are | The ledger, the headroom search and every layout would grow sixfold, and the node would become a failure domain of its own disks. The journal is shared, so the disks are not independent anyway |
+| Each disk is a member, as Ceph's OSDs are | The space map, the headroom search and every layout would grow sixfold, and the node would become a failure domain of its own disks. The journal is shared, so the disks are not independent anyway |
 | **The node chooses the disk, and reports its size** | Chosen. Admission needs no change but to let a size change without doubting the node |
 
 **Where the pieces go.** A bad piece on a member used to be rebuilt in place, which needs no admission. For a dead spindle that fails
@@ -31,7 +31,7 @@ has hung. That is counted in ticks and not in time, so a paused process blames n
 A block device that has shrunk, as a loop device does when its file is cut, answers reads with end-of-file and not with an error. The
 first version took that for a short file, and returned zeros.
 
-**A hung disk held up a client for 28 s** in its first story. A late read is hedged while the hedge budget lasts, and after that only once
+**A hung disk held up a client for 28 s** in its first scenario. A late read is hedged while the hedge budget lasts, and after that only once
 its node fails a probe. But the node was well, and only a third of its reads went to the hung spindle. Now a read that has waited 400 ms is hedged
 whatever the budget, unless many nodes are slow. That left waits of up to 3.7 s in 4 seeds of 34. We first blamed a second read landing on the hung disk, which can happen and is
 now handled, but was not the cause. The cleaner had deleted the extent during the wait, so the hedge had nothing to read, and the read went back to waiting.

@@ -47,8 +47,8 @@ with `strace`, for 12 to 20 s, under 300 op/s on a shared, busy 32-core VM. That
 
 ## Keeping commits coming
 
-The last row above, and a story in which a store of 1 s loses one request in twenty, both let leases run out. We had put that down to the rule that
-withholds leases after 3 s without a commit, and marked the story as a known limit. But the gaps were of our own making. No rule of leases has changed.
+The last row above, and a scenario in which a store of 1 s loses one request in twenty, both let leases run out. We had put that down to the rule that
+withholds leases after 3 s without a commit, and marked the scenario as a known limit. But the gaps were of our own making. No rule of leases has changed.
 
 | What made the gap | Now |
 |---|---|
@@ -56,7 +56,7 @@ withholds leases after 3 s without a commit, and marked the story as a known lim
 | The pulse stopped while a round was under way, so with few callers one commit of 3 s was a gap of 3 s | The pulse goes on, with up to 12 rounds under way |
 | A gateway sent its next renewal only after the last, so two commits had to fit into a lease | An unanswered renewal is repeated every 0.5 s, and each answer extends the lease from when its own copy was sent |
 
-The first change alone made the story pass, but not real etcd. There we delayed each sync of etcd's leader and a follower by 1 s for 30 s, under 300 op/s
+The first change alone made the scenario pass, but not real etcd. There we delayed each sync of etcd's leader and a follower by 1 s for 30 s, under 300 op/s
 on a shared, busy 32-core VM.
 
 | | Longest request in each run |
@@ -65,7 +65,7 @@ on a shared, busy 32-core VM.
 | With the first change | 0.06, 0.07 and 6.5 s |
 | With all three | 0.03 to 0.06 s in seven runs |
 
-In the simulator the lossy story, and the burst after a rest, each pass with 200 seeds. The price is that a slow store is sent each round about five times.
+In the simulator the lossy scenario, and the burst after a rest, each pass with 200 seeds. The price is that a slow store is sent each round about five times.
 A repeat fails its comparison and changes nothing, and etcd syncs many at once. A store that answers within 0.1 s is sent nothing more than before.
 
 We also thought of sending every round twice at once. That suits the simulator, whose losses are independent, but not etcd, which loses all that it is sent during an election.
@@ -77,7 +77,7 @@ cheaper, but etcd has [served stale reads](metadata-store.md). **Keeping a spare
 commit, at the price of an open extent for each of thousands of idle volumes.
 
 **What went wrong on the way.** In the first design, rounds that were sent again were spaced 20 ms apart, and they sat that pause out even when their
-turn had come. A store that was away for 3.2 s and back for 0.6 s, again and again, then let the lease run out. An old story caught it. Another caught a starved leader that had been replaced, and kept its nodes by answering their heartbeats: after a pause of its own, a leader now answers none until a new round has ended.
+turn had come. A store that was away for 3.2 s and back for 0.6 s, again and again, then let the lease run out. An old scenario caught it. Another caught a starved leader that had been replaced, and kept its nodes by answering their heartbeats: after a pause of its own, a leader now answers none until a new round has ended.
 
 ## What still takes longer
 

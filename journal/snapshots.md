@@ -80,7 +80,7 @@ forced deletion arrives, the cell declines that part, and the directory takes it
 
 - We first let the checkpoint of a cut go into extents with skipped numbers, which needed a second counter in the controller. The room that is
   left in the log's open extents does as well, and is on flash.
-- The directory was first to learn from a census which snapshots exist. A census that is delayed is older than a snapshot that was just taken, and
+- The directory was first to learn from a volume list which snapshots exist. A volume list that is delayed is older than a snapshot that was just taken, and
   would have withdrawn its clones. Only the answer to the order itself is recent enough.
 
 ## What it costs

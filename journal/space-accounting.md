@@ -4,15 +4,15 @@ Reported free space must really be accepted, and a full cell must never leave th
 There are several reserves, at which first new blocks, then all writes, and then trims are stopped.
 Cells accept about 1.016 times what they report, which is 93% of the bound.
 
-The ledger says how much can still be placed with headroom, F. The controller has to turn that into a figure that
+The space map says how much can still be placed with headroom, F. The controller has to turn that into a figure that
 is really accepted, and into refusals that never leave the cleaner without room.
 
 | Level | Below it |
 |---|---|
 | Growth reserve, 6% of the bound, against F plus what is coming back | New blocks get ENOSPC |
-| Upkeep reserve, 2%, against F | Client writes wait |
+| GC reserve, 2%, against F | Client writes wait |
 | Last reserve, half of that | Trims wait. One volume at a time may clean and write a checkpoint |
-| An eighth of the upkeep reserve | Only that checkpoint is written |
+| An eighth of the GC reserve | Only that checkpoint is written |
 
 Reported free space is F less the growth reserve, the slots' own overhead, 1.5% for block maps, and 16 slots a volume for garbage that
 is too little to clean (at most an eighth of the reserve). The table below is from before that last deduction.
@@ -31,14 +31,14 @@ Except where figures are given, the choices below rest on argument.
 - **What is coming back** is garbage, deletions that nodes have not confirmed, and stripes being built. With garbage
   alone, a commit lowers it at once while F rises only at the confirmation, and new blocks would get ENOSPC in
   between. Savings from encoding that has not started are not counted, since they may never come.
-- **Extents shrink** so that all volumes together could take only half of the room above the upkeep reserve. A fixed
+- **Extents shrink** so that all volumes together could take only half of the room above the GC reserve. A fixed
   size would let 3,000 volumes reserve a small cluster without writing to it. Letting them shrink to 16 slots was
   wrong: a full cell lives at that floor. After overwriting a full 48 + 10x4, the big node had 11,700 pieces of 34 KB,
   the bound on its repair was 381 s, and in one run the repair did not finish. With a larger floor it was 51 s.
 - **A shortage is first waited out**: 3 s, or 60 s since the last progress if garbage, open extents and encoding
   together could cover it, or as long as it may be due only to a mass failure or to suspect nodes. Then every write
   is refused. ENOSPC pauses a VM until somebody resumes it, so a wrong one costs more than a wait.
-- **A loss can leave headroom intact and F inside the upkeep reserve, with no garbage to clean.** Overwrites would
+- **A loss can leave headroom intact and F inside the GC reserve, with no garbage to clean.** Overwrites would
   wait for ever, so that counts as a shortage too.
 - **What encoding would gain is counted on for 60 s without a stripe being built.** It used to be counted for as long as
   extents were queued, so where the nodes that a stripe needs were full, overwrites were neither taken nor refused. The
@@ -80,9 +80,9 @@ Full cells of random shapes are a poor hunting ground: the old code passed 768 o
 
 Three seeds in 110,000 were refused a write of half of what status had just offered. In the one that I traced, 2005367, status
 offered 29 blocks. One volume then opened a spare extent of 32 slots that it never wrote, and another was refused. Reading the
-code showed a second way: a gateway refused by the intake that it had last heard of, which status can be ahead of.
+code showed a second way: a gateway refused by the write admission that it had last heard of, which status can be ahead of.
 
-Counting open extents as free would let new blocks fill the growth reserve. An intake state in which new blocks wait would
+Counting open extents as free would let new blocks fill the growth reserve. A write admission state in which new blocks wait would
 seal everybody's idle extents whenever a full cell crossed the line, even with nobody wanting to grow. So a gateway now **asks**, and only the
 answer refuses a write. If the open extents could make up the difference, the controller presses their owners to seal idle ones, for up to
 3 s from the first such question. After that it refuses at once, until there has been room again. The price is a round trip to the controller for each batch of
@@ -97,7 +97,7 @@ no room seemed to be coming. A wait that has begun now lasts. Only 3 blocks had 
 
 ## Space that the new store cost
 
-After the store was rebuilt, a story that fills 2x48 + 4x4 with 3 copies failed once, with 93.6% of the offered space taken, and passed again when other changes
+After the store was rebuilt, a scenario that fills 2x48 + 4x4 with 3 copies failed once, with 93.6% of the offered space taken, and passed again when other changes
 shifted the random numbers. Over twelve seeds it took 91 to 98%. There were two causes.
 
 | Cause | Now | Taken, of what was offered |

@@ -16,7 +16,7 @@ extents that are half of their original length, the bitmaps are 30 GB.
 | **In the first slots of the new pieces** | Chosen. The record grows by at most 4 bytes, and the extent by one slot in 32,768 |
 
 That also disposes of the stale bitmap, which could select an older version of the same block and pass the check of its tag. A bitmap is read
-from the very pieces that it describes, and names the two lengths in their record. Repair, encoding, scrub and the ledger see an extent of its stored
+from the very pieces that it describes, and names the two lengths in their record. Repair, encoding, scrub and the space map see an extent of its stored
 length, and did not change at all.
 
 The price is one more read when a gateway first touches a squeezed extent, which is kept on flash. In memory a bitmap takes 34 KiB for each GiB, a

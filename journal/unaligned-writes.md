@@ -52,10 +52,10 @@ The simulator's workloads cut blocks at odd bytes already. 4,000 new seeds were 
 
 | Planted bug | Caught by |
 |---|---|
-| `unsaved-fragments` | Seed 1, and a story |
+| `unsaved-fragments` | Seed 1, and a scenario |
 | `unlocked-fill-out` | Seed 4 |
-| `blind-fill-out` | Seed 11, and a story |
-| `bare-tail` | Only a story. It passed 400 seeds, which seldom end a log short of a copy just after a block and a part of it |
+| `blind-fill-out` | Seed 11, and a scenario |
+| `bare-tail` | Only a scenario. It passed 400 seeds, which seldom end a log short of a copy just after a block and a part of it |
 
 ## Results
 

@@ -23,7 +23,7 @@ has fewer than 32 slots. These were chosen by argument. None of the alternatives
   nearly every hot extent was then encoded as soon as it was sealed: 180 a second, which took the slow tier from 3.4 bytes for each client byte to 5. Our first rule, which held back once a quarter of all bytes were garbage, did not cover that.
   With this one, the same job on a cell that was 82% full encoded about 10 a second under pressure, and passed through the loss of a largest node.
 - **Otherwise encoding waits while any repair runs**, and an extent that needs repair loses its encoding job.
-- **The ledger counts both the copies and the stripe** while it is built. That is stricter than needed, and means that
+- **The space map counts both the copies and the stripe** while it is built. That is stricter than needed, and means that
   no later admission can take the room that the switch relies on.
 - **The copies outlive the switch** by 200 ms, or by 1 s if the owner has not confirmed the news, so that reads under
   way finish and the owner can carry the copies' heat over. When writers are waiting they go at once.

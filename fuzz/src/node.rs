@@ -7,16 +7,17 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use weir_core::compat::ClusterVersion;
-use weir_core::{Incarnation, Labels, PieceId, ReignId, Stamp, StoreId, slot};
+use weir_core::{Incarnation, Labels, MetadataVersion, PieceId, StoreId, TermNonce, slot};
 use weir_device::LocalDisks;
 use weir_node::Config;
-use weir_wire::control::{ControlCall, Settings, Welcome};
+use weir_wire::control::{ControlCall, HeartbeatReply, Settings};
 use weir_wire::rpc::serve;
 use weir_world::{Drives, Process, World};
 
 pub const CONTROLLER: &str = "controller:1";
 pub const ADDRESS: &str = "node:1";
-pub const STAMP: Stamp = Stamp { store: StoreId(1), revision: 1, reign: ReignId(1) };
+pub const METADATA_VERSION: MetadataVersion =
+    MetadataVersion { store: StoreId(1), revision: 1, term_nonce: TermNonce(1) };
 
 /// Each slot says where it belongs.
 pub fn slots(piece: PieceId, indexes: Range<u32>) -> Bytes {
@@ -56,7 +57,11 @@ pub fn start_alone(world: &World, disks: &Drives) -> Option<(Process, Incarnatio
                 heat_half_life: minute,
                 max_extent_slots: 64,
             };
-            responder.reply(Ok(Ok(Welcome { stamp: STAMP, settings, reconciled: true })));
+            responder.reply(Ok(Ok(HeartbeatReply {
+                metadata_version: METADATA_VERSION,
+                settings,
+                reconciled: true,
+            })));
         }
     }));
     let node = start(world, "node", 1 << 20, disks);

@@ -3,7 +3,7 @@
 
 use libfuzzer_sys::fuzz_target;
 use weir_core::compat::Software;
-use weir_core::{DiskId, ExtentId, ExtentNumber, Incarnation, PieceId, Ticket};
+use weir_core::{DiskId, ExtentId, ExtentNumber, FencingToken, Incarnation, PieceId};
 use weir_fuzz::calls::{Step, model, perform};
 use weir_fuzz::cell::{Ownership, check_controller_and_successor, create, start_controller, start_nodes};
 use weir_fuzz::node::CONTROLLER;
@@ -34,7 +34,7 @@ fn heartbeat(name: &str) -> Heartbeat {
         incarnation: Incarnation(1),
         seen: None,
         relayed: Vec::new(),
-        welcomed_for: Default::default(),
+        answered_for: Default::default(),
         counters: Default::default(),
         load: Default::default(),
         damaged: vec![PieceId(1)],
@@ -51,7 +51,7 @@ fuzz_target!(|steps: Vec<Step>| {
     let (number, garbage, counters) = (ExtentNumber(1), Garbage(0), Default::default());
     let extent = ExtentId { volume, number };
     let (volumes, dying) = (vec![(volume, garbage)], vec![extent]);
-    let cursor = Some(Cursor { term: weir_core::Term(1), news: 0, nodes: 0 });
+    let cursor = Some(Cursor { term: weir_core::Term(1), notifications: 0, nodes: 0 });
     let attachment = Attachment { id: AttachmentId(1), gateway: "g".into(), address: String::new() };
     let holding = Holding::default();
     let commit = Commit {
@@ -91,7 +91,7 @@ fuzz_target!(|steps: Vec<Step>| {
             session,
             volume,
             held: Some(epoch),
-            writer: Some(ConnectionId { ticket: Ticket(1), attachment: None }),
+            writer: Some(ConnectionId { fencing_token: FencingToken(1), attachment: None }),
             seen: None,
         }),
         model(&Release { volume, epoch }),

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use libfuzzer_sys::fuzz_target;
 use weir_core::slot::BODY_BYTES;
-use weir_core::{Epoch, Ticket};
+use weir_core::{Epoch, FencingToken};
 use weir_fuzz::calls::{Step, checksummed, model, perform};
 use weir_fuzz::cell::{create, start_controller, start_nodes};
 use weir_fuzz::node::CONTROLLER;
@@ -16,7 +16,7 @@ use weir_nbd::Client;
 use weir_wire::Controllers;
 use weir_wire::admin::CreateVolumes;
 use weir_wire::control::Lookup;
-use weir_wire::forward::{Forward, Mark, Operation, Withdraw, Writer};
+use weir_wire::forward::{Cancel, Forward, Operation, WriteSequence, Writer};
 use weir_wire::outline::Level;
 use weir_wire::rpc::Link;
 use weir_wire::snapshots::{CreateSnapshots, Creation};
@@ -51,7 +51,7 @@ fuzz_target!(|steps: Vec<Step>| {
         let client = Client::connect(&world.host(), NBD, "v").await.unwrap();
         client.write(0, "owned".into()).await.unwrap();
         let (link, epoch) = (Link::new(&world.host(), PEERS), Epoch(1));
-        let writer = Writer { ticket: Ticket(0), mark: Mark { epoch, writes: 1 } };
+        let writer = Writer { fencing_token: FencingToken(0), sequence: WriteSequence { epoch, writes: 1 } };
         let survey = Forward { volume, epoch, writer, operation: Operation::Survey, offset: 0, bytes: 1 };
         link.call_with(&survey, checksummed(&[])).await.unwrap().0.expect("the models are accepted");
         (client, survey)
@@ -76,7 +76,7 @@ fuzz_target!(|steps: Vec<Step>| {
     let others =
         [Operation::Read, Operation::Trim, Operation::Zero].map(|operation| Forward { operation, ..survey });
     let mut models: Vec<_> = [survey, write, outline].iter().chain(&others).map(model).collect();
-    models.push(model(&Withdraw { volume: survey.volume, ticket: survey.writer.ticket }));
+    models.push(model(&Cancel { volume: survey.volume, fencing_token: survey.writer.fencing_token }));
     perform(&world, PEERS, &models, &steps);
 
     world.block_on(client.read(0, client.size_bytes() as u32)).unwrap();

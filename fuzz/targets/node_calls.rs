@@ -4,7 +4,7 @@
 use libfuzzer_sys::fuzz_target;
 use weir_core::{Heat, PieceId, Promotion, Scheme, Stripe};
 use weir_fuzz::calls::{Step, model, perform};
-use weir_fuzz::node::{ADDRESS, STAMP, start_alone};
+use weir_fuzz::node::{ADDRESS, METADATA_VERSION, start_alone};
 use weir_wire::node::*;
 use weir_world::World;
 
@@ -71,8 +71,12 @@ fuzz_target!(|steps: Vec<Step>| {
         model(&Invalidate { ranges: vec![(piece, 0..1)] }),
         model(&Prefetch { piece, first: 0, after: 3 }),
         model(&ListHeat { piece }),
-        model(&Settle { stamp: STAMP, seal: vec![(piece, 2)], delete: vec![PieceId(2)] }),
-        model(&Inventory { stamp: STAMP }),
+        model(&SealAndDelete {
+            metadata_version: METADATA_VERSION,
+            seal: vec![(piece, 2)],
+            delete: vec![PieceId(2)],
+        }),
+        model(&Inventory { metadata_version: METADATA_VERSION }),
         model(&Scrub { after: None, budget_bytes: 100 }),
         model(&Build {
             source: source(Scheme::Copies(2)),

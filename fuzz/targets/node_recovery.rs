@@ -8,8 +8,8 @@ use std::time::Duration;
 use arbitrary::Arbitrary;
 use libfuzzer_sys::fuzz_target;
 use weir_core::{Incarnation, PieceId, checksum};
-use weir_fuzz::node::{ADDRESS, STAMP, slots, start_alone};
-use weir_wire::node::{Append, Class, Inventory, NodeError, Put, Read, Scrub, Settle};
+use weir_fuzz::node::{ADDRESS, METADATA_VERSION, slots, start_alone};
+use weir_wire::node::{Append, Class, Inventory, NodeError, Put, Read, Scrub, SealAndDelete};
 use weir_wire::rpc::Link;
 use weir_world::{Drive, DriveImage, Drives, World};
 
@@ -67,10 +67,14 @@ fn sound_disks() -> [DriveImage; 3] {
             let append = first_append(piece, incarnation);
             link.call_with(&append, slots(piece, 0..SLOTS)).await.unwrap().0.unwrap();
         }
-        link.call(&Settle { stamp: STAMP, seal: vec![(sealed, SLOTS)], delete: vec![] })
-            .await
-            .unwrap()
-            .unwrap();
+        link.call(&SealAndDelete {
+            metadata_version: METADATA_VERSION,
+            seal: vec![(sealed, SLOTS)],
+            delete: vec![],
+        })
+        .await
+        .unwrap()
+        .unwrap();
     });
     node.crash();
     FILES.map(|path| disks.get(path).unwrap().image())
@@ -140,12 +144,15 @@ fuzz_target!(|damages: Vec<Damage>| {
         }
         link.call(&Scrub { after: None, budget_bytes: 1 << 20 }).await.unwrap().unwrap();
         let is_forged = damages.iter().any(|damage| matches!(damage, Damage::ForgeHeader { .. }));
-        let held = match link.call(&Inventory { stamp: STAMP }).await.unwrap() {
-            // The node rightly believes a stamp whose checksum fits.
+        let held = match link.call(&Inventory { metadata_version: METADATA_VERSION }).await.unwrap() {
+            // The node rightly believes a metadata version whose checksum fits.
             Err(NodeError::StaleStore) if is_forged => return,
-            holdings => holdings.unwrap().pieces,
+            piece_list => piece_list.unwrap().pieces,
         };
         let delete = held.iter().map(|holding| holding.piece).collect();
-        link.call(&Settle { stamp: STAMP, seal: vec![], delete }).await.unwrap().unwrap();
+        link.call(&SealAndDelete { metadata_version: METADATA_VERSION, seal: vec![], delete })
+            .await
+            .unwrap()
+            .unwrap();
     });
 });

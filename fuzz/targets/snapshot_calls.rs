@@ -41,10 +41,9 @@ async fn order(controllers: &Controllers, head: &Ownership, call: &CreateSnapsho
         let renewal = controllers.call(&Renew::empty(session, cursor)).await.unwrap();
         cursor = Some(renewal.cursor);
         let is_wanted = |order: &CutOrder| order.together == call.together;
-        let mut orders = renewal
-            .news
-            .into_iter()
-            .filter_map(|news| if let News::Cut(it) = news { Some(it) } else { None });
+        let mut orders = renewal.notifications.into_iter().filter_map(|notifications| {
+            if let Notification::Cut(it) = notifications { Some(it) } else { None }
+        });
         if let Some(order) = orders.find(is_wanted) {
             break order;
         }

@@ -20,7 +20,7 @@ pub struct History {
 pub struct Write {
     pub block: usize,
     pub version: Version,
-    oldest_rival: Version,
+    oldest_conflict: Version,
 }
 
 impl History {
@@ -32,14 +32,14 @@ impl History {
         self.newest[block] += 1;
         let version = self.newest[block];
         self.in_flight.insert((block, version));
-        let &(_, oldest_rival) = self.in_flight.range((block, 0)..).next().expect("just inserted");
-        Write { block, version, oldest_rival }
+        let &(_, oldest_conflict) = self.in_flight.range((block, 0)..).next().expect("just inserted");
+        Write { block, version, oldest_conflict }
     }
 
     pub fn end_write(&mut self, write: Write, acknowledged: bool) {
         self.in_flight.remove(&(write.block, write.version));
         if acknowledged {
-            self.oldest_readable[write.block] = self.oldest_readable[write.block].max(write.oldest_rival);
+            self.oldest_readable[write.block] = self.oldest_readable[write.block].max(write.oldest_conflict);
         }
     }
 

@@ -10,23 +10,23 @@ use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use weir_core::compat::ClusterVersion;
-use weir_core::{ExtentId, NodeId, SessionId, Stamp, Term};
+use weir_core::{ExtentId, MetadataVersion, NodeId, SessionId, Term};
 use weir_host::Instant;
-use weir_placement::Ledger;
+use weir_placement::SpaceMap;
 use weir_wire::latency::Latencies;
 use weir_wire::node::{Build, CheckParity, Scrub};
 use weir_wire::status::Counters;
 
 use crate::Config;
+use crate::background::{
+    Conversions, Encoding, JobId, Jobs, OptionalPace, Rebalancing, Repairs, Scrubbing, Squeezing,
+};
 use crate::estate::Estate;
 use crate::extents::{Extents, PieceIds, Room};
 use crate::membership::{History, Jury, Nodes, Settlement, Trust};
 use crate::ownership::{Lease, Session, Tenants, Trash, Volumes};
 use crate::records::{self, CellRecord, Change, Key};
 use crate::status::Expiries;
-use crate::upkeep::{
-    Conversions, Encoding, JobId, Jobs, OptionalPace, Rebalancing, Repairs, Scrubbing, Squeezing,
-};
 use crate::versions::Versions;
 
 /// How often the shell calls [`Cell::tick`].
@@ -34,24 +34,24 @@ pub const TICK: Duration = Duration::from_millis(100);
 /// A longer gap between two events means that this process was not running, and heard nobody.
 pub const OWN_PAUSE: Duration = Duration::from_millis(400);
 
-/// A call to make to a node. The shell adds the stamp, and reports the outcome.
+/// A call to make to a node. The shell adds the metadata version, and reports the outcome.
 #[derive(Clone, Debug)]
 pub enum Chore {
-    Witness,
+    RecordMetadataVersion,
     Inventory { serial: u64 },
-    Settle(Settlement),
+    SealAndDelete(Settlement),
     Build(JobId, Build),
     Scrub { pass: Option<u64>, call: Scrub },
     CheckParity { pass: Option<u64>, extent: ExtentId, call: CheckParity },
 }
 
 /// What the store says at the start of a term.
-pub struct Reign {
+pub struct TermStart {
     pub term: Term,
-    pub stamp: Stamp,
+    pub metadata_version: MetadataVersion,
     pub history: History,
     /// For how long, at least, the last term had committed and confirmed nothing.
-    pub interregnum: Duration,
+    pub leaderless_interval: Duration,
 }
 
 pub struct Cell {
@@ -59,7 +59,7 @@ pub struct Cell {
     pub term: Term,
     pub now: Instant,
     /// How far the store is known to have come.
-    pub stamp: Stamp,
+    pub metadata_version: MetadataVersion,
     pub rng: SmallRng,
     pub record: CellRecord,
 
@@ -73,7 +73,7 @@ pub struct Cell {
     pub trash: Trash,
     pub extents: Extents,
     pub piece_ids: PieceIds,
-    pub ledger: Ledger,
+    pub space_map: SpaceMap,
     pub room: Room,
     pub jobs: Jobs,
     pub repairs: Repairs,
@@ -96,9 +96,15 @@ pub struct Cell {
 
 impl Cell {
     /// Begins a term. The records must have passed [`records::Records::check`].
-    pub fn new(config: Config, estate: Estate, reign: Reign, now: Instant, mut rng: SmallRng) -> Self {
-        let Estate { records, ledger, pieces, .. } = estate;
-        let Reign { term, stamp, history, interregnum } = reign;
+    pub fn new(
+        config: Config,
+        estate: Estate,
+        term_nonce: TermStart,
+        now: Instant,
+        mut rng: SmallRng,
+    ) -> Self {
+        let Estate { records, space_map, pieces, .. } = estate;
+        let TermStart { term, metadata_version, history, leaderless_interval } = term_nonce;
         let is_new = records.cell.is_none();
         let mut record = records.cell.unwrap_or(CellRecord {
             id: config.cell,
@@ -106,9 +112,9 @@ impl Cell {
             ..CellRecord::default()
         });
         // A history that the store has lost may have given out the next numbers, to gateways that still use them.
-        // A reign's name is random.
-        record.next_session += stamp.reign.0 % (1 << 32);
-        let lease_of = |id| Lease::inherited(records.leases.get(&id).copied(), interregnum, now);
+        // A term's name is random.
+        record.next_session += metadata_version.term_nonce.0 % (1 << 32);
+        let lease_of = |id| Lease::inherited(records.leases.get(&id).copied(), leaderless_interval, now);
         let sessions =
             records.sessions.into_iter().map(|(id, record)| (id, Session::new(record, lease_of(id), now)));
         let mut cell = Self {
@@ -119,7 +125,7 @@ impl Cell {
             config,
             term,
             now,
-            stamp,
+            metadata_version,
             rng,
             record,
             nodes: Nodes::default(),
@@ -128,7 +134,7 @@ impl Cell {
             tenants: Tenants::new(records.quotas),
             trash: Trash::new(records.trash_clock, &records.volumes, now),
             extents: Extents::default(),
-            ledger,
+            space_map,
             room: Room::default(),
             jobs: Jobs::default(),
             repairs: Repairs::default(),
@@ -160,7 +166,7 @@ impl Cell {
     }
 
     /// Comes before every call. Nobody is blamed for a silence that was our own.
-    pub fn advance(&mut self, now: Instant, stamp: Stamp) {
+    pub fn advance(&mut self, now: Instant, metadata_version: MetadataVersion) {
         let gap = now - self.now;
         if gap > OWN_PAUSE {
             self.nodes.excuse(gap);
@@ -168,7 +174,7 @@ impl Cell {
             self.sessions.values_mut().for_each(|session| session.excuse(gap - OWN_PAUSE));
         }
         self.now = now;
-        self.stamp = stamp;
+        self.metadata_version = metadata_version;
     }
 
     pub fn tick(&mut self) {

@@ -5,7 +5,7 @@
 
 use rustc_hash::FxHashMap;
 use weir_core::{ExtentId, NodeId, PieceId};
-use weir_placement::{Ledger, NodeSpec, Standing};
+use weir_placement::{NodeSpec, SpaceMap, Standing};
 use weir_wire::control::Extent;
 
 use crate::FailureDomain;
@@ -16,7 +16,7 @@ use crate::records::{Key, RecordError, Records};
 pub struct Estate {
     pub records: Records,
     /// It has every extent, and of each node only the failure domain.
-    pub ledger: Ledger,
+    pub space_map: SpaceMap,
     /// By node.
     pub pieces: Vec<FxHashMap<PieceId, ExtentId>>,
     failure_domain: FailureDomain,
@@ -25,7 +25,7 @@ pub struct Estate {
 impl Estate {
     pub fn new(failure_domain: FailureDomain) -> Self {
         let pieces = vec![FxHashMap::default(); MAX_NODES];
-        Self { records: Records::default(), ledger: Ledger::new(0), pieces, failure_domain }
+        Self { records: Records::default(), space_map: SpaceMap::new(0), pieces, failure_domain }
     }
 
     #[cfg(test)]
@@ -58,13 +58,13 @@ impl Estate {
     fn locate(&mut self, node: NodeId) {
         let Some(profile) = self.records.nodes.get(&node).map(|record| &record.profile) else { return };
         let domain = self.failure_domain.of(profile).unwrap_or(&profile.name).into();
-        self.ledger
+        self.space_map
             .set_node(node, NodeSpec { capacity_bytes: 0, domain, spindles: 1, standing: Standing::Gone });
     }
 
     fn count_in(&mut self, id: ExtentId) {
         let Some(extent) = countable(&self.records, id) else { return };
-        self.ledger.add(extent.layout.nodes(), piece_bytes(extent));
+        self.space_map.add(extent.layout.nodes(), piece_bytes(extent));
         for piece in extent.layout.pieces() {
             self.pieces[piece.node.0 as usize].insert(piece.id, id);
         }
@@ -72,7 +72,7 @@ impl Estate {
 
     fn count_out(&mut self, id: ExtentId) {
         let Some(extent) = countable(&self.records, id) else { return };
-        self.ledger.remove(extent.layout.nodes(), piece_bytes(extent));
+        self.space_map.remove(extent.layout.nodes(), piece_bytes(extent));
         for piece in extent.layout.pieces() {
             self.pieces[piece.node.0 as usize].remove(&piece.id);
         }

@@ -8,11 +8,12 @@
 //! - `ownership`: volumes, sessions, leases and claims.
 //! - `extents`: opening, sealing and deleting, and the room that is left.
 //! - `versions`: snapshots and clones, and which of them keeps each extent.
-//! - `upkeep`: repair, encoding and scrub.
+//! - `background`: repair, encoding and scrub.
 //! - `status`: what operators are told.
 //!
 //! `shell` connects it to the store and the network.
 
+mod background;
 mod cell;
 mod config;
 mod estate;
@@ -25,7 +26,6 @@ mod status;
 #[cfg(test)]
 mod tests;
 mod upgrade;
-mod upkeep;
 mod versions;
 
 pub use config::{Config, FailureDomain, UnknownFailureDomain};

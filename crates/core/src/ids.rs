@@ -56,11 +56,11 @@ identifier! {
 }
 identifier! {
     /// Drawn at random for each term. A store that was rolled back repeats terms, but never this.
-    ReignId(u64)
+    TermNonce(u64)
 }
 identifier! {
     /// Orders a volume's client connections by age, across gateways.
-    Ticket(u64)
+    FencingToken(u64)
 }
 identifier! {
     /// An extent within its volume. The log runs through its extents in rising order.
@@ -91,22 +91,22 @@ impl fmt::Display for ExtentId {
     }
 }
 
-/// How far a cell's metadata had come. Whoever has seen a stamp refuses a store that is behind it.
+/// How far a cell's metadata had come. Whoever has seen a metadata version refuses a store that is behind it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Stamp {
+pub struct MetadataVersion {
     pub store: StoreId,
     /// The number of batches committed.
     pub revision: u64,
-    /// The reign that committed the last of them.
-    pub reign: ReignId,
+    /// The term that committed the last of them.
+    pub term_nonce: TermNonce,
 }
 
-impl Stamp {
+impl MetadataVersion {
     /// Whether this is the same store as `seen`, and no older.
     ///
     /// A store that was rolled back passes once it has committed enough. Only a controller can tell, from
-    /// the reigns that its store records, so it asks `Leadership::follows` instead.
-    pub fn follows(self, seen: Stamp) -> bool {
+    /// the terms that its store records, so it asks `Leadership::follows` instead.
+    pub fn follows(self, seen: MetadataVersion) -> bool {
         self.store == seen.store && self.revision >= seen.revision
     }
 }

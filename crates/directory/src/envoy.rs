@@ -9,15 +9,15 @@ use weir_host::{Host, Signal};
 use weir_wire::Controllers;
 use weir_wire::admin::Outcome;
 use weir_wire::control::Answer;
-use weir_wire::directory::{CheckDeletion, Declined, GetRoom, MarkForDeletion, Marking, Room, TakeCensus};
+use weir_wire::directory::{CheckDeletion, Declined, GetRoom, GetVolumeList, MarkForDeletion, Marking, Room};
 use weir_wire::rpc::Call;
 
 use crate::office::Office;
 
 const WORK_WITHIN: Duration = Duration::from_secs(3);
 const RETRY: Duration = Duration::from_millis(200);
-/// A census with no cause finds out if a cell has been restored from a backup.
-const CENSUS_EVERY: Duration = Duration::from_secs(300);
+/// A volume list with no cause finds out if a cell has been restored from a backup.
+const VOLUME_LIST_EVERY: Duration = Duration::from_secs(300);
 
 pub enum NoRoom {
     Refused(String),
@@ -27,7 +27,7 @@ pub enum NoRoom {
 pub struct Envoy {
     pub cell: CellId,
     controllers: Controllers,
-    /// This is held from a census until its permit has been used, since another census would void that.
+    /// This is held from a volume list until its permit has been used, since another volume list would void that.
     permit_in_use: Mutex<()>,
     has_work: Cell<bool>,
     stirred: Signal,
@@ -89,7 +89,7 @@ impl Envoy {
             let why = match self.try_to_mark(office, names).await {
                 Ok(Ok(Marking::Done)) => return Ok(()),
                 Ok(Err(in_use)) => return Err(in_use),
-                Ok(Ok(Marking::TryAgain)) => "there has been another census".into(),
+                Ok(Ok(Marking::TryAgain)) => "there has been another volume list".into(),
                 Err(why) => why,
             };
             if office.host.now() >= deadline {
@@ -102,14 +102,14 @@ impl Envoy {
         }
     }
 
-    /// The inner error says which volume is in use. As with an amendment, any later census voids the call or sees the marks.
+    /// The inner error says which volume is in use. As with an amendment, any later volume list voids the call or sees the marks.
     async fn try_to_mark(
         &self,
         office: &Office,
         names: &[String],
     ) -> Result<Result<Marking, String>, String> {
         let _permit_in_use = self.permit_in_use.lock().await;
-        let permit = self.ask(&TakeCensus { cell: self.cell }, WORK_WITHIN).await?.permit;
+        let permit = self.ask(&GetVolumeList { cell: self.cell }, WORK_WITHIN).await?.permit;
         office.read(|_| ()).await.map_err(|deposed| deposed.to_string())?;
         let call = MarkForDeletion { permit, names: names.to_vec() };
         self.controllers.try_each(&call, WORK_WITHIN).await.map_err(|unreachable| unreachable.to_string())
@@ -125,7 +125,10 @@ impl Envoy {
             match trouble {
                 Some(_) => office.host.sleep(RETRY).await,
                 None => {
-                    _ = office.host.timeout(CENSUS_EVERY, self.stirred.until(|| self.has_work.get())).await
+                    _ = office
+                        .host
+                        .timeout(VOLUME_LIST_EVERY, self.stirred.until(|| self.has_work.get()))
+                        .await
                 }
             }
         }
@@ -134,14 +137,17 @@ impl Envoy {
     async fn bring_into_line(&self, office: &Office) -> Result<(), String> {
         loop {
             let _permit_in_use = self.permit_in_use.lock().await;
-            let census = self.ask(&TakeCensus { cell: self.cell }, WORK_WITHIN).await?;
-            // Confirmed after the census, so any successor's first census comes later and voids this permit.
-            let amend = office.change(|ledger| ledger.reconcile(self.cell, &census)).await;
-            let Some(amend) = amend.map_err(|deposed| deposed.to_string())? else { return Ok(()) };
-            let declined = self.ask(&amend, WORK_WITHIN).await?;
+            let volume_list = self.ask(&GetVolumeList { cell: self.cell }, WORK_WITHIN).await?;
+            // Confirmed after the volume list, so any successor's first volume list comes later and voids this permit.
+            let change_volumes =
+                office.change(|volume_index| volume_index.reconcile(self.cell, &volume_list)).await;
+            let Some(change_volumes) = change_volumes.map_err(|deposed| deposed.to_string())? else {
+                return Ok(());
+            };
+            let declined = self.ask(&change_volumes, WORK_WITHIN).await?;
             if declined != Declined::default() {
                 office
-                    .change(|ledger| ledger.withdraw(&declined))
+                    .change(|volume_index| volume_index.withdraw(&declined))
                     .await
                     .map_err(|deposed| deposed.to_string())?;
             }

@@ -3,33 +3,33 @@
 //! One process is active and the others stand by, as controllers do. A volume is created or deleted once the
 //! directory has recorded that. Its cell is then brought into line, however often either of them crashes.
 //!
-//! - `ledger`: the records, and what each cell must do to match them. No I/O.
+//! - `volume_index`: the records, and what each cell must do to match them. No I/O.
 //! - `spread`: which cell a new volume goes to. No I/O.
 //! - `envoy`: keeps one cell in line with the records.
 //! - `office`: one term, and the calls that it answers.
 
 mod envoy;
-mod ledger;
 mod office;
 mod spread;
+mod volume_index;
 
 use std::cell::RefCell;
 use std::convert::Infallible;
 use std::io;
 use std::rc::Rc;
 
-pub use ledger::Unreadable;
+pub use volume_index::Unreadable;
 use weir_host::Host;
 use weir_metastore::{Replica, Store};
 use weir_wire::control::{Answer, NotActive};
 use weir_wire::directory::DirectoryCall;
+use weir_wire::health_report::{HealthReport, Monitor, RoleMetrics};
 use weir_wire::rpc::{self, Call, Responder};
 use weir_wire::snapshots::volume_name_of;
 use weir_wire::upgrade::{ProcessReport, ProcessRole};
-use weir_wire::vitals::{Figures, Monitor, Vitals};
 
-use crate::ledger::Standby;
 use crate::office::Office;
+use crate::volume_index::Standby;
 
 /// Beyond this many calls waiting, callers are sent away to try again.
 const MAX_CALLS_HELD: usize = 65_536;
@@ -85,21 +85,21 @@ pub async fn run_monitored(
     let monitored = (desk.clone(), replica.clone());
     monitor.attach(move || {
         let is_active = monitored.0.office.borrow().is_some();
-        Vitals {
-            hindrance: monitored.1.hindrance().filter(|_| !is_active),
-            figures: Figures::Directory { is_active },
+        HealthReport {
+            not_ready_reason: monitored.1.not_ready_reason().filter(|_| !is_active),
+            figures: RoleMetrics::Directory { is_active },
         }
     });
     loop {
         let mut standby = Standby::default();
         let leadership = replica.campaign_while(&mut standby, Standby::check_readable).await?;
-        let ledger = standby.into_ledger()?;
-        let (recorded, given) = (ledger.cells(), desk.cells.len());
+        let volume_index = standby.into_volume_index()?;
+        let (recorded, given) = (volume_index.cells(), desk.cells.len());
         if recorded > given {
             return Err(StartError::CellsLeftOut { recorded, given });
         }
         tracing::info!(term = %leadership.term(), "now the active directory");
-        let office = Office::take(&host, &desk.cells, ledger, leadership);
+        let office = Office::take(&host, &desk.cells, volume_index, leadership);
         desk.office.replace(Some(office.clone()));
         office.hold().await;
         desk.office.replace(None);
@@ -128,11 +128,11 @@ impl Desk {
             DirectoryCall::Ping(_, to) => self.answer(to, async |_| Ok(())),
             DirectoryCall::FindCell(call, to) => {
                 self.answer(to, async move |office| {
-                    office.read(|ledger| ledger.cell_of(volume_name_of(&call.name))).await
+                    office.read(|volume_index| volume_index.cell_of(volume_name_of(&call.name))).await
                 });
             }
             DirectoryCall::ListNames(_, to) => {
-                self.answer(to, async |office| office.read(|ledger| ledger.names()).await);
+                self.answer(to, async |office| office.read(|volume_index| volume_index.names()).await);
             }
             DirectoryCall::CreateVolumes(call, to) => {
                 self.answer(to, async move |office| office.create(&call).await);
@@ -156,7 +156,9 @@ impl Desk {
                 self.answer(to, async move |office| office.set_quota(&call).await);
             }
             DirectoryCall::ListQuotas(_, to) => {
-                self.answer(to, async |office| office.read(|ledger| ledger.quotas().clone()).await);
+                self.answer(to, async |office| {
+                    office.read(|volume_index| volume_index.quotas().clone()).await
+                });
             }
             DirectoryCall::DeleteVolumes(call, to) => {
                 self.answer(to, async move |office| office.delete(&call).await);

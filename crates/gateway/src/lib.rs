@@ -63,9 +63,9 @@ pub use extents::Location;
 pub use log::{Record, end as log_end};
 pub use map::{BlockMap, Root, Summary, page as map_page};
 use weir_host::Host;
+use weir_wire::health_report::{HealthReport, Monitor, RoleMetrics};
 use weir_wire::latency::Latencies;
 use weir_wire::status::Counters;
-use weir_wire::vitals::{Figures, Monitor, Vitals};
 
 use crate::discovery::CellLocator;
 use crate::dispatch::Dispatcher;
@@ -113,7 +113,7 @@ pub async fn run_monitored(
     let locator = Rc::new(CellLocator::new(&host, config, dispatcher.clone()));
     let front = Rc::new(Front::new(&host, locator.clone()));
     let monitored = locator.clone();
-    monitor.attach(move || vitals(&monitored));
+    monitor.attach(move || health_report(&monitored));
 
     let _discovery = host.spawn_scoped(locator.clone().run());
     let _peers = host.spawn_scoped(dispatch::serve_peers(dispatcher.clone(), peers));
@@ -139,16 +139,16 @@ pub async fn run_monitored(
 }
 
 /// One cell that is down must not take a gateway away from the volumes of all the others.
-fn vitals(locator: &CellLocator) -> Vitals {
+fn health_report(locator: &CellLocator) -> HealthReport {
     let (cells, mut counted, mut timed) = (locator.cells(), Counters::default(), Latencies::default());
     for (counters, latencies) in cells.iter().map(|cell| cell.shared.totals()) {
         (counted, timed) = (counted.plus(counters), timed.plus(&latencies));
     }
     let has_lease = cells.iter().any(|cell| cell.has_lease());
-    let hindrance = (!has_lease).then(|| "it has no lease from a controller".into());
-    Vitals {
-        hindrance,
-        figures: Figures::Gateway {
+    let not_ready_reason = (!has_lease).then(|| "it has no lease from a controller".into());
+    HealthReport {
+        not_ready_reason,
+        figures: RoleMetrics::Gateway {
             counted,
             timed: Box::new(timed),
             threads: locator.dispatcher.threads() as u32,

@@ -155,19 +155,19 @@ mod tests {
     fn no_wake_up_from_another_thread_is_lost() {
         let (errands, queue) = std::sync::mpsc::channel::<oneshot::Sender<()>>();
         std::thread::spawn(move || queue.iter().try_for_each(|done| done.send(())));
-        let story = async |_| {
+        let scenario = async |_| {
             for _ in 0..20_000 {
                 let (done, answer) = oneshot::channel();
                 errands.send(done).unwrap();
                 answer.await.unwrap();
             }
         };
-        crate::run(story).unwrap();
+        crate::run(scenario).unwrap();
     }
 
     #[test]
     fn a_task_that_is_always_ready_does_not_keep_alarms_from_ringing() {
-        let story = async |host: Host| {
+        let scenario = async |host: Host| {
             host.spawn(std::future::poll_fn(|cx| {
                 cx.waker().wake_by_ref();
                 Poll::Pending
@@ -176,13 +176,13 @@ mod tests {
             host.sleep_until(due).await;
             assert!(host.now() >= due);
         };
-        crate::run(story).unwrap();
+        crate::run(scenario).unwrap();
     }
 
     #[test]
     fn tasks_end_with_their_loop_and_their_wakers_may_outlive_it() {
         let held = Rc::new(());
-        let story = async |host: Host| {
+        let scenario = async |host: Host| {
             let held = held.clone();
             host.spawn(async move {
                 std::future::pending::<()>().await;
@@ -190,7 +190,7 @@ mod tests {
             });
             std::future::poll_fn(|cx| Poll::Ready(cx.waker().clone())).await
         };
-        let stale = crate::run(story).unwrap();
+        let stale = crate::run(scenario).unwrap();
         assert_eq!(Rc::strong_count(&held), 1);
         stale.wake_by_ref();
         crate::run(async |_| stale.wake()).unwrap();

@@ -52,7 +52,7 @@ mod tests {
 
     #[test]
     fn only_a_loop_that_was_told_to_stops_preempting_and_only_while_it_has_many_streams() {
-        let story = || {
+        let scenario = || {
             let preemption = Preemption::default();
             let policy_with = |has_many_streams| {
                 preemption.review(has_many_streams);
@@ -66,6 +66,6 @@ mod tests {
             preemption.spares_wakers.set(true);
             assert_eq!([true, false].map(policy_with), [busy, usual]);
         };
-        std::thread::spawn(story).join().unwrap();
+        std::thread::spawn(scenario).join().unwrap();
     }
 }

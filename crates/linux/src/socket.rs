@@ -333,7 +333,7 @@ mod tests {
 
     #[test]
     fn a_stream_that_moves_between_threads_loses_nothing() {
-        let story = async |host: Host| {
+        let scenario = async |host: Host| {
             let (near, mut far) = pair(&host).await;
             let thread = host.start_thread("other", |_| Rc::new(())).unwrap();
             for round in 0..200u8 {
@@ -351,24 +351,24 @@ mod tests {
             drop(far.detach());
             assert!(Inbox::new(near).take(1).await.is_err());
         };
-        crate::run(story).unwrap();
+        crate::run(scenario).unwrap();
     }
 
     #[test]
     fn a_hang_up_is_seen_without_a_turn_of_the_event_loop() {
-        let story = async |host| {
+        let scenario = async |host| {
             let (near, far) = pair(&host).await;
             say(&*far, b"unread").await;
             assert!(!near.peer_has_closed());
             drop(far);
             assert!(near.peer_has_closed());
         };
-        crate::run(story).unwrap();
+        crate::run(scenario).unwrap();
     }
 
     #[test]
     fn a_peer_acknowledges_what_it_has_not_read_but_nothing_once_it_has_closed() {
-        let story = async |host: Host| {
+        let scenario = async |host: Host| {
             let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
             let near = host.connect(&listener.local_addr().unwrap().to_string()).await.unwrap();
             let (far, _) = listener.accept().unwrap();
@@ -383,12 +383,12 @@ mod tests {
             host.sleep(Duration::from_millis(250)).await;
             assert_eq!(near.unacknowledged_bytes(), 1);
         };
-        crate::run(story).unwrap();
+        crate::run(scenario).unwrap();
     }
 
     #[test]
     fn an_end_that_comes_together_with_the_last_bytes_is_not_missed() {
-        let story = async |host| {
+        let scenario = async |host| {
             let (near, far) = pair(&host).await;
             say(&*far, b"last").await;
             drop(far);
@@ -396,13 +396,13 @@ mod tests {
             assert_eq!(inbox.take(4).await.unwrap(), b"last"[..]);
             assert!(inbox.take(1).await.is_err());
         };
-        crate::run(story).unwrap();
+        crate::run(scenario).unwrap();
     }
 
     #[test]
     fn nothing_is_missed_that_arrives_during_large_sends() {
         const ROUNDS: u8 = 100;
-        let story = async |host: Host| {
+        let scenario = async |host: Host| {
             let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
             let near = host.connect(&listener.local_addr().unwrap().to_string()).await.unwrap();
             let (mut far, _) = listener.accept().unwrap();
@@ -430,12 +430,12 @@ mod tests {
             near.close();
             asker.join().unwrap();
         };
-        crate::run(story).unwrap();
+        crate::run(scenario).unwrap();
     }
 
     #[test]
     fn large_and_small_sends_arrive_in_order_through_a_socket_that_keeps_filling() {
-        let story = async |host| {
+        let scenario = async |host| {
             let (near, far) = pair(&host).await;
             let mut inbox = Inbox::new(far);
             let outbox = Rc::new(Outbox::default());
@@ -452,6 +452,6 @@ mod tests {
             outbox.close();
             assert!(inbox.take(1).await.is_err());
         };
-        crate::run(story).unwrap();
+        crate::run(scenario).unwrap();
     }
 }

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use weir_core::{ReignId, Stamp, Term};
+use weir_core::{MetadataVersion, Term, TermNonce};
 use weir_host::Host;
 
 use crate::history::codec::{self, Blob};
@@ -37,7 +37,7 @@ impl Follower for Records {
 /// The whole state as of one batch.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Backup {
-    pub stamp: Stamp,
+    pub metadata_version: MetadataVersion,
     pub term: Term,
     pub records: Records,
 }
@@ -46,13 +46,13 @@ impl Backup {
     /// The contents of a backup file, with a version and a checksum.
     pub fn to_bytes(&self) -> Bytes {
         let records: Vec<_> = self.records.iter().map(|(key, value)| (Blob(key), Blob(value))).collect();
-        codec::seal(FILE, &(self.stamp, self.term, records))
+        codec::seal(FILE, &(self.metadata_version, self.term, records))
     }
 
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, Damage> {
-        let (stamp, term, records): (_, _, Vec<(&[u8], &[u8])>) = codec::open(FILE, bytes)?;
+        let (metadata_version, term, records): (_, _, Vec<(&[u8], &[u8])>) = codec::open(FILE, bytes)?;
         let records = records.into_iter().map(|(key, value)| (key.into(), value.into())).collect();
-        Ok(Self { stamp, term, records })
+        Ok(Self { metadata_version, term, records })
     }
 }
 
@@ -60,7 +60,7 @@ impl Backup {
 pub async fn backup(host: &Host, store: Rc<dyn Store>) -> Result<Option<Backup>, ReadError> {
     let mut records = Records::new();
     let head = Reader::new(&RetryingStore::new(host, store)).catch_up(&mut records).await?;
-    Ok(head.map(|head| Backup { stamp: head.stamp, term: head.term, records }))
+    Ok(head.map(|head| Backup { metadata_version: head.metadata_version, term: head.term, records }))
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -97,7 +97,7 @@ impl From<WriteError> for RestoreError {
     }
 }
 
-/// Makes `backup` the state of `store`, and returns its new stamp. Controllers wait
+/// Makes `backup` the state of `store`, and returns its new metadata version. Controllers wait
 /// until it is complete. One that was interrupted is run again with [`Overwrite::Anything`].
 ///
 /// Peers accept the result whatever they have seen, so the controller's own counters must have been moved past
@@ -109,30 +109,32 @@ pub async fn restore(
     backup: Backup,
     overwrite: Overwrite,
     unix_time: Duration,
-) -> Result<Stamp, RestoreError> {
+) -> Result<MetadataVersion, RestoreError> {
     let leap =
         |from: u64, by| from.checked_add(by).filter(|&to| to <= u64::MAX / 2).ok_or(RestoreError::Exhausted);
-    let revision = leap(backup.stamp.revision, MIN_REVISION_LEAP)?.max(unix_time.as_micros() as u64);
+    let revision =
+        leap(backup.metadata_version.revision, MIN_REVISION_LEAP)?.max(unix_time.as_micros() as u64);
     let term = Term(leap(backup.term.0, MIN_TERM_LEAP)?.max(unix_time.as_secs()));
-    let stamp = Stamp { revision, reign: ReignId(host.random()), ..backup.stamp };
+    let metadata_version =
+        MetadataVersion { revision, term_nonce: TermNonce(host.random()), ..backup.metadata_version };
 
     let store = RetryingStore::new(host, store);
     let old_lock = store.get(COMPACTION_LOCK).await?;
     if overwrite == Overwrite::Never && (old_lock.is_some() || store.get(HEAD).await?.is_some()) {
         return Err(RestoreError::NotEmpty);
     }
-    let mut compaction_lock = CompactionLock::new(&store, stamp.reign);
+    let mut compaction_lock = CompactionLock::new(&store, metadata_version.term_nonce);
     let wipe = Transaction::default().delete(String::new()..COMPACTION_LOCK.into());
     if !store.swap(COMPACTION_LOCK, old_lock, compaction_lock.value(), wipe).await? {
         return Err(RestoreError::Disturbed);
     }
 
-    let mut writer = Writer::new(&mut compaction_lock, stamp);
+    let mut writer = Writer::new(&mut compaction_lock, metadata_version);
     for (key, value) in &backup.records {
         writer.push(key, value).await?;
     }
-    let head = codec::seal(HEAD, &Head { stamp, term, leader: None, heartbeat: 0, served: 0 });
-    let term_history = codec::seal(TERM_HISTORY, &TermHistory::restored_at(stamp));
+    let head = codec::seal(HEAD, &Head { metadata_version, term, leader: None, heartbeat: 0, served: 0 });
+    let term_history = codec::seal(TERM_HISTORY, &TermHistory::restored_at(metadata_version));
     writer.finish(Transaction::default().put(HEAD, head).put(TERM_HISTORY, term_history)).await?;
-    Ok(stamp)
+    Ok(metadata_version)
 }

@@ -13,7 +13,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::{Either, pending, select};
 use futures::stream::FuturesOrdered;
-use weir_core::{Stamp, Term};
+use weir_core::{MetadataVersion, Term};
 use weir_host::{Instant, Signal, Task};
 
 use crate::history::snapshot::Manifest;
@@ -62,14 +62,14 @@ pub(crate) struct TakeoverState {
     pub compaction_lock: CompactionLock,
     pub snapshot: Manifest,
     pub log_weight: u64,
-    pub interregnum: Duration,
+    pub leaderless_interval: Duration,
 }
 
 struct LeaderTerm {
     store: RetryingStore,
     term: Term,
     term_history: TermHistory,
-    interregnum: Duration,
+    leaderless_interval: Duration,
     over: Cell<bool>,
     ended: Signal,
 
@@ -90,25 +90,25 @@ struct LeaderTerm {
     was_absent: Cell<bool>,
     progress: Signal,
 
-    committed: Cell<Stamp>,
+    committed: Cell<MetadataVersion>,
     log_weight: Cell<u64>,
 }
 
 struct EndedRound {
     number: u64,
-    stamp: Stamp,
+    metadata_version: MetadataVersion,
     log_weight: u64,
 }
 
 impl Leadership {
     pub(crate) fn begin(store: &RetryingStore, takeover_state: TakeoverState) -> Self {
-        let TakeoverState { head, term_history, compaction_lock, snapshot, log_weight, interregnum } =
+        let TakeoverState { head, term_history, compaction_lock, snapshot, log_weight, leaderless_interval } =
             takeover_state;
         let leader_term = Rc::new(LeaderTerm {
             store: store.clone(),
             term: head.term,
             term_history,
-            interregnum,
+            leaderless_interval,
             over: Cell::new(false),
             ended: Signal::default(),
             queue: RefCell::default(),
@@ -122,7 +122,7 @@ impl Leadership {
             swapped_at: Cell::new(store.host.now()),
             was_absent: Cell::new(false),
             progress: Signal::default(),
-            committed: Cell::new(head.stamp),
+            committed: Cell::new(head.metadata_version),
             log_weight: Cell::new(log_weight),
         });
         let _tasks = [
@@ -139,8 +139,8 @@ impl Leadership {
 
     /// For how long, at least, the head had stood still when this term began. No earlier one committed or
     /// confirmed anything in that time.
-    pub fn interregnum(&self) -> Duration {
-        self.0.leader_term.interregnum
+    pub fn leaderless_interval(&self) -> Duration {
+        self.0.leader_term.leaderless_interval
     }
 
     /// Whether, since this was last asked, the term has come back from so long an absence that a successor may have
@@ -149,15 +149,15 @@ impl Leadership {
         self.0.leader_term.was_absent.take()
     }
 
-    /// Returns the stamp of the last batch that is known to be durable.
-    pub fn stamp(&self) -> Stamp {
+    /// Returns the metadata version of the last batch that is known to be durable.
+    pub fn metadata_version(&self) -> MetadataVersion {
         self.0.leader_term.committed.get()
     }
 
-    /// Whether the store holds all that a peer has `seen`. Unlike [`Stamp::follows`], this stays false for
+    /// Whether the store holds all that a peer has `seen`. Unlike [`MetadataVersion::follows`], this stays false for
     /// a store that was rolled back, however much it commits afterwards.
-    pub fn follows(&self, seen: Stamp) -> bool {
-        self.0.leader_term.term_history.includes(self.stamp(), seen)
+    pub fn follows(&self, seen: MetadataVersion) -> bool {
+        self.0.leader_term.term_history.includes(self.metadata_version(), seen)
     }
 
     /// Queues a change; `None` deletes the key. All that is queued between two awaits commits atomically.
@@ -295,13 +295,15 @@ impl LeaderTerm {
         self.rounds_begun.set(number);
         self.wanted.set(false);
         let (batch, served) = (self.queue.take(), head.served + u64::from(self.in_demand.take()));
-        let from = head.stamp;
-        let mut swap = |(stamp, rest)| {
-            let to = Head { stamp, heartbeat: head.heartbeat + 1, served, ..head.clone() };
+        let from = head.metadata_version;
+        let mut swap = |(metadata_version, rest)| {
+            let to = Head { metadata_version, heartbeat: head.heartbeat + 1, served, ..head.clone() };
             Swap::new(head, to, rest)
         };
         let swaps: Vec<Swap> = if !batch.is_empty() {
-            log::entry(from, Stamp { revision: from.revision + 1, ..from }, &batch).map(swap).collect()
+            log::entry(from, MetadataVersion { revision: from.revision + 1, ..from }, &batch)
+                .map(swap)
+                .collect()
         } else if self.store.is_shared() {
             // A read should do, but etcd has served stale ones after a member was paused. A write goes through its log.
             vec![swap((from, Transaction::default()))]
@@ -314,7 +316,7 @@ impl LeaderTerm {
                 return Err(WriteError::Lost);
             }
             self.rounds.run(&self.store, number, swaps).await?;
-            Ok(EndedRound { number, stamp: head.stamp, log_weight })
+            Ok(EndedRound { number, metadata_version: head.metadata_version, log_weight })
         }
     }
 
@@ -325,7 +327,7 @@ impl LeaderTerm {
             tracing::warn!(?gap, "no commit has ended for so long that leases must be witnessed again");
             self.was_absent.set(true);
         }
-        self.committed.set(round.stamp);
+        self.committed.set(round.metadata_version);
         self.log_weight.set(self.log_weight.get() + round.log_weight);
         self.rounds.note_done(round.number);
         self.progress.raise();
@@ -340,7 +342,7 @@ impl LeaderTerm {
         loop {
             host.sleep(COMPACTION_CHECK).await;
             let target = self.committed.get();
-            if target != snapshot.stamp
+            if target != snapshot.metadata_version
                 && (compaction::is_due(&snapshot, self.log_weight.get()) || host.nudge())
             {
                 self.log_weight.set(0);

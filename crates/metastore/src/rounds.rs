@@ -128,8 +128,10 @@ impl Rounds {
         }
         // An attempt whose answer was lost may have taken effect, and later swaps after it.
         let head: Option<Head> = history::read(store, HEAD).await?;
-        let head = head
-            .filter(|head| head.stamp.reign == swap.to.stamp.reign && head.heartbeat >= swap.to.heartbeat);
+        let head = head.filter(|head| {
+            head.metadata_version.term_nonce == swap.to.metadata_version.term_nonce
+                && head.heartbeat >= swap.to.heartbeat
+        });
         self.note_made(head.ok_or(WriteError::Lost)?.heartbeat);
         Ok(())
     }

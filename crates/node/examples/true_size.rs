@@ -14,13 +14,13 @@ use std::time::Duration;
 use anyhow::{Context, anyhow};
 use bytes::{Bytes, BytesMut};
 use futures::future::try_join_all;
-use weir_core::{PieceId, ReignId, Stamp, StoreId, slot};
+use weir_core::{MetadataVersion, PieceId, StoreId, TermNonce, slot};
 use weir_device::{LocalDisks, PAGE_BYTES, StandInModel};
 use weir_host::Host;
 use weir_host::device::{BlockDevice, Completion, Devices, Durability};
 use weir_linux::IoEngine;
 use weir_node::Config;
-use weir_wire::node::{Class, Mend, NodeError, Probe, Put, Settle};
+use weir_wire::node::{Class, Mend, NodeError, Probe, Put, SealAndDelete};
 use weir_wire::rpc::{Link, LinkError};
 
 #[global_allocator]
@@ -137,9 +137,13 @@ async fn fill_journal(link: &Link, drops_data: &Cell<bool>) -> anyhow::Result<()
     let (slot, set) = (filler_slot(), |number: u64| number << 32..(number << 32) + PIECES_IN_SET);
     for number in 1..=SETS {
         if number > LIVE_SETS {
-            let stamp = Stamp { store: StoreId(1), revision: 1, reign: ReignId(1) };
-            let settle =
-                Settle { stamp, seal: Vec::new(), delete: set(number - LIVE_SETS).map(PieceId).collect() };
+            let metadata_version =
+                MetadataVersion { store: StoreId(1), revision: 1, term_nonce: TermNonce(1) };
+            let settle = SealAndDelete {
+                metadata_version,
+                seal: Vec::new(),
+                delete: set(number - LIVE_SETS).map(PieceId).collect(),
+            };
             link.call(&settle).await.map_err(|broken| anyhow!("{broken}"))??;
         }
         for at in 0..SLOTS_IN_PIECE {

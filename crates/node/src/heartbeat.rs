@@ -9,10 +9,10 @@ use weir_core::Incarnation;
 use weir_core::compat::Software;
 use weir_host::{Host, Instant};
 use weir_wire::Controllers;
-use weir_wire::control::{Heartbeat, Hello, NodeProfile, PULSE, Refusal};
+use weir_wire::control::{HEARTBEAT_INTERVAL, Heartbeat, Hello, NodeProfile, Refusal};
+use weir_wire::health_report::{HealthReport, RoleMetrics};
 use weir_wire::rpc::Link;
 use weir_wire::status::NodeLoad;
-use weir_wire::vitals::{Figures, Vitals};
 
 use crate::load::{Reading, counters};
 use crate::store::{Capacity, Store};
@@ -21,33 +21,33 @@ use crate::{Config, Node};
 /// A controller that takes longer is passed over for the next.
 const ANSWER_LIMIT: Duration = Duration::from_millis(500);
 /// While the node is not reconciled, or no controller answers, it asks this often for a while.
-const EAGER_PULSE: Duration = Duration::from_millis(50);
+const FIRST_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(50);
 const EAGER_BEATS: u32 = 40;
 const HELLOS_PER_CONNECTION: u32 = 10;
 const MAX_DAMAGED: usize = 4096;
 const LOAD_WINDOW: Duration = Duration::from_secs(2);
 /// A node stays ready through a controller failover.
-const WELCOME_LASTS: Duration = Duration::from_secs(10);
+const REPLY_COUNTS_FOR: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct LastBeat {
     load: NodeLoad,
-    welcomed_at: Option<Instant>,
+    answered_at: Option<Instant>,
     refusal: Option<Refusal>,
 }
 
-pub fn vitals(node: &Node) -> Vitals {
+pub fn health_report(node: &Node) -> HealthReport {
     let (store, last) = (node.store(), node.last_beat.borrow());
-    let hindrance = if let Some(trouble) = store.trouble() {
+    let not_ready_reason = if let Some(trouble) = store.trouble() {
         Some(format!("it can store nothing: {trouble}"))
     } else if let Some(refusal) = &last.refusal {
         Some(format!("the controller refuses it: {refusal}"))
-    } else if last.welcomed_at.is_none_or(|at| node.host.now() - at > WELCOME_LASTS) {
+    } else if last.answered_at.is_none_or(|at| node.host.now() - at > REPLY_COUNTS_FOR) {
         Some("no controller answers it".into())
     } else {
         (!store.is_reconciled()).then(|| "it has not caught up with the controller yet".into())
     };
-    Vitals { hindrance, figures: Figures::Node(counters(&store, &node.cache), last.load) }
+    HealthReport { not_ready_reason, figures: RoleMetrics::Node(counters(&store, &node.cache), last.load) }
 }
 
 /// A new connection now and then shows that the controller still accepts one: its clock may have left the period in
@@ -58,7 +58,7 @@ async fn say_hello_for_ever(host: Host, controller: String, name: String) {
         let link = Link::new(&host, &controller);
         for _ in 0..HELLOS_PER_CONNECTION {
             drop(link.call(&hello));
-            host.sleep(PULSE).await;
+            host.sleep(HEARTBEAT_INTERVAL).await;
         }
     }
 }
@@ -72,23 +72,23 @@ pub async fn beat_for_ever(node: Rc<Node>) {
     let _hellos: Vec<_> =
         config.controllers.iter().filter(|_| config.controllers.len() > 1).map(greet).collect();
     let (mut earlier, mut rates) = (Reading::of(&node, &node.store()), NodeLoad::default());
-    let (mut setbacks, mut first_welcome) = (0, None::<(Incarnation, Instant)>);
-    let mut last_reign = None;
+    let (mut setbacks, mut first_reply) = (0, None::<(Incarnation, Instant)>);
+    let mut last_term_nonce = None;
     loop {
         let store = node.store();
         let reading = Reading::of(&node, &store);
         if reading.at - earlier.at >= LOAD_WINDOW {
             (rates, earlier) = (reading.rates_since(&earlier), reading);
         }
-        first_welcome.take_if(|(incarnation, _)| *incarnation != store.incarnation);
+        first_reply.take_if(|(incarnation, _)| *incarnation != store.incarnation);
         let reported = (store.inventory_version(), store.takes_appends());
         let heartbeat = Heartbeat {
             profile: profile(config, &store),
             disk: store.disk,
             incarnation: store.incarnation,
-            seen: store.stamps().seen,
-            relayed: store.stamps().relayed().collect(),
-            welcomed_for: first_welcome.map_or(Duration::ZERO, |(_, at)| reading.at - at),
+            seen: store.metadata_versions().seen,
+            relayed: store.metadata_versions().relayed().collect(),
+            answered_for: first_reply.map_or(Duration::ZERO, |(_, at)| reading.at - at),
             counters: reading.counters,
             load: NodeLoad {
                 cached_bytes: node.cache.cached_bytes(),
@@ -103,17 +103,21 @@ pub async fn beat_for_ever(node: Rc<Node>) {
         node.last_beat.borrow_mut().load = heartbeat.load;
         let mut is_settled = false;
         match controllers.try_each(&heartbeat, ANSWER_LIMIT).await {
-            Ok(Ok(welcome)) => {
-                store.welcome(welcome, &heartbeat);
+            Ok(Ok(heartbeat_reply)) => {
+                store.heartbeat_reply(heartbeat_reply, &heartbeat);
                 node.last_beat.replace(LastBeat {
                     load: heartbeat.load,
-                    welcomed_at: Some(reading.at),
+                    answered_at: Some(reading.at),
                     refusal: None,
                 });
-                first_welcome.get_or_insert((store.incarnation, host.now()));
-                // A new controller waits to hear its own stamp back.
-                is_settled = heartbeat.seen.is_some_and(|seen| seen.reign == welcome.stamp.reign);
-                if last_reign.replace(welcome.stamp.reign) != Some(welcome.stamp.reign) {
+                first_reply.get_or_insert((store.incarnation, host.now()));
+                // A new controller waits to hear its own metadata version back.
+                is_settled = heartbeat
+                    .seen
+                    .is_some_and(|seen| seen.term_nonce == heartbeat_reply.metadata_version.term_nonce);
+                if last_term_nonce.replace(heartbeat_reply.metadata_version.term_nonce)
+                    != Some(heartbeat_reply.metadata_version.term_nonce)
+                {
                     setbacks = 0;
                 }
             }
@@ -125,7 +129,8 @@ pub async fn beat_for_ever(node: Rc<Node>) {
             Err(unreachable) => tracing::debug!(%unreachable),
         }
         setbacks = if is_settled && store.is_reconciled() { 0 } else { (setbacks + 1).min(EAGER_BEATS) };
-        let pause = if (1..EAGER_BEATS).contains(&setbacks) { EAGER_PULSE } else { PULSE };
+        let pause =
+            if (1..EAGER_BEATS).contains(&setbacks) { FIRST_HEARTBEAT_INTERVAL } else { HEARTBEAT_INTERVAL };
         // A disk that has failed is reported at once.
         let has_news = || (store.inventory_version(), store.takes_appends()) != reported;
         select(pin!(host.sleep_until(reading.at + pause)), pin!(store.disks_changed.until(has_news))).await;

@@ -17,10 +17,10 @@ mod format;
 mod heartbeat;
 mod jobs;
 mod load;
+mod metadata_versions;
 mod reads;
 mod rewarm;
 mod serve;
-mod stamps;
 mod store;
 
 use std::cell::{Cell, RefCell};
@@ -34,8 +34,8 @@ use weir_device::Device;
 use weir_host::Host;
 use weir_host::device::Devices;
 use weir_jobs::Jobs;
+use weir_wire::health_report::Monitor;
 use weir_wire::rpc;
-use weir_wire::vitals::Monitor;
 
 use crate::cache::FlashCache;
 use crate::disks::Disks;
@@ -107,7 +107,7 @@ pub async fn run_monitored(
         last_beat: RefCell::default(),
     });
     let monitored = node.clone();
-    monitor.attach(move || heartbeat::vitals(&monitored));
+    monitor.attach(move || heartbeat::health_report(&monitored));
     let serving = node.clone();
     let _server =
         host.spawn_scoped(rpc::serve(host.clone(), listener, move |call, slots| serving.handle(call, slots)));
@@ -128,7 +128,7 @@ async fn reopen_store(host: &Host, store: &Store, format_foreign: bool) -> Resul
     store.end_writes().await;
     let opened: Vec<_> = store.disk_infos().into_iter().filter_map(|disk| disk.device).collect();
     let next = open_store(host, &opened, format_foreign).await?;
-    next.inherit_stamps(store);
+    next.inherit_metadata_versions(store);
     Ok(next)
 }
 

@@ -73,9 +73,11 @@ impl Node {
             }
             NodeCall::ListHeat(list, responder) => responder.reply(self.cache.list_heat(list.piece)),
             NodeCall::TakeHeat(take, responder) => responder.reply(self.cache.take_heat(take.piece)),
-            NodeCall::Witness(witness, responder) => responder.reply(store.witness(witness.stamp)),
+            NodeCall::RecordMetadataVersion(witness, responder) => {
+                responder.reply(store.witness(witness.metadata_version))
+            }
             NodeCall::Inventory(inventory, responder) => responder.reply(store.inventory(inventory)),
-            NodeCall::Settle(settle, responder) => self.answer_later(responder, store.settle(settle)),
+            NodeCall::SealAndDelete(settle, responder) => self.answer_later(responder, store.settle(settle)),
             NodeCall::Scrub(scrub, responder) => {
                 self.host.spawn(async move { node.job_queue.run(responder, store.scrub(scrub)).await });
             }

@@ -9,9 +9,9 @@ use weir_host::Host;
 use weir_wire::Controllers;
 use weir_wire::admin::{GetStatus, ListVolumes};
 use weir_wire::control::Answer;
+use weir_wire::health_report::{Monitor, RoleMetrics};
 use weir_wire::rpc::Call;
 use weir_wire::status::Status;
-use weir_wire::vitals::{Figures, Monitor};
 
 use crate::volumes::Volumes;
 
@@ -65,9 +65,11 @@ impl Source {
         let answers = match &self.cells {
             Cells::Own { monitor, last, .. } => {
                 return match monitor.read().figures {
-                    Figures::Active(status) => Ok(*status),
+                    RoleMetrics::Active(status) => Ok(*status),
                     // So that any controller's dashboard will do.
-                    Figures::Standby(Some(active)) => self.ask(&self.reach(last, active), &GetStatus).await,
+                    RoleMetrics::Standby(Some(active)) => {
+                        self.ask(&self.reach(last, active), &GetStatus).await
+                    }
                     _ => Err(NO_CONTROLLER.into()),
                 };
             }
@@ -88,8 +90,8 @@ impl Source {
         let reports = match &self.cells {
             Cells::Own { monitor, address, last } => {
                 let active = match monitor.read().figures {
-                    Figures::Active(_) => address.clone(),
-                    Figures::Standby(Some(active)) => active,
+                    RoleMetrics::Active(_) => address.clone(),
+                    RoleMetrics::Standby(Some(active)) => active,
                     _ => return Err(NO_CONTROLLER.into()),
                 };
                 self.ask(&self.reach(last, active), &ListVolumes).await?

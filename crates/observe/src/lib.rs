@@ -18,7 +18,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use weir_host::Host;
-use weir_wire::vitals::Monitor;
+use weir_wire::health_report::Monitor;
 
 use crate::cached_state::StateCache;
 pub use crate::dashboard::Dashboard;
@@ -45,7 +45,7 @@ pub fn start(host: &Host, address: &str, subject: Subject, monitor: &Monitor) ->
     let (own, secured) = (monitor.clone(), host.clone());
     let expiries = async move || secured.tls().map(|tls| tls.expiries()).unwrap_or_default();
     let app = AppState {
-        vitals: StateCache::of(host, FRESH_FOR, async move || own.read()),
+        health_report: StateCache::of(host, FRESH_FOR, async move || own.read()),
         expiries: StateCache::of(host, FRESH_FOR, expiries),
         dashboard: Source::new(host, &subject.dashboard, monitor).map(|source| follow(host, source.into())),
         subject,

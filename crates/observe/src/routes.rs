@@ -12,8 +12,8 @@ use axum::routing::get;
 use prometheus_client::encoding::prometheus_text;
 use serde::Serialize;
 use weir_core::Expiry;
+use weir_wire::health_report::{HealthReport, RoleMetrics};
 use weir_wire::status::Status;
-use weir_wire::vitals::{Figures, Vitals};
 
 use crate::cached_state::StateCache;
 use crate::history::Point;
@@ -36,7 +36,7 @@ const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; c
 
 pub struct AppState {
     pub subject: Subject,
-    pub vitals: StateCache<Vitals>,
+    pub health_report: StateCache<HealthReport>,
     pub expiries: StateCache<Vec<Expiry>>,
     pub dashboard: Option<DashboardState>,
 }
@@ -85,23 +85,25 @@ impl IntoResponse for Unavailable {
 }
 
 async fn alive(State(app): State<Arc<AppState>>) -> Result<&'static str, Unavailable> {
-    app.vitals.fresh().await.map(|_| "alive\n").ok_or_else(Unavailable::stuck)
+    app.health_report.fresh().await.map(|_| "alive\n").ok_or_else(Unavailable::stuck)
 }
 
 async fn ready(State(app): State<Arc<AppState>>) -> Result<&'static str, Unavailable> {
-    let vitals = app.vitals.fresh().await.ok_or_else(Unavailable::stuck)?;
-    match (&vitals.value.hindrance, &vitals.value.figures) {
+    let health_report = app.health_report.fresh().await.ok_or_else(Unavailable::stuck)?;
+    match (&health_report.value.not_ready_reason, &health_report.value.figures) {
         (Some(why), _) => Err(Unavailable(format!("not ready: {why}"))),
-        (None, Figures::Active(_) | Figures::Directory { is_active: true }) => Ok("ready: active\n"),
-        (None, Figures::Standby(_) | Figures::Directory { is_active: false }) => Ok("ready: standing by\n"),
+        (None, RoleMetrics::Active(_) | RoleMetrics::Directory { is_active: true }) => Ok("ready: active\n"),
+        (None, RoleMetrics::Standby(_) | RoleMetrics::Directory { is_active: false }) => {
+            Ok("ready: standing by\n")
+        }
         (None, _) => Ok("ready\n"),
     }
 }
 
 async fn scrape(State(app): State<Arc<AppState>>) -> Result<impl IntoResponse, Unavailable> {
-    let vitals = app.vitals.fresh().await.ok_or_else(Unavailable::stuck)?;
+    let health_report = app.health_report.fresh().await.ok_or_else(Unavailable::stuck)?;
     let expiries = app.expiries.fresh().await.ok_or_else(Unavailable::stuck)?;
-    let body = vitals.body(|| metrics::render(&app.subject, &vitals.value, &expiries.value));
+    let body = health_report.body(|| metrics::render(&app.subject, &health_report.value, &expiries.value));
     Ok(([(CONTENT_TYPE, prometheus_text::CONTENT_TYPE)], body))
 }
 

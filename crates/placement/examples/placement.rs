@@ -1,4 +1,4 @@
-//! Compares placement rules, and times the ledger at true size.
+//! Compares placement rules, and times the space map at true size.
 //!
 //! `cargo run --release -p weir-placement --example placement`
 
@@ -13,7 +13,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use weir_core::size::GIB;
 use weir_core::{NodeId, Scheme};
-use weir_placement::{Damage, Ledger, Mode, NodeSpec, Nodes, Request, Standing};
+use weir_placement::{Damage, Mode, NodeSpec, Nodes, Request, SpaceMap, Standing};
 
 const TB: u64 = 1_000_000_000_000;
 const FLEET: [(usize, u64); 7] = [(21, 48), (4, 32), (7, 24), (6, 16), (8, 12), (8, 8), (10, 4)];
@@ -22,21 +22,21 @@ fn main() {
     let stripe = Scheme::Stripe("4+2".parse().expect("a valid stripe"));
     compare_rules(stripe);
     let fleet: Vec<u64> = FLEET.into_iter().flat_map(|(count, size)| vec![size; count]).collect();
-    time_ledger("fleet, scaled down, 3 copies", &fleet, 5 * GIB / 16, Scheme::Copies(3), 3 << 19);
-    time_ledger("10 nodes, 4+2", &[48, 48, 32, 24, 16, 16, 12, 8, 4, 4], TB, stripe, GIB / 4);
-    time_ledger("12 equal nodes, 4+2", &[12; 12], TB, stripe, GIB / 4);
-    time_ledger("two fleets, 3 copies", &fleet.repeat(2), TB, Scheme::Copies(3), GIB / 3);
-    time_ledger("two fleets, 4+2", &fleet.repeat(2), TB, stripe, GIB / 6);
+    time_space_map("fleet, scaled down, 3 copies", &fleet, 5 * GIB / 16, Scheme::Copies(3), 3 << 19);
+    time_space_map("10 nodes, 4+2", &[48, 48, 32, 24, 16, 16, 12, 8, 4, 4], TB, stripe, GIB / 4);
+    time_space_map("12 equal nodes, 4+2", &[12; 12], TB, stripe, GIB / 4);
+    time_space_map("two fleets, 3 copies", &fleet.repeat(2), TB, Scheme::Copies(3), GIB / 3);
+    time_space_map("two fleets, 4+2", &fleet.repeat(2), TB, stripe, GIB / 6);
 }
 
-fn ledger(sizes: &[u64], unit_bytes: u64, piece_bytes: u64) -> Ledger {
-    let mut ledger = Ledger::new(piece_bytes);
+fn space_map(sizes: &[u64], unit_bytes: u64, piece_bytes: u64) -> SpaceMap {
+    let mut space_map = SpaceMap::new(piece_bytes);
     for (node, size) in (0..).map(NodeId).zip(sizes) {
         let (capacity_bytes, spindles) = (size * unit_bytes, (size / 4) as u32);
         let standing = Standing::Accepting;
-        ledger.set_node(node, NodeSpec { capacity_bytes, domain: node.to_string(), spindles, standing });
+        space_map.set_node(node, NodeSpec { capacity_bytes, domain: node.to_string(), spindles, standing });
     }
-    ledger
+    space_map
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -73,24 +73,24 @@ fn compare_rules(stripe: Scheme) {
 
 /// Every rule passes the same admission, and stops when 20 choices in a row are refused.
 fn fill(rule: Rule, sizes: &[u64], scheme: Scheme, rng: &mut SmallRng) -> f64 {
-    let mut ledger = ledger(sizes, PIECES_PER_UNIT, 1);
-    let ceiling = ledger.free_bytes(scheme);
+    let mut space_map = space_map(sizes, PIECES_PER_UNIT, 1);
+    let ceiling = space_map.free_bytes(scheme);
     let mut stored = 0;
-    let admitted = |ledger: &Ledger, nodes: &Nodes| {
-        nodes.len() == scheme.width() && ledger.admit(nodes, 1, Mode::KeepHeadroom).is_ok()
+    let admitted = |space_map: &SpaceMap, nodes: &Nodes| {
+        nodes.len() == scheme.width() && space_map.admit(nodes, 1, Mode::KeepHeadroom).is_ok()
     };
     while let Some(nodes) =
-        (0..20).map(|_| choose(rule, &ledger, sizes, scheme, rng)).find(|n| admitted(&ledger, n))
+        (0..20).map(|_| choose(rule, &space_map, sizes, scheme, rng)).find(|n| admitted(&space_map, n))
     {
-        ledger.add(nodes, 1);
+        space_map.add(nodes, 1);
         stored += scheme.data_pieces();
     }
     100.0 * stored as f64 / ceiling as f64
 }
 
-fn choose(rule: Rule, ledger: &Ledger, sizes: &[u64], scheme: Scheme, rng: &mut SmallRng) -> Nodes {
+fn choose(rule: Rule, space_map: &SpaceMap, sizes: &[u64], scheme: Scheme, rng: &mut SmallRng) -> Nodes {
     let size = |node: &NodeId| sizes[node.0 as usize];
-    let free = |node: &NodeId| size(node) * PIECES_PER_UNIT - ledger.used_bytes(*node);
+    let free = |node: &NodeId| size(node) * PIECES_PER_UNIT - space_map.used_bytes(*node);
     let mut open: Vec<_> = (0..sizes.len() as u32).map(NodeId).filter(|node| free(node) > 0).collect();
     match rule {
         Rule::Uniform => open.choose_multiple(rng, scheme.width()).copied().collect(),
@@ -102,22 +102,22 @@ fn choose(rule: Rule, ledger: &Ledger, sizes: &[u64], scheme: Scheme, rng: &mut 
             open.sort_by_key(|node| Reverse(free(node)));
             open.into_iter().take(scheme.width()).collect()
         }
-        Rule::WaterFilling => ledger.place(Request::new(scheme, 1), rng).unwrap_or_default(),
+        Rule::WaterFilling => space_map.place(Request::new(scheme, 1), rng).unwrap_or_default(),
     }
 }
 
-/// Fills a ledger until it refuses, then loses its largest node.
-fn time_ledger(name: &str, sizes: &[u64], unit_bytes: u64, scheme: Scheme, piece_bytes: u64) {
+/// Fills a space map until it refuses, then loses its largest node.
+fn time_space_map(name: &str, sizes: &[u64], unit_bytes: u64, scheme: Scheme, piece_bytes: u64) {
     let mut rng = SmallRng::seed_from_u64(1);
-    let mut ledger = ledger(sizes, unit_bytes, piece_bytes);
-    let ceiling = ledger.free_bytes(scheme);
+    let mut space_map = space_map(sizes, unit_bytes, piece_bytes);
+    let ceiling = space_map.free_bytes(scheme);
     let mut damage = Vec::new();
     let mut times = Vec::new();
     loop {
         let start = Instant::now();
-        black_box((ledger.free_bytes(scheme), ledger.least_slack_bytes()));
-        let Ok(nodes) = ledger.place(Request::new(scheme, piece_bytes), &mut rng) else { break };
-        ledger.add(nodes.clone(), piece_bytes);
+        black_box((space_map.free_bytes(scheme), space_map.least_slack_bytes()));
+        let Ok(nodes) = space_map.place(Request::new(scheme, piece_bytes), &mut rng) else { break };
+        space_map.add(nodes.clone(), piece_bytes);
         times.push(start.elapsed());
         if nodes.contains(&NodeId(0)) {
             let siblings = nodes.into_iter().filter(|&node| node != NodeId(0)).collect();
@@ -135,8 +135,8 @@ fn time_ledger(name: &str, sizes: &[u64], unit_bytes: u64, scheme: Scheme, piece
         "  ask, place, add: mean {overall:.1?}, last 1% {brim:.1?}, p99.9 {p999:.1?}, worst {worst:.1?}"
     );
 
-    ledger.set_standing(NodeId(0), Standing::Gone);
+    space_map.set_standing(NodeId(0), Standing::Gone);
     let start = Instant::now();
-    let stranded = ledger.plan_repair(&damage).stranded.len();
+    let stranded = space_map.plan_repair(&damage).stranded.len();
     println!("  repair of {} pieces planned in {:.1?}, {stranded} stranded", damage.len(), start.elapsed());
 }

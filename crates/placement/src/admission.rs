@@ -11,7 +11,7 @@ use weir_core::{NodeId, Scheme};
 
 use crate::draw::Candidates;
 use crate::headroom::{Headroom, WhatIf};
-use crate::{Ledger, Nodes, Standing};
+use crate::{Nodes, SpaceMap, Standing};
 
 /// After this many draws that would waste space, the freest domains are taken.
 const MAX_DRAWS: usize = 8;
@@ -75,13 +75,13 @@ pub enum Refusal {
     UnderFloor,
 }
 
-impl Ledger {
+impl SpaceMap {
     /// Chooses homes for a new extent, in random order. Changes nothing: follow it with [`Self::add`].
     pub fn place(&self, request: Request, rng: &mut impl Rng) -> Result<Nodes, Refusal> {
         self.choose(request, None, rng)
     }
 
-    /// Chooses homes for a stripe that will replace the copies on `old_nodes`, which are in the ledger.
+    /// Chooses homes for a stripe that will replace the copies on `old_nodes`, which are in the space map.
     ///
     /// Headroom holds while the new pieces are loose bytes, after the switch when the old ones are, and so
     /// also once those are deleted. To keep later admissions from using the room that the switch needs,

@@ -8,7 +8,7 @@ use rand::seq::SliceRandom;
 use weir_core::NodeId;
 
 use crate::bound::water_level;
-use crate::{Ledger, Nodes, Request};
+use crate::{Nodes, Request, SpaceMap};
 
 /// A node is given at most about this many times the writes that its spindles would earn it. Without a cap,
 /// an empty node that joins a nearly full cluster takes most of them.
@@ -30,12 +30,12 @@ struct Candidate {
 }
 
 impl Candidates {
-    pub fn new(ledger: &Ledger, request: Request) -> Self {
-        let held_back = ledger.held_back_bytes().max(request.piece_bytes);
-        let mut able: Vec<_> = ledger
+    pub fn new(space_map: &SpaceMap, request: Request) -> Self {
+        let held_back = space_map.held_back_bytes().max(request.piece_bytes);
+        let mut able: Vec<_> = space_map
             .members()
             .filter(|(node, _)| {
-                !request.avoid.contains(node) && ledger.can_take(*node, request.piece_bytes, &[])
+                !request.avoid.contains(node) && space_map.can_take(*node, request.piece_bytes, &[])
             })
             .collect();
         able.sort_by_key(|(_, account)| (account.domain, Reverse(account.free_bytes())));

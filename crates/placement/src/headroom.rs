@@ -15,8 +15,8 @@ use std::cmp::Reverse;
 use smallvec::SmallVec;
 use weir_core::{NodeId, Scheme};
 
-use crate::Ledger;
-use crate::ledger::demand::{Domain, DomainSet, add_to_row, covers};
+use crate::SpaceMap;
+use crate::space_map::demand::{Domain, DomainSet, add_to_row, covers};
 
 /// A search that has read this many rows settles for lower bounds. That is safe, and takes stripes far
 /// wider than 4+2 on a nearly full cluster.
@@ -38,9 +38,9 @@ pub(crate) struct WhatIf<'a> {
     pub without: &'a [NodeId],
 }
 
-/// The slacks of a ledger, as it is or as it would be.
+/// The slacks of a space map, as it is or as it would be.
 pub(crate) struct Headroom<'a> {
-    ledger: &'a Ledger,
+    space_map: &'a SpaceMap,
     /// The domains that have members, freest first.
     order: Vec<Domain>,
     /// The room of the first so many domains in `order`.
@@ -51,15 +51,15 @@ pub(crate) struct Headroom<'a> {
 }
 
 impl<'a> Headroom<'a> {
-    pub fn now(ledger: &'a Ledger) -> Self {
-        Self::new(ledger, WhatIf::default())
+    pub fn now(space_map: &'a SpaceMap) -> Self {
+        Self::new(space_map, WhatIf::default())
     }
 
-    pub fn new(ledger: &'a Ledger, change: WhatIf) -> Self {
-        let held_back = ledger.held_back_bytes().max(change.piece_bytes);
-        let mut rooms = vec![None; ledger.domain_count()];
+    pub fn new(space_map: &'a SpaceMap, change: WhatIf) -> Self {
+        let held_back = space_map.held_back_bytes().max(change.piece_bytes);
+        let mut rooms = vec![None; space_map.domain_count()];
         let mut debt = 0;
-        for (node, account) in ledger.nodes() {
+        for (node, account) in space_map.nodes() {
             if account.is_member() && !change.without.contains(&node) {
                 let taken = if change.taking.contains(&node) { change.piece_bytes } else { 0 };
                 let deleted = change.retired.filter(|(nodes, _)| change.deleted && nodes.contains(&node));
@@ -81,14 +81,14 @@ impl<'a> Headroom<'a> {
 
         let mut demand_changes = SmallVec::new();
         if !change.loose {
-            demand_changes.push((ledger.domains_of(change.taking), change.piece_bytes.cast_signed()));
+            demand_changes.push((space_map.domains_of(change.taking), change.piece_bytes.cast_signed()));
         }
         if let Some((nodes, piece_bytes)) = change.retired {
-            demand_changes.push((ledger.domains_of(nodes), -piece_bytes.cast_signed()));
+            demand_changes.push((space_map.domains_of(nodes), -piece_bytes.cast_signed()));
         }
         let order = rooms.into_iter().map(|(domain, _)| domain).collect();
-        let widest = ledger.widest().max(change.taking.len());
-        Self { ledger, order, room_before, debt, widest, demand_changes }
+        let widest = space_map.widest().max(change.taking.len());
+        Self { space_map, order, room_before, debt, widest, demand_changes }
     }
 
     /// By how much the worst slack is negative.
@@ -152,7 +152,7 @@ impl<'a> Headroom<'a> {
     }
 
     fn demand_row(&self, set: &DomainSet) -> Vec<u64> {
-        let mut row = self.ledger.demand_row(set);
+        let mut row = self.space_map.demand_row(set);
         for (extent, bytes) in self.demand_changes.iter().filter(|(extent, _)| covers(extent, set)) {
             add_to_row(&mut row, extent, *bytes);
         }

@@ -1,15 +1,15 @@
 //! Where pieces go, and how much room is really left. Pure mathematics: no I/O, no time.
 //!
-//! An extent is `width` equal pieces on distinct failure domains. The [`Ledger`] counts them, and admits a
+//! An extent is `width` equal pieces on distinct failure domains. The [`SpaceMap`] counts them, and admits a
 //! new one only if any single domain could still be lost and rebuilt. The controller uses it like this:
 //!
-//! - [`Ledger::set_node`] whenever a node joins or changes its [`Standing`], then
-//!   [`Ledger::set_largest_piece`] from the new [`Ledger::reserves`].
-//! - To open an extent, compare [`Ledger::free_bytes`] with the [`Reserves`], [`Ledger::place`] it and
-//!   [`Ledger::add`] it at its full size. A seal is a [`Ledger::remove`] and a smaller `add`.
-//! - To encode, ask [`Ledger::stripe_gain`], then [`Ledger::place_replacing`].
-//! - After a loss or for a drain, [`Ledger::plan_repair`], and promise [`RepairModel::promise`].
-//! - After nodes are added, [`Ledger::plan_rebalancing`] if [`Ledger::rebalancing_gain_bytes`] is worth it.
+//! - [`SpaceMap::set_node`] whenever a node joins or changes its [`Standing`], then
+//!   [`SpaceMap::set_largest_piece`] from the new [`SpaceMap::reserves`].
+//! - To open an extent, compare [`SpaceMap::free_bytes`] with the [`Reserves`], [`SpaceMap::place`] it and
+//!   [`SpaceMap::add`] it at its full size. A seal is a [`SpaceMap::remove`] and a smaller `add`.
+//! - To encode, ask [`SpaceMap::stripe_gain`], then [`SpaceMap::place_replacing`].
+//! - After a loss or for a drain, [`SpaceMap::plan_repair`], and promise [`RepairModel::promise`].
+//! - After nodes are added, [`SpaceMap::plan_rebalancing`] if [`SpaceMap::rebalancing_gain_bytes`] is worth it.
 //!
 //! Sizes are bytes as stored, slot overhead included, unless they are called user bytes.
 
@@ -18,21 +18,21 @@ mod bound;
 mod cells;
 mod draw;
 mod headroom;
-mod ledger;
 mod plan;
 mod rebalance;
 mod repair;
 mod reserves;
 mod shares;
 mod space;
+mod space_map;
 
 pub use admission::{Guarded, Mode, Refusal, Request};
 pub use bound::{NoGain, bound_bytes, bound_without_headroom_bytes, stripe_gain};
 pub use cells::{AssignError, Candidate, assign_cells};
-pub use ledger::{Ledger, NodeSpec, Nodes, Standing};
 pub use plan::{Plan, SchemePlan};
 pub use rebalance::{Movable, Shift};
 pub use repair::{Damage, LostPiece, Rebuild, RepairModel, RepairPlan, Survivor};
 pub use reserves::{Reserves, less_block_maps, less_copied_leaves};
 pub use shares::Share;
 pub use space::Breakdown;
+pub use space_map::{NodeSpec, Nodes, SpaceMap, Standing};

@@ -8,7 +8,9 @@ use weir_core::spindle::usable_on_equal_spindles;
 use weir_core::{NodeId, Policy, Scheme, Urgency};
 
 use crate::bound::water_level;
-use crate::{Breakdown, Ledger, LostPiece, NodeSpec, Rebuild, RepairModel, Standing, Survivor, bound_bytes};
+use crate::{
+    Breakdown, LostPiece, NodeSpec, Rebuild, RepairModel, SpaceMap, Standing, Survivor, bound_bytes,
+};
 
 /// The maps are keyed by scheme: `2`, `3`, `4+1` and `4+2`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -50,7 +52,7 @@ impl Plan {
 
     /// Here a node's capacity is its whole slow tier, metadata included. Nodes that are gone are left out.
     pub fn new(nodes: &[NodeSpec], model: &RepairModel) -> Self {
-        let (mut raw, mut net) = (Ledger::new(0), Ledger::new(0));
+        let (mut raw, mut net) = (SpaceMap::new(0), SpaceMap::new(0));
         for (node, spec) in (0..).map(NodeId).zip(nodes) {
             let capacity_bytes = usable_on_equal_spindles(spec.capacity_bytes, spec.spindles);
             raw.set_node(node, spec.clone());
@@ -83,16 +85,16 @@ impl Plan {
 }
 
 impl SchemePlan {
-    fn new(ledger: &Ledger, scheme: Scheme, copies: u8, model: &RepairModel) -> Self {
+    fn new(space_map: &SpaceMap, scheme: Scheme, copies: u8, model: &RepairModel) -> Self {
         let not_encoded_because = match scheme {
             Scheme::Copies(_) => None,
-            Scheme::Stripe(stripe) => ledger.stripe_gain(stripe, copies).err().map(|why| why.to_string()),
+            Scheme::Stripe(stripe) => space_map.stripe_gain(stripe, copies).err().map(|why| why.to_string()),
         };
         Self {
-            space: ledger.breakdown(scheme).with_block_maps(),
-            stranded_because: why_stranded(&ledger.domain_capacities(), scheme.width()),
+            space: space_map.breakdown(scheme).with_block_maps(),
+            stranded_because: why_stranded(&space_map.domain_capacities(), scheme.width()),
             not_encoded_because,
-            worst_rebuild_seconds: worst_rebuild_seconds(ledger, scheme, model),
+            worst_rebuild_seconds: worst_rebuild_seconds(space_map, scheme, model),
         }
     }
 }
@@ -115,15 +117,15 @@ fn why_stranded(capacities: &[u64], width: usize) -> Option<String> {
     })
 }
 
-fn worst_rebuild_seconds(ledger: &Ledger, scheme: Scheme, model: &RepairModel) -> u64 {
-    let capacities = ledger.sum_by_domain(|_, account| account.capacity_bytes);
+fn worst_rebuild_seconds(space_map: &SpaceMap, scheme: Scheme, model: &RepairModel) -> u64 {
+    let capacities = space_map.sum_by_domain(|_, account| account.capacity_bytes);
     let Some(largest) = (0..capacities.len()).max_by_key(|&domain| capacities[domain]) else { return 0 };
-    let level = water_level(&ledger.domain_capacities(), 1, scheme.width());
+    let level = water_level(&space_map.domain_capacities(), 1, scheme.width());
     let bytes = capacities[largest].unwrap_or(0).min(level);
-    let piece_bytes = ledger.held_back_bytes() / scheme.data_pieces() as u64;
+    let piece_bytes = space_map.held_back_bytes() / scheme.data_pieces() as u64;
 
     // On a full cluster the lost bytes must go where the room is: under the water level.
-    let others = ledger.members().filter(|(_, account)| account.domain != largest);
+    let others = space_map.members().filter(|(_, account)| account.domain != largest);
     let survivors = others.map(|(node, account)| {
         (node, Survivor { spindles: account.spindles, free_bytes: account.capacity_bytes.min(level) })
     });

@@ -13,13 +13,13 @@
 use weir_core::{NodeId, Scheme};
 
 use crate::headroom::{Headroom, clamp};
-use crate::ledger::demand::DomainSet;
-use crate::{Guarded, Ledger, Nodes};
+use crate::space_map::demand::DomainSet;
+use crate::{Guarded, Nodes, SpaceMap};
 
-/// Each trial searches the ledger several times, so a plan ends after this many have failed.
+/// Each trial searches the space map several times, so a plan ends after this many have failed.
 const MAX_FAILED_TRIALS: usize = 32;
 
-/// An extent of the ledger whose pieces may be moved.
+/// An extent of the space map whose pieces may be moved.
 #[derive(Clone, Debug)]
 pub struct Movable {
     pub nodes: Nodes,
@@ -34,7 +34,7 @@ pub struct Shift {
     pub to: NodeId,
 }
 
-impl Ledger {
+impl SpaceMap {
     /// The most that any moves could add to [`Self::free_bytes`]. Cheap, and usually zero.
     pub fn rebalancing_ceiling_bytes(&self, scheme: Scheme) -> u64 {
         let (headroom, width) = (Headroom::now(self), scheme.width());
@@ -52,7 +52,7 @@ impl Ledger {
     }
 
     /// Up to `most` moves, of distinct extents, that together raise the free bytes of `scheme`. Headroom holds
-    /// while they are under way, and after. The ledger is rehearsed on, and left as it was.
+    /// while they are under way, and after. The space map is rehearsed on, and left as it was.
     pub fn plan_rebalancing(
         &mut self,
         scheme: Scheme,
@@ -60,13 +60,15 @@ impl Ledger {
         movable: &[Movable],
         most: usize,
     ) -> Vec<Shift> {
-        let free =
-            |ledger: &Self| guarded.iter().map(|kept| ledger.free_bytes(kept.scheme)).collect::<Vec<_>>();
+        let free = |space_map: &Self| {
+            guarded.iter().map(|kept| space_map.free_bytes(kept.scheme)).collect::<Vec<_>>()
+        };
         let (free_before, aimed_before) = (free(self), self.free_bytes(scheme));
         let floors: Vec<u64> =
             guarded.iter().zip(&free_before).map(|(kept, &before)| kept.floor_bytes.min(before)).collect();
-        let is_at_least =
-            |ledger: &Self, least: &[u64]| free(ledger).iter().zip(least).all(|(is, least)| is >= least);
+        let is_at_least = |space_map: &Self, least: &[u64]| {
+            free(space_map).iter().zip(least).all(|(is, least)| is >= least)
+        };
 
         let (mut shifts, mut worth_making) = (Vec::new(), 0);
         let (mut failures, mut moved_bytes, mut aimed) = (0, 0, aimed_before);
@@ -81,8 +83,8 @@ impl Ledger {
             let aimed_now = self.free_bytes(scheme);
             let is_harmless = aimed_now >= aimed
                 && is_at_least(self, &free_before)
-                && self.while_moving(&shifts, movable, |ledger| {
-                    ledger.deficit_bytes() == 0 && is_at_least(ledger, &floors)
+                && self.while_moving(&shifts, movable, |space_map| {
+                    space_map.deficit_bytes() == 0 && is_at_least(space_map, &floors)
                 });
             if !is_harmless {
                 shifts.pop();
@@ -132,7 +134,7 @@ impl Ledger {
         self.rehome(shift.applied_to(&extent.nodes), extent.nodes.clone(), extent.piece_bytes);
     }
 
-    /// Looks at the ledger with the old pieces of rehearsed `shifts` still on their nodes.
+    /// Looks at the space map with the old pieces of rehearsed `shifts` still on their nodes.
     fn while_moving(
         &mut self,
         shifts: &[Shift],

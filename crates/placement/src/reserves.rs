@@ -30,7 +30,7 @@ pub fn less_copied_leaves(bytes: u64, shared_bytes: u64) -> u64 {
     with_all_leaves.max(bytes / (block + LEAF_BYTES)) * block
 }
 
-/// Two levels to compare with [`Ledger::free_bytes`](crate::Ledger::free_bytes) for the same scheme.
+/// Two levels to compare with [`SpaceMap::free_bytes`](crate::Ledger::free_bytes) for the same scheme.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Reserves {
     domain_capacities: Vec<u64>,
@@ -63,11 +63,11 @@ impl Reserves {
     }
 
     /// Below this, overwrites wait, and only cleaning, encoding, checkpoints and trims may draw.
-    pub fn upkeep_bytes(&self, scheme: Scheme) -> u64 {
+    pub fn gc_bytes(&self, scheme: Scheme) -> u64 {
         self.level(scheme, 2, 4)
     }
 
-    /// The new user data that will be accepted, given the ledger's `free_bytes`, if it needed no block maps.
+    /// The new user data that will be accepted, given the space map's `free_bytes`, if it needed no block maps.
     pub fn user_bytes(&self, scheme: Scheme, free_bytes: u64) -> u64 {
         let room_bytes = free_bytes.saturating_sub(self.growth_bytes(scheme));
         slot::slots_in(room_bytes, self.largest_extent_slots) * BLOCK_BYTES as u64
@@ -107,8 +107,8 @@ mod tests {
         for node_bytes in [MIB, 16 * MIB, 243 * MIB, 48 * TIB] {
             let reserves = Reserves::new(vec![node_bytes; 4], node_bytes);
             let scheme = Scheme::Copies(3);
-            assert!(0 < reserves.upkeep_bytes(scheme));
-            assert!(reserves.upkeep_bytes(scheme) < reserves.growth_bytes(scheme));
+            assert!(0 < reserves.gc_bytes(scheme));
+            assert!(reserves.gc_bytes(scheme) < reserves.growth_bytes(scheme));
             assert!(reserves.growth_bytes(scheme) < node_bytes / 2);
         }
     }

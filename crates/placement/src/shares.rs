@@ -3,7 +3,7 @@
 use weir_core::{NodeId, Scheme};
 
 use crate::bound::water_level;
-use crate::{Breakdown, Ledger};
+use crate::{Breakdown, SpaceMap};
 
 /// One member's raw free space. The parts add up to all of it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -15,7 +15,7 @@ pub struct Share {
     pub stranded_bytes: u64,
 }
 
-impl Ledger {
+impl SpaceMap {
     /// Deals out `whole`, a breakdown for `scheme`, in the proportions in which placement fills the domains.
     pub fn shares(&self, scheme: Scheme, whole: Breakdown) -> impl Iterator<Item = (NodeId, Share)> {
         let by_domain = self.sum_by_domain(|_, account| account.free_bytes());
@@ -48,20 +48,20 @@ mod tests {
 
     #[test]
     fn the_shares_add_up_to_the_breakdown_and_only_the_giants_domain_is_stranded() {
-        let mut ledger = Ledger::new(0);
+        let mut space_map = SpaceMap::new(0);
         let nodes = [(30, "giant"), (18, "giant"), (8, "a"), (8, "b"), (4, "c"), (4, "d"), (4, "e")];
         for (node, (gib, domain)) in (0..).map(NodeId).zip(nodes) {
             let (capacity_bytes, domain) = (gib * GIB, domain.into());
-            ledger.set_node(
+            space_map.set_node(
                 node,
                 NodeSpec { capacity_bytes, domain, spindles: 1, standing: Standing::Accepting },
             );
         }
-        ledger.add([0, 2, 4].map(NodeId), GIB / 64);
+        space_map.add([0, 2, 4].map(NodeId), GIB / 64);
 
         for scheme in [2, 3].map(Scheme::Copies) {
-            let whole = ledger.breakdown(scheme);
-            let shares: Vec<Share> = ledger.shares(scheme, whole).map(|(_, share)| share).collect();
+            let whole = space_map.breakdown(scheme);
+            let shares: Vec<Share> = space_map.shares(scheme, whole).map(|(_, share)| share).collect();
             let agree = |part: fn(&Share) -> u64, bytes: u64| {
                 assert!(bytes > 0 && shares.iter().map(part).sum::<u64>().abs_diff(bytes) < 32, "{shares:?}");
             };

@@ -5,7 +5,7 @@ use weir_core::{Scheme, Stripe};
 
 use crate::bound::water_level;
 use crate::headroom::{Headroom, WhatIf, clamp};
-use crate::{Ledger, NoGain, Reserves, less_block_maps, stripe_gain};
+use crate::{NoGain, Reserves, SpaceMap, less_block_maps, stripe_gain};
 
 /// The members' raw free space, if all of it were offered to one scheme. The parts add up to `raw_bytes`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,7 +31,7 @@ impl Breakdown {
     }
 }
 
-impl Ledger {
+impl SpaceMap {
     /// A proven ceiling on the data that new extents of `scheme` can hold, which [`Self::place`] reaches.
     /// Reserves are not taken off: see [`Reserves::user_bytes`].
     pub fn free_bytes(&self, scheme: Scheme) -> u64 {

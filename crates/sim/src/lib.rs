@@ -1,6 +1,6 @@
 //! Whole clusters in the simulated world: the production code of all three roles, on one thread, from a seed.
 //!
-//! [`run`] makes up a cluster, its load and its faults from a seed. A test can also tell a story of its own
+//! [`run`] makes up a cluster, its load and its faults from a seed. A test can also tell a scenario of its own
 //! with a [`Cluster`] and a [`Guest`]. Either way, a broken promise is a panic.
 //!
 //! | Promise | Checked by |

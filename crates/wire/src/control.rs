@@ -8,8 +8,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use weir_core::compat::{ClusterVersion, Software};
 use weir_core::{
-    CellId, DiskId, Epoch, Expiry, ExtentId, ExtentNumber, Incarnation, Labels, Layout, Lineage, NodeId,
-    PieceId, Policy, SessionId, Stamp, Term, Ticket, VolumeId,
+    CellId, DiskId, Epoch, Expiry, ExtentId, ExtentNumber, FencingToken, Incarnation, Labels, Layout,
+    Lineage, MetadataVersion, NodeId, PieceId, Policy, SessionId, Term, VolumeId,
 };
 
 use crate::disk::Disks;
@@ -23,7 +23,7 @@ use crate::writers::{AttachmentId, Attachments, ConnectionId, OpenClient, ShutOu
 
 crate::service! {
     ControlCall at Controller {
-        300: Heartbeat by Node as profile.name => Answer<Result<Welcome, Refusal>>,
+        300: Heartbeat by Node as profile.name => Answer<Result<HeartbeatReply, Refusal>>,
         301: Ping by Controller => Answer<()>,
         302: Hello by Node as name => (),
         303: ReportExpiries by Node | Gateway | Controller as name => Answer<()>,
@@ -74,7 +74,7 @@ pub const LEASE: Duration = Duration::from_secs(6);
 /// What a controller adds to [`LEASE`], for clocks that run at different speeds.
 pub const LEASE_MARGIN: Duration = Duration::from_millis(400);
 /// How often nodes send heartbeats, and the longest that a controller holds a renewal that has no news.
-pub const PULSE: Duration = Duration::from_millis(400);
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(400);
 
 /// The same throughout a cell.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -103,7 +103,7 @@ impl ReportExpiries {
 
 // Nodes
 
-/// Goes to every controller, active or not, once in each [`PULSE`], and never through a relay. By these they learn
+/// Goes to every controller, active or not, once in each [`HEARTBEAT_INTERVAL`], and never through a relay. By these they learn
 /// which of them the nodes can reach.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Hello {
@@ -116,11 +116,11 @@ pub struct Heartbeat {
     pub disk: DiskId,
     pub incarnation: Incarnation,
     /// None on a fresh disk.
-    pub seen: Option<Stamp>,
-    /// The stamps that have come with calls, and that no controller has vouched for yet.
-    pub relayed: Vec<Stamp>,
+    pub seen: Option<MetadataVersion>,
+    /// The metadata versions that have come with calls, and that no controller has vouched for yet.
+    pub relayed: Vec<MetadataVersion>,
     /// How long ago a controller first answered this incarnation.
-    pub welcomed_for: Duration,
+    pub answered_for: Duration,
     /// Since this incarnation started.
     pub counters: Counters,
     pub load: NodeLoad,
@@ -146,8 +146,8 @@ pub struct NodeProfile {
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Welcome {
-    pub stamp: Stamp,
+pub struct HeartbeatReply {
+    pub metadata_version: MetadataVersion,
     pub settings: Settings,
     /// This incarnation's inventory has been compared with the store, so it may now say what it lacks.
     pub reconciled: bool,
@@ -163,7 +163,7 @@ pub struct Join {
     pub address: String,
     /// Where clients connect.
     pub client_address: String,
-    pub seen: Option<Stamp>,
+    pub seen: Option<MetadataVersion>,
     pub succession: Succession,
 }
 
@@ -192,11 +192,11 @@ pub struct WantsGateway {
     pub besides: Option<SessionId>,
 }
 
-/// Renews the lease. It is held until there is news, or for one [`PULSE`].
+/// Renews the lease. It is held until there is news, or for one [`HEARTBEAT_INTERVAL`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Renew {
     pub session: SessionId,
-    pub seen: Option<Stamp>,
+    pub seen: Option<MetadataVersion>,
     /// From the last renewal. It confirms that renewal's news, which is otherwise sent again.
     pub cursor: Option<Cursor>,
     /// Since this session began.
@@ -243,7 +243,7 @@ pub struct Activity {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cursor {
     pub term: Term,
-    pub news: u64,
+    pub notifications: u64,
     pub nodes: u64,
 }
 
@@ -254,19 +254,19 @@ pub struct Garbage(pub u64);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Renewal {
     pub cell: CellId,
-    pub lease: LeaseTerms,
-    pub stamp: Stamp,
+    pub lease: LeaseGrant,
+    pub metadata_version: MetadataVersion,
     pub cursor: Cursor,
     pub settings: Settings,
     pub space: Space,
     /// Every node, if any has changed since the caller's cursor.
     pub nodes: Option<Vec<NodeView>>,
-    pub news: Vec<News>,
+    pub notifications: Vec<Notification>,
 }
 
 /// Ordered from worse to better.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct LeaseTerms {
+pub struct LeaseGrant {
     /// From when the renewal was sent. It is [`LEASE`], except just after a silence or a failover.
     pub lasts: Duration,
     /// Whether it also holds if the lease has run out, so that the gateway may have been replaced. For volumes with 2
@@ -285,7 +285,7 @@ pub struct NodeView {
     /// The operator has given it up, with everything on it.
     pub forgotten: bool,
     /// It is being emptied, or is about to be stopped. Seal the open extents that it has a piece of.
-    pub stands_aside: bool,
+    pub is_cordoned: bool,
     /// It may be stopped at any moment, so its hot blocks should be on other nodes' flash too.
     pub in_maintenance: bool,
 }
@@ -294,19 +294,19 @@ pub struct NodeView {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Space {
     /// For volumes with 2 and with 3 copies.
-    pub intake: [Intake; 2],
+    pub write_admission: [WriteAdmission; 2],
     /// The raw garbage that the cell keeps for each raw byte that is live. More makes cleaning cheaper. A volume in
     /// use multiplies it by the weight that came with its last extent.
     pub garbage_allowance: f32,
     /// Extents of up to this many slots are worth merging into larger ones.
     pub small_extent_slots: u32,
     /// Writers are waiting, or nearly: give back whatever can be given back, now.
-    pub pressed: bool,
+    pub under_pressure: bool,
 }
 
 /// What a gateway may write without asking. It may be out of date, so only [`Opened::Full`] refuses a write.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Intake {
+pub enum WriteAdmission {
     Everything,
     /// New blocks go only into an extent that was opened for them.
     Overwrites,
@@ -318,7 +318,7 @@ pub enum Intake {
 
 /// A hint. None is needed for a right answer, and a failover may lose any.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum News {
+pub enum Notification {
     /// An extent that is kept by a head which the session owns has been repaired or encoded.
     Moved(VolumeId, Extent),
     /// The same for an extent that a snapshot keeps. It comes with its creator, once for all of the session's volumes.
@@ -406,7 +406,7 @@ impl Lookup {
 pub struct LookedUp {
     pub info: VolumeInfo,
     /// Higher than any given before, by any controller.
-    pub ticket: Ticket,
+    pub fencing_token: FencingToken,
     /// They tell the client early what it may do. What counts is the answer to its [`Claim`].
     pub attachments: Attachments,
 }
@@ -443,7 +443,7 @@ pub struct Claim {
     /// then told to hand over. Otherwise it is left alone.
     pub writer: Option<ConnectionId>,
     /// As in [`Renew`]: a store that has been rolled back must not hand out an old checkpoint.
-    pub seen: Option<Stamp>,
+    pub seen: Option<MetadataVersion>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -476,7 +476,7 @@ pub struct Grant {
     /// Higher than that of any extent that the volume has ever had, and at least 1.
     pub next_extent: ExtentNumber,
     /// A store that has come this far knows of the epoch.
-    pub stamp: Stamp,
+    pub metadata_version: MetadataVersion,
 }
 
 /// The caller has stopped serving the volume. It may leave open extents.
@@ -546,12 +546,12 @@ pub enum Purpose {
     Writes,
     /// The log has a checkpoint or unacknowledged records to take. It gets the best grade that there is room for,
     /// and at worst a small extent out of the last reserve.
-    Upkeep,
+    Gc,
     /// The cleaner's output, out of the reserves. If `cold`, a stripe where the policy and the cell allow.
     Cleaning { cold: bool },
-    /// The log has client writes that the intake rules out. It gets room for new blocks, or none.
+    /// The log has client writes that the write admission rules out. It gets room for new blocks, or none.
     Growth,
-    /// The log has trims to take. As [`Purpose::Upkeep`], but they are many, and must leave room for that.
+    /// The log has trims to take. As [`Purpose::Gc`], but they are many, and must leave room for that.
     Trims,
     /// The cleaner's output, for cold blocks that a snapshot goes on holding. That is growth, and gets none of the reserves.
     CopyingOut,
@@ -560,7 +560,7 @@ pub enum Purpose {
 /// What a log extent may take. Each grade includes those before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Grade {
-    Upkeep,
+    Gc,
     Trims,
     Overwrites,
     NewBlocks,
@@ -575,7 +575,7 @@ pub enum Opened {
         /// The volume's factor on [`Space::garbage_allowance`]. It is above 1 if the volume writes more than others.
         garbage_weight: f32,
         /// A store that has come this far knows of the extent.
-        stamp: Stamp,
+        metadata_version: MetadataVersion,
     },
     /// There is no room just now.
     Wait { space: Space },

@@ -24,8 +24,8 @@ crate::service! {
 crate::service! {
     CellCall at Controller {
         510: GetRoom by Controller | Operator => Outcome<Room>,
-        511: TakeCensus by Controller => Outcome<Census>,
-        512: Amend by Controller => Outcome<Declined>,
+        511: GetVolumeList by Controller => Outcome<VolumeList>,
+        512: ChangeVolumes by Controller => Outcome<Declined>,
         513: MarkForDeletion by Controller => Outcome<Marking>,
         514: CheckClone by Controller => Outcome<VolumeInfo>,
         515: CheckDeletion by Controller => Outcome<()>,
@@ -53,14 +53,14 @@ pub struct Room {
     pub promised_bytes: u64,
 }
 
-/// Lists the cell's volumes, and makes sure that no [`Amend`] which is still on its way can change the list.
+/// Lists the cell's volumes, and makes sure that no [`ChangeVolumes`] which is still on its way can change the list.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct TakeCensus {
+pub struct GetVolumeList {
     pub cell: CellId,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Census {
+pub struct VolumeList {
     pub cluster_version: ClusterVersion,
     pub permit: Permit,
     pub names: Vec<String>,
@@ -68,13 +68,13 @@ pub struct Census {
     pub marked: Vec<String>,
 }
 
-/// Good for one [`Amend`] or [`MarkForDeletion`], until the next census.
+/// Good for one [`ChangeVolumes`] or [`MarkForDeletion`], until the next volume list.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Permit(pub u32);
 
 /// If it is refused, a part of it may have been done all the same.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Amend {
+pub struct ChangeVolumes {
     pub permit: Permit,
     pub create: Vec<CreateVolumes>,
     /// Each comes with the identifier of its snapshot.
@@ -86,7 +86,7 @@ pub struct Amend {
     pub unmark: Vec<String>,
 }
 
-impl Amend {
+impl ChangeVolumes {
     /// Returns one that asks for nothing.
     pub fn empty(permit: Permit) -> Self {
         let (create, clone, rename, undelete, delete, unmark) = Default::default();
@@ -99,7 +99,7 @@ impl Amend {
     }
 }
 
-/// The parts of an [`Amend`] that the cell has left undone, and that asking again would not change.
+/// The parts of an [`ChangeVolumes`] that the cell has left undone, and that asking again would not change.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Declined {
     /// These snapshots or deleted volumes are gone, so they were not cloned or brought back.
@@ -121,7 +121,7 @@ pub struct CheckDeletion {
 }
 
 /// Prepares a deletion that is not forced. It is refused if one of the volumes is attached, or has a client or a
-/// snapshot. Otherwise none of them can get any of those, until an [`Amend`] deletes or unmarks it.
+/// snapshot. Otherwise none of them can get any of those, until an [`ChangeVolumes`] deletes or unmarks it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct MarkForDeletion {
     pub permit: Permit,

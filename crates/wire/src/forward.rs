@@ -3,20 +3,20 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use weir_core::{Epoch, Ticket, VolumeId};
+use weir_core::{Epoch, FencingToken, VolumeId};
 
 use crate::outline::{Level, Source};
 
 crate::service! {
     GatewayCall at Gateway {
         200: Forward by Gateway => Result<Forwarded, ForwardError>,
-        201: Withdraw by Gateway => (),
+        201: Cancel by Gateway => (),
     }
 }
 
 /// How many writes a shared volume's owner had received.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Mark {
+pub struct WriteSequence {
     pub epoch: Epoch,
     pub writes: u64,
 }
@@ -24,16 +24,16 @@ pub struct Mark {
 /// The connection that a request came from.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Writer {
-    pub ticket: Ticket,
+    pub fencing_token: FencingToken,
     /// Heard of before the client was last seen to be there.
-    pub mark: Mark,
+    pub sequence: WriteSequence,
 }
 
 /// Another connection has, or may have, written some of the same bytes since a write's mark.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Rival {
+pub struct Conflict {
     /// As it is now.
-    pub mark: Mark,
+    pub sequence: WriteSequence,
     /// How long ago, at least. None if it would have been under an earlier owner.
     pub age: Option<Duration>,
 }
@@ -54,14 +54,14 @@ pub struct Forward {
 ///
 /// It only saves work. Marks are what keeps them from landing late.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Withdraw {
+pub struct Cancel {
     pub volume: VolumeId,
-    pub ticket: Ticket,
+    pub fencing_token: FencingToken,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Forwarded {
-    pub mark: Mark,
+    pub sequence: WriteSequence,
     pub spans: Vec<Span>,
     pub outline: Vec<Source>,
 }
@@ -102,5 +102,5 @@ pub enum ForwardError {
     Unreadable,
     Invalid,
     /// Nothing was done. Send it again if its client is still there.
-    TurnedBack(Rival),
+    Conflict(Conflict),
 }

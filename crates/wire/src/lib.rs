@@ -7,6 +7,7 @@ mod controllers;
 pub mod directory;
 pub mod disk;
 pub mod forward;
+pub mod health_report;
 pub mod latency;
 pub mod names;
 pub mod node;
@@ -21,7 +22,6 @@ pub mod tenants;
 pub mod upgrade;
 pub mod usage;
 pub mod versions;
-pub mod vitals;
 pub mod writers;
 
 pub use controllers::{Controllers, Unreachable};

@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use weir_core::slot::Tag;
-use weir_core::{DiskId, Heat, Incarnation, PieceId, Promotion, Scheme, SlotBitmap, Stamp, VolumeId};
+use weir_core::{
+    DiskId, Heat, Incarnation, MetadataVersion, PieceId, Promotion, Scheme, SlotBitmap, VolumeId,
+};
 
 use crate::disk::DiskCommand;
 
@@ -27,13 +29,13 @@ crate::service! {
         113: ListHeat by Gateway => Vec<(u32, Heat)>,
         114: Prefetch by Gateway => (),
         115: Demote by Gateway => (),
-        120: Inventory by Controller => Result<Holdings, NodeError>,
-        121: Settle by Controller => Result<Vec<PieceId>, NodeError>,
+        120: Inventory by Controller => Result<PieceList, NodeError>,
+        121: SealAndDelete by Controller => Result<Vec<PieceId>, NodeError>,
         122: Build by Controller => Result<(), JobError>,
         123: Scrub by Controller => Result<Scrubbed, NodeError>,
         124: CheckParity by Controller => Result<Vec<PieceId>, JobError>,
         125: InjectLatency by Controller => (),
-        126: Witness by Controller => Result<(), NodeError>,
+        126: RecordMetadataVersion by Controller => Result<(), NodeError>,
         130: DiskCommand by Controller => Result<(), String>,
     }
 }
@@ -76,7 +78,7 @@ pub enum Class {
     /// Bringing hot blocks back to flash before anyone has asked for them.
     Warming,
     /// Cleaning, encoding, and moving pieces that are still good.
-    Upkeep,
+    Gc,
     Scrub,
 }
 
@@ -116,7 +118,7 @@ pub struct Append {
     /// How many slots of the extent are known to be durable on every copy.
     pub acknowledged_slots: u32,
     /// With the append `at` 0: that of [`Opened`](crate::control::Opened). It becomes durable with the slots.
-    pub opened: Option<Stamp>,
+    pub opened: Option<MetadataVersion>,
     /// One for each slot, or empty. Only the copy that will be read gets any, and may keep the slots on flash.
     pub heat: Vec<Heat>,
 }
@@ -275,17 +277,17 @@ pub struct TakeHeat {
 
 /// Asks the node to expose any store that has not come this far.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Witness {
-    pub stamp: Stamp,
+pub struct RecordMetadataVersion {
+    pub metadata_version: MetadataVersion,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Inventory {
-    pub stamp: Stamp,
+    pub metadata_version: MetadataVersion,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Holdings {
+pub struct PieceList {
     pub disk: DiskId,
     pub incarnation: Incarnation,
     pub pieces: Vec<Holding>,
@@ -304,8 +306,8 @@ pub struct Holding {
 /// Seals copies at their final lengths, giving back the rest, and deletes pieces. The reply lists the pieces
 /// to seal that are absent, short or damaged.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Settle {
-    pub stamp: Stamp,
+pub struct SealAndDelete {
+    pub metadata_version: MetadataVersion,
     pub seal: Vec<(PieceId, u32)>,
     pub delete: Vec<PieceId>,
 }

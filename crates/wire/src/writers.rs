@@ -7,7 +7,7 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use weir_core::{Ticket, VolumeId};
+use weir_core::{FencingToken, VolumeId};
 
 /// Drawn at random for each attachment, so that none is used twice, even by a store that was restored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -90,7 +90,7 @@ impl Attachments {
 /// One client connection, as the controller knows it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ConnectionId {
-    pub ticket: Ticket,
+    pub fencing_token: FencingToken,
     /// None if the client opened the volume by its plain name.
     pub attachment: Option<AttachmentId>,
 }
@@ -133,7 +133,7 @@ pub struct OpenClient {
     /// Whether it is the one connection that may write to a volume that is not shared.
     pub is_writer: bool,
     /// A client that is still connecting has none.
-    pub ticket: Option<Ticket>,
+    pub fencing_token: Option<FencingToken>,
     /// The tenant that its certificate names.
     pub tenant: Option<String>,
     pub open_for: Option<Duration>,
@@ -142,7 +142,7 @@ pub struct OpenClient {
 /// Which clients are to be disconnected.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Whom {
-    Connections(Vec<Ticket>),
+    Connections(Vec<FencingToken>),
     /// The clients of every tenant but this one. Those that are still connecting are turned away too.
     OtherTenants(Option<String>),
 }
@@ -150,7 +150,9 @@ pub enum Whom {
 impl Whom {
     pub fn includes(&self, client: &OpenClient) -> bool {
         match self {
-            Whom::Connections(tickets) => client.ticket.is_some_and(|ticket| tickets.contains(&ticket)),
+            Whom::Connections(fencing_tokens) => {
+                client.fencing_token.is_some_and(|fencing_token| fencing_tokens.contains(&fencing_token))
+            }
             Whom::OtherTenants(_) => self.includes_tenant(&client.tenant),
         }
     }

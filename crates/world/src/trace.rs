@@ -21,16 +21,17 @@ pub fn follow(kernel: &Rc<Kernel>) {
     FOLLOWED.set(Rc::downgrade(kernel));
     SUBSCRIBE.call_once(|| {
         if let Ok(filter) = EnvFilter::try_from_env("WEIR_LOG") {
-            let logger = tracing_subscriber::fmt().with_env_filter(filter).with_timer(Stamp).with_ansi(false);
+            let logger =
+                tracing_subscriber::fmt().with_env_filter(filter).with_timer(Timestamp).with_ansi(false);
             // A test that has a subscriber of its own keeps it.
             let _ = logger.with_test_writer().try_init();
         }
     });
 }
 
-struct Stamp;
+struct Timestamp;
 
-impl FormatTime for Stamp {
+impl FormatTime for Timestamp {
     fn format_time(&self, out: &mut Writer<'_>) -> fmt::Result {
         let Some(kernel) = FOLLOWED.with_borrow(Weak::upgrade) else { return Ok(()) };
         let seconds = (kernel.now() - Instant(0)).as_secs_f64();

@@ -1,7 +1,7 @@
 //! The table of extents, and the accounts that follow from it.
 //!
 //! An extent enters and leaves only through [`Cell::add_extent`] and [`Cell::take_extent`], and a change is one
-//! of each. That keeps the ledger, the indexes and the queues in step with the table.
+//! of each. That keeps the space map, the indexes and the queues in step with the table.
 
 mod garbage;
 mod log;
@@ -104,7 +104,7 @@ pub fn share_of(bytes: u64, part: u64, whole: u64) -> u64 {
 }
 
 impl Cell {
-    /// Begins a term. The ledger and the nodes know of these already, and most need no second look.
+    /// Begins a term. The space map and the nodes know of these already, and most need no second look.
     pub fn inherit_extents(&mut self, all: BTreeMap<ExtentId, Extent>) {
         let (mut encodable, mut convertible, mut unsound) = (Vec::new(), Vec::new(), Vec::new());
         let keepers = all.keys().copied().map(self.versions.tree().keepers_in_order());
@@ -139,7 +139,7 @@ impl Cell {
 
     /// Counts an extent that is in the store already.
     pub fn add_extent(&mut self, id: ExtentId, extent: Extent) {
-        self.ledger.add(extent.layout.nodes(), piece_bytes(&extent));
+        self.space_map.add(extent.layout.nodes(), piece_bytes(&extent));
         for piece in extent.layout.pieces() {
             self.nodes[piece.node].pieces.insert(piece.id, id);
         }
@@ -162,7 +162,7 @@ impl Cell {
         self.withdraw_from_encoding(id);
         self.conversions.withdraw(id);
         let extent = self.extents.all.remove(&id).expect("the extent exists");
-        self.ledger.remove(extent.layout.nodes(), piece_bytes(&extent));
+        self.space_map.remove(extent.layout.nodes(), piece_bytes(&extent));
         for piece in extent.layout.pieces() {
             self.nodes[piece.node].pieces.remove(&piece.id);
         }

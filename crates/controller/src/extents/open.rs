@@ -4,7 +4,9 @@ use rand::seq::IndexedRandom;
 use weir_core::slot::{self, SLOT_BYTES};
 use weir_core::{ExtentId, Layout, NodeId, Piece, Policy, Scheme};
 use weir_placement::{Nodes, Request};
-use weir_wire::control::{Extent, ExtentState, Grade, Intake, Open, Opened, Origin, Purpose, Refusal};
+use weir_wire::control::{
+    Extent, ExtentState, Grade, Open, Opened, Origin, Purpose, Refusal, WriteAdmission,
+};
 
 use super::reserve::Limits;
 use crate::cell::Cell;
@@ -12,7 +14,7 @@ use crate::records::MAX_NUMBER;
 
 /// Extents shrink with the room that is left, down to this. Only those in the last reserve are smaller.
 const MIN_SLOTS: u32 = 16;
-/// Out of the upkeep reserve, a checkpoint or trim gets its wish up to this, and otherwise [`MIN_SLOTS`].
+/// Out of the GC reserve, a checkpoint or trim gets its wish up to this, and otherwise [`MIN_SLOTS`].
 const SMALL_WISH_SLOTS: u32 = 64;
 
 const QUIET_WAITING_SLOTS: u32 = 8;
@@ -34,7 +36,7 @@ fn least_grade(purpose: Purpose) -> Grade {
         Purpose::Growth | Purpose::CopyingOut => Grade::NewBlocks,
         Purpose::Writes => Grade::Overwrites,
         Purpose::Trims => Grade::Trims,
-        Purpose::Upkeep | Purpose::Cleaning { .. } => Grade::Upkeep,
+        Purpose::Gc | Purpose::Cleaning { .. } => Grade::Gc,
     }
 }
 
@@ -51,10 +53,10 @@ impl Cell {
             let grade = Some(self.grade(policy, &open)).filter(|&grade| grade > Grade::Trims);
             return Ok(Opened::Extent {
                 extent,
-                grade: grade.unwrap_or(Grade::Upkeep).max(least_grade(open.purpose)),
+                grade: grade.unwrap_or(Grade::Gc).max(least_grade(open.purpose)),
                 space: self.room.space,
                 garbage_weight,
-                stamp: self.stamp,
+                metadata_version: self.metadata_version,
             });
         }
         let record = &mut self.volumes[id.volume].record;
@@ -74,7 +76,7 @@ impl Cell {
         let allowed = self.allowed_slots(policy, grade, &open).filter(|_| self.stale_store().is_none());
         let homes =
             allowed.and_then(|slots| self.find_homes(policy, slots, &open)).map(|homes| (homes, grade));
-        let homes = homes.or_else(|| Some((self.borrow_homes(policy, allowed?, &open)?, Grade::Upkeep)));
+        let homes = homes.or_else(|| Some((self.borrow_homes(policy, allowed?, &open)?, Grade::Gc)));
         let Some((Homes { scheme, slots, nodes }, grade)) = homes else {
             tracing::debug!(?open, level = ?self.room.level(policy.copies()), "no room for an extent");
             self.note_waiting(policy);
@@ -97,7 +99,13 @@ impl Cell {
         self.counters.extents_opened += 1;
         self.judge_room();
         tracing::debug!(%id, purpose = ?open.purpose, slots, waiting = open.waiting_slots, ?grade, "opened an extent");
-        Ok(Opened::Extent { extent, grade, space: self.room.space, garbage_weight, stamp: self.stamp })
+        Ok(Opened::Extent {
+            extent,
+            grade,
+            space: self.room.space,
+            garbage_weight,
+            metadata_version: self.metadata_version,
+        })
     }
 
     /// The best that a new log extent could be, unless it comes out of the last reserve.
@@ -105,12 +113,12 @@ impl Cell {
         let level = self.room.level(policy.copies());
         // While busy writers wait for the cleaners, a quiet one need not queue with them.
         let is_quiet = open.slots <= SMALL_WISH_SLOTS && open.waiting_slots <= QUIET_WAITING_SLOTS;
-        let floor_bytes = level.upkeep_bytes - if is_quiet { level.upkeep_bytes / 8 } else { 0 };
-        match level.intake {
+        let floor_bytes = level.gc_bytes - if is_quiet { level.gc_bytes / 8 } else { 0 };
+        match level.write_admission {
             _ if level.free_bytes <= floor_bytes => Grade::Trims,
-            Intake::Everything => Grade::NewBlocks,
-            Intake::Overwrites => Grade::Overwrites,
-            Intake::Paused | Intake::Nothing => Grade::Trims,
+            WriteAdmission::Everything => Grade::NewBlocks,
+            WriteAdmission::Overwrites => Grade::Overwrites,
+            WriteAdmission::Paused | WriteAdmission::Nothing => Grade::Trims,
         }
     }
 
@@ -136,7 +144,7 @@ impl Cell {
             _ => {
                 let writers = self.volumes.heads() as u64;
                 // Not less when the cleaners are behind: data would stay in those slivers for good.
-                let share_bytes = level.free_bytes.max(level.growth_bytes) - level.upkeep_bytes;
+                let share_bytes = level.free_bytes.max(level.growth_bytes) - level.gc_bytes;
                 Some(part_of(share_bytes, writers + 2).max(open.waiting_slots.min(wish)))
             }
         }
@@ -174,7 +182,8 @@ impl Cell {
         let mut copied = self.place(Scheme::Copies(policy.copies()), slots, open, limits);
         copied.iter_mut().for_each(|homes| self.choose_first_copy(&mut homes.nodes));
         let in_use: Vec<Scheme> = self.volumes.copies_in_use().map(Scheme::Copies).collect();
-        let room_after = |homes: &Homes| self.ledger.room_after(&homes.nodes, homes.piece_bytes(), &in_use);
+        let room_after =
+            |homes: &Homes| self.space_map.room_after(&homes.nodes, homes.piece_bytes(), &in_use);
         match (striped, copied) {
             (Some(striped), Some(copied)) if room_after(&copied) > room_after(&striped) => Some(copied),
             (striped, copied) => striped.or(copied),
@@ -184,7 +193,7 @@ impl Cell {
     fn place(&mut self, scheme: Scheme, slots: u32, open: &Open, limits: &Limits) -> Option<Homes> {
         let (piece_bytes, Limits { mode, guarded }) = (slot::piece_bytes(scheme.piece_slots(slots)), limits);
         let mut place = |avoid: &[NodeId]| {
-            self.ledger
+            self.space_map
                 .place(Request { scheme, piece_bytes, avoid, mode: *mode, guarded }, &mut self.rng)
                 .ok()
         };
@@ -199,7 +208,7 @@ impl Cell {
         // the ones that lag. Going around them would use up the small nodes, and with them space that was offered.
         let elsewhere = place(&[open.avoid.as_slice(), &open.lagging].concat());
         let in_use: Vec<Scheme> = self.volumes.copies_in_use().map(Scheme::Copies).chain([scheme]).collect();
-        let room_after = |nodes: &Nodes| self.ledger.room_after(nodes, piece_bytes, &in_use);
+        let room_after = |nodes: &Nodes| self.space_map.room_after(nodes, piece_bytes, &in_use);
         let elsewhere = elsewhere.filter(|elsewhere| room_after(elsewhere) >= room_after(&nodes));
         Some(Homes { scheme, slots, nodes: elsewhere.unwrap_or(nodes) })
     }
@@ -209,7 +218,7 @@ impl Cell {
     fn choose_first_copy(&mut self, nodes: &mut Nodes) {
         let weight = |&node: &NodeId| {
             let profile = &self.nodes[node].record.profile;
-            let placed_bytes = self.ledger.used_bytes(node) + profile.usable_bytes / 100;
+            let placed_bytes = self.space_map.used_bytes(node) + profile.usable_bytes / 100;
             (profile.flash_bytes + 1) as f64 / (placed_bytes + 1) as f64
         };
         if let Ok(&first) = nodes.choose_weighted(&mut self.rng, weight) {

@@ -49,7 +49,7 @@ impl Cell {
         let level = self.room.level(policy.copies());
         let floor: fn(&Level) -> u64 = match open.purpose {
             _ if !self.room.is_tight() || self.is_lent_to_another(open.volume) => return SmallVec::new(),
-            Purpose::Upkeep => |_| 0,
+            Purpose::Gc => |_| 0,
             Purpose::Cleaning { .. } => Level::checkpoint_bytes,
             // Otherwise they can wait, as overwrites do, for the room that is on its way.
             Purpose::Trims if level.is_short() || !self.is_room_on_its_way() => Level::checkpoint_bytes,

@@ -5,7 +5,7 @@
 //!     |  everything
 //!     +- growth reserve    new blocks get ENOSPC, once garbage and idle extents could not lift us above this
 //!     |  overwrites
-//!     +- upkeep reserve    client writes wait
+//!     +- GC reserve    client writes wait
 //!     |  upkeep and trims
 //!     +- half of it        the last reserve, which `reserve.rs` lends to one volume at a time
 //!     0
@@ -18,7 +18,7 @@ use weir_core::slot::{self, BLOCK_BYTES, MAX_EXTENT_SLOTS};
 use weir_core::{Policy, Scheme, Stripe};
 use weir_host::Instant;
 use weir_placement::{less_block_maps, less_copied_leaves};
-use weir_wire::control::{Intake, Settings, Space};
+use weir_wire::control::{Settings, Space, WriteAdmission};
 
 use super::garbage::GarbagePlan;
 use super::reserve::Loan;
@@ -44,10 +44,10 @@ const LITTER_SLOTS: u32 = 16;
 pub struct Level {
     pub free_bytes: u64,
     pub growth_bytes: u64,
-    pub upkeep_bytes: u64,
+    pub gc_bytes: u64,
     /// What the cell could hold above its growth reserve after losing its largest failure domain, and its two largest.
     pub(super) capacity_after_losses: [u64; 2],
-    pub intake: Intake,
+    pub write_admission: WriteAdmission,
     /// Since when headroom has been short without getting better, and by how much.
     shortage: Option<(Instant, u64)>,
     /// Since when only encoding could make room for overwrites, and it has got nowhere.
@@ -56,7 +56,7 @@ pub struct Level {
     shaken_at: Option<Instant>,
     /// New blocks would be taken if all the room in open extents turned out to be unwritten.
     could_grow: bool,
-    /// Since when new blocks have been asked for, without the intake ever allowing them.
+    /// Since when new blocks have been asked for, without the write admission ever allowing them.
     growth_wanted_since: Option<Instant>,
     /// It could grow at some time since then. The estimate dips while a cleaner's victims are not yet garbage.
     growth_was_in_sight: bool,
@@ -64,12 +64,12 @@ pub struct Level {
 
 impl Level {
     pub fn last_bytes(&self) -> u64 {
-        self.upkeep_bytes / 2
+        self.gc_bytes / 2
     }
 
     /// The part of the last reserve that is kept for the checkpoint, without which nothing is ever freed.
     pub(super) fn checkpoint_bytes(&self) -> u64 {
-        self.upkeep_bytes / 8
+        self.gc_bytes / 8
     }
 
     /// A fault has taken the last reserve, and what was under way has not brought it back.
@@ -102,8 +102,8 @@ impl Level {
         self.free_bytes < self.tight_bytes()
     }
 
-    fn is_pressed(&self) -> bool {
-        self.free_bytes <= self.upkeep_bytes + (self.growth_bytes - self.upkeep_bytes) / 8
+    fn is_under_pressure(&self) -> bool {
+        self.free_bytes <= self.gc_bytes + (self.growth_bytes - self.gc_bytes) / 8
     }
 }
 
@@ -117,7 +117,7 @@ pub struct Room {
     pub unsettled_bytes: u64,
     levels: [Level; 2],
     pub(super) loan: Option<Loan>,
-    /// Raw bytes that have entered or left the ledger since the levels were read from it.
+    /// Raw bytes that have entered or left the space map since the levels were read from it.
     drift_bytes: u64,
     is_tight: bool,
     waiting_until: Instant,
@@ -126,13 +126,13 @@ pub struct Room {
 
 impl Default for Room {
     fn default() -> Self {
-        let intake = Intake::Paused;
+        let write_admission = WriteAdmission::Paused;
         let level = Level {
             free_bytes: 0,
             growth_bytes: 0,
-            upkeep_bytes: 0,
+            gc_bytes: 0,
             capacity_after_losses: [0; 2],
-            intake,
+            write_admission,
             shortage: None,
             stalled_at: None,
             shaken_at: None,
@@ -142,10 +142,10 @@ impl Default for Room {
         };
         Self {
             space: Space {
-                intake: [intake; 2],
+                write_admission: [write_admission; 2],
                 garbage_allowance: 0.0,
                 small_extent_slots: 0,
-                pressed: false,
+                under_pressure: false,
             },
             settings: Settings {
                 cluster_version: ClusterVersion::default(),
@@ -193,15 +193,15 @@ impl Room {
 impl Cell {
     /// Works out what follows from the members' sizes alone.
     pub fn measure_members(&mut self) {
-        let reserves = self.ledger.reserves();
+        let reserves = self.space_map.reserves();
         let max_slots = self.config.max_extent_slots.unwrap_or(reserves.largest_extent_slots());
         self.room.settings = self.derive_settings(max_slots.clamp(1, MAX_EXTENT_SLOTS));
         let reserves = reserves.with_largest_extent(self.room.settings.max_extent_slots);
-        self.ledger.set_largest_piece(slot::piece_bytes(self.room.settings.max_extent_slots));
-        self.room.domains = self.ledger.domain_capacities().len();
+        self.space_map.set_largest_piece(slot::piece_bytes(self.room.settings.max_extent_slots));
+        self.room.domains = self.space_map.domain_capacities().len();
         for (level, copies) in self.room.levels.iter_mut().zip(Policy::COPIES) {
             level.growth_bytes = reserves.growth_bytes(Scheme::Copies(copies));
-            level.upkeep_bytes = reserves.upkeep_bytes(Scheme::Copies(copies)).min(level.growth_bytes);
+            level.gc_bytes = reserves.gc_bytes(Scheme::Copies(copies)).min(level.growth_bytes);
             level.capacity_after_losses =
                 [1, 2].map(|losses| reserves.capacity_after_losses(Scheme::Copies(copies), losses));
         }
@@ -214,13 +214,13 @@ impl Cell {
         self.read_levels();
     }
 
-    /// Asks the ledger, which searches.
+    /// Asks the space map, which searches.
     pub fn read_levels(&mut self) {
         let room = &mut self.room;
         if std::mem::take(&mut room.drift_bytes) > 0 {
-            room.deficit_bytes = self.ledger.deficit_bytes();
+            room.deficit_bytes = self.space_map.deficit_bytes();
             for (level, copies) in room.levels.iter_mut().zip(Policy::COPIES) {
-                level.free_bytes = self.ledger.free_bytes(Scheme::Copies(copies));
+                level.free_bytes = self.space_map.free_bytes(Scheme::Copies(copies));
             }
         }
     }
@@ -239,11 +239,15 @@ impl Cell {
         if let Some(&wider) = self.wider_level(Policy::COPIES[0]) {
             let narrow = &mut self.room.levels[0];
             narrow.could_grow &= wider.could_grow;
-            if wider.intake != Intake::Everything && narrow.intake == Intake::Everything {
-                narrow.intake = Intake::Overwrites;
+            if wider.write_admission != WriteAdmission::Everything
+                && narrow.write_admission == WriteAdmission::Everything
+            {
+                narrow.write_admission = WriteAdmission::Overwrites;
             }
         }
-        for level in self.room.levels.iter_mut().filter(|level| level.intake == Intake::Everything) {
+        for level in
+            self.room.levels.iter_mut().filter(|level| level.write_admission == WriteAdmission::Everything)
+        {
             (level.growth_wanted_since, level.growth_was_in_sight) = (None, false);
         }
 
@@ -251,18 +255,20 @@ impl Cell {
         let is_tight = levels_in_use().any(Level::is_tight);
         // A controller that hears few nodes sees little room. Cleaning by that view would rewrite the cell's stripes
         // as copies on those few nodes, so it leaves the cleaners as they are.
-        let (pressed, garbage_allowance) = if self.misses_most_nodes() {
+        let (under_pressure, garbage_allowance) = if self.misses_most_nodes() {
             (false, self.room.space.garbage_allowance)
         } else {
-            let pressed = self.now < self.room.waiting_until || levels_in_use().any(Level::is_pressed);
-            (pressed, self.decide_garbage_allowance(pressed || is_tight) as f32)
+            let under_pressure =
+                self.now < self.room.waiting_until || levels_in_use().any(Level::is_under_pressure);
+            (under_pressure, self.decide_garbage_allowance(under_pressure || is_tight) as f32)
         };
         let small_extent_slots = self.small_extent_slots();
 
         let room = &mut self.room;
-        let intake = room.levels.map(|level| level.intake);
-        self.stirred |= (intake, pressed) != (room.space.intake, room.space.pressed);
-        room.space = Space { intake, garbage_allowance, small_extent_slots, pressed };
+        let write_admission = room.levels.map(|level| level.write_admission);
+        self.stirred |=
+            (write_admission, under_pressure) != (room.space.write_admission, room.space.under_pressure);
+        room.space = Space { write_admission, garbage_allowance, small_extent_slots, under_pressure };
         room.is_tight = is_tight;
         room.loan = room.loan.filter(|_| is_tight);
     }
@@ -308,12 +314,12 @@ impl Cell {
         let stripe = in_use.min_by_key(|stripe| 1000 * stripe.width() / stripe.data()).or_else(usual);
         let (level, promised_bytes) = (self.room.level(copies), self.writable_bytes(copies));
         let is_useful =
-            |&stripe: &Stripe| self.ledger.stripe_gain(stripe, copies).is_ok() && !level.is_short();
+            |&stripe: &Stripe| self.space_map.stripe_gain(stripe, copies).is_ok() && !level.is_short();
         let Some(scheme) = stripe.filter(is_useful).map(Scheme::Stripe) else { return promised_bytes };
         // New data arrives as copies, so it is their reserve that stays free.
         let kept_bytes = level.growth_bytes * u64::from(copies) + self.conversions.reserved_bytes();
         let gained_bytes = self.encoding.gain_bytes() as f64 - kept_bytes as f64;
-        let room_bytes = self.ledger.free_bytes(scheme) as f64 + gained_bytes / scheme.expansion();
+        let room_bytes = self.space_map.free_bytes(scheme) as f64 + gained_bytes / scheme.expansion();
         let piece_slots = scheme.piece_slots(self.room.settings.max_extent_slots);
         let block_bytes = slot::slots_in(room_bytes as u64, piece_slots) * BLOCK_BYTES as u64;
         less_block_maps(block_bytes).max(promised_bytes)
@@ -332,7 +338,7 @@ impl Cell {
     /// Room that is about to return to nodes that have plenty. It is the other nodes that set the level.
     fn unsettled_where_ample(&self) -> u64 {
         let free_bytes =
-            |id| self.nodes[id].record.profile.usable_bytes.saturating_sub(self.ledger.used_bytes(id));
+            |id| self.nodes[id].record.profile.usable_bytes.saturating_sub(self.space_map.used_bytes(id));
         let mut frees: Vec<u64> = self.nodes.ids().map(free_bytes).collect();
         let middle = frees.len() / 2;
         let ample_bytes = 2 * *frees.select_nth_unstable(middle).1;
@@ -356,22 +362,24 @@ impl Cell {
         let with = |raw_bytes: u64| level.free_bytes + raw_bytes / u64::from(copies);
         let has_domains = self.room.domains > copies.into();
         let has_headroom = has_domains && deficit_bytes == 0;
-        let is_stalled =
-            has_headroom && with(likely_bytes) <= level.upkeep_bytes && !self.is_encoding_likely();
+        let is_stalled = has_headroom && with(likely_bytes) <= level.gc_bytes && !self.is_encoding_likely();
         level.stalled_at = is_stalled.then(|| level.stalled_at.unwrap_or(now));
         let has_given_up = level.has_stalled_for(PATIENCE_WHILE_MENDING, now);
-        // If nothing could lift us out of the upkeep reserve, overwrites would wait for ever.
-        if has_headroom && with(hoped_for_bytes) > level.upkeep_bytes && !has_given_up {
+        // If nothing could lift us out of the GC reserve, overwrites would wait for ever.
+        if has_headroom && with(hoped_for_bytes) > level.gc_bytes && !has_given_up {
             let may_grow = level.free_bytes > level.growth_bytes
                 || with(returning_bytes - self.unsettled_where_ample()) > level.growth_bytes;
-            level.intake = if may_grow { Intake::Everything } else { Intake::Overwrites };
+            level.write_admission =
+                if may_grow { WriteAdmission::Everything } else { WriteAdmission::Overwrites };
             level.could_grow = with(likely_bytes) > level.growth_bytes;
             level.shortage = None;
             return level;
         }
 
         let (since, least_bytes) = match level.shortage {
-            Some((_, least_bytes)) if deficit_bytes < least_bytes && level.intake == Intake::Paused => {
+            Some((_, least_bytes))
+                if deficit_bytes < least_bytes && level.write_admission == WriteAdmission::Paused =>
+            {
                 (now, deficit_bytes)
             }
             shortage => shortage.unwrap_or((now, deficit_bytes)),
@@ -379,20 +387,20 @@ impl Cell {
         let is_mendable = has_domains && (1..=hoped_for_bytes).contains(&deficit_bytes);
         let is_patient = now - since < if is_mendable { PATIENCE_WHILE_MENDING } else { PATIENCE };
         let must_wait = is_patient || self.repairs_await_nodes() || self.stale_store().is_some();
-        level.intake = if must_wait { Intake::Paused } else { Intake::Nothing };
+        level.write_admission = if must_wait { WriteAdmission::Paused } else { WriteAdmission::Nothing };
         level.shortage = Some((since, least_bytes));
         level.could_grow = false;
         level
     }
 
-    /// Whether writes that the intake rules out must be refused now. Open extents count at their full size, and
+    /// Whether writes that the write admission rules out must be refused now. Open extents count at their full size, and
     /// may have taken room that status had just offered. So their owners are first pressed to seal the idle ones.
     pub(super) fn refuses_growth(&mut self, policy: Policy) -> bool {
         let level = &mut self.room.levels[Room::index_of(policy.copies())];
-        match level.intake {
-            Intake::Everything | Intake::Paused => false,
-            Intake::Nothing => true,
-            Intake::Overwrites => {
+        match level.write_admission {
+            WriteAdmission::Everything | WriteAdmission::Paused => false,
+            WriteAdmission::Nothing => true,
+            WriteAdmission::Overwrites => {
                 let since = *level.growth_wanted_since.get_or_insert(self.now);
                 level.growth_was_in_sight |= level.could_grow;
                 let is_patient = level.growth_was_in_sight && self.now - since < PATIENCE;
@@ -420,7 +428,7 @@ impl Cell {
     /// reserve.
     pub fn is_stuck(&self) -> bool {
         let is_stuck = |level: &Level| {
-            level.intake == Intake::Nothing
+            level.write_admission == WriteAdmission::Nothing
                 || level.has_stalled_for(PATIENCE, self.now)
                 || level.has_lost_its_reserve(self.now)
         };

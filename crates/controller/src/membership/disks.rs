@@ -144,7 +144,7 @@ impl Cell {
 
     /// The node is owed more pieces than its remaining disks can hold.
     pub fn is_overfull(&self, id: NodeId) -> bool {
-        self.ledger.used_bytes(id) > self.nodes[id].record.profile.usable_bytes
+        self.space_map.used_bytes(id) > self.nodes[id].record.profile.usable_bytes
     }
 
     /// Returns the node to pass the command to. A drain is refused if the cell could not do without the disk.
@@ -156,9 +156,10 @@ impl Cell {
             let is_active_flash =
                 |disk: &&DiskReport| disk.tier == Tier::Flash && disk.state == DiskState::Active;
             let verdict = match disk.tier {
-                Tier::Slow => {
-                    self.ledger.can_shrink(id, usable_bytes(disk.size_bytes)).map_err(|why| why.to_string())
-                }
+                Tier::Slow => self
+                    .space_map
+                    .can_shrink(id, usable_bytes(disk.size_bytes))
+                    .map_err(|why| why.to_string()),
                 Tier::Flash if reports.iter().filter(is_active_flash).count() == 1 => {
                     self.can_spare_a_journal()
                 }

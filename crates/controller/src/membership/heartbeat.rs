@@ -2,7 +2,7 @@
 
 use weir_core::NodeId;
 use weir_core::size::TIB;
-use weir_wire::control::{Heartbeat, Refusal, Welcome};
+use weir_wire::control::{Heartbeat, HeartbeatReply, Refusal};
 use weir_wire::status::{Counters, NodeState};
 
 use super::Flaw;
@@ -18,10 +18,10 @@ const REMEMBERED_INCARNATIONS: usize = 8;
 const MAX_TURNED_AWAY: usize = 32;
 
 impl Cell {
-    pub fn heartbeat(&mut self, beat: Heartbeat) -> Result<Welcome, Refusal> {
+    pub fn heartbeat(&mut self, beat: Heartbeat) -> Result<HeartbeatReply, Refusal> {
         let known = self.nodes.named(&beat.profile.name).ok();
-        for &stamp in beat.seen.iter().chain(&beat.relayed) {
-            self.vouch_for_store(&beat.profile.name, Some(stamp))?;
+        for &metadata_version in beat.seen.iter().chain(&beat.relayed) {
+            self.vouch_for_store(&beat.profile.name, Some(metadata_version))?;
         }
         if let Err(why) = self.check_identity(known, &beat) {
             if self.nodes.turned_away.len() < MAX_TURNED_AWAY {
@@ -31,9 +31,13 @@ impl Cell {
         }
 
         // This may have been sent before the node was forgotten, by a process that has died since. Gateways would
-        // wait for it again. One that is alive proves it by bringing the stamp back with its next heartbeat.
+        // wait for it again. One that is alive proves it by bringing the metadata version back with its next heartbeat.
         if beat.seen.is_none() && known.is_some_and(|id| self.nodes[id].record.forgotten) {
-            return Ok(Welcome { stamp: self.stamp, settings: self.room.settings, reconciled: false });
+            return Ok(HeartbeatReply {
+                metadata_version: self.metadata_version,
+                settings: self.room.settings,
+                reconciled: false,
+            });
         }
 
         let id = known.unwrap_or_else(|| self.enrol(&beat));
@@ -62,7 +66,11 @@ impl Cell {
         }
         self.start_inventory(id);
         let reconciled = self.nodes[id].inventory.compared == Some(beat.incarnation);
-        Ok(Welcome { stamp: self.stamp, settings: self.room.settings, reconciled })
+        Ok(HeartbeatReply {
+            metadata_version: self.metadata_version,
+            settings: self.room.settings,
+            reconciled,
+        })
     }
 
     fn check_identity(&self, known: Option<NodeId>, beat: &Heartbeat) -> Result<(), String> {

@@ -11,7 +11,7 @@ use weir_core::slot::{self, MAX_EXTENT_SLOTS};
 use weir_core::{Incarnation, NodeId, PieceId};
 use weir_host::Instant;
 use weir_wire::control::ExtentState;
-use weir_wire::node::{Holding, Holdings};
+use weir_wire::node::{Holding, PieceList};
 use weir_wire::status::NodeState;
 
 use super::Flaw;
@@ -96,7 +96,7 @@ impl Cell {
         }
     }
 
-    pub fn inventory_taken(&mut self, id: NodeId, serial: u64, holdings: Option<Holdings>) {
+    pub fn inventory_taken(&mut self, id: NodeId, serial: u64, piece_list: Option<PieceList>) {
         let believed = self.stale_store().is_none();
         let node = &mut self.nodes[id];
         let Some(too_new) = node.inventory.too_new.take_if(|_| node.inventory.serial == serial) else {
@@ -104,32 +104,33 @@ impl Cell {
         };
         let expected = (node.record.disk, node.record.incarnation);
         let is_possible =
-            |held: &Holdings| held.pieces.iter().all(|piece| slots_taken(piece) <= MAX_EXTENT_SLOTS);
-        if holdings.as_ref().is_some_and(|held| !is_possible(held)) {
+            |held: &PieceList| held.pieces.iter().all(|piece| slots_taken(piece) <= MAX_EXTENT_SLOTS);
+        if piece_list.as_ref().is_some_and(|held| !is_possible(held)) {
             tracing::error!(
                 node = node.name(),
                 "refusing an inventory that lists a piece larger than any extent"
             );
         }
-        let holdings = holdings.filter(is_possible);
-        let Some(holdings) = holdings.filter(|held| believed && (held.disk, held.incarnation) == expected)
+        let piece_list = piece_list.filter(is_possible);
+        let Some(piece_list) =
+            piece_list.filter(|held| believed && (held.disk, held.incarnation) == expected)
         else {
             node.inventory.due = self.now + RETRY;
             return;
         };
         let progress = &mut node.inventory;
-        progress.compared = Some(holdings.incarnation);
+        progress.compared = Some(piece_list.incarnation);
         progress.current = true;
         progress.interval = (progress.interval * 4).clamp(FIRST_REPEAT, LONGEST_REPEAT);
         progress.due = self.now + progress.interval;
 
         let held: FxHashMap<PieceId, Holding> =
-            holdings.pieces.iter().map(|held| (held.piece, *held)).collect();
+            piece_list.pieces.iter().map(|held| (held.piece, *held)).collect();
         self.judge_pieces(id, &held, &too_new);
         if self.nodes[id].trouble.is_none() {
             self.set_state(id, NodeState::Up);
         }
-        self.collect_orphans(id, &holdings.pieces);
+        self.collect_orphans(id, &piece_list.pieces);
         self.dispatch();
     }
 
@@ -185,8 +186,8 @@ impl Cell {
             }
         }
         let before = replace(&mut self.nodes[id].inventory.foreign_bytes, foreign_bytes);
-        self.ledger.remove_loose(id, before);
-        self.ledger.add_loose(id, foreign_bytes);
+        self.space_map.remove_loose(id, before);
+        self.space_map.add_loose(id, foreign_bytes);
         self.room.drift(before.abs_diff(foreign_bytes));
     }
 }

@@ -14,7 +14,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use weir_core::{NodeId, Stamp};
+use weir_core::{MetadataVersion, NodeId};
 use weir_host::Instant;
 use weir_wire::control::Heartbeat;
 use weir_wire::status::NodeState;
@@ -33,7 +33,7 @@ pub struct Jury {
     /// The first so many nodes.
     seats: u32,
     probation_ends: Option<Instant>,
-    /// A stamp of this term from before this revision is also from before probation began.
+    /// A metadata version of this term from before this revision is also from before probation began.
     first_revision: u64,
     /// Whether probation has kept anyone waiting.
     is_awaited: bool,
@@ -47,7 +47,7 @@ pub struct Testimony {
     /// The last one that it was called to witness.
     called_for: Option<u64>,
     vouches: bool,
-    /// It has sent back a stamp from after probation began. An earlier heartbeat may be from before the last writes.
+    /// It has sent back a metadata version from after probation began. An earlier heartbeat may be from before the last writes.
     pub(super) is_current: bool,
 }
 
@@ -91,13 +91,13 @@ impl Cell {
 
     /// Tells a few jurors how far the store has come, so that nobody waits for heartbeats. Returns that revision.
     pub fn call_witnesses(&mut self) -> u64 {
-        let (revision, mut domains) = (self.stamp.revision, BTreeSet::new());
+        let (revision, mut domains) = (self.metadata_version.revision, BTreeSet::new());
         let at_hand =
             self.jurors().filter(|(_, node)| node.answers(self.now) && domains.insert(&node.domain));
         let called: Vec<_> = at_hand.map(|(id, _)| id).take(self.quorum() + SPARE_WITNESSES).collect();
         for id in called {
             if self.nodes[id].testimony.called_for.replace(revision) != Some(revision) {
-                self.chores.push((id, Chore::Witness));
+                self.chores.push((id, Chore::RecordMetadataVersion));
             }
         }
         revision
@@ -110,14 +110,15 @@ impl Cell {
 
     /// The store has been found to hold all that the node knows of.
     pub(super) fn hear_testimony(&mut self, id: NodeId, beat: &Heartbeat) {
-        // Without a stamp of ours, it may have been sent before the last term called its last witnesses.
-        let is_ours =
-            |seen: &Stamp| seen.reign == self.stamp.reign && seen.revision >= self.jury.first_revision;
+        // Without a metadata version of ours, it may have been sent before the last term called its last witnesses.
+        let is_ours = |seen: &MetadataVersion| {
+            seen.term_nonce == self.metadata_version.term_nonce && seen.revision >= self.jury.first_revision
+        };
         let Some(seen) = beat.seen.filter(is_ours) else { return };
         self.nodes[id].testimony.is_current = true;
         self.note_witness(id, seen.revision);
         // A restart may have made it forget. But then it has been told again, or any rollback is older than any lease.
-        if beat.welcomed_for >= LONGEST_LEASE {
+        if beat.answered_for >= LONGEST_LEASE {
             self.nodes[id].testimony.vouches = true;
             self.review_probation();
         }
@@ -125,14 +126,16 @@ impl Cell {
 
     /// For a term that knows no more than a new one what has happened to its store.
     pub fn begin_probation_again(&mut self) {
-        self.jury =
-            Jury { first_revision: self.stamp.revision + 1, ..Jury::new(self.jury.seats, true, self.now) };
+        self.jury = Jury {
+            first_revision: self.metadata_version.revision + 1,
+            ..Jury::new(self.jury.seats, true, self.now)
+        };
         // So that there is such a revision.
         self.save_cell();
         for id in self.nodes.ids() {
             let node = &mut self.nodes[id];
             // A successor would have taken a suspect node to be up.
-            let may_have_taken = node.state != NodeState::Lost && !node.stands_aside();
+            let may_have_taken = node.state != NodeState::Lost && !node.is_cordoned();
             let still_awaited = node.awaited_since.filter(|_| !node.has_spoken());
             node.awaited_since = may_have_taken.then_some(self.now).or(still_awaited);
             node.testimony = Testimony::default();
@@ -167,7 +170,7 @@ impl Cell {
         if self.jury.probation_ends.is_some() {
             return;
         }
-        // A newcomer's stamp is from after its enrolment, and after that of every node before it.
+        // A newcomer's metadata version is from after its enrolment, and after that of every node before it.
         let may_be_seated = |node: &Node| {
             self.record.next_volume == 0
                 || node.testimony.knows_revision.is_some_and(|known| self.is_witnessed(known))

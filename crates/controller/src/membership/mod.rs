@@ -111,12 +111,12 @@ impl Node {
     }
 
     /// At the operator's wish, it is given nothing.
-    pub fn stands_aside(&self) -> bool {
+    pub fn is_cordoned(&self) -> bool {
         self.record.draining || self.record.maintenance.is_some()
     }
 
     pub fn takes_pieces(&self) -> bool {
-        self.is_up() && !self.stands_aside() && !self.disks.refuses_new_data
+        self.is_up() && !self.is_cordoned() && !self.disks.refuses_new_data
     }
 
     pub fn answers(&self, now: Instant) -> bool {
@@ -169,7 +169,7 @@ impl Nodes {
             state: node.state,
             incarnation: node.record.incarnation,
             forgotten: node.record.forgotten,
-            stands_aside: node.stands_aside() || node.disks.refuses_new_data,
+            is_cordoned: node.is_cordoned() || node.disks.refuses_new_data,
             in_maintenance: node.record.maintenance.is_some(),
         };
         self.iter().map(view).collect()
@@ -233,7 +233,7 @@ impl Cell {
         id
     }
 
-    /// Tells the ledger and the gateways what the node is now.
+    /// Tells the space map and the gateways what the node is now.
     fn describe_node(&mut self, id: NodeId) {
         let node = &mut self.nodes[id];
         let profile = &node.record.profile;
@@ -244,7 +244,7 @@ impl Cell {
             spindles: profile.spindles,
             standing: node.standing(),
         };
-        self.ledger.set_node(id, spec);
+        self.space_map.set_node(id, spec);
         self.nodes.version += 1;
         self.stirred = true;
     }

@@ -21,7 +21,7 @@ impl Cell {
                 copies + 1
             ));
         }
-        self.ledger.can_drain(id).map_err(|why| format!("{name} cannot be drained: {why}"))?;
+        self.space_map.can_drain(id).map_err(|why| format!("{name} cannot be drained: {why}"))?;
         self.nodes[id].record.draining = true;
         // Otherwise it could look empty, and be taken away just as a layout is switched to a piece on it.
         self.abandon_jobs_of(id);

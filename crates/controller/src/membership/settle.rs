@@ -1,6 +1,6 @@
 //! Bringing disks into line with the records: sealing pieces at their final lengths, and deleting them.
 //!
-//! The room that this gives back stays in the ledger, as loose bytes, until the node has confirmed it. None of
+//! The room that this gives back stays in the space map, as loose bytes, until the node has confirmed it. None of
 //! it is durable: what a term leaves undone, the next term's inventories find.
 
 use std::collections::btree_map::Entry;
@@ -110,7 +110,7 @@ impl Cell {
                 !delete.iter().any(is_referred_to),
                 "a piece is deleted only once no layout or job has it"
             );
-            self.chores.push((id, Chore::Settle(Settlement { seal: seal.collect(), delete })));
+            self.chores.push((id, Chore::SealAndDelete(Settlement { seal: seal.collect(), delete })));
         }
     }
 
@@ -139,14 +139,14 @@ impl Cell {
     }
 
     fn hold(&mut self, id: NodeId, bytes: u64) {
-        self.ledger.add_loose(id, bytes);
+        self.space_map.add_loose(id, bytes);
         self.nodes[id].unsettled.bytes += bytes;
         self.room.unsettled_bytes += bytes;
         self.room.drift(bytes);
     }
 
     fn give_back(&mut self, id: NodeId, bytes: u64) {
-        self.ledger.remove_loose(id, bytes);
+        self.space_map.remove_loose(id, bytes);
         self.nodes[id].unsettled.bytes -= bytes;
         self.room.unsettled_bytes -= bytes;
         self.room.drift(bytes);

@@ -8,7 +8,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use weir_core::Stamp;
+use weir_core::MetadataVersion;
 use weir_host::Instant;
 use weir_wire::control::Refusal;
 
@@ -22,8 +22,8 @@ const FOREIGN_WITNESS_HEEDED: Duration = Duration::from_secs(10);
 const WITNESS_AWAITED: Duration = Duration::from_secs(300);
 const MAX_NAME_CHARS: usize = 64;
 
-/// Says whether the store holds all that a stamp stands for.
-pub type History = Box<dyn Fn(Stamp) -> bool>;
+/// Says whether the store holds all that a metadata version stands for.
+pub type History = Box<dyn Fn(MetadataVersion) -> bool>;
 
 pub struct Trust {
     history: History,
@@ -46,10 +46,10 @@ impl Node {
 impl Cell {
     /// A controller that has been deposed is behind too. Its verdict is never committed, and the shell confirms
     /// the term before the refusal goes out.
-    pub fn vouch_for_store(&mut self, caller: &str, seen: Option<Stamp>) -> Result<(), Refusal> {
+    pub fn vouch_for_store(&mut self, caller: &str, seen: Option<MetadataVersion>) -> Result<(), Refusal> {
         let Some(seen) = seen.filter(|&seen| !(self.trust.history)(seen)) else { return Ok(()) };
         let caller: String = caller.chars().take(MAX_NAME_CHARS).collect();
-        if seen.store != self.stamp.store {
+        if seen.store != self.metadata_version.store {
             self.trust.foreign_witness = Some((self.now, caller));
         } else if self.record.rolled_back.is_none() {
             // Recorded, because the witness may not live to tell the next controller.

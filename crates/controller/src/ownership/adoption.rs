@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use weir_core::{SessionId, VolumeId};
 use weir_host::Instant;
-use weir_wire::control::News;
+use weir_wire::control::Notification;
 
 use super::Volumes;
 use crate::cell::Cell;
@@ -68,17 +68,17 @@ impl Cell {
                 volume.last_offered = Some(now);
                 // One gateway for a while, so that a slow claim does not race another's. Then the next.
                 let turn = id.serial as u64 + now.0 / GARBAGE_OFFER_AGAIN_AFTER.as_nanos() as u64;
-                let news = News::Adopt(volume.record.info.clone());
+                let notifications = Notification::Adopt(volume.record.info.clone());
                 let adopter = adopters[turn as usize % adopters.len()];
                 volume.adopter = Some(adopter);
-                self.tell(adopter, news);
+                self.tell(adopter, notifications);
                 offered += 1;
             }
         }
     }
 
     /// Sends news that asks for a claim. Without a live owner it goes to another gateway for each `turn`.
-    pub fn tell_owner_or_adopter(&mut self, id: VolumeId, turn: u64, news: News) {
+    pub fn tell_owner_or_adopter(&mut self, id: VolumeId, turn: u64, notifications: Notification) {
         let steady = || self.sessions.iter().filter(|(_, session)| session.steady_for(self.now).is_some());
         let adopter = || {
             let place = (u64::from(id.serial) + turn).checked_rem(steady().count() as u64)?;
@@ -86,21 +86,21 @@ impl Cell {
         };
         if let Some(session) = self.live_owner_of(id).or_else(adopter) {
             self.volumes[id].adopter = Some(session);
-            self.tell(session, news);
+            self.tell(session, notifications);
         }
     }
 
     /// A claim that the network held up may have been granted without its gateway hearing of it. Nobody would clean
     /// that volume, while other volumes' writes waited for its garbage.
     pub fn remind_owners_of_garbage(&mut self) {
-        if !self.room.space.pressed || self.now < self.volumes.next_reminder {
+        if !self.room.space.under_pressure || self.now < self.volumes.next_reminder {
             return;
         }
         self.volumes.next_reminder = self.now + GARBAGE_OFFER_AGAIN_AFTER;
         let records = self.volumes.all.values().map(|volume| &volume.record);
         let littered = records.filter(|record| record.garbage.0 > 0).map(|record| record.info.clone());
         for info in littered.collect::<Vec<_>>() {
-            self.tell_owner(info.id, News::Adopt(info));
+            self.tell_owner(info.id, Notification::Adopt(info));
         }
     }
 
@@ -111,10 +111,10 @@ impl Cell {
         let is_rested = volume.last_offered.is_none_or(|at| self.now - at >= GARBAGE_OFFER_AGAIN_AFTER);
         if volume.record.info.is_snapshot {
             // It reports only garbage that is worth a squeeze, but that can wait for a repair.
-            return space.pressed || (is_rested && self.repairs.degraded_bytes == 0);
+            return space.under_pressure || (is_rested && self.repairs.degraded_bytes == 0);
         }
         // With no writer, garbage will not ripen, so an idle volume is allowed less than a busy one.
         let allowed_bytes = (live_bytes as f64 * f64::from(space.garbage_allowance.min(1.0)) / 4.0) as u64;
-        volume.kept.open_extents > 0 || space.pressed || (garbage_bytes > allowed_bytes && is_rested)
+        volume.kept.open_extents > 0 || space.under_pressure || (garbage_bytes > allowed_bytes && is_rested)
     }
 }

@@ -12,7 +12,7 @@ use crate::cell::Cell;
 impl Cell {
     pub fn change_attachments(&mut self, call: &ChangeAttachments) -> Result<(), String> {
         self.stale_store().map_or(Ok(()), Err)?;
-        let (id, next_ticket) = (call.volume, self.issue_ticket());
+        let (id, next_fencing_token) = (call.volume, self.issue_fencing_token());
         let owner = self.owner_of(id);
         let record = &mut self.volumes.all.get_mut(&id).ok_or("the volume has been deleted")?.record;
         let name = &record.info.name;
@@ -27,7 +27,7 @@ impl Cell {
                 "volume '{name}' is shared, so it has no attachments: any client may write to it"
             ));
         }
-        let writers = record.writers.changed(&call.change, call.revision, next_ticket);
+        let writers = record.writers.changed(&call.change, call.revision, next_fencing_token);
         let writers = writers.map_err(|refusal| format!("volume '{name}' is left as it is: {refusal}"))?;
         if writers == record.writers {
             return Ok(());

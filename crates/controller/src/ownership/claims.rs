@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use weir_core::{Epoch, SessionId, Ticket, VolumeId};
+use weir_core::{Epoch, FencingToken, SessionId, VolumeId};
 use weir_wire::control::{
-    Claim, Claimed, ExtentState, Grant, LookedUp, Lookup, News, Origin, Refusal, Release,
+    Claim, Claimed, ExtentState, Grant, LookedUp, Lookup, Notification, Origin, Refusal, Release,
 };
 
 use super::Writers;
@@ -16,18 +16,18 @@ const KEPT_FOR_WRITER: Duration = Duration::from_secs(1);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
 
 impl Cell {
-    /// The term must be confirmed before the ticket goes out, or a later one may have given higher tickets.
+    /// The term must be confirmed before the fencing token goes out, or a later one may have given higher fencing tokens.
     pub fn lookup(&mut self, call: &Lookup) -> Option<LookedUp> {
         let record = self.volumes.named(&call.name).map(|volume| &volume.record);
         let record = record.filter(|record| call.finds(&record.info) && !record.is_marked_for_deletion)?;
         let (info, attachments) = (record.info.clone(), record.writers.attachments.clone());
         self.note_lookup(info.id);
-        Some(LookedUp { info, attachments, ticket: self.issue_ticket() })
+        Some(LookedUp { info, attachments, fencing_token: self.issue_fencing_token() })
     }
 
-    pub(super) fn issue_ticket(&mut self) -> Ticket {
-        self.volumes.tickets += 1;
-        Ticket((self.term.0 << 32) + self.volumes.tickets)
+    pub(super) fn issue_fencing_token(&mut self) -> FencingToken {
+        self.volumes.fencing_tokens += 1;
+        FencingToken((self.term.0 << 32) + self.volumes.fencing_tokens)
     }
 
     pub fn owner_of(&self, volume: VolumeId) -> Option<SessionId> {
@@ -122,7 +122,7 @@ impl Cell {
         if self.now >= volume.ask_again {
             volume.ask_again = self.now + ASK_AGAIN_AFTER;
             let epoch = volume.record.epoch;
-            self.tell(owner, News::HandOver(id, epoch));
+            self.tell(owner, Notification::HandOver(id, epoch));
         }
     }
 
@@ -155,7 +155,7 @@ impl Cell {
         let lineage = self.versions.tree()[id].lineage();
         let extents = lineage.spans().flat_map(|span| self.extents.within(span));
         let grant = Grant {
-            stamp: self.stamp,
+            metadata_version: self.metadata_version,
             info: record.info.clone(),
             epoch: record.epoch,
             checkpoint: record.checkpoint.clone(),

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use weir_core::{SessionId, VolumeId};
-use weir_wire::control::{News, PollId, ReportClients};
+use weir_wire::control::{Notification, PollId, ReportClients};
 use weir_wire::writers::{ClientList, Whom};
 
 use super::Session;
@@ -36,7 +36,7 @@ impl Cell {
     }
 
     fn begin_poll(&mut self, volumes: Vec<VolumeId>, evicted: Option<Whom>) -> PollId {
-        let id = PollId(self.issue_ticket().0);
+        let id = PollId(self.issue_fencing_token().0);
         let renewing = self
             .sessions
             .iter()
@@ -47,7 +47,7 @@ impl Cell {
         // A gateway that is silent now hears of an eviction with the renewal that revives its lease.
         let told = self.sessions.keys().copied().filter(|id| evicted.is_some() || awaited.contains(id));
         for session in told.collect::<Vec<_>>() {
-            self.tell(session, News::ListClients(id, infos.clone(), evicted.clone()));
+            self.tell(session, Notification::ListClients(id, infos.clone(), evicted.clone()));
         }
         let poll = ClientPoll {
             volumes: volumes.into_iter().collect(),

@@ -43,9 +43,9 @@ impl Lease {
         Self { end: now + LONGEST_LEASE, recorded: None, limit: None }
     }
 
-    /// The last term had committed and confirmed nothing for `interregnum`.
-    pub fn inherited(recorded: Option<Duration>, interregnum: Duration, now: Instant) -> Self {
-        let left = recorded.unwrap_or(LONGEST_LEASE).saturating_sub(interregnum);
+    /// The last term had committed and confirmed nothing for `leaderless_interval`.
+    pub fn inherited(recorded: Option<Duration>, leaderless_interval: Duration, now: Instant) -> Self {
+        let left = recorded.unwrap_or(LONGEST_LEASE).saturating_sub(leaderless_interval);
         let mut lease = Self { end: now + left, recorded, limit: None };
         lease.withhold(now);
         lease

@@ -2,22 +2,22 @@
 
 mod adoption;
 mod attachments;
-mod census;
 mod claims;
 mod client_polls;
 mod lease;
-mod news;
+mod notifications;
 mod renaming;
 mod sessions;
 mod succession;
 mod tenants;
 mod terms;
 mod trash;
+mod volume_list;
 mod volumes;
 mod writers;
 
 pub use lease::{LONGEST_LEASE, Lease};
-pub use news::Urgency;
+pub use notifications::Urgency;
 pub use sessions::Session;
 pub use tenants::Tenants;
 pub use trash::Trash;

@@ -6,14 +6,14 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use weir_core::{Policy, SessionId, Stamp, VolumeId};
+use weir_core::{MetadataVersion, Policy, SessionId, VolumeId};
 use weir_host::Instant;
-use weir_wire::control::{Join, LeaseTerms, Refusal, Renew};
+use weir_wire::control::{Join, LeaseGrant, Refusal, Renew};
 use weir_wire::status::Counters;
 use weir_wire::writers::ShutOuts;
 
 use super::Lease;
-use super::news::Mailbox;
+use super::notifications::Mailbox;
 use crate::cell::Cell;
 use crate::membership::SUSPECT_AFTER;
 use crate::records::{self, Key, SessionRecord};
@@ -118,7 +118,7 @@ impl Cell {
     }
 
     /// Takes a renewal's arrival. The term must be confirmed after this, and before [`Self::renewal`] goes out.
-    pub fn renew(&mut self, mut renew: Renew) -> Result<LeaseTerms, Refusal> {
+    pub fn renew(&mut self, mut renew: Renew) -> Result<LeaseGrant, Refusal> {
         let id = renew.session;
         self.vouch_for_session(id, renew.seen)?;
         let is_witnessed = self.may_lift_limit(id);
@@ -134,12 +134,12 @@ impl Cell {
         if session.lease.renew(self.now) {
             self.changes.push(records::delete(Key::Lease(id)));
         }
-        let terms = LeaseTerms { lasts: session.lease.lasts(), revives };
+        let terms = LeaseGrant { lasts: session.lease.lasts(), revives };
         session.mailbox.note_terms(terms);
         session.bereft = false;
         session.doubt_report_of_death(self.now);
         if let Some(cursor) = renew.cursor.filter(|cursor| cursor.term == self.term) {
-            session.mailbox.confirm(cursor.news);
+            session.mailbox.confirm(cursor.notifications);
         }
         Self::add_counters(&mut self.counters, &mut session.counters, renew.counters);
         let timed = session.traffic.hear(self.now, &renew.latencies, session.counters);
@@ -168,20 +168,24 @@ impl Cell {
     }
 
     /// A store that has lost the session is stale too, so this comes before asking whether it has ended.
-    pub(super) fn vouch_for_session(&mut self, id: SessionId, seen: Option<Stamp>) -> Result<(), Refusal> {
+    pub(super) fn vouch_for_session(
+        &mut self,
+        id: SessionId,
+        seen: Option<MetadataVersion>,
+    ) -> Result<(), Refusal> {
         let name = self.sessions.get(&id).map_or("a gateway", |session| &session.record.name).to_owned();
         self.vouch_for_store(&name, seen)
     }
 
     /// Returns the `terms` that it was given on arrival, unless the confirmation has cast doubt on them.
-    pub fn confirm_renewal(&mut self, id: SessionId, arrived: Instant, terms: LeaseTerms) -> LeaseTerms {
+    pub fn confirm_renewal(&mut self, id: SessionId, arrived: Instant, terms: LeaseGrant) -> LeaseGrant {
         let Some(session) = self.sessions.get_mut(&id) else { return terms };
-        session.lease.note_confirmed(arrived, self.stamp.revision);
+        session.lease.note_confirmed(arrived, self.metadata_version.revision);
         let lasts = terms.lasts.min(session.lease.lasts());
         if session.lease.awaits_witnesses_of().is_some() {
             self.call_witnesses();
         }
-        LeaseTerms { lasts, ..terms }
+        LeaseGrant { lasts, ..terms }
     }
 
     pub(super) fn may_lift_limit(&self, id: SessionId) -> bool {

@@ -9,13 +9,13 @@
 use std::time::Duration;
 
 use weir_host::Instant;
-use weir_wire::control::{Join, PULSE};
+use weir_wire::control::{HEARTBEAT_INTERVAL, Join};
 
 use super::Session;
 use crate::cell::Cell;
 
 /// A gateway that is alive sends a renewal as soon as the last has been answered, which takes one pulse at most.
-const SILENT_AFTER: Duration = PULSE.saturating_add(Duration::from_millis(150));
+const SILENT_AFTER: Duration = HEARTBEAT_INTERVAL.saturating_add(Duration::from_millis(150));
 /// What a run sent before it died has arrived by then.
 const STRAGGLERS_WITHIN: Duration = Duration::from_secs(1);
 

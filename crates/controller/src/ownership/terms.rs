@@ -5,7 +5,7 @@ use std::time::Duration;
 use weir_core::VolumeId;
 use weir_core::size::Size;
 use weir_wire::admin::{CapVolume, GrowVolume, check_size};
-use weir_wire::control::{Activity, News, VolumeInfo};
+use weir_wire::control::{Activity, Notification, VolumeInfo};
 use weir_wire::tenants::Allocation;
 use weir_wire::usage::Usage;
 
@@ -54,9 +54,9 @@ impl Cell {
         let info = &mut self.volumes[id].record.info;
         change(info);
         info.revision += 1;
-        let news = News::Altered(info.clone());
+        let notifications = Notification::Altered(info.clone());
         self.save_volume(id);
-        self.tell_owner(id, news);
+        self.tell_owner(id, notifications);
     }
 
     /// From the volume's owner. If that has missed a change, as it may in a failover, it is told again.
@@ -65,7 +65,7 @@ impl Cell {
         volume.usage = Some((self.now, usage));
         if revision < volume.record.info.revision {
             let info = volume.record.info.clone();
-            self.tell_owner(id, News::Altered(info));
+            self.tell_owner(id, Notification::Altered(info));
         }
     }
 

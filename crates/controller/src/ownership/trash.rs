@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use weir_core::VolumeId;
 use weir_host::Instant;
-use weir_wire::control::News;
+use weir_wire::control::Notification;
 use weir_wire::names::{DeletedVolume, UndeleteVolume};
 use weir_wire::status::DeletedReport;
 use weir_wire::tenants::Allocation;
@@ -56,11 +56,11 @@ impl Cell {
         self.trash.volumes.insert((purged_at, id));
         self.save_trash_clock();
 
-        let (owner, next_ticket) = (self.owner_of(id), self.issue_ticket());
+        let (owner, next_fencing_token) = (self.owner_of(id), self.issue_fencing_token());
         let record = &mut self.volumes[id].record;
         record.purged_at = Some(purged_at);
         record.is_marked_for_deletion = false;
-        record.writers = record.writers.all_ended(next_ticket);
+        record.writers = record.writers.all_ended(next_fencing_token);
         record.info.is_flattening = false;
         record.info.is_deleted = true;
         record.info.revision += 1;
@@ -68,7 +68,7 @@ impl Cell {
         record.must_release = owner;
         self.volumes.fencing.insert(id);
         self.save_volume(id);
-        self.tell_owner(id, News::Deleted(id));
+        self.tell_owner(id, Notification::Deleted(id));
     }
 
     pub fn is_kept_as_deleted(&self, id: VolumeId) -> bool {

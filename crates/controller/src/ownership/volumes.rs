@@ -6,7 +6,7 @@ use std::ops::{Index, IndexMut};
 use weir_core::{Policy, SessionId, VolumeId};
 use weir_host::Instant;
 use weir_wire::admin::{CreateVolumes, VolumeReport};
-use weir_wire::control::{Garbage, News, PollId, VolumeInfo};
+use weir_wire::control::{Garbage, Notification, PollId, VolumeInfo};
 use weir_wire::tenants::Allocation;
 use weir_wire::usage::{Caps, Usage};
 use weir_wire::versions::Keeping;
@@ -68,7 +68,7 @@ pub struct Volumes {
     /// The sum over all volumes.
     pub garbage_bytes: u64,
     /// Given out in this term.
-    pub(super) tickets: u64,
+    pub(super) fencing_tokens: u64,
     /// When to look next at each volume that may have no owner.
     pub(super) offers: BTreeSet<(Instant, VolumeId)>,
     pub(super) next_reminder: Instant,
@@ -269,7 +269,7 @@ impl Cell {
     pub fn take_from_owner(&mut self, id: VolumeId) {
         if let Some(owner) = self.owner_of(id) {
             self.sessions.entry(owner).and_modify(|session| _ = session.volumes.remove(&id));
-            self.tell(owner, News::Deleted(id));
+            self.tell(owner, Notification::Deleted(id));
         }
         self.volumes[id].record.owner = None;
     }

@@ -5,7 +5,7 @@
 //! writes again.
 
 use serde::{Deserialize, Serialize};
-use weir_core::Ticket;
+use weir_core::FencingToken;
 use weir_wire::admin::{AttachMode, AttachmentChange};
 use weir_wire::writers::{Attachments, ConnectionId, WriteRefusal};
 
@@ -15,8 +15,8 @@ const MAX_SUCCESSORS: usize = 8;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Writers {
     pub attachments: Attachments,
-    /// The holder's connections with a lower ticket may not write.
-    lowest_ticket: Ticket,
+    /// The holder's connections with a lower fencing token may not write.
+    lowest_fencing_token: FencingToken,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -43,21 +43,23 @@ impl Writers {
         let mut attachments = self.attachments.clone();
         let successors = &mut attachments.successors;
         match successors.iter().position(|successor| Some(successor.id) == connection.attachment) {
-            // Its ticket does not matter: the source of a migration may have reconnected after the target connected.
+            // Its fencing token does not matter: the source of a migration may have reconnected after the target connected.
             Some(place) => attachments.holder = successors.drain(..=place).next_back(),
-            None if connection.ticket < self.lowest_ticket => return Err(WriteRefusal::Superseded),
+            None if connection.fencing_token < self.lowest_fencing_token => {
+                return Err(WriteRefusal::Superseded);
+            }
             None => {}
         }
-        Ok(Self { attachments, lowest_ticket: connection.ticket })
+        Ok(Self { attachments, lowest_fencing_token: connection.fencing_token })
     }
 
-    /// Returns the state in which no attachment, and no connection below the `next_ticket`, may write any more.
-    pub fn all_ended(&self, next_ticket: Ticket) -> Self {
+    /// Returns the state in which no attachment, and no connection below the `next_fencing_token`, may write any more.
+    pub fn all_ended(&self, next_fencing_token: FencingToken) -> Self {
         let attachments = Attachments { revision: self.attachments.revision + 1, ..Attachments::default() };
-        Self { attachments, lowest_ticket: next_ticket }
+        Self { attachments, lowest_fencing_token: next_fencing_token }
     }
 
-    /// Returns the state after an operator's `change`, which was decided on at `revision`. The `next_ticket` is
+    /// Returns the state after an operator's `change`, which was decided on at `revision`. The `next_fencing_token` is
     /// higher than that of any connection so far.
     ///
     /// A repeat changes nothing. In particular, one that arrives late cannot bring back an attachment that has ended.
@@ -65,7 +67,7 @@ impl Writers {
         &self,
         change: &AttachmentChange,
         revision: u64,
-        next_ticket: Ticket,
+        next_fencing_token: FencingToken,
     ) -> Result<Self, ChangeRefusal> {
         let Attachments { holder, successors, .. } = &self.attachments;
         let is_in_effect = match change {
@@ -95,7 +97,11 @@ impl Writers {
         };
         Ok(Self {
             // After a detach, a plain connection from before it must not land a write on those of the attachment.
-            lowest_ticket: if new_holder == *holder { self.lowest_ticket } else { next_ticket },
+            lowest_fencing_token: if new_holder == *holder {
+                self.lowest_fencing_token
+            } else {
+                next_fencing_token
+            },
             attachments: Attachments { revision: revision + 1, holder: new_holder, successors },
         })
     }
@@ -107,7 +113,7 @@ mod tests {
 
     use super::*;
 
-    const NEXT_TICKET: Ticket = Ticket(10);
+    const NEXT_FENCING_TOKEN: FencingToken = FencingToken(10);
 
     fn attach(id: u64, mode: AttachMode) -> AttachmentChange {
         AttachmentChange::Attach(
@@ -118,13 +124,20 @@ mod tests {
 
     fn after(changes: &[AttachmentChange]) -> Writers {
         changes.iter().fold(Writers::default(), |writers, change| {
-            writers.changed(change, writers.attachments.revision, NEXT_TICKET).unwrap()
+            writers.changed(change, writers.attachments.revision, NEXT_FENCING_TOKEN).unwrap()
         })
     }
 
-    fn write(writers: &Writers, ticket: u64, attachment: Option<u64>) -> Result<Writers, WriteRefusal> {
+    fn write(
+        writers: &Writers,
+        fencing_token: u64,
+        attachment: Option<u64>,
+    ) -> Result<Writers, WriteRefusal> {
         writers.taken_over_by(
-            ConnectionId { ticket: Ticket(ticket), attachment: attachment.map(AttachmentId) },
+            ConnectionId {
+                fencing_token: FencingToken(fencing_token),
+                attachment: attachment.map(AttachmentId),
+            },
             "g0",
         )
     }
@@ -138,13 +151,13 @@ mod tests {
 
     #[test]
     fn an_attachment_writes_only_through_its_own_gateway() {
-        let connection = ConnectionId { ticket: Ticket(11), attachment: Some(AttachmentId(1)) };
+        let connection = ConnectionId { fencing_token: FencingToken(11), attachment: Some(AttachmentId(1)) };
         let writers = after(&[attach(1, AttachMode::Exclusive)]);
         assert_eq!(writers.taken_over_by(connection, "g1"), Err(WriteRefusal::Attached("g0".into())));
     }
 
     #[test]
-    fn a_migration_s_first_write_ends_all_older_attachments_whatever_its_ticket() {
+    fn a_migration_s_first_write_ends_all_older_attachments_whatever_its_fencing_token() {
         let migrations = [2, 3, 4].map(|id| attach(id, AttachMode::Migrate));
         let writers = after(&[&[attach(1, AttachMode::Exclusive)], &migrations[..]].concat());
         let writers = write(&write(&writers, 20, Some(1)).unwrap(), 15, Some(3)).unwrap();
@@ -171,7 +184,7 @@ mod tests {
     fn a_late_repeat_neither_revives_an_attachment_nor_ends_a_later_one() {
         let (first, detach) = (attach(1, AttachMode::Force), AttachmentChange::Detach);
         let writers = after(&[first.clone(), detach.clone(), attach(2, AttachMode::Exclusive)]);
-        assert_eq!(writers.changed(&first, 0, NEXT_TICKET), Err(ChangeRefusal::ChangedMeanwhile));
-        assert_eq!(writers.changed(&detach, 1, NEXT_TICKET), Err(ChangeRefusal::ChangedMeanwhile));
+        assert_eq!(writers.changed(&first, 0, NEXT_FENCING_TOKEN), Err(ChangeRefusal::ChangedMeanwhile));
+        assert_eq!(writers.changed(&detach, 1, NEXT_FENCING_TOKEN), Err(ChangeRefusal::ChangedMeanwhile));
     }
 }

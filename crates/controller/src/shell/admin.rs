@@ -95,12 +95,12 @@ pub fn serve(desk: &Desk, call: AdminCall) {
 pub fn serve_directory(desk: &Desk, call: CellCall) {
     match call {
         CellCall::GetRoom(call, to) => answer(desk, to, |cell| cell.room_for_volumes(call)),
-        CellCall::TakeCensus(call, to) => answer(desk, to, |cell| cell.take_census(call.cell)),
+        CellCall::GetVolumeList(call, to) => answer(desk, to, |cell| cell.get_volume_list(call.cell)),
         CellCall::CheckClone(call, to) => answer(desk, to, |cell| cell.check_clone(&call.snapshot)),
         CellCall::CheckDeletion(call, to) => {
             answer(desk, to, |cell| cell.check_have_no_snapshots(&cell.volumes.existing(&call.names)))
         }
-        CellCall::Amend(call, to) => answer(desk, to, |cell| cell.amend(call)),
+        CellCall::ChangeVolumes(call, to) => answer(desk, to, |cell| cell.change_volumes(call)),
         CellCall::MarkForDeletion(call, to) => desk.answer(to, |office| mark_for_deletion(office, call)),
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use weir_core::NodeId;
 use weir_core::slot::MAX_EXTENT_SLOTS;
-use weir_wire::node::{Inventory, Settle, Witness};
+use weir_wire::node::{Inventory, RecordMetadataVersion, SealAndDelete};
 use weir_wire::rpc::Call;
 
 use super::office::Office;
@@ -19,23 +19,24 @@ const LIMIT_PER_SLOT: Duration = Duration::from_millis(4);
 
 pub async fn run(office: Rc<Office>, node: NodeId, chore: Chore) {
     // A witness is told only of what is durable already, and a lease may be waiting for it.
-    if !matches!(chore, Chore::Witness) && office.durable(()).await.is_err() {
+    if !matches!(chore, Chore::RecordMetadataVersion) && office.durable(()).await.is_err() {
         return;
     }
-    let stamp = office.leadership.stamp();
+    let metadata_version = office.leadership.metadata_version();
     match chore {
-        Chore::Witness => {
-            if let Some(Ok(())) = ask(&office, node, &Witness { stamp }, 0).await {
-                office.decide(|cell| cell.note_witness(node, stamp.revision));
+        Chore::RecordMetadataVersion => {
+            if let Some(Ok(())) = ask(&office, node, &RecordMetadataVersion { metadata_version }, 0).await {
+                office.decide(|cell| cell.note_witness(node, metadata_version.revision));
                 office.stirred.raise();
             }
         }
         Chore::Inventory { serial } => {
-            let holdings = ask(&office, node, &Inventory { stamp }, 0).await.and_then(Result::ok);
-            office.decide(|cell| cell.inventory_taken(node, serial, holdings));
+            let piece_list =
+                ask(&office, node, &Inventory { metadata_version }, 0).await.and_then(Result::ok);
+            office.decide(|cell| cell.inventory_taken(node, serial, piece_list));
         }
-        Chore::Settle(Settlement { seal, delete }) => {
-            let call = Settle { stamp, seal, delete };
+        Chore::SealAndDelete(Settlement { seal, delete }) => {
+            let call = SealAndDelete { metadata_version, seal, delete };
             let flawed = ask(&office, node, &call, 0).await.and_then(Result::ok);
             office.decide(|cell| {
                 cell.settled(node, Settlement { seal: call.seal, delete: call.delete }, flawed)

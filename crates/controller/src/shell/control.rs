@@ -7,8 +7,8 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::ready;
 use weir_wire::control::{
-    Answer, Claim, Claimed, ControlCall, Heartbeat, LeaseTerms, NotActive, Open, Opened, PULSE, Refusal,
-    Renew, Renewal, Welcome,
+    Answer, Claim, Claimed, ControlCall, HEARTBEAT_INTERVAL, Heartbeat, HeartbeatReply, LeaseGrant,
+    NotActive, Open, Opened, Refusal, Renew, Renewal,
 };
 use weir_wire::versions::{Meet, Met};
 
@@ -18,7 +18,7 @@ use crate::cell::Cell;
 use crate::ownership::Urgency;
 
 /// News gathers for this long, so a gateway renews 50 times a second at most.
-const GATHER_NEWS: Duration = Duration::from_millis(20);
+const GATHER_NOTIFICATIONS: Duration = Duration::from_millis(20);
 /// A claim waits this long for a release, or for the owner's lease to run out.
 const HOLD_CLAIM: Duration = Duration::from_millis(250);
 /// Long enough for nodes that cannot be called to learn of a grant by their heartbeats.
@@ -134,7 +134,7 @@ fn heartbeat(
     office: Rc<Office>,
     beat: Heartbeat,
     is_relayed: bool,
-) -> impl Future<Output = Answer<Result<Welcome, Refusal>>> {
+) -> impl Future<Output = Answer<Result<HeartbeatReply, Refusal>>> {
     let name = beat.profile.name.clone();
     // The answer reveals only the node's own record. It must not wait for a slow store to commit anything else.
     let reply = match office.decide(|cell| (cell.heartbeat(beat), !cell.changes.is_empty())) {
@@ -147,8 +147,11 @@ fn heartbeat(
             office.decide(|cell| cell.nodes.expect_detour(&name, cell.now));
             return Err(NotActive);
         };
-        // A chore may have carried a later stamp to the node meanwhile.
-        Ok(reply?.map(|welcome| Welcome { stamp: office.leadership.stamp(), ..welcome }))
+        // A chore may have carried a later metadata version to the node meanwhile.
+        Ok(reply?.map(|heartbeat_reply| HeartbeatReply {
+            metadata_version: office.leadership.metadata_version(),
+            ..heartbeat_reply
+        }))
     }
 }
 
@@ -167,11 +170,11 @@ fn renew(
         let (host, stirred) = (&office.host, &office.stirred);
         let started = host.now();
         let mut arrival = pin!(arrival);
-        let (terms, early_reply) = match host.timeout(PULSE, &mut arrival).await {
+        let (terms, early_reply) = match host.timeout(HEARTBEAT_INTERVAL, &mut arrival).await {
             Ok(terms) => (terms, None),
             // The store is slow. The news is taken now, so that it becomes durable during the same wait.
             Err(_) => {
-                let reply = office.decide(|cell| cell.renewal(session, cursor, LeaseTerms::default()));
+                let reply = office.decide(|cell| cell.renewal(session, cursor, LeaseGrant::default()));
                 let reply = office.durable(reply);
                 (arrival.await, Some(reply))
             }
@@ -184,12 +187,20 @@ fn renew(
             Some(reply) => reply.await?,
             None => {
                 let until = |end: Duration| started + end - host.now();
-                let _ = host.timeout(until(GATHER_NEWS), stirred.until(|| urgency() == Urgency::Now)).await;
-                let _ = host.timeout(until(PULSE), stirred.until(|| urgency() > Urgency::Quiet)).await;
+                let _ = host
+                    .timeout(until(GATHER_NOTIFICATIONS), stirred.until(|| urgency() == Urgency::Now))
+                    .await;
+                let _ = host
+                    .timeout(until(HEARTBEAT_INTERVAL), stirred.until(|| urgency() > Urgency::Quiet))
+                    .await;
                 office.durable(office.decide(|cell| cell.renewal(session, cursor, lease))).await?
             }
         };
-        Ok(reply.map(|renewal| Renewal { lease, stamp: office.leadership.stamp(), ..renewal }))
+        Ok(reply.map(|renewal| Renewal {
+            lease,
+            metadata_version: office.leadership.metadata_version(),
+            ..renewal
+        }))
     }
 }
 
@@ -217,7 +228,7 @@ fn claim(office: Rc<Office>, claim: Claim) -> impl Future<Output = Answer<Result
             if office.decide(Cell::wait_for_probation) {
                 return Ok(Ok(Claimed::Wait));
             }
-            attachment.stamp = office.leadership.stamp();
+            attachment.metadata_version = office.leadership.metadata_version();
         }
         Ok(reply)
     }
@@ -234,13 +245,13 @@ async fn meet(office: Rc<Office>, call: Meet) -> Answer<Result<Met, Refusal>> {
     Ok(Ok(met()))
 }
 
-/// Here and in a grant, the stamp must be from after the commit.
+/// Here and in a grant, the metadata version must be from after the commit.
 fn open(office: Rc<Office>, open: Open) -> impl Future<Output = Answer<Result<Opened, Refusal>>> {
     let reply = fallible(&office, |cell| cell.open(open));
     async move {
         let mut reply = reply.await?;
-        if let Ok(Opened::Extent { stamp, .. }) = &mut reply {
-            *stamp = office.leadership.stamp();
+        if let Ok(Opened::Extent { metadata_version, .. }) = &mut reply {
+            *metadata_version = office.leadership.metadata_version();
         }
         Ok(reply)
     }

@@ -19,8 +19,8 @@ use weir_metastore::{Fitness, Follower, Replica, Store};
 use weir_wire::admin::AdminCall;
 use weir_wire::control::{Answer, ControlCall, NotActive};
 use weir_wire::directory::CellCall;
+use weir_wire::health_report::{HealthReport, Monitor, RoleMetrics};
 use weir_wire::rpc::{self, Call, Responder, Role};
-use weir_wire::vitals::{Figures, Monitor, Vitals};
 
 use self::office::Office;
 use self::reach::Callers;
@@ -71,7 +71,7 @@ pub async fn run_monitored(
 
     let replica = Rc::new(Replica::new(&host, store, &config.advertise));
     let monitored = (desk.clone(), replica.clone());
-    monitor.attach(move || vitals(&monitored.0, &monitored.1));
+    monitor.attach(move || health_report(&monitored.0, &monitored.1));
     loop {
         let mut standby = Standby { desk: &desk, estate: Estate::new(config.failure_domain), trouble: None };
         let leadership = replica.campaign_while(&mut standby, Standby::check_readable).await?;
@@ -84,12 +84,16 @@ pub async fn run_monitored(
     }
 }
 
-fn vitals(desk: &Desk, replica: &Replica) -> Vitals {
+fn health_report(desk: &Desk, replica: &Replica) -> HealthReport {
     match &*desk.office.borrow() {
-        Some(office) => {
-            Vitals { hindrance: None, figures: Figures::Active(Box::new(office.decide(Cell::status))) }
-        }
-        None => Vitals { hindrance: replica.hindrance(), figures: Figures::Standby(replica.leader()) },
+        Some(office) => HealthReport {
+            not_ready_reason: None,
+            figures: RoleMetrics::Active(Box::new(office.decide(Cell::status))),
+        },
+        None => HealthReport {
+            not_ready_reason: replica.not_ready_reason(),
+            figures: RoleMetrics::Standby(replica.leader()),
+        },
     }
 }
 

@@ -16,7 +16,7 @@ use weir_wire::rpc::{Link, Relays, Role};
 use super::chores;
 use super::reach::Callers;
 use crate::Config;
-use crate::cell::{Cell, OWN_PAUSE, Reign, TICK};
+use crate::cell::{Cell, OWN_PAUSE, TICK, TermStart};
 use crate::estate::Estate;
 use crate::records::{self, Key};
 
@@ -38,13 +38,13 @@ impl Office {
     pub fn take(host: &Host, config: Config, estate: Estate, leadership: Leadership) -> Rc<Self> {
         let witness = leadership.clone();
         let history = Box::new(move |seen| witness.follows(seen));
-        let reign = Reign {
+        let term_nonce = TermStart {
             term: leadership.term(),
-            stamp: leadership.stamp(),
+            metadata_version: leadership.metadata_version(),
             history,
-            interregnum: leadership.interregnum(),
+            leaderless_interval: leadership.leaderless_interval(),
         };
-        let cell = RefCell::new(Cell::new(config, estate, reign, host.now(), host.rng()));
+        let cell = RefCell::new(Cell::new(config, estate, term_nonce, host.now(), host.rng()));
         Rc::new(Self {
             host: host.clone(),
             leadership,
@@ -88,7 +88,7 @@ impl Office {
             // A successor may have taken over meanwhile, and nodes that were still answered here would not look for it.
             self.after_last_pause.set(self.leadership.next_round());
         }
-        cell.advance(self.host.now(), self.leadership.stamp());
+        cell.advance(self.host.now(), self.leadership.metadata_version());
         if self.leadership.take_absence() {
             cell.begin_probation_again();
         }

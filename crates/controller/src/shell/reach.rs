@@ -9,13 +9,13 @@ use std::time::Duration;
 
 use weir_host::Instant;
 use weir_metastore::Fitness;
-use weir_wire::control::PULSE;
+use weir_wire::control::HEARTBEAT_INTERVAL;
 
 use crate::membership::MAX_NODES;
 use crate::records::Reach;
 
 /// Three hellos have been missed by then.
-const HEARD_FOR: Duration = PULSE.saturating_mul(3);
+const HEARD_FOR: Duration = HEARTBEAT_INTERVAL.saturating_mul(3);
 
 /// When each node was last heard from.
 #[derive(Default)]

@@ -77,7 +77,7 @@ impl Cell {
             incarnation: node.record.incarnation,
             spindles: node.record.profile.spindles,
             capacity_bytes: node.record.profile.capacity_bytes,
-            used_bytes: self.ledger.used_bytes(id),
+            used_bytes: self.space_map.used_bytes(id),
             striped_bytes: node.striped_bytes,
             flash_bytes: node.record.profile.flash_bytes,
             load: if node.answers(self.now) { node.load } else { NodeLoad::default() },
@@ -90,11 +90,11 @@ impl Cell {
         let (mut used_bytes, mut unsettled_bytes, mut metadata_bytes) = (0, 0, 0);
         for (id, node) in self.nodes.iter().filter(|(_, node)| !node.is_leaving()) {
             let profile = &node.record.profile;
-            used_bytes += self.ledger.used_bytes(id).min(profile.usable_bytes);
+            used_bytes += self.space_map.used_bytes(id).min(profile.usable_bytes);
             unsettled_bytes += node.unsettled.bytes;
             metadata_bytes += profile.capacity_bytes - profile.usable_bytes;
         }
-        let free = self.ledger.breakdown(Scheme::Copies(copies));
+        let free = self.space_map.breakdown(Scheme::Copies(copies));
         let writable_bytes = self.writable_bytes(copies).min(free.usable_bytes);
         // Owners count garbage on all of an extent's pieces, and some of those may be on nodes that have left.
         let held_bytes = used_bytes.saturating_sub(unsettled_bytes).min(self.extents.raw_bytes);

@@ -19,14 +19,14 @@ impl Cell {
             reserve_bytes: whole.reserve_bytes - members.map(|(_, node)| metadata_bytes(node)).sum::<u64>(),
             ..Breakdown::default()
         };
-        let shares: BTreeMap<_, _> = self.ledger.shares(Scheme::Copies(copies), free).collect();
+        let shares: BTreeMap<_, _> = self.space_map.shares(Scheme::Copies(copies), free).collect();
         // Owners report garbage by volume, and every volume is spread over the nodes.
         let dead_share =
             whole.garbage_bytes as f64 / (whole.stored_bytes + whole.garbage_bytes).max(1) as f64;
         let live = |bytes: u64| bytes - ((bytes as f64 * dead_share) as u64).min(bytes);
 
         let space = |id, node: &Node| {
-            let used_bytes = self.ledger.used_bytes(id).min(node.record.profile.usable_bytes);
+            let used_bytes = self.space_map.used_bytes(id).min(node.record.profile.usable_bytes);
             let striped_bytes = node.striped_bytes.min(used_bytes);
             let (copied_bytes, striped_bytes) = (live(used_bytes - striped_bytes), live(striped_bytes));
             let Share { writable_bytes, reserve_bytes, headroom_bytes, stranded_bytes } =

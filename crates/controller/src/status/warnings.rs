@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use weir_core::ExtentId;
 use weir_core::size::Size;
-use weir_wire::control::Intake;
-use weir_wire::control::PULSE;
+use weir_wire::control::HEARTBEAT_INTERVAL;
+use weir_wire::control::WriteAdmission;
 
 use super::disks::has_lost_every_slow_disk;
 use crate::cell::Cell;
@@ -97,7 +97,7 @@ impl Cell {
                  Bring back some of {missed}, or forget those that are gone for good."
             ));
             let renewing = self.sessions.values().filter(|session| session.steady_for(self.now).is_some());
-            let unleased = renewing.filter(|session| session.lease.lasts() < 2 * PULSE);
+            let unleased = renewing.filter(|session| session.lease.lasts() < 2 * HEARTBEAT_INTERVAL);
             let unleased = list(unleased.map(|session| session.record.name.as_str()));
             if !unleased.is_empty() {
                 warnings.push(format!("The lease of {unleased} cannot be renewed, for the same reason."));
@@ -139,13 +139,18 @@ impl Cell {
     fn warn_of_room(&self, warnings: &mut Vec<String>) {
         let (domains, deficit_bytes) = (self.room.domains, self.room.deficit_bytes);
         let is_at_risk = |copies: u8| {
-            domains <= usize::from(copies) + 1 || !self.ledger.keeps_headroom_after_largest_loss()
+            domains <= usize::from(copies) + 1 || !self.space_map.keeps_headroom_after_largest_loss()
         };
         // Volumes that are in the same position get one warning, however many copies they have.
-        for intake in [Intake::Nothing, Intake::Paused, Intake::Overwrites, Intake::Everything] {
+        for write_admission in [
+            WriteAdmission::Nothing,
+            WriteAdmission::Paused,
+            WriteAdmission::Overwrites,
+            WriteAdmission::Everything,
+        ] {
             let concerned = self.volumes.copies_in_use().filter(|&copies| {
-                self.room.level(copies).intake == intake
-                    && (intake != Intake::Everything || is_at_risk(copies))
+                self.room.level(copies).write_admission == write_admission
+                    && (write_admission != WriteAdmission::Everything || is_at_risk(copies))
             });
             let concerned: Vec<u8> = concerned.collect();
             let Some(copies) = either(concerned.iter().copied()) else { continue };
@@ -161,20 +166,20 @@ impl Cell {
                 ),
             };
             let volumes = format!("volumes with {copies} copies");
-            warnings.push(match intake {
-                Intake::Nothing => format!(
+            warnings.push(match write_admission {
+                WriteAdmission::Nothing => format!(
                     "All writes to {volumes} are refused: {}. Bring back a node, add one, or delete data.",
                     shortage()
                 ),
-                Intake::Paused => {
+                WriteAdmission::Paused => {
                     format!("Writes to {volumes} wait for nodes, cleaning or encoding: {}.", shortage())
                 }
-                Intake::Overwrites => format!(
+                WriteAdmission::Overwrites => format!(
                     "Writes to new blocks of {volumes} are refused, or wait while cleaning may make room: the rest \
                      of the space is needed to rebuild after a failure and to clean, or has no partner on other \
                      nodes. Add nodes, or trim or delete data."
                 ),
-                Intake::Everything => format!(
+                WriteAdmission::Everything => format!(
                     "Losing the largest failure domain would lose no data, but could stop writes to {volumes}. \
                      Add nodes to be sure that it will not."
                 ),

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use weir_core::{SessionId, VolumeId};
-use weir_wire::control::{Claimed, Lookup, News, Purpose, Release};
+use weir_wire::control::{Claimed, Lookup, Notification, Purpose, Release};
 use weir_wire::names::UndeleteVolume;
 use weir_wire::writers::ConnectionId;
 
@@ -68,13 +68,20 @@ fn its_name_is_free_at_once_and_it_comes_back_only_under_a_free_name_and_only_on
 #[test]
 fn its_owner_must_let_go_its_clients_are_shut_out_and_a_gateway_seals_what_was_left_open() {
     let (mut rig, gateway, owned @ Owned { volume, epoch }) = rig();
-    let writer =
-        Some(ConnectionId { ticket: rig.cell.lookup(&Lookup::of("v")).unwrap().ticket, attachment: None });
+    let writer = Some(ConnectionId {
+        fencing_token: rig.cell.lookup(&Lookup::of("v")).unwrap().fencing_token,
+        attachment: None,
+    });
     rig.open(owned, Purpose::Writes).unwrap();
     delete(&mut rig);
     rig.fail_over_without_probation();
     rig.run(0.5);
-    assert!(rig.gateways[&gateway].1.iter().any(|news| matches!(news, News::HandOver(..))));
+    assert!(
+        rig.gateways[&gateway]
+            .1
+            .iter()
+            .any(|notifications| matches!(notifications, Notification::HandOver(..)))
+    );
     rig.cell.release(Release { volume, epoch });
     assert!(matches!(rig.claim(gateway, volume, None), Claimed::NoSuchVolume));
 

@@ -133,7 +133,7 @@ fn under_pressure_age_does_not_matter_so_a_cluster_fills_as_stripes_and_keeps_it
     let bound = bound_bytes(&shape, Scheme::Stripe(striped(2).stripe().unwrap())) * MIB;
     println!("{:.3} of the bound", stored_bytes as f64 / bound as f64);
     assert!(stored_bytes as f64 > 0.88 * bound as f64);
-    assert_eq!(rig.cell.ledger.deficit_bytes(), 0);
+    assert_eq!(rig.cell.space_map.deficit_bytes(), 0);
     rig.kill(0);
     rig.run(10.0);
     rig.assert_at_rest();

@@ -7,7 +7,7 @@ use rand::{Rng, SeedableRng};
 use weir_core::size::{GIB, MIB};
 use weir_core::{NodeId, Scheme};
 use weir_wire::admin::{GrowVolume, MaintainNode};
-use weir_wire::control::{Activity, News, Renew};
+use weir_wire::control::{Activity, Notification, Renew};
 use weir_wire::status::NodeState;
 
 use super::rig::*;
@@ -107,13 +107,13 @@ fn a_full_cell_that_gains_two_nodes_is_rebalanced_with_nothing_degraded_and_then
             rig.fail_over();
         }
         rig.run(0.1);
-        assert_eq!((rig.cell.status().degraded_bytes, rig.cell.ledger.deficit_bytes()), (0, 0));
+        assert_eq!((rig.cell.status().degraded_bytes, rig.cell.space_map.deficit_bytes()), (0, 0));
     }
     rig.assert_at_rest();
     let status = rig.cell.status();
     assert!(at_once > 0 && status.free_bytes["3"] > at_once + 50 * MIB, "{at_once}, {status:?}");
     let stored_bytes = rig.cell.extents.raw_bytes / 3;
-    assert!(stored_bytes + rig.cell.ledger.free_bytes(Scheme::Copies(3)) > 248 * MIB, "the bound is 256");
+    assert!(stored_bytes + rig.cell.space_map.free_bytes(Scheme::Copies(3)) > 248 * MIB, "the bound is 256");
 
     rig.run(30.0);
     assert_eq!((rig.cell.status().rebalance, status.rebalance.gain_bytes), (status.rebalance, 0));
@@ -144,7 +144,7 @@ fn rebalancing_gives_way_to_failures_and_maintenance_and_leaks_nothing() {
         }
         rig.run(60.0);
         rig.assert_at_rest();
-        assert_eq!(rig.cell.ledger.deficit_bytes(), 0, "seed {seed}");
+        assert_eq!(rig.cell.space_map.deficit_bytes(), 0, "seed {seed}");
     }
 }
 
@@ -159,5 +159,7 @@ fn an_owner_that_has_missed_a_change_in_a_failover_is_told_again() {
     let activity = vec![Activity { volume: owned.volume, revision: 0, usage: Default::default() }];
     rig.cell.renew(Renew { activity, ..rig.renewal_call(session) }).unwrap();
     rig.run(0.1);
-    assert!(matches!(&rig.gateways[&session].1[..], [News::Altered(info)] if info.size_bytes == 2 * GIB));
+    assert!(
+        matches!(&rig.gateways[&session].1[..], [Notification::Altered(info)] if info.size_bytes == 2 * GIB)
+    );
 }

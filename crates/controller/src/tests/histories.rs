@@ -48,8 +48,7 @@ fn whatever_happens_the_cell_comes_to_rest_with_nothing_lost_or_leaked() {
                 (rng.random_range(0..NODES), rig.cell.extents.all.values().choose(&mut rng).cloned());
             match (rng.random_range(0..100), any) {
                 (0..35, _) => {
-                    let purposes =
-                        [Purpose::Writes, Purpose::Upkeep, Purpose::Cleaning { cold: rng.random() }];
+                    let purposes = [Purpose::Writes, Purpose::Gc, Purpose::Cleaning { cold: rng.random() }];
                     let Some((extent, _)) = rig.open(owned, purposes[rng.random_range(0..3)]) else {
                         continue;
                     };

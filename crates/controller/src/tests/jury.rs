@@ -72,17 +72,17 @@ fn a_newcomer_witnesses_nothing_until_older_nodes_know_that_it_has_joined() {
     (0..3).for_each(|node| rig.kill(node));
     (0..3).for_each(|_| rig.add_node(64));
     rig.run(0.1);
-    // A real welcome has the stamp from after its commit.
-    rig.nodes[3..].iter_mut().for_each(|node| node.beat.seen = Some(rig.store.stamp));
+    // A real welcome has the metadata version from after its commit.
+    rig.nodes[3..].iter_mut().for_each(|node| node.beat.seen = Some(rig.store.metadata_version));
     rig.run(1.0);
-    let revision = rig.store.stamp.revision + 1;
+    let revision = rig.store.metadata_version.revision + 1;
     (3..6).for_each(|node| rig.cell.note_witness(NodeId(node), revision));
     assert!(!rig.cell.is_witnessed(revision));
 
     rig.restart(0);
     rig.run(1.0);
     rig.kill(0);
-    let revision = rig.store.stamp.revision + 1;
+    let revision = rig.store.metadata_version.revision + 1;
     (3..5).for_each(|node| rig.cell.note_witness(NodeId(node), revision));
     assert!(rig.cell.is_witnessed(revision));
 }

@@ -45,7 +45,7 @@ fn nobody_is_blamed_for_the_controllers_own_pause() {
     let mut rig = Rig::new(&[64; 4]);
     let (session, owned) = rig.attach(copies(2));
     let other = rig.join("g1");
-    rig.cell.advance(rig.cell.now + Duration::from_secs(60), rig.store.stamp);
+    rig.cell.advance(rig.cell.now + Duration::from_secs(60), rig.store.metadata_version);
     rig.cell.tick();
     assert!(rig.cell.status().nodes.iter().all(|node| node.state == Up));
     assert!(matches!(rig.claim(other, owned.volume, None), Claimed::Elsewhere { .. }));
@@ -57,7 +57,7 @@ fn nobody_is_blamed_for_the_controllers_backlog_and_a_dead_node_is_missed_after_
     let mut rig = Rig::new(&[64; 4]);
     rig.kill(0);
     for _ in 0..10 {
-        rig.cell.advance(rig.cell.now + Duration::from_millis(300), rig.store.stamp);
+        rig.cell.advance(rig.cell.now + Duration::from_millis(300), rig.store.metadata_version);
     }
     rig.cell.tick();
     assert!(rig.cell.status().nodes.iter().all(|node| node.state == Up));
@@ -81,9 +81,9 @@ fn an_inventory_does_not_judge_pieces_sealed_after_it_was_asked_for() {
     rig.fail_over();
     rig.cell.heartbeat(rig.nodes[0].beat.clone()).unwrap();
     let [(_, Chore::Inventory { serial })] = take(&mut rig.cell.chores)[..] else { panic!("no inventory") };
-    let holdings = rig.holdings(0);
+    let piece_list = rig.piece_list(0);
     rig.write(owned, 10);
-    rig.cell.inventory_taken(NodeId(0), serial, Some(holdings));
+    rig.cell.inventory_taken(NodeId(0), serial, Some(piece_list));
     assert!(rig.cell.repairs.pending.is_empty());
 }
 
@@ -100,7 +100,7 @@ fn a_controller_that_is_too_busy_to_tick_asks_for_no_more_inventories() {
         rig.cell.chores.iter().filter(|(_, chore)| matches!(chore, Chore::Inventory { .. })).count()
     };
     for _ in 0..10 {
-        rig.cell.advance(rig.cell.now + Duration::from_millis(300), rig.store.stamp);
+        rig.cell.advance(rig.cell.now + Duration::from_millis(300), rig.store.metadata_version);
         rig.hear_nodes();
         rig.cell.dispatch();
     }
@@ -178,7 +178,7 @@ fn an_empty_store_is_refused_and_grants_nothing() {
     rig.write(owned, 10);
     rig.run(1.0);
     rig.store.records.clear();
-    rig.store.stamp.store = StoreId(2);
+    rig.store.metadata_version.store = StoreId(2);
     rig.fail_over();
     rig.run(30.0);
     assert_eq!(rig.pieces_on_disks(), 20);

@@ -1,13 +1,15 @@
 use weir_core::SessionId;
 use weir_core::size::{GIB, TIB};
 use weir_wire::admin::CreateVolumes;
-use weir_wire::control::{Claim, Claimed, Lookup, News, Opened, Purpose, Refusal, Release};
+use weir_wire::control::{Claim, Claimed, Lookup, Notification, Opened, Purpose, Refusal, Release};
 use weir_wire::writers::ConnectionId;
 
 use super::rig::*;
 
 fn connect(rig: &mut Rig) -> Option<ConnectionId> {
-    rig.cell.lookup(&Lookup::of("v")).map(|found| ConnectionId { ticket: found.ticket, attachment: None })
+    rig.cell
+        .lookup(&Lookup::of("v"))
+        .map(|found| ConnectionId { fencing_token: found.fencing_token, attachment: None })
 }
 
 fn claim_held(rig: &mut Rig, session: SessionId, owned: Owned, writer: Option<ConnectionId>) -> Claimed {
@@ -26,12 +28,12 @@ fn a_volume_is_taken_only_after_the_lease_and_the_old_owner_can_then_change_noth
     let mut rig = Rig::new(&[64; 3]);
     let (old, owned) = rig.attach(copies(2));
     let (extent, _) = rig.open(owned, Purpose::Writes).unwrap();
-    let (new, ticket) = (rig.join("g1"), connect(&mut rig));
+    let (new, fencing_token) = (rig.join("g1"), connect(&mut rig));
     rig.gateways.remove(&old);
     rig.run(6.3);
-    assert!(matches!(rig.claim(new, owned.volume, ticket), Claimed::Wait));
+    assert!(matches!(rig.claim(new, owned.volume, fencing_token), Claimed::Wait));
     rig.run(0.2);
-    rig.take_over(new, owned.volume, ticket);
+    rig.take_over(new, owned.volume, fencing_token);
 
     assert_eq!(rig.renew(old), Err(Refusal::SessionEnded));
     assert_eq!(rig.seal(owned, extent.number, 1), Err(Refusal::NotOwner));
@@ -87,7 +89,7 @@ fn a_controller_that_was_paused_for_longer_than_a_lease_listens_before_it_depose
     let mut rig = Rig::new(&[64; 3]);
     let (old, owned) = rig.attach(copies(2));
     let new = rig.join("g1");
-    rig.cell.advance(rig.cell.now + 3 * weir_wire::control::LEASE, rig.store.stamp);
+    rig.cell.advance(rig.cell.now + 3 * weir_wire::control::LEASE, rig.store.metadata_version);
     rig.cell.tick();
     assert!(matches!(rig.claim(new, owned.volume, None), Claimed::Elsewhere { .. }));
     assert_eq!(rig.renew(old), Ok(()));
@@ -109,7 +111,7 @@ fn a_rolled_back_store_hands_no_old_checkpoint_to_a_gateway_that_knows_better() 
     let (session, owned) = rig.attach(copies(2));
     let backup = rig.store.clone();
     rig.write(owned, 1);
-    let seen = Some(std::mem::replace(&mut rig.store, backup).stamp);
+    let seen = Some(std::mem::replace(&mut rig.store, backup).metadata_version);
     rig.fail_over();
     let claim = Claim { session, volume: owned.volume, held: None, writer: None, seen };
     assert_eq!(rig.cell.claim(claim).unwrap_err(), Refusal::StaleStore);
@@ -203,15 +205,15 @@ fn nodes_that_were_drained_and_switched_off_hold_up_no_grant_beyond_probation() 
 fn a_live_owner_hands_over_and_the_volume_is_kept_for_the_writer_that_asked() {
     let mut rig = Rig::new(&[64; 3]);
     let (old, owned) = rig.attach(copies(2));
-    let (new, ticket) = (rig.join("g1"), connect(&mut rig));
-    assert!(matches!(rig.claim(new, owned.volume, ticket), Claimed::Wait));
+    let (new, fencing_token) = (rig.join("g1"), connect(&mut rig));
+    assert!(matches!(rig.claim(new, owned.volume, fencing_token), Claimed::Wait));
     rig.renew(old).unwrap();
-    assert!(matches!(rig.gateways[&old].1[..], [News::HandOver(_, epoch)] if epoch == owned.epoch));
+    assert!(matches!(rig.gateways[&old].1[..], [Notification::HandOver(_, epoch)] if epoch == owned.epoch));
     release(&mut rig, owned);
     assert!(matches!(rig.claim(old, owned.volume, None), Claimed::Wait));
-    let taken = rig.take_over(new, owned.volume, ticket);
+    let taken = rig.take_over(new, owned.volume, fencing_token);
     release(&mut rig, owned);
-    assert!(matches!(claim_held(&mut rig, new, taken, ticket), Claimed::Kept));
+    assert!(matches!(claim_held(&mut rig, new, taken, fencing_token), Claimed::Kept));
 }
 
 #[test]
@@ -231,7 +233,7 @@ fn once_a_newer_connection_has_written_older_ones_never_write_again() {
 
     // Not even after the volume has come back to its gateway.
     let newest = connect(&mut rig);
-    assert!(newest.unwrap().ticket > newer.unwrap().ticket);
+    assert!(newest.unwrap().fencing_token > newer.unwrap().fencing_token);
     release(&mut rig, owned);
     let owned = rig.take_over(first, owned.volume, newest);
     assert!(matches!(claim_held(&mut rig, first, owned, older), Claimed::Refused(_)));
@@ -289,7 +291,7 @@ fn a_dead_gateways_volume_with_an_open_extent_is_offered_for_adoption_after_the_
     rig.run(6.0);
     assert!(rig.gateways[&live].1.is_empty());
     rig.run(2.0);
-    assert!(matches!(&rig.gateways[&live].1[..], [News::Adopt(info)] if info.id == owned.volume));
+    assert!(matches!(&rig.gateways[&live].1[..], [Notification::Adopt(info)] if info.id == owned.volume));
 }
 
 #[test]

@@ -1,5 +1,5 @@
 use weir_core::{ExtentId, NodeId};
-use weir_wire::control::{News, Purpose};
+use weir_wire::control::{Notification, Purpose};
 use weir_wire::node::{Build, Class};
 
 use super::rig::*;
@@ -23,7 +23,7 @@ fn a_layout_names_a_lost_piece_until_its_replacement_is_durable_and_then_lists_t
     rig.run(0.2);
     let after = rig.extent(owned, before.number).clone();
     assert_eq!((after.version, &after.layout.pieces()[..2]), (1, &before.layout.pieces()[1..]));
-    assert!(matches!(&rig.gateways[&session].1[..], [News::Moved(_, moved)] if *moved == after));
+    assert!(matches!(&rig.gateways[&session].1[..], [Notification::Moved(_, moved)] if *moved == after));
     rig.assert_at_rest();
 }
 
@@ -107,7 +107,7 @@ fn an_open_extent_is_degraded_but_is_repaired_only_once_its_owner_has_sealed_it(
     rig.run(10.0);
     assert!(rig.cell.status().degraded_bytes > 0 && rig.extent(owned, extent.number).version == 0);
     let id = ExtentId { volume: owned.volume, number: extent.number };
-    assert!(matches!(rig.gateways[&session].1[0], News::Close(asked) if asked == id));
+    assert!(matches!(rig.gateways[&session].1[0], Notification::Close(asked) if asked == id));
     rig.seal(owned, extent.number, 7).unwrap();
     rig.run(0.5);
     rig.assert_at_rest();

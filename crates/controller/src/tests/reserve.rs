@@ -1,5 +1,5 @@
 use weir_core::{ExtentNumber, Policy};
-use weir_wire::control::{Garbage, Grade, Intake, News, Purpose};
+use weir_wire::control::{Garbage, Grade, Notification, Purpose, WriteAdmission};
 
 use super::rig::*;
 use crate::extents::slots;
@@ -35,9 +35,9 @@ fn overwritten() -> (Rig, [Owned; 2]) {
 fn without_a_fault_upkeep_never_enters_the_headroom_however_long_it_waits() {
     let (mut rig, volumes) = overwritten();
     for _ in 0..3 {
-        for (owned, purpose) in volumes.into_iter().flat_map(|v| [(v, CLEANING), (v, Purpose::Upkeep)]) {
+        for (owned, purpose) in volumes.into_iter().flat_map(|v| [(v, CLEANING), (v, Purpose::Gc)]) {
             take_all(&mut rig, owned, purpose);
-            assert_eq!(rig.cell.ledger.deficit_bytes(), 0);
+            assert_eq!(rig.cell.space_map.deficit_bytes(), 0);
         }
         rig.run(5.0);
     }
@@ -47,12 +47,12 @@ fn without_a_fault_upkeep_never_enters_the_headroom_however_long_it_waits() {
 fn the_last_reserve_is_lent_to_one_volume_until_its_checkpoint_for_which_cleaning_leaves_room() {
     let (mut rig, [first, second]) = overwritten();
     let cleaned = take_all(&mut rig, first, CLEANING);
-    assert!([CLEANING, Purpose::Upkeep].into_iter().all(|purpose| rig.open(second, purpose).is_none()));
-    assert_eq!(rig.open(first, Purpose::Upkeep).unwrap().1, Grade::Upkeep);
+    assert!([CLEANING, Purpose::Gc].into_iter().all(|purpose| rig.open(second, purpose).is_none()));
+    assert_eq!(rig.open(first, Purpose::Gc).unwrap().1, Grade::Gc);
 
     rig.delete(first, cleaned[cleaned.len() - 1..].into());
-    assert!(rig.open(second, Purpose::Upkeep).is_some());
-    assert!(rig.open(first, Purpose::Upkeep).is_none());
+    assert!(rig.open(second, Purpose::Gc).is_some());
+    assert!(rig.open(first, Purpose::Gc).is_none());
 }
 
 #[test]
@@ -60,15 +60,17 @@ fn a_borrower_that_never_commits_does_not_keep_the_last_reserve() {
     let (mut rig, [first, second]) = overwritten();
     take_all(&mut rig, first, CLEANING);
     rig.run(2.0);
-    assert!(rig.open(second, Purpose::Upkeep).is_some());
+    assert!(rig.open(second, Purpose::Gc).is_some());
 }
 
 #[test]
 fn while_writes_wait_for_garbage_its_owner_is_reminded_that_it_has_the_volume() {
     let (mut rig, [littered, _]) = overwritten();
     rig.run(1.0);
-    let news = rig.gateways.values().flat_map(|(_, news)| news);
-    let adopted = news.filter_map(|news| if let News::Adopt(info) = news { Some(info.id) } else { None });
+    let notifications = rig.gateways.values().flat_map(|(_, notifications)| notifications);
+    let adopted = notifications.filter_map(|notifications| {
+        if let Notification::Adopt(info) = notifications { Some(info.id) } else { None }
+    });
     assert_eq!(adopted.collect::<Vec<_>>(), [littered.volume]);
 }
 
@@ -78,17 +80,17 @@ fn a_flood_of_trims_leaves_room_to_clean_an_extent_and_to_commit() {
     assert!(!take_all(&mut rig, first, Purpose::Trims).is_empty());
     let (output, _) = rig.open(first, CLEANING).unwrap();
     assert_eq!(slots(&output), SLOTS);
-    assert!(rig.open(first, Purpose::Upkeep).is_some());
+    assert!(rig.open(first, Purpose::Gc).is_some());
 }
 
 #[test]
 fn once_a_fault_has_left_no_reserve_a_checkpoint_may_enter_the_headroom() {
     let (mut rig, [first, _]) = overwritten();
-    take_all(&mut rig, first, Purpose::Upkeep);
+    take_all(&mut rig, first, Purpose::Gc);
     rig.kill(0);
     rig.restart(0);
     rig.run(3.0);
-    assert!(rig.open(first, Purpose::Upkeep).is_some());
+    assert!(rig.open(first, Purpose::Gc).is_some());
 }
 
 /// Writes and then trims have taken all that they are given, and there is no garbage. Encoding would make room, but a
@@ -106,8 +108,8 @@ fn with_no_place_for_a_stripe() -> (Rig, Owned, (Owned, Vec<ExtentNumber>)) {
     }
     take_all(&mut rig, owned, Purpose::Trims);
     let level = rig.cell.room.level(3);
-    assert!(level.free_bytes + rig.cell.encoding.gain_bytes() / 3 > level.upkeep_bytes);
-    assert_eq!(level.intake, Intake::Overwrites);
+    assert!(level.free_bytes + rig.cell.encoding.gain_bytes() / 3 > level.gc_bytes);
+    assert_eq!(level.write_admission, WriteAdmission::Overwrites);
     (rig, owned, (squatter, kept))
 }
 
@@ -116,7 +118,7 @@ fn pieces_are_moved_to_make_a_place_for_stripes_before_any_overwrite_is_refused(
     let (mut rig, owned, _) = with_no_place_for_a_stripe();
     for _ in 0..70 {
         rig.run(1.0);
-        assert_ne!(rig.cell.room.level(3).intake, Intake::Nothing);
+        assert_ne!(rig.cell.room.level(3).write_admission, WriteAdmission::Nothing);
     }
     assert!(rig.open(owned, Purpose::Writes).is_some());
 }
@@ -129,7 +131,7 @@ fn overwrites_are_refused_once_stripes_that_have_no_place_have_been_waited_for()
     rig.run(30.0);
     assert!(rig.open(owned, Purpose::Writes).is_none() && !rig.warns("All writes"));
     rig.run(40.0);
-    assert_eq!(rig.cell.room.level(3).intake, Intake::Nothing);
+    assert_eq!(rig.cell.room.level(3).write_admission, WriteAdmission::Nothing);
 
     rig.delete(squatter, its_extents);
     assert!(rig.open(owned, Purpose::Writes).is_some());
@@ -141,8 +143,8 @@ fn overwrites_go_on_waiting_for_stripes_while_a_node_is_only_suspect() {
     rig.cell.config.rebuild_after *= 100;
     rig.kill(6);
     rig.run(100.0);
-    assert_eq!(rig.cell.ledger.deficit_bytes(), 0, "moves off the silent node took the headroom");
-    assert_eq!(rig.cell.room.level(3).intake, Intake::Overwrites);
+    assert_eq!(rig.cell.space_map.deficit_bytes(), 0, "moves off the silent node took the headroom");
+    assert_eq!(rig.cell.room.level(3).write_admission, WriteAdmission::Overwrites);
 }
 
 #[test]

@@ -12,16 +12,16 @@ use weir_core::*;
 use weir_host::Instant;
 use weir_wire::admin::CreateVolumes;
 use weir_wire::control::*;
-use weir_wire::node::{Build, Holding, Holdings, JobError, Scrubbed};
+use weir_wire::node::{Build, Holding, JobError, PieceList, Scrubbed};
 use weir_wire::status::{Counters, NodeLoad};
 use weir_wire::writers::ConnectionId;
 
 use crate::Config;
-use crate::cell::{Cell, Chore, Reign, TICK};
+use crate::background::JobId;
+use crate::cell::{Cell, Chore, TICK, TermStart};
 use crate::extents::{is_open, piece_bytes, slots};
 use crate::membership::Jury;
 use crate::records::Records;
-use crate::upkeep::JobId;
 
 pub const SLOTS: u32 = 256;
 
@@ -37,7 +37,7 @@ pub struct FakeNode {
 #[derive(Clone)]
 pub struct Store {
     pub records: BTreeMap<Vec<u8>, Vec<u8>>,
-    pub stamp: Stamp,
+    pub metadata_version: MetadataVersion,
 }
 
 #[derive(Clone, Copy)]
@@ -51,7 +51,7 @@ pub struct Rig {
     pub store: Store,
     pub nodes: Vec<FakeNode>,
     /// The sessions that keep renewing, and what each has been told.
-    pub gateways: BTreeMap<SessionId, (Option<Cursor>, Vec<News>)>,
+    pub gateways: BTreeMap<SessionId, (Option<Cursor>, Vec<Notification>)>,
     /// While set, builds pile up in `builds`.
     pub hold_builds: bool,
     pub builds: Vec<(NodeId, JobId, Build)>,
@@ -71,14 +71,17 @@ fn begin_term(config: Config, store: &Store, term: Term, now: Instant) -> Cell {
     let mut records = Records::default();
     store.records.iter().for_each(|(key, value)| records.apply(key, Some(value)).unwrap());
     records.check().unwrap();
-    // As the real store does, it tells its own reigns from those of a history that it has lost.
-    let (before, stamp) = (store.stamp, Stamp { reign: ReignId(term.0), ..store.stamp });
-    let history = Box::new(move |seen: Stamp| seen.reign == stamp.reign || before.follows(seen));
+    // As the real store does, it tells its own terms from those of a history that it has lost.
+    let (before, metadata_version) =
+        (store.metadata_version, MetadataVersion { term_nonce: TermNonce(term.0), ..store.metadata_version });
+    let history = Box::new(move |seen: MetadataVersion| {
+        seen.term_nonce == metadata_version.term_nonce || before.follows(seen)
+    });
     let estate = crate::estate::Estate::of(records, config.failure_domain);
     Cell::new(
         config,
         estate,
-        Reign { term, stamp, history, interregnum: Duration::ZERO },
+        TermStart { term, metadata_version, history, leaderless_interval: Duration::ZERO },
         now,
         SmallRng::seed_from_u64(term.0),
     )
@@ -92,8 +95,8 @@ impl Rig {
             max_extent_slots: Some(SLOTS),
             ..Config::new("c0", "c0:1")
         };
-        let stamp = Stamp { store: StoreId(1), revision: 0, reign: ReignId(1) };
-        let store = Store { records: BTreeMap::new(), stamp };
+        let metadata_version = MetadataVersion { store: StoreId(1), revision: 0, term_nonce: TermNonce(1) };
+        let store = Store { records: BTreeMap::new(), metadata_version };
         let mut rig = Self {
             cell: begin_term(config, &store, Term(1), Instant(1)),
             store,
@@ -127,7 +130,7 @@ impl Rig {
             incarnation: Incarnation(index << 32),
             seen: None,
             relayed: Vec::new(),
-            welcomed_for: Duration::ZERO,
+            answered_for: Duration::ZERO,
             counters: Counters::default(),
             load: NodeLoad::default(),
             damaged: Vec::new(),
@@ -145,7 +148,7 @@ impl Rig {
         let node = &mut self.nodes[node];
         node.is_alive = true;
         node.beat.incarnation.0 += 1;
-        node.beat.welcomed_for = Duration::ZERO;
+        node.beat.answered_for = Duration::ZERO;
         node.beat.counters = Counters::default();
     }
 
@@ -164,7 +167,7 @@ impl Rig {
         }
         let term = Term(self.cell.term.0 + 1);
         self.cell = begin_term(self.cell.config.clone(), &self.store, term, self.cell.now);
-        self.store.stamp.reign = ReignId(term.0);
+        self.store.metadata_version.term_nonce = TermNonce(term.0);
     }
 
     /// For tests of what else a new term must wait for.
@@ -175,9 +178,9 @@ impl Rig {
 
     pub fn run(&mut self, seconds: f64) {
         for _ in 0..(seconds / TICK.as_secs_f64()).round() as u64 {
-            self.cell.advance(self.cell.now + TICK, self.store.stamp);
+            self.cell.advance(self.cell.now + TICK, self.store.metadata_version);
             self.hear_nodes();
-            self.nodes.iter_mut().for_each(|node| node.beat.welcomed_for += TICK);
+            self.nodes.iter_mut().for_each(|node| node.beat.answered_for += TICK);
             for session in self.gateways.keys().copied().collect::<Vec<_>>() {
                 let _ = self.renew(session);
             }
@@ -190,13 +193,18 @@ impl Rig {
         (0..self.nodes.len()).for_each(|node| self.hear(node));
     }
 
-    /// As a real node does, it sends a new reign's stamp straight back.
+    /// As a real node does, it sends a new term's metadata version straight back.
     pub fn hear(&mut self, node: usize) {
         let node = &mut self.nodes[node];
         while node.is_alive
-            && let Ok(welcome) = self.cell.heartbeat(node.beat.clone())
+            && let Ok(heartbeat_reply) = self.cell.heartbeat(node.beat.clone())
         {
-            if node.beat.seen.replace(welcome.stamp).is_none_or(|seen| seen.reign == welcome.stamp.reign) {
+            if node
+                .beat
+                .seen
+                .replace(heartbeat_reply.metadata_version)
+                .is_none_or(|seen| seen.term_nonce == heartbeat_reply.metadata_version.term_nonce)
+            {
                 break;
             }
         }
@@ -206,7 +214,7 @@ impl Rig {
     pub fn flush(&mut self) {
         loop {
             for (key, value) in self.cell.take_changes() {
-                self.store.stamp.revision += 1;
+                self.store.metadata_version.revision += 1;
                 match value {
                     Some(value) => self.store.records.insert(key.into(), value),
                     None => self.store.records.remove(key.as_bytes()),
@@ -225,9 +233,9 @@ impl Rig {
         }
     }
 
-    pub fn holdings(&self, node: usize) -> Holdings {
+    pub fn piece_list(&self, node: usize) -> PieceList {
         let FakeNode { beat, pieces, .. } = &self.nodes[node];
-        Holdings {
+        PieceList {
             disk: beat.disk,
             incarnation: beat.incarnation,
             pieces: pieces.values().copied().collect(),
@@ -238,16 +246,18 @@ impl Rig {
         let node = &mut self.nodes[id.0 as usize];
         let is_alive = node.is_alive;
         match chore {
-            Chore::Witness if is_alive => self.cell.note_witness(id, self.store.stamp.revision),
-            Chore::Witness => {}
-            Chore::Inventory { serial } => {
-                let holdings = self.holdings(id.0 as usize);
-                self.cell.inventory_taken(id, serial, is_alive.then_some(holdings));
+            Chore::RecordMetadataVersion if is_alive => {
+                self.cell.note_witness(id, self.store.metadata_version.revision)
             }
-            Chore::Settle(settlement) if !is_alive || node.beat.trouble.is_some() => {
+            Chore::RecordMetadataVersion => {}
+            Chore::Inventory { serial } => {
+                let piece_list = self.piece_list(id.0 as usize);
+                self.cell.inventory_taken(id, serial, is_alive.then_some(piece_list));
+            }
+            Chore::SealAndDelete(settlement) if !is_alive || node.beat.trouble.is_some() => {
                 self.cell.settled(id, settlement, None)
             }
-            Chore::Settle(settlement) => {
+            Chore::SealAndDelete(settlement) => {
                 let mut flawed = Vec::new();
                 for &(piece, slots) in &settlement.seal {
                     match node.pieces.get_mut(&piece).filter(|held| held.slots >= slots) {
@@ -333,10 +343,10 @@ impl Rig {
 
     pub fn renew(&mut self, session: SessionId) -> Result<(), Refusal> {
         let lease = self.cell.renew(self.renewal_call(session))?;
-        let (cursor, news) = self.gateways.entry(session).or_default();
+        let (cursor, notifications) = self.gateways.entry(session).or_default();
         let renewal = self.cell.renewal(session, *cursor, lease)?;
         *cursor = Some(renewal.cursor);
-        news.extend(renewal.news);
+        notifications.extend(renewal.notifications);
         Ok(())
     }
 
@@ -477,7 +487,7 @@ impl Rig {
         self.cell.status().warnings.iter().any(|warning| warning.contains(words))
     }
 
-    /// Nothing is degraded or leaked, and the store, the table, the ledger and the live disks all agree.
+    /// Nothing is degraded or leaked, and the store, the table, the space map and the live disks all agree.
     #[track_caller]
     pub fn assert_at_rest(&mut self) {
         let status = self.cell.status();
@@ -496,7 +506,7 @@ impl Rig {
             }
         }
         for (id, (node, (pieces, bytes))) in self.cell.nodes.ids().zip(self.nodes.iter().zip(named)) {
-            assert_eq!(self.cell.ledger.used_bytes(id), bytes, "the ledger of node {id}");
+            assert_eq!(self.cell.space_map.used_bytes(id), bytes, "the space map of node {id}");
             assert!(!node.is_alive || node.pieces.keys().eq(&pieces), "the disk of node {id}");
         }
         let reloaded = begin_term(self.cell.config.clone(), &self.store, self.cell.term, self.cell.now);

@@ -29,7 +29,7 @@ impl Rig {
         self.cell.volumes.named(name).unwrap().record.info.id
     }
 
-    fn news(&mut self, session: SessionId) -> Vec<News> {
+    fn notifications(&mut self, session: SessionId) -> Vec<Notification> {
         self.run(0.2);
         take(&mut self.gateways.get_mut(&session).unwrap().1)
     }
@@ -37,8 +37,8 @@ impl Rig {
     /// Returns the latest order for each volume.
     fn orders(&mut self, session: SessionId) -> Vec<CutOrder> {
         let mut orders: Vec<CutOrder> = Vec::new();
-        for news in self.news(session) {
-            if let News::Cut(order) = news {
+        for notifications in self.notifications(session) {
+            if let Notification::Cut(order) = notifications {
                 orders.retain(|earlier| earlier.info.id != order.info.id);
                 orders.push(order);
             }
@@ -47,8 +47,10 @@ impl Rig {
     }
 
     fn reviews(&mut self, session: SessionId) -> Vec<String> {
-        let name = |news| if let News::Review(info) = news { Some(info.name) } else { None };
-        self.news(session).into_iter().filter_map(name).collect()
+        let name = |notifications| {
+            if let Notification::Review(info) = notifications { Some(info.name) } else { None }
+        };
+        self.notifications(session).into_iter().filter_map(name).collect()
     }
 
     /// The map refers to all of the extents in `used`.
@@ -310,9 +312,9 @@ fn each_gateway_that_reads_a_shared_extent_hears_once_that_it_has_moved() {
     rig.clone_of("v@a", &["c", "d", "e"]).unwrap();
     ["c", "d", "e"].into_iter().for_each(|name| drop(rig.grant(second, name)));
     rig.run(15.0);
-    let is_move = |news: &&News| matches!(news, News::SharedMoved(creator, _) if *creator == head.volume);
+    let is_move = |notifications: &&Notification| matches!(notifications, Notification::SharedMoved(creator, _) if *creator == head.volume);
     assert_eq!(
-        [first, second, third].map(|session| rig.news(session).iter().filter(is_move).count()),
+        [first, second, third].map(|session| rig.notifications(session).iter().filter(is_move).count()),
         [1, 1, 0]
     );
 }
@@ -336,7 +338,7 @@ fn an_heir_is_asked_for_a_review_until_it_has_looked_at_all_that_it_has_inherite
     rig.flush();
     rig.fail_over();
     rig.run(2.5);
-    rig.news(gateway);
+    rig.notifications(gateway);
     rig.run(2.0);
     assert_eq!(rig.reviews(gateway), ["v"]);
     rig.review(head, &[], &[]).unwrap();

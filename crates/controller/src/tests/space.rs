@@ -1,7 +1,7 @@
 use weir_core::size::MIB;
 use weir_core::{NodeId, Scheme};
 use weir_placement::bound_bytes;
-use weir_wire::control::{Garbage, Grade, Intake, Opened, Purpose};
+use weir_wire::control::{Garbage, Grade, Opened, Purpose, WriteAdmission};
 use weir_wire::status::NodeSpace;
 
 use super::rig::*;
@@ -10,8 +10,8 @@ use crate::extents::slots;
 const LOPSIDED: [u64; 11] = [2918, 243, 243, 243, 243, 243, 243, 243, 243, 243, 243];
 const TWO_GIANTS: [u64; 6] = [2918, 2918, 243, 243, 243, 243];
 
-fn intake(rig: &Rig) -> Intake {
-    rig.cell.room.space.intake[0]
+fn write_admission(rig: &Rig) -> WriteAdmission {
+    rig.cell.room.space.write_admission[0]
 }
 
 #[test]
@@ -30,7 +30,7 @@ fn reported_free_space_is_accepted_and_comes_near_the_bound() {
         assert!((1.0..1.03).contains(&(accepted / reported)) && accepted > 0.9 * bound);
 
         let status = rig.cell.status();
-        assert_eq!((status.free_bytes[&count.to_string()], rig.cell.ledger.deficit_bytes()), (0, 0));
+        assert_eq!((status.free_bytes[&count.to_string()], rig.cell.space_map.deficit_bytes()), (0, 0));
         assert!(rig.warns("Writes to new blocks"));
     }
 }
@@ -80,7 +80,10 @@ fn as_space_runs_out_new_blocks_stop_first_then_overwrites_then_cleaning_and_nev
     let mut rig = Rig::new(&[256; 4]);
     let (_, owned) = rig.attach(copies(2));
     rig.fill(owned);
-    assert_eq!((intake(&rig), rig.cell.room.space.pressed), (Intake::Overwrites, false));
+    assert_eq!(
+        (write_admission(&rig), rig.cell.room.space.under_pressure),
+        (WriteAdmission::Overwrites, false)
+    );
 
     let mut overwritten = Vec::new();
     while let Some((extent, grade)) = rig.open(owned, Purpose::Writes) {
@@ -90,10 +93,13 @@ fn as_space_runs_out_new_blocks_stop_first_then_overwrites_then_cleaning_and_nev
         rig.cell.set_garbage(owned.volume, Garbage(garbage));
         overwritten.push(extent.number);
     }
-    assert_eq!((intake(&rig), rig.cell.room.space.pressed), (Intake::Overwrites, true));
+    assert_eq!(
+        (write_admission(&rig), rig.cell.room.space.under_pressure),
+        (WriteAdmission::Overwrites, true)
+    );
     assert!(std::iter::from_fn(|| rig.open(owned, Purpose::Cleaning { cold: false })).count() > 1);
-    assert_eq!(rig.open(owned, Purpose::Upkeep).unwrap().1, Grade::Upkeep);
-    assert_eq!(rig.cell.ledger.deficit_bytes(), 0);
+    assert_eq!(rig.open(owned, Purpose::Gc).unwrap().1, Grade::Gc);
+    assert_eq!(rig.cell.space_map.deficit_bytes(), 0);
 
     rig.delete(owned, overwritten);
     assert!(rig.open(owned, Purpose::Writes).is_some());
@@ -108,7 +114,7 @@ fn space_is_free_only_once_its_node_has_confirmed_the_deletion() {
     rig.kill(node.0 as usize);
     rig.delete(owned, vec![extent.number]);
     rig.run(1.0);
-    assert!(rig.cell.ledger.used_bytes(node) > 0);
+    assert!(rig.cell.space_map.used_bytes(node) > 0);
     rig.restart(node.0 as usize);
     rig.run(1.0);
     rig.assert_at_rest();
@@ -137,7 +143,7 @@ fn suspect_nodes_make_writes_wait_and_are_given_nothing() {
     rig.kill(1);
     rig.run(100.0);
     assert!(rig.open(owned, Purpose::Writes).is_none());
-    assert_eq!(intake(&rig), Intake::Everything);
+    assert_eq!(write_admission(&rig), WriteAdmission::Everything);
 }
 
 #[test]
@@ -151,7 +157,7 @@ fn cleaning_begins_while_a_node_is_only_suspect_if_its_loss_would_leave_too_litt
         rig.kill(0);
         rig.run(2.0);
         assert_eq!(rig.cell.room.space.garbage_allowance < allowed / 2.0, must_clean, "{extents} extents");
-        assert_eq!(intake(&rig), Intake::Everything);
+        assert_eq!(write_admission(&rig), WriteAdmission::Everything);
     }
 }
 
@@ -165,14 +171,14 @@ fn a_full_cluster_rebuilds_its_largest_node_and_then_refuses_writes_until_it_gro
     rig.kill(0);
     rig.run(10.0);
     rig.assert_at_rest();
-    assert_eq!(intake(&rig), Intake::Nothing);
+    assert_eq!(write_admission(&rig), WriteAdmission::Nothing);
     assert!(rig.open(owned, Purpose::Writes).is_none() && rig.warns("All writes"));
-    assert!(rig.open(owned, Purpose::Upkeep).is_some());
+    assert!(rig.open(owned, Purpose::Gc).is_some());
 
     rig.add_node(2000);
     rig.add_node(2000);
     rig.run(0.2);
-    assert_eq!(intake(&rig), Intake::Everything);
+    assert_eq!(write_admission(&rig), WriteAdmission::Everything);
 }
 
 #[test]
@@ -184,11 +190,11 @@ fn new_blocks_wait_for_the_room_in_open_extents_but_not_for_ever() {
         rig.cell.open(call).unwrap()
     };
     let mut open = Vec::new();
-    while intake(&rig) == Intake::Everything {
+    while write_admission(&rig) == WriteAdmission::Everything {
         open.push(rig.open(owned, Purpose::Writes).unwrap().0);
     }
     rig.run(10.0);
-    assert!(matches!(ask(&mut rig), Opened::Wait { space } if space.pressed));
+    assert!(matches!(ask(&mut rig), Opened::Wait { space } if space.under_pressure));
     rig.seal(owned, open.pop().unwrap().number, 0).unwrap();
     assert!(matches!(ask(&mut rig), Opened::Extent { grade: Grade::NewBlocks, .. }));
 
@@ -203,7 +209,7 @@ fn with_no_extent_open_a_full_cell_refuses_new_blocks_at_once() {
     let (_, owned) = rig.attach(copies(2));
     rig.fill(owned);
     let call = rig.open_call(owned, Purpose::Growth);
-    assert!(matches!(rig.cell.open(call), Ok(Opened::Full { space }) if !space.pressed));
+    assert!(matches!(rig.cell.open(call), Ok(Opened::Full { space }) if !space.under_pressure));
 }
 
 #[test]

@@ -122,7 +122,7 @@ fn squeezes_work_when_the_cell_has_no_room_even_for_overwrites_however_unequal_i
     for (node_mib, policy) in [(&[24; 5][..], copies(3)), (&[200, 24, 24, 16, 16, 16, 16, 16], striped(3))] {
         let mut frozen = Frozen::new(node_mib, policy, 8);
         frozen.rig.run(20.0);
-        while let Some((extent, _)) = frozen.rig.open(frozen.head, Purpose::Upkeep) {
+        while let Some((extent, _)) = frozen.rig.open(frozen.head, Purpose::Gc) {
             frozen.rig.seal(frozen.head, extent.number, crate::extents::slots(&extent)).unwrap();
             if frozen.rig.cell.room.level(3).free_bytes <= frozen.rig.cell.room.level(3).last_bytes() {
                 break;

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use rand::Rng;
 use weir_core::{ExtentId, ExtentNumber, VolumeId};
-use weir_wire::control::{Garbage, News, Refusal, VolumeInfo};
+use weir_wire::control::{Garbage, Notification, Refusal, VolumeInfo};
 use weir_wire::snapshots::{CreateSnapshots, Creation, volume_name_of};
 use weir_wire::versions::{CommitCut, CutCommitted, CutId, CutOrder, Meet, Met};
 
@@ -103,7 +103,11 @@ impl Cell {
         {
             let order =
                 CutOrder { id: cut, info: self.volumes[volume].record.info.clone(), together, attempt };
-            self.tell_owner_or_adopter(volume, (sent_before / ORDERS_PER_ADOPTER).into(), News::Cut(order));
+            self.tell_owner_or_adopter(
+                volume,
+                (sent_before / ORDERS_PER_ADOPTER).into(),
+                Notification::Cut(order),
+            );
         }
     }
 

@@ -25,7 +25,7 @@ use requests::Requests;
 pub use tree::{Inheritance, Misfit, Outcome, Version, VersionKind, VersionTree};
 use weir_core::{ExtentId, Policy, SessionId, VolumeId};
 use weir_host::Instant;
-use weir_wire::control::Intake;
+use weir_wire::control::WriteAdmission;
 
 use crate::cell::Cell;
 use crate::records::{self, Key, VolumeRecord};
@@ -103,9 +103,9 @@ impl Cell {
     /// Sharing makes the next write to each block need new space. On a full cell, overwrites would begin to fail.
     fn check_has_room_to_share(&self, id: VolumeId) -> Result<(), String> {
         let info = &self.volumes[id].record.info;
-        match self.room.level(info.policy.copies()).intake {
-            Intake::Everything | Intake::Paused => Ok(()),
-            Intake::Overwrites | Intake::Nothing => Err(format!(
+        match self.room.level(info.policy.copies()).write_admission {
+            WriteAdmission::Everything | WriteAdmission::Paused => Ok(()),
+            WriteAdmission::Overwrites | WriteAdmission::Nothing => Err(format!(
                 "the cell is full, and data shared with '{}' could not be overwritten: delete something, or add a node",
                 info.name
             )),

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use weir_core::size::Size;
 use weir_core::{ExtentId, Policy, VolumeId};
 use weir_wire::admin::ChangePolicy;
-use weir_wire::control::News;
+use weir_wire::control::Notification;
 
 use super::{VersionKind, VersionTree};
 use crate::cell::Cell;
@@ -79,7 +79,7 @@ impl Cell {
         for id in changed {
             self.volumes.set_policy(id, policy);
             self.save_volume(id);
-            self.tell_owner(id, News::Altered(self.volumes[id].record.info.clone()));
+            self.tell_owner(id, Notification::Altered(self.volumes[id].record.info.clone()));
         }
         self.versions.policies = shared;
         self.measure_members();

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use weir_core::{ExtentId, SessionId, VolumeId};
-use weir_wire::control::News;
+use weir_wire::control::Notification;
 
 use super::Versions;
 use crate::cell::Cell;
@@ -19,12 +19,12 @@ impl Cell {
     /// Tells each gateway once, however many clones it serves. Returns the sessions that were told.
     pub fn tell_readers_of_move(&mut self, id: ExtentId) -> Vec<SessionId> {
         let (keeper, extent) = (self.keeper_of(id), self.extents.all[&id].clone());
-        let (mut readers, news) = match self.volumes[keeper].record.info.is_snapshot {
-            true => (self.readers_of(keeper), News::SharedMoved(id.volume, extent)),
-            false => (Vec::from_iter(self.owner_of(keeper)), News::Moved(keeper, extent)),
+        let (mut readers, notifications) = match self.volumes[keeper].record.info.is_snapshot {
+            true => (self.readers_of(keeper), Notification::SharedMoved(id.volume, extent)),
+            false => (Vec::from_iter(self.owner_of(keeper)), Notification::Moved(keeper, extent)),
         };
         readers.retain(|session| self.sessions.contains_key(session));
-        readers.iter().for_each(|&session| self.tell(session, news.clone()));
+        readers.iter().for_each(|&session| self.tell(session, notifications.clone()));
         readers
     }
 

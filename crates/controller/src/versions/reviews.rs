@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use weir_core::VolumeId;
 use weir_host::Instant;
-use weir_wire::control::{News, Refusal};
+use weir_wire::control::{Notification, Refusal};
 use weir_wire::versions::{Holding, Review};
 
 use crate::cell::Cell;
@@ -97,8 +97,8 @@ impl Cell {
         due.sort_by_key(|(_, at)| **at);
         for (&id, at) in due.into_iter().take(MAX_ASKED_AT_ONCE) {
             *at = now + ASK_AGAIN_AFTER;
-            let news = News::Review(self.volumes[id].record.info.clone());
-            self.tell_owner_or_adopter(id, now.0 / ADOPTER_TURN.as_nanos() as u64, news);
+            let notifications = Notification::Review(self.volumes[id].record.info.clone());
+            self.tell_owner_or_adopter(id, now.0 / ADOPTER_TURN.as_nanos() as u64, notifications);
         }
         self.versions.reviews = reviews;
     }

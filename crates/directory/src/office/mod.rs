@@ -22,8 +22,8 @@ use weir_wire::snapshots::{CloneSnapshot, volume_name_of};
 use weir_wire::tenants::Allocation;
 
 use crate::envoy::{Envoy, NoRoom};
-use crate::ledger::Ledger;
 use crate::spread::spread;
+use crate::volume_index::VolumeIndex;
 
 /// How long a call waits for cells. It outlasts a failover in one.
 const PATIENCE: Duration = Duration::from_secs(6);
@@ -34,7 +34,7 @@ const BETWEEN_SURVEYS: Duration = Duration::from_millis(100);
 pub struct Office {
     pub host: Host,
     leadership: Leadership,
-    ledger: RefCell<Ledger>,
+    volume_index: RefCell<VolumeIndex>,
     changed: Signal,
     /// This is held from the check of a quota until the cell has what was admitted.
     admitting: Mutex<()>,
@@ -43,10 +43,22 @@ pub struct Office {
 }
 
 impl Office {
-    pub fn take(host: &Host, cells: &[Vec<String>], ledger: Ledger, leadership: Leadership) -> Rc<Self> {
+    pub fn take(
+        host: &Host,
+        cells: &[Vec<String>],
+        volume_index: VolumeIndex,
+        leadership: Leadership,
+    ) -> Rc<Self> {
         let envoys = cells.iter().zip(0..).map(|(cell, id)| Envoy::new(host, CellId(id), cell)).collect();
-        let (ledger, changed) = (RefCell::new(ledger), Signal::default());
-        Rc::new(Self { host: host.clone(), leadership, ledger, changed, admitting: Mutex::default(), envoys })
+        let (volume_index, changed) = (RefCell::new(volume_index), Signal::default());
+        Rc::new(Self {
+            host: host.clone(),
+            leadership,
+            volume_index,
+            changed,
+            admitting: Mutex::default(),
+            envoys,
+        })
     }
 
     /// Until the term ends.
@@ -55,15 +67,15 @@ impl Office {
         select(pin!(self.leadership.deposed()), envoys).await;
     }
 
-    pub async fn read<T>(&self, look: impl FnOnce(&Ledger) -> T) -> Answer<T> {
-        let seen = look(&self.ledger.borrow());
+    pub async fn read<T>(&self, look: impl FnOnce(&VolumeIndex) -> T) -> Answer<T> {
+        let seen = look(&self.volume_index.borrow());
         self.confirmed(seen).await
     }
 
     /// All that `step` changes is committed together.
-    pub async fn change<T>(&self, step: impl FnOnce(&mut Ledger) -> T) -> Answer<T> {
-        let result = step(&mut self.ledger.borrow_mut());
-        for (key, value) in self.ledger.borrow_mut().changes.drain(..) {
+    pub async fn change<T>(&self, step: impl FnOnce(&mut VolumeIndex) -> T) -> Answer<T> {
+        let result = step(&mut self.volume_index.borrow_mut());
+        for (key, value) in self.volume_index.borrow_mut().changes.drain(..) {
             self.leadership.write(key.as_bytes(), value.as_deref());
         }
         self.changed.raise();
@@ -75,13 +87,13 @@ impl Office {
     }
 
     pub fn cluster_version(&self) -> Option<ClusterVersion> {
-        self.ledger.borrow().cluster_version()
+        self.volume_index.borrow().cluster_version()
     }
 
-    /// The directory has no version of its own. Each census records that of a cell.
+    /// The directory has no version of its own. Each volume list records that of a cell.
     pub async fn follow_cells_to(&self, version: u8) -> Outcome<()> {
         let lagging =
-            || self.envoys.iter().find(|it| !self.ledger.borrow().has_switched_on(it.cell, version));
+            || self.envoys.iter().find(|it| !self.volume_index.borrow().has_switched_on(it.cell, version));
         self.envoys.iter().for_each(Envoy::stir);
         let _ = self.host.timeout(PATIENCE, self.changed.until(|| lagging().is_none())).await;
         let excuse =
@@ -96,14 +108,15 @@ impl Office {
         let rooms = self.survey(call.policy.copies(), call.cell).await;
         let admission =
             self.admit(call.tenant.as_deref(), Allocation::of(call.names.len(), call.size_bytes)).await;
-        let record = |ledger: &mut Ledger| {
-            if !ledger.has_recorded(call.request, &call.names)? {
+        let record = |volume_index: &mut VolumeIndex| {
+            if !volume_index.has_recorded(call.request, &call.names)? {
                 let mut rooms = rooms?;
                 admission.as_ref()?;
                 for (cell, room) in &mut rooms {
-                    room.promised_bytes = room.promised_bytes.saturating_add(ledger.coming_bytes(*cell));
+                    room.promised_bytes =
+                        room.promised_bytes.saturating_add(volume_index.coming_bytes(*cell));
                 }
-                ledger.create(call, &spread(rooms, call.names.len(), call.size_bytes));
+                volume_index.create(call, &spread(rooms, call.names.len(), call.size_bytes));
             }
             Ok(())
         };
@@ -119,7 +132,7 @@ impl Office {
         }
         let admitted = async {
             self.learn_all_names().await?;
-            let cell = self.ledger.borrow().cell_of(volume_name_of(&call.snapshot));
+            let cell = self.volume_index.borrow().cell_of(volume_name_of(&call.snapshot));
             let cell = cell.ok_or_else(|| format!("there is no snapshot '{}'", call.snapshot))?;
             let check = CheckClone { snapshot: call.snapshot.clone() };
             let snapshot = self.envoy(cell).call(&self.host, &check, PATIENCE).await??;
@@ -128,9 +141,9 @@ impl Office {
             Ok::<_, String>((snapshot, admission))
         };
         let admitted = admitted.await;
-        let record = |ledger: &mut Ledger| {
+        let record = |volume_index: &mut VolumeIndex| {
             let (snapshot, _) = admitted.as_ref()?;
-            ledger.create_clones(call, snapshot);
+            volume_index.create_clones(call, snapshot);
             Ok(())
         };
         let too_late = format!("snapshot '{}' has just been deleted", call.snapshot);
@@ -145,20 +158,21 @@ impl Office {
         names: &[String],
         deed: &str,
         too_late: String,
-        record: impl FnOnce(&mut Ledger) -> Result<(), String>,
+        record: impl FnOnce(&mut VolumeIndex) -> Result<(), String>,
     ) -> Outcome<()> {
-        let record =
-            |ledger: &mut Ledger| if ledger.has_recorded(request, names)? { Ok(()) } else { record(ledger) };
+        let record = |volume_index: &mut VolumeIndex| {
+            if volume_index.has_recorded(request, names)? { Ok(()) } else { record(volume_index) }
+        };
         let outcome = match self.change(record).await? {
             Ok(()) => self.see_through(names, deed).await?,
             refused => refused,
         };
-        let exist = self.read(|ledger| ledger.has_recorded(request, names) == Ok(true)).await?;
+        let exist = self.read(|volume_index| volume_index.has_recorded(request, names) == Ok(true)).await?;
         Ok(outcome.and_then(|()| exist.then_some(()).ok_or(too_late)))
     }
 
     pub async fn delete(&self, DeleteVolumes { names, force }: &DeleteVolumes) -> Outcome<()> {
-        let doomed = self.ledger.borrow().identify(names);
+        let doomed = self.volume_index.borrow().identify(names);
         let recorded = match force {
             true => self.record_forced_deletion(names).await?,
             false => self.record_deletion_if_unused(names).await?,
@@ -167,39 +181,40 @@ impl Office {
             Ok(()) => self.see_through(names, "deleted").await?,
             refused => refused,
         };
-        let spared = self.read(|ledger| ledger.first_remaining(&doomed)).await?;
+        let spared = self.read(|volume_index| volume_index.first_remaining(&doomed)).await?;
         let excuse = |name| Err(format!("volume '{name}' has a snapshot, so it was not deleted"));
         Ok(outcome.and_then(|()| spared.map_or(Ok(()), excuse)))
     }
 
     /// This goes ahead while a cell is down. If a volume there turns out to have a snapshot, it is spared.
     async fn record_forced_deletion(&self, names: &[String]) -> Outcome<()> {
-        let by_cell = self.ledger.borrow().by_cell(names);
+        let by_cell = self.volume_index.borrow().by_cell(names);
         let checks =
             by_cell.into_iter().map(|(cell, names)| self.envoy(cell).check_deletion(names, ROOM_WITHIN));
         let checked: Result<(), String> = join_all(checks).await.into_iter().collect();
-        self.change(|ledger| checked.and_then(|()| ledger.delete(names))).await
+        self.change(|volume_index| checked.and_then(|()| volume_index.delete(names))).await
     }
 
     /// This is a commit in two phases. Each cell marks its volumes if they are unused, which keeps them so, and the
-    /// deletion is recorded if all have. Otherwise the next census takes the marks off, in this term or a later one.
+    /// deletion is recorded if all have. Otherwise the next volume list takes the marks off, in this term or a later one.
     async fn record_deletion_if_unused(&self, names: &[String]) -> Outcome<()> {
-        let begun = self.ledger.borrow_mut().begin_deletion(names);
+        let begun = self.volume_index.borrow_mut().begin_deletion(names);
         let deletion = match begun {
             Ok(deletion) => deletion,
             Err(refusal) => return self.confirmed(Err(refusal)).await,
         };
-        let by_cell = self.ledger.borrow().by_cell(names);
+        let by_cell = self.volume_index.borrow().by_cell(names);
         let markings =
             by_cell.iter().map(|(&cell, names)| self.envoy(cell).mark_for_deletion(self, names, PATIENCE));
         let marked = join_all(markings).await.into_iter().collect();
-        let recorded = self.change(|ledger| ledger.end_deletion(deletion, marked)).await;
+        let recorded = self.change(|volume_index| volume_index.end_deletion(deletion, marked)).await;
         by_cell.keys().for_each(|&cell| self.envoy(cell).stir());
         recorded
     }
 
     async fn learn_all_names(&self) -> Result<(), String> {
-        let stranger = || self.envoys.iter().find(|envoy| !self.ledger.borrow().is_enrolled(envoy.cell));
+        let stranger =
+            || self.envoys.iter().find(|envoy| !self.volume_index.borrow().is_enrolled(envoy.cell));
         let _ = self.host.timeout(PATIENCE, self.changed.until(|| stranger().is_none())).await;
         stranger().map_or(Ok(()), |envoy| {
             Err(format!("the directory has yet to learn which names are taken in {}", envoy.excuse()))
@@ -252,7 +267,7 @@ impl Office {
     /// Waits for the cells to do what has been recorded.
     async fn see_through(&self, names: &[String], deed: &str) -> Outcome<()> {
         let lagging = || {
-            let cells = self.ledger.borrow().lagging(names);
+            let cells = self.volume_index.borrow().lagging(names);
             self.envoys.iter().filter(move |envoy| cells.contains(&envoy.cell))
         };
         lagging().for_each(Envoy::stir);

@@ -8,7 +8,7 @@ use weir_wire::names::{ListDeleted, RenameVolume, UndeleteVolume};
 use weir_wire::tenants::Allocation;
 
 use super::{Office, PATIENCE};
-use crate::ledger::Ledger;
+use crate::volume_index::VolumeIndex;
 
 impl Office {
     pub async fn rename(&self, call: &RenameVolume) -> Outcome<()> {
@@ -16,8 +16,8 @@ impl Office {
             return Ok(Err(refusal));
         }
         let too_late = format!("there is no volume '{}'", call.from);
-        self.give_names(call.request, slice::from_ref(&call.to), "renamed", too_late, |ledger| {
-            ledger.rename(call)
+        self.give_names(call.request, slice::from_ref(&call.to), "renamed", too_late, |volume_index| {
+            volume_index.rename(call)
         })
         .await
     }
@@ -32,9 +32,9 @@ impl Office {
             Ok::<_, String>((info, admission))
         };
         let admitted = admitted.await;
-        let record = |ledger: &mut Ledger| {
+        let record = |volume_index: &mut VolumeIndex| {
             let (info, _) = admitted.as_ref()?;
-            ledger.undelete(call, info);
+            volume_index.undelete(call, info);
             Ok(())
         };
         self.give_names(call.request, slice::from_ref(&call.name), "brought back", call.too_late(), record)

@@ -16,7 +16,8 @@ pub struct Admission<'a> {
 
 impl Office {
     pub async fn set_quota(&self, call: &SetQuota) -> Outcome<()> {
-        self.change(|ledger| call.check().map(|()| ledger.set_quota(&call.tenant, call.limits()))).await
+        self.change(|volume_index| call.check().map(|()| volume_index.set_quota(&call.tenant, call.limits())))
+            .await
     }
 
     /// Checks that a tenant may have `more`. If it has a quota, that takes an answer from every cell.
@@ -26,11 +27,11 @@ impl Office {
         more: Allocation,
     ) -> Result<Admission<'_>, String> {
         let with_quota =
-            tenant.and_then(|tenant| Some((tenant, *self.ledger.borrow().quotas().get(tenant)?)));
+            tenant.and_then(|tenant| Some((tenant, *self.volume_index.borrow().quotas().get(tenant)?)));
         let Some((tenant, quota)) = with_quota else { return Ok(Admission { _turn: None }) };
         let turn = self.admitting.lock().await;
         // This comes first, so a volume that its cell makes meanwhile is counted twice rather than not at all.
-        let coming = self.ledger.borrow().coming_to(tenant);
+        let coming = self.volume_index.borrow().coming_to(tenant);
         let answers = self.envoys.iter().map(|envoy| envoy.call(&self.host, &ListAllocations, PATIENCE));
         let answers = try_join_all(answers).await;
         let cells = answers.map_err(|why| format!("cannot check the quota of tenant '{tenant}': {why}"))?;
@@ -61,7 +62,7 @@ impl Office {
         wanted: impl FnOnce(VolumeInfo) -> (Option<String>, Allocation),
     ) -> Result<(), String> {
         let missing = || format!("there is no volume '{name}'");
-        let envoy = self.envoy(self.ledger.borrow().cell_of(name).ok_or_else(missing)?);
+        let envoy = self.envoy(self.volume_index.borrow().cell_of(name).ok_or_else(missing)?);
         let report = envoy.call(&self.host, &DescribeVolume { name: name.into() }, PATIENCE).await?;
         let (tenant, more) = wanted(report.ok_or_else(missing)?.info);
         let _admission = self.admit(tenant.as_deref(), more).await?;

@@ -2,7 +2,7 @@
 
 use weir_core::{Policy, SessionId};
 use weir_host::Instant;
-use weir_wire::control::LeaseTerms;
+use weir_wire::control::LeaseGrant;
 
 #[derive(Clone, Copy)]
 pub struct Lease {
@@ -17,7 +17,7 @@ impl Lease {
         held: Option<Lease>,
         session: SessionId,
         sent_at: Instant,
-        terms: LeaseTerms,
+        terms: LeaseGrant,
         now: Instant,
     ) -> Self {
         let mut until = held.filter(|held| held.session == session).map_or([sent_at; 2], |held| held.until);

@@ -24,9 +24,9 @@ pub use node::{Appending, HeatListener, Lane, Listening, Node};
 pub use nodes::Nodes;
 pub use shared::SharedCell;
 use weir_core::compat::ClusterVersion;
-use weir_core::{Labels, Policy, SessionId, Stamp};
+use weir_core::{Labels, MetadataVersion, Policy, SessionId};
 use weir_host::{Host, Signal};
-use weir_wire::control::{Intake, LEASE, PULSE, Settings, Space};
+use weir_wire::control::{HEARTBEAT_INTERVAL, LEASE, Settings, Space, WriteAdmission};
 use weir_wire::status::Counters;
 
 pub struct CellClient {
@@ -53,10 +53,10 @@ impl CellClient {
             max_extent_slots: 0,
         };
         let space = Space {
-            intake: [Intake::Paused; 2],
+            write_admission: [WriteAdmission::Paused; 2],
             garbage_allowance: 1.0,
             small_extent_slots: 0,
-            pressed: false,
+            under_pressure: false,
         };
         Self {
             latency: LatencyRecorder::new(host),
@@ -84,7 +84,9 @@ impl CellClient {
 
     /// Whether renewals are being answered promptly, which shows that other calls to the controller would be.
     pub fn is_controller_prompt(&self) -> bool {
-        self.lease.get().is_some_and(|lease| lease.holds_at(self.latency.read_clock() + (LEASE - 3 * PULSE)))
+        self.lease
+            .get()
+            .is_some_and(|lease| lease.holds_at(self.latency.read_clock() + (LEASE - 3 * HEARTBEAT_INTERVAL)))
     }
 
     /// Returns the session that has not ended as far as we know, though its lease may have run out.
@@ -101,13 +103,13 @@ impl CellClient {
         self.shared.add(self.counters.take(), &self.latency.take());
     }
 
-    pub fn seen(&self) -> Option<Stamp> {
+    pub fn seen(&self) -> Option<MetadataVersion> {
         self.shared.seen()
     }
 
     /// See [`SharedCell::see`].
-    pub fn see(&self, stamp: Stamp, asked_with: Option<Stamp>) {
-        self.shared.see(stamp, asked_with);
+    pub fn see(&self, metadata_version: MetadataVersion, asked_with: Option<MetadataVersion>) {
+        self.shared.see(metadata_version, asked_with);
     }
 
     pub fn settings(&self) -> Settings {

@@ -2,7 +2,7 @@
 
 use std::sync::Mutex;
 
-use weir_core::{CellId, Stamp};
+use weir_core::{CellId, MetadataVersion};
 use weir_wire::latency::Latencies;
 use weir_wire::status::Counters;
 
@@ -13,7 +13,7 @@ const UNPOISONED: &str = "nothing that holds the lock panics";
 pub struct SharedCell {
     pub id: CellId,
     pub(super) controllers: ControllerProxy,
-    seen: Mutex<Option<Stamp>>,
+    seen: Mutex<Option<MetadataVersion>>,
     totals: Mutex<(Counters, Latencies)>,
 }
 
@@ -22,19 +22,21 @@ impl SharedCell {
         Self { id, controllers, seen: Mutex::default(), totals: Mutex::default() }
     }
 
-    /// Returns the newest stamp that any thread has seen.
-    pub fn seen(&self) -> Option<Stamp> {
+    /// Returns the newest metadata version that any thread has seen.
+    pub fn seen(&self) -> Option<MetadataVersion> {
         *self.seen.lock().expect(UNPOISONED)
     }
 
-    /// Takes the stamp of an answer. One that an earlier answer brought is kept if it is newer, or if it came
-    /// after the question was asked and so has not been put to this reign.
-    pub fn see(&self, stamp: Stamp, asked_with: Option<Stamp>) {
-        let is_superseded =
-            |seen: Stamp| stamp.follows(seen) && (stamp.reign == seen.reign || Some(seen) == asked_with);
+    /// Takes the metadata version of an answer. One that an earlier answer brought is kept if it is newer, or if it came
+    /// after the question was asked and so has not been put to this term.
+    pub fn see(&self, metadata_version: MetadataVersion, asked_with: Option<MetadataVersion>) {
+        let is_superseded = |seen: MetadataVersion| {
+            metadata_version.follows(seen)
+                && (metadata_version.term_nonce == seen.term_nonce || Some(seen) == asked_with)
+        };
         let mut seen = self.seen.lock().expect(UNPOISONED);
         if seen.is_none_or(is_superseded) {
-            *seen = Some(stamp);
+            *seen = Some(metadata_version);
         }
     }
 

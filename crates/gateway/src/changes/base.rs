@@ -10,7 +10,7 @@ use std::task::Poll;
 use futures::StreamExt;
 use futures::channel::{mpsc, oneshot};
 use futures::future::LocalBoxFuture;
-use weir_core::Ticket;
+use weir_core::FencingToken;
 use weir_host::Signal;
 use weir_wire::writers::ConnectionId;
 
@@ -110,8 +110,8 @@ impl Client for BaseReader {
         self.name.clone()
     }
 
-    fn ticket(&self) -> Ticket {
-        self.id.ticket
+    fn fencing_token(&self) -> FencingToken {
+        self.id.fencing_token
     }
 
     fn tenant(&self) -> Option<String> {

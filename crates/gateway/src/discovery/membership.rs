@@ -1,7 +1,7 @@
 //! Being in a cell for as long as there is a reason to.
 //!
 //! To leave is to give back every volume and let the session run out, so it ends as any session may. The [`Membership`]
-//! stays, with the newest stamp that we have seen: a store that is rolled back in our absence is still refused.
+//! stays, with the newest metadata version that we have seen: a store that is rolled back in our absence is still refused.
 
 use std::cell::{Cell, RefCell};
 use std::pin::pin;

@@ -8,7 +8,9 @@ use futures::future::select;
 use weir_core::SessionId;
 use weir_core::compat::Software;
 use weir_host::Instant;
-use weir_wire::control::{Cursor, Join, LEASE, News, PULSE, Refusal, Renew, ReportClients};
+use weir_wire::control::{
+    Cursor, HEARTBEAT_INTERVAL, Join, LEASE, Notification, Refusal, Renew, ReportClients,
+};
 use weir_wire::rpc::Pending;
 
 use super::membership::Membership;
@@ -62,20 +64,23 @@ async fn renew_until_ended(cell: &Rc<Membership>, session: SessionId) {
         let sent_at = host.now();
         report_all = true;
         let later = |pending| host.spawn(take_late_lease(cell.clone(), session, sent_at, pending));
-        let answer = cell.controllers.try_once_or_later(&renew, PULSE + ANSWER_WITHIN, later);
+        let answer = cell.controllers.try_once_or_later(&renew, HEARTBEAT_INTERVAL + ANSWER_WITHIN, later);
         let answer = select(pin!(answer), pin!(keep_repeating(cell, &renew))).await.factor_first().0;
         match answer {
             Ok(Ok(renewal)) => {
                 report_all = cursor.is_none_or(|old| old.term != renewal.cursor.term);
                 cursor = Some(renewal.cursor);
-                cell.shared.see(renewal.stamp, renew.seen);
+                cell.shared.see(renewal.metadata_version, renew.seen);
                 cell.update(|state| {
                     state.lease =
                         Some(Lease::renewed(state.lease, session, sent_at, renewal.lease, host.now()));
                     state.terms = Some((renewal.settings, renewal.space));
                     state.nodes = renewal.nodes.map(Into::into).or(state.nodes.take());
                 });
-                renewal.news.into_iter().for_each(|news| pass_on(cell, session, news));
+                renewal
+                    .notifications
+                    .into_iter()
+                    .for_each(|notifications| pass_on(cell, session, notifications));
             }
             Ok(Err(Refusal::SessionEnded)) => return,
             Ok(Err(refusal)) => wait_after(cell, refusal).await,
@@ -117,14 +122,18 @@ async fn wait_after(cell: &Membership, refusal: Refusal) {
     cell.host.sleep(RETRY_WHEN_REFUSED).await;
 }
 
-fn pass_on(cell: &Rc<Membership>, session: SessionId, news: News) {
-    let volume = match news {
-        News::Moved(volume, _) | News::HandOver(volume, _) | News::Deleted(volume) => volume,
-        News::Adopt(ref info) | News::Altered(ref info) | News::Review(ref info) => info.id,
-        News::SharedMoved(..) => return cell.dispatcher.tell_all(cell.shared.id, &news),
-        News::Cut(ref order) => order.info.id,
-        News::Close(extent) => extent.volume,
-        News::ListClients(poll, volumes, evicted) => {
+fn pass_on(cell: &Rc<Membership>, session: SessionId, notifications: Notification) {
+    let volume = match notifications {
+        Notification::Moved(volume, _)
+        | Notification::HandOver(volume, _)
+        | Notification::Deleted(volume) => volume,
+        Notification::Adopt(ref info) | Notification::Altered(ref info) | Notification::Review(ref info) => {
+            info.id
+        }
+        Notification::SharedMoved(..) => return cell.dispatcher.tell_all(cell.shared.id, &notifications),
+        Notification::Cut(ref order) => order.info.id,
+        Notification::Close(extent) => extent.volume,
+        Notification::ListClients(poll, volumes, evicted) => {
             let asked = cell.clone();
             return cell.host.spawn(async move {
                 let clients = asked.dispatcher.open_clients_of(&volumes, evicted).await;
@@ -137,5 +146,5 @@ fn pass_on(cell: &Rc<Membership>, session: SessionId, news: News) {
             });
         }
     };
-    cell.dispatcher.tell(cell.shared.id, volume, news);
+    cell.dispatcher.tell(cell.shared.id, volume, notifications);
 }

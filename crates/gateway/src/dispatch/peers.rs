@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use bytes::BytesMut;
 use weir_host::net::Listener;
-use weir_wire::forward::{ForwardError, GatewayCall, Withdraw};
+use weir_wire::forward::{Cancel, ForwardError, GatewayCall};
 use weir_wire::rpc;
 
 use super::Dispatcher;
@@ -15,7 +15,7 @@ pub async fn serve_peers(dispatcher: Rc<Dispatcher>, listener: Box<dyn Listener>
     let (host, clients) = (dispatcher.host.clone(), Rc::new(RemoteClients::default()));
     let handle = move |call, payload: BytesMut| match call {
         GatewayCall::Forward(call, responder) => {
-            let client = clients.get(call.volume, call.writer.ticket);
+            let client = clients.get(call.volume, call.writer.fencing_token);
             let caller = client.caller(responder.caller_presence());
             let is_known = dispatcher.placements.borrow().contains_key(&call.volume);
             let answer = dispatcher.call(call.volume, move |shard: Rc<Shard>| {
@@ -31,8 +31,8 @@ pub async fn serve_peers(dispatcher: Rc<Dispatcher>, listener: Box<dyn Listener>
                 drop(client);
             });
         }
-        GatewayCall::Withdraw(Withdraw { volume, ticket }, responder) => {
-            clients.withdraw(volume, ticket);
+        GatewayCall::Cancel(Cancel { volume, fencing_token }, responder) => {
+            clients.withdraw(volume, fencing_token);
             responder.reply(());
         }
     };

@@ -6,12 +6,12 @@ use std::rc::{Rc, Weak};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use weir_core::{Ticket, VolumeId};
+use weir_core::{FencingToken, VolumeId};
 use weir_wire::rpc::Presence;
 
 use crate::volume::Caller;
 
-type Key = (VolumeId, Ticket);
+type Key = (VolumeId, FencingToken);
 
 #[derive(Default)]
 pub struct RemoteClients(RefCell<BTreeMap<Key, Weak<RemoteClient>>>);
@@ -30,8 +30,8 @@ pub struct RemoteCaller {
 }
 
 impl RemoteClients {
-    pub fn get(self: &Rc<Self>, volume: VolumeId, ticket: Ticket) -> Rc<RemoteClient> {
-        let (key, mut clients) = ((volume, ticket), self.0.borrow_mut());
+    pub fn get(self: &Rc<Self>, volume: VolumeId, fencing_token: FencingToken) -> Rc<RemoteClient> {
+        let (key, mut clients) = ((volume, fencing_token), self.0.borrow_mut());
         clients.get(&key).and_then(Weak::upgrade).unwrap_or_else(|| {
             let client = Rc::new(RemoteClient { all: self.clone(), key, has_withdrawn: Arc::default() });
             clients.insert(key, Rc::downgrade(&client));
@@ -39,8 +39,8 @@ impl RemoteClients {
         })
     }
 
-    pub fn withdraw(&self, volume: VolumeId, ticket: Ticket) {
-        let client = self.0.borrow().get(&(volume, ticket)).and_then(Weak::upgrade);
+    pub fn withdraw(&self, volume: VolumeId, fencing_token: FencingToken) {
+        let client = self.0.borrow().get(&(volume, fencing_token)).and_then(Weak::upgrade);
         client.inspect(|client| client.has_withdrawn.store(true, Ordering::SeqCst));
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use weir_core::{CellId, VolumeId};
-use weir_wire::control::{News, Renew, VolumeInfo};
+use weir_wire::control::{Notification, Renew, VolumeInfo};
 use weir_wire::writers::{OpenClient, ShutOuts, Whom};
 
 use super::Dispatcher;
@@ -57,7 +57,7 @@ impl Dispatcher {
             volume,
             name: "a client that is connecting".into(),
             is_writer: false,
-            ticket: None,
+            fencing_token: None,
             tenant: None,
             open_for: None,
         };
@@ -75,25 +75,29 @@ impl Dispatcher {
     }
 
     /// Passes news of one volume to its shard.
-    pub fn tell(self: &Rc<Self>, cell: CellId, volume: VolumeId, news: News) {
+    pub fn tell(self: &Rc<Self>, cell: CellId, volume: VolumeId, notifications: Notification) {
         if matches!(
-            news,
-            News::HandOver(..) | News::Adopt(_) | News::Altered(_) | News::Cut(_) | News::Review(_)
+            notifications,
+            Notification::HandOver(..)
+                | Notification::Adopt(_)
+                | Notification::Altered(_)
+                | Notification::Cut(_)
+                | Notification::Review(_)
         ) {
             self.place(volume);
         }
-        let is_deleted = matches!(news, News::Deleted(_));
-        self.send(volume, move |shard| shard.hear(cell, news));
+        let is_deleted = matches!(notifications, Notification::Deleted(_));
+        self.send(volume, move |shard| shard.hear(cell, notifications));
         if is_deleted {
             self.host.spawn(self.clone().forget(volume));
         }
     }
 
     /// Passes news of a shared extent to every shard, since any of their volumes may read it.
-    pub fn tell_all(&self, cell: CellId, news: &News) {
+    pub fn tell_all(&self, cell: CellId, notifications: &Notification) {
         for handle in self.shards.borrow().values() {
-            let news = news.clone();
-            handle.thread.send(move |shard| shard.hear(cell, news));
+            let notifications = notifications.clone();
+            handle.thread.send(move |shard| shard.hear(cell, notifications));
         }
     }
 

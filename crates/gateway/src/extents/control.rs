@@ -1,8 +1,10 @@
 //! What an owner asks of the controller about its extents.
 
 use weir_core::slot::MAX_EXTENT_SLOTS;
-use weir_core::{ExtentNumber, NodeId, Stamp};
-use weir_wire::control::{Describe, Extent, ExtentState, Grade, Intake, Open, Opened, Origin, Purpose, Seal};
+use weir_core::{ExtentNumber, MetadataVersion, NodeId};
+use weir_wire::control::{
+    Describe, Extent, ExtentState, Grade, Open, Opened, Origin, Purpose, Seal, WriteAdmission,
+};
 
 use super::Extents;
 use crate::error::IoError;
@@ -11,7 +13,7 @@ use crate::error::IoError;
 pub struct Placed {
     pub extent: Extent,
     pub grade: Grade,
-    pub stamp: Stamp,
+    pub metadata_version: MetadataVersion,
     /// The nodes that we asked not to have.
     pub avoided: Vec<NodeId>,
 }
@@ -19,8 +21,8 @@ pub struct Placed {
 pub enum OpenError {
     /// Ask again soon. There is no room just now, and cleaning may make some.
     NoRoomYet,
-    /// Refuse the writes that this intake rules out.
-    Full(Intake),
+    /// Refuse the writes that this write admission rules out.
+    Full(WriteAdmission),
     /// Stop, because the volume has closed.
     Closed,
 }
@@ -74,7 +76,7 @@ impl Extents {
         let opened = ownership.change(&open).await.map_err(|_| OpenError::Closed)?;
         self.last_opening_was_refused.set(!matches!(opened, Opened::Extent { .. }));
         match opened {
-            Opened::Extent { extent, grade, space, garbage_weight, stamp } => {
+            Opened::Extent { extent, grade, space, garbage_weight, metadata_version } => {
                 self.garbage_weight.set(garbage_weight);
                 cell.hear_of(space);
                 let is_sound = matches!(&extent.state, ExtentState::Open { capacity_slots, incarnations }
@@ -83,7 +85,7 @@ impl Extents {
                     return Err(OpenError::NoRoomYet);
                 }
                 self.insert(&extent, ownership.host.now());
-                Ok(Placed { extent, grade, stamp, avoided: [open.avoid, open.lagging].concat() })
+                Ok(Placed { extent, grade, metadata_version, avoided: [open.avoid, open.lagging].concat() })
             }
             Opened::Wait { space } => {
                 cell.hear_of(space);
@@ -91,7 +93,7 @@ impl Extents {
             }
             Opened::Full { space } => {
                 cell.hear_of(space);
-                Err(OpenError::Full(ownership.intake()))
+                Err(OpenError::Full(ownership.write_admission()))
             }
         }
     }

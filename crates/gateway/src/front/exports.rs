@@ -65,7 +65,7 @@ pub async fn open(front: &Front, client: Option<&Identity>, export: &str) -> Res
         let quota = front.quotas.admit(Principal::Volume(found.0.volume.info.id))?;
         (found, quota)
     };
-    let (Found { guard, volume: LookedUp { info, ticket, attachments } }, connecting) = found;
+    let (Found { guard, volume: LookedUp { info, fencing_token, attachments } }, connecting) = found;
     let is_read_only = match attachments.check(attachment, &locator.config.name) {
         Ok(()) => info.is_snapshot,
         Err(_) if attachment.is_none() => true,
@@ -78,7 +78,7 @@ pub async fn open(front: &Front, client: Option<&Identity>, export: &str) -> Res
         guard,
         connecting,
         info,
-        connection: ConnectionId { ticket, attachment },
+        connection: ConnectionId { fencing_token, attachment },
         is_read_only,
         quota,
         opened_at: front.host.now(),

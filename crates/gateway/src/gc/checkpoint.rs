@@ -297,7 +297,7 @@ impl Checkpointer {
             Destination::BelowCut(remainder, patience) => remainder.append(&mut slots, heat, *patience).await,
         };
         let heat = if heat == Heat::COLD { Vec::new() } else { vec![heat; slots.len() / SLOT_BYTES] };
-        locations.extend(self.log.append(slots, heat, Need::Upkeep, None).await?);
+        locations.extend(self.log.append(slots, heat, Need::Gc, None).await?);
         Ok(locations)
     }
 }

@@ -232,7 +232,7 @@ impl Cleaner {
     /// When room is short, it is the cleaners that clients are waiting for. A cleaner that is behind is not paced
     /// either, because they would be waiting for it as soon as a node was lost.
     fn urgency(&self) -> Urgency {
-        if self.ownership.cell.space().pressed {
+        if self.ownership.cell.space().under_pressure {
             Urgency::ClientsAreWaiting
         } else if self.is_behind.get() {
             Urgency::IsBehind
@@ -256,7 +256,7 @@ impl Round<'_> {
             }
         }
         let read = async |(first, count): (Location, u32)| {
-            let (cost, options) = (count.min(SLICE_SLOTS), ReadOptions::plain(Class::Upkeep));
+            let (cost, options) = (count.min(SLICE_SLOTS), ReadOptions::plain(Class::Gc));
             let _permit =
                 cleaner.scheduler.admit(scheduler::Class::CleaningRead, cost, cleaner.urgency()).await;
             (first.extent(), cleaner.extent_reader.fetch_remaining(first, count, options).await)
@@ -342,7 +342,7 @@ impl Round<'_> {
             Some(output) => output,
             none => {
                 let cold = self.age >= cleaner.ownership.cell.settings().encode_after
-                    || cleaner.ownership.cell.space().pressed;
+                    || cleaner.ownership.cell.space().under_pressure;
                 self.wished_slots = self.slots_to_come;
                 let purpose =
                     if self.is_copying_out { Purpose::CopyingOut } else { Purpose::Cleaning { cold } };

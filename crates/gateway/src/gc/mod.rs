@@ -42,7 +42,7 @@ use crate::scheduler::{Class, Scheduler, Urgency};
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(5);
 /// A volume is at rest once it has gone unwritten for `encode_after`, or for this long.
 const REST_AFTER: Duration = Duration::from_secs(10);
-const REST_AFTER_WHEN_PRESSED: Duration = Duration::from_millis(500);
+const REST_AFTER_UNDER_PRESSURE: Duration = Duration::from_millis(500);
 const ALLOWANCE_AT_REST: f64 = 0.08;
 /// However much room there is, a volume keeps no more garbage than its live data and what it writes in this long.
 /// More would save little cleaning, and leave more for a repair to copy.
@@ -140,12 +140,13 @@ impl Collector {
 
     /// Wakes the task if the passing of time has given it something to do.
     pub fn tick(&self) {
-        let (host, is_pressed, at_rest) = (&self.ownership.host, self.is_pressed(), self.is_at_rest());
+        let (host, is_under_pressure, at_rest) =
+            (&self.ownership.host, self.is_under_pressure(), self.is_at_rest());
         if at_rest && self.log.has_open_extents() {
             self.log.quiesce();
         }
-        let is_over_allowance = self.extents.garbage().0 > 0 && (!at_rest || is_pressed);
-        let is_time_to_look = host.now() >= self.next_look_at.get() || is_pressed;
+        let is_over_allowance = self.extents.garbage().0 > 0 && (!at_rest || is_under_pressure);
+        let is_time_to_look = host.now() >= self.next_look_at.get() || is_under_pressure;
         if self.was_at_rest.replace(at_rest) != at_rest
             || (is_time_to_look && (self.is_putting_off.get() || is_over_allowance))
             || host.nudge()
@@ -154,8 +155,8 @@ impl Collector {
         }
     }
 
-    fn is_pressed(&self) -> bool {
-        self.ownership.cell.space().pressed
+    fn is_under_pressure(&self) -> bool {
+        self.ownership.cell.space().under_pressure
     }
 
     fn is_at_rest(&self) -> bool {
@@ -163,7 +164,7 @@ impl Collector {
     }
 
     fn rest_after(&self) -> Duration {
-        let after = if self.is_pressed() { REST_AFTER_WHEN_PRESSED } else { REST_AFTER };
+        let after = if self.is_under_pressure() { REST_AFTER_UNDER_PRESSURE } else { REST_AFTER };
         after.min(self.ownership.cell.settings().encode_after)
     }
 
@@ -211,7 +212,7 @@ impl Collector {
         if victims.is_empty() {
             self.cleaner.forget_failed_reads();
         }
-        let is_optional = !space.pressed && victims::is_optional(&victims, stats, params);
+        let is_optional = !space.under_pressure && victims::is_optional(&victims, stats, params);
         // In an overload a volume may seem to be at rest only because its clients are held up.
         let is_overloaded = is_optional && self.ownership.cell.nodes.are_overloaded();
         let can_wait = is_optional && !params.at_rest;
@@ -222,13 +223,13 @@ impl Collector {
 
         let has_dead = stats.dead > stats.floor;
         let room_is_needed = params.at_rest
-            || space.pressed
+            || space.under_pressure
             || stats.dead + stats.scattered > params.allowance * stats.live + stats.floor;
         let has_waited = self.checkpointer.time_since_last() >= CHECKPOINT_INTERVAL;
         self.is_putting_off.set(has_dead || must_wait);
         // With little room, what is dead is given back before the cleaner asks for more.
         let dead_goes_first =
-            has_dead && (space.pressed || (victims.is_empty() && (room_is_needed || has_waited)));
+            has_dead && (space.under_pressure || (victims.is_empty() && (room_is_needed || has_waited)));
         let was_requested =
             (self.checkpointer.take_request() || host.nudge()) && self.map.borrow().changed_pages() > 0;
         if !(dead_goes_first || was_requested || self.checkpointer.replay_would_be_long()) {
@@ -249,8 +250,8 @@ impl Collector {
             return Ok(Step::Done);
         }
         self.log.quiesce();
-        let is_urgent =
-            self.is_pressed() || stats.scattered > f64::from(space.garbage_allowance.min(1.0)) * stats.live;
+        let is_urgent = self.is_under_pressure()
+            || stats.scattered > f64::from(space.garbage_allowance.min(1.0)) * stats.live;
         Ok(if is_urgent { Step::Done } else { Step::DoneAtLeisure })
     }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use weir_core::NodeId;
 use weir_host::{Backoff, Instant};
-use weir_wire::control::{Grade, Intake, Purpose};
+use weir_wire::control::{Grade, Purpose, WriteAdmission};
 
 use super::open_extent::{Copies, OpenExtent};
 use super::queue::Queue;
@@ -36,9 +36,9 @@ pub struct Demand<'a, C> {
     pub log: &'a LogState<C>,
     pub queue: &'a Queue,
     pub rate: &'a WriteRate,
-    pub intake: Intake,
+    pub write_admission: WriteAdmission,
     /// Whether the cell is short of room, and wants garbage back.
-    pub is_pressed: bool,
+    pub is_under_pressure: bool,
     pub most_slots: u32,
     pub now: Instant,
 }
@@ -46,21 +46,21 @@ pub struct Demand<'a, C> {
 impl<C: Copies> Demand<'_, C> {
     /// Returns what to ask for while no opening is under way.
     pub fn next_extent(&self) -> Option<Request> {
-        let Self { log, queue, intake, .. } = *self;
-        let takes_writes = matches!(intake, Intake::Everything | Intake::Overwrites);
-        let is_held_up = queue.is_held_up(log.current_grade(), intake);
-        let (upkeep, trims) = (queue.upkeep_slots(), queue.trim_slots());
+        let Self { log, queue, write_admission, .. } = *self;
+        let takes_writes = matches!(write_admission, WriteAdmission::Everything | WriteAdmission::Overwrites);
+        let is_held_up = queue.is_held_up(log.current_grade(), write_admission);
+        let (upkeep, trims) = (queue.gc_slots(), queue.trim_slots());
         let writes = if takes_writes { queue.write_slots() } else { 0 };
         let ahead_of_need = || {
             takes_writes
                 && log.unacknowledged_slots() > 0
-                && !self.is_pressed
+                && !self.is_under_pressure
                 && self.rate.wants_more_than(self.now, log.room_for(Grade::Overwrites), self.most_slots)
         };
         let purpose = match () {
             // Upkeep may be put off for ever, and the writes behind it are owed an answer.
             _ if is_held_up && log.refusals() % 2 == 1 => Purpose::Growth,
-            _ if upkeep > 0 && log.room_for(Grade::Upkeep) == 0 => Purpose::Upkeep,
+            _ if upkeep > 0 && log.room_for(Grade::Gc) == 0 => Purpose::Gc,
             _ if trims > 0 && log.room_for(Grade::Trims) == 0 => Purpose::Trims,
             _ if is_held_up => Purpose::Growth,
             _ if (writes > 0 && log.room_for(Grade::Overwrites) == 0) || ahead_of_need() => Purpose::Writes,
@@ -76,7 +76,7 @@ impl<C: Copies> Demand<'_, C> {
     /// openings under way will bring `expected_slots`.
     pub fn more_while_slow(&self, opening_time: Duration, expected_slots: u32) -> Option<Request> {
         let Self { log, queue, .. } = *self;
-        let queued = queue.upkeep_slots() + queue.trim_slots() + queue.write_slots();
+        let queued = queue.gc_slots() + queue.trim_slots() + queue.write_slots();
         if !self.has_ample_room() || log.failures() > 1 || queued + log.unacknowledged_slots() == 0 {
             return None;
         }
@@ -96,7 +96,7 @@ impl<C: Copies> Demand<'_, C> {
     /// Returns an extent for so many slots of a cut's checkpoint.
     pub fn room_for_cut(&self, slots: u32) -> Request {
         let slots = slots.min(self.most_slots);
-        Request { purpose: Purpose::Upkeep, slots, is_set_aside: true, ..self.for_writes(slots) }
+        Request { purpose: Purpose::Gc, slots, is_set_aside: true, ..self.for_writes(slots) }
     }
 
     /// Returns the extent that the log will go on in after a cut.
@@ -105,7 +105,9 @@ impl<C: Copies> Demand<'_, C> {
     }
 
     fn has_ample_room(&self) -> bool {
-        self.intake == Intake::Everything && !self.is_pressed && self.log.refusals() == 0
+        self.write_admission == WriteAdmission::Everything
+            && !self.is_under_pressure
+            && self.log.refusals() == 0
     }
 
     fn for_writes(&self, waiting_slots: u32) -> Request {

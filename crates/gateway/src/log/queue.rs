@@ -9,7 +9,7 @@ use bytes::Bytes;
 use weir_core::Heat;
 use weir_core::slot::{self, SLOT_BYTES};
 use weir_host::{Instant, Signal};
-use weir_wire::control::{Grade, Intake};
+use weir_wire::control::{Grade, WriteAdmission};
 
 use crate::caller::Caller;
 use crate::error::IoError;
@@ -19,7 +19,7 @@ use crate::extents::Location;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Need {
     /// This is for checkpoints, and whatever has been in the log once. It is never refused, and waits behind nothing.
-    Upkeep,
+    Gc,
     /// A trim is never refused, and never waits behind a write.
     Trim,
     Overwrite,
@@ -27,10 +27,11 @@ pub enum Need {
 }
 
 impl Need {
-    fn is_ruled_out_by(self, intake: Intake) -> bool {
+    fn is_ruled_out_by(self, write_admission: WriteAdmission) -> bool {
         matches!(
-            (self, intake),
-            (Need::NewBlocks, Intake::Overwrites) | (Need::NewBlocks | Need::Overwrite, Intake::Nothing)
+            (self, write_admission),
+            (Need::NewBlocks, WriteAdmission::Overwrites)
+                | (Need::NewBlocks | Need::Overwrite, WriteAdmission::Nothing)
         )
     }
 }
@@ -151,7 +152,7 @@ pub struct Destination {
 impl Queue {
     pub fn push(&mut self, entry: Entry) {
         match entry.need {
-            Need::Upkeep => self.upkeep.push_back(entry),
+            Need::Gc => self.upkeep.push_back(entry),
             Need::Trim => self.trims.push_back(entry),
             Need::Overwrite | Need::NewBlocks => {
                 self.writes.push_back(entry);
@@ -165,7 +166,7 @@ impl Queue {
         entries.rev().for_each(|entry| self.upkeep.push_front(entry));
     }
 
-    pub fn upkeep_slots(&self) -> u32 {
+    pub fn gc_slots(&self) -> u32 {
         self.upkeep.iter().map(Entry::count).sum()
     }
 
@@ -188,9 +189,9 @@ impl Queue {
     }
 
     /// Whether the next write can go on only with the controller's permission.
-    pub fn is_held_up(&self, grade: Option<Grade>, intake: Intake) -> bool {
-        let has_grant = grade == Some(Grade::NewBlocks) && intake != Intake::Nothing;
-        !has_grant && self.writes.front().is_some_and(|write| write.need.is_ruled_out_by(intake))
+    pub fn is_held_up(&self, grade: Option<Grade>, write_admission: WriteAdmission) -> bool {
+        let has_grant = grade == Some(Grade::NewBlocks) && write_admission != WriteAdmission::Nothing;
+        !has_grant && self.writes.front().is_some_and(|write| write.need.is_ruled_out_by(write_admission))
     }
 
     pub fn note_asking(&mut self) {
@@ -198,10 +199,11 @@ impl Queue {
     }
 
     /// Fails the writes that the controller's answer rules out. It says nothing of those that came after the question.
-    pub fn refuse(&mut self, intake: Intake) {
+    pub fn refuse(&mut self, write_admission: WriteAdmission) {
         // Some of the unasked writes may have been sent or dropped since they were counted.
         let asked = self.writes.len().saturating_sub(self.unasked_writes);
-        let refused = self.writes.range_mut(..asked).filter(|write| write.need.is_ruled_out_by(intake));
+        let refused =
+            self.writes.range_mut(..asked).filter(|write| write.need.is_ruled_out_by(write_admission));
         refused.for_each(|write| write.complete(Err(IoError::NoSpace)));
         self.writes.retain(|write| write.count() > 0);
     }
@@ -212,14 +214,14 @@ impl Queue {
     }
 
     /// Takes the next slots that may go into `room`.
-    pub fn next(&mut self, room: Option<Destination>, intake: Intake) -> Option<Entry> {
+    pub fn next(&mut self, room: Option<Destination>, write_admission: WriteAdmission) -> Option<Entry> {
         for lane in [&mut self.upkeep, &mut self.trims, &mut self.writes] {
             while lane.pop_front_if(|entry| entry.is_abandoned()).is_some() {}
         }
         let room = room.filter(|room| room.slots > 0)?;
         let takes_writes = room.grade >= Grade::Overwrites
-            && intake != Intake::Paused
-            && !self.is_held_up(Some(room.grade), intake);
+            && write_admission != WriteAdmission::Paused
+            && !self.is_held_up(Some(room.grade), write_admission);
         let lane = match () {
             _ if !self.upkeep.is_empty() => &mut self.upkeep,
             _ if !self.trims.is_empty() && room.grade >= Grade::Trims => &mut self.trims,

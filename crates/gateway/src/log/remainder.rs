@@ -59,7 +59,7 @@ impl Remainder {
             let entry = Entry {
                 slots: slot::slice(slots, 0, count),
                 heat: if heat == Heat::COLD { Vec::new() } else { vec![heat; count as usize] },
-                need: Need::Upkeep,
+                need: Need::Gc,
                 submission: Submission::new(None, count),
                 was_sent: true,
             };

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::{Bytes, BytesMut};
 use futures::FutureExt;
 use smallvec::SmallVec;
-use weir_core::{Heat, NodeId, Stamp};
+use weir_core::{Heat, MetadataVersion, NodeId};
 use weir_host::Instant;
 use weir_wire::control::ExtentState;
 use weir_wire::node::{Append, Flow};
@@ -26,7 +26,7 @@ pub struct Replicas {
     /// The nodes that we asked not to have. It has a copy on one only if there was no other.
     avoided: Vec<NodeId>,
     /// This goes with the first append, so that no store from before the extent can pass for the current one.
-    stamp: Option<Stamp>,
+    metadata_version: Option<MetadataVersion>,
 }
 
 impl Copies for Replicas {
@@ -40,13 +40,23 @@ impl Copies for Replicas {
 }
 
 impl OpenExtent<Replicas> {
-    pub fn placed(Placed { extent, grade, stamp, avoided }: Placed, nodes: &Nodes, now: Instant) -> Self {
+    pub fn placed(
+        Placed { extent, grade, metadata_version, avoided }: Placed,
+        nodes: &Nodes,
+        now: Instant,
+    ) -> Self {
         let capacity = match extent.state {
             ExtentState::Open { capacity_slots, .. } => capacity_slots,
             ExtentState::Sealed { .. } => 0,
         };
         let copies = OpenCopy::all_of(&extent, nodes).collect();
-        Self::new(extent.number, grade, capacity, Replicas { copies, avoided, stamp: Some(stamp) }, now)
+        Self::new(
+            extent.number,
+            grade,
+            capacity,
+            Replicas { copies, avoided, metadata_version: Some(metadata_version) },
+            now,
+        )
     }
 
     /// Whether another extent is likely to be placed without that node.
@@ -72,7 +82,7 @@ impl OpenExtent<Replicas> {
     /// Sends consecutive entries as one append.
     pub fn send(&mut self, entries: &[Sent], flow: Flow) -> Answers {
         let slots = slots_of(entries);
-        let (opened, copies) = (self.copies.stamp.take(), &self.copies.copies);
+        let (opened, copies) = (self.copies.metadata_version.take(), &self.copies.copies);
         // Only the copy that this gateway will read from is told what is hot.
         let reader = copies.iter().enumerate().min_by_key(|(_, copy)| copy.node.rank()).map(|(at, _)| at);
         let append = |(index, copy): (usize, &OpenCopy)| {

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 
 use weir_core::{ExtentNumber, Heat, NodeId};
 use weir_host::Instant;
-use weir_wire::control::{Grade, Intake};
+use weir_wire::control::{Grade, WriteAdmission};
 
 use super::WINDOW_SLOTS;
 use super::open_extent::{Copies, OpenExtent};
@@ -148,7 +148,7 @@ impl<C: Copies> LogState<C> {
     pub fn send_ready(
         &mut self,
         queue: &mut Queue,
-        intake: Intake,
+        write_admission: WriteAdmission,
         now: Instant,
         mut send: impl FnMut(&[Sent], &mut OpenExtent<C>),
     ) {
@@ -156,7 +156,7 @@ impl<C: Copies> LogState<C> {
             // A node's window counts only what has been sent, so no more than one shared append is placed unsent.
             let (mut entries, mut slots) = (0, 0);
             while slots < MAX_SHARED_APPEND_SLOTS
-                && let Some(Sent { entry, .. }) = self.next_append(queue, intake, now)
+                && let Some(Sent { entry, .. }) = self.next_append(queue, write_admission, now)
             {
                 (entries, slots) = (entries + 1, slots + entry.count());
             }
@@ -168,13 +168,18 @@ impl<C: Copies> LogState<C> {
     }
 
     /// Gives the next records their place, if any may go now.
-    fn next_append(&mut self, queue: &mut Queue, intake: Intake, now: Instant) -> Option<&Sent> {
+    fn next_append(
+        &mut self,
+        queue: &mut Queue,
+        write_admission: WriteAdmission,
+        now: Instant,
+    ) -> Option<&Sent> {
         let (entry, index) = loop {
             let current = self.extents.iter().position(|extent| extent.room() > 0);
             let destination = current.map(|index| self.destination(index, queue, now));
-            match queue.next(destination, intake).zip(current) {
+            match queue.next(destination, write_admission).zip(current) {
                 Some(next) => break next,
-                None if self.make_way(queue, intake) => {}
+                None if self.make_way(queue, write_admission) => {}
                 None => return None,
             }
         };
@@ -214,8 +219,10 @@ impl<C: Copies> LogState<C> {
 
     /// Leaves an extent that new blocks may not use, if the next will take them, or if its room may be what they
     /// are waiting for. Returns whether it did.
-    fn make_way(&mut self, queue: &Queue, intake: Intake) -> bool {
-        if intake != Intake::Overwrites || !queue.is_held_up(self.current_grade(), intake) {
+    fn make_way(&mut self, queue: &Queue, write_admission: WriteAdmission) -> bool {
+        if write_admission != WriteAdmission::Overwrites
+            || !queue.is_held_up(self.current_grade(), write_admission)
+        {
             return false;
         }
         let is_worthwhile = self.room_for(Grade::NewBlocks) > 0 || self.refusals > 0;
@@ -310,7 +317,8 @@ mod tests {
     /// Returns the extent, the first slot and the count of each append.
     fn send_all(log: &mut LogState<[u32; 2]>, queue: &mut Queue) -> Vec<(u64, u32, u32)> {
         let describe = |sent: &Sent| (sent.first.extent().0, sent.first.slot(), sent.entry.count());
-        std::iter::from_fn(|| Some(describe(log.next_append(queue, Intake::Everything, NOW)?))).collect()
+        std::iter::from_fn(|| Some(describe(log.next_append(queue, WriteAdmission::Everything, NOW)?)))
+            .collect()
     }
 
     #[test]
@@ -353,7 +361,7 @@ mod tests {
     fn writes_that_are_ready_together_do_not_overrun_a_lagging_nodes_window() {
         let (mut log, (_, mut queue)) = (LogState::default(), log_with(&[], &[4; 100]));
         log.add_extent(OpenExtent::new(ExtentNumber(1), Grade::NewBlocks, 1000, Lagging::default(), NOW));
-        log.send_ready(&mut queue, Intake::Everything, NOW, |entries, extent| {
+        log.send_ready(&mut queue, WriteAdmission::Everything, NOW, |entries, extent| {
             extent.copies.sent_slots += entries.iter().map(|sent| sent.entry.count()).sum::<u32>();
         });
         assert_eq!((log.extents()[0].copies.sent_slots, log.unacknowledged_slots()), (64, 64));
@@ -373,7 +381,7 @@ mod tests {
     #[test]
     fn a_cut_is_passed_exactly_between_the_records_that_were_sent_before_it_and_those_after() {
         let (mut log, mut queue) = log_with(&[[0, 1], [2, 3]], &[1, 1]);
-        log.next_append(&mut queue, Intake::Everything, NOW);
+        log.next_append(&mut queue, WriteAdmission::Everything, NOW);
         log.fix_cut(ExtentNumber(2));
         assert_eq!(send_all(&mut log, &mut queue), [(2, 0, 1)]);
         assert!(log.pass_cut().is_none());

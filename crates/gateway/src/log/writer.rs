@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use weir_core::{ExtentNumber, NodeId};
 use weir_host::{Instant, Sleep};
-use weir_wire::control::Intake;
+use weir_wire::control::WriteAdmission;
 
 use super::Log;
 use super::cut::{Circumstances, Goal, Next, NoRoom};
@@ -115,9 +115,9 @@ impl Writer {
                 self.state.note_refusal(true);
                 self.events.push(Event::WaitingForRoom);
             }
-            Err(OpenError::Full(intake)) => {
+            Err(OpenError::Full(write_admission)) => {
                 self.state.note_refusal(false);
-                queue.refuse(intake);
+                queue.refuse(write_admission);
             }
             Err(OpenError::Closed) => return Err(IoError::Closed),
         }
@@ -202,7 +202,8 @@ impl Writer {
     fn close_unwanted_extents(&mut self, now: Instant) {
         let (cell, named) = (&self.ownership.cell, self.log.to_close.take());
         // The room in a reservation may be all that keeps others waiting.
-        let is_room_short = self.ownership.intake() == Intake::Overwrites || cell.space().pressed;
+        let is_room_short =
+            self.ownership.write_admission() == WriteAdmission::Overwrites || cell.space().under_pressure;
         self.state.close_where(|extent| {
             extent.is_unhealthy(&cell.nodes, cell.space().small_extent_slots, now)
                 || named.contains(&extent.number)
@@ -213,9 +214,9 @@ impl Writer {
 
     /// Returns whether it has sent anything.
     fn send(&mut self, queue: &mut Queue, now: Instant) -> bool {
-        let (intake, flow, before) =
-            (self.ownership.intake(), self.ownership.info.id.into(), self.answers.len());
-        self.state.send_ready(queue, intake, now, |entries, extent| {
+        let (write_admission, flow, before) =
+            (self.ownership.write_admission(), self.ownership.info.id.into(), self.answers.len());
+        self.state.send_ready(queue, write_admission, now, |entries, extent| {
             for Sent { entry, .. } in entries {
                 self.log.rate.borrow_mut().note(now, entry.count(), entry.need == Need::NewBlocks);
             }
@@ -268,8 +269,8 @@ impl Writer {
             log: &self.state,
             queue,
             rate: &self.log.rate.borrow(),
-            intake: self.ownership.intake(),
-            is_pressed: self.ownership.cell.space().pressed,
+            write_admission: self.ownership.write_admission(),
+            is_under_pressure: self.ownership.cell.space().under_pressure,
             most_slots: self.ownership.max_extent_slots(),
             now,
         })

@@ -78,11 +78,11 @@ impl Scan<'_> {
     async fn read(&self, pages: &[(Location, PageKey)]) -> Result<Vec<(Location, Bytes)>, IoError> {
         let (first, last) = (pages[0].0, pages[pages.len() - 1].0);
         let (count, mut retry) = (last.slot() - first.slot() + 1, Retry::default());
-        let is_pressed = self.ownership.cell.space().pressed;
-        let urgency = if is_pressed { Urgency::ClientsAreWaiting } else { Urgency::CanWait };
+        let is_under_pressure = self.ownership.cell.space().under_pressure;
+        let urgency = if is_under_pressure { Urgency::ClientsAreWaiting } else { Urgency::CanWait };
         let _permit = self.scheduler.admit(scheduler::Class::CleaningRead, count, urgency).await;
         for _ in 0..ATTEMPTS_PER_READ {
-            match self.extent_reader.fetch_remaining(first, count, ReadOptions::plain(Class::Upkeep)).await {
+            match self.extent_reader.fetch_remaining(first, count, ReadOptions::plain(Class::Gc)).await {
                 Ok(slots) => return Ok(slots),
                 Err(failure) => retry.after(self.extent_reader, first, failure).await?,
             }

@@ -21,7 +21,7 @@ pub use limits::VolumeLimits;
 use weir_core::slot::{BLOCK_BYTES, MAX_EXTENT_SLOTS};
 use weir_core::{Epoch, SessionId};
 use weir_host::{Host, Instant, Signal, Task};
-use weir_wire::control::{Answer, Intake, Refusal, VolumeInfo};
+use weir_wire::control::{Answer, Refusal, VolumeInfo, WriteAdmission};
 use weir_wire::node::Flow;
 use weir_wire::rpc::Call;
 use weir_wire::slow::Stage;
@@ -222,13 +222,13 @@ impl Ownership {
     }
 
     /// Returns which writes the cell has room for under this volume's policy.
-    pub fn intake(&self) -> Intake {
-        self.cell.space().intake[self.limits.policy().rank()]
+    pub fn write_admission(&self) -> WriteAdmission {
+        self.cell.space().write_admission[self.limits.policy().rank()]
     }
 
     /// Whether the cell takes new blocks, and is in no hurry to have garbage back.
     pub fn has_ample_room(&self) -> bool {
-        self.intake() == Intake::Everything && !self.cell.space().pressed
+        self.write_admission() == WriteAdmission::Everything && !self.cell.space().under_pressure
     }
 
     pub fn max_extent_slots(&self) -> u32 {

@@ -3,9 +3,9 @@
 use std::rc::Rc;
 
 use futures::future::LocalBoxFuture;
-use weir_core::Ticket;
+use weir_core::FencingToken;
 use weir_host::Instant;
-use weir_wire::forward::Mark;
+use weir_wire::forward::WriteSequence;
 
 use super::Route;
 use crate::volume::Caller;
@@ -20,7 +20,7 @@ pub trait Client: Caller {
     /// Names the client for an operator.
     fn name(&self) -> String;
 
-    fn ticket(&self) -> Ticket;
+    fn fencing_token(&self) -> FencingToken;
 
     /// Returns the tenant that the client's certificate names.
     fn tenant(&self) -> Option<String> {
@@ -47,12 +47,12 @@ pub trait Client: Caller {
     fn detach(&self) -> LocalBoxFuture<'_, Option<Resume>>;
 
     /// Returns the mark for a request that has just arrived, given the latest that this gateway has heard of.
-    fn mark_request(&self, _now: Instant, latest: Mark) -> Mark {
+    fn mark_request(&self, _now: Instant, latest: WriteSequence) -> WriteSequence {
         latest
     }
 
     /// Waits until the client has shown that it was still there after `latest` was heard of, or is known to have gone.
-    fn confirm_presence(&self, _latest: Mark) -> LocalBoxFuture<'_, ()> {
+    fn confirm_presence(&self, _latest: WriteSequence) -> LocalBoxFuture<'_, ()> {
         Box::pin(async {})
     }
 

@@ -6,7 +6,9 @@ use std::rc::Rc;
 use bytes::{BufMut, Bytes, BytesMut};
 use weir_core::{Epoch, VolumeId, checksum};
 use weir_host::Host;
-use weir_wire::forward::{Forward, ForwardError, Forwarded, Mark, Operation, Rival, Withdraw, Writer};
+use weir_wire::forward::{
+    Cancel, Conflict, Forward, ForwardError, Forwarded, Operation, WriteSequence, Writer,
+};
 use weir_wire::rpc::{Link, LinkError};
 
 use super::{Route, Routes};
@@ -17,7 +19,7 @@ pub enum Undelivered {
     /// Nothing was done.
     Certainly,
     /// Nothing was done, for fear of landing on a later write.
-    TurnedBack(Rival),
+    Conflict(Conflict),
     Perhaps,
 }
 
@@ -33,19 +35,19 @@ pub async fn forward(
     writer: Writer,
     request: &Request,
     client: &dyn Caller,
-) -> Result<Result<(Reply, Mark), IoError>, Undelivered> {
+) -> Result<Result<(Reply, WriteSequence), IoError>, Undelivered> {
     let Request { operation, offset, bytes, .. } = *request;
     let call = Forward { volume, epoch, writer, operation, offset, bytes };
     let mut pending = link.call_with(&call, with_checksum(std::slice::from_ref(&request.data)));
     let answer = match client.while_waiting(host, Pin::new(&mut pending)).await {
         Ok(answer) => answer,
         Err(_) => {
-            drop(link.call(&Withdraw { volume, ticket: writer.ticket }));
+            drop(link.call(&Cancel { volume, fencing_token: writer.fencing_token }));
             pending.await
         }
     };
     match answer {
-        Ok((Ok(Forwarded { mark, spans, outline }), payload)) => {
+        Ok((Ok(Forwarded { sequence, spans, outline }), payload)) => {
             let reply = match operation {
                 Operation::Read => {
                     Reply::Data(Parts::from_iter([verified(payload, bytes).ok_or(Undelivered::Perhaps)?]))
@@ -54,11 +56,11 @@ pub async fn forward(
                 Operation::Outline(_) => Reply::Outline(outline),
                 Operation::Write | Operation::Trim | Operation::Zero => Reply::Done,
             };
-            Ok(Ok((reply, mark)))
+            Ok(Ok((reply, sequence)))
         }
         Ok((Err(ForwardError::NoSpace), _)) => Ok(Err(IoError::NoSpace)),
         Ok((Err(ForwardError::Unreadable), _)) => Ok(Err(IoError::Unreadable)),
-        Ok((Err(ForwardError::TurnedBack(rival)), _)) => Err(Undelivered::TurnedBack(rival)),
+        Ok((Err(ForwardError::Conflict(conflict)), _)) => Err(Undelivered::Conflict(conflict)),
         Ok((Err(ForwardError::NotOwner | ForwardError::Invalid), _))
         | Err(LinkError::Unreachable(_) | LinkError::NoHandshake) => Err(Undelivered::Certainly),
         Ok((Err(ForwardError::Interrupted), _)) | Err(_) => Err(Undelivered::Perhaps),
@@ -137,12 +139,12 @@ async fn answer(
         Ok(Reply::Data(parts)) => payload = with_checksum(&parts),
         Ok(Reply::Spans(found)) => spans = found,
         Ok(Reply::Outline(found)) => outline = found,
-        Err(ExecuteError::Conflict(rival)) => return Err(ForwardError::TurnedBack(rival)),
+        Err(ExecuteError::Conflict(conflict)) => return Err(ForwardError::Conflict(conflict)),
         Err(ExecuteError::Io(IoError::Closed | IoError::Cancelled)) => return Err(ForwardError::Interrupted),
         Err(ExecuteError::Io(IoError::NoSpace)) => return Err(ForwardError::NoSpace),
         Err(ExecuteError::Io(IoError::Unreadable)) => return Err(ForwardError::Unreadable),
     }
-    Ok((Forwarded { mark: volume.turns.mark(), spans, outline }, payload))
+    Ok((Forwarded { sequence: volume.turns.sequence(), spans, outline }, payload))
 }
 
 fn with_checksum(parts: &[Bytes]) -> Bytes {

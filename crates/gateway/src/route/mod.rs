@@ -25,10 +25,10 @@ pub use routes::Routes;
 pub use session::{LEAST_CLIENT_TIMEOUT, Session};
 use shut_outs::ShutOutLog;
 pub use transfer::Transfer;
-use weir_core::{Epoch, SessionId, Ticket};
+use weir_core::{Epoch, FencingToken, SessionId};
 use weir_host::{Host, Instant};
 use weir_wire::control::{Claim, Claimed, Release, VolumeInfo};
-use weir_wire::forward::{Mark, Operation};
+use weir_wire::forward::{Operation, WriteSequence};
 use weir_wire::rpc::Link;
 use weir_wire::writers::{ConnectionId, OpenClient, ShutOuts, Whom, WriteRefusal};
 
@@ -71,7 +71,7 @@ pub struct Route {
     inquire_again_at: Cell<Instant>,
     owner_trusted_until: Cell<Instant>,
     /// The latest mark that an owner elsewhere has told us of.
-    remote_mark: Cell<Mark>,
+    remote_sequence: Cell<WriteSequence>,
     clients: RefCell<Vec<Rc<dyn Client>>>,
     permit: RefCell<Option<Rc<WritePermit>>>,
     shut_outs: RefCell<ShutOutLog>,
@@ -99,7 +99,7 @@ impl Route {
             ask_again_at: Cell::default(),
             inquire_again_at: Cell::default(),
             owner_trusted_until: Cell::default(),
-            remote_mark: Cell::default(),
+            remote_sequence: Cell::default(),
             clients: RefCell::default(),
             permit: RefCell::default(),
             shut_outs: RefCell::default(),
@@ -150,7 +150,7 @@ impl Route {
             volume: self.info.id,
             name: client.name(),
             is_writer: self.permit.borrow().as_ref().is_some_and(|permit| Rc::ptr_eq(&permit.client, client)),
-            ticket: Some(client.ticket()),
+            fencing_token: Some(client.fencing_token()),
             tenant: client.tenant(),
             open_for: client.opened_at().map(|at| self.host.now() - at),
         }
@@ -221,10 +221,10 @@ impl Route {
     }
 
     /// The latest mark that this gateway has heard of. It means something on a shared volume only.
-    pub fn mark(&self) -> Mark {
+    pub fn sequence(&self) -> WriteSequence {
         match &*self.owner.borrow() {
-            Owner::Here(volume) => volume.turns.mark(),
-            Owner::Elsewhere(..) | Owner::Unknown => self.remote_mark.get(),
+            Owner::Here(volume) => volume.turns.sequence(),
+            Owner::Elsewhere(..) | Owner::Unknown => self.remote_sequence.get(),
         }
     }
 
@@ -233,9 +233,9 @@ impl Route {
     }
 
     /// The owner elsewhere has answered.
-    fn note_answer(&self, now: Instant, mark: Mark) {
+    fn note_answer(&self, now: Instant, sequence: WriteSequence) {
         self.owner_trusted_until.set(now + OWNER_TRUSTED_FOR);
-        self.remote_mark.update(|heard| heard.max(mark));
+        self.remote_sequence.update(|heard| heard.max(sequence));
     }
 
     fn usable_owner(&self) -> Owner {
@@ -245,10 +245,11 @@ impl Route {
         }
     }
 
-    fn permit_of(&self, ticket: Ticket) -> Option<(Rc<Volume>, Rc<WritePermit>)> {
+    fn permit_of(&self, fencing_token: FencingToken) -> Option<(Rc<Volume>, Rc<WritePermit>)> {
         let Owner::Here(volume) = self.usable_owner() else { return None };
         let permit = self.permit.borrow().clone()?;
-        (permit.ticket == ticket && permit.epoch == volume.ownership.epoch).then_some((volume, permit))
+        (permit.fencing_token == fencing_token && permit.epoch == volume.ownership.epoch)
+            .then_some((volume, permit))
     }
 
     fn revoke_permit(&self) {
@@ -278,13 +279,13 @@ impl Route {
     async fn claim_permit(&self, id: ConnectionId, client: &Rc<dyn Client>) -> Result<(), ClaimError> {
         let _claiming = self.claiming.lock().await;
         if self.may_ask_for(&**client).map_err(|_| ClaimError::Closed)?
-            && self.permit_of(id.ticket).is_none()
+            && self.permit_of(id.fencing_token).is_none()
             && let Some(lease) = self.claim_for_request(Some(id)).await?
         {
             self.revoke_permit();
             let volume = self.owned().filter(|_| !client.has_hung_up());
             let issue = |volume: Rc<Volume>| {
-                Rc::new(WritePermit::new(id.ticket, volume.ownership.epoch, lease, client.clone()))
+                Rc::new(WritePermit::new(id.fencing_token, volume.ownership.epoch, lease, client.clone()))
             };
             self.permit.replace(volume.map(issue));
         }
@@ -320,7 +321,7 @@ impl Route {
         let claimed = cell.controllers.call(&claim).await;
         self.routes().map_err(|_| ClaimError::Closed)?;
         if let Ok(Claimed::Granted(grant)) = &claimed {
-            cell.see(grant.stamp, claim.seen);
+            cell.see(grant.metadata_version, claim.seen);
             self.limits.learn(&grant.info);
             self.disconnect_clients_if_deleted();
         }

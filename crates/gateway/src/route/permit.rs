@@ -7,13 +7,13 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use weir_core::{Epoch, SessionId, Ticket};
+use weir_core::{Epoch, FencingToken, SessionId};
 
 use super::Client;
 use crate::volume::Caller;
 
 pub struct WritePermit {
-    pub ticket: Ticket,
+    pub fencing_token: FencingToken,
     /// The controller has admitted the connection for this ownership only.
     pub epoch: Epoch,
     pub lease: SessionId,
@@ -22,8 +22,8 @@ pub struct WritePermit {
 }
 
 impl WritePermit {
-    pub fn new(ticket: Ticket, epoch: Epoch, lease: SessionId, client: Rc<dyn Client>) -> Self {
-        Self { ticket, epoch, lease, client, is_revoked: Cell::new(false) }
+    pub fn new(fencing_token: FencingToken, epoch: Epoch, lease: SessionId, client: Rc<dyn Client>) -> Self {
+        Self { fencing_token, epoch, lease, client, is_revoked: Cell::new(false) }
     }
 
     pub fn revoke(&self) {

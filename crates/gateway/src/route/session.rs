@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use weir_host::{Backoff, Host, Instant};
-use weir_wire::forward::{Mark, Rival, Writer};
+use weir_wire::forward::{Conflict, WriteSequence, Writer};
 use weir_wire::writers::{ConnectionId, WriteRefusal};
 
 use super::forwarding::{self, Undelivered};
@@ -31,7 +31,7 @@ pub struct Session {
 enum Undone {
     Failed(IoError),
     /// Nothing was done, since another connection has written the same bytes of a shared volume.
-    TurnedBack(Rival),
+    Conflict(Conflict),
 }
 
 impl From<IoError> for Undone {
@@ -67,24 +67,24 @@ impl Session {
         if request.operation.writes() && !self.route.info.shared {
             return self.write_exclusively(request).await;
         }
-        let mark = match self.route.info.shared {
-            true => self.client.mark_request(arrived, self.route.mark()),
-            false => Mark::default(),
+        let sequence = match self.route.info.shared {
+            true => self.client.mark_request(arrived, self.route.sequence()),
+            false => WriteSequence::default(),
         };
-        let mut writer = Writer { ticket: self.id.ticket, mark };
+        let mut writer = Writer { fencing_token: self.id.fencing_token, sequence };
         loop {
-            let rival = match self.deliver(writer, request).await {
+            let conflict = match self.deliver(writer, request).await {
                 Ok(reply) => return Ok(reply),
                 Err(Undone::Failed(error)) => return Err(error),
-                Err(Undone::TurnedBack(rival)) => rival,
+                Err(Undone::Conflict(conflict)) => conflict,
             };
             // A rival that came this long after the write may be the same client's next. Whatever held the write up
             // may hold up the hang-up for any time, so only the client can say that the write is still wanted.
-            if rival.age.is_some_and(|age| self.host.now() - arrived > age + LEAST_CLIENT_TIMEOUT) {
+            if conflict.age.is_some_and(|age| self.host.now() - arrived > age + LEAST_CLIENT_TIMEOUT) {
                 return Err(IoError::Closed);
             }
-            writer.mark = rival.mark;
-            self.client.confirm_presence(rival.mark).await;
+            writer.sequence = conflict.sequence;
+            self.client.confirm_presence(conflict.sequence).await;
         }
     }
 
@@ -103,7 +103,7 @@ impl Session {
     /// A write begins only while the lease holds. Once that has run out, an operator may have been told that the
     /// attachment has ended, and a write that entered the log then would be replayed by the next owner.
     fn usable_permit(&self) -> Option<(Rc<Volume>, Rc<WritePermit>)> {
-        let held = self.route.permit_of(self.id.ticket);
+        let held = self.route.permit_of(self.id.fencing_token);
         held.filter(|(_, permit)| self.route.cell.may_serve(permit.lease, self.route.limits.policy()))
     }
 
@@ -153,7 +153,7 @@ impl Session {
                     Ok(reply) => return Ok(reply),
                     Err(ExecuteError::Io(IoError::Closed)) if !writes => {}
                     Err(ExecuteError::Io(error)) => return Err(error.into()),
-                    Err(ExecuteError::Conflict(rival)) => return Err(Undone::TurnedBack(rival)),
+                    Err(ExecuteError::Conflict(conflict)) => return Err(Undone::Conflict(conflict)),
                 },
                 // An idle link may be dead without knowing it, and a write lost in it costs the client its
                 // connection. So the link is tried first.
@@ -161,7 +161,7 @@ impl Session {
                     let answers =
                         forwarding::owner_answers(&link, route.info.id, epoch, writer, request.offset);
                     if Box::pin(route.while_owner(&link, epoch, answers)).await? == Some(true) {
-                        route.note_answer(self.host.now(), Mark::default());
+                        route.note_answer(self.host.now(), WriteSequence::default());
                         continue;
                     }
                     route.forget_owner(epoch);
@@ -177,13 +177,13 @@ impl Session {
                             let now = route.cell.latency.read_clock();
                             route.note_answer(
                                 now,
-                                outcome.as_ref().map_or(Mark::default(), |(_, mark)| *mark),
+                                outcome.as_ref().map_or(WriteSequence::default(), |(_, sequence)| *sequence),
                             );
                             return Ok(outcome?.0);
                         }
                         // Sent again, it might be applied twice, with another client's write in between.
                         Err(Undelivered::Perhaps) if writes => return Err(IoError::Closed.into()),
-                        Err(Undelivered::TurnedBack(rival)) => return Err(Undone::TurnedBack(rival)),
+                        Err(Undelivered::Conflict(conflict)) => return Err(Undone::Conflict(conflict)),
                         Err(_) => route.forget_owner(epoch),
                     }
                 }
@@ -207,6 +207,6 @@ impl Session {
 impl Drop for Session {
     fn drop(&mut self) {
         self.route.clients.borrow_mut().retain(|other| !Rc::ptr_eq(other, &self.client));
-        self.route.permit.borrow_mut().take_if(|permit| permit.ticket == self.id.ticket);
+        self.route.permit.borrow_mut().take_if(|permit| permit.fencing_token == self.id.fencing_token);
     }
 }

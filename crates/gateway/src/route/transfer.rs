@@ -2,7 +2,7 @@
 //!
 //! The clients stop taking requests, and are answered what they have asked. Then the volume is closed as for a
 //! hand-over, but not released. The other thread claims it again under the same session, which gives it a new epoch, and
-//! serves the same connections under the same tickets. The clients notice only a pause.
+//! serves the same connections under the same fencing tokens. The clients notice only a pause.
 
 use std::rc::Rc;
 use std::time::Duration;

@@ -6,7 +6,7 @@
 mod cells;
 mod housekeeping;
 mod map_cache;
-mod news;
+mod notifications;
 mod traffic;
 
 use std::cell::{Cell, RefCell};

@@ -4,9 +4,9 @@ use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use weir_core::{Epoch, Ticket};
+use weir_core::{Epoch, FencingToken};
 use weir_host::Instant;
-use weir_wire::forward::{Mark, Rival, Writer};
+use weir_wire::forward::{Conflict, WriteSequence, Writer};
 
 use super::range_locks::overlap;
 
@@ -22,7 +22,7 @@ pub struct Arrivals {
 
 struct Write {
     bytes: Range<u64>,
-    ticket: Ticket,
+    fencing_token: FencingToken,
     arrived: Instant,
 }
 
@@ -31,16 +31,17 @@ impl Arrivals {
         Self { epoch, ..Self::default() }
     }
 
-    pub fn mark(&self) -> Mark {
-        Mark { epoch: self.epoch, writes: self.count.get() }
+    pub fn sequence(&self) -> WriteSequence {
+        WriteSequence { epoch: self.epoch, writes: self.count.get() }
     }
 
     /// Even a write that has a rival counts, since it may yet be carried out.
-    pub fn enter(&self, bytes: Range<u64>, writer: Writer, now: Instant) -> Result<(), Rival> {
-        let (Writer { ticket, mark }, mut recent) = (writer, self.recent.borrow_mut());
-        let unheard = self.count.get().checked_sub(mark.writes).filter(|_| mark.epoch == self.epoch);
+    pub fn enter(&self, bytes: Range<u64>, writer: Writer, now: Instant) -> Result<(), Conflict> {
+        let (Writer { fencing_token, sequence }, mut recent) = (writer, self.recent.borrow_mut());
+        let unheard = self.count.get().checked_sub(sequence.writes).filter(|_| sequence.epoch == self.epoch);
         let age = unheard.map(|unheard| {
-            let clashes = |other: &&Write| other.ticket != ticket && overlap(&other.bytes, &bytes);
+            let clashes =
+                |other: &&Write| other.fencing_token != fencing_token && overlap(&other.bytes, &bytes);
             let known = recent.iter().rev().take(unheard as usize).find(clashes);
             let forgotten = recent.front().filter(|_| unheard > recent.len() as u64);
             known.or(forgotten).map(|other| now - other.arrived)
@@ -48,11 +49,11 @@ impl Arrivals {
         if recent.len() == REMEMBERED_WRITES {
             recent.pop_front();
         }
-        recent.push_back(Write { bytes, ticket, arrived: now });
+        recent.push_back(Write { bytes, fencing_token, arrived: now });
         self.count.update(|writes| writes + 1);
         match age {
             Some(None) => Ok(()),
-            age => Err(Rival { mark: self.mark(), age: age.flatten() }),
+            age => Err(Conflict { sequence: self.sequence(), age: age.flatten() }),
         }
     }
 }
@@ -61,27 +62,35 @@ impl Arrivals {
 mod tests {
     use super::*;
 
-    fn is_let_through(arrivals: &Arrivals, ticket: u64, bytes: Range<u64>, mark: Mark) -> bool {
-        arrivals.enter(bytes, Writer { ticket: Ticket(ticket), mark }, Instant(0)).is_ok()
+    fn is_let_through(
+        arrivals: &Arrivals,
+        fencing_token: u64,
+        bytes: Range<u64>,
+        sequence: WriteSequence,
+    ) -> bool {
+        arrivals
+            .enter(bytes, Writer { fencing_token: FencingToken(fencing_token), sequence }, Instant(0))
+            .is_ok()
     }
 
     #[test]
     fn a_write_is_turned_back_only_if_another_connection_has_written_its_bytes_since_its_mark() {
         let arrivals = Arrivals::new(Epoch(1));
-        let before = arrivals.mark();
+        let before = arrivals.sequence();
         assert!(is_let_through(&arrivals, 1, 10..20, before));
         assert!(is_let_through(&arrivals, 1, 10..20, before));
         assert!(is_let_through(&arrivals, 2, 20..30, before));
         assert!(!is_let_through(&arrivals, 2, 19..30, before));
-        assert!(is_let_through(&arrivals, 2, 19..30, arrivals.mark()));
+        assert!(is_let_through(&arrivals, 2, 19..30, arrivals.sequence()));
     }
 
     #[test]
     fn a_mark_from_before_what_is_remembered_lets_nothing_through() {
         let arrivals = Arrivals::new(Epoch(2));
-        assert!(!is_let_through(&arrivals, 1, 0..1, Arrivals::new(Epoch(1)).mark()));
-        let before = arrivals.mark();
-        (0..=REMEMBERED_WRITES).for_each(|_| assert!(is_let_through(&arrivals, 1, 0..1, arrivals.mark())));
+        assert!(!is_let_through(&arrivals, 1, 0..1, Arrivals::new(Epoch(1)).sequence()));
+        let before = arrivals.sequence();
+        (0..=REMEMBERED_WRITES)
+            .for_each(|_| assert!(is_let_through(&arrivals, 1, 0..1, arrivals.sequence())));
         assert!(!is_let_through(&arrivals, 2, 5..6, before));
     }
 }

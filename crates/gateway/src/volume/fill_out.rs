@@ -10,7 +10,7 @@ use bytes::{Bytes, BytesMut};
 use futures::{StreamExt, stream};
 use weir_core::slot::SLOT_BYTES;
 use weir_host::Backoff;
-use weir_wire::control::Intake;
+use weir_wire::control::WriteAdmission;
 use weir_wire::node;
 
 use super::Volume;
@@ -74,7 +74,8 @@ impl Volume {
 
     fn due_blocks(&self) -> Vec<u64> {
         let (ownership, fullness, map) = (&self.ownership, self.partial_fullness(), self.map.borrow());
-        let takes_overwrites = matches!(ownership.intake(), Intake::Everything | Intake::Overwrites);
+        let takes_overwrites =
+            matches!(ownership.write_admission(), WriteAdmission::Everything | WriteAdmission::Overwrites);
         if map.partial().is_empty() || !takes_overwrites || !ownership.takes_requests() {
             return Vec::new();
         }
@@ -121,7 +122,7 @@ impl Volume {
 
     /// Makes only one attempt, so that a block which is out of reach holds up no others.
     async fn read_old_block(&self, block: u64, location: Location, is_urgent: bool) -> Option<Bytes> {
-        let class = if is_urgent { node::Class::Client } else { node::Class::Upkeep };
+        let class = if is_urgent { node::Class::Client } else { node::Class::Gc };
         let read = self.reader.try_read_block(block, location, class).await;
         if read.is_none() {
             let _ =

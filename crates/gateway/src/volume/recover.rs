@@ -157,7 +157,7 @@ async fn re_replicate(volume: &Volume, tail: UnderReplicated) -> Result<(), IoEr
             }
         }
     }
-    volume.log.append(slots.freeze(), Vec::new(), Need::Upkeep, None).await?;
+    volume.log.append(slots.freeze(), Vec::new(), Need::Gc, None).await?;
     volume.checkpointer.checkpoint().await
 }
 

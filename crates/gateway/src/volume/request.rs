@@ -9,7 +9,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use weir_host::Instant;
-use weir_wire::forward::{Operation, Rival, Span, Writer};
+use weir_wire::forward::{Conflict, Operation, Span, Writer};
 use weir_wire::outline::Source;
 use weir_wire::slow::Stage;
 
@@ -47,7 +47,7 @@ pub enum Reply {
 pub enum ExecuteError {
     /// Nothing was done, because another connection has written the same bytes. The sender must make sure that its
     /// client is still there, and then send the write again.
-    Conflict(Rival),
+    Conflict(Conflict),
     Io(IoError),
 }
 

@@ -12,9 +12,9 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
-use weir_core::{Epoch, Ticket};
+use weir_core::{Epoch, FencingToken};
 use weir_host::Host;
-use weir_wire::forward::{Mark, Rival, Writer};
+use weir_wire::forward::{Conflict, WriteSequence, Writer};
 
 use super::Arrivals;
 use super::range_locks::{Place, RangeLocks};
@@ -26,12 +26,12 @@ pub struct Turns {
     arrivals: Arrivals,
     locks: Rc<RangeLocks>,
     /// By connection and range.
-    kept: RefCell<BTreeMap<(Ticket, u64, u64), Rc<Kept>>>,
+    kept: RefCell<BTreeMap<(FencingToken, u64, u64), Rc<Kept>>>,
 }
 
 struct Kept {
     /// Only what had arrived by then is ahead of it.
-    mark: Mark,
+    sequence: WriteSequence,
     /// Taken by the write when it comes again, or else by a task that waits out its time.
     place: Cell<Option<Place>>,
 }
@@ -42,22 +42,22 @@ impl Turns {
         Self { arrivals: Arrivals::new(epoch), locks, kept }
     }
 
-    pub fn mark(&self) -> Mark {
-        self.arrivals.mark()
+    pub fn sequence(&self) -> WriteSequence {
+        self.arrivals.sequence()
     }
 
     /// The place must be waited for, and then held until the write is over.
-    pub fn line_up(&self, host: &Host, bytes: Range<u64>, writer: Writer) -> Result<Place, Rival> {
-        let (key, mut all_kept) = ((writer.ticket, bytes.start, bytes.end), self.kept.borrow_mut());
-        let kept = all_kept.get(&key).filter(|kept| writer.mark >= kept.mark);
+    pub fn line_up(&self, host: &Host, bytes: Range<u64>, writer: Writer) -> Result<Place, Conflict> {
+        let (key, mut all_kept) = ((writer.fencing_token, bytes.start, bytes.end), self.kept.borrow_mut());
+        let kept = all_kept.get(&key).filter(|kept| writer.sequence >= kept.sequence);
         if let Some(place) = kept.and_then(|kept| kept.place.take()) {
             return Ok(place);
         }
         let place = self.locks.line_up(bytes.clone(), true);
-        let Err(rival) = self.arrivals.enter(bytes, writer, host.now()) else {
+        let Err(conflict) = self.arrivals.enter(bytes, writer, host.now()) else {
             return Ok(place);
         };
-        let kept = Rc::new(Kept { mark: rival.mark, place: Some(place).into() });
+        let kept = Rc::new(Kept { sequence: conflict.sequence, place: Some(place).into() });
         all_kept.retain(|_, kept| Rc::strong_count(kept) > 1);
         all_kept.insert(key, kept.clone());
         let expiry = host.sleep(PLACE_KEPT_FOR);
@@ -65,6 +65,6 @@ impl Turns {
             expiry.await;
             kept.place.take();
         });
-        Err(rival)
+        Err(conflict)
     }
 }

@@ -7,7 +7,7 @@ use std::convert::Infallible;
 use std::rc::Rc;
 use std::time::Duration;
 
-use weir_core::{ReignId, Stamp, StoreId, Term};
+use weir_core::{MetadataVersion, StoreId, Term, TermNonce};
 use weir_host::{Host, Instant, Task};
 use weir_wire::control::{NotActive, Ping};
 use weir_wire::rpc::{Link, LinkError};
@@ -43,7 +43,7 @@ pub struct Replica {
 
 /// What a standby knows of one term.
 struct Watch {
-    reign: ReignId,
+    term_nonce: TermNonce,
     failure_detector: FailureDetector,
     ping_result: Rc<Cell<Option<PingResult>>>,
     _pings: Task,
@@ -51,7 +51,7 @@ struct Watch {
 
 impl Watch {
     fn is_of(&self, head: &Head) -> bool {
-        self.reign == head.stamp.reign
+        self.term_nonce == head.metadata_version.term_nonce
     }
 }
 
@@ -114,7 +114,7 @@ impl Replica {
     }
 
     /// Why a standby could not take over now, in plain words.
-    pub fn hindrance(&self) -> Option<String> {
+    pub fn not_ready_reason(&self) -> Option<String> {
         match self.trouble() {
             Some(trouble) => Some(format!("it cannot follow the metadata store: {trouble}")),
             None => self.leader().is_none().then(|| "it has not heard from the metadata store lately".into()),
@@ -134,8 +134,9 @@ impl Replica {
             Some(reason) => {
                 let watched =
                     watch.as_ref().filter(|watch| head.as_ref().is_some_and(|head| watch.is_of(head)));
-                let interregnum = watched.map_or(Duration::ZERO, |watch| watch.failure_detector.still_for());
-                self.take_over(head, reader, reason, interregnum).await
+                let leaderless_interval =
+                    watched.map_or(Duration::ZERO, |watch| watch.failure_detector.still_for());
+                self.take_over(head, reader, reason, leaderless_interval).await
             }
             None => Ok(None),
         }
@@ -159,7 +160,7 @@ impl Replica {
             let _pings =
                 host.spawn_scoped(ping(host.clone(), Link::new(host, leader), Rc::clone(&ping_result)));
             Watch {
-                reign: head.stamp.reign,
+                term_nonce: head.metadata_version.term_nonce,
                 failure_detector: FailureDetector::new(host.now(), self.lone_terms.get()),
                 ping_result,
                 _pings,
@@ -181,29 +182,31 @@ impl Replica {
         old: Option<Head>,
         reader: &Reader,
         reason: &str,
-        interregnum: Duration,
+        leaderless_interval: Duration,
     ) -> Result<Option<Leadership>, ReadError> {
         let (store, host) = (&self.store, &self.store.host);
         let (from, term, mut term_history, snapshot) = match &old {
             Some(old) => {
                 let term_history = history::read(store, TERM_HISTORY).await?;
                 let term_history = term_history.ok_or_else(|| Damage::Missing(TERM_HISTORY.into()))?;
-                (old.stamp, old.term, term_history, Manifest::read(store).await?)
+                (old.metadata_version, old.term, term_history, Manifest::read(store).await?)
             }
             None => {
-                let origin = Stamp { store: StoreId(host.random()), revision: 0, reign: ReignId(0) };
+                let origin =
+                    MetadataVersion { store: StoreId(host.random()), revision: 0, term_nonce: TermNonce(0) };
                 (origin, Term(0), TermHistory::default(), Manifest::empty(origin))
             }
         };
-        let stamp = Stamp { revision: from.revision + 1, reign: ReignId(host.random()), ..from };
+        let metadata_version =
+            MetadataVersion { revision: from.revision + 1, term_nonce: TermNonce(host.random()), ..from };
         let leader = Some(self.address.clone());
-        let head = Head { stamp, term: Term(term.0 + 1), leader, heartbeat: 0, served: 0 };
-        let compaction_lock = CompactionLock::new(store, stamp.reign);
+        let head = Head { metadata_version, term: Term(term.0 + 1), leader, heartbeat: 0, served: 0 };
+        let compaction_lock = CompactionLock::new(store, metadata_version.term_nonce);
         let inherited = codec::seal(TERM_HISTORY, &term_history);
-        term_history.begin(stamp);
+        term_history.begin(metadata_version);
 
-        let (_, entry) = log::entry(from, stamp, &[]).next().expect("an empty batch has one part");
-        let entry = entry.delete(log::leftovers(stamp.revision));
+        let (_, entry) = log::entry(from, metadata_version, &[]).next().expect("an empty batch has one part");
+        let entry = entry.delete(log::leftovers(metadata_version.revision));
         let entry = entry
             .put(TERM_HISTORY, codec::seal(TERM_HISTORY, &term_history))
             .put(COMPACTION_LOCK, compaction_lock.value());
@@ -217,12 +220,12 @@ impl Replica {
         if !store.swap(HEAD, old.as_ref().map(seal), seal(&head), entry).await? {
             return Ok(None);
         }
-        tracing::info!(term = %head.term, revision = stamp.revision, "leading, because {reason}");
+        tracing::info!(term = %head.term, revision = metadata_version.revision, "leading, because {reason}");
         self.lone_terms.set(self.lone_terms.get().saturating_add(1));
         let log_weight = reader.log_weight(&snapshot);
         Ok(Some(Leadership::begin(
             store,
-            TakeoverState { head, term_history, compaction_lock, snapshot, log_weight, interregnum },
+            TakeoverState { head, term_history, compaction_lock, snapshot, log_weight, leaderless_interval },
         )))
     }
 }

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use weir_core::Stamp;
+use weir_core::MetadataVersion;
 
 use super::log::{self, Cursor};
 use super::snapshot::{self, Manifest, Writer};
@@ -30,9 +30,9 @@ pub async fn compact(
     store: &RetryingStore,
     compaction_lock: &mut CompactionLock,
     old: Manifest,
-    target: Stamp,
+    target: MetadataVersion,
 ) -> Result<Manifest, WriteError> {
-    let base = old.stamp.revision;
+    let base = old.metadata_version.revision;
     assert!(base < target.revision, "the snapshot that is deleted is not the one that is written");
     // Clears what an interrupted run left. And since this step comes after `target`, a store that was rolled
     // back either still has `target` or fails the next step.
@@ -56,10 +56,10 @@ async fn merge(
     store: &RetryingStore,
     compaction_lock: &mut CompactionLock,
     old: Manifest,
-    target: Stamp,
+    target: MetadataVersion,
 ) -> Result<Manifest, WriteError> {
     let mut changes = BTreeMap::<Box<[u8]>, Option<Box<[u8]>>>::new();
-    let mut cursor = Cursor { stamp: old.stamp, weight: 0 };
+    let mut cursor = Cursor { metadata_version: old.metadata_version, weight: 0 };
     cursor
         .replay(store, target, |(key, value)| drop(changes.insert(key.into(), value.map(Box::from))))
         .await?;

@@ -4,7 +4,7 @@
 //! value, so a step fails after a takeover, a restore or a rollback, and a straggler deletes nothing.
 
 use bytes::Bytes;
-use weir_core::ReignId;
+use weir_core::TermNonce;
 
 use super::{COMPACTION_LOCK, ReadError, codec};
 use crate::store::{RetryingStore, Transaction};
@@ -19,18 +19,18 @@ pub enum WriteError {
 
 pub struct CompactionLock {
     store: RetryingStore,
-    reign: ReignId,
+    term_nonce: TermNonce,
     step: u64,
 }
 
 impl CompactionLock {
     /// The caller must put [`Self::value`] in the store before the first step.
-    pub fn new(store: &RetryingStore, reign: ReignId) -> Self {
-        Self { store: store.clone(), reign, step: 0 }
+    pub fn new(store: &RetryingStore, term_nonce: TermNonce) -> Self {
+        Self { store: store.clone(), term_nonce, step: 0 }
     }
 
     pub fn value(&self) -> Bytes {
-        codec::seal(COMPACTION_LOCK, &(self.reign, self.step))
+        codec::seal(COMPACTION_LOCK, &(self.term_nonce, self.step))
     }
 
     pub async fn commit(&mut self, step: Transaction) -> Result<(), WriteError> {

@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use weir_core::{ReignId, Stamp};
+use weir_core::{MetadataVersion, TermNonce};
 
 use super::codec::{self, Blob, Change};
 use super::{Damage, ReadError, SLICE_BYTES};
@@ -21,8 +21,8 @@ const ENTRY_WEIGHT: u64 = 256;
 
 #[derive(Serialize, Deserialize)]
 pub struct Part<'a> {
-    stamp: Stamp,
-    previous: ReignId,
+    metadata_version: MetadataVersion,
+    previous: TermNonce,
     index: u32,
     last: bool,
     #[serde(borrow)]
@@ -46,14 +46,21 @@ pub fn weight(changes: &[u8]) -> u64 {
     changes.len() as u64 + ENTRY_WEIGHT
 }
 
-/// The transactions that store a batch, each with the stamp that the head takes along with it.
-pub fn entry(from: Stamp, to: Stamp, changes: &[u8]) -> impl Iterator<Item = (Stamp, Transaction)> {
+/// The transactions that store a batch, each with the metadata version that the head takes along with it.
+pub fn entry(
+    from: MetadataVersion,
+    to: MetadataVersion,
+    changes: &[u8],
+) -> impl Iterator<Item = (MetadataVersion, Transaction)> {
     let count = changes.len().div_ceil(SLICE_BYTES).max(1) as u32;
     let mut slices = changes.chunks(SLICE_BYTES);
     (0..count).map(move |index| {
         let (last, changes) = (index + 1 == count, Blob(slices.next().unwrap_or_default()));
         let key = key(to.revision, index);
-        let part = codec::seal(&key, &Part { stamp: to, previous: from.reign, index, last, changes });
+        let part = codec::seal(
+            &key,
+            &Part { metadata_version: to, previous: from.term_nonce, index, last, changes },
+        );
         (if last { to } else { from }, Transaction::default().put(key, part))
     })
 }
@@ -61,7 +68,7 @@ pub fn entry(from: Stamp, to: Stamp, changes: &[u8]) -> impl Iterator<Item = (St
 /// A place in the log.
 #[derive(Clone, Copy)]
 pub struct Cursor {
-    pub stamp: Stamp,
+    pub metadata_version: MetadataVersion,
     /// Of the entries since the snapshot that the cursor set out from.
     pub weight: u64,
 }
@@ -71,12 +78,12 @@ impl Cursor {
     pub async fn replay(
         &mut self,
         store: &RetryingStore,
-        target: Stamp,
+        target: MetadataVersion,
         mut apply: impl FnMut(Change),
     ) -> Result<(), ReadError> {
         let (mut batch, mut index, mut limit) = (Vec::new(), 0, FIRST_PAGE_PARTS);
-        while self.stamp.revision < target.revision {
-            let next = self.stamp.revision + 1;
+        while self.metadata_version.revision < target.revision {
+            let next = self.metadata_version.revision + 1;
             // etcd counts every key in a range, whatever the limit, so the range is kept short too.
             let end = target.revision.saturating_add(1).min(next.saturating_add(limit as u64));
             let page = store.range(&(key(next, index)..key(end, 0)), limit).await?;
@@ -92,7 +99,10 @@ impl Cursor {
                     while !rest.is_empty() {
                         apply(codec::pop_change(&mut rest).ok_or_else(|| Damage::Corrupt(found.clone()))?);
                     }
-                    *self = Self { stamp: part.stamp, weight: self.weight + weight(&batch) };
+                    *self = Self {
+                        metadata_version: part.metadata_version,
+                        weight: self.weight + weight(&batch),
+                    };
                     batch.clear();
                     index = 0;
                 }
@@ -100,18 +110,22 @@ impl Cursor {
             let page_bytes: usize = page.iter().map(|(_, bytes)| bytes.len()).sum();
             limit = (PAGE_BYTES * page.len() / page_bytes).clamp(1, MAX_PAGE_PARTS);
         }
-        if self.stamp == target { Ok(()) } else { Err(Damage::Misplaced(super::HEAD.into()).into()) }
+        if self.metadata_version == target {
+            Ok(())
+        } else {
+            Err(Damage::Misplaced(super::HEAD.into()).into())
+        }
     }
 
     fn check<'a>(&self, index: u32, found: &str, bytes: &'a [u8]) -> Result<Part<'a>, Damage> {
-        let revision = self.stamp.revision + 1;
+        let revision = self.metadata_version.revision + 1;
         let expected = key(revision, index);
         if found != expected {
             return Err(Damage::Missing(expected));
         }
         let part: Part = codec::open(found, bytes)?;
-        let fits = (part.stamp.store, part.stamp.revision, part.index, part.previous)
-            == (self.stamp.store, revision, index, self.stamp.reign);
+        let fits = (part.metadata_version.store, part.metadata_version.revision, part.index, part.previous)
+            == (self.metadata_version.store, revision, index, self.metadata_version.term_nonce);
         if fits { Ok(part) } else { Err(Damage::Misplaced(expected)) }
     }
 }

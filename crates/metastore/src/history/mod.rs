@@ -26,7 +26,7 @@ pub use reader::{Follower, Reader};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 pub use term_history::TermHistory;
-use weir_core::{Stamp, Term};
+use weir_core::{MetadataVersion, Term};
 
 use crate::store::{RetryingStore, StoreError};
 
@@ -43,7 +43,7 @@ const SLICE_BYTES: usize = 255 << 10;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Head {
     /// Of the last batch. A takeover commits an empty one, so this names the present term.
-    pub stamp: Stamp,
+    pub metadata_version: MetadataVersion,
     pub term: Term,
     /// The leader's address. None after a restore.
     pub leader: Option<String>,

@@ -59,7 +59,9 @@ impl Reader {
     /// The weight of the log since `snapshot`, as nearly as the reader knows it.
     pub fn log_weight(&self, snapshot: &Manifest) -> u64 {
         let (Some(cursor), Some(origin)) = (self.cursor, self.origin) else { return 0 };
-        let since = |snapshot: &Manifest| cursor.stamp.revision.saturating_sub(snapshot.stamp.revision);
+        let since = |snapshot: &Manifest| {
+            cursor.metadata_version.revision.saturating_sub(snapshot.metadata_version.revision)
+        };
         cursor.weight / since(&origin).max(1) * since(snapshot)
     }
 
@@ -81,11 +83,11 @@ impl Reader {
                 self.store.get(HEAD).await?.ok_or(Damage::Headless)?;
                 let snapshot = *self.origin.insert(Manifest::read(&self.store).await?);
                 load(&self.store, &snapshot, follower).await?;
-                self.cursor.insert(Cursor { stamp: snapshot.stamp, weight: 0 })
+                self.cursor.insert(Cursor { metadata_version: snapshot.metadata_version, weight: 0 })
             }
         };
         let head: Head = super::read(&self.store, HEAD).await?.ok_or(Damage::Headless)?;
-        cursor.replay(&self.store, head.stamp, |(key, value)| follower.apply(key, value)).await?;
+        cursor.replay(&self.store, head.metadata_version, |(key, value)| follower.apply(key, value)).await?;
         Ok(Some(head))
     }
 }

@@ -1,6 +1,6 @@
 //! Holds the store's own values to their samples. A simulated test reads a whole store that was kept.
 
-use weir_core::{ReignId, Stamp, StoreId, Term};
+use weir_core::{MetadataVersion, StoreId, Term, TermNonce};
 
 use super::{Head, TermHistory, codec, log, snapshot};
 use crate::Backup;
@@ -19,8 +19,8 @@ fn formats_match_their_samples() {
         codec::push_change(&mut changes, (b"deleted", None));
         samples.bytes("changes", &changes);
 
-        let stamp = Stamp { store: StoreId(1), revision: 2, reign: ReignId(3) };
+        let metadata_version = MetadataVersion { store: StoreId(1), revision: 2, term_nonce: TermNonce(3) };
         let records = [(b"key".to_vec(), b"value".to_vec())].into();
-        samples.bytes("backup", &Backup { stamp, term: Term(4), records }.to_bytes());
+        samples.bytes("backup", &Backup { metadata_version, term: Term(4), records }.to_bytes());
     });
 }

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
-use weir_core::Stamp;
+use weir_core::MetadataVersion;
 
 use super::codec::{self, Blob};
 use super::{CompactionLock, Damage, ReadError, SLICE_BYTES, SNAPSHOT, WriteError};
@@ -12,14 +12,14 @@ use crate::store::{RetryingStore, Transaction};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
-    pub stamp: Stamp,
+    pub metadata_version: MetadataVersion,
     chunks: u32,
 }
 
 /// Records may straddle chunks, so none is too large.
 #[derive(Serialize, Deserialize)]
 pub struct Chunk<'a> {
-    stamp: Stamp,
+    metadata_version: MetadataVersion,
     index: u32,
     #[serde(borrow)]
     records: Blob<'a>,
@@ -35,8 +35,8 @@ pub fn keys(revisions: Range<u64>) -> Range<String> {
 }
 
 impl Manifest {
-    pub fn empty(stamp: Stamp) -> Self {
-        Self { stamp, chunks: 0 }
+    pub fn empty(metadata_version: MetadataVersion) -> Self {
+        Self { metadata_version, chunks: 0 }
     }
 
     pub async fn read(store: &RetryingStore) -> Result<Self, ReadError> {
@@ -54,7 +54,8 @@ impl Manifest {
         reads: usize,
         mut take: impl AsyncFnMut(&[(&[u8], &[u8])]) -> Result<(), E>,
     ) -> Result<(), E> {
-        let fetch = |index| async move { (index, store.get(&key(self.stamp.revision, index)).await) };
+        let fetch =
+            |index| async move { (index, store.get(&key(self.metadata_version.revision, index)).await) };
         let mut chunks = stream::iter(0..self.chunks).map(fetch).buffered(reads);
         let mut unread = Vec::new();
         while let Some((index, reply)) = chunks.next().await {
@@ -71,9 +72,9 @@ impl Manifest {
     }
 
     fn check<'a>(&self, index: u32, bytes: Option<&'a [u8]>) -> Result<&'a [u8], Damage> {
-        let key = key(self.stamp.revision, index);
+        let key = key(self.metadata_version.revision, index);
         let chunk: Chunk = codec::open(&key, bytes.ok_or_else(|| Damage::Missing(key.clone()))?)?;
-        let fits = (chunk.stamp, chunk.index) == (self.stamp, index);
+        let fits = (chunk.metadata_version, chunk.index) == (self.metadata_version, index);
         if fits { Ok(chunk.records.0) } else { Err(Damage::Misplaced(key)) }
     }
 }
@@ -85,8 +86,8 @@ pub struct Writer<'a> {
 }
 
 impl<'a> Writer<'a> {
-    pub fn new(compaction_lock: &'a mut CompactionLock, stamp: Stamp) -> Self {
-        Self { compaction_lock, manifest: Manifest::empty(stamp), unwritten: Vec::new() }
+    pub fn new(compaction_lock: &'a mut CompactionLock, metadata_version: MetadataVersion) -> Self {
+        Self { compaction_lock, manifest: Manifest::empty(metadata_version), unwritten: Vec::new() }
     }
 
     /// Keys must come in rising order.
@@ -108,9 +109,10 @@ impl<'a> Writer<'a> {
     }
 
     async fn write_chunk(&mut self, length: usize) -> Result<(), WriteError> {
-        let Manifest { stamp, chunks: index } = self.manifest;
-        let key = key(stamp.revision, index);
-        let chunk = codec::seal(&key, &Chunk { stamp, index, records: Blob(&self.unwritten[..length]) });
+        let Manifest { metadata_version, chunks: index } = self.manifest;
+        let key = key(metadata_version.revision, index);
+        let chunk =
+            codec::seal(&key, &Chunk { metadata_version, index, records: Blob(&self.unwritten[..length]) });
         self.unwritten.drain(..length);
         self.manifest.chunks += 1;
         self.compaction_lock.commit(Transaction::default().put(key, chunk)).await

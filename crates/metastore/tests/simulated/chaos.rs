@@ -7,7 +7,7 @@ use std::cell::Cell as Shared;
 use std::rc::Rc;
 use std::time::Duration;
 
-use weir_core::{Stamp, Term};
+use weir_core::{MetadataVersion, Term};
 use weir_host::Host;
 use weir_metastore::{Follower, Records};
 
@@ -41,7 +41,7 @@ fn steps_in(records: &Records) -> u64 {
 struct Told {
     steps: Shared<u64>,
     term: Shared<Term>,
-    stamp: Shared<Option<Stamp>>,
+    metadata_version: Shared<Option<MetadataVersion>>,
 }
 
 async fn work(host: Host, mind: Rc<Mind>, told: Rc<Told>) {
@@ -50,14 +50,14 @@ async fn work(host: Host, mind: Rc<Mind>, told: Rc<Told>) {
         let mut steps = steps_in(&mind.records.borrow());
         told.term.set(told.term.get().max(leader.term()));
         loop {
-            let (known_steps, known_term, known_stamp) =
-                (told.steps.get(), told.term.get(), told.stamp.get());
+            let (known_steps, known_term, known_metadata_version) =
+                (told.steps.get(), told.term.get(), told.metadata_version.get());
             if leader.confirm().await.is_err() {
                 break;
             }
             assert_eq!(leader.term(), known_term, "a deposed leader was confirmed");
             assert!(steps >= known_steps, "a durable step was lost");
-            assert!(known_stamp.is_none_or(|stamp| leader.follows(stamp)));
+            assert!(known_metadata_version.is_none_or(|metadata_version| leader.follows(metadata_version)));
             for _ in 0..=host.random() % 3 {
                 steps += 1;
                 step(steps).iter().for_each(|(key, value)| leader.write(key, value.as_deref()));
@@ -65,7 +65,7 @@ async fn work(host: Host, mind: Rc<Mind>, told: Rc<Told>) {
             }
             if leader.durable().await.is_ok() {
                 told.steps.set(told.steps.get().max(steps));
-                told.stamp.set(Some(leader.stamp()));
+                told.metadata_version.set(Some(leader.metadata_version()));
             }
             host.sleep(Duration::from_millis(host.random() % 300)).await;
         }

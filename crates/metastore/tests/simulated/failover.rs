@@ -9,9 +9,12 @@ use crate::cell::{Cell, SECOND, records};
 #[test]
 fn an_idle_leader_is_left_alone_and_adds_nothing_to_the_log() {
     let cell = Cell::new(1, 3);
-    let stamp = cell.leadership().stamp();
+    let metadata_version = cell.leadership().metadata_version();
     cell.world.run_for(120 * SECOND);
-    assert_eq!((cell.leader_and_term(), cell.leadership().stamp()), (Some((0, 1)), stamp));
+    assert_eq!(
+        (cell.leader_and_term(), cell.leadership().metadata_version()),
+        (Some((0, 1)), metadata_version)
+    );
 }
 
 #[test]
@@ -53,7 +56,7 @@ fn a_frozen_leader_is_replaced_and_wakes_powerless() {
 }
 
 #[test]
-fn a_successor_takes_for_the_interregnum_no_time_in_which_anything_was_confirmed() {
+fn a_successor_takes_for_the_leaderless_interval_no_time_in_which_anything_was_confirmed() {
     for seed in 0..50 {
         let cell = Cell::new(seed, 3);
         cell.run_in_demand(SECOND);
@@ -64,8 +67,11 @@ fn a_successor_takes_for_the_interregnum_no_time_in_which_anything_was_confirmed
         while cell.leadership().term().0 == 1 {
             cell.world.run_for(Duration::from_millis(1));
         }
-        let interregnum = cell.leadership().interregnum();
-        assert!(SECOND / 2 < interregnum && interregnum <= cell.world.elapsed() - asked, "{interregnum:?}");
+        let leaderless_interval = cell.leadership().leaderless_interval();
+        assert!(
+            SECOND / 2 < leaderless_interval && leaderless_interval <= cell.world.elapsed() - asked,
+            "{leaderless_interval:?}"
+        );
     }
 }
 

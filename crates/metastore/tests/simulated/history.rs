@@ -11,10 +11,13 @@ use crate::cell::{Cell, SECOND, records};
 #[test]
 fn a_batch_whose_outcome_is_unknown_commits_exactly_once() {
     let cell = Cell::new(1, 1);
-    let first = cell.leadership().stamp().revision;
+    let first = cell.leadership().metadata_version().revision;
     cell.store.set_faults(|faults| faults.unknown_percent = 40);
     (0..200).for_each(|count| cell.commit("count", &count.to_string()));
-    assert_eq!((cell.leader_and_term(), cell.leadership().stamp().revision), (Some((0, 1)), first + 200));
+    assert_eq!(
+        (cell.leader_and_term(), cell.leadership().metadata_version().revision),
+        (Some((0, 1)), first + 200)
+    );
     assert_eq!(cell.stored(), records([("count", "199")]));
 }
 
@@ -26,7 +29,7 @@ fn a_large_batch_that_was_cut_short_leaves_no_trace() {
     while !cell.store.image().keys().any(|key| key.ends_with("/00000003")) {
         cell.world.run_for(Duration::from_micros(100));
     }
-    assert_eq!(leader.stamp().revision, 1);
+    assert_eq!(leader.metadata_version().revision, 1);
     cell.restart(0);
     cell.controllers[0].process.pause();
     assert_eq!(cell.stored(), records([]));
@@ -71,10 +74,10 @@ fn a_store_that_was_rolled_back_never_passes_for_what_peers_have_seen() {
     let cell = Cell::new(5, 2);
     cell.commit("before", "1");
     let (old, image) = (cell.leadership(), cell.store.image());
-    let shared = old.stamp();
+    let shared = old.metadata_version();
     cell.commit("lost", "2");
     cell.world.run_for(SECOND);
-    let lost = old.stamp();
+    let lost = old.metadata_version();
 
     cell.store.replace(image);
     old.write(b"beyond", Some(b"a gap"));
@@ -84,8 +87,8 @@ fn a_store_that_was_rolled_back_never_passes_for_what_peers_have_seen() {
     cell.world.run_for(SECOND);
 
     let new = cell.leadership();
-    assert!(new.stamp().follows(lost), "its revision has caught up");
-    assert!(new.follows(shared) && new.follows(new.stamp()) && !new.follows(lost));
+    assert!(new.metadata_version().follows(lost), "its revision has caught up");
+    assert!(new.follows(shared) && new.follows(new.metadata_version()) && !new.follows(lost));
     let standby = &cell.controllers[1 - cell.leader_and_term().unwrap().0];
     assert_eq!(standby.mind.records.take(), records([("before", "1"), ("after", "3")]));
 }
@@ -108,7 +111,7 @@ fn a_standby_that_slept_through_a_rollback_does_not_mix_two_histories() {
 #[test]
 fn an_emptied_store_is_another_store() {
     let cell = Cell::new(7, 2);
-    let seen = cell.leadership().stamp();
+    let seen = cell.leadership().metadata_version();
     cell.store.replace(Image::new());
     cell.world.run_for(SECOND);
     assert!(!cell.leadership().follows(seen));
@@ -164,7 +167,7 @@ fn peers_accept_a_restore_even_if_it_is_the_second_from_one_backup() {
 
     for unix_seconds in [1_800_000_000, 1_800_000_060] {
         cell.commit("lost", "2");
-        let (seen, term) = (cell.leadership().stamp(), cell.leadership().term());
+        let (seen, term) = (cell.leadership().metadata_version(), cell.leadership().term());
         let now = Duration::from_secs(unix_seconds);
         let restoring = restore(&host, store.clone(), saved.clone(), Overwrite::Anything, now);
         cell.world.block_on(restoring).unwrap();

@@ -13,7 +13,7 @@ use crate::format::{
     Address, Change, DeviceId, FlashGeometry, Frames, JournalHeader, Membership, Run, padding_after,
 };
 
-/// The most that a header's fixed fields and its stamps take, and the most that a run does.
+/// The most that a header's fixed fields and its metadata versions take, and the most that a run does.
 const BASE_HEADER_BYTES: usize = 200;
 const RUN_BYTES: usize = 16;
 /// No commit takes more new segments.
@@ -83,8 +83,8 @@ impl Batch {
         }
     }
 
-    /// Makes sure that there is a frame, which will carry the stamps.
-    pub fn push_stamps(&mut self) -> bool {
+    /// Makes sure that there is a frame, which will carry the metadata versions.
+    pub fn push_metadata_versions(&mut self) -> bool {
         self.frame_with_room(0, 0, 0).is_some()
     }
 

@@ -74,7 +74,7 @@ impl Catalog {
     }
 
     /// A piece on a device that has failed is listed as short, so that it is rebuilt and then deleted.
-    pub fn holdings(&self) -> Vec<Holding> {
+    pub fn piece_list(&self) -> Vec<Holding> {
         let holding = |(id, piece): (PieceId, &Piece)| Holding {
             piece: id,
             slots: self.available_slots(piece),

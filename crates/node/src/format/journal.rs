@@ -1,6 +1,6 @@
 //! The journal on flash: segments, each filled with frames from its start.
 //!
-//! A frame carries appended slots, the records that have changed and the stamps, so one write commits them all. Once
+//! A frame carries appended slots, the records that have changed and the metadata versions, so one write commits them all. Once
 //! a large segment is full, a summary of its frames is written too, which spares recovery from reading its slots.
 
 use serde::{Deserialize, Serialize};
@@ -10,7 +10,7 @@ use weir_core::slot::{MAX_EXTENT_SLOTS, SLOT_BYTES};
 use weir_device::PAGE_BYTES;
 
 use super::frame::{SLOT_ALIGNMENT, counter};
-use super::{Change, DeviceId, FlashGeometry, Frames, Membership, Salt, SavedStamps};
+use super::{Change, DeviceId, FlashGeometry, Frames, Membership, Salt, SavedMetadataVersions};
 
 /// What one copy of a summary takes for each change, and for each run.
 const USUAL_CHANGE_BYTES: usize = 45;
@@ -60,7 +60,7 @@ pub struct JournalHeader {
     pub sequence: u64,
     /// Every frame before this one was known to be durable when this header was written.
     pub first_unconfirmed: u64,
-    pub stamps: SavedStamps,
+    pub metadata_versions: SavedMetadataVersions,
     pub membership: Option<Membership>,
     /// Each change names the spindle of its piece.
     pub changes: Vec<(DeviceId, Change)>,
@@ -93,7 +93,7 @@ pub struct SegmentContents {
     pub first_unconfirmed: u64,
     /// Where in the segment the last frame ends.
     pub end_bytes: usize,
-    pub stamps: SavedStamps,
+    pub metadata_versions: SavedMetadataVersions,
     pub membership: Option<Membership>,
     pub changes: Vec<LoggedChange>,
     pub runs: Vec<PlacedRun>,
@@ -141,12 +141,13 @@ impl SegmentContents {
         end_bytes: usize,
         mut keep: impl FnMut(PieceId, u32) -> bool,
     ) {
-        let JournalHeader { sequence, first_unconfirmed, stamps, membership, changes, runs } = header;
+        let JournalHeader { sequence, first_unconfirmed, metadata_versions, membership, changes, runs } =
+            header;
         if self.first_sequence == 0 {
             self.first_sequence = sequence;
         }
         (self.last_sequence, self.first_unconfirmed) = (sequence, first_unconfirmed);
-        (self.end_bytes, self.stamps) = (end_bytes, stamps);
+        (self.end_bytes, self.metadata_versions) = (end_bytes, metadata_versions);
         self.membership = membership.or(self.membership.take());
         self.changes.extend(changes.into_iter().map(|(spindle, change)| LoggedChange {
             sequence,

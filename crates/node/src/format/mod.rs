@@ -17,7 +17,7 @@ pub use frame::{Frames, padding_after};
 pub use geometry::{FlashGeometry, PAGE, SpindleGeometry};
 pub use journal::{Address, JournalHeader, LoggedChange, PlacedRun, Run, SegmentContents};
 pub use label::{DeviceId, LABEL_BYTES, Label, LabelError};
-pub use record::{Change, Member, Membership, Record, SavedStamps, Span, Spans};
+pub use record::{Change, Member, Membership, Record, SavedMetadataVersions, Span, Spans};
 pub use salt::{Salt, SaltedSlots};
 pub use spare::SavedPage;
 pub use table::{Table, TableArea, TableBatch};

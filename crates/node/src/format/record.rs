@@ -6,7 +6,7 @@ use weir_core::{Incarnation, PieceId};
 
 use super::DeviceId;
 use super::frame::counter;
-use crate::stamps::Stamps;
+use crate::metadata_versions::MetadataVersions;
 
 /// Consecutive pages of a spindle.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,10 +53,10 @@ impl Change {
 
 /// Wherever copies differ, the one with the highest revision counts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SavedStamps {
+pub struct SavedMetadataVersions {
     #[serde(deserialize_with = "counter")]
     pub revision: u64,
-    pub stamps: Stamps,
+    pub metadata_versions: MetadataVersions,
 }
 
 /// Which devices make up the node. Wherever copies differ, the one with the highest revision counts.

@@ -8,7 +8,7 @@ use weir_core::compat::UnknownFormat;
 use weir_device::PAGE_BYTES;
 
 use super::frame::counter;
-use super::{Change, Frames, Membership, SavedStamps};
+use super::{Change, Frames, Membership, SavedMetadataVersions};
 
 /// An area is taken to end after this many bytes without a frame of its generation.
 const MAX_GAP_BYTES: usize = 1 << 20;
@@ -23,7 +23,7 @@ pub struct TableBatch {
     /// The table now reflects the journal up to and including this frame.
     #[serde(deserialize_with = "counter")]
     pub covered_sequence: u64,
-    pub stamps: SavedStamps,
+    pub metadata_versions: SavedMetadataVersions,
     /// Present in snapshots, and when it has changed.
     pub membership: Option<Membership>,
     pub changes: Vec<Change>,

@@ -22,8 +22,15 @@ fn record(piece: u64) -> Change {
 }
 
 fn batch(generation: u64, is_snapshot: bool, piece: u64) -> TableBatch {
-    let (stamps, changes) = (SavedStamps::default(), vec![record(piece)]);
-    TableBatch { generation, is_snapshot, covered_sequence: piece, stamps, membership: None, changes }
+    let (metadata_versions, changes) = (SavedMetadataVersions::default(), vec![record(piece)]);
+    TableBatch {
+        generation,
+        is_snapshot,
+        covered_sequence: piece,
+        metadata_versions,
+        membership: None,
+        changes,
+    }
 }
 
 fn area(batches: &[Option<TableBatch>]) -> TableArea {
@@ -55,7 +62,7 @@ fn a_label_has_these_bytes_and_survives_the_loss_of_a_page() {
 fn a_frame_of_a_table_has_these_bytes() {
     let header = [
         [8, 2, 1, 9].as_slice(),           // version, generation, snapshot, covered sequence
-        &[0, 0, 0, 0, 0, 0, 8],            // no stamps, the cluster's version
+        &[0, 0, 0, 0, 0, 0, 8],            // no metadata versions, the cluster's version
         &[0, 1],                           // no membership, one change
         &[0, 9, 3, 0x80, 2, 100, 1, 0, 1], // a record
         &[1, 5, 0x81, 2],                  // its span

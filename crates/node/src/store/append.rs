@@ -69,8 +69,8 @@ impl Store {
             if append.incarnation != self.incarnation {
                 return Err(NodeError::Closed);
             }
-            if let Some(stamp) = append.opened {
-                self.change_stamps(|stamps| stamps.relay(stamp))?;
+            if let Some(metadata_version) = append.opened {
+                self.change_metadata_versions(|metadata_versions| metadata_versions.relay(metadata_version))?;
             }
             self.catalog.borrow_mut().accept_append(append, count)?;
             Ok(self.staged(append.piece, append.at..append.at + count, slots))

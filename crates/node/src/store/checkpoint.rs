@@ -26,7 +26,7 @@ pub struct TableCursor {
     end_bytes: Option<u64>,
     snapshot_bytes: u64,
     covered_sequence: u64,
-    stamps_revision: u64,
+    metadata_versions_revision: u64,
     membership_revision: u64,
 }
 
@@ -54,8 +54,8 @@ impl Store {
         join_all(spindles.map(checkpoint)).await.into_iter().flatten().collect()
     }
 
-    /// The stamps change all the time. They go to every table that is written anyway, and otherwise only to this one.
-    pub(super) fn stamp_device(&self) -> Option<DeviceId> {
+    /// The metadata versions change all the time. They go to every table that is written anyway, and otherwise only to this one.
+    pub(super) fn label_device(&self) -> Option<DeviceId> {
         self.disks
             .borrow()
             .iter()
@@ -65,13 +65,14 @@ impl Store {
 
     async fn checkpoint(&self, disk: &Disk, class: Class) -> io::Result<()> {
         let permit = disk.permit()?;
-        let keeps_stamps = self.stamp_device() == Some(disk.id);
+        let keeps_metadata_versions = self.label_device() == Some(disk.id);
         let is_current = {
             let cursor = disk.table.lock().await;
             cursor.end_bytes.is_some()
                 && self.catalog.borrow().unsaved.dirty_records(disk.id) == 0
                 && cursor.membership_revision == self.membership.borrow().revision
-                && (!keeps_stamps || cursor.stamps_revision == self.stamps.get().revision)
+                && (!keeps_metadata_versions
+                    || cursor.metadata_versions_revision == self.metadata_versions.get().revision)
         };
         if is_current {
             Ok(())
@@ -115,7 +116,8 @@ impl Store {
         device.write_durably(class, geometry.table_offset(area) + start, vec![frame]).await?;
 
         (cursor.area, cursor.end_bytes) = (area, Some(end_bytes));
-        (cursor.stamps_revision, cursor.membership_revision) = (batch.stamps.revision, membership_revision);
+        (cursor.metadata_versions_revision, cursor.membership_revision) =
+            (batch.metadata_versions.revision, membership_revision);
         cursor.covered_sequence = batch.covered_sequence;
         self.catalog.borrow_mut().unsaved.end_checkpoint(disk.id);
         let mut membership = self.membership.borrow_mut();
@@ -137,7 +139,7 @@ impl Store {
             } else {
                 self.commits.durable_sequence()
             },
-            stamps: self.stamps.get(),
+            metadata_versions: self.metadata_versions.get(),
             membership: (cursor.membership_revision != membership.revision).then(|| membership.clone()),
             changes: pieces.into_iter().map(|piece| catalog.change_of(piece, spindle)).collect(),
         }

@@ -35,10 +35,10 @@ pub use disks::{CacheRegion, Capacity, DiskInfo};
 pub use recover::DiskError;
 use rustc_hash::FxHashMap;
 use weir_core::slot::{self, SLOT_BYTES, bytes_of};
-use weir_core::{DiskId, Incarnation, PieceId, Stamp};
+use weir_core::{DiskId, Incarnation, MetadataVersion, PieceId};
 use weir_device::Priority;
 use weir_host::{Host, Signal, Task};
-use weir_wire::control::{Heartbeat, Welcome};
+use weir_wire::control::{Heartbeat, HeartbeatReply};
 use weir_wire::node::{Class, Flow, MAX_CALL_SLOTS, NodeError};
 
 use self::commit::Commits;
@@ -46,8 +46,8 @@ use self::disk::Disk;
 use self::put::PutProgress;
 use self::writing::Writes;
 use crate::catalog::{Catalog, JournalSlot};
-use crate::format::{Membership, Salt, SaltedSlots, SavedStamps};
-use crate::stamps::Stamps;
+use crate::format::{Membership, Salt, SaltedSlots, SavedMetadataVersions};
+use crate::metadata_versions::MetadataVersions;
 
 /// How often work that nobody waits for is looked for.
 const TIDY_EVERY: Duration = Duration::from_secs(3);
@@ -83,7 +83,7 @@ pub struct Store {
     puts: RefCell<FxHashMap<PieceId, PutProgress>>,
     pending_reads: Pending,
     pending_puts: Pending,
-    stamps: Cell<SavedStamps>,
+    metadata_versions: Cell<SavedMetadataVersions>,
     phase: Cell<Phase>,
     inventory_version: Cell<u64>,
     /// What was written to disks that have been removed since: to spindles, and to flash.
@@ -108,19 +108,21 @@ impl Store {
         self.observer.replace(Some(observer));
     }
 
-    pub fn stamps(&self) -> Stamps {
-        self.stamps.get().stamps
+    pub fn metadata_versions(&self) -> MetadataVersions {
+        self.metadata_versions.get().metadata_versions
     }
 
-    /// Takes over the stamps that a stopped store has learned since it last saved them.
-    pub fn inherit_stamps(&self, stopped: &Store) {
-        if stopped.disk == self.disk && stopped.stamps.get().revision > self.stamps.get().revision {
-            self.stamps.set(stopped.stamps.get());
+    /// Takes over the metadata versions that a stopped store has learned since it last saved them.
+    pub fn inherit_metadata_versions(&self, stopped: &Store) {
+        if stopped.disk == self.disk
+            && stopped.metadata_versions.get().revision > self.metadata_versions.get().revision
+        {
+            self.metadata_versions.set(stopped.metadata_versions.get());
         }
     }
 
-    pub fn witness(&self, stamp: Stamp) -> Result<(), NodeError> {
-        self.change_stamps(|stamps| stamps.witness(stamp))
+    pub fn witness(&self, metadata_version: MetadataVersion) -> Result<(), NodeError> {
+        self.change_metadata_versions(|metadata_versions| metadata_versions.witness(metadata_version))
     }
 
     pub fn is_stopped(&self) -> bool {
@@ -131,18 +133,24 @@ impl Store {
         self.phase.get() == Phase::Reconciled
     }
 
-    /// Calls that have arrived since the heartbeat was sent may have brought a newer stamp, which is nothing
+    /// Calls that have arrived since the heartbeat was sent may have brought a newer metadata version, which is nothing
     /// against the answer. Returns whether the answer was believed.
-    pub fn welcome(&self, welcome: Welcome, heartbeat: &Heartbeat) -> bool {
-        let is_believed = heartbeat.seen.is_none_or(|seen| welcome.stamp.follows(seen));
+    pub fn heartbeat_reply(&self, heartbeat_reply: HeartbeatReply, heartbeat: &Heartbeat) -> bool {
+        let is_believed = heartbeat.seen.is_none_or(|seen| heartbeat_reply.metadata_version.follows(seen));
         if is_believed {
-            // The first makes room for the stamp that is replaced.
-            self.change_stamps(|stamps| stamps.forget_vouched(&heartbeat.relayed));
-            let _ = self.see(welcome.stamp);
-            self.change_stamps(|stamps| stamps.forget_vouched(heartbeat.seen.as_slice()));
-            let heard = welcome.settings.cluster_version;
-            self.change_stamps(|stamps| stamps.cluster_version = stamps.cluster_version.max(heard));
-            if welcome.reconciled && self.phase.get() == Phase::Recovered {
+            // The first makes room for the metadata version that is replaced.
+            self.change_metadata_versions(|metadata_versions| {
+                metadata_versions.forget_vouched(&heartbeat.relayed)
+            });
+            let _ = self.see(heartbeat_reply.metadata_version);
+            self.change_metadata_versions(|metadata_versions| {
+                metadata_versions.forget_vouched(heartbeat.seen.as_slice())
+            });
+            let heard = heartbeat_reply.settings.cluster_version;
+            self.change_metadata_versions(|metadata_versions| {
+                metadata_versions.cluster_version = metadata_versions.cluster_version.max(heard)
+            });
+            if heartbeat_reply.reconciled && self.phase.get() == Phase::Recovered {
                 self.phase.set(Phase::Reconciled);
             }
         }
@@ -188,18 +196,18 @@ impl Store {
         }
     }
 
-    fn see(&self, stamp: Stamp) -> Result<(), NodeError> {
-        if self.stamps().seen.is_none() {
+    fn see(&self, metadata_version: MetadataVersion) -> Result<(), NodeError> {
+        if self.metadata_versions().seen.is_none() {
             self.commits.ask();
         }
-        self.change_stamps(|stamps| stamps.see(stamp))
+        self.change_metadata_versions(|metadata_versions| metadata_versions.see(metadata_version))
     }
 
-    fn change_stamps<T>(&self, change: impl FnOnce(&mut Stamps) -> T) -> T {
-        let SavedStamps { revision, mut stamps } = self.stamps.get();
-        let outcome = change(&mut stamps);
-        if stamps != self.stamps() {
-            self.stamps.set(SavedStamps { revision: revision + 1, stamps });
+    fn change_metadata_versions<T>(&self, change: impl FnOnce(&mut MetadataVersions) -> T) -> T {
+        let SavedMetadataVersions { revision, mut metadata_versions } = self.metadata_versions.get();
+        let outcome = change(&mut metadata_versions);
+        if metadata_versions != self.metadata_versions() {
+            self.metadata_versions.set(SavedMetadataVersions { revision: revision + 1, metadata_versions });
         }
         outcome
     }
@@ -213,7 +221,7 @@ impl Store {
             self.host.sleep(TIDY_EVERY).await;
             let max_age = self.catalog.borrow().backlog.max_age();
             self.destage_older_than(max_age);
-            if !self.stamps_are_saved() || !self.catalog.borrow().unsaved.unlogged.is_empty() {
+            if !self.metadata_versions_are_saved() || !self.catalog.borrow().unsaved.unlogged.is_empty() {
                 self.commits.ask();
             }
             self.disks().iter().for_each(|disk| disk.ask_for_checkpoint());

@@ -3,31 +3,32 @@
 use std::rc::Rc;
 
 use weir_core::PieceId;
-use weir_wire::node::{Holdings, Inventory, NodeError, Settle};
+use weir_wire::node::{Inventory, NodeError, PieceList, SealAndDelete};
 
 use super::Store;
 use crate::catalog::Vacated;
 
 impl Store {
-    pub fn inventory(&self, inventory: Inventory) -> Result<Holdings, NodeError> {
-        self.see(inventory.stamp)?;
+    pub fn inventory(&self, inventory: Inventory) -> Result<PieceList, NodeError> {
+        self.see(inventory.metadata_version)?;
         self.check_recovered()?;
-        Ok(Holdings {
+        Ok(PieceList {
             disk: self.disk,
             incarnation: self.incarnation,
-            pieces: self.catalog.borrow().holdings(),
+            pieces: self.catalog.borrow().piece_list(),
         })
     }
 
-    /// The stamp is judged on arrival, before a later call can bring a newer one.
+    /// The metadata version is judged on arrival, before a later call can bring a newer one.
     pub fn settle(
         self: &Rc<Self>,
-        settle: Settle,
+        settle: SealAndDelete,
     ) -> impl Future<Output = Result<Vec<PieceId>, NodeError>> + use<> {
-        let (store, allowed) = (self.clone(), self.see(settle.stamp).and_then(|()| self.check_recovered()));
+        let (store, allowed) =
+            (self.clone(), self.see(settle.metadata_version).and_then(|()| self.check_recovered()));
         async move {
             allowed?;
-            if !settle.delete.is_empty() && !store.stamps_are_saved() {
+            if !settle.delete.is_empty() && !store.metadata_versions_are_saved() {
                 // An older store would count on these pieces. It must be refused from the moment that they go.
                 store.commit().await?;
             }
@@ -42,7 +43,7 @@ impl Store {
         self.observer().into_iter().for_each(|observer| observer.deleted(piece));
     }
 
-    async fn seal_and_delete(&self, settle: Settle) -> Result<Vec<PieceId>, NodeError> {
+    async fn seal_and_delete(&self, settle: SealAndDelete) -> Result<Vec<PieceId>, NodeError> {
         let (mut vacated, mut lacking, mut cut) = (Vacated::default(), Vec::new(), settle.delete.clone());
         for (id, slots) in settle.seal {
             let mut catalog = self.catalog.borrow_mut();

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use weir_core::{Heat, Incarnation, PieceId, Promotion, Stamp, StoreId, slot};
+use weir_core::{Heat, Incarnation, MetadataVersion, PieceId, Promotion, StoreId, slot};
 use weir_wire::node::*;
 
 use crate::rig::*;
@@ -27,7 +27,7 @@ fn a_slot_that_was_damaged_on_its_way_is_not_stored() {
     payload[5000] ^= 1;
     let mend = Mend { piece: PieceId(1), capacity_slots: 3, at: 0 };
     assert_eq!(rig.wait(rig.link.call_with(&mend, payload.into())), Err(NodeError::Damaged { at: 1 }));
-    assert_eq!(rig.holdings(), []);
+    assert_eq!(rig.piece_list(), []);
 }
 
 #[test]
@@ -89,7 +89,7 @@ fn sealing_cuts_gives_back_and_can_be_repeated() {
     (1..=3).for_each(|piece| rig.append(piece, 100, 0..10).unwrap());
     for _ in 0..2 {
         assert_eq!(rig.settle(&[(1, 10), (2, 6), (3, 11), (4, 1)], &[]), [3, 4]);
-        assert_eq!(rig.holdings(), [(1, 10, 10), (2, 6, 6), (3, 10, 10)]);
+        assert_eq!(rig.piece_list(), [(1, 10, 10), (2, 6, 6), (3, 10, 10)]);
         assert_eq!(rig.read(2, 6..7), Err(NodeError::Short { slots: 6 }));
         rig.restart();
     }
@@ -104,10 +104,10 @@ fn an_unfinished_put_is_listed_but_does_not_survive_a_restart() {
         rig.send_put(2, 30, 0..10, false),
     ];
     assert_eq!(parts.map(|part| rig.wait(part)), [Ok(()); 3]);
-    assert_eq!(rig.holdings(), [(1, 20, 20), (2, 0, 30)]);
+    assert_eq!(rig.piece_list(), [(1, 20, 20), (2, 0, 30)]);
     rig.process.lose_power();
     rig.restart();
-    assert_eq!(rig.holdings(), [(1, 20, 20)]);
+    assert_eq!(rig.piece_list(), [(1, 20, 20)]);
     rig.read(1, 0..20).unwrap();
 }
 
@@ -151,15 +151,19 @@ fn a_full_journal_holds_up_appends_but_not_deletions() {
 fn a_store_that_is_foreign_or_older_than_one_that_deleted_is_refused_even_after_a_power_loss() {
     let mut rig = Rig::small(1);
     (1..=2).for_each(|piece| rig.put(piece, 1).unwrap());
-    let delete = |stamp, piece| Settle { stamp, seal: Vec::new(), delete: vec![PieceId(piece)] };
-    rig.call(&delete(stamp(9), 1)).unwrap();
+    let delete = |metadata_version, piece| SealAndDelete {
+        metadata_version,
+        seal: Vec::new(),
+        delete: vec![PieceId(piece)],
+    };
+    rig.call(&delete(metadata_version(9), 1)).unwrap();
     rig.process.lose_power();
     rig.restart();
-    for stale in [stamp(8), Stamp { store: StoreId(2), ..stamp(10) }] {
+    for stale in [metadata_version(8), MetadataVersion { store: StoreId(2), ..metadata_version(10) }] {
         assert_eq!(rig.call(&delete(stale, 2)), Err(NodeError::StaleStore));
-        assert_eq!(rig.call(&Inventory { stamp: stale }).err(), Some(NodeError::StaleStore));
+        assert_eq!(rig.call(&Inventory { metadata_version: stale }).err(), Some(NodeError::StaleStore));
     }
-    assert_eq!(rig.next_heartbeat().seen, Some(stamp(9)));
+    assert_eq!(rig.next_heartbeat().seen, Some(metadata_version(9)));
     assert_eq!(rig.read(1, 0..1), Err(NodeError::Unknown));
     rig.read(2, 0..1).unwrap();
 }

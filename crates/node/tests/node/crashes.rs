@@ -104,12 +104,12 @@ impl History {
                 let piece = self.pieces.get_mut(&id)?;
                 let length = piece.promised - size % 2;
                 (piece.capacity, piece.promised, piece.is_open) = (0, length, false);
-                self.expect(self.rig.send_settle(&[(id, length)], &[]), Confirmed::Sealed(id));
+                self.expect(self.rig.send_seal_and_delete(&[(id, length)], &[]), Confirmed::Sealed(id));
             }
             11..14 if self.pieces.values().filter(|piece| !piece.maybe_deleted).count() > 12 => {
                 let id = self.pick(|_| true)?;
                 self.pieces.get_mut(&id)?.maybe_deleted = true;
-                self.expect(self.rig.send_settle(&[], &[id]), Confirmed::Deleted(id));
+                self.expect(self.rig.send_seal_and_delete(&[], &[id]), Confirmed::Deleted(id));
             }
             _ => self.read(size)?,
         }
@@ -186,7 +186,7 @@ impl History {
     /// What the node lists after a restart is a promise too.
     fn check(&mut self) {
         let held: BTreeMap<_, _> =
-            self.rig.holdings().into_iter().map(|(id, slots, taken)| (id, (slots, taken))).collect();
+            self.rig.piece_list().into_iter().map(|(id, slots, taken)| (id, (slots, taken))).collect();
         for (&id, piece) in &mut self.pieces {
             let (slots, taken) = held.get(&id).copied().unwrap_or_default();
             piece.is_open = false;
@@ -222,11 +222,11 @@ impl History {
     }
 }
 
-fn for_each_seed(story: impl Fn(&mut History)) {
+fn for_each_seed(scenario: impl Fn(&mut History)) {
     let seeds = std::env::var("WEIR_SEEDS").map_or(100, |seeds| seeds.parse().unwrap());
     for seed in std::env::var("WEIR_FIRST_SEED").map_or(0, |seed| seed.parse().unwrap())..seeds {
         println!("seed {seed}");
-        story(&mut History::new(seed));
+        scenario(&mut History::new(seed));
     }
 }
 
@@ -314,10 +314,10 @@ fn what_recovery_finds_after_a_failed_sync_is_made_durable_before_it_is_listed()
 
         rig.flash().set_faults(DiskFaults::default());
         rig.restart();
-        let listed = rig.holdings();
+        let listed = rig.piece_list();
         rig.process.lose_power();
         rig.restart();
-        assert_eq!(rig.holdings(), listed);
+        assert_eq!(rig.piece_list(), listed);
         if listed == [(1, 10, 20)] {
             rig.read(1, 0..10).unwrap();
             found += 1;

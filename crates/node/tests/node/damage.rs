@@ -41,7 +41,7 @@ fn a_copy_that_rots_in_the_journal_is_no_witness_and_comes_back_short() {
     assert_eq!(rig.read(1, 0..10), Err(NodeError::Damaged { at: 4 }));
     assert!(!rig.fence(1, rig.incarnation()).unwrap().witness);
     rig.restart();
-    assert_eq!(rig.holdings(), [(1, 4, 20)]);
+    assert_eq!(rig.piece_list(), [(1, 4, 20)]);
 }
 
 #[test]
@@ -66,7 +66,7 @@ fn flipped_bits_anywhere_cost_only_the_pieces_that_they_hit() {
         let lost: Vec<_> = (0..100).filter(|&piece| rig.read(piece, 0..5).is_err()).collect();
         assert!((1..=21).contains(&lost.len()), "seed {seed}: {lost:?}");
         let whole =
-            rig.holdings().into_iter().filter(|&(piece, slots, _)| slots == 5 && !damaged.contains(&piece));
+            rig.piece_list().into_iter().filter(|&(piece, slots, _)| slots == 5 && !damaged.contains(&piece));
         assert_eq!(whole.count(), 100 - lost.len(), "seed {seed}");
     }
 }
@@ -80,7 +80,7 @@ fn a_node_whose_spindles_are_emptied_is_empty_and_works() {
         rig.drives(prefix).iter().for_each(Drive::wipe);
         for _ in 0..2 {
             rig.restart();
-            assert_eq!(rig.holdings(), []);
+            assert_eq!(rig.piece_list(), []);
         }
         rig.assert_is_empty();
     }
@@ -123,7 +123,7 @@ fn a_disk_that_is_older_than_the_others_is_noticed_and_lists_only_what_it_has() 
         rig.restart();
 
         assert!(!rig.fence(13, before).unwrap().intact);
-        let held = rig.holdings();
+        let held = rig.piece_list();
         assert!(held.len() < 13 && held[5].0 == 6, "{held:?}");
         held.into_iter().for_each(|(piece, slots, _)| rig.read(piece, 0..slots).unwrap());
     }

@@ -27,7 +27,7 @@ fn state_of(rig: &Rig, path: &str) -> DiskState {
 
 /// The pieces that are listed with all of their ten slots, each of which must be readable.
 fn whole_pieces(rig: &Rig) -> Vec<u64> {
-    let whole = rig.holdings().into_iter().filter(|&(_, slots, _)| slots == 10).map(|(piece, ..)| piece);
+    let whole = rig.piece_list().into_iter().filter(|&(_, slots, _)| slots == 10).map(|(piece, ..)| piece);
     whole.inspect(|&piece| rig.read(piece, 0..10).unwrap()).collect()
 }
 
@@ -141,7 +141,7 @@ fn dead_flash_costs_only_what_had_not_left_it_and_the_node_goes_on_storing_whole
 }
 
 #[test]
-fn emptied_flash_keeps_the_node_its_identity_its_stamps_and_the_pieces_on_its_spindles() {
+fn emptied_flash_keeps_the_node_its_identity_its_metadata_versions_and_the_pieces_on_its_spindles() {
     let mut rig = with_nine_pieces(Rig::small(1));
     rig.world.run_for(4 * SECOND);
     let before = rig.next_heartbeat();

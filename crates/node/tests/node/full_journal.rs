@@ -125,11 +125,14 @@ fn assert_recovers(crash: fn(u64, Loss) -> Crashed, seed: u64, loss: Loss) {
     let Crashed { mut rig, incarnation, acknowledged } = crash(seed, loss);
     rig.restart();
     rig.world.run_for(5 * SECOND);
-    assert!(rig.call(&Inventory { stamp: stamp(1) }).is_ok(), "seed {seed}: the node is still recovering");
+    assert!(
+        rig.call(&Inventory { metadata_version: metadata_version(1) }).is_ok(),
+        "seed {seed}: the node is still recovering"
+    );
     let append = rig.world.try_block_on(5 * SECOND, rig.send_append(1000, PIECE_SLOTS, 0..50, Heat::COLD));
     assert!(matches!(append, Some(Ok((Ok(_), _)))), "seed {seed}: the node takes no appends: {append:?}");
 
-    let held = rig.holdings();
+    let held = rig.piece_list();
     for (piece, &slots) in (0..).zip(&acknowledged) {
         let (_, held_slots, _) = held[piece as usize];
         rig.read(piece, 0..held_slots).unwrap();
@@ -143,7 +146,7 @@ fn assert_recovers(crash: fn(u64, Loss) -> Crashed, seed: u64, loss: Loss) {
     }
     rig.process.lose_power();
     rig.restart();
-    assert_eq!(rig.holdings(), held, "seed {seed}");
+    assert_eq!(rig.piece_list(), held, "seed {seed}");
     held.into_iter().for_each(|(piece, slots, _)| rig.read(piece, 0..slots).unwrap());
 }
 

@@ -109,7 +109,7 @@ fn a_lone_append_costs_flash_two_pages_and_the_spindles_nothing() {
     let before = rig.next_heartbeat().counters;
     (1..5).for_each(|at| rig.append(1, 20, at..at + 1).unwrap());
     let cost = rig.next_heartbeat().counters.since(before);
-    // One more page may have saved a new stamp.
+    // One more page may have saved a new metadata version.
     assert_eq!((cost.flash_written_bytes / 8192, cost.slow_written_bytes), (4, 0));
 }
 
@@ -140,7 +140,7 @@ fn a_page_that_is_torn_while_it_is_written_again_loses_no_slot() {
         rig.append(1, 20, 3..6).unwrap();
         // No sync succeeds, so the page is sure not to be durable when it is torn.
         rig.set_faults("slow", DiskFaults { sync_failure_rate: 1.0, ..DiskFaults::default() });
-        let _seal = rig.send_settle(&[(1, 6)], &[]);
+        let _seal = rig.send_seal_and_delete(&[(1, 6)], &[]);
         let spindle =
             rig.drives("slow").into_iter().find(|it| !it.find(needle(1, 0).as_bytes()).is_empty()).unwrap();
         let shared_page = loop {

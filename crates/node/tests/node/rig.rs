@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use weir_core::compat::ClusterVersion;
-use weir_core::{Heat, Incarnation, PieceId, Promotion, ReignId, Stamp, StoreId, slot};
+use weir_core::{Heat, Incarnation, MetadataVersion, PieceId, Promotion, StoreId, TermNonce, slot};
 use weir_device::{LocalDisks, StandInModel};
 use weir_node::Config;
-use weir_wire::control::{ControlCall, Heartbeat, Settings, Welcome};
+use weir_wire::control::{ControlCall, Heartbeat, HeartbeatReply, Settings};
 use weir_wire::node::*;
 use weir_wire::rpc::{self, Call, Link, Pending};
 use weir_world::{DiskFaults, Drive, Drives, Process, World};
@@ -39,8 +39,8 @@ pub fn config_of(disks: LocalDisks, throttle: bool) -> Config {
     }
 }
 
-pub fn stamp(revision: u64) -> Stamp {
-    Stamp { store: StoreId(1), revision, reign: ReignId(1) }
+pub fn metadata_version(revision: u64) -> MetadataVersion {
+    MetadataVersion { store: StoreId(1), revision, term_nonce: TermNonce(1) }
 }
 
 pub fn needle(piece: u64, index: u32) -> String {
@@ -91,8 +91,8 @@ impl Rig {
                 heat_half_life: HALF_LIFE,
                 max_extent_slots: 256,
             };
-            responder.reply(Ok(Ok(Welcome {
-                stamp: stamp(1),
+            responder.reply(Ok(Ok(HeartbeatReply {
+                metadata_version: metadata_version(1),
                 settings,
                 reconciled: !heard.holds_back.get(),
             })));
@@ -172,7 +172,7 @@ impl Rig {
     }
 
     pub fn send_put(&self, piece: u64, capacity_slots: u32, indices: Range<u32>, last: bool) -> Pending<Put> {
-        let (at, class) = (indices.start, Class::Upkeep);
+        let (at, class) = (indices.start, Class::Gc);
         let put = Put { piece: PieceId(piece), capacity_slots, at, last, class, heat: Vec::new() };
         self.link.call_with(&put, slots(piece, indices))
     }
@@ -215,20 +215,24 @@ impl Rig {
         self.call(&Fence { piece: PieceId(piece), incarnation })
     }
 
-    pub fn send_settle(&self, seal: &[(u64, u32)], delete: &[u64]) -> Pending<Settle> {
+    pub fn send_seal_and_delete(&self, seal: &[(u64, u32)], delete: &[u64]) -> Pending<SealAndDelete> {
         let seal = seal.iter().map(|&(piece, slots)| (PieceId(piece), slots)).collect();
-        let settle = Settle { stamp: stamp(1), seal, delete: delete.iter().copied().map(PieceId).collect() };
+        let settle = SealAndDelete {
+            metadata_version: metadata_version(1),
+            seal,
+            delete: delete.iter().copied().map(PieceId).collect(),
+        };
         self.link.call_with(&settle, Bytes::new())
     }
 
     /// Returns the pieces that are lacking.
     pub fn settle(&self, seal: &[(u64, u32)], delete: &[u64]) -> Vec<u64> {
-        self.wait(self.send_settle(seal, delete)).unwrap().into_iter().map(|piece| piece.0).collect()
+        self.wait(self.send_seal_and_delete(seal, delete)).unwrap().into_iter().map(|piece| piece.0).collect()
     }
 
     /// Each piece with its length and the space that it takes.
-    pub fn holdings(&self) -> Vec<(u64, u32, u32)> {
-        let pieces = self.call(&Inventory { stamp: stamp(1) }).unwrap().pieces;
+    pub fn piece_list(&self) -> Vec<(u64, u32, u32)> {
+        let pieces = self.call(&Inventory { metadata_version: metadata_version(1) }).unwrap().pieces;
         pieces.iter().map(|held| (held.piece.0, held.slots, held.reserved_slots)).collect()
     }
 

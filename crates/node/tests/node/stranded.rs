@@ -52,7 +52,7 @@ fn strand_slots(seed: u64) -> Stranded {
         rig.restart();
     }
     rig.world.run_for(40 * SECOND);
-    let held: BTreeMap<_, _> = rig.holdings().into_iter().map(|(piece, slots, _)| (piece, slots)).collect();
+    let held: BTreeMap<_, _> = rig.piece_list().into_iter().map(|(piece, slots, _)| (piece, slots)).collect();
     let out_of_reach: Vec<_> = lengths.keys().copied().filter(|piece| held[piece] == 0).collect();
     assert!(out_of_reach.len().abs_diff(lengths.len() / 3) <= 1, "seed {seed}: {held:?}");
     Stranded { rig, lengths, out_of_reach }

@@ -11,10 +11,10 @@ use std::time::Duration;
 
 use weir_core::Expiry;
 use weir_core::compat::VERSION;
+use weir_wire::health_report::{HealthReport, RoleMetrics};
 use weir_wire::latency::Latencies;
 use weir_wire::slow::Stage;
 use weir_wire::status::{Counters, NodeLoad};
-use weir_wire::vitals::{Figures, Vitals};
 
 use self::metric_set::MetricSet;
 use crate::Subject;
@@ -50,30 +50,30 @@ const COUNTERS: [(&str, &str, &str); 19] = [
     ("pieces_rebuilt", "controller", "Pieces that repair has written."),
 ];
 
-pub fn render(subject: &Subject, vitals: &Vitals, expiries: &[Expiry]) -> String {
+pub fn render(subject: &Subject, health_report: &HealthReport, expiries: &[Expiry]) -> String {
     let mut metrics = MetricSet::default();
     let who = [subject.role, &subject.name, env!("CARGO_PKG_VERSION")];
     metrics.gauges("process_info", "Which process this is.", ["role", "name", "version"], [(who, 1.0)]);
     metrics.gauge("process_version", "The newest version of the formats that this process has.", VERSION);
-    metrics.gauge("ready", "Whether /ready says yes.", vitals.hindrance.is_none());
+    metrics.gauge("ready", "Whether /ready says yes.", health_report.not_ready_reason.is_none());
     credentials(&mut metrics, expiries);
-    match &vitals.figures {
-        Figures::Starting => {}
-        Figures::Node(counted, load) => {
+    match &health_report.figures {
+        RoleMetrics::Starting => {}
+        RoleMetrics::Node(counted, load) => {
             counters(&mut metrics, "node", *counted);
             node_load(&mut metrics, load);
         }
-        Figures::Gateway { counted, timed, threads } => {
+        RoleMetrics::Gateway { counted, timed, threads } => {
             metrics.gauge("gateway_threads", "Threads that are serving volumes.", *threads);
             counters(&mut metrics, "gateway", *counted);
             latencies(&mut metrics, "gateway", timed);
         }
-        Figures::Active(status) => {
+        RoleMetrics::Active(status) => {
             activity(&mut metrics, "controller", true);
             cell::report(&mut metrics, status);
         }
-        Figures::Standby(_) => activity(&mut metrics, "controller", false),
-        Figures::Directory { is_active } => activity(&mut metrics, "directory", *is_active),
+        RoleMetrics::Standby(_) => activity(&mut metrics, "controller", false),
+        RoleMetrics::Directory { is_active } => activity(&mut metrics, "directory", *is_active),
     }
     metrics.into_text()
 }

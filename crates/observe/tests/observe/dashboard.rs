@@ -2,14 +2,14 @@
 
 use std::process::Command;
 
+use weir_wire::health_report::{HealthReport, RoleMetrics};
 use weir_wire::status::{NodeState, Status};
-use weir_wire::vitals::{Figures, Vitals};
 
 use crate::rig::{HOSTILE, active, serve, status};
 
 /// The page, once its scripts have run.
-fn browse(name: &str, vitals: Vitals) -> String {
-    let (address, profile) = (serve(move || vitals.clone()), tempfile::tempdir().unwrap());
+fn browse(name: &str, health_report: HealthReport) -> String {
+    let (address, profile) = (serve(move || health_report.clone()), tempfile::tempdir().unwrap());
     let output = Command::new("chromium")
         .args(["--headless", "--no-sandbox", "--disable-gpu", "--no-proxy-server", "--window-size=1400,860"])
         .args(["--virtual-time-budget=1000", "--dump-dom"])
@@ -71,6 +71,6 @@ fn a_cell_that_no_node_has_joined_is_drawn_empty() {
 
 #[test]
 fn without_an_active_controller_the_page_says_so() {
-    let page = browse("alone", Vitals { hindrance: None, figures: Figures::Standby(None) });
+    let page = browse("alone", HealthReport { not_ready_reason: None, figures: RoleMetrics::Standby(None) });
     assert_says(&page, &["Out of touch", "no controller is known to be active"]);
 }

@@ -4,7 +4,7 @@ use std::io::Write;
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
 
-use weir_wire::vitals::{Figures, Vitals};
+use weir_wire::health_report::{HealthReport, RoleMetrics};
 
 use crate::rig::{HOSTILE, active, request, serve, status};
 
@@ -21,8 +21,8 @@ fn promtool(line: &str, input: &str) {
     assert!(child.wait().unwrap().success(), "promtool {line}\n{input}");
 }
 
-fn scrape(vitals: Vitals) -> String {
-    request(serve(move || vitals.clone()), "GET /metrics").1
+fn scrape(health_report: HealthReport) -> String {
+    request(serve(move || health_report.clone()), "GET /metrics").1
 }
 
 #[test]
@@ -30,14 +30,18 @@ fn every_roles_metrics_pass_the_linter_whatever_its_nodes_are_called() {
     let mut status = status(8);
     status.nodes[0].name = HOSTILE.into();
     for figures in [
-        Figures::Starting,
-        Figures::Node(status.counters, status.nodes[0].load),
-        Figures::Gateway { counted: status.counters, timed: Box::new(status.latencies.clone()), threads: 2 },
-        Figures::Standby(None),
-        Figures::Directory { is_active: true },
+        RoleMetrics::Starting,
+        RoleMetrics::Node(status.counters, status.nodes[0].load),
+        RoleMetrics::Gateway {
+            counted: status.counters,
+            timed: Box::new(status.latencies.clone()),
+            threads: 2,
+        },
+        RoleMetrics::Standby(None),
+        RoleMetrics::Directory { is_active: true },
         active(&status).figures,
     ] {
-        promtool("check metrics", &scrape(Vitals { hindrance: None, figures }));
+        promtool("check metrics", &scrape(HealthReport { not_ready_reason: None, figures }));
     }
 }
 

@@ -10,16 +10,16 @@ use weir_core::{Identity, Role};
 use weir_observe::{Dashboard, Subject};
 use weir_tls::Authority;
 use weir_wire::disk::{DiskReport, DiskState, ErrorCounts, Tier};
+use weir_wire::health_report::{HealthReport, Monitor, RoleMetrics};
 use weir_wire::latency::Latencies;
 use weir_wire::status::{
     ClientLoad, Counters, NodeLoad, NodeReport, NodeSpace, NodeState, SpaceReport, Status,
 };
-use weir_wire::vitals::{Figures, Monitor, Vitals};
 
 pub const PATIENCE: Duration = Duration::from_secs(120);
 pub const HOSTILE: &str = "<img src=x onerror=alert(1)>\"\\\n</script>";
 
-pub fn serve(read: impl Fn() -> Vitals + Send + 'static) -> SocketAddr {
+pub fn serve(read: impl Fn() -> HealthReport + Send + 'static) -> SocketAddr {
     let (tell, told) = mpsc::channel();
     std::thread::spawn(move || {
         weir_linux::run(async |host| {
@@ -40,8 +40,8 @@ pub fn serve(read: impl Fn() -> Vitals + Send + 'static) -> SocketAddr {
     told.recv().unwrap()
 }
 
-pub fn active(status: &Status) -> Vitals {
-    Vitals { hindrance: None, figures: Figures::Active(Box::new(status.clone())) }
+pub fn active(status: &Status) -> HealthReport {
+    HealthReport { not_ready_reason: None, figures: RoleMetrics::Active(Box::new(status.clone())) }
 }
 
 /// The code and the body.

@@ -12,11 +12,11 @@ use weir_core::NodeId;
 use super::Damage;
 use crate::bound::water_level;
 use crate::draw::cap_by_spindles;
-use crate::ledger::demand::{Domain, DomainSet};
-use crate::{Ledger, Nodes, Standing};
+use crate::space_map::demand::{Domain, DomainSet};
+use crate::{Nodes, SpaceMap, Standing};
 
-pub(super) fn assign(ledger: &Ledger, damage: &[Damage]) -> Vec<Nodes> {
-    let mut assignment = Assignment::new(ledger, damage);
+pub(super) fn assign(space_map: &SpaceMap, damage: &[Damage]) -> Vec<Nodes> {
+    let mut assignment = Assignment::new(space_map, damage);
     for (extent, Damage { missing, .. }) in damage.iter().enumerate() {
         for _ in 0..*missing {
             if !assignment.home_one_piece(extent) {
@@ -53,7 +53,7 @@ struct Bin {
 }
 
 struct Assignment<'a> {
-    ledger: &'a Ledger,
+    space_map: &'a SpaceMap,
     damage: &'a [Damage],
     largest_piece_bytes: u64,
     held_back_bytes: u64,
@@ -64,13 +64,13 @@ struct Assignment<'a> {
 }
 
 impl<'a> Assignment<'a> {
-    fn new(ledger: &'a Ledger, damage: &'a [Damage]) -> Self {
+    fn new(space_map: &'a SpaceMap, damage: &'a [Damage]) -> Self {
         let accepting: Vec<_> =
-            ledger.members().filter(|(_, account)| account.standing == Standing::Accepting).collect();
+            space_map.members().filter(|(_, account)| account.standing == Standing::Accepting).collect();
         let mut shares: Vec<u64> = accepting.iter().map(|(_, account)| account.free_bytes()).collect();
         cap_by_spindles(&mut shares, accepting.iter().map(|(_, account)| account.spindles.into()));
 
-        let domains = ledger.domain_count();
+        let domains = space_map.domain_count();
         let mut bins = vec![Bin { barred: vec![0; domains], ..Bin::default() }; domains];
         let mut targets = Vec::new();
         for ((node, account), share) in accepting.into_iter().zip(shares) {
@@ -81,7 +81,7 @@ impl<'a> Assignment<'a> {
 
         // One domain above the water level is the headroom itself, and filling it is no cheaper than filling
         // any other. With two or more, the room above the level is stranded, and repair should use it first.
-        let frees = ledger.sum_by_domain(|_, account| account.free_bytes());
+        let frees = space_map.sum_by_domain(|_, account| account.free_bytes());
         let frees: Vec<u64> = frees.into_iter().map(|free| free.unwrap_or(0)).collect();
         let widest = damage.iter().map(|extent| extent.siblings.len() + extent.missing).max().unwrap_or(1);
         let level = water_level(&frees, 1, widest);
@@ -90,10 +90,10 @@ impl<'a> Assignment<'a> {
         }
 
         Self {
-            ledger,
+            space_map,
             damage,
             largest_piece_bytes: damage.iter().map(|extent| extent.piece_bytes).max().unwrap_or(0),
-            held_back_bytes: ledger.held_back_bytes(),
+            held_back_bytes: space_map.held_back_bytes(),
             targets,
             bins,
             homes: vec![Nodes::new(); damage.len()],
@@ -117,7 +117,7 @@ impl<'a> Assignment<'a> {
 
     fn domains_taken(&self, extent: usize) -> DomainSet {
         let nodes = self.damage[extent].siblings.iter().chain(&self.homes[extent]);
-        nodes.map(|&node| self.ledger.domain_of(node)).collect()
+        nodes.map(|&node| self.space_map.domain_of(node)).collect()
     }
 
     /// Stranded room first and held-back room last. Otherwise, whoever is furthest behind its share.
@@ -207,7 +207,7 @@ impl<'a> Assignment<'a> {
         taken.sort_unstable();
         taken.dedup();
         for &home in &self.homes[extent] {
-            let barred = &mut self.bins[self.ledger.domain_of(home)].barred;
+            let barred = &mut self.bins[self.space_map.domain_of(home)].barred;
             taken.iter().for_each(|&domain| barred[domain] += change);
         }
     }

@@ -4,13 +4,13 @@ use weir_core::NodeId;
 
 use super::Damage;
 use crate::headroom::{Headroom, WhatIf};
-use crate::{Ledger, Nodes, Refusal, Standing};
+use crate::{Nodes, Refusal, SpaceMap, Standing};
 
 /// The drain itself takes the extents in another order than its rehearsal, so it shares them out a little differently.
 /// To allow for that, a rehearsal is judged with this many largest pieces held back on each node instead of one.
 const PIECES_HELD_BACK_IN_REHEARSAL: u64 = 4;
 
-impl Ledger {
+impl SpaceMap {
     /// Whether the other members could take all that `node` holds, and keep their headroom.
     pub fn can_drain(&self, node: NodeId) -> Result<(), Refusal> {
         let staying: Vec<_> =
@@ -58,14 +58,14 @@ impl Ledger {
     }
 
     /// Moves all pieces off the nodes that are gone, and returns the bytes that found no home. For rehearsals
-    /// only: the ledger no longer knows its extents by the nodes that they were added with.
+    /// only: the space map no longer knows its extents by the nodes that they were added with.
     pub fn rebuild_everything(&mut self) -> u64 {
         let mut old_homes = Vec::new();
         let mut damage = Vec::new();
         for (nodes, group) in &self.groups {
             let siblings: Nodes = nodes.iter().copied().filter(|&node| self.is_member(node)).collect();
             let missing = nodes.len() - siblings.len();
-            // The ledger knows only the sum of a group's sizes, so its extents stand in at their average.
+            // The space map knows only the sum of a group's sizes, so its extents stand in at their average.
             for index in (0..group.extents).take_while(|_| missing > 0) {
                 let piece_bytes = (group.piece_bytes + index) / group.extents;
                 old_homes.push(nodes.clone());

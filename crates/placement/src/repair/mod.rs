@@ -8,7 +8,7 @@ use weir_core::NodeId;
 
 pub use time::{LostPiece, Rebuild, RepairModel, Survivor};
 
-use crate::{Ledger, Nodes};
+use crate::{Nodes, SpaceMap};
 
 /// An extent that needs new homes for some of its pieces.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -28,11 +28,11 @@ pub struct RepairPlan {
     pub stranded: Vec<usize>,
 }
 
-impl Ledger {
+impl SpaceMap {
     /// Finds homes on accepting nodes for all of `damage` at once. After the loss of one domain while headroom
     /// held, nothing is stranded. Otherwise earlier extents are served first, so list the most endangered first.
     ///
-    /// Changes nothing. Move the extents to their targets in the ledger at once, and new writes cannot take
+    /// Changes nothing. Move the extents to their targets in the space map at once, and new writes cannot take
     /// the room that the plan counts on. Or else check [`Self::can_take`] before each, and plan again if not.
     pub fn plan_repair(&self, damage: &[Damage]) -> RepairPlan {
         let targets = assign::assign(self, damage);

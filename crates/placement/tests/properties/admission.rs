@@ -17,7 +17,9 @@ fn stir(cluster: &mut Cluster) -> Result<(), TestCaseError> {
         1 => {
             cluster.nodes[node].0 += 10;
             cluster.nodes[node].1 = cluster.rng.random_range(0..9);
-            cluster.ledger.set_node(NodeId(node as u32), spec(cluster.nodes[node].0, cluster.nodes[node].1));
+            cluster
+                .space_map
+                .set_node(NodeId(node as u32), spec(cluster.nodes[node].0, cluster.nodes[node].1));
         }
         2..5 if !cluster.extents.is_empty() => {
             let index = cluster.rng.random_range(0..cluster.extents.len());
@@ -27,8 +29,8 @@ fn stir(cluster: &mut Cluster) -> Result<(), TestCaseError> {
             let (width, piece_bytes) =
                 (cluster.rng.random_range(2..=6), cluster.rng.random_range(1..=LARGEST));
             let nodes: Nodes = (0..count as u32).map(NodeId).choose_multiple(&mut cluster.rng, width).into();
-            let verdict = cluster.ledger.admit(&nodes, piece_bytes, Mode::KeepHeadroom);
-            let upkeep = cluster.ledger.admit(&nodes, piece_bytes, Mode::RoomOnly);
+            let verdict = cluster.space_map.admit(&nodes, piece_bytes, Mode::KeepHeadroom);
+            let upkeep = cluster.space_map.admit(&nodes, piece_bytes, Mode::RoomOnly);
 
             cluster.add(nodes.clone(), piece_bytes);
             let frees = cluster.frees();
@@ -55,20 +57,20 @@ proptest! {
         for _ in 0..120 {
             stir(&mut cluster)?;
             let (slacks, deficit) = (cluster.slacks(), cluster.deficit());
-            prop_assert_eq!(cluster.ledger.deficit_bytes(), deficit);
+            prop_assert_eq!(cluster.space_map.deficit_bytes(), deficit);
 
             let least_up_to = |size: usize, divisor: &dyn Fn(usize) -> i64| {
                 slacks.iter().filter(|set| set.0 <= size).map(|set| set.1 / divisor(set.0)).min().unwrap()
             };
             let level = least_up_to(scheme.width(), &|size| (scheme.width() - size + 1) as i64);
             let free_bytes = if deficit > 0 { 0 } else { level as u64 * scheme.data_pieces() as u64 };
-            prop_assert_eq!(cluster.ledger.free_bytes(scheme), free_bytes);
+            prop_assert_eq!(cluster.space_map.free_bytes(scheme), free_bytes);
 
             let widest = cluster.extents.iter().map(|extent| extent.0.len()).max().unwrap_or(1);
             let least = least_up_to(widest, &|_| 1);
-            prop_assert!((least.min(least / 2)..=least).contains(&cluster.ledger.least_slack_bytes()));
+            prop_assert!((least.min(least / 2)..=least).contains(&cluster.space_map.least_slack_bytes()));
 
-            let space = cluster.ledger.breakdown(scheme);
+            let space = cluster.space_map.breakdown(scheme);
             let kept = space.reserve_bytes + space.headroom_bytes + space.stranded_bytes;
             prop_assert_eq!(space.usable_bytes + space.redundancy_bytes + kept, space.raw_bytes);
         }
@@ -84,7 +86,7 @@ proptest! {
         for index in (0..cluster.extents.len()).rev() {
             let (old, old_bytes) = cluster.extents[index].clone();
             let request = Request::new(stripe, 2);
-            let Ok(new) = cluster.ledger.place_replacing(request, &old, old_bytes, &mut cluster.rng) else { break };
+            let Ok(new) = cluster.space_map.place_replacing(request, &old, old_bytes, &mut cluster.rng) else { break };
 
             let mut writing = cluster.clone();
             new.iter().for_each(|&node| writing.add_loose(node, 2));
@@ -108,35 +110,35 @@ fn a_refusal_says_why() {
     assert_eq!(cluster.write(scheme("2"), 10), Ok(()));
     assert_eq!(cluster.write(scheme("2"), 10), Err(Refusal::NoHeadroom { short_bytes: 10 }));
 
-    cluster.ledger.set_standing(NodeId(0), Standing::Paused);
+    cluster.space_map.set_standing(NodeId(0), Standing::Paused);
     let request = Request { avoid: &[NodeId(1)], ..Request::new(scheme("2"), 1) };
     let refusal = Refusal::TooFewAvailable { needed: 2, available: 1 };
-    assert_eq!(cluster.ledger.place(request, &mut cluster.rng), Err(refusal));
+    assert_eq!(cluster.space_map.place(request, &mut cluster.rng), Err(refusal));
 }
 
 #[test]
 fn a_paused_node_takes_nothing_and_still_counts() {
     let mut cluster = Cluster::of_sizes(&[100; 5], 1, 1);
-    let free_bytes = cluster.ledger.free_bytes(scheme("2"));
-    cluster.ledger.set_standing(NodeId(2), Standing::Paused);
-    assert_eq!(cluster.ledger.free_bytes(scheme("2")), free_bytes);
+    let free_bytes = cluster.space_map.free_bytes(scheme("2"));
+    cluster.space_map.set_standing(NodeId(2), Standing::Paused);
+    assert_eq!(cluster.space_map.free_bytes(scheme("2")), free_bytes);
     while cluster.write(scheme("2"), 1).is_ok() {}
-    assert_eq!(cluster.ledger.used_bytes(NodeId(2)), 0);
+    assert_eq!(cluster.space_map.used_bytes(NodeId(2)), 0);
 }
 
 #[test]
 fn once_a_loss_has_broken_the_headroom_only_upkeep_is_placed() {
     let mut cluster = Cluster::of_sizes(&[100; 4], 1, 1);
     (0..80).for_each(|_| cluster.write(scheme("2"), 1).unwrap());
-    assert!(cluster.ledger.keeps_headroom_after_largest_loss());
+    assert!(cluster.space_map.keeps_headroom_after_largest_loss());
     (0..40).for_each(|_| cluster.write(scheme("2"), 1).unwrap());
-    assert!(!cluster.ledger.keeps_headroom_after_largest_loss());
+    assert!(!cluster.space_map.keeps_headroom_after_largest_loss());
 
     cluster.lose(|node| node == NodeId(0));
-    assert!(cluster.ledger.deficit_bytes() > 0);
+    assert!(cluster.space_map.deficit_bytes() > 0);
     assert!(matches!(cluster.write(scheme("2"), 1), Err(Refusal::NoHeadroom { .. })));
     let upkeep = Request { mode: Mode::RoomOnly, ..Request::new(scheme("2"), 1) };
-    assert!(!cluster.ledger.place(upkeep, &mut cluster.rng).unwrap().contains(&NodeId(0)));
+    assert!(!cluster.space_map.place(upkeep, &mut cluster.rng).unwrap().contains(&NodeId(0)));
 }
 
 #[test]
@@ -144,13 +146,13 @@ fn two_copies_keep_off_the_small_nodes_that_a_guarded_third_copy_needs() {
     let lost_bytes = |guarded: &[Guarded]| {
         let mut cluster = Cluster::of_sizes(&[600, 600, 600, 100, 100], 1, 1);
         (0..150).for_each(|_| cluster.add([0, 1, 2].map(NodeId).into_iter().collect(), 1));
-        let before = cluster.ledger.free_bytes(scheme("3"));
+        let before = cluster.space_map.free_bytes(scheme("3"));
         for _ in 0..100 {
             let request = Request { guarded, ..Request::new(scheme("2"), 1) };
-            let nodes = cluster.ledger.place(request, &mut cluster.rng).unwrap();
+            let nodes = cluster.space_map.place(request, &mut cluster.rng).unwrap();
             cluster.add(nodes, 1);
         }
-        before - cluster.ledger.free_bytes(scheme("3"))
+        before - cluster.space_map.free_bytes(scheme("3"))
     };
     assert!(lost_bytes(&[]) > 0);
     assert_eq!(lost_bytes(&[Guarded { scheme: scheme("3"), floor_bytes: 0 }]), 0);
@@ -164,7 +166,7 @@ fn under_the_floor_a_stripe_replaces_copies_only_if_it_gives_back_all_that_it_ta
     let guarded = &[Guarded { scheme: scheme("2"), floor_bytes: u64::MAX }];
     let mut replace = |stripe, piece_bytes| {
         let request = Request { guarded, ..Request::new(scheme(stripe), piece_bytes) };
-        cluster.ledger.place_replacing(request, &copies, 16, &mut cluster.rng).map(drop)
+        cluster.space_map.place_replacing(request, &copies, 16, &mut cluster.rng).map(drop)
     };
     // Either has fewer raw bytes than the copies.
     assert_eq!([replace("3+1", 6), replace("4+1", 4)], [Err(Refusal::UnderFloor), Ok(())]);

@@ -24,9 +24,9 @@ fn promise(stored_as: &str, lost_bytes: u64) -> Duration {
     let nodes = || (0..).map(NodeId).zip(&sizes);
     for (node, &size) in nodes() {
         let spindles = usual_spindles(size);
-        cluster.ledger.set_node(node, NodeSpec { spindles, ..spec(size / SCALE, node.0 as usize) });
+        cluster.space_map.set_node(node, NodeSpec { spindles, ..spec(size / SCALE, node.0 as usize) });
     }
-    while cluster.ledger.used_bytes(NodeId(0)) < lost_bytes / SCALE {
+    while cluster.space_map.used_bytes(NodeId(0)) < lost_bytes / SCALE {
         cluster.write(scheme, bytes).unwrap();
     }
 
@@ -34,7 +34,7 @@ fn promise(stored_as: &str, lost_bytes: u64) -> Duration {
     let survivor = |(node, &size)| (node, Survivor { spindles: usual_spindles(size), free_bytes: 0 });
     let mut rebuild = Rebuild::new(RepairModel::default(), nodes().skip(1).map(survivor));
     let urgency = Urgency::of((scheme.width() - scheme.data_pieces()) as isize - 1);
-    for (extent, targets) in damage.iter().zip(cluster.ledger.plan_repair(&damage).targets) {
+    for (extent, targets) in damage.iter().zip(cluster.space_map.plan_repair(&damage).targets) {
         let piece = LostPiece { scheme, bytes, urgency, sources: &extent.siblings, target: Some(targets[0]) };
         rebuild.add(piece, SCALE as f64);
     }

@@ -1,4 +1,4 @@
-//! The ledger against a naive model, on random shapes and histories.
+//! The space map against a naive model, on random shapes and histories.
 
 mod admission;
 mod fill;

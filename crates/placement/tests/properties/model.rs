@@ -1,10 +1,10 @@
-//! A cluster kept twice: in a ledger, and as plain lists that are judged by brute force.
+//! A cluster kept twice: in a space map, and as plain lists that are judged by brute force.
 
 use proptest::prelude::*;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use weir_core::{NodeId, Scheme};
-use weir_placement::{Damage, Ledger, NodeSpec, Nodes, Refusal, Request, Standing};
+use weir_placement::{Damage, NodeSpec, Nodes, Refusal, Request, SpaceMap, Standing};
 
 pub fn scheme(name: &str) -> Scheme {
     name.parse().map_or_else(|_| Scheme::Stripe(name.parse().unwrap()), Scheme::Copies)
@@ -25,7 +25,7 @@ pub fn any_shape() -> impl Strategy<Value = Vec<(u64, usize)>> {
 
 #[derive(Clone)]
 pub struct Cluster {
-    pub ledger: Ledger,
+    pub space_map: SpaceMap,
     /// Capacity and domain.
     pub nodes: Vec<(u64, usize)>,
     pub extents: Vec<(Nodes, u64)>,
@@ -36,12 +36,19 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn new(nodes: Vec<(u64, usize)>, largest_piece: u64, seed: u64) -> Self {
-        let mut ledger = Ledger::new(largest_piece);
+        let mut space_map = SpaceMap::new(largest_piece);
         for (node, &(capacity_bytes, domain)) in (0..).map(NodeId).zip(&nodes) {
-            ledger.set_node(node, spec(capacity_bytes, domain));
+            space_map.set_node(node, spec(capacity_bytes, domain));
         }
         let loose = vec![0; nodes.len()];
-        Self { ledger, nodes, extents: Vec::new(), loose, largest_piece, rng: SmallRng::seed_from_u64(seed) }
+        Self {
+            space_map,
+            nodes,
+            extents: Vec::new(),
+            loose,
+            largest_piece,
+            rng: SmallRng::seed_from_u64(seed),
+        }
     }
 
     pub fn of_sizes(sizes: &[u64], largest_piece: u64, seed: u64) -> Self {
@@ -49,23 +56,23 @@ impl Cluster {
     }
 
     pub fn add(&mut self, nodes: Nodes, piece_bytes: u64) {
-        self.ledger.add(nodes.clone(), piece_bytes);
+        self.space_map.add(nodes.clone(), piece_bytes);
         self.extents.push((nodes, piece_bytes));
     }
 
     pub fn remove(&mut self, index: usize) -> (Nodes, u64) {
         let (nodes, piece_bytes) = self.extents.swap_remove(index);
-        self.ledger.remove(nodes.clone(), piece_bytes);
+        self.space_map.remove(nodes.clone(), piece_bytes);
         (nodes, piece_bytes)
     }
 
     pub fn add_loose(&mut self, node: NodeId, bytes: u64) {
-        self.ledger.add_loose(node, bytes);
+        self.space_map.add_loose(node, bytes);
         self.loose[node.0 as usize] += bytes;
     }
 
     pub fn write(&mut self, scheme: Scheme, piece_bytes: u64) -> Result<(), Refusal> {
-        let nodes = self.ledger.place(Request::new(scheme, piece_bytes), &mut self.rng)?;
+        let nodes = self.space_map.place(Request::new(scheme, piece_bytes), &mut self.rng)?;
         assert_eq!(self.mask(&nodes).count_ones() as usize, scheme.width(), "domains are distinct");
         self.add(nodes, piece_bytes);
         Ok(())
@@ -74,7 +81,7 @@ impl Cluster {
     /// Marks the nodes gone, and lists the extents that they held, by position.
     pub fn lose(&mut self, lost: impl Fn(NodeId) -> bool) -> (Vec<usize>, Vec<Damage>) {
         for node in (0..self.nodes.len() as u32).map(NodeId).filter(|&node| lost(node)) {
-            self.ledger.set_standing(node, Standing::Gone);
+            self.space_map.set_standing(node, Standing::Gone);
         }
         let damage = self.extents.iter().map(|(nodes, piece_bytes)| {
             let siblings: Nodes = nodes.iter().copied().filter(|&node| !lost(node)).collect();

@@ -4,7 +4,7 @@ use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use weir_core::{NodeId, Scheme};
-use weir_placement::{Guarded, Ledger, Movable, NodeSpec, Request, Standing, bound_bytes};
+use weir_placement::{Guarded, Movable, NodeSpec, Request, SpaceMap, Standing, bound_bytes};
 
 const PIECE: u64 = 1000;
 
@@ -18,50 +18,50 @@ struct Outcome {
 
 /// Fills nodes of `old` pieces to 95%, adds `new` ones, and rebalances until no plan is found.
 fn grow(old: &[u64], new: &[u64], scheme: Scheme, rng: &mut SmallRng) -> Outcome {
-    let mut ledger = Ledger::new(PIECE);
-    let join = |ledger: &mut Ledger, first: usize, sizes: &[u64]| {
+    let mut space_map = SpaceMap::new(PIECE);
+    let join = |space_map: &mut SpaceMap, first: usize, sizes: &[u64]| {
         for (index, pieces) in (first as u32..).zip(sizes) {
             // On top of the piece that each node holds back.
             let (capacity_bytes, domain) = ((pieces + 1) * PIECE, index.to_string());
-            ledger.set_node(
+            space_map.set_node(
                 NodeId(index),
                 NodeSpec { capacity_bytes, domain, spindles: 1, standing: Standing::Accepting },
             );
         }
     };
-    join(&mut ledger, 0, old);
-    let (mut extents, left_bytes) = (Vec::new(), ledger.free_bytes(scheme) / 20);
-    while ledger.free_bytes(scheme) > left_bytes {
-        let nodes = ledger.place(Request::new(scheme, PIECE), rng).unwrap();
-        ledger.add(nodes.clone(), PIECE);
+    join(&mut space_map, 0, old);
+    let (mut extents, left_bytes) = (Vec::new(), space_map.free_bytes(scheme) / 20);
+    while space_map.free_bytes(scheme) > left_bytes {
+        let nodes = space_map.place(Request::new(scheme, PIECE), rng).unwrap();
+        space_map.add(nodes.clone(), PIECE);
         extents.push(Movable { nodes, piece_bytes: PIECE });
     }
-    join(&mut ledger, old.len(), new);
+    join(&mut space_map, old.len(), new);
 
     let stored_bytes = (extents.len() * scheme.data_pieces()) as u64 * PIECE;
     let bound = bound_bytes(&[old, new].concat(), scheme) * PIECE;
-    let holds = |ledger: &Ledger| (stored_bytes + ledger.free_bytes(scheme)) as f64 / bound as f64;
-    let (holds_before, mut moves) = (holds(&ledger), 0);
+    let holds = |space_map: &SpaceMap| (stored_bytes + space_map.free_bytes(scheme)) as f64 / bound as f64;
+    let (holds_before, mut moves) = (holds(&space_map), 0);
     loop {
         extents.shuffle(rng);
-        let free_before = ledger.free_bytes(scheme);
-        let promised = ledger.rebalancing_gain_bytes(scheme, &extents, 1);
-        let shifts = ledger.plan_rebalancing(scheme, &[Guarded { scheme, floor_bytes: 0 }], &extents, 64);
-        assert_eq!(ledger.free_bytes(scheme), free_before, "planning changes nothing");
+        let free_before = space_map.free_bytes(scheme);
+        let promised = space_map.rebalancing_gain_bytes(scheme, &extents, 1);
+        let shifts = space_map.plan_rebalancing(scheme, &[Guarded { scheme, floor_bytes: 0 }], &extents, 64);
+        assert_eq!(space_map.free_bytes(scheme), free_before, "planning changes nothing");
         if shifts.is_empty() {
-            return Outcome { holds_before, holds_after: holds(&ledger), moves };
+            return Outcome { holds_before, holds_after: holds(&space_map), moves };
         }
         for shift in &shifts {
             let nodes = &mut extents[shift.extent].nodes;
-            assert!(ledger.can_take(shift.to, PIECE, nodes));
-            ledger.remove(nodes.clone(), PIECE);
+            assert!(space_map.can_take(shift.to, PIECE, nodes));
+            space_map.remove(nodes.clone(), PIECE);
             *nodes = shift.applied_to(nodes);
-            ledger.add(nodes.clone(), PIECE);
-            ledger.add_loose(shift.from, PIECE);
-            assert_eq!(ledger.deficit_bytes(), 0);
+            space_map.add(nodes.clone(), PIECE);
+            space_map.add_loose(shift.from, PIECE);
+            assert_eq!(space_map.deficit_bytes(), 0);
         }
-        shifts.iter().for_each(|shift| ledger.remove_loose(shift.from, PIECE));
-        assert!(ledger.free_bytes(scheme) > free_before && promised > 0, "every plan gains");
+        shifts.iter().for_each(|shift| space_map.remove_loose(shift.from, PIECE));
+        assert!(space_map.free_bytes(scheme) > free_before && promised > 0, "every plan gains");
         moves += shifts.len();
     }
 }

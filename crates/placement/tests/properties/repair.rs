@@ -13,7 +13,7 @@ fn cram(cluster: &mut Cluster, largest_piece: u64) {
             (cluster.rng.random_range(2..=5), cluster.rng.random_range(1..=largest_piece));
         let all = (0..cluster.nodes.len() as u32).map(NodeId);
         let nodes: Nodes = all.choose_multiple(&mut cluster.rng, width).into();
-        if cluster.ledger.admit(&nodes, piece_bytes, Mode::KeepHeadroom).is_ok() {
+        if cluster.space_map.admit(&nodes, piece_bytes, Mode::KeepHeadroom).is_ok() {
             cluster.add(nodes, piece_bytes);
         }
     }
@@ -21,11 +21,11 @@ fn cram(cluster: &mut Cluster, largest_piece: u64) {
 
 /// Plans and carries out the repair, checking every target. Returns how many extents were stranded.
 fn rebuild(cluster: &mut Cluster, (positions, damage): (Vec<usize>, Vec<Damage>)) -> usize {
-    let plan = cluster.ledger.plan_repair(&damage);
+    let plan = cluster.space_map.plan_repair(&damage);
     for ((position, damage), targets) in positions.into_iter().zip(damage).zip(plan.targets).rev() {
         let mut nodes = damage.siblings;
         for target in targets {
-            assert!(cluster.ledger.can_take(target, damage.piece_bytes, &nodes));
+            assert!(cluster.space_map.can_take(target, damage.piece_bytes, &nodes));
             nodes.push(target);
         }
         cluster.remove(position);
@@ -78,10 +78,10 @@ proptest! {
         for _ in 0..(cluster.extents.len() as f64 * (1.0 - kept)) as usize {
             cluster.remove(cluster.extents.len() - 1);
         }
-        if cluster.ledger.can_drain(NodeId(0)).is_ok() {
+        if cluster.space_map.can_drain(NodeId(0)).is_ok() {
             let loss = cluster.lose(|node| node == NodeId(0));
             prop_assert_eq!(rebuild(&mut cluster, loss), 0);
-            prop_assert_eq!(cluster.ledger.deficit_bytes(), 0);
+            prop_assert_eq!(cluster.space_map.deficit_bytes(), 0);
         }
     }
 }
@@ -92,10 +92,10 @@ fn a_drain_whose_rehearsal_only_just_keeps_the_headroom_is_not_trusted_to() {
     while cluster.write(scheme("3"), 1).is_ok() {}
     let mut allowed = 0;
     for last in (0..cluster.extents.len()).rev() {
-        if cluster.ledger.can_drain(NodeId(0)).is_ok() {
+        if cluster.space_map.can_drain(NodeId(0)).is_ok() {
             let mut drained = cluster.clone();
             let loss = drained.lose(|node| node == NodeId(0));
-            assert_eq!((rebuild(&mut drained, loss), drained.ledger.deficit_bytes()), (0, 0));
+            assert_eq!((rebuild(&mut drained, loss), drained.space_map.deficit_bytes()), (0, 0));
             allowed += 1;
         }
         cluster.remove(last);
@@ -107,12 +107,12 @@ fn a_drain_whose_rehearsal_only_just_keeps_the_headroom_is_not_trusted_to() {
 fn a_drain_is_refused_once_the_rest_could_not_hold_everything() {
     let mut cluster = Cluster::of_sizes(&[4800, 4800, 400, 400, 400, 400], 1, 1);
     (0..1100).for_each(|_| cluster.write(scheme("2"), 1).unwrap());
-    assert_eq!(cluster.ledger.can_drain(NodeId(5)), Ok(()));
-    assert!(matches!(cluster.ledger.can_drain(NodeId(0)), Err(Refusal::NoHeadroom { .. })));
+    assert_eq!(cluster.space_map.can_drain(NodeId(5)), Ok(()));
+    assert!(matches!(cluster.space_map.can_drain(NodeId(0)), Err(Refusal::NoHeadroom { .. })));
 
     let mut cluster = Cluster::of_sizes(&[100; 4], 1, 1);
     cluster.write(scheme("3"), 1).unwrap();
-    assert_eq!(cluster.ledger.can_drain(NodeId(0)), Err(Refusal::TooFewDomains { needed: 4, members: 3 }));
+    assert_eq!(cluster.space_map.can_drain(NodeId(0)), Err(Refusal::TooFewDomains { needed: 4, members: 3 }));
 }
 
 #[test]
@@ -120,7 +120,7 @@ fn repair_is_spread_over_all_survivors() {
     let mut cluster = Cluster::of_sizes(&[2000; 11], 1, 1);
     (0..3000).for_each(|_| cluster.write(scheme("3"), 1).unwrap());
     let (_, damage) = cluster.lose(|node| node == NodeId(0));
-    let plan = cluster.ledger.plan_repair(&damage);
+    let plan = cluster.space_map.plan_repair(&damage);
     for survivor in (1..11).map(NodeId) {
         let taken = plan.targets.iter().filter(|targets| targets.contains(&survivor)).count();
         assert!(taken.abs_diff(damage.len() / 10) < 10, "{taken} of {}", damage.len());

@@ -128,7 +128,7 @@ impl History {
         });
         let place = self.answer(id, now);
         self.writes[place].is_certain = true;
-        self.rival_of(&self.writes[place]).map_or(Ok(()), |seen| Err(Anomaly::Stale { seen, later: id }))
+        self.conflict_with(&self.writes[place]).map_or(Ok(()), |seen| Err(Anomaly::Stale { seen, later: id }))
     }
 
     /// A refused write may have been applied in part, but not after the refusal.
@@ -153,7 +153,7 @@ impl History {
             let write = &self.writes[place];
             let (applied_by, standing_at) = (write.applied_by.min(now), write.standing_at.max(sent));
             let seen = Write { is_certain: true, applied_by, standing_at, ..*write };
-            match self.rival_of(&seen) {
+            match self.conflict_with(&seen) {
                 Some(later) => anomaly = anomaly.or(Some(Anomaly::Stale { seen: seen.id, later })),
                 None if explanation.is_some() => return Ok(Moment::default()),
                 None => explanation = Some((place, seen)),
@@ -182,7 +182,7 @@ impl History {
     }
 
     /// A write that would have to come both before and after this one.
-    fn rival_of(&self, write: &Write) -> Option<WriteId> {
+    fn conflict_with(&self, write: &Write) -> Option<WriteId> {
         // It precedes none of the others.
         let recent = self.writes.iter().rev().take_while(|other| write.applied_by < other.any_standing_at);
         let fence = write.fenced_by.and_then(|id| self.place_of(id)).map(|place| &self.writes[place]);
@@ -264,7 +264,7 @@ mod tests {
                 for write in &history.writes {
                     let seen = Write { standing_at: at(rng.random_range(0..=now)), ..*write };
                     let rival = history.writes.iter().rev().find(|other| seen.clashes_with(other));
-                    assert_eq!(history.rival_of(&seen), rival.map(|rival| rival.id), "seed {seed}");
+                    assert_eq!(history.conflict_with(&seen), rival.map(|rival| rival.id), "seed {seed}");
                     clashes += u32::from(rival.is_some());
                 }
             }

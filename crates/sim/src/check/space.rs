@@ -73,8 +73,8 @@ impl Cluster {
         let link = Link::new(&host, &Machine::Node(node).address());
         self.wait("an inventory", async {
             let backup = weir_metastore::backup(&host, self.stores[0].connect(&host, "test")).await;
-            let Ok(Some(Backup { stamp, .. })) = backup else { return false };
-            matches!(link.call(&Inventory { stamp }).await, Ok(Ok(holdings)) if holdings.pieces.is_empty())
+            let Ok(Some(Backup { metadata_version, .. })) = backup else { return false };
+            matches!(link.call(&Inventory { metadata_version }).await, Ok(Ok(piece_list)) if piece_list.pieces.is_empty())
         })
     }
 }

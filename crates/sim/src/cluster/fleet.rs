@@ -29,8 +29,8 @@ impl Cluster {
 
     /// Ends every drain and all maintenance, except on nodes that have been forgotten.
     pub fn resume_all(&self) {
-        let stands_aside = |node: &NodeReport| node.draining || node.maintenance_seconds.is_some();
-        for NodeReport { name, .. } in self.status().nodes.into_iter().filter(stands_aside) {
+        let is_cordoned = |node: &NodeReport| node.draining || node.maintenance_seconds.is_some();
+        for NodeReport { name, .. } in self.status().nodes.into_iter().filter(is_cordoned) {
             tracing::info!("resuming {name}");
             let _forgotten = self.ask(&ResumeNode { name });
         }

@@ -219,7 +219,7 @@ impl Admin {
         let controllers = self.controllers_of(&volume.name).await;
         let volumes = vec![self.describe(volume).await.info.id];
         let listed = controllers.call(&ListClients { volumes: volumes.clone() }).await.clients;
-        let whom = Whom::Connections(listed.iter().filter_map(|(_, client)| client.ticket).collect());
+        let whom = Whom::Connections(listed.iter().filter_map(|(_, client)| client.fencing_token).collect());
         tracing::info!(volume.name, ?whom, "evicting");
         controllers.call(&EvictClients { volumes, whom }).await;
     }

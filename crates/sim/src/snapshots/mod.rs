@@ -3,8 +3,8 @@
 mod admin;
 mod end;
 mod load;
+mod scenario;
 mod snapshot;
-mod story;
 
 pub use load::{SnapshotLoad, SnapshotTally};
 pub use snapshot::Snapshot;

@@ -1,4 +1,4 @@
-//! Measurements in simulated time. A story runs each at a small size, and an example or a benchmark at a larger one.
+//! Measurements in simulated time. A scenario runs each at a small size, and an example or a benchmark at a larger one.
 
 mod boot;
 mod plain_disk;

@@ -1,4 +1,4 @@
-//! Times the rebuild of one node under readers, for a story and for the `repair_pace` benchmark.
+//! Times the rebuild of one node under readers, for a scenario and for the `repair_pace` benchmark.
 //!
 //! Time is exact here, and the disks are the stand-ins. Pieces are as long as a job's runs, so seeks count for as much
 //! as they do at true size.

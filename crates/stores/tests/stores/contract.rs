@@ -141,7 +141,7 @@ async fn a_successor_finds_all_that_was_durable(host: &Host, store: Rc<dyn Store
 
     let (second, found) = lead(host, &store).await;
     assert_eq!(found, records([("kept", "1"), ("", "")]));
-    assert!(second.term() > first.term() && second.follows(first.stamp()));
+    assert!(second.term() > first.term() && second.follows(first.metadata_version()));
 }
 
 async fn a_deposed_leader_neither_commits_nor_confirms(host: &Host, store: Rc<dyn Store>) {
@@ -192,5 +192,5 @@ async fn a_restore_replaces_the_state_only_when_forced(host: &Host, store: Rc<dy
 
     let (second, found) = lead(host, &store).await;
     assert_eq!(found, records([("early", "1"), ("edited", "3")]));
-    assert!(second.term() > first.term() && second.follows(first.stamp()));
+    assert!(second.term() > first.term() && second.follows(first.metadata_version()));
 }

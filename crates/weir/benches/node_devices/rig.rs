@@ -10,9 +10,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 use rand::Rng;
 use weir_core::compat::ClusterVersion;
 use weir_core::slot::{self, BLOCK_BYTES, SLOT_BYTES};
-use weir_core::{PieceId, ReignId, Stamp, StoreId};
+use weir_core::{MetadataVersion, PieceId, StoreId, TermNonce};
 use weir_host::{Host, Task};
-use weir_wire::control::{ControlCall, Settings, Welcome};
+use weir_wire::control::{ControlCall, HeartbeatReply, Settings};
 use weir_wire::node::{Class, MAX_CALL_SLOTS, Put, Read};
 use weir_wire::rpc::{self, Link};
 
@@ -41,19 +41,20 @@ impl Rig {
     pub async fn start(host: &Host, slow: &str, flash: &Path, more_flags: &[String]) -> Result<Self> {
         let [a, b, ..] = host.random().to_le_bytes();
         let [address, controller] = [7100, 7000].map(|port| format!("127.77.{a}.{b}:{port}"));
-        let welcome = |call, _| {
+        let heartbeat_reply = |call, _| {
             let settings = Settings {
                 cluster_version: ClusterVersion::default(),
                 encode_after: Duration::from_secs(3600),
                 heat_half_life: Duration::from_secs(60),
                 max_extent_slots: PIECE_SLOTS,
             };
-            let stamp = Stamp { store: StoreId(1), revision: 1, reign: ReignId(1) };
+            let metadata_version =
+                MetadataVersion { store: StoreId(1), revision: 1, term_nonce: TermNonce(1) };
             if let ControlCall::Heartbeat(_, responder) = call {
-                responder.reply(Ok(Ok(Welcome { stamp, settings, reconciled: true })));
+                responder.reply(Ok(Ok(HeartbeatReply { metadata_version, settings, reconciled: true })));
             }
         };
-        let serving = host.spawn_scoped(rpc::serve(host.clone(), host.listen(&controller)?, welcome));
+        let serving = host.spawn_scoped(rpc::serve(host.clone(), host.listen(&controller)?, heartbeat_reply));
         let node = Command::new(env!("CARGO_BIN_EXE_weir"))
             .args([
                 "node",
@@ -77,8 +78,7 @@ impl Rig {
     pub async fn fill(&mut self, host: &Host, bytes: u64) -> Result<()> {
         self.pieces = bytes / slot::bytes_of(PIECE_SLOTS);
         let link = Link::new(host, &self.address);
-        let puts =
-            stream::iter(0..self.pieces).map(|piece| put(&link, piece, Class::Upkeep, slots_of(piece)));
+        let puts = stream::iter(0..self.pieces).map(|piece| put(&link, piece, Class::Gc, slots_of(piece)));
         puts.buffer_unordered(PUTS_AT_ONCE).try_collect().await
     }
 

@@ -14,11 +14,11 @@ use bytes::{Bytes, BytesMut};
 use futures::future::join_all;
 use weir_core::compat::Software;
 use weir_core::slot::{self, BLOCK_BYTES, SLOT_BYTES};
-use weir_core::{DiskId, Incarnation, PieceId, Stamp};
+use weir_core::{DiskId, Incarnation, MetadataVersion, PieceId};
 use weir_host::{Host, Instant};
-use weir_wire::control::{Heartbeat, NodeProfile, PULSE};
+use weir_wire::control::{HEARTBEAT_INTERVAL, Heartbeat, NodeProfile};
 use weir_wire::node::{
-    Appended, Fenced, Holding, Holdings, JournalRoom, NodeCall, NodeError, Read, ReadTags, Scrubbed,
+    Appended, Fenced, Holding, JournalRoom, NodeCall, NodeError, PieceList, Read, ReadTags, Scrubbed,
 };
 use weir_wire::{Controllers, rpc};
 
@@ -120,7 +120,7 @@ impl StandIn {
         self.state.lock().expect("no thread has panicked")
     }
 
-    fn heartbeat(&self, seen: Option<Stamp>, welcomed_for: Duration) -> Heartbeat {
+    fn heartbeat(&self, seen: Option<MetadataVersion>, answered_for: Duration) -> Heartbeat {
         let (relayed, counters, load, damaged, trouble) = Default::default();
         let (profile, disk, incarnation) = (self.profile.clone(), DiskId(1), Incarnation(1));
         Heartbeat {
@@ -129,7 +129,7 @@ impl StandIn {
             incarnation,
             seen,
             relayed,
-            welcomed_for,
+            answered_for,
             counters,
             load,
             damaged,
@@ -145,13 +145,13 @@ impl StandIn {
             node.answer(&serving, call, &slots)
         }));
         let controllers = Controllers::new(host, controllers);
-        host.sleep(PULSE.mul_f64((host.random() % 1000) as f64 / 1000.0)).await;
+        host.sleep(HEARTBEAT_INTERVAL.mul_f64((host.random() % 1000) as f64 / 1000.0)).await;
         let (started, mut seen) = (host.now(), None);
         while !self.is_silent.load(Relaxed) {
-            let next = host.now() + PULSE;
+            let next = host.now() + HEARTBEAT_INTERVAL;
             let heartbeat = self.heartbeat(seen, host.now() - started);
-            if let Ok(Ok(welcome)) = controllers.try_each(&heartbeat, ANSWER_LIMIT).await {
-                seen = Some(welcome.stamp);
+            if let Ok(Ok(heartbeat_reply)) = controllers.try_each(&heartbeat, ANSWER_LIMIT).await {
+                seen = Some(heartbeat_reply.metadata_version);
             }
             host.sleep_until(next).await;
         }
@@ -207,9 +207,9 @@ impl StandIn {
                 let holding =
                     |(&piece, &slots)| Holding { piece, slots, reserved_slots: slots, damaged: false };
                 let pieces = state.lengths.iter().map(holding).collect();
-                to.reply(Ok(Holdings { disk: DiskId(1), incarnation: Incarnation(1), pieces }));
+                to.reply(Ok(PieceList { disk: DiskId(1), incarnation: Incarnation(1), pieces }));
             }
-            NodeCall::Settle(call, to) => {
+            NodeCall::SealAndDelete(call, to) => {
                 state.lengths.extend(call.seal);
                 for piece in call.delete {
                     state.lengths.remove(&piece);
@@ -227,7 +227,7 @@ impl StandIn {
             }
             NodeCall::CheckParity(_, to) => to.reply(Ok(Vec::new())),
             NodeCall::TakeHeat(_, to) => to.reply(Vec::new()),
-            NodeCall::Witness(_, to) => to.reply(Ok(())),
+            NodeCall::RecordMetadataVersion(_, to) => to.reply(Ok(())),
             NodeCall::Probe(_, to) => to.reply(Ok(())),
             NodeCall::Rewarm(_, to) => to.reply(Err(NodeError::Busy.into())),
             NodeCall::Demote(_, to) => to.reply(()),

@@ -86,7 +86,7 @@ async fn back_up(host: &Host, location: &Location, file: &Path, output: Output) 
     files::replace(file, &bytes)?;
     let records = backup.records.len();
     output.show(
-        &json!({ "records": records, "revision": backup.stamp.revision, "bytes": bytes.len() }),
+        &json!({ "records": records, "revision": backup.metadata_version.revision, "bytes": bytes.len() }),
         || {
             format!(
                 "Wrote {} to {} ({}).",
@@ -115,13 +115,13 @@ async fn restore(
     let store = location.open(host).await?;
     let now = UNIX_EPOCH.elapsed().unwrap_or(Duration::ZERO);
     let records = backup.records.len();
-    let stamp = match weir_metastore::restore(host, store, backup, overwrite, now).await {
+    let metadata_version = match weir_metastore::restore(host, store, backup, overwrite, now).await {
         Err(RestoreError::NotEmpty) => {
             bail!("the store is not empty: add --overwrite to replace what it holds")
         }
         restored => restored?,
     };
-    output.show(&json!({ "records": records, "revision": stamp.revision }), || {
+    output.show(&json!({ "records": records, "revision": metadata_version.revision }), || {
         format!("Restored {}. The controllers can be started now.", count(records, "record"))
     })
 }

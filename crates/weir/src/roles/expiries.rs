@@ -7,7 +7,7 @@ use weir_host::{Host, Instant};
 use weir_wire::Controllers;
 use weir_wire::admin::ListCells;
 use weir_wire::control::ReportExpiries;
-use weir_wire::vitals::{Figures, Monitor};
+use weir_wire::health_report::{Monitor, RoleMetrics};
 
 const BETWEEN_LOOKS: Duration = Duration::from_secs(2);
 /// A new controller has heard no report, so they are repeated.
@@ -36,7 +36,7 @@ impl Audience {
                 cells.ok()?.into_iter().next().filter(|controllers| !controllers.is_empty())?
             }
             Self::OwnCell(monitor, own) => match monitor.read().figures {
-                Figures::Standby(active) => vec![active?],
+                RoleMetrics::Standby(active) => vec![active?],
                 _ => vec![own.clone()],
             },
         };

@@ -22,7 +22,7 @@ use tracing_subscriber::prelude::*;
 use weir_core::Labels;
 use weir_host::Host;
 use weir_observe::{Dashboard, Subject};
-use weir_wire::vitals::Monitor;
+use weir_wire::health_report::Monitor;
 
 use crate::terminal::Output;
 

@@ -4,9 +4,9 @@ use serde_json::json;
 
 use crate::support::{Cluster, Load, eventually, items, pattern, refuse, spec};
 
-fn in_one_cell_and_in_two(settings: &str, story: impl Fn(&Cluster)) {
+fn in_one_cell_and_in_two(settings: &str, scenario: impl Fn(&Cluster)) {
     for cells in [1, 2] {
-        story(&Cluster::start(&spec(
+        scenario(&Cluster::start(&spec(
             &format!("cells = {cells}\ngateways = 2\n{settings}"),
             &vec![128; 4 * cells],
         )));

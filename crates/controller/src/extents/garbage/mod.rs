@@ -57,7 +57,7 @@ impl Cell {
         for copies in self.volumes.copies_in_use() {
             let level = self.room.level(copies);
             let raw = |bytes: u64| bytes.saturating_mul(copies.into());
-            let mut kept_bytes = raw(level.upkeep_bytes);
+            let mut kept_bytes = raw(level.gc_bytes);
             // If losing the suspects would make writes wait for the cleaners, the cleaners begin now.
             if suspect_bytes > 0 && raw(level.free_bytes) < raw(level.tight_bytes()) + suspect_bytes {
                 is_short_of_room = true;

@@ -205,7 +205,7 @@ impl Node {
 
     pub fn takes_appends_as(&self, incarnation: Incarnation) -> bool {
         self.viewed(|view| {
-            view.state == NodeState::Up && !view.stands_aside && view.incarnation == incarnation
+            view.state == NodeState::Up && !view.is_cordoned && view.incarnation == incarnation
         })
     }
 

@@ -4,11 +4,11 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use futures::future::LocalBoxFuture;
-use weir_core::{Role, Ticket};
+use weir_core::{FencingToken, Role};
 use weir_host::net::Stream;
 use weir_host::{Host, Instant};
 use weir_nbd::Replies;
-use weir_wire::forward::Mark;
+use weir_wire::forward::WriteSequence;
 
 use super::backlog::Backlog;
 use super::liveness::LivenessCheck;
@@ -38,7 +38,7 @@ impl Connection {
     pub fn new(route: &Route, stream: Rc<dyn Stream>, admission: Admission, origin: Origin) -> Self {
         let (liveness, backlog) = match origin {
             Origin::Handshake(at) => {
-                (LivenessCheck::new(at, route.host.now(), route.mark()), Backlog::default())
+                (LivenessCheck::new(at, route.host.now(), route.sequence()), Backlog::default())
             }
             Origin::Shard { liveness, is_fenced } => (liveness, Backlog::after_move(is_fenced)),
         };
@@ -93,8 +93,8 @@ impl Client for Connection {
         }
     }
 
-    fn ticket(&self) -> Ticket {
-        self.admission.id.ticket
+    fn fencing_token(&self) -> FencingToken {
+        self.admission.id.fencing_token
     }
 
     fn tenant(&self) -> Option<String> {
@@ -131,11 +131,11 @@ impl Client for Connection {
         Box::pin(self.take_off_thread())
     }
 
-    fn mark_request(&self, now: Instant, latest: Mark) -> Mark {
+    fn mark_request(&self, now: Instant, latest: WriteSequence) -> WriteSequence {
         self.liveness.mark_request(self, now, latest)
     }
 
-    fn confirm_presence(&self, latest: Mark) -> LocalBoxFuture<'_, ()> {
+    fn confirm_presence(&self, latest: WriteSequence) -> LocalBoxFuture<'_, ()> {
         Box::pin(self.liveness.confirm(self, latest))
     }
 

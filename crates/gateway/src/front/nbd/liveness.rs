@@ -8,7 +8,7 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use weir_host::{Backoff, Instant};
-use weir_wire::forward::Mark;
+use weir_wire::forward::WriteSequence;
 
 use super::connection::Connection;
 use crate::route::{Client, LEAST_CLIENT_TIMEOUT};
@@ -24,7 +24,7 @@ pub struct LivenessCheck {
     /// It is set from a silence until the client has shown that it is still there.
     awaited: Cell<Option<AckProof>>,
     /// The latest mark that had been heard of when the client was last known to be there.
-    confirmed_mark: Cell<Mark>,
+    confirmed_sequence: Cell<WriteSequence>,
 }
 
 /// The client has outlived a silence if it has not hung up at `not_before`, and has then received more than
@@ -46,12 +46,13 @@ impl AckProof {
 impl LivenessCheck {
     /// For a client that has sent no request before `opened_at`. If the connection has been slow to reach its thread,
     /// the client may have given up on a request since, and the `latest` mark cannot count as confirmed.
-    pub fn new(opened_at: Instant, now: Instant, latest: Mark) -> Self {
-        let confirmed_mark = if now - opened_at < LEAST_CLIENT_TIMEOUT { latest } else { Mark::default() };
+    pub fn new(opened_at: Instant, now: Instant, latest: WriteSequence) -> Self {
+        let confirmed_sequence =
+            if now - opened_at < LEAST_CLIENT_TIMEOUT { latest } else { WriteSequence::default() };
         Self {
             last_request_at: opened_at.into(),
             awaited: None.into(),
-            confirmed_mark: confirmed_mark.into(),
+            confirmed_sequence: confirmed_sequence.into(),
         }
     }
 
@@ -62,11 +63,16 @@ impl LivenessCheck {
         Self {
             last_request_at: self.last_request_at.clone(),
             awaited: awaited.into(),
-            confirmed_mark: self.confirmed_mark.clone(),
+            confirmed_sequence: self.confirmed_sequence.clone(),
         }
     }
 
-    pub fn mark_request(&self, connection: &Connection, now: Instant, latest: Mark) -> Mark {
+    pub fn mark_request(
+        &self,
+        connection: &Connection,
+        now: Instant,
+        latest: WriteSequence,
+    ) -> WriteSequence {
         if now - self.last_request_at.replace(now) > LEAST_CLIENT_TIMEOUT {
             self.awaited.set(Some(AckProof {
                 not_before: now + HANG_UP_ARRIVES_WITHIN,
@@ -77,11 +83,11 @@ impl LivenessCheck {
         if self.awaited.get().is_none_or(|proof| proof.is_given_by(connection, now)) {
             self.note_present(latest);
         }
-        self.confirmed_mark.get()
+        self.confirmed_sequence.get()
     }
 
     /// Waits until the client has shown that it is still there, or is known to have gone.
-    pub async fn confirm(&self, connection: &Connection, latest: Mark) {
+    pub async fn confirm(&self, connection: &Connection, latest: WriteSequence) {
         let (host, mut polls) = (connection.host(), 0);
         while let Some(proof) = self.awaited.get() {
             if connection.is_disconnected() || connection.peer_has_closed() {
@@ -96,15 +102,15 @@ impl LivenessCheck {
                     return connection.disconnect();
                 }
             } else if proof.is_given_by(connection, host.now()) {
-                return self.note_present(latest.max(self.confirmed_mark.get()));
+                return self.note_present(latest.max(self.confirmed_sequence.get()));
             }
             host.sleep_until(proof.not_before.max(host.now() + ACK_POLLS.after(polls))).await;
             polls = polls.saturating_add(1);
         }
     }
 
-    fn note_present(&self, latest: Mark) {
+    fn note_present(&self, latest: WriteSequence) {
         self.awaited.set(None);
-        self.confirmed_mark.set(latest);
+        self.confirmed_sequence.set(latest);
     }
 }

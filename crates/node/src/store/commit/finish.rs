@@ -18,9 +18,11 @@ use crate::store::health::zeros;
 
 impl Store {
     pub(super) fn apply(&self, journal: &Rc<Disk>, frames: &[EncodedFrame], contents: Contents) {
-        if let Some(JournalHeader { sequence, stamps, .. }) = frames.last().map(|frame| &frame.header) {
+        if let Some(JournalHeader { sequence, metadata_versions, .. }) =
+            frames.last().map(|frame| &frame.header)
+        {
             self.commits.durable_sequence.set(*sequence);
-            self.commits.saved_stamps_revision.set(stamps.revision);
+            self.commits.saved_metadata_versions_revision.set(metadata_versions.revision);
         }
         let (mut catalog, now) = (self.catalog.borrow_mut(), self.host.now());
         catalog.release_slots(contents.released);

@@ -1,4 +1,4 @@
-//! Group commit. One task puts all waiting appends, the records that have changed and the stamps into one durable write
+//! Group commit. One task puts all waiting appends, the records that have changed and the metadata versions into one durable write
 //! to the journal. Whatever arrives meanwhile makes up the next batch.
 //!
 //! A full journal holds up appends only. If it has no room even for records, or has failed, they are committed to the
@@ -42,7 +42,7 @@ pub struct Commits {
     begun_count: Cell<u64>,
     ended_count: Cell<u64>,
     last_durable_count: Cell<u64>,
-    saved_stamps_revision: Cell<u64>,
+    saved_metadata_versions_revision: Cell<u64>,
     /// Of the last frame that was tried, and of the last that is durable.
     last_sequence: Cell<u64>,
     durable_sequence: Cell<u64>,
@@ -123,8 +123,8 @@ impl Store {
         if commits.last_durable_count.get() >= needed { Ok(()) } else { Err(NodeError::DiskFailed) }
     }
 
-    pub(super) fn stamps_are_saved(&self) -> bool {
-        self.commits.saved_stamps_revision.get() == self.stamps.get().revision
+    pub(super) fn metadata_versions_are_saved(&self) -> bool {
+        self.commits.saved_metadata_versions_revision.get() == self.metadata_versions.get().revision
     }
 
     pub(super) fn journal_is_writable(&self) -> bool {
@@ -166,7 +166,7 @@ impl Store {
         }
     }
 
-    /// Returns whether the stamps and all records are durable.
+    /// Returns whether the metadata versions and all records are durable.
     async fn commit_to_journal(&self) -> bool {
         let Some(journal) = self.journal() else { return false };
         let Ok(device) = journal.permit().and_then(|permit| journal.for_writing(permit)) else {
@@ -191,9 +191,10 @@ impl Store {
         has_all_records
     }
 
-    /// The caller holds the lock. Returns whether the stamps, and the records of the spindles that work, are durable.
+    /// The caller holds the lock. Returns whether the metadata versions, and the records of the spindles that work, are durable.
     pub(super) async fn commit_to_tables(&self) -> bool {
-        let (stamp_device, stamps_revision) = (self.stamp_device(), self.stamps.get().revision);
+        let (label_device, metadata_versions_revision) =
+            (self.label_device(), self.metadata_versions.get().revision);
         let released = std::mem::take(&mut self.catalog.borrow_mut().unsaved.released);
         let saved = self.checkpoint_all(Class::Client).await;
         let (free, kept) = released.into_iter().partition(|(spindle, _)| saved.contains(spindle));
@@ -201,9 +202,9 @@ impl Store {
         catalog.release_slots(free);
         catalog.unsaved.released.extend::<Vec<_>>(kept);
         catalog.prune_unlogged();
-        let is_durable = stamp_device.is_some_and(|device| saved.contains(&device));
+        let is_durable = label_device.is_some_and(|device| saved.contains(&device));
         if is_durable {
-            self.commits.saved_stamps_revision.set(stamps_revision);
+            self.commits.saved_metadata_versions_revision.set(metadata_versions_revision);
         }
         is_durable
     }

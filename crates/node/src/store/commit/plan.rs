@@ -50,8 +50,12 @@ impl Store {
         let sequence = commits.last_sequence.get() + 1;
         let is_confirmed = self.unconfirmed_slots.borrow().is_empty();
         let first_unconfirmed = if is_confirmed { sequence } else { commits.recovered_unconfirmed.get() };
-        let header =
-            JournalHeader { sequence, first_unconfirmed, stamps: self.stamps.get(), ..Default::default() };
+        let header = JournalHeader {
+            sequence,
+            first_unconfirmed,
+            metadata_versions: self.metadata_versions.get(),
+            ..Default::default()
+        };
         let (mut batch, mut contents) = (Batch::new(segments, header), Contents::default());
         let room = room_in(segments);
 
@@ -85,7 +89,7 @@ impl Store {
         }
         contents.has_all_records = !unlogged.get()
             && catalog.unsaved.unlogged.is_empty()
-            && (self.stamps_are_saved() || batch.push_stamps());
+            && (self.metadata_versions_are_saved() || batch.push_metadata_versions());
         if contents.has_all_records {
             contents.released = std::mem::take(&mut catalog.unsaved.released);
         }
@@ -98,7 +102,7 @@ impl Store {
             self.host.now(),
             |StagedCall { staged, .. }, most| {
                 // Even a call without slots waits for a real write, which is the point of a probe.
-                if !batch.push_stamps() {
+                if !batch.push_metadata_versions() {
                     return false;
                 }
                 let mut taken = staged.indices.len() as u32;

@@ -12,7 +12,7 @@ use weir_host::Host;
 use super::identify::{DiskError, Identity, check_fit, format, identify, write_label};
 use super::load::{JournalReader, JournalRecords, read_table};
 use crate::format::{
-    DeviceId, FlashGeometry, Frames, Label, Membership, Salt, SavedStamps, SpindleGeometry, Table,
+    DeviceId, FlashGeometry, Frames, Label, Membership, Salt, SavedMetadataVersions, SpindleGeometry, Table,
 };
 use crate::store::disk::{Condition, Disk};
 use crate::store::disks::member_of;
@@ -29,7 +29,7 @@ pub struct Assembly {
     pub disks: Vec<Disk>,
     pub metadata: BTreeMap<DeviceId, Metadata>,
     pub membership: Membership,
-    pub stamps: SavedStamps,
+    pub metadata_versions: SavedMetadataVersions,
 }
 
 /// Changes nothing if it refuses.
@@ -59,7 +59,7 @@ pub async fn assemble(
         disks: Vec::new(),
         metadata: BTreeMap::new(),
         membership: Membership::default(),
-        stamps: SavedStamps::default(),
+        metadata_versions: SavedMetadataVersions::default(),
     };
     let mut unusable = Vec::new();
     for found in join_all(loads).await {
@@ -143,20 +143,22 @@ async fn prepare(
 
 impl Assembly {
     fn add(&mut self, disk: Disk, metadata: Metadata) {
-        let (membership, stamps) = match &metadata {
+        let (membership, metadata_versions) = match &metadata {
             Metadata::Table(table) => (
                 table.batches.iter().rev().find_map(|batch| batch.membership.as_ref()),
-                table.batches.last().map(|batch| batch.stamps).unwrap_or_default(),
+                table.batches.last().map(|batch| batch.metadata_versions).unwrap_or_default(),
             ),
-            Metadata::Journal(journal) => (journal.membership.as_ref().map(|(_, it)| it), journal.stamps),
+            Metadata::Journal(journal) => {
+                (journal.membership.as_ref().map(|(_, it)| it), journal.metadata_versions)
+            }
         };
         let age =
             |it: &Membership| (it.revision, it.members.iter().map(|member| member.covered_sequence).max());
         if let Some(membership) = membership.filter(|membership| age(membership) > age(&self.membership)) {
             self.membership = membership.clone();
         }
-        if stamps.revision > self.stamps.revision {
-            self.stamps = stamps;
+        if metadata_versions.revision > self.metadata_versions.revision {
+            self.metadata_versions = metadata_versions;
         }
         self.metadata.insert(disk.id, metadata);
         self.disks.push(disk);

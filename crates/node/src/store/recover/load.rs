@@ -10,8 +10,8 @@ use weir_device::{Device, PAGE_BYTES};
 use weir_wire::node::Class;
 
 use crate::format::{
-    FlashGeometry, Frames, JournalHeader, LoggedChange, Membership, Salt, SavedStamps, SegmentContents,
-    SpindleGeometry, Table, TableArea,
+    FlashGeometry, Frames, JournalHeader, LoggedChange, Membership, Salt, SavedMetadataVersions,
+    SegmentContents, SpindleGeometry, Table, TableArea,
 };
 
 const READ_ATTEMPTS: u32 = 8;
@@ -82,7 +82,7 @@ pub struct JournalRecords {
     pub changes: FxHashMap<PieceId, (u32, LoggedChange)>,
     /// The newest, with its segment.
     pub membership: Option<(u32, Membership)>,
-    pub stamps: SavedStamps,
+    pub metadata_versions: SavedMetadataVersions,
     pub last_sequence: u64,
     pub first_unconfirmed: u64,
     /// The segment with the last frame, unless it has been closed.
@@ -113,7 +113,7 @@ impl JournalReader<'_> {
             if contents.last_sequence > records.last_sequence {
                 (records.last_sequence, records.first_unconfirmed) =
                     (contents.last_sequence, contents.first_unconfirmed);
-                records.stamps = contents.stamps;
+                records.metadata_versions = contents.metadata_versions;
                 records.head = (!is_summary).then_some((segment, contents));
             }
         }

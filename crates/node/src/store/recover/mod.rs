@@ -49,7 +49,7 @@ impl Store {
     ) -> Result<Rc<Self>, DiskError> {
         let mut assembly = assemble(host, devices, format_foreign).await?;
         let (spindles, mut journal, last_sequence) = assembly.take_metadata();
-        let Assembly { node, disks, mut membership, stamps, .. } = assembly;
+        let Assembly { node, disks, mut membership, metadata_versions, .. } = assembly;
         let journal_disk = disks.iter().find(|disk| Some(disk.id) == membership.journal);
         let lacks_journal = journal_disk.is_some_and(|disk| !disk.is_loaded());
 
@@ -101,7 +101,7 @@ impl Store {
             puts: Default::default(),
             pending_reads: Default::default(),
             pending_puts: Default::default(),
-            stamps: Cell::new(stamps),
+            metadata_versions: Cell::new(metadata_versions),
             phase: Cell::new(Phase::Recovering),
             inventory_version: Cell::new(0),
             formerly_written_bytes: Default::default(),

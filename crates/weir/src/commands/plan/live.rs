@@ -1,11 +1,11 @@
-//! A running cell's nodes and extents, put through the same ledger that its controller decides with.
+//! A running cell's nodes and extents, put through the same space map that its controller decides with.
 
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
 use weir_core::spindle::usable_on_equal_spindles;
 use weir_core::{NodeId, Policy, Scheme};
-use weir_placement::{Ledger, NodeSpec, Nodes, Standing};
+use weir_placement::{NodeSpec, Nodes, SpaceMap, Standing};
 use weir_wire::status::{NodeReport, NodeState};
 
 use super::Node;
@@ -44,9 +44,9 @@ fn describe(node: &NodeReport) -> Node {
 impl Contents {
     /// What `nodes` would have free, before any rebalancing, once `retired` are drained. Also why they cannot be.
     pub(super) fn on(&self, nodes: &[Node], retired: &[usize]) -> (BTreeMap<String, u64>, Option<String>) {
-        let mut ledger = Ledger::new(0);
+        let mut space_map = SpaceMap::new(0);
         for (id, Node { spec, .. }) in (0..).map(NodeId).zip(nodes) {
-            ledger.set_node(
+            space_map.set_node(
                 id,
                 NodeSpec {
                     capacity_bytes: usable_on_equal_spindles(spec.capacity_bytes, spec.spindles),
@@ -54,20 +54,20 @@ impl Contents {
                 },
             );
         }
-        self.0.iter().for_each(|(homes, piece_bytes)| ledger.add(homes.iter().copied(), *piece_bytes));
-        ledger.set_largest_piece(ledger.reserves().largest_extent_bytes());
+        self.0.iter().for_each(|(homes, piece_bytes)| space_map.add(homes.iter().copied(), *piece_bytes));
+        space_map.set_largest_piece(space_map.reserves().largest_extent_bytes());
 
         let mut refusal = None;
         for &index in retired {
             let id = NodeId(index as u32);
-            let refused = ledger.can_drain(id).err();
+            let refused = space_map.can_drain(id).err();
             refusal =
                 refusal.or(refused.map(|why| format!("{} could not be drained: {why}", nodes[index].name)));
-            ledger.set_standing(id, Standing::Gone);
+            space_map.set_standing(id, Standing::Gone);
         }
-        ledger.rebuild_everything();
+        space_map.rebuild_everything();
         let free = |copies: u8| {
-            (copies.to_string(), ledger.breakdown(Scheme::Copies(copies)).with_block_maps().usable_bytes)
+            (copies.to_string(), space_map.breakdown(Scheme::Copies(copies)).with_block_maps().usable_bytes)
         };
         (Policy::COPIES.map(free).into(), refusal)
     }

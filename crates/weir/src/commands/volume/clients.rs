@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use serde::Serialize;
 use serde_json::json;
-use weir_core::{Ticket, VolumeId};
+use weir_core::{FencingToken, VolumeId};
 use weir_wire::admin::{EvictClients, ListClients};
 use weir_wire::snapshots::FindSnapshots;
 use weir_wire::writers::{ClientList, OpenClient, Whom};
@@ -45,7 +45,7 @@ struct Listed {
 impl Listed {
     fn new((gateway, client): (String, OpenClient)) -> Self {
         Self {
-            id: client.ticket.map(|ticket| ticket.0),
+            id: client.fencing_token.map(|fencing_token| fencing_token.0),
             client: client.name,
             gateway,
             tenant: client.tenant,
@@ -103,9 +103,9 @@ impl Evict {
             let note = note_on(&list.silent_gateways);
             bail!("{}", format!("'{name}' has no client {id}, so none was evicted. {note}").trim_end());
         }
-        let tickets = chosen.iter().filter_map(|client| client.id.map(Ticket)).collect();
+        let fencing_tokens = chosen.iter().filter_map(|client| client.id.map(FencingToken)).collect();
         let may_have_one = |gateway: &str| chosen.iter().any(|client| client.gateway == gateway);
-        evict(cell, vec![volume], Whom::Connections(tickets), may_have_one).await?;
+        evict(cell, vec![volume], Whom::Connections(fencing_tokens), may_have_one).await?;
         output.show(&json!({ "name": name, "evicted": chosen }), || {
             format!("Disconnected {} of {name}. A client may connect again.", count(chosen.len(), "client"))
         })

@@ -52,6 +52,6 @@ impl Cluster {
     }
 }
 
-fn on_host<T>(story: impl AsyncFnOnce(&Host) -> T) -> T {
-    weir_linux::run(async |host| host.timeout(PATIENCE, story(&host)).await).unwrap().expect("it ends")
+fn on_host<T>(scenario: impl AsyncFnOnce(&Host) -> T) -> T {
+    weir_linux::run(async |host| host.timeout(PATIENCE, scenario(&host)).await).unwrap().expect("it ends")
 }

@@ -10,7 +10,7 @@ use weir_world::Latency;
 
 use crate::{MILLISECOND, SECOND, replicated};
 
-/// More than a volume has seats for. To be refused one fails the story.
+/// More than a volume has seats for. To be refused one fails the scenario.
 const CONNECTIONS: usize = 1100;
 
 fn keep_giving_up(cluster: &Cluster, volume: &Rc<Volume>, gateway: usize, request: impl Fn(&Guest)) {

@@ -1,4 +1,4 @@
-//! A client for tests that read as stories: each call runs the world until it is answered.
+//! A client for tests that read as scenarios: each call runs the world until it is answered.
 
 use std::ops::Range;
 use std::rc::Rc;
@@ -10,7 +10,7 @@ use crate::Cluster;
 /// The most blocks in one request of a longer range.
 const REQUEST_BLOCKS: usize = 16;
 
-/// Every read is checked against all that was written, so a story need not say what it expects to see.
+/// Every read is checked against all that was written, so a scenario need not say what it expects to see.
 pub struct Guest<'a> {
     cluster: &'a Cluster,
     connection: Connection,

@@ -179,7 +179,7 @@ impl Cell {
         let class = match charge.map(|charge| charge.urgency) {
             Some(Urgency::Urgent) => Class::UrgentRepair,
             Some(Urgency::Normal) => Class::Repair,
-            None => Class::Upkeep,
+            None => Class::Gc,
         };
         let extent = &self.extents.all[&id];
         let slots = selection.as_ref().map_or(slots(extent), |selection| selection.live.stored_slots());
@@ -196,7 +196,7 @@ impl Cell {
             slots,
             charge,
         };
-        // A repair's homes are in the ledger since they were planned.
+        // A repair's homes are in the space map since they were planned.
         if kind.is_rewrite() {
             self.reserve_rewrite(&job.layout, piece_bytes);
         }
@@ -327,7 +327,9 @@ impl Cell {
             let is_known = front.readers.iter().all(|&(session, end)| {
                 self.sessions.get(&session).is_none_or(|session| session.mailbox.has_confirmed(end))
             });
-            if !self.room.space.pressed && self.now - front.at < if is_known { LINGER.0 } else { LINGER.1 } {
+            if !self.room.space.under_pressure
+                && self.now - front.at < if is_known { LINGER.0 } else { LINGER.1 }
+            {
                 break;
             }
             front.pieces.iter().for_each(|piece| self.nodes[piece.node].unsettled.delete(piece.id));

@@ -22,7 +22,7 @@ use crate::extents::{is_open, raw_bytes, slots};
 /// The bitmaps of this many of the largest extents take 35 MiB.
 const MAX_QUEUED: usize = 1024;
 const RETRY_PLACEMENT_AFTER: Duration = Duration::from_millis(100);
-/// Each takes several searches of the ledger.
+/// Each takes several searches of the space map.
 const MAX_FRUITLESS_TRIALS: usize = 4;
 
 #[derive(Default)]
@@ -135,7 +135,7 @@ impl Cell {
         let layout = &self.extents.all[&id].layout;
         let (nodes, scheme): (Nodes, _) = (layout.nodes().collect(), layout.scheme());
         let piece_bytes = slot::piece_bytes(scheme.piece_slots(new_slots));
-        self.ledger.admit(&nodes, piece_bytes, self.encoding_limits(policy).mode).ok()?;
+        self.space_map.admit(&nodes, piece_bytes, self.encoding_limits(policy).mode).ok()?;
         Some((scheme, nodes))
     }
 }

@@ -7,14 +7,14 @@ use crate::latency::Latencies;
 use crate::status::{Counters, NodeLoad, Status};
 
 #[derive(Clone, Debug)]
-pub struct Vitals {
+pub struct HealthReport {
     /// Why it is not ready, in plain words.
-    pub hindrance: Option<String>,
-    pub figures: Figures,
+    pub not_ready_reason: Option<String>,
+    pub figures: RoleMetrics,
 }
 
 #[derive(Clone, Debug)]
-pub enum Figures {
+pub enum RoleMetrics {
     Starting,
     Node(Counters, NodeLoad),
     Gateway {
@@ -31,19 +31,22 @@ pub enum Figures {
     },
 }
 
-type Reader = Box<dyn Fn() -> Vitals>;
+type Reader = Box<dyn Fn() -> HealthReport>;
 
 /// Lets the owner of a role look inside it. The role does no work for it until somebody looks.
 #[derive(Clone, Default)]
 pub struct Monitor(Rc<RefCell<Option<Reader>>>);
 
 impl Monitor {
-    pub fn attach(&self, read: impl Fn() -> Vitals + 'static) {
+    pub fn attach(&self, read: impl Fn() -> HealthReport + 'static) {
         self.0.replace(Some(Box::new(read)));
     }
 
-    pub fn read(&self) -> Vitals {
-        let starting = || Vitals { hindrance: Some("it is starting".into()), figures: Figures::Starting };
+    pub fn read(&self) -> HealthReport {
+        let starting = || HealthReport {
+            not_ready_reason: Some("it is starting".into()),
+            figures: RoleMetrics::Starting,
+        };
         self.0.borrow().as_ref().map_or_else(starting, |read| read())
     }
 }

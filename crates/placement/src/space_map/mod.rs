@@ -1,6 +1,6 @@
 //! The account of what every node holds.
 //!
-//! Extents have no identity here. Those on the same nodes are summed, so a small cluster's ledger stays
+//! Extents have no identity here. Those on the same nodes are summed, so a small cluster's space map stays
 //! small however many extents it has.
 
 pub(crate) mod demand;
@@ -80,7 +80,7 @@ pub(crate) struct Group {
 }
 
 #[derive(Clone, Debug)]
-pub struct Ledger {
+pub struct SpaceMap {
     /// Indexed by node.
     pub(crate) accounts: Vec<Account>,
     /// Keyed by sorted nodes.
@@ -92,8 +92,8 @@ pub struct Ledger {
     widths: Tally<usize>,
 }
 
-impl Ledger {
-    /// An empty ledger. See [`Self::set_largest_piece`].
+impl SpaceMap {
+    /// An empty space map. See [`Self::set_largest_piece`].
     pub fn new(largest_piece_bytes: u64) -> Self {
         let mut demand = Demand::default();
         demand.grow_to(UNKNOWN_DOMAIN + 1);

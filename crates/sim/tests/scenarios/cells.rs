@@ -7,7 +7,7 @@ use weir_sim::Machine::{Controller, Directory, Gateway, Node};
 use weir_sim::{Cluster, Shape, Volume};
 use weir_wire::Controllers;
 use weir_wire::admin::{CreateVolumes, DeleteVolumes, ExtentReport, GetStatus, ListVolumes};
-use weir_wire::directory::{Amend, TakeCensus};
+use weir_wire::directory::{ChangeVolumes, GetVolumeList};
 
 use crate::SECOND;
 
@@ -72,9 +72,9 @@ fn a_gateway_that_no_client_has_used_adopts_the_volumes_of_every_cell() {
 }
 
 #[test]
-fn an_order_from_before_the_last_census_creates_nothing() {
+fn an_order_from_before_the_last_volume_list_creates_nothing() {
     let (cluster, _volumes) = cells::<2>(1);
-    let census = || cluster.ask_cell(1, &TakeCensus { cell: CellId(1) }).unwrap();
+    let volume_list = || cluster.ask_cell(1, &GetVolumeList { cell: CellId(1) }).unwrap();
     let (policy, names) = (Policy::new(3, None).unwrap(), vec!["late".into()]);
     let create = CreateVolumes {
         request: 1,
@@ -85,8 +85,8 @@ fn an_order_from_before_the_last_census_creates_nothing() {
         tenant: None,
         cell: None,
     };
-    let late = Amend { create: vec![create], ..Amend::empty(census().permit) };
-    census();
+    let late = ChangeVolumes { create: vec![create], ..ChangeVolumes::empty(volume_list().permit) };
+    volume_list();
     cluster.restart(Controller(1));
 
     assert!(cluster.ask_cell(1, &late).is_err());

@@ -1,10 +1,10 @@
 //! The directory's records, and what a cell must do to match them.
 //!
-//! A name is recorded before any cell hears of it, and is given up only after a census has found its cell
+//! A name is recorded before any cell hears of it, and is given up only after a volume list has found its cell
 //! without it. So no two cells ever hold the same name.
 //!
 //! ```text
-//!   create -> Coming -- in a census --> There -- delete --> Going -- not in a census --> free
+//!   create -> Coming -- in a volume list --> There -- delete --> Going -- not in a volume list --> free
 //! ```
 //!
 //! A name that is given to a clone, in a rename or to a volume that is brought back has a first stage of its own, and
@@ -22,7 +22,7 @@ use weir_core::{CellId, Policy, VolumeId};
 use weir_metastore::Follower;
 use weir_wire::admin::CreateVolumes;
 use weir_wire::control::VolumeInfo;
-use weir_wire::directory::{Amend, Census, Declined};
+use weir_wire::directory::{ChangeVolumes, Declined, VolumeList};
 use weir_wire::names::{RenameVolume, UndeleteVolume};
 use weir_wire::snapshots::CloneSnapshot;
 use weir_wire::tenants::{Allocation, Quotas, TenantQuota};
@@ -79,9 +79,9 @@ impl Stage {
 pub type Change = (String, Option<Vec<u8>>);
 
 #[derive(Default)]
-pub struct Ledger {
+pub struct VolumeIndex {
     entries: BTreeMap<String, Entry>,
-    /// The cells whose names are all in `entries`, each with its version as of its last census.
+    /// The cells whose names are all in `entries`, each with its version as of its last volume list.
     enrolled: BTreeMap<CellId, ClusterVersion>,
     /// How many deletions have begun for each name, and not ended. A new term has none.
     undecided: BTreeMap<String, usize>,
@@ -95,7 +95,7 @@ pub struct Deletion(BTreeMap<String, Entry>);
 /// Some names, each with the call that created the volume which had it at one time.
 pub struct Identities(Vec<(String, Option<u64>)>);
 
-impl Ledger {
+impl VolumeIndex {
     pub fn cell_of(&self, name: &str) -> Option<CellId> {
         self.entries.get(name).map(|entry| entry.cell)
     }
@@ -216,7 +216,7 @@ impl Ledger {
         }
     }
 
-    /// The new name must be free. The old one is free again once a census lacks it.
+    /// The new name must be free. The old one is free again once a volume list lacks it.
     pub fn rename(&mut self, RenameVolume { request, from, to }: &RenameVolume) -> Result<(), String> {
         self.check_keep_their_names(std::slice::from_ref(from))?;
         let Entry { cell, stage, .. } =
@@ -301,9 +301,9 @@ impl Ledger {
     }
 
     /// Takes in what a cell holds, and returns what it has left to do. It must have been sent nothing since.
-    pub fn reconcile(&mut self, cell: CellId, census: &Census) -> Option<Amend> {
-        let mut unclaimed: BTreeSet<&String> = census.names.iter().collect();
-        let (mut settled, mut amend) = (Vec::new(), Amend::empty(census.permit));
+    pub fn reconcile(&mut self, cell: CellId, volume_list: &VolumeList) -> Option<ChangeVolumes> {
+        let mut unclaimed: BTreeSet<&String> = volume_list.names.iter().collect();
+        let (mut settled, mut change_volumes) = (Vec::new(), ChangeVolumes::empty(volume_list.permit));
         let mut create = BTreeMap::<u64, CreateVolumes>::new();
         let mut clone = BTreeMap::<u64, (VolumeId, CloneSnapshot)>::new();
         for (name, entry) in self.entries.iter().filter(|(_, entry)| entry.cell == cell) {
@@ -331,17 +331,21 @@ impl Ledger {
                     };
                     clone.entry(request).or_insert_with(|| (*snapshot, call())).1.names.push(name.clone());
                 }
-                (Stage::Renaming { from }, false) if census.names.contains(from) => {
-                    amend.rename.push(RenameVolume { request, from: from.clone(), to: name.clone() });
+                (Stage::Renaming { from }, false) if volume_list.names.contains(from) => {
+                    change_volumes.rename.push(RenameVolume {
+                        request,
+                        from: from.clone(),
+                        to: name.clone(),
+                    });
                 }
                 (&Stage::Undeleting { volume, .. }, false) => {
                     // A second name for one volume waits for the next round. Its refusal names only the volume, and
                     // would otherwise be taken for a refusal of the first too.
-                    if amend.undelete.iter().all(|call| call.volume != volume) {
-                        amend.undelete.push(UndeleteVolume { request, volume, name: name.clone() });
+                    if change_volumes.undelete.iter().all(|call| call.volume != volume) {
+                        change_volumes.undelete.push(UndeleteVolume { request, volume, name: name.clone() });
                     }
                 }
-                (Stage::Going, true) => amend.delete.push(name.clone()),
+                (Stage::Going, true) => change_volumes.delete.push(name.clone()),
                 (Stage::There, true) => {}
                 (_, true) => settled.push((name.clone(), Some(Entry { stage: Stage::There, ..*entry }))),
                 (Stage::There | Stage::Going | Stage::Renaming { .. }, false) => {
@@ -359,16 +363,17 @@ impl Ledger {
                 }
             }
         }
-        if self.enrolled.insert(cell, census.cluster_version) != Some(census.cluster_version) {
-            self.changes.push((format!("c/{cell}"), Some(compat::encode(&census.cluster_version))));
+        if self.enrolled.insert(cell, volume_list.cluster_version) != Some(volume_list.cluster_version) {
+            self.changes.push((format!("c/{cell}"), Some(compat::encode(&volume_list.cluster_version))));
         }
-        (amend.create, amend.clone) = (create.into_values().collect(), clone.into_values().collect());
+        (change_volumes.create, change_volumes.clone) =
+            (create.into_values().collect(), clone.into_values().collect());
         let is_called_off = |name: &&String| {
             let is_going = self.entries.get(*name).is_some_and(|entry| entry.stage == Stage::Going);
             !is_going && !self.undecided.contains_key(*name)
         };
-        amend.unmark = census.marked.iter().filter(is_called_off).cloned().collect();
-        Some(amend).filter(|amend| !amend.is_empty())
+        change_volumes.unmark = volume_list.marked.iter().filter(is_called_off).cloned().collect();
+        Some(change_volumes).filter(|change_volumes| !change_volumes.is_empty())
     }
 
     /// Gives up what a cell has declined to do.
@@ -436,20 +441,20 @@ pub enum Unreadable {
 /// Decodes changes as they are committed.
 #[derive(Default)]
 pub struct Standby {
-    ledger: Ledger,
+    volume_index: VolumeIndex,
     trouble: Option<Unreadable>,
 }
 
 impl Standby {
     pub fn check_readable(&self) -> Result<(), Unreadable> {
         self.trouble.clone().map_or(Ok(()), Err)?;
-        self.ledger
+        self.volume_index
             .cluster_version()
             .map_or(Ok(()), |cluster| cluster.admit(VERSION).map_err(Unreadable::Release))
     }
 
-    pub fn into_ledger(self) -> Result<Ledger, Unreadable> {
-        self.check_readable().map(|()| self.ledger)
+    pub fn into_volume_index(self) -> Result<VolumeIndex, Unreadable> {
+        self.check_readable().map(|()| self.volume_index)
     }
 }
 
@@ -460,7 +465,7 @@ impl Follower for Standby {
 
     fn apply(&mut self, key: &[u8], value: Option<&[u8]>) {
         let key = String::from_utf8_lossy(key);
-        if let Err(trouble) = self.ledger.apply(&key, value) {
+        if let Err(trouble) = self.volume_index.apply(&key, value) {
             self.trouble.get_or_insert(trouble);
         }
     }
@@ -487,8 +492,8 @@ mod tests {
         }
     }
 
-    fn census(names: &[&str]) -> Census {
-        Census {
+    fn volume_list(names: &[&str]) -> VolumeList {
+        VolumeList {
             cluster_version: ClusterVersion::default(),
             permit: Permit(7),
             names: names.iter().map(|&name| name.into()).collect(),
@@ -496,10 +501,10 @@ mod tests {
         }
     }
 
-    fn after_a_crash(ledger: Ledger) -> Ledger {
+    fn after_a_crash(volume_index: VolumeIndex) -> VolumeIndex {
         let mut standby = Standby::default();
-        ledger.changes.iter().for_each(|(key, value)| standby.apply(key.as_bytes(), value.as_deref()));
-        Ledger { changes: ledger.changes, ..standby.into_ledger().unwrap() }
+        volume_index.changes.iter().for_each(|(key, value)| standby.apply(key.as_bytes(), value.as_deref()));
+        VolumeIndex { changes: volume_index.changes, ..standby.into_volume_index().unwrap() }
     }
 
     #[test]
@@ -513,32 +518,32 @@ mod tests {
 
     #[test]
     fn a_creation_that_was_recorded_is_finished_after_a_crash() {
-        let mut ledger = Ledger::default();
-        ledger.create(&call(1), &[CELL]);
-        let mut ledger = after_a_crash(ledger);
-        assert_eq!(ledger.has_recorded(1, &["a".into()]), Ok(true));
-        assert!(ledger.has_recorded(2, &["a".into()]).is_err());
-        assert!(ledger.reconcile(CellId(0), &census(&[])).is_none());
-        assert_eq!(ledger.reconcile(CELL, &census(&[])).unwrap().create[0].names, ["a"]);
-        assert!(ledger.reconcile(CELL, &census(&["a"])).is_none());
-        assert!(after_a_crash(ledger).lagging(&call(1).names).is_empty());
+        let mut volume_index = VolumeIndex::default();
+        volume_index.create(&call(1), &[CELL]);
+        let mut volume_index = after_a_crash(volume_index);
+        assert_eq!(volume_index.has_recorded(1, &["a".into()]), Ok(true));
+        assert!(volume_index.has_recorded(2, &["a".into()]).is_err());
+        assert!(volume_index.reconcile(CellId(0), &volume_list(&[])).is_none());
+        assert_eq!(volume_index.reconcile(CELL, &volume_list(&[])).unwrap().create[0].names, ["a"]);
+        assert!(volume_index.reconcile(CELL, &volume_list(&["a"])).is_none());
+        assert!(after_a_crash(volume_index).lagging(&call(1).names).is_empty());
     }
 
     #[test]
     fn a_name_is_free_only_once_its_cell_is_found_without_it() {
-        let mut ledger = Ledger::default();
-        ledger.create(&call(1), &[CELL]);
-        ledger.delete(&call(1).names).unwrap();
-        let mut ledger = after_a_crash(ledger);
-        assert_eq!(ledger.reconcile(CELL, &census(&["a"])).unwrap().delete, ["a"]);
-        assert!(ledger.has_recorded(2, &["a".into()]).is_err());
-        assert!(ledger.reconcile(CELL, &census(&[])).is_none());
-        assert_eq!(after_a_crash(ledger).has_recorded(2, &["a".into()]), Ok(false));
+        let mut volume_index = VolumeIndex::default();
+        volume_index.create(&call(1), &[CELL]);
+        volume_index.delete(&call(1).names).unwrap();
+        let mut volume_index = after_a_crash(volume_index);
+        assert_eq!(volume_index.reconcile(CELL, &volume_list(&["a"])).unwrap().delete, ["a"]);
+        assert!(volume_index.has_recorded(2, &["a".into()]).is_err());
+        assert!(volume_index.reconcile(CELL, &volume_list(&[])).is_none());
+        assert_eq!(after_a_crash(volume_index).has_recorded(2, &["a".into()]), Ok(false));
     }
 
     #[test]
     fn a_clone_is_made_after_a_crash_unless_its_snapshot_has_been_deleted() {
-        let (mut ledger, snapshot) = (Ledger::default(), VolumeId { cell: CELL, serial: 3 });
+        let (mut volume_index, snapshot) = (VolumeIndex::default(), VolumeId { cell: CELL, serial: 3 });
         let stage = Stage::Cloning {
             snapshot,
             snapshot_name: "t@s".into(),
@@ -546,45 +551,45 @@ mod tests {
             shared: false,
             tenant: None,
         };
-        ledger.set("a", Some(Entry { cell: CELL, request: Some(1), stage }));
-        let mut ledger = after_a_crash(ledger);
-        let amend = ledger.reconcile(CELL, &census(&[])).unwrap();
-        assert_eq!((amend.clone[0].0, amend.clone[0].1.names.len()), (snapshot, 1));
-        ledger.withdraw(&Declined { missing: vec![snapshot], spared: Vec::new() });
-        assert!(ledger.reconcile(CELL, &census(&[])).is_none());
-        assert_eq!(after_a_crash(ledger).cell_of("a"), None);
+        volume_index.set("a", Some(Entry { cell: CELL, request: Some(1), stage }));
+        let mut volume_index = after_a_crash(volume_index);
+        let change_volumes = volume_index.reconcile(CELL, &volume_list(&[])).unwrap();
+        assert_eq!((change_volumes.clone[0].0, change_volumes.clone[0].1.names.len()), (snapshot, 1));
+        volume_index.withdraw(&Declined { missing: vec![snapshot], spared: Vec::new() });
+        assert!(volume_index.reconcile(CELL, &volume_list(&[])).is_none());
+        assert_eq!(after_a_crash(volume_index).cell_of("a"), None);
     }
 
     #[test]
     fn a_volume_that_turns_out_to_have_a_snapshot_is_spared() {
-        let (mut ledger, names) = (Ledger::default(), call(1).names);
-        ledger.create(&call(1), &[CELL]);
-        let doomed = ledger.identify(&names);
-        ledger.delete(&names).unwrap();
-        ledger.withdraw(&Declined { missing: Vec::new(), spared: names });
-        assert!(ledger.reconcile(CELL, &census(&["a"])).is_none());
-        assert_eq!(after_a_crash(ledger).first_remaining(&doomed).as_deref(), Some("a"));
+        let (mut volume_index, names) = (VolumeIndex::default(), call(1).names);
+        volume_index.create(&call(1), &[CELL]);
+        let doomed = volume_index.identify(&names);
+        volume_index.delete(&names).unwrap();
+        volume_index.withdraw(&Declined { missing: Vec::new(), spared: names });
+        assert!(volume_index.reconcile(CELL, &volume_list(&["a"])).is_none());
+        assert_eq!(after_a_crash(volume_index).first_remaining(&doomed).as_deref(), Some("a"));
     }
 
     #[test]
     fn both_names_of_a_renamed_volume_are_held_until_its_cell_is_seen_with_the_new_one() {
-        let mut ledger = Ledger::default();
-        ledger.reconcile(CELL, &census(&["a"]));
-        ledger.rename(&RenameVolume { request: 2, from: "a".into(), to: "b".into() }).unwrap();
-        let mut ledger = after_a_crash(ledger);
-        assert!(ledger.rename(&RenameVolume { request: 3, from: "a".into(), to: "c".into() }).is_err());
-        assert!(["a", "b"].iter().all(|&name| ledger.delete(&[name.into()]).is_err()));
-        assert_eq!(ledger.reconcile(CELL, &census(&["a"])).unwrap().rename[0].to, "b");
-        assert!(ledger.reconcile(CELL, &census(&["b"])).is_none());
-        assert_eq!(after_a_crash(ledger).names(), ["b"]);
+        let mut volume_index = VolumeIndex::default();
+        volume_index.reconcile(CELL, &volume_list(&["a"]));
+        volume_index.rename(&RenameVolume { request: 2, from: "a".into(), to: "b".into() }).unwrap();
+        let mut volume_index = after_a_crash(volume_index);
+        assert!(volume_index.rename(&RenameVolume { request: 3, from: "a".into(), to: "c".into() }).is_err());
+        assert!(["a", "b"].iter().all(|&name| volume_index.delete(&[name.into()]).is_err()));
+        assert_eq!(volume_index.reconcile(CELL, &volume_list(&["a"])).unwrap().rename[0].to, "b");
+        assert!(volume_index.reconcile(CELL, &volume_list(&["b"])).is_none());
+        assert_eq!(after_a_crash(volume_index).names(), ["b"]);
     }
 
     #[test]
     fn an_empty_directory_learns_the_names_from_the_cells_and_deletes_nothing() {
-        let mut ledger = Ledger::default();
-        assert!(ledger.reconcile(CELL, &census(&["a"])).is_none());
-        assert!(ledger.reconcile(CellId(0), &census(&["a"])).is_none());
-        assert_eq!(after_a_crash(ledger).cell_of("a"), Some(CELL));
+        let mut volume_index = VolumeIndex::default();
+        assert!(volume_index.reconcile(CELL, &volume_list(&["a"])).is_none());
+        assert!(volume_index.reconcile(CellId(0), &volume_list(&["a"])).is_none());
+        assert_eq!(after_a_crash(volume_index).cell_of("a"), Some(CELL));
     }
 
     #[test]
@@ -592,22 +597,22 @@ mod tests {
         let mut standby = Standby::default();
         standby.apply(b"c/2", Some(&[8, 8]));
         standby.apply(b"n/a", Some(&[8, 2, 1, 9, 1]));
-        let ledger = standby.into_ledger().unwrap();
-        assert_eq!((ledger.cells(), ledger.cell_of("a")), (3, Some(CellId(2))));
-        assert_eq!(ledger.has_recorded(9, &["a".into()]), Ok(true));
+        let volume_index = standby.into_volume_index().unwrap();
+        assert_eq!((volume_index.cells(), volume_index.cell_of("a")), (3, Some(CellId(2))));
+        assert_eq!(volume_index.has_recorded(9, &["a".into()]), Ok(true));
     }
 
     #[test]
     fn only_one_of_two_names_for_a_deleted_volume_is_sent_at_a_time_and_it_survives_the_other_s_refusal() {
-        let (mut ledger, volume) = (Ledger::default(), VolumeId { cell: CELL, serial: 1 });
+        let (mut volume_index, volume) = (VolumeIndex::default(), VolumeId { cell: CELL, serial: 1 });
         for (request, name) in [(1, "a"), (2, "b")] {
             let stage = Stage::Undeleting { volume, size_bytes: 4096, tenant: None };
-            ledger.set(name, Some(Entry { cell: CELL, request: Some(request), stage }));
+            volume_index.set(name, Some(Entry { cell: CELL, request: Some(request), stage }));
         }
-        assert_eq!(ledger.reconcile(CELL, &census(&[])).unwrap().undelete.len(), 1);
-        assert_eq!(ledger.reconcile(CELL, &census(&["a"])).unwrap().undelete.len(), 1);
-        ledger.withdraw(&Declined { missing: vec![volume], spared: Vec::new() });
-        assert!(ledger.reconcile(CELL, &census(&["a"])).is_none());
-        assert_eq!((ledger.cell_of("a"), ledger.cell_of("b")), (Some(CELL), None));
+        assert_eq!(volume_index.reconcile(CELL, &volume_list(&[])).unwrap().undelete.len(), 1);
+        assert_eq!(volume_index.reconcile(CELL, &volume_list(&["a"])).unwrap().undelete.len(), 1);
+        volume_index.withdraw(&Declined { missing: vec![volume], spared: Vec::new() });
+        assert!(volume_index.reconcile(CELL, &volume_list(&["a"])).is_none());
+        assert_eq!((volume_index.cell_of("a"), volume_index.cell_of("b")), (Some(CELL), None));
     }
 }

@@ -110,9 +110,9 @@ fn an_evicted_client_is_disconnected_and_the_others_of_its_volume_are_not() {
     [&stays, &goes].into_iter().for_each(|guest| guest.write(0..16));
     let volumes = vec![cluster.report_on(&volume).info.id];
     let listed = cluster.ask(&ListClients { volumes: volumes.clone() }).clients;
-    let tickets =
-        listed.iter().filter(|(gateway, _)| gateway == "g1").filter_map(|(_, client)| client.ticket);
-    let evict = EvictClients { volumes, whom: Whom::Connections(tickets.collect()) };
+    let fencing_tokens =
+        listed.iter().filter(|(gateway, _)| gateway == "g1").filter_map(|(_, client)| client.fencing_token);
+    let evict = EvictClients { volumes, whom: Whom::Connections(fencing_tokens.collect()) };
 
     cluster.process(Gateway(1)).pause();
     assert_eq!(cluster.ask(&evict).silent_gateways, ["g1"]);

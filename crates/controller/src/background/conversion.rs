@@ -10,7 +10,7 @@ use std::time::Duration;
 use weir_core::size::Size;
 use weir_core::{ExtentId, Lineage, Policy, Scheme, slot};
 use weir_host::Instant;
-use weir_wire::control::{Extent, News};
+use weir_wire::control::{Extent, Notification};
 
 use super::jobs::Kind;
 use crate::cell::Cell;
@@ -128,7 +128,7 @@ impl Cell {
     fn start_conversion(&mut self, id: ExtentId) -> bool {
         let (extent, policy) = (&self.extents.all[&id], self.policy_of(id));
         if is_open(extent) {
-            self.tell_owner(id.volume, News::Close(id));
+            self.tell_owner(id.volume, Notification::Close(id));
             return false;
         }
         if self.repairs.pending.contains_key(&id) || self.jobs.is_busy(id) {

@@ -41,7 +41,7 @@ impl Cell {
             return ids;
         }
         // Rebuilding an emptied node elsewhere takes as much room as its loss would. That must not stop writes.
-        let may_spread = LazyCell::new(|| self.ledger.keeps_headroom_after_largest_loss());
+        let may_spread = LazyCell::new(|| self.space_map.keeps_headroom_after_largest_loss());
         let needs: Vec<(Moves, Vec<Piece>)> =
             ids.iter().map(|&id| self.plan_in_place(id, || *may_spread)).collect();
         let damage = ids.iter().zip(&needs).map(|(id, (moves, unplaced))| {
@@ -51,7 +51,7 @@ impl Cell {
             siblings.extend(self.repairs.pending[id].avoided.iter().copied());
             Damage { piece_bytes: piece_bytes(extent), siblings, missing: unplaced.len() }
         });
-        let plan = self.ledger.plan_repair(&damage.collect::<Vec<_>>());
+        let plan = self.space_map.plan_repair(&damage.collect::<Vec<_>>());
 
         for ((id, (mut moves, mut unplaced)), mut targets) in ids.into_iter().zip(needs).zip(plan.targets) {
             // A target in the domain of a lost piece replaces that very piece, which may yet come back.

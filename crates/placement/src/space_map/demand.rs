@@ -9,7 +9,7 @@ use std::cell::RefCell;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-/// A failure domain, numbered densely by the ledger.
+/// A failure domain, numbered densely by the space map.
 pub(crate) type Domain = usize;
 
 /// Sorted, without repeats.

@@ -1,4 +1,4 @@
-//! Snapshots in tests that read as stories: each call runs the world until it is answered.
+//! Snapshots in tests that read as scenarios: each call runs the world until it is answered.
 
 use std::iter::once;
 use std::rc::Rc;

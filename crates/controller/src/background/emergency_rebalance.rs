@@ -8,7 +8,7 @@
 use std::cmp::Reverse;
 
 use weir_core::{ExtentId, NodeId, Piece, Scheme};
-use weir_placement::{Ledger, Nodes};
+use weir_placement::{Nodes, SpaceMap};
 
 use super::pending::Move;
 use crate::cell::Cell;
@@ -16,7 +16,7 @@ use crate::extents::{is_open, piece_bytes};
 
 /// A piece moves only to a node that has this many times its size more room.
 const LEAST_GAP_PIECES: u64 = 4;
-/// Each trial searches the ledger.
+/// Each trial searches the space map.
 const MAX_TRIALS_PER_TICK: usize = 16;
 const MAX_PIECES_PER_NODE: usize = 32;
 
@@ -39,7 +39,7 @@ impl Cell {
     /// From the fullest nodes to the freest.
     fn moves_to_try(&self) -> Vec<(ExtentId, Move)> {
         let free_bytes = |id: NodeId| {
-            self.nodes[id].record.profile.usable_bytes.saturating_sub(self.ledger.used_bytes(id))
+            self.nodes[id].record.profile.usable_bytes.saturating_sub(self.space_map.used_bytes(id))
         };
         let members = self.nodes.iter().filter(|(_, node)| node.takes_pieces());
         let mut fullest_first: Vec<NodeId> = members.map(|(id, _)| id).collect();
@@ -69,18 +69,18 @@ impl Cell {
         let (before, bytes): (Nodes, _) = (extent.layout.nodes().collect(), piece_bytes(extent));
         let after = before.iter().map(|&node| if node == planned.piece.node { planned.to } else { node });
         let widest = Scheme::Copies(self.volumes.copies_in_use().max().unwrap_or_default());
-        let space = |ledger: &Ledger| (Reverse(ledger.deficit_bytes()), ledger.free_bytes(widest));
+        let space = |space_map: &SpaceMap| (Reverse(space_map.deficit_bytes()), space_map.free_bytes(widest));
 
-        let space_before = space(&self.ledger);
-        self.ledger.remove(before.iter().copied(), bytes);
-        self.ledger.add(after.clone(), bytes);
-        let space_after = space(&self.ledger);
+        let space_before = space(&self.space_map);
+        self.space_map.remove(before.iter().copied(), bytes);
+        self.space_map.add(after.clone(), bytes);
+        let space_after = space(&self.space_map);
         // Until the old piece is deleted, it takes room twice.
-        self.ledger.add_loose(planned.piece.node, bytes);
-        let keeps_headroom = self.ledger.deficit_bytes() == 0;
-        self.ledger.remove_loose(planned.piece.node, bytes);
-        self.ledger.remove(after, bytes);
-        self.ledger.add(before.iter().copied(), bytes);
+        self.space_map.add_loose(planned.piece.node, bytes);
+        let keeps_headroom = self.space_map.deficit_bytes() == 0;
+        self.space_map.remove_loose(planned.piece.node, bytes);
+        self.space_map.remove(after, bytes);
+        self.space_map.add(before.iter().copied(), bytes);
         space_after >= space_before && (keeps_headroom || self.may_enter_headroom())
     }
 }

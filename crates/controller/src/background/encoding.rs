@@ -1,6 +1,6 @@
 //! Turning write-cold copies into stripes. `journal/when-data-is-cold.md` has the reasons.
 //!
-//! Extents wait in the order in which they were sealed. The ledger counts both the copies and the stripe while
+//! Extents wait in the order in which they were sealed. The space map counts both the copies and the stripe while
 //! it is built, so headroom holds whichever of them is left in the end.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,7 +21,7 @@ const MIN_SLOTS: u32 = 32;
 const JOBS_PER_NODE: (usize, usize) = (2, 8);
 const RETRY_PLACEMENT_AFTER: Duration = Duration::from_millis(100);
 const RETRY_AFTER_NO_GAIN: Duration = Duration::from_secs(1);
-/// Each takes several searches of the ledger.
+/// Each takes several searches of the space map.
 const MAX_FRUITLESS_TRIALS: usize = 16;
 const RETRY_AFTER_BAD_TARGET: Duration = Duration::from_secs(1);
 const RETRY_AFTER_BAD_SOURCE: Duration = Duration::from_secs(10);
@@ -71,7 +71,7 @@ impl Encoding {
 impl Cell {
     pub fn weigh_stripes(&mut self) {
         let verdict = |policy: Policy| {
-            Some((policy, self.ledger.stripe_gain(policy.stripe()?, policy.copies()).err()?))
+            Some((policy, self.space_map.stripe_gain(policy.stripe()?, policy.copies()).err()?))
         };
         self.encoding.pointless =
             self.volumes.policies().chain(self.versions.shared_policies()).filter_map(verdict).collect();
@@ -240,7 +240,7 @@ impl Cell {
             guarded: &limits.guarded,
             ..Request::new(scheme, slot::piece_bytes(scheme.piece_slots(slots)))
         };
-        match self.ledger.place_replacing(request, &old_nodes, piece_bytes(extent), &mut self.rng) {
+        match self.space_map.place_replacing(request, &old_nodes, piece_bytes(extent), &mut self.rng) {
             Ok(nodes) => Ok(nodes),
             Err(Refusal::UnderFloor) => Err(Unstarted::NoGain),
             Err(_) => Err(Unstarted::NoRoom),
@@ -262,14 +262,14 @@ impl Cell {
 
     pub(super) fn reserve_rewrite(&mut self, layout: &Layout, piece_bytes: u64) {
         let raw_bytes = piece_bytes * layout.pieces().len() as u64;
-        self.ledger.add(layout.nodes(), piece_bytes);
+        self.space_map.add(layout.nodes(), piece_bytes);
         self.encoding.building_bytes += raw_bytes;
         self.room.drift(raw_bytes);
     }
 
     pub(super) fn unreserve_rewrite(&mut self, layout: &Layout, piece_bytes: u64) {
         let raw_bytes = piece_bytes * layout.pieces().len() as u64;
-        self.ledger.remove(layout.nodes(), piece_bytes);
+        self.space_map.remove(layout.nodes(), piece_bytes);
         self.encoding.building_bytes -= raw_bytes;
         self.room.drift(raw_bytes);
     }

@@ -246,7 +246,7 @@ fn a_gateway_whose_renewal_too_few_nodes_know_of_waits_and_status_says_so() {
 }
 
 #[test]
-fn a_witness_that_stands_aside_is_waited_for_like_any_other() {
+fn a_witness_that_is_cordoned_is_waited_for_like_any_other() {
     for (is_drained, seed) in (50..150).flat_map(|seed| [(false, seed), (true, seed)]) {
         let cluster = Cluster::new(seed, Shape { controllers: 3, ..Shape::roomy(5) });
         let stage = Stage::after_a_silence(&cluster, 2, seed as u32 % 60 * 20 * MILLISECOND, || {
@@ -398,7 +398,7 @@ fn status_says_what_to_do_when_too_few_nodes_are_left_to_witness_a_grant() {
     cluster.attach(&volume, 0).verify(0..8);
 }
 
-/// Unlike the next story, this has writes between the rollbacks. So no node is lost, which could lose the last of them.
+/// Unlike the next scenario, this has writes between the rollbacks. So no node is lost, which could lose the last of them.
 #[test]
 fn three_gateways_behave_as_one_disk_whichever_store_is_put_in_when() {
     for seed in 0..600 {

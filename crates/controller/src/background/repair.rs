@@ -13,7 +13,7 @@ use std::time::Duration;
 use weir_core::{ExtentId, Layout, NodeId, Piece, Scheme, Urgency};
 use weir_host::Backoff;
 use weir_placement::RepairModel;
-use weir_wire::control::News;
+use weir_wire::control::Notification;
 use weir_wire::status::NodeState;
 
 use super::jobs::{Blame, Kind};
@@ -79,7 +79,7 @@ impl Cell {
         if self.now >= self.repairs.next_reminder {
             self.repairs.next_reminder = self.now + REVIEW_EVERY;
             for id in self.repairs.open.keys().copied().collect::<Vec<_>>() {
-                self.tell_owner(id.volume, News::Close(id));
+                self.tell_owner(id.volume, Notification::Close(id));
             }
         }
     }
@@ -87,8 +87,7 @@ impl Cell {
     fn detect_mass_failure(&mut self) {
         let window = self.config.rebuild_after.saturating_mul(HELD_OFF_FOR);
         let (mut present, mut ends) = (0, Vec::new());
-        for (_, node) in self.nodes.iter().filter(|(_, node)| !node.record.forgotten && !node.stands_aside())
-        {
+        for (_, node) in self.nodes.iter().filter(|(_, node)| !node.record.forgotten && !node.is_cordoned()) {
             if node.is_up() || node.answers(self.now) {
                 present += 1;
             } else if self.now < node.absent_since + window && !node.pieces.is_empty() {

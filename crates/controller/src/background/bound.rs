@@ -115,7 +115,7 @@ impl Cell {
     fn rebuild_of(&self, extents: &SuspectExtents) -> Rebuild {
         let survivor = |(id, node): (NodeId, &Node)| {
             // A node whose disk has failed may be counted for more than it can hold.
-            let free_bytes = node.record.profile.usable_bytes.saturating_sub(self.ledger.used_bytes(id));
+            let free_bytes = node.record.profile.usable_bytes.saturating_sub(self.space_map.used_bytes(id));
             (id, Survivor { spindles: node.spindles() as u32, free_bytes })
         };
         let mut rebuild = Rebuild::new(RepairModel::default(), self.survivors().map(survivor));

@@ -1,23 +1,23 @@
 //! Acting on what the controller says about one of the shard's volumes.
 
 use weir_core::CellId;
-use weir_wire::control::News;
+use weir_wire::control::Notification;
 
 use super::Shard;
 
 impl Shard {
-    pub fn hear(&self, cell: CellId, news: News) {
+    pub fn hear(&self, cell: CellId, notifications: Notification) {
         let (host, routes, cell) = (&self.host, &self.routes, self.cell(cell));
-        match news {
-            News::Moved(id, extent) => {
+        match notifications {
+            Notification::Moved(id, extent) => {
                 routes.owner_of(id).into_iter().for_each(|volume| volume.extents.update(&extent))
             }
-            News::SharedMoved(creator, extent) => {
+            Notification::SharedMoved(creator, extent) => {
                 let volumes = routes.owned_within(&cell).into_iter();
                 let sharing = volumes.filter(|volume| volume.extents.creator_of(extent.number) == creator);
                 sharing.for_each(|volume| volume.extents.update(&extent));
             }
-            News::Close(extent) => {
+            Notification::Close(extent) => {
                 if let Some(volume) = routes.owner_of(extent.volume) {
                     host.spawn(async move { volume.close_extent(extent.number).await });
                 } else if let Some(route) = routes.get(extent.volume) {
@@ -25,26 +25,28 @@ impl Shard {
                     host.spawn(async move { route.adopt().await });
                 }
             }
-            News::HandOver(id, epoch) => host.spawn(routes.hand_over(cell, id, epoch)),
-            News::Cut(order) => {
+            Notification::HandOver(id, epoch) => host.spawn(routes.hand_over(cell, id, epoch)),
+            Notification::Cut(order) => {
                 let route = routes.to(&cell, order.info.clone());
                 host.spawn(async move {
                     route.adopted().await.into_iter().for_each(|volume| volume.cut(order.clone()))
                 });
             }
-            News::Review(info) => {
+            Notification::Review(info) => {
                 let route = routes.to(&cell, info);
                 host.spawn(
                     async move { route.adopted().await.into_iter().for_each(|volume| volume.review()) },
                 );
             }
-            News::Adopt(info) => {
+            Notification::Adopt(info) => {
                 let route = routes.to(&cell, info);
                 host.spawn(async move { route.adopt().await });
             }
-            News::Altered(info) => drop(routes.to(&cell, info)),
-            News::Deleted(id) => routes.remove(id),
-            News::ListClients(..) => unreachable!("the main thread gathers the list from every shard"),
+            Notification::Altered(info) => drop(routes.to(&cell, info)),
+            Notification::Deleted(id) => routes.remove(id),
+            Notification::ListClients(..) => {
+                unreachable!("the main thread gathers the list from every shard")
+            }
         }
     }
 }

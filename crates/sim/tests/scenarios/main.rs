@@ -1,4 +1,4 @@
-//! A story for each trap in the design, and for each bug that a seed has found.
+//! A scenario for each trap in the design, and for each bug that a seed has found.
 //!
 //! Every read is checked against the whole history of its volume, so `verify` needs no expected value.
 

@@ -3,7 +3,7 @@
 //! The number of the next volume doubles as the directory's permit. It is durable, and never falls.
 
 use weir_core::{CellId, Policy, VolumeId};
-use weir_wire::directory::{Amend, Census, Declined, GetRoom, Marking, Permit, Room};
+use weir_wire::directory::{ChangeVolumes, Declined, GetRoom, Marking, Permit, Room, VolumeList};
 
 use crate::cell::Cell;
 
@@ -38,13 +38,13 @@ impl Cell {
         })
     }
 
-    pub fn take_census(&mut self, cell: CellId) -> Result<Census, String> {
+    pub fn get_volume_list(&mut self, cell: CellId) -> Result<VolumeList, String> {
         self.check_answers_as(cell)?;
         self.void_permit()?;
         let records = self.volumes.all.values().map(|volume| &volume.record);
         let marked =
             records.filter(|record| record.is_marked_for_deletion).map(|record| record.info.name.clone());
-        Ok(Census {
+        Ok(VolumeList {
             cluster_version: self.record.cluster_version,
             permit: self.permit(),
             names: self.volumes.names(),
@@ -60,12 +60,12 @@ impl Cell {
         self.take_volume_ids(1).map(drop)
     }
 
-    pub fn amend(
+    pub fn change_volumes(
         &mut self,
-        Amend { permit, create, clone, rename, undelete, delete, unmark }: Amend,
+        ChangeVolumes { permit, create, clone, rename, undelete, delete, unmark }: ChangeVolumes,
     ) -> Result<Declined, String> {
         if !self.config.has_directory || permit != self.permit() {
-            return Err("there has been another census".into());
+            return Err("there has been another volume list".into());
         }
         self.void_permit()?;
         self.find_volumes(&unmark)?.into_iter().for_each(|id| self.set_marked(id, false));

@@ -1,7 +1,7 @@
 //! The extents that lack a good piece or must give one up.
 //!
 //! A layout goes on naming a lost piece until its replacement is durable, so a node that returns is as good as
-//! a repair. The ledger, though, counts the extent at its planned homes from the moment of the loss. New writes
+//! a repair. The space map, though, counts the extent at its planned homes from the moment of the loss. New writes
 //! then cannot take the room that repair needs, and headroom is measured against the nodes that are left.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -254,7 +254,7 @@ impl Cell {
         true
     }
 
-    /// Moves the extent in the ledger. A job on it is abandoned: it was for another plan, or an encoding, and
+    /// Moves the extent in the space map. A job on it is abandoned: it was for another plan, or an encoding, and
     /// repair comes first.
     pub(super) fn set_moves(&mut self, id: ExtentId, moves: Moves) {
         let repair = self.repairs.pending.get_mut(&id).expect("only a pending repair has moves");
@@ -264,19 +264,19 @@ impl Cell {
         let old = std::mem::replace(&mut repair.moves, moves.clone());
         let extent = &self.extents.all[&id];
         let bytes = piece_bytes(extent);
-        self.ledger.remove(homes(extent, &old), bytes);
-        self.ledger.add(homes(extent, &moves), bytes);
+        self.space_map.remove(homes(extent, &old), bytes);
+        self.space_map.add(homes(extent, &moves), bytes);
         self.room.drift(bytes * (old.len() + moves.len()) as u64);
         for dropped in old {
             self.nodes[dropped.to].incoming.remove(&id);
             if dropped.to != dropped.piece.node {
-                self.ledger.remove_loose(dropped.piece.node, bytes);
+                self.space_map.remove_loose(dropped.piece.node, bytes);
             }
         }
         for planned in moves {
             self.nodes[planned.to].incoming.insert(id);
             if planned.to != planned.piece.node {
-                self.ledger.add_loose(planned.piece.node, bytes);
+                self.space_map.add_loose(planned.piece.node, bytes);
             }
         }
         self.abandon_job_on(id);

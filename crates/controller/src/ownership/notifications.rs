@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use weir_core::{SessionId, VolumeId};
-use weir_wire::control::{Cursor, Intake, LeaseTerms, News, Refusal, Renewal};
+use weir_wire::control::{Cursor, LeaseGrant, Notification, Refusal, Renewal, WriteAdmission};
 
 use crate::cell::Cell;
 
@@ -22,12 +22,12 @@ pub enum Urgency {
 /// A session's unconfirmed news. Items are numbered from zero in each term.
 #[derive(Default)]
 pub struct Mailbox {
-    queue: VecDeque<News>,
+    queue: VecDeque<Notification>,
     first: u64,
     /// One past the last item that somebody is waiting on.
     urgent_end: u64,
-    told: Option<([Intake; 2], bool)>,
-    terms: LeaseTerms,
+    told: Option<([WriteAdmission; 2], bool)>,
+    terms: LeaseGrant,
     /// Than the gateway has been told. It may be waiting for them.
     has_better_terms: bool,
 }
@@ -42,7 +42,7 @@ impl Mailbox {
         self.first >= end
     }
 
-    pub(super) fn note_terms(&mut self, terms: LeaseTerms) {
+    pub(super) fn note_terms(&mut self, terms: LeaseGrant) {
         self.has_better_terms = terms > std::mem::replace(&mut self.terms, terms);
     }
 
@@ -54,24 +54,27 @@ impl Mailbox {
 }
 
 impl Cell {
-    pub fn tell(&mut self, session: SessionId, news: News) {
+    pub fn tell(&mut self, session: SessionId, notifications: Notification) {
         let Some(mailbox) = self.sessions.get_mut(&session).map(|session| &mut session.mailbox) else {
             return;
         };
         if mailbox.queue.len() == MAX_QUEUED {
             mailbox.confirm(mailbox.first + 1);
         }
-        let is_urgent = matches!(news, News::HandOver(..) | News::ListClients(..) | News::Cut(..));
+        let is_urgent = matches!(
+            notifications,
+            Notification::HandOver(..) | Notification::ListClients(..) | Notification::Cut(..)
+        );
         self.stirred |= is_urgent || mailbox.queue.is_empty();
-        mailbox.queue.push_back(news);
+        mailbox.queue.push_back(notifications);
         if is_urgent {
             mailbox.urgent_end = mailbox.end();
         }
     }
 
-    pub fn tell_owner(&mut self, volume: VolumeId, news: News) {
+    pub fn tell_owner(&mut self, volume: VolumeId, notifications: Notification) {
         if let Some(owner) = self.owner_of(volume) {
-            self.tell(owner, news);
+            self.tell(owner, notifications);
         }
     }
 
@@ -87,7 +90,7 @@ impl Cell {
             Urgency::Now
         } else if !mailbox.queue.is_empty()
             || cursor.nodes != self.nodes.version
-            || mailbox.told != Some((space.intake, space.pressed))
+            || mailbox.told != Some((space.write_admission, space.under_pressure))
         {
             Urgency::Soon
         } else {
@@ -99,24 +102,27 @@ impl Cell {
         &mut self,
         session: SessionId,
         cursor: Option<Cursor>,
-        lease: LeaseTerms,
+        lease: LeaseGrant,
     ) -> Result<Renewal, Refusal> {
         let mailbox = &mut self.sessions.get_mut(&session).ok_or(Refusal::SessionEnded)?.mailbox;
         let space = self.room.space;
-        mailbox.told = Some((space.intake, space.pressed));
-        let news: Vec<News> = mailbox.queue.iter().take(MAX_PER_RENEWAL).cloned().collect();
-        let next =
-            Cursor { term: self.term, news: mailbox.first + news.len() as u64, nodes: self.nodes.version };
+        mailbox.told = Some((space.write_admission, space.under_pressure));
+        let notifications: Vec<Notification> = mailbox.queue.iter().take(MAX_PER_RENEWAL).cloned().collect();
+        let next = Cursor {
+            term: self.term,
+            notifications: mailbox.first + notifications.len() as u64,
+            nodes: self.nodes.version,
+        };
         let knows_nodes = cursor.is_some_and(|cursor| (cursor.term, cursor.nodes) == (next.term, next.nodes));
         Ok(Renewal {
             lease,
             cell: self.record.id,
-            stamp: self.stamp,
+            metadata_version: self.metadata_version,
             cursor: next,
             settings: self.room.settings,
             space,
             nodes: (!knows_nodes).then(|| self.nodes.views()),
-            news,
+            notifications,
         })
     }
 }

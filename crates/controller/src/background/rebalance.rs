@@ -1,6 +1,6 @@
 //! Moving good pieces in the background when that frees stranded space, as after nodes have been added.
 //!
-//! It goes in rounds, each planned on a ledger in which the last has settled, and only while nothing needs repair.
+//! It goes in rounds, each planned on a space map in which the last has settled, and only while nothing needs repair.
 //! Nothing of it is durable: a new term sees the same stranded space, and carries on.
 
 use std::time::Duration;
@@ -61,7 +61,7 @@ impl Cell {
     /// Returns what there is to gain for `scheme`, if a round has begun.
     fn start_round(&mut self, scheme: Scheme, guarded: &[Guarded]) -> Option<u64> {
         let least_bytes = self.worthwhile_bytes(scheme);
-        if self.ledger.rebalancing_ceiling_bytes(scheme) < least_bytes {
+        if self.space_map.rebalancing_ceiling_bytes(scheme) < least_bytes {
             return None;
         }
         let step = self.extents.all.len().div_ceil(MAX_EXTENTS_WEIGHED).max(1);
@@ -74,12 +74,12 @@ impl Cell {
             Movable { nodes: extent.layout.nodes().collect(), piece_bytes: piece_bytes(extent) }
         };
         let movable: Vec<Movable> = ids.iter().map(describe).collect();
-        let gain_bytes = self.ledger.rebalancing_gain_bytes(scheme, &movable, step as u64);
+        let gain_bytes = self.space_map.rebalancing_gain_bytes(scheme, &movable, step as u64);
         if gain_bytes < least_bytes {
             return None;
         }
 
-        let shifts = self.ledger.plan_rebalancing(scheme, guarded, &movable, MOVES_PER_ROUND);
+        let shifts = self.space_map.plan_rebalancing(scheme, guarded, &movable, MOVES_PER_ROUND);
         for shift in &shifts {
             let id = ids[shift.extent];
             let piece = self.extents.all[&id].layout.pieces().iter().find(|piece| piece.node == shift.from);
@@ -93,7 +93,7 @@ impl Cell {
 
     fn worthwhile_bytes(&self, scheme: Scheme) -> u64 {
         let extent_bytes = slot::bytes_of(self.room.settings.max_extent_slots);
-        let share_bytes = bound_bytes(&self.ledger.domain_capacities(), scheme) / WORTHWHILE_ONE_IN;
+        let share_bytes = bound_bytes(&self.space_map.domain_capacities(), scheme) / WORTHWHILE_ONE_IN;
         let is_under_way = self.rebalancing.report.gain_bytes > 0;
         share_bytes.max(4 * extent_bytes) / if is_under_way { 4 } else { 1 }
     }

@@ -1,0 +1,139 @@
+//! What a node remembers of how far the metadata had come, so that it can expose a store that has been rolled back.
+//!
+//! Any metadata version may belong to either side of a rollback. So it replaces only an earlier one of its own term. The others
+//! are kept until a controller has vouched for them.
+
+use serde::{Deserialize, Serialize};
+use weir_core::MetadataVersion;
+use weir_core::compat::ClusterVersion;
+use weir_wire::node::NodeError;
+
+/// As many failovers would have to pass without one heartbeat being answered.
+pub const MAX_RELAYED: usize = 4;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MetadataVersions {
+    /// The newest from a controller.
+    pub seen: Option<MetadataVersion>,
+    /// The others, at most one for each term.
+    pub relayed: [Option<MetadataVersion>; MAX_RELAYED],
+    /// The highest that a controller has named. Every frame holds it, so an older release refuses the node's disks.
+    pub cluster_version: ClusterVersion,
+}
+
+impl MetadataVersions {
+    pub fn relayed(&self) -> impl Iterator<Item = MetadataVersion> + use<> {
+        self.relayed.into_iter().flatten()
+    }
+
+    pub fn see(&mut self, metadata_version: MetadataVersion) -> Result<(), NodeError> {
+        if self.seen.is_some_and(|seen| !metadata_version.follows(seen)) {
+            return Err(NodeError::StaleStore);
+        }
+        let former = self.seen;
+        let mut next = Self { seen: Some(metadata_version), ..*self };
+        former.map_or(Ok(()), |former| next.relay(former))?;
+        *self = next;
+        Ok(())
+    }
+
+    pub fn relay(&mut self, metadata_version: MetadataVersion) -> Result<(), NodeError> {
+        if self.seen.is_some_and(|seen| seen.store != metadata_version.store) {
+            return Err(NodeError::StaleStore);
+        }
+        if self.seen.into_iter().chain(self.relayed()).any(|known| covers(known, metadata_version)) {
+            return Ok(());
+        }
+        let earlier =
+            self.relayed.iter().position(|known| known.is_some_and(|known| covers(metadata_version, known)));
+        let place =
+            earlier.or_else(|| self.relayed.iter().position(Option::is_none)).ok_or(NodeError::Busy)?;
+        self.relayed[place] = Some(metadata_version);
+        Ok(())
+    }
+
+    /// Refuses while another term is known here, which the caller's store may have lost.
+    pub fn witness(&mut self, metadata_version: MetadataVersion) -> Result<(), NodeError> {
+        if self
+            .seen
+            .into_iter()
+            .chain(self.relayed())
+            .any(|known| known.term_nonce != metadata_version.term_nonce)
+        {
+            return Err(NodeError::StaleStore);
+        }
+        self.relay(metadata_version)
+    }
+
+    /// `seen` now stands for these, and for all of its own term up to itself.
+    pub fn forget_vouched(&mut self, vouched: &[MetadataVersion]) {
+        for relayed in &mut self.relayed {
+            relayed.take_if(|metadata_version| {
+                vouched.iter().chain(&self.seen).any(|&known| covers(known, *metadata_version))
+            });
+        }
+    }
+}
+
+/// Whether every history that passed through `later` also passed through `earlier`.
+fn covers(later: MetadataVersion, earlier: MetadataVersion) -> bool {
+    later.term_nonce == earlier.term_nonce && later.follows(earlier)
+}
+
+#[cfg(test)]
+mod tests {
+    use weir_core::{StoreId, TermNonce};
+
+    use super::*;
+
+    fn metadata_version(term_nonce: u64, revision: u64) -> MetadataVersion {
+        MetadataVersion { store: StoreId(1), revision, term_nonce: TermNonce(term_nonce) }
+    }
+
+    #[test]
+    fn a_rolled_back_store_that_has_caught_up_cannot_erase_the_evidence_through_a_gateway() {
+        let mut metadata_versions =
+            MetadataVersions { seen: Some(metadata_version(1, 5)), ..MetadataVersions::default() };
+        [metadata_version(1, 4), metadata_version(1, 6), metadata_version(1, 7), metadata_version(2, 9)]
+            .into_iter()
+            .for_each(|s| metadata_versions.relay(s).unwrap());
+        assert_eq!(metadata_versions.seen, Some(metadata_version(1, 5)));
+        assert!(metadata_versions.relayed().eq([metadata_version(1, 7), metadata_version(2, 9)]));
+    }
+
+    #[test]
+    fn a_metadata_version_that_came_after_the_heartbeat_left_is_kept_for_the_next() {
+        let mut metadata_versions = MetadataVersions::default();
+        [metadata_version(1, 6), metadata_version(1, 7), metadata_version(2, 8)]
+            .into_iter()
+            .for_each(|s| metadata_versions.relay(s).unwrap());
+        metadata_versions.see(metadata_version(2, 9)).unwrap();
+        metadata_versions.forget_vouched(&[metadata_version(1, 6)]);
+        assert!(metadata_versions.relayed().eq([metadata_version(1, 7)]));
+    }
+
+    #[test]
+    fn a_new_term_nonce_erases_no_other_and_gets_no_witness_until_it_has_vouched_for_that() {
+        let mut metadata_versions =
+            MetadataVersions { seen: Some(metadata_version(1, 5)), ..MetadataVersions::default() };
+        metadata_versions.see(metadata_version(2, 9)).unwrap();
+        assert!(metadata_versions.relayed().eq([metadata_version(1, 5)]));
+        assert_eq!(metadata_versions.witness(metadata_version(2, 10)), Err(NodeError::StaleStore));
+        metadata_versions.forget_vouched(&[metadata_version(1, 5)]);
+        assert_eq!(metadata_versions.witness(metadata_version(2, 10)), Ok(()));
+    }
+
+    #[test]
+    fn an_append_whose_metadata_version_cannot_be_kept_is_refused() {
+        let mut metadata_versions =
+            MetadataVersions { seen: Some(metadata_version(0, 0)), ..MetadataVersions::default() };
+        assert_eq!(
+            metadata_versions.relay(MetadataVersion { store: StoreId(2), ..metadata_version(1, 1) }),
+            Err(NodeError::StaleStore)
+        );
+        (1..=MAX_RELAYED as u64).for_each(|term_nonce| {
+            metadata_versions.relay(metadata_version(term_nonce, term_nonce)).unwrap()
+        });
+        assert_eq!(metadata_versions.relay(metadata_version(9, 9)), Err(NodeError::Busy));
+    }
+}
