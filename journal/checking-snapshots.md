@@ -6,7 +6,7 @@ The simulator checks each snapshot as one read of all its blocks at an unknown i
 
 ## The model
 
-`crates/model/src/versions` has a volume of two blocks, with a map of one page and a summary. Its steps are writes, sealing, the cleaner's copying and
+`crates/testing/model/src/versions` has a volume of two blocks, with a map of one page and a summary. Its steps are writes, sealing, the cleaner's copying and
 its installing, storing and committing a checkpoint, fixing and committing a cut, takeovers, clones, rollbacks, flattening, deletions, and the beginning and
 end of a review, which deletes and squeezes. Every version must always read as it should, both from memory and as a successor would recover it.
 Every extent must have one keeper, and a version that owes no review must keep nothing that it does not need.

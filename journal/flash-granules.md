@@ -4,7 +4,7 @@ The cache held runs of 1.6 slots on average, and each aged by itself, so hot gra
 A read now counts for every run of its granule, and each volume shows whether its granules come in groups of 64 or 128 KiB.
 The main job misses 15% less, and a load of mixed sizes 29% less. Short runs still limit the index at true size, if most hot blocks are rewritten.
 
-All figures are misses in % from `crates/cache/examples/model`, one seed each. `mixed` is the main job at the same bytes a second, with requests of 4 to 64 KiB, popularity by
+All figures are misses in % from `crates/logic/cache/examples/model`, one seed each. `mixed` is the main job at the same bytes a second, with requests of 4 to 64 KiB, popularity by
 64 KiB, and a new hottest group in every volume twice a minute.
 
 | | Main job | `mixed` | `vm` | Workstation | Build server |

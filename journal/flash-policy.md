@@ -28,7 +28,7 @@ data that will be read again. Prefetching forwards, and evicting unread prefetch
 
 ## The well-known policies
 
-`crates/cache/examples/model` runs the real code in a small cluster of unequal nodes with logs, journals and encoding. The others are one ideal
+`crates/logic/cache/examples/model` runs the real code in a small cluster of unequal nodes with logs, journals and encoding. The others are one ideal
 cache of 32 KiB lines in the same room, without prefetching or read-ahead. Misses in %, one seed each. Where two figures are given, the second is with writes kept.
 
 | | `vm` | Workstation | Build server | Main job | At Zipf 1.0 | Flat | Loop | Drift | Reads beside a backup's writes |
@@ -78,7 +78,7 @@ What it has forgotten, the node tells it when the old version is invalidated.
 
 ## At true size
 
-`crates/cache/examples/full_cache.rs` has 2.4 TB of flash, a working set of 1.3 times that, and a gateway's 16 MiB of counts. It starts with what LRU would hold, and makes 72 million reads.
+`crates/logic/cache/examples/full_cache.rs` has 2.4 TB of flash, a working set of 1.3 times that, and a gateway's 16 MiB of counts. It starts with what LRU would hold, and makes 72 million reads.
 
 | Zipf | LRU's misses | Ours, as a multiple | At 1/200 of the size, after 30 times as many reads for its size |
 |---|---|---|---|

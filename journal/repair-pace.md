@@ -57,7 +57,7 @@ nodes of two spindles. They took 2.9, 5.6, 4.9 and 7.9 s, against promised work 
 With clients, the first estimate was within a factor of 1.7 of the time taken. Without, it was up to 2.5 times too long, mostly
 from rounding a second up to two. These rebuilds are too short for the pace to rise much, which takes 20 s from floor to full.
 
-`crates/sim/examples/main_job.rs` runs the skewed main job at 6,000 op/s on eight such nodes, under 2 copies and 4+1:
+`crates/testing/sim/examples/main_job.rs` runs the skewed main job at 6,000 op/s on eight such nodes, under 2 copies and 4+1:
 
 | Seconds from the kill | What happens | Reads over 10 ms | Flash misses a second |
 |---|---|---|---|

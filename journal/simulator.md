@@ -52,7 +52,7 @@ Only 5847 could give a wrong answer. The seeds changed along with its fix, so it
 
 ## Planted bugs
 
-Each is a patch in `crates/sim/plants`. `scripts/plant` applies them one at a time, and hunts from seed 0.
+Each is a patch in `crates/testing/sim/plants`. `scripts/plant` applies them one at a time, and hunts from seed 0.
 
 | Patch | First seed to fail | How |
 |---|---|---|

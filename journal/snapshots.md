@@ -34,7 +34,7 @@ ranges that have no extent left are dropped when a head is made.
 | One child | The child keeps them from now on |
 | Several children | It is hidden, and goes on keeping them until one child is left |
 
-`controller/versions/tree.rs` has these rules and no I/O, and `crates/model` checks them exhaustively.
+`controller/versions/tree.rs` has these rules and no I/O, and `crates/testing/model` checks them exhaustively.
 
 ## A snapshot is a volume that is never written
 

@@ -1,0 +1,71 @@
+//! The metrics and the alert rules, as `promtool` judges them.
+
+use std::io::Write;
+use std::path::PathBuf;
+use std::process::{Command, Stdio};
+
+use weir_wire::health_report::{HealthReport, RoleMetrics};
+
+use crate::rig::{HOSTILE, active, request, serve, status};
+
+const RULES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../deploy/prometheus");
+
+#[track_caller]
+fn promtool(line: &str, input: &str) {
+    let home = || PathBuf::from(std::env::var_os("HOME").unwrap()).join(".cache");
+    let cache = std::env::var_os("XDG_CACHE_HOME").map_or_else(home, PathBuf::from);
+    let mut command = Command::new(cache.join("weir/promtool"));
+    command.args(line.split(' ')).current_dir(RULES).stdin(Stdio::piped());
+    let mut child = command.spawn().expect("scripts/install-tools unpacks promtool");
+    child.stdin.take().unwrap().write_all(input.as_bytes()).unwrap();
+    assert!(child.wait().unwrap().success(), "promtool {line}\n{input}");
+}
+
+fn scrape(health_report: HealthReport) -> String {
+    request(serve(move || health_report.clone()), "GET /metrics").1
+}
+
+#[test]
+fn every_roles_metrics_pass_the_linter_whatever_its_nodes_are_called() {
+    let mut status = status(8);
+    status.nodes[0].name = HOSTILE.into();
+    for figures in [
+        RoleMetrics::Starting,
+        RoleMetrics::Node(status.counters, status.nodes[0].load),
+        RoleMetrics::Gateway {
+            counted: status.counters,
+            timed: Box::new(status.latencies.clone()),
+            threads: 2,
+        },
+        RoleMetrics::Standby(None),
+        RoleMetrics::Directory { is_active: true },
+        active(&status).figures,
+    ] {
+        promtool("check metrics", &scrape(HealthReport { not_ready_reason: None, figures }));
+    }
+}
+
+#[test]
+fn a_histograms_buckets_count_all_that_was_under_their_bounds() {
+    let text = scrape(active(&status(8)));
+    for (bound, count) in [("0.000192", 0), ("0.001024", 824), ("0.003072", 2800), ("+Inf", 2800)] {
+        let line = format!("weir_cell_read_duration_seconds_bucket{{le=\"{bound}\"}} {count}\n");
+        assert!(text.contains(&line), "no {line} in {text}");
+    }
+}
+
+#[test]
+fn the_alerts_fire_when_they_should_and_use_metrics_that_exist() {
+    promtool("check rules alerts.yml", "");
+    promtool("test rules alerts.test.yml", "");
+    let rules = std::fs::read_to_string(format!("{RULES}/alerts.yml")).unwrap();
+    let text = scrape(active(&status(8)));
+    for name in
+        rules.split(|c: char| !c.is_alphanumeric() && c != '_').filter(|word| word.starts_with("weir_"))
+    {
+        assert!(
+            text.lines().any(|line| line.split([' ', '{']).next() == Some(name)),
+            "nothing reports {name}"
+        );
+    }
+}
