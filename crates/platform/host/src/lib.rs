@@ -90,7 +90,7 @@ pub trait Platform: net::Network {
 
     /// Whether to do now some optional work that is not due yet, such as a checkpoint. Only the simulator
     /// ever says yes, to reach rare orderings.
-    fn nudge(&self) -> bool {
+    fn buggify(&self) -> bool {
         false
     }
 

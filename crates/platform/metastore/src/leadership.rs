@@ -343,7 +343,7 @@ impl LeaderTerm {
             host.sleep(COMPACTION_CHECK).await;
             let target = self.committed.get();
             if target != snapshot.metadata_version
-                && (compaction::is_due(&snapshot, self.log_weight.get()) || host.nudge())
+                && (compaction::is_due(&snapshot, self.log_weight.get()) || host.buggify())
             {
                 self.log_weight.set(0);
                 snapshot = compaction::compact(&self.store, &mut compaction_lock, snapshot, target).await?;

@@ -101,8 +101,8 @@ impl Platform for Secured {
         self.plain.offload(work);
     }
 
-    fn nudge(&self) -> bool {
-        self.plain.nudge()
+    fn buggify(&self) -> bool {
+        self.plain.buggify()
     }
 
     fn report_bug(&self, what: &str) {

@@ -33,22 +33,22 @@ type Orders = Rc<RefCell<BTreeMap<String, bool>>>;
 
 /// Panics if a promise is broken.
 pub fn run_cells(seed: u64) {
-    // Among other things, a nudged gateway leaves a cell as soon as it may.
-    [0.0, 0.2].into_iter().for_each(|nudge_rate| run_nudged(seed, nudge_rate, false));
+    // Among other things, `buggify` makes a gateway leave a cell as soon as it may.
+    [0.0, 0.2].into_iter().for_each(|buggify_rate| run_with_buggify_rate(seed, buggify_rate, false));
 }
 
 /// The same, with operators who also use snapshots and clones.
 pub fn run_cells_with_snapshots(seed: u64) {
-    run_nudged(seed, if seed.is_multiple_of(2) { 0.0 } else { 0.2 }, true);
+    run_with_buggify_rate(seed, if seed.is_multiple_of(2) { 0.0 } else { 0.2 }, true);
 }
 
-fn run_nudged(seed: u64, nudge_rate: f64, has_snapshots: bool) {
+fn run_with_buggify_rate(seed: u64, buggify_rate: f64, has_snapshots: bool) {
     let rng = &mut SmallRng::seed_from_u64(seed);
     let (cells, controllers) = (rng.random_range(2..=3), rng.one_of([1, 3]));
     let keep_deleted = if has_snapshots { rng.one_of(Shape::TIMES_TO_KEEP_DELETED) } else { Duration::ZERO };
     let shape = Shape { cells, controllers, gateways: 3, keep_deleted, ..Shape::roomy(4 * cells) };
     let cluster = Cluster::new(rng.random(), shape);
-    cluster.world.adjust(|conditions| conditions.nudge_rate = nudge_rate);
+    cluster.world.adjust(|conditions| conditions.buggify_rate = buggify_rate);
     let (host, orders) = (cluster.world.host(), Orders::default());
     let volumes: Vec<_> =
         (0..cells).map(|n| cluster.create_volume(&format!("v{n}"), 64, policy(), false)).collect();
@@ -69,7 +69,7 @@ fn run_nudged(seed: u64, nudge_rate: f64, has_snapshots: bool) {
         }
     }
     drop((operators, workloads));
-    cluster.world.adjust(|conditions| conditions.nudge_rate = 0.0);
+    cluster.world.adjust(|conditions| conditions.buggify_rate = 0.0);
     cluster.heal();
     cluster.settle();
     let volumes = snapshots.map_or(volumes, |snapshots| snapshots.finish(&cluster, rng));

@@ -125,7 +125,7 @@ fn run_seed(seed: u64, has_snapshots: bool) -> Report {
     }
 
     tracing::info!("the load has stopped");
-    cluster.world.adjust(|conditions| conditions.nudge_rate = 0.0);
+    cluster.world.adjust(|conditions| conditions.buggify_rate = 0.0);
     let tally = snapshots.as_ref().map(SnapshotLoad::tally).unwrap_or_default();
     let survivors = snapshots.map_or_else(|| volumes.clone(), |snapshots| snapshots.finish(&cluster, rng));
     finish(&cluster, &survivors, rng);
@@ -168,7 +168,7 @@ fn random_conditions(rng: &mut SmallRng) -> Conditions {
         short_io_rate: rng.one_of([0.0, 0.1]),
         large_read_time: Duration::ZERO,
         overtake_rate: rng.one_of([0.0, 0.2]),
-        nudge_rate: rng.one_of([0.0, 0.01, 0.1]),
+        buggify_rate: rng.one_of([0.0, 0.01, 0.1]),
         // The lease's margin is a fifteenth of it, and two clocks can drift apart.
         max_drift_ppm: rng.one_of([200, 20_000]),
         retransmissions_back_off: rng.random(),

@@ -20,8 +20,8 @@ pub struct Conditions {
     pub large_read_time: Duration,
     /// How often a task runs before others of its process that were ready earlier.
     pub overtake_rate: f64,
-    /// How often [`weir_host::Platform::nudge`] says yes.
-    pub nudge_rate: f64,
+    /// How often [`weir_host::Platform::buggify`] says yes.
+    pub buggify_rate: f64,
     /// How many cores each machine says that it has.
     pub cores: usize,
     /// The processor time that a thread is told each of its polls has taken. No time passes for it.
@@ -40,7 +40,7 @@ impl Default for Conditions {
             short_io_rate: 0.05,
             large_read_time: Duration::ZERO,
             overtake_rate: 0.0,
-            nudge_rate: 0.0,
+            buggify_rate: 0.0,
             cores: 8,
             poll_cost: Duration::ZERO,
             max_drift_ppm: 200,

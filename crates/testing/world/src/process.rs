@@ -174,8 +174,8 @@ impl Platform for Thread {
         );
     }
 
-    fn nudge(&self) -> bool {
-        self.process.kernel.chance(self.process.kernel.conditions.borrow().nudge_rate)
+    fn buggify(&self) -> bool {
+        self.process.kernel.chance(self.process.kernel.conditions.borrow().buggify_rate)
     }
 
     fn report_bug(&self, what: &str) {

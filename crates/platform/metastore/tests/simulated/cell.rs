@@ -130,9 +130,9 @@ impl Cell {
 
     /// Runs until the log has been folded into a snapshot and trimmed.
     pub fn compact(&self) {
-        self.world.adjust(|conditions| conditions.nudge_rate = 1.0);
+        self.world.adjust(|conditions| conditions.buggify_rate = 1.0);
         self.world.run_for(3 * SECOND);
-        self.world.adjust(|conditions| conditions.nudge_rate = 0.0);
+        self.world.adjust(|conditions| conditions.buggify_rate = 0.0);
         assert!(!self.store.image().keys().any(|key| key.starts_with("log/")));
     }
 }

@@ -85,7 +85,7 @@ fn run(seed: u64) {
         cell.controllers.iter().for_each(|controller| controller.process.resume());
     };
     (0..3).for_each(|index| employ(&cell, index));
-    cell.world.adjust(|conditions| (conditions.nudge_rate, conditions.overtake_rate) = (0.5, 0.1));
+    cell.world.adjust(|conditions| (conditions.buggify_rate, conditions.overtake_rate) = (0.5, 0.1));
     let host = cell.world.host();
     let below = |bound: u64| host.random() % bound;
 

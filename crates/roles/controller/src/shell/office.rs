@@ -66,7 +66,7 @@ impl Office {
                 if recorded.replace(reach) != Some(reach) {
                     office.decide(|cell| cell.changes.push(records::put(Key::Reach, &(cell.term, reach))));
                 }
-                if office.host.nudge() {
+                if office.host.buggify() {
                     office.decide(Cell::hurry_encoding);
                 }
                 office.decide(Cell::tick);

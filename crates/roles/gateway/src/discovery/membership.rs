@@ -132,7 +132,8 @@ async fn close_when_idle(locator: &CellLocator, cell: &Rc<Membership>) {
     };
     loop {
         host.sleep(LOOK_EVERY).await;
-        let linger = if is_needless(Duration::ZERO).await && host.nudge() { Duration::ZERO } else { LINGER };
+        let linger =
+            if is_needless(Duration::ZERO).await && host.buggify() { Duration::ZERO } else { LINGER };
         if !is_needless(linger).await {
             continue;
         }

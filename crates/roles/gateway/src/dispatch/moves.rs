@@ -26,7 +26,7 @@ pub async fn keep_balanced(dispatcher: Rc<Dispatcher>) {
         host.sleep(REVIEW_EVERY).await;
         let loads = dispatcher.measure().await;
         let mut steps = balancer.review(host.now(), &loads);
-        if steps.is_empty() && host.nudge() {
+        if steps.is_empty() && host.buggify() {
             steps.extend(dispatcher.random_step());
         }
         if !steps.is_empty() {

@@ -364,7 +364,7 @@ impl Round<'_> {
     async fn adopt(&self) -> Result<(), Stop> {
         let cleaner = self.cleaner;
         let at_once =
-            if cleaner.ownership.host.nudge() { self.moves.len() / 2 + 1 } else { ADOPTIONS_AT_ONCE };
+            if cleaner.ownership.host.buggify() { self.moves.len() / 2 + 1 } else { ADOPTIONS_AT_ONCE };
         for (nth, moves) in self.moves.chunks(at_once).enumerate() {
             if nth > 0 {
                 cleaner.checkpointer.checkpoint_if_due().await?;

@@ -165,7 +165,7 @@ impl Cutter {
         self.checkpointer.check_sound()?;
         let cutting = self.log.begin_cut();
         // The simulator has a first attempt ask for too little room.
-        let factor_on_room = if factor == 1 && self.ownership.host.nudge() { 0 } else { factor };
+        let factor_on_room = if factor == 1 && self.ownership.host.buggify() { 0 } else { factor };
         let order = |goal| Order {
             least: self.extents.above_cleaners_outputs(),
             slots: self.checkpointer.expected_slots().saturating_mul(factor_on_room),
@@ -178,7 +178,7 @@ impl Cutter {
                 return Ok(None);
             }
             // The simulator has one owner fix its cut well after the others.
-            if self.ownership.host.nudge() {
+            if self.ownership.host.buggify() {
                 self.ownership.host.sleep(LONGEST_HOLD / 2).await;
             }
         }

@@ -149,7 +149,7 @@ impl Collector {
         let is_time_to_look = host.now() >= self.next_look_at.get() || is_under_pressure;
         if self.was_at_rest.replace(at_rest) != at_rest
             || (is_time_to_look && (self.is_putting_off.get() || is_over_allowance))
-            || host.nudge()
+            || host.buggify()
         {
             self.wake();
         }
@@ -177,7 +177,7 @@ impl Collector {
     fn params(&self, live: f64) -> GcParams {
         let Ownership { host, cell, limits, .. } = &*self.ownership;
         let (space, at_rest) = (cell.space(), self.is_at_rest());
-        let allowance = if host.nudge() {
+        let allowance = if host.buggify() {
             0.0
         } else if at_rest {
             f64::from(space.garbage_allowance).min(ALLOWANCE_AT_REST)
@@ -231,7 +231,7 @@ impl Collector {
         let dead_goes_first =
             has_dead && (space.under_pressure || (victims.is_empty() && (room_is_needed || has_waited)));
         let was_requested =
-            (self.checkpointer.take_request() || host.nudge()) && self.map.borrow().changed_pages() > 0;
+            (self.checkpointer.take_request() || host.buggify()) && self.map.borrow().changed_pages() > 0;
         if !(dead_goes_first || was_requested || self.checkpointer.replay_would_be_long()) {
             if victims.is_empty() {
                 return self.copy_out(params.most_slots).await;

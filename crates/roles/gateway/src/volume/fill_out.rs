@@ -80,7 +80,7 @@ impl Volume {
             return Vec::new();
         }
         let all_are_due =
-            fullness > FILL_OUT_ABOVE || self.log.unwritten_for() >= IDLE_AFTER || ownership.host.nudge();
+            fullness > FILL_OUT_ABOVE || self.log.unwritten_for() >= IDLE_AFTER || ownership.host.buggify();
         let now = ownership.host.now();
         map.partial().oldest(BLOCKS_PER_ROUND, |touched_at, is_whole| {
             all_are_due || is_whole || now - touched_at >= OLD_AFTER

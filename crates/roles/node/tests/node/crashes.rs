@@ -51,7 +51,7 @@ impl History {
         let rig = Rig::new(seed, config(4, flash_kib, seed.is_multiple_of(2)));
         rig.world.adjust(|conditions| {
             conditions.disk_latency = conditions.disk_latency.with_spikes(0.02, Duration::from_millis(20));
-            (conditions.overtake_rate, conditions.nudge_rate) = (0.2, 0.02);
+            (conditions.overtake_rate, conditions.buggify_rate) = (0.2, 0.02);
         });
         Self {
             rng: SmallRng::seed_from_u64(seed),

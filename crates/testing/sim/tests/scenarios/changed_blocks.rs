@@ -46,7 +46,7 @@ fn snapshots_that_keep_moving_between_threads_are_compared_through_two_gateways_
         let gateway_threads = Threads::between(1, 3).unwrap();
         let cluster = Cluster::new(seed, Shape { gateway_threads, ..Shape::roomy(5) });
         let expected = Ok(two_snapshots(&cluster));
-        cluster.world.adjust(|conditions| conditions.nudge_rate = 0.5);
+        cluster.world.adjust(|conditions| conditions.buggify_rate = 0.5);
         let end = cluster.world.elapsed() + 5 * SECOND;
         while cluster.world.elapsed() < end {
             let (one, other) = cluster.wait("comparisons", join(compare(&cluster, 0), compare(&cluster, 1)));

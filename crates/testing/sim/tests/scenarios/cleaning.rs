@@ -9,7 +9,7 @@ const BLOCKS: u32 = 256;
 /// Cleans and checkpoints whenever it can.
 fn restless(seed: u64) -> Cluster {
     let cluster = Cluster::new(seed, Shape { max_extent_slots: 32, ..Shape::roomy(4) });
-    cluster.world.adjust(|conditions| conditions.nudge_rate = 0.5);
+    cluster.world.adjust(|conditions| conditions.buggify_rate = 0.5);
     cluster
 }
 

@@ -94,7 +94,7 @@ fn a_slow_controller_delays_a_snapshot_but_not_the_writes_around_it() {
 fn a_cut_at_any_step_of_cleaning_leaves_the_volume_whole_when_the_snapshot_is_gone() {
     for step in 0..16 {
         let cluster = Cluster::new(step.into(), Shape { max_extent_slots: 32, ..Shape::roomy(4) });
-        cluster.world.adjust(|conditions| conditions.nudge_rate = 0.5);
+        cluster.world.adjust(|conditions| conditions.buggify_rate = 0.5);
         let volume = replicated(&cluster, 2, BLOCKS);
         let guest = cluster.attach(&volume, 0);
         guest.write(0..BLOCKS);
@@ -181,7 +181,7 @@ fn volumes_that_keep_moving_between_threads_are_cut_alone_and_together() {
         let cluster = Cluster::new(seed, Shape { gateway_threads, throttle: false, ..Shape::roomy(5) });
         let volumes: Vec<_> = (0..count).map(|nth| create(&cluster, &format!("v{nth}"), false)).collect();
         let guests: Vec<_> = volumes.iter().map(|volume| cluster.attach(volume, 0)).collect();
-        cluster.world.adjust(|conditions| conditions.nudge_rate = 0.5);
+        cluster.world.adjust(|conditions| conditions.buggify_rate = 0.5);
         let series = Series::begin(&cluster, &volumes, 10, 400 * MILLISECOND);
         longest_wait_in_lanes(&cluster, &guests, 0..BLOCKS, 6 * SECOND, 40);
         series.verify(&cluster, 1);

@@ -55,7 +55,7 @@ fn a_shared_volume_that_keeps_moving_serves_its_own_clients_and_another_gateways
     let volume = &volumes(&cluster, 1, true)[0];
     let guests = [0, 0, 1].map(|gateway| cluster.attach(volume, gateway));
     guests[0].write(0..BLOCKS);
-    cluster.world.adjust(|conditions| conditions.nudge_rate = 0.5);
+    cluster.world.adjust(|conditions| conditions.buggify_rate = 0.5);
     load(&cluster, &guests, 20 * SECOND);
     guests[2].verify(0..BLOCKS);
 }
@@ -64,7 +64,7 @@ fn a_shared_volume_that_keeps_moving_serves_its_own_clients_and_another_gateways
 fn status_counts_one_gateway_and_every_write_whichever_thread_took_it() {
     let cluster = cluster_with(Threads::between(1, 3).unwrap());
     let guests: Vec<_> = volumes(&cluster, 3, false).iter().map(|volume| cluster.attach(volume, 0)).collect();
-    cluster.world.adjust(|conditions| conditions.nudge_rate = 0.5);
+    cluster.world.adjust(|conditions| conditions.buggify_rate = 0.5);
     for _ in 0..40 {
         guests.iter().for_each(|guest| guest.write(0..1));
         cluster.world.run_for(300 * MILLISECOND);

@@ -57,7 +57,7 @@ fn once_too_much_is_pending_a_write_waits_for_its_old_block() {
 fn parts_of_blocks_survive_a_death_at_any_step_of_checkpoints_cleaning_and_filling_out() {
     for step in 0..30 {
         let cluster = Cluster::new(step.into(), Shape { max_extent_slots: 32, ..Shape::roomy(4) });
-        cluster.world.adjust(|conditions| conditions.nudge_rate = [0.0, 0.05, 0.5][step as usize % 3]);
+        cluster.world.adjust(|conditions| conditions.buggify_rate = [0.0, 0.05, 0.5][step as usize % 3]);
         let volume = replicated(&cluster, 2, 64);
         let guest = cluster.attach(&volume, 0);
         guest.write(0..48);

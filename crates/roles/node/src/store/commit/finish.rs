@@ -112,7 +112,7 @@ impl Store {
         }
         self.host.note_streams(catalog.backlog.pieces());
         drop((catalog, disks));
-        if self.host.nudge() {
+        if self.host.buggify() {
             self.destage_older_than(Duration::ZERO);
         }
         self.dispatch_destages();
