@@ -1,4 +1,5 @@
-//! What a controller answers for operators. Long jobs are started by a call and watched through status.
+//! The calls that operators make to a controller. A long job is started by a call, and is then watched through
+//! status.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -68,7 +69,7 @@ crate::service! {
     }
 }
 
-/// The error is one clear line for a person.
+/// The reply to a call that can be refused. The error is one clear line for a person to read.
 pub type Outcome<T> = Answer<Result<T, String>>;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -79,14 +80,14 @@ pub struct GetStatus;
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct ListCells;
 
-/// In order of identifier. An empty page is the end.
+/// Lists one page of extents, in order of identifier. An empty page marks the end.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct ListExtents {
     pub after: Option<ExtentId>,
 }
 
 impl ListExtents {
-    /// A page with fewer was the last when it was read.
+    /// A page with fewer extents than this was the last one when it was read.
     pub const PER_PAGE: usize = 4096;
 }
 
@@ -97,22 +98,22 @@ pub struct ExtentReport {
     pub nodes: Vec<String>,
 }
 
-/// Creates all of them or none.
+/// Creates all of the named volumes, or none of them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CreateVolumes {
-    /// Drawn at random, so that a repeat is not mistaken for a clash of names.
+    /// This is drawn at random, so that a repeat of the call is not mistaken for a clash of names.
     pub request: u64,
     pub names: Vec<String>,
     pub size_bytes: u64,
     pub policy: Policy,
     pub shared: bool,
     pub tenant: Option<String>,
-    /// By default, each goes to the cell with the most room.
+    /// By default, each volume goes to the cell with the most room.
     pub cell: Option<CellId>,
 }
 
 impl CreateVolumes {
-    /// Whether it makes sense in any cluster.
+    /// Checks the rules that do not depend on the state of the cluster.
     pub fn check(&self) -> Result<(), String> {
         check_names(&self.names)?;
         check_tenant(self.tenant.as_deref())?;
@@ -158,17 +159,18 @@ pub struct ListVolumes;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct VolumeReport {
     pub info: VolumeInfo,
-    /// The gateway's name.
+    /// The name of the gateway that owns the volume.
     pub owner: Option<String>,
     pub attachments: Attachments,
-    /// As of the last checkpoint.
+    /// The size of the blocks that the volume held at its last checkpoint.
     pub stored_bytes: u64,
-    /// Of the extents that it keeps, as are the next three. Its snapshots keep the others.
+    /// This and the next three fields count only the extents that the volume keeps. Its snapshots keep the others.
     pub raw_bytes: u64,
     pub garbage_bytes: u64,
     pub extents: u64,
     pub striped_extents: u64,
-    /// What it shares with snapshots, as of the last checkpoint. Flattening brings this down to zero.
+    /// The bytes that the volume shares with snapshots, as of the last checkpoint. Flattening brings this down to
+    /// zero.
     pub inherited_bytes: u64,
     /// The name of the snapshot that it was cloned from, until it is flattened. That snapshot may have been deleted.
     pub origin: Option<String>,
@@ -177,7 +179,7 @@ pub struct VolumeReport {
     pub snapshot_raw_bytes: u64,
     /// The data that it can refer to, and that does not have its present policy yet.
     pub converting_bytes: u64,
-    /// None while it is idle.
+    /// Recent traffic, or `None` while the volume is idle.
     pub usage: Option<Usage>,
 }
 
@@ -186,26 +188,27 @@ pub struct DescribeVolume {
     pub name: String,
 }
 
-/// Has the gateways asked who has these volumes open just now.
+/// Makes the controller ask the gateways which clients have these volumes open just now.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListClients {
     pub volumes: Vec<VolumeId>,
 }
 
-/// Has the gateways disconnect some clients of these volumes. The answer lists the clients that they have afterwards.
+/// Makes the gateways disconnect some clients of these volumes. The answer lists the clients that they have
+/// afterwards.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct EvictClients {
     pub volumes: Vec<VolumeId>,
     pub whom: Whom,
 }
 
-/// The answer is the address at which that gateway takes clients, if it has a session in the cell.
+/// Asks for the address at which a gateway takes clients. There is none unless it has a session in the cell.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FindGateway {
     pub name: String,
 }
 
-/// The caller repeats this until the fence is complete.
+/// Changes who may write to a volume. The caller repeats the call until the reply is [`Fence::Complete`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ChangeAttachments {
     pub volume: VolumeId,
@@ -226,11 +229,11 @@ pub enum AttachmentChange {
 /// What becomes of the attachments that the volume has already.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum AttachMode {
-    /// There must be none.
+    /// The volume must have no other attachment.
     Exclusive,
-    /// They end at the first write of the new one.
+    /// The other attachments end at the first write of the new one.
     Migrate,
-    /// They end now.
+    /// The other attachments end now.
     Force,
 }
 
@@ -242,14 +245,14 @@ pub enum Fence {
     Pending,
 }
 
-/// Refused if the volume is larger already.
+/// Sets a volume's size. The call is refused if the volume is larger already.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GrowVolume {
     pub name: String,
     pub size_bytes: u64,
 }
 
-/// Replaces both caps.
+/// Replaces both of a volume's rate limits.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CapVolume {
     pub name: String,
@@ -263,11 +266,11 @@ pub struct ChangePolicy {
     pub policy: Policy,
 }
 
-/// Deletes all of them or none.
+/// Deletes all of the named volumes, or none of them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DeleteVolumes {
     pub names: Vec<String>,
-    /// Without it, the call is refused if one of the volumes is attached or has a client.
+    /// Unless this is set, the call is refused if one of the volumes is attached or has a client.
     pub force: bool,
 }
 
@@ -277,27 +280,29 @@ pub struct ThrottleNode {
     pub added_latency: Duration,
 }
 
-/// Passed on to the node. A drain is refused at once if the cell could not do without the disk.
+/// The controller passes this command on to the node. A drain is refused at once if the cell could not do without
+/// the disk.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CommandDisk {
     pub node: String,
     pub command: DiskCommand,
 }
 
-/// Refused at once if the other nodes could not hold everything with headroom.
+/// Starts to move all data off a node. The call is refused at once if the other nodes could not hold everything with
+/// headroom.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DrainNode {
     pub name: String,
 }
 
-/// For this long the node takes no new data, and is not lost however long it is away.
+/// Puts a node in maintenance. For `period` it takes no new data, and is not lost however long it is away.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct MaintainNode {
     pub name: String,
     pub period: Duration,
 }
 
-/// Ends its maintenance and its drain.
+/// Ends a node's maintenance and its drain.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ResumeNode {
     pub name: String,
@@ -309,6 +314,6 @@ pub struct ForgetNode {
     pub name: String,
 }
 
-/// Starts a full pass at full speed. The reply is its number, as status will show it.
+/// Starts a full scrub at full speed. The reply is the number of the pass, as status will show it.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct StartScrub;

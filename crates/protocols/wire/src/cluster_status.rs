@@ -1,9 +1,9 @@
-//! The status of several cells, summed up.
+//! Adds up the statuses of several cells into one for the cluster.
 
 use crate::status::{RebalanceReport, ScrubReport, SpaceReport, Status};
 
 impl Status {
-    /// Of the cells with these numbers together. The controller that it names is the first cell's.
+    /// Sums the statuses of the given numbered cells. The controller that it names is the first cell's.
     pub fn of_cells<'a>(cells: impl IntoIterator<Item = (usize, &'a Status)>) -> Status {
         let labelled = cells.into_iter().map(|(cell, status)| Status {
             warnings: status.warnings.iter().map(|warning| format!("cell {cell}: {warning}")).collect(),
@@ -79,7 +79,7 @@ impl SpaceReport {
 }
 
 impl ScrubReport {
-    /// Of two cells together.
+    /// Sums the reports of two cells.
     pub fn plus(self, other: Self) -> Self {
         Self {
             finished_pass: self.finished_pass.min(other.finished_pass),

@@ -1,7 +1,7 @@
-//! What a controller answers for gateways and nodes.
+//! The calls that gateways and nodes make to a controller.
 //!
-//! Callers repeat a call until it is answered, so every call is safe to repeat, and an old repeat may arrive
-//! late. No call is held for as long as a second. All that a reply reveals is durable.
+//! Callers repeat a call until it is answered, so every call is safe to repeat, and an old repeat may arrive late.
+//! No call is held for as long as a second. All that a reply reveals is durable.
 
 use std::time::Duration;
 
@@ -69,14 +69,15 @@ pub enum Refusal {
     Invalid(String),
 }
 
-/// Counted by a gateway from when it sent the renewal. It outlasts a controller failover.
+/// The length of a lease, which a gateway counts from when it sent the renewal. It outlasts a controller failover.
 pub const LEASE: Duration = Duration::from_secs(6);
 /// What a controller adds to [`LEASE`], for clocks that run at different speeds.
 pub const LEASE_MARGIN: Duration = Duration::from_millis(400);
-/// How often nodes send heartbeats, and the longest that a controller holds a renewal that has no news.
+/// How often nodes send heartbeats, and the longest that a controller holds a renewal that has no notification to
+/// deliver.
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(400);
 
-/// The same throughout a cell.
+/// The settings that are the same throughout a cell.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Settings {
     pub cluster_version: ClusterVersion,
@@ -85,11 +86,12 @@ pub struct Settings {
     pub max_extent_slots: u32,
 }
 
-/// From a controller that stands by. Answered at once, and with `Ok` only by the active one.
+/// A standby controller sends this to the others. It is answered at once, and with `Ok` only by the active one.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Ping;
 
-/// Tells of the certificates that a process depends on and that are due for renewal. It replaces that process's last report.
+/// Lists the certificates that a process depends on and that are due for renewal. It replaces that process's last
+/// report.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReportExpiries {
     pub name: String,
@@ -97,14 +99,14 @@ pub struct ReportExpiries {
 }
 
 impl ReportExpiries {
-    /// A report has no more than this many, and those that expire first.
+    /// A report lists at most this many certificates, and chooses those that expire first.
     pub const MAX_DUE: usize = 16;
 }
 
 // Nodes
 
-/// Goes to every controller, active or not, once in each [`HEARTBEAT_INTERVAL`], and never through a relay. By these they learn
-/// which of them the nodes can reach.
+/// A node sends this to every controller, active or not, once in each [`HEARTBEAT_INTERVAL`], and never through a
+/// relay. From it the controllers learn which of them the nodes can reach.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Hello {
     pub name: String,
@@ -115,18 +117,18 @@ pub struct Heartbeat {
     pub profile: NodeProfile,
     pub disk: DiskId,
     pub incarnation: Incarnation,
-    /// None on a fresh disk.
+    /// The newest metadata version that the node has recorded, or `None` on a fresh disk.
     pub seen: Option<MetadataVersion>,
-    /// The metadata versions that have come with calls, and that no controller has vouched for yet.
+    /// The metadata versions that have come with calls, and that no controller has confirmed yet.
     pub relayed: Vec<MetadataVersion>,
     /// How long ago a controller first answered this incarnation.
     pub answered_for: Duration,
-    /// Since this incarnation started.
+    /// The totals since this incarnation started.
     pub counters: Counters,
     pub load: NodeLoad,
-    /// Pieces known to be damaged. Listed until they are deleted, as many as fit.
+    /// The pieces that are known to be damaged, as many as fit. Each is listed until it is deleted.
     pub damaged: Vec<PieceId>,
-    /// Set while the node can store nothing: a sync has failed, or the real disk is full.
+    /// This says why the node can store nothing, if so: a sync has failed, or the real disk is full.
     pub trouble: Option<String>,
     pub disks: Disks,
 }
@@ -137,9 +139,9 @@ pub struct NodeProfile {
     pub name: String,
     pub address: String,
     pub labels: Labels,
-    /// The slow tier's cap.
+    /// The capacity of the slow tier.
     pub capacity_bytes: u64,
-    /// The part of it that pieces may fill.
+    /// The part of the capacity that pieces may fill.
     pub usable_bytes: u64,
     pub flash_bytes: u64,
     pub spindles: u32,
@@ -159,57 +161,58 @@ pub struct HeartbeatReply {
 pub struct Join {
     pub software: Software,
     pub name: String,
-    /// Where other gateways forward to.
+    /// The address to which other gateways forward requests.
     pub address: String,
-    /// Where clients connect.
+    /// The address at which clients connect.
     pub client_address: String,
     pub seen: Option<MetadataVersion>,
     pub succession: Succession,
 }
 
-/// Drawn at random for one run of a gateway's process.
+/// Identifies one run of a gateway's process. It is drawn at random.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RunId(pub u64);
 
 /// Lets a gateway that has been started again take its volumes back without waiting out its old lease.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Succession {
-    /// A gateway that keeps no lock has none, since no successor could prove its death.
+    /// The present run. A gateway that holds no lock file has none, since no successor could prove that it had died.
     pub run: Option<RunId>,
     /// Earlier runs of this gateway of which no thread is left.
     pub dead_runs: Vec<RunId>,
 }
 
 impl Succession {
-    /// A gateway names no more than this many. Several in a row may die before they have joined.
+    /// A gateway names no more than this many dead runs. Several in a row may die before they have joined.
     pub const MAX_DEAD_RUNS: usize = 32;
 }
 
-/// Whether the cell has too few gateways to adopt its ownerless volumes.
+/// Asks whether the cell has too few gateways to adopt its ownerless volumes.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct WantsGateway {
     /// The session of a caller that would like to leave.
     pub besides: Option<SessionId>,
 }
 
-/// Renews the lease. It is held until there is news, or for one [`HEARTBEAT_INTERVAL`].
+/// Renews the lease. The controller holds the call until it has a notification to deliver, or for one
+/// [`HEARTBEAT_INTERVAL`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Renew {
     pub session: SessionId,
     pub seen: Option<MetadataVersion>,
-    /// From the last renewal. It confirms that renewal's news, which is otherwise sent again.
+    /// The cursor of the last renewal. It confirms that renewal's notifications, which are otherwise sent again.
     pub cursor: Option<Cursor>,
-    /// Since this session began.
+    /// The totals since this session began.
     pub counters: Counters,
-    /// Likewise.
+    /// The latencies of all requests since this session began.
     pub latencies: Box<Latencies>,
-    /// The volumes whose figure has changed.
+    /// The amount of garbage in each volume for which it has changed.
     pub garbage: Vec<(VolumeId, Garbage)>,
-    /// Extents that have lost so much that they will be cleaned rather than encoded.
+    /// Extents that have so few live slots left that they will be cleaned rather than encoded.
     pub dying: Vec<ExtentId>,
     /// What the gateway is waiting for rather than risk a wrong answer, in plain words.
     pub waits: Vec<String>,
-    /// About once a second, the volumes that have been used since the last time.
+    /// The volumes that have been used since the last such report. It is sent about once a second.
     pub activity: Vec<Activity>,
     pub shut_outs: Vec<ShutOuts>,
 }
@@ -235,7 +238,7 @@ impl Renew {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Activity {
     pub volume: VolumeId,
-    /// Of the newest [`VolumeInfo`] that the gateway has.
+    /// The revision of the newest [`VolumeInfo`] that the gateway has.
     pub revision: u64,
     pub usage: Usage,
 }
@@ -247,7 +250,7 @@ pub struct Cursor {
     pub nodes: u64,
 }
 
-/// Raw bytes in a volume's sealed extents that cleaning would give back.
+/// The raw bytes in a volume's sealed extents that cleaning would give back.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Garbage(pub u64);
 
@@ -264,13 +267,14 @@ pub struct Renewal {
     pub notifications: Vec<Notification>,
 }
 
-/// Ordered from worse to better.
+/// The lease that a renewal grants. These are ordered from worse to better.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct LeaseGrant {
-    /// From when the renewal was sent. It is [`LEASE`], except just after a silence or a failover.
+    /// How long the lease lasts, from when the renewal was sent. It is [`LEASE`], except just after a silence or a
+    /// failover.
     pub lasts: Duration,
-    /// Whether it also holds if the lease has run out, so that the gateway may have been replaced. For volumes with 2
-    /// and with 3 copies.
+    /// Whether the grant also holds if the lease has run out, so that the gateway may have been replaced. The two
+    /// entries are for volumes with 2 and with 3 copies.
     pub revives: [bool; 2],
 }
 
@@ -282,25 +286,26 @@ pub struct NodeView {
     pub labels: Labels,
     pub state: NodeState,
     pub incarnation: Incarnation,
-    /// The operator has given it up, with everything on it.
+    /// The operator has given the node up, with everything on it.
     pub forgotten: bool,
-    /// It is being emptied, or is about to be stopped. Seal the open extents that it has a piece of.
+    /// The node is being emptied, or is about to be stopped. Gateways must seal the open extents that it has a piece
+    /// of.
     pub is_cordoned: bool,
-    /// It may be stopped at any moment, so its hot blocks should be on other nodes' flash too.
+    /// The node may be stopped at any moment, so its hot blocks should be on other nodes' flash too.
     pub in_maintenance: bool,
 }
 
 /// How much room the cell has.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Space {
-    /// For volumes with 2 and with 3 copies.
+    /// The two entries are for volumes with 2 and with 3 copies.
     pub write_admission: [WriteAdmission; 2],
     /// The raw garbage that the cell keeps for each raw byte that is live. More makes cleaning cheaper. A volume in
     /// use multiplies it by the weight that came with its last extent.
     pub garbage_allowance: f32,
     /// Extents of up to this many slots are worth merging into larger ones.
     pub small_extent_slots: u32,
-    /// Writers are waiting, or nearly: give back whatever can be given back, now.
+    /// Writers are waiting for space, or soon will be, so gateways should free whatever they can at once.
     pub under_pressure: bool,
 }
 
@@ -316,30 +321,34 @@ pub enum WriteAdmission {
     Nothing,
 }
 
-/// A hint. None is needed for a right answer, and a failover may lose any.
+/// A hint that comes with a renewal. No notification is needed for a right answer, and a failover may lose any of
+/// them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Notification {
     /// An extent that is kept by a head which the session owns has been repaired or encoded.
     Moved(VolumeId, Extent),
-    /// The same for an extent that a snapshot keeps. It comes with its creator, once for all of the session's volumes.
+    /// An extent that a snapshot keeps has been repaired or encoded. It comes with its creator's identifier, once
+    /// for all of the session's volumes.
     SharedMoved(VolumeId, Extent),
     Cut(CutOrder),
-    /// The version has inherited extents, or is to be flattened: [`Claim`] it, unless you own it, and act on the info.
-    /// This is repeated until a [`Holding`] that was measured by this info has been reported, and flattening is over.
+    /// The version has inherited extents, or is to be flattened. The gateway should [`Claim`] it, unless it owns it,
+    /// and act on the info. This is repeated until a [`Holding`] that was measured by this info has been reported,
+    /// and flattening is over.
     Review(VolumeInfo),
-    /// Another gateway wants the volume: stop serving it, and [`Release`] this epoch.
+    /// Another gateway wants the volume. The owner should stop serving it, and [`Release`] this epoch.
     HandOver(VolumeId, Epoch),
-    /// The volume has open extents or garbage, and perhaps nobody serves it: [`Claim`] it, unless you do.
+    /// The volume has open extents or garbage, and perhaps nobody serves it. The gateway should [`Claim`] it, unless
+    /// it owns it already.
     Adopt(VolumeInfo),
     Deleted(VolumeId),
     /// An open extent has a piece that is damaged or out of reach, and cannot be repaired until it is sealed.
     Close(ExtentId),
     /// A volume that the session owns has a new size or new caps.
     Altered(VolumeInfo),
-    /// An operator is waiting to hear who has these volumes open, or is opening one by its name. Answer with
-    /// [`ReportClients`].
+    /// An operator is waiting to hear who has these volumes open, or is opening one by its name. The gateway answers
+    /// with [`ReportClients`].
     ///
-    /// If it says whom, those clients are disconnected first.
+    /// If a [`Whom`] is given, the gateway first disconnects those clients.
     ListClients(PollId, Vec<VolumeInfo>, Option<Whom>),
 }
 
@@ -363,7 +372,7 @@ pub struct VolumeInfo {
     pub policy: Policy,
     pub shared: bool,
     pub caps: Caps,
-    /// Rises with each change of any other field.
+    /// This rises with each change of any other field.
     pub revision: u64,
     /// Over TLS, only this tenant and operators can see and open it.
     pub tenant: Option<String>,
@@ -372,7 +381,7 @@ pub struct VolumeInfo {
     pub keeping: Keeping,
     /// Its owner is to copy all that it does not keep, and then to call [`FinishFlatten`].
     pub is_flattening: bool,
-    /// It has been deleted, and is only kept in case it is wanted back. Its owner must serve no client.
+    /// The volume has been deleted, and is only kept in case it is wanted back. Its owner must serve no client.
     pub is_deleted: bool,
 }
 
@@ -383,7 +392,7 @@ impl VolumeInfo {
     }
 }
 
-/// Made for each client connection.
+/// Finds a volume by name. A gateway makes this call for each client connection.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lookup {
     pub name: String,
@@ -405,9 +414,9 @@ impl Lookup {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LookedUp {
     pub info: VolumeInfo,
-    /// Higher than any given before, by any controller.
+    /// This token is higher than any that any controller has given before.
     pub fencing_token: FencingToken,
-    /// They tell the client early what it may do. What counts is the answer to its [`Claim`].
+    /// These tell the client early what it may do. What counts is the answer to its [`Claim`].
     pub attachments: Attachments,
 }
 
@@ -448,7 +457,7 @@ pub struct Claim {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Claimed {
-    /// Under a new epoch. Extents that the cleaner had not sealed are gone.
+    /// The caller now owns the volume, under a new epoch. Extents that the cleaner had not sealed are gone.
     Granted(Grant),
     /// The epoch that the caller holds is still good.
     Kept,
@@ -456,7 +465,7 @@ pub enum Claimed {
         address: String,
         epoch: Epoch,
     },
-    /// A hand-over or a lease is being waited for. Ask again.
+    /// The controller is waiting for a hand-over, or for a lease to run out. The caller should ask again.
     Wait,
     /// The connection may not write, and must be closed.
     Refused(WriteRefusal),
@@ -467,19 +476,19 @@ pub enum Claimed {
 pub struct Grant {
     pub info: VolumeInfo,
     pub epoch: Epoch,
-    /// As last committed. Empty for a new volume.
+    /// The checkpoint that was committed last. It is empty for a new volume.
     pub checkpoint: Vec<u8>,
-    /// Who created each of the extents, and will create those that the owner opens.
+    /// The table of which volume created each extent, and which will create those that the owner opens.
     pub lineage: Lineage,
-    /// All that exist in the lineage, whoever keeps them.
+    /// All the extents that exist in the lineage, whichever version keeps them.
     pub extents: Vec<Extent>,
-    /// Higher than that of any extent that the volume has ever had, and at least 1.
+    /// This number is higher than that of any extent that the volume has ever had, and at least 1.
     pub next_extent: ExtentNumber,
-    /// A store that has come this far knows of the epoch.
+    /// A store that has reached this metadata version has recorded the epoch.
     pub metadata_version: MetadataVersion,
 }
 
-/// The caller has stopped serving the volume. It may leave open extents.
+/// Says that the caller has stopped serving the volume. It may leave open extents.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Release {
     pub volume: VolumeId,
@@ -493,7 +502,7 @@ pub struct Extent {
     pub number: ExtentNumber,
     pub origin: Origin,
     pub state: ExtentState,
-    /// Rises with each change of layout.
+    /// This rises with each change of layout.
     pub version: u32,
     pub layout: Layout,
     /// The length that it was sealed at, if it has been squeezed since. Its pieces then begin with a
@@ -503,9 +512,9 @@ pub struct Extent {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Origin {
-    /// Appended to, and replayed after a crash.
+    /// The extent is appended to, and is replayed after a crash.
     Log,
-    /// Written in one go, and never replayed.
+    /// The extent is written in one go, and is never replayed.
     Cleaner,
 }
 
@@ -513,7 +522,7 @@ pub enum Origin {
 pub enum ExtentState {
     Open {
         capacity_slots: u32,
-        /// Of each node of the layout, when the extent was placed.
+        /// The incarnation of each node of the layout, when the extent was placed.
         incarnations: Vec<Incarnation>,
     },
     Sealed {
@@ -529,9 +538,9 @@ pub struct Open {
     pub epoch: Epoch,
     pub number: ExtentNumber,
     pub purpose: Purpose,
-    /// A wish. The extent may be smaller when room is short.
+    /// The size that the caller would like. The extent may be smaller when room is short.
     pub slots: u32,
-    /// The part of the wish that is waiting to be written already, and so would not lie idle.
+    /// How many of those slots are waiting to be written already, and so would not lie idle.
     pub waiting_slots: u32,
     /// Nodes that have failed or stalled for the caller. They are used only if there is no other way.
     pub avoid: Vec<NodeId>,
@@ -544,20 +553,23 @@ pub struct Open {
 pub enum Purpose {
     /// The log has client writes to take.
     Writes,
-    /// The log has a checkpoint or unacknowledged records to take. It gets the best grade that there is room for,
-    /// and at worst a small extent out of the last reserve.
+    /// The log has a checkpoint or unacknowledged records to take. The extent gets the best [`Grade`] that there is
+    /// room for, and at worst a small extent out of the last reserve.
     Gc,
-    /// The cleaner's output, out of the reserves. If `cold`, a stripe where the policy and the cell allow.
+    /// The extent is for the cleaner's output, and comes out of the reserves. If `cold`, it is a stripe where the
+    /// policy and the cell allow.
     Cleaning { cold: bool },
     /// The log has client writes that the write admission rules out. It gets room for new blocks, or none.
     Growth,
-    /// The log has trims to take. As [`Purpose::Gc`], but they are many, and must leave room for that.
+    /// The log has trims to take. This is like [`Purpose::Gc`], but trims can be many, and must leave room for that
+    /// purpose.
     Trims,
-    /// The cleaner's output, for cold blocks that a snapshot goes on holding. That is growth, and gets none of the reserves.
+    /// The extent is for the cleaner's copies of cold blocks that a snapshot goes on holding. That is growth, and
+    /// gets none of the reserves.
     CopyingOut,
 }
 
-/// What a log extent may take. Each grade includes those before it.
+/// The kinds of record that a log extent may take. Each grade includes those before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Grade {
     Gc,
@@ -574,12 +586,13 @@ pub enum Opened {
         space: Space,
         /// The volume's factor on [`Space::garbage_allowance`]. It is above 1 if the volume writes more than others.
         garbage_weight: f32,
-        /// A store that has come this far knows of the extent.
+        /// A store that has reached this metadata version has recorded the extent.
         metadata_version: MetadataVersion,
     },
     /// There is no room just now.
     Wait { space: Space },
-    /// For [`Purpose::Growth`]: the writes that `space` rules out, and that were waiting already, get ENOSPC.
+    /// This answers only [`Purpose::Growth`]. The writes that `space` rules out, and that were waiting already, get
+    /// ENOSPC.
     Full { space: Space },
 }
 
@@ -599,14 +612,14 @@ pub struct Seal {
 pub struct Commit {
     pub volume: VolumeId,
     pub epoch: Epoch,
-    /// Rises within an epoch. A commit that is not above the last one is answered and ignored.
+    /// This rises within an epoch. A commit that is not above the last one is answered and ignored.
     pub serial: u64,
-    /// Opaque, and small.
+    /// The root of the checkpoint. It is small, and the controller does not look inside it.
     pub checkpoint: Vec<u8>,
     pub delete: Vec<ExtentNumber>,
-    /// What is left after the deletions.
+    /// The garbage that is left after the deletions.
     pub garbage: Garbage,
-    /// The size of the blocks that the volume holds, for people.
+    /// The size of the blocks that the volume holds, which is shown to operators.
     pub stored_bytes: u64,
     pub holding: Holding,
 }

@@ -1,7 +1,8 @@
-//! Reaching whichever of a cell's controllers is active.
+//! Sends calls to whichever of a cell's controllers is active.
 //!
-//! One that misses its time is dead or slow, and only what comes from it afterwards tells which. A dead one is passed
-//! over, so that its successor is found at once. A slow one gets more time, or no call to it would ever succeed.
+//! A controller that does not answer in time is either dead or slow, and only what arrives from it afterwards tells
+//! which. A dead one is skipped, so that its successor is found at once. A slow one gets more time, or no call to it
+//! would ever succeed.
 //!
 //! The controllers relay for one another, so one dead link to the active one does not cut a caller off.
 
@@ -18,15 +19,15 @@ use weir_host::{Host, Instant, TimedOut};
 use crate::control::NotActive;
 use crate::rpc::{Call, Link, LinkError, Pending, Relays, Role};
 
-/// Longer than a controller holds any call of a gateway or node.
+/// The timeout of one attempt. It is longer than a controller holds any call of a gateway or node.
 const ATTEMPT: Duration = Duration::from_millis(1500);
 /// An answer that took longer has waited for something else, such as a slow store, and so will the next.
 const LONGEST_HOLD: Duration = Duration::from_secs(1);
 const ASK_OTHERS_EVERY: Duration = Duration::from_millis(200);
 const PAUSE_BETWEEN_ROUNDS: Duration = Duration::from_millis(50);
-/// Long enough for a failover. After that it may be back on a new connection.
+/// A silent controller is skipped for long enough for a failover. After that it may be back on a new connection.
 const PASSED_OVER_FOR: Duration = Duration::from_secs(2);
-/// Only an operator can end a mismatch of versions, so it is said this often, and not asked about in haste.
+/// Only an operator can end a mismatch of versions, so it is logged only this often, and retried slowly.
 const MISMATCH_LOGGED_EVERY: Duration = Duration::from_secs(10);
 const PAUSE_AFTER_MISMATCH: Duration = Duration::from_secs(1);
 
@@ -47,7 +48,7 @@ pub struct Controllers {
 
 struct Controller {
     link: Link,
-    /// None once it has answered within the usual time.
+    /// The controller's last timeout. It is cleared when the controller answers within the usual time.
     last_miss: Cell<Option<Miss>>,
 }
 
@@ -131,7 +132,7 @@ impl Controllers {
         outcome
     }
 
-    /// Asks the likeliest controller. After a failure, the next one is the likeliest.
+    /// Asks the controller that is most likely to be active. After a failure, the next call goes to the next one.
     pub async fn try_once<C, T>(&self, call: &C, limit: Duration) -> Result<T, Unreachable>
     where
         C: Call<Reply = Result<T, NotActive>>,
@@ -139,7 +140,8 @@ impl Controllers {
         self.try_once_or_later(call, limit, drop).await
     }
 
-    /// Likewise, for an answer that is worth having even when it is late. `later` is given the call if it times out.
+    /// Works like [`Self::try_once`], for an answer that is worth having even when it is late. `later` is given the
+    /// call if it times out.
     pub async fn try_once_or_later<C, T>(
         &self,
         call: &C,

@@ -1,4 +1,5 @@
-//! What the directory of a cluster of several cells answers, and what it asks of each cell's controller.
+//! The calls that the directory of a cluster of several cells answers, and those that it makes to each cell's
+//! controller.
 
 use serde::{Deserialize, Serialize};
 use weir_core::compat::ClusterVersion;
@@ -32,13 +33,13 @@ crate::service! {
     }
 }
 
-/// The name may be a snapshot's, which is in the cell of its volume if it exists.
+/// Finds the cell of a volume. The name may be a snapshot's, which is in the cell of its volume if it exists.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FindCell {
     pub name: String,
 }
 
-/// Refused if the cell could not take a volume with that many copies.
+/// Asks how much room a cell has. The call is refused if the cell could not take a volume with that many copies.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct GetRoom {
     pub cell: CellId,
@@ -47,9 +48,9 @@ pub struct GetRoom {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Room {
-    /// New user data that will really be accepted.
+    /// How much new user data will really be accepted.
     pub free_bytes: u64,
-    /// What the cell's volumes may yet take of that: their sizes, less what they hold.
+    /// How much of that the cell's volumes may yet take: their sizes, less what they hold.
     pub promised_bytes: u64,
 }
 
@@ -68,11 +69,11 @@ pub struct VolumeList {
     pub marked: Vec<String>,
 }
 
-/// Good for one [`ChangeVolumes`] or [`MarkForDeletion`], until the next volume list.
+/// A token that is good for one [`ChangeVolumes`] or [`MarkForDeletion`], until the next volume list.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Permit(pub u32);
 
-/// If it is refused, a part of it may have been done all the same.
+/// Applies the directory's changes to a cell. If the call is refused, a part of it may have been done all the same.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ChangeVolumes {
     pub permit: Permit,
@@ -99,7 +100,7 @@ impl ChangeVolumes {
     }
 }
 
-/// The parts of an [`ChangeVolumes`] that the cell has left undone, and that asking again would not change.
+/// The parts of a [`ChangeVolumes`] that the cell has left undone, and that asking again would not change.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Declined {
     /// These snapshots or deleted volumes are gone, so they were not cloned or brought back.
@@ -114,14 +115,14 @@ pub struct CheckClone {
     pub snapshot: String,
 }
 
-/// It is refused if one of the volumes has a snapshot.
+/// Checks that the volumes can be deleted. The call is refused if one of them has a snapshot.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CheckDeletion {
     pub names: Vec<String>,
 }
 
 /// Prepares a deletion that is not forced. It is refused if one of the volumes is attached, or has a client or a
-/// snapshot. Otherwise none of them can get any of those, until an [`ChangeVolumes`] deletes or unmarks it.
+/// snapshot. Otherwise none of them can get any of those, until a [`ChangeVolumes`] deletes or unmarks it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct MarkForDeletion {
     pub permit: Permit,

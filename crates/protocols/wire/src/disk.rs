@@ -1,4 +1,4 @@
-//! What is said about a node's disks: their state, and an operator's commands for them.
+//! The messages about a node's disks: their state, and an operator's commands for them.
 
 use std::fmt;
 
@@ -16,9 +16,9 @@ pub enum Tier {
 #[serde(rename_all = "lowercase")]
 pub enum DiskState {
     Active,
-    /// It is given nothing new, and what it holds is being moved.
+    /// The disk is given nothing new, and what it holds is being moved.
     Draining,
-    /// With the reason.
+    /// The disk has failed, for the reason given.
     Failed(String),
     /// The node's other disks remember it, but it could not be opened.
     Missing,
@@ -36,16 +36,17 @@ pub struct ErrorCounts {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct DiskReport {
     pub path: String,
-    /// From its label. A new disk at the same path has another.
+    /// The identifier in the disk's label. A new disk at the same path has another.
     pub identity: u64,
     pub tier: Tier,
     pub state: DiskState,
     pub size_bytes: u64,
-    /// What must be moved before it can be removed.
+    /// The bytes that must be moved before the disk can be removed.
     pub used_bytes: u64,
-    /// Drawn at random when the node opens the disk, which is when its counters start from zero.
+    /// This is drawn at random when the node opens the disk, which is when its counters start from zero.
     pub opening: u64,
-    /// In a heartbeat, since the disk was opened. In status, all that the controllers have heard of.
+    /// In a heartbeat, these count from when the disk was opened. In status, they are all that the controllers have
+    /// heard of.
     pub errors: ErrorCounts,
     pub read_bytes: u64,
     pub written_bytes: u64,
@@ -61,11 +62,11 @@ pub struct Disks {
     pub evacuating: Vec<PieceId>,
     /// The node has no flash in service, or no spindle.
     pub refuses_new_data: bool,
-    /// Changes, within an incarnation, whenever pieces have gone or come back with a disk.
+    /// This changes, within an incarnation, whenever pieces have gone or come back with a disk.
     pub inventory_version: u64,
 }
 
-/// From the controller to a node. Repeating one does no harm.
+/// A command from the controller to a node. Repeating one does no harm.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DiskCommand {
     pub path: String,
@@ -74,18 +75,18 @@ pub struct DiskCommand {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum DiskAction {
-    /// It takes the place of a failed or missing disk with the same path.
+    /// Adds a disk. It takes the place of a failed or missing disk with the same path.
     Add {
         tier: Tier,
-        /// For a file that is to be created.
+        /// The size of the file, if one is to be created.
         file_bytes: Option<u64>,
-        /// Format it even if it holds something else.
+        /// Whether to format the disk even if it holds something else.
         overwrite: bool,
     },
     Drain,
     /// Ends a drain.
     Resume,
-    /// Refused unless the disk has been drained, has failed or is missing.
+    /// Removes a disk. This is refused unless the disk has been drained, has failed or is missing.
     Remove,
     /// Makes the disk answer every request with an I/O error, until it is replaced or the node restarts.
     InjectFailure,
@@ -135,7 +136,7 @@ impl ErrorCounts {
     }
 }
 
-/// Like "2 read, 46 checksum".
+/// Formats the counts like "2 read, 46 checksum".
 impl fmt::Display for ErrorCounts {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let seen = self.by_kind().into_iter().filter(|&(_, count)| count > 0);

@@ -1,4 +1,4 @@
-//! What a volume's owner answers for other gateways.
+//! The calls that other gateways make to a volume's owner, to forward their clients' requests.
 
 use std::time::Duration;
 
@@ -25,25 +25,27 @@ pub struct WriteSequence {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Writer {
     pub fencing_token: FencingToken,
-    /// Heard of before the client was last seen to be there.
+    /// The latest write sequence that the gateway had heard of before it last confirmed that the client was there.
     pub sequence: WriteSequence,
 }
 
-/// Another connection has, or may have, written some of the same bytes since a write's mark.
+/// Another connection has, or may have, written some of the same bytes since the write sequence that a write
+/// carries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Conflict {
-    /// As it is now.
+    /// The owner's write sequence as it is now.
     pub sequence: WriteSequence,
-    /// How long ago, at least. None if it would have been under an earlier owner.
+    /// A lower bound on how long ago the other write was. It is `None` if that would have been under an earlier
+    /// owner.
     pub age: Option<Duration>,
 }
 
-/// Payloads, either way, are plain bytes followed by their CRC-32C.
+/// Forwards one client request. A payload, in either direction, is plain bytes followed by their CRC-32C.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Forward {
     pub volume: VolumeId,
     pub epoch: Epoch,
-    /// Reads ignore its mark.
+    /// Reads ignore the write sequence in this.
     pub writer: Writer,
     pub operation: Operation,
     pub offset: u64,
@@ -52,7 +54,7 @@ pub struct Forward {
 
 /// A connection's client has gone, so those of its requests that are still waiting may be interrupted.
 ///
-/// It only saves work. Marks are what keeps them from landing late.
+/// This only saves work. It is the write sequence that keeps them from landing late.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Cancel {
     pub volume: VolumeId,
@@ -74,7 +76,7 @@ pub enum Operation {
     Trim,
     /// Afterwards the range reads as zeros and takes space.
     Zero,
-    /// The only operation whose reply has spans.
+    /// Reports which parts of the range are allocated. This is the only operation whose reply has spans.
     Survey,
     /// The reply has the source of each part of a snapshot that the range touches.
     Outline(Level),
@@ -94,13 +96,13 @@ pub struct Span {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ForwardError {
-    /// Nothing was done. Ask the controller who the owner is.
+    /// Nothing was done. The caller should ask the controller who the owner is.
     NotOwner,
-    /// Ownership ended in the middle, or the request was withdrawn. A write may or may not have happened.
+    /// Ownership ended in the middle, or the request was cancelled. A write may or may not have happened.
     Interrupted,
     NoSpace,
     Unreadable,
     Invalid,
-    /// Nothing was done. Send it again if its client is still there.
+    /// Nothing was done. The caller should send the request again if its client is still there.
     Conflict(Conflict),
 }

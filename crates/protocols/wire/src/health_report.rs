@@ -1,4 +1,4 @@
-//! How one process is doing, by its own account. It is asked by whoever runs the role, not over the wire.
+//! A process's own report of its health. It is read by whoever runs the role, and is not sent over the wire.
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -8,7 +8,7 @@ use crate::status::{Counters, NodeLoad, Status};
 
 #[derive(Clone, Debug)]
 pub struct HealthReport {
-    /// Why it is not ready, in plain words.
+    /// Why the process is not ready, in plain words.
     pub not_ready_reason: Option<String>,
     pub figures: RoleMetrics,
 }
@@ -20,11 +20,11 @@ pub enum RoleMetrics {
     Gateway {
         counted: Counters,
         timed: Box<Latencies>,
-        /// How many are serving volumes.
+        /// How many threads are serving volumes.
         threads: u32,
     },
     Active(Box<Status>),
-    /// With the active controller's address, if it is known.
+    /// A standby controller, with the active controller's address if it is known.
     Standby(Option<String>),
     Directory {
         is_active: bool,

@@ -1,4 +1,5 @@
-//! How long requests took, in fixed buckets: cheap to fill, and exact to add up across gateways and cells.
+//! Histograms of how long requests took. Their buckets are fixed, so they are cheap to fill, and add up exactly
+//! across gateways and cells.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -12,7 +13,7 @@ const STEP_BITS: u32 = 2;
 const STEPS: u64 = 1 << STEP_BITS;
 /// The first buckets are this wide.
 const UNIT_MICROS: u64 = 4;
-/// The last one ends at 67 s, and also takes whatever is longer.
+/// The last bucket ends at 67 s, and also takes whatever is longer.
 const BUCKETS: usize = 92;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,7 +44,8 @@ impl Histogram {
         Duration::from_micros(self.total_micros)
     }
 
-    /// What this share of the requests stayed within, taking each bucket as evenly filled. Zero if it is empty.
+    /// Returns the latency that this share of the requests stayed within, taking each bucket as evenly filled. It is
+    /// zero for an empty histogram.
     pub fn quantile(&self, share: f64) -> Duration {
         let mut wanted = share.clamp(0.0, 1.0) * self.count() as f64;
         let mut micros = 0.0;
@@ -58,7 +60,7 @@ impl Histogram {
         Duration::from_micros(micros as u64)
     }
 
-    /// Every bucket, with its upper end.
+    /// Returns every bucket, with its upper end.
     pub fn buckets(&self) -> impl Iterator<Item = (Duration, u64)> {
         (1..).map(|next| Duration::from_micros(start_of(next))).zip(self.counts)
     }
@@ -90,7 +92,7 @@ fn start_of(bucket: usize) -> u64 {
     ((bucket as u64 - doublings * STEPS) << doublings) * UNIT_MICROS
 }
 
-/// As it is sent and shown: only the buckets that hold anything, by their upper ends.
+/// A histogram as it is sent and shown. It has only the buckets that hold anything, keyed by their upper ends.
 #[derive(Serialize, Deserialize)]
 struct Sparse {
     under_micros: BTreeMap<u64, u64>,
@@ -115,12 +117,12 @@ impl From<Sparse> for Histogram {
     }
 }
 
-/// Of clients' requests that succeeded, from when a gateway took each in until it had the reply ready.
+/// The latencies of clients' requests that succeeded, from when a gateway took each in until it had the reply ready.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Latencies {
     pub reads: Histogram,
     pub writes: Histogram,
-    /// These two are counted by a volume's owner, from when the request reached the volume.
+    /// Slow reads and writes are counted by a volume's owner, from when the request reached the volume.
     pub slow_reads: SlowRequests,
     pub slow_writes: SlowRequests,
 }

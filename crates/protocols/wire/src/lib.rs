@@ -1,4 +1,8 @@
-//! What the roles say to each other. [`rpc`] carries calls; the other modules list them, by who answers.
+//! Every message that Weir's roles send to each other. This crate is the best place to start reading.
+//!
+//! [`rpc`] carries calls, and the other modules list them by who answers: [`node`] for nodes, [`forward`] for
+//! gateways, [`control`] and [`admin`] for controllers, and [`directory`] for the directory. `docs/glossary.md`
+//! explains the words.
 
 pub mod admin;
 mod cluster_status;

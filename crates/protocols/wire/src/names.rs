@@ -1,4 +1,4 @@
-//! Renaming a volume, and bringing back one that has been deleted.
+//! The calls that rename a volume, and that bring back one that has been deleted.
 //!
 //! Both give a volume a name, so in a cluster of several cells they are asked of the directory.
 
@@ -14,7 +14,7 @@ use crate::control::VolumeInfo;
 /// Renames a volume and its snapshots. Its connections go on, and the URIs of its attachments stay valid.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RenameVolume {
-    /// Drawn at random, so that a repeat is not mistaken for a clash of names.
+    /// This is drawn at random, so that a repeat of the call is not mistaken for a clash of names.
     pub request: u64,
     pub from: String,
     pub to: String,
@@ -32,18 +32,18 @@ pub struct ListDeleted;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DeletedVolume {
-    /// Its name is the one that it had, which may be another volume's by now.
+    /// The name in this is the one that the volume had, which may be another volume's by now.
     pub info: VolumeInfo,
     pub stored_bytes: u64,
     pub raw_bytes: u64,
-    /// It is kept for at least this long from now.
+    /// The volume is kept for at least this long from now.
     pub kept_for: Duration,
 }
 
 /// Brings a deleted volume back, under a name that is free.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct UndeleteVolume {
-    /// Drawn at random, so that a repeat is not mistaken for a clash of names.
+    /// This is drawn at random, so that a repeat of the call is not mistaken for a clash of names.
     pub request: u64,
     pub volume: VolumeId,
     pub name: String,

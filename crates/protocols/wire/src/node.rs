@@ -1,4 +1,4 @@
-//! What a node answers. It knows pieces, which are arrays of slots, and nothing of volumes.
+//! The calls that a node answers. A node knows pieces, which are arrays of slots, and nothing of volumes.
 //!
 //! A slot that a node returns is the slot that it was given, or there is an error. Payloads are whole slots.
 
@@ -40,7 +40,7 @@ crate::service! {
     }
 }
 
-/// No call reads or writes more.
+/// No call reads or writes more slots than this.
 pub const MAX_CALL_SLOTS: u32 = 1024;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -67,7 +67,7 @@ pub enum NodeError {
     Invalid,
 }
 
-/// Who waits behind whom at a disk, most urgent first.
+/// The priority of a request at a disk, from most to least urgent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Class {
     Client,
@@ -88,8 +88,8 @@ impl Class {
     }
 }
 
-/// On whose behalf a call is made. A node shares its journal and its devices equally among the flows that wait for
-/// them. Gateways make each volume a flow, and what is not done for a client belongs to the default flow.
+/// Says on whose behalf a call is made. A node shares its journal and its devices equally among the flows that wait
+/// for them. Gateways make each volume a flow, and what is not done for a client belongs to the default flow.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Flow {
     pub id: u32,
@@ -111,15 +111,16 @@ impl From<VolumeId> for Flow {
 pub struct Append {
     pub piece: PieceId,
     pub flow: Flow,
-    /// The node's, when the extent was opened.
+    /// The node's incarnation when the extent was opened.
     pub incarnation: Incarnation,
     pub capacity_slots: u32,
     pub at: u32,
     /// How many slots of the extent are known to be durable on every copy.
     pub acknowledged_slots: u32,
-    /// With the append `at` 0: that of [`Opened`](crate::control::Opened). It becomes durable with the slots.
+    /// The append `at` 0 carries the metadata version from [`Opened`](crate::control::Opened). It becomes durable
+    /// with the slots.
     pub opened: Option<MetadataVersion>,
-    /// One for each slot, or empty. Only the copy that will be read gets any, and may keep the slots on flash.
+    /// The heat of each slot, or nothing. Only the copy that will be read gets any, and may keep the slots on flash.
     pub heat: Vec<Heat>,
 }
 
@@ -147,11 +148,12 @@ pub struct Put {
     pub at: u32,
     pub last: bool,
     pub class: Class,
-    /// As in [`Append`].
+    /// The heat of each slot, or nothing, as in [`Append`].
     pub heat: Vec<Heat>,
 }
 
-/// Flash is looked in first, even for a piece that is not here: see [`Warm`].
+/// Reads slots of a piece. The node looks in its flash first, even for a piece that it does not hold: see
+/// [`Rewarm`].
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Read {
     pub piece: PieceId,
@@ -159,7 +161,7 @@ pub struct Read {
     pub count: u32,
     pub class: Class,
     pub flow: Flow,
-    /// Without one, the read promotes nothing.
+    /// What the node may promote to flash. Without this, the read promotes nothing.
     pub promotion: Option<Promotion>,
 }
 
@@ -175,7 +177,7 @@ pub struct Served {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct ReadTags(pub Read);
 
-/// Reads of one class, answered together: the payload is their slots in order, and if one fails all do.
+/// Makes several reads of one class in one call. The payload is their slots in order, and if one fails all do.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Gather {
     pub reads: Vec<Read>,
@@ -185,18 +187,18 @@ pub struct Gather {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Fence {
     pub piece: PieceId,
-    /// As in [`Append`].
+    /// The node's incarnation when the extent was opened.
     pub incarnation: Incarnation,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Fenced {
-    /// The durable length. Zero if the piece is not here.
+    /// The durable length of the piece, or zero if it is not here.
     pub slots: u32,
-    /// The highest that an append has named since the node started.
+    /// The highest acknowledged length that an append has named since the node started.
     pub acknowledged_slots: u32,
-    /// The node has been up since the extent was opened and has lost nothing, so it remembers every append
-    /// that it acknowledged. Anything else may be short without knowing it.
+    /// The node has been up since the extent was opened and has lost nothing, so it remembers every append that it
+    /// acknowledged. Any other copy may be short without knowing it.
     pub witness: bool,
     /// The node has the disks that it had when the extent was opened, and knows of no loss or damage that could touch
     /// the piece. The copy is then short only if a disk has been rolled back unnoticed.
@@ -220,11 +222,11 @@ pub enum Probe {
     Read,
 }
 
-/// Has a node keep on its flash what was hot on another node, which is out of reach or is about to be.
-/// The payload of the reply is the slots of `read`.
+/// Makes a node keep on its flash what was hot on another node, which is out of reach or is about to be. The payload
+/// of the reply is the slots of `read`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Rewarm {
-    /// It names the piece and the class of the whole call. Its count is zero unless a client is waiting for slots.
+    /// This names the piece and the class of the whole call. Its count is zero unless a client is waiting for slots.
     pub read: Read,
     /// Together with `read`, these may span no more than [`Rewarm::MAX_SLOTS`].
     pub hot: Vec<HotRun>,
@@ -275,7 +277,7 @@ pub struct TakeHeat {
     pub piece: PieceId,
 }
 
-/// Asks the node to expose any store that has not come this far.
+/// Makes the node record a metadata version, so that it will refuse any store that has not come this far.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct RecordMetadataVersion {
     pub metadata_version: MetadataVersion,
@@ -296,9 +298,9 @@ pub struct PieceList {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Holding {
     pub piece: PieceId,
-    /// The durable length.
+    /// The durable length of the piece.
     pub slots: u32,
-    /// What it takes up, which is more than its length until it is sealed.
+    /// The space that the piece takes up, which is more than its length until it is sealed.
     pub reserved_slots: u32,
     pub damaged: bool,
 }
@@ -317,7 +319,7 @@ pub struct SealAndDelete {
 pub struct Source {
     pub scheme: Scheme,
     pub slots: u32,
-    /// In layout order. No address means that the node is not worth asking.
+    /// The pieces, in layout order. A piece has no address if its node is not worth asking.
     pub pieces: Vec<(PieceId, Option<String>)>,
     /// The addresses of nodes through which the job may reach sources and targets, if a direct link is dead.
     pub relays: Vec<String>,
@@ -345,7 +347,7 @@ pub struct Selection {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Target {
-    /// Its place in the new layout.
+    /// The piece's place in the new layout.
     pub index: u8,
     pub piece: PieceId,
     pub address: String,
@@ -374,7 +376,7 @@ pub struct Scrub {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Scrubbed {
-    /// Where to go on from. None at the end of the pass.
+    /// The piece after which the next call should start, or `None` at the end of the pass.
     pub resume_after: Option<PieceId>,
     pub read_bytes: u64,
     pub damaged: Vec<PieceId>,

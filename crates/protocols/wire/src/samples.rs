@@ -7,7 +7,7 @@ use crate::rpc::frame::Kind;
 use crate::rpc::{Call, Destination, Visitor};
 use crate::status::Counters;
 
-/// Those that come after these may be added at any time.
+/// Counters after these first ones may be added at any time.
 const COUNTERS_OF_THE_FIRST_RELEASE: usize = 19;
 
 impl Visitor for Samples {

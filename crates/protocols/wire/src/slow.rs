@@ -1,4 +1,4 @@
-//! Where the time of slow requests went.
+//! Breaks down the time of slow requests by what they were waiting for.
 
 use std::time::Duration;
 
@@ -10,11 +10,12 @@ pub const SLOW: Duration = Duration::from_millis(10);
 /// What a request was waiting for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stage {
-    /// The gateway held it: for a cap, a recovery, the lease, an overlapping write, or its turn in the log.
+    /// The gateway held the request: for a cap, a recovery, the lease, an overlapping write, or its turn in the log.
     Queue,
     /// A page of the block map was being read.
     Map,
-    /// It was on its way to or from a node, or a process was waiting for a processor. This is what the others leave.
+    /// The request was on its way to or from a node, or a process was waiting for a processor. This is the time that
+    /// the other stages leave unexplained.
     Network,
     /// A node was reading flash, or committing its journal. Time in the node's queue counts too.
     Flash,

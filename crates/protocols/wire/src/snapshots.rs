@@ -1,6 +1,7 @@
-//! What a controller answers for operators about snapshots and clones.
+//! The calls that operators make to a controller about snapshots and clones.
 //!
-//! Calls that destroy something name it by identifier, so a repeat that arrives late cannot hit a later namesake.
+//! Calls that destroy something name it by identifier, so a repeat that arrives late cannot hit a newer volume with
+//! the same name.
 
 use std::collections::BTreeSet;
 
@@ -29,7 +30,7 @@ pub fn volume_name_of(name: &str) -> &str {
 /// Takes all of the snapshots or none. The caller repeats this until they are [`Creation::Done`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CreateSnapshots {
-    /// Drawn at random, so that a repeat is not mistaken for a clash of names.
+    /// This is drawn at random, so that a repeat of the call is not mistaken for a clash of names.
     pub request: u64,
     /// Each is `VOLUME@NAME`.
     pub names: Vec<String>,
@@ -40,7 +41,7 @@ pub struct CreateSnapshots {
 }
 
 impl CreateSnapshots {
-    /// Whether it makes sense in any cluster.
+    /// Checks the rules that do not depend on the state of the cluster.
     pub fn check(&self) -> Result<(), String> {
         if !(1..=MAX_NAMES_PER_CALL).contains(&self.names.len()) {
             return Err(format!("one call takes 1 to {MAX_NAMES_PER_CALL} snapshots"));
@@ -56,14 +57,15 @@ impl CreateSnapshots {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Creation {
     Done,
-    /// Ask again. A request that is not repeated, or that gets nowhere, is called off and leaves nothing behind.
+    /// The caller should ask again. A request that is not repeated, or that gets nowhere, is called off and leaves
+    /// nothing behind.
     Pending,
 }
 
 /// Lists snapshots by volume, and then from oldest to newest. It is refused if one of the volumes does not exist.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListSnapshots {
-    /// With none, it lists those of all volumes.
+    /// If this is empty, the snapshots of all volumes are listed.
     pub volumes: Vec<String>,
 }
 
@@ -85,9 +87,9 @@ pub struct SnapshotReport {
     pub raw_bytes: u64,
     /// The data that deleting this snapshot alone would free. What a volume has overwritten counts from its next checkpoint.
     pub frees_bytes: u64,
-    /// The same with its copies and parity.
+    /// The size of that data together with its copies and parity.
     pub frees_raw_bytes: u64,
-    /// Whether those two are out of date, because a neighbouring snapshot has just been deleted.
+    /// Whether the two figures above are out of date, because a neighbouring snapshot has just been deleted.
     pub is_being_measured: bool,
     /// How many other volumes were cloned from it, and have not been flattened.
     pub clones: u64,
@@ -97,19 +99,19 @@ pub struct SnapshotReport {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DeleteSnapshots {
     pub snapshots: Vec<VolumeId>,
-    /// Without it, the call is refused if one of the snapshots has a client.
+    /// Unless this is set, the call is refused if one of the snapshots has a client.
     pub force: bool,
 }
 
 /// Rolls back all of the volumes or none. It is refused if one of them is attached or has a client.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RollBack {
-    /// Drawn at random, so that a repeat is recognised.
+    /// This is drawn at random, so that a repeat is recognised.
     pub request: u64,
     pub targets: Vec<RollbackTarget>,
 }
 
-/// Both are from one [`SnapshotReport`]. A rollback gives the volume a new identifier.
+/// Both identifiers are from one [`SnapshotReport`]. A rollback gives the volume a new identifier.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct RollbackTarget {
     pub volume: VolumeId,
@@ -119,9 +121,9 @@ pub struct RollbackTarget {
 /// Creates all of the clones or none, in the snapshot's cell.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CloneSnapshot {
-    /// Drawn at random, so that a repeat is not mistaken for a clash of names.
+    /// This is drawn at random, so that a repeat of the call is not mistaken for a clash of names.
     pub request: u64,
-    /// `VOLUME@NAME`.
+    /// The snapshot's name, as `VOLUME@NAME`.
     pub snapshot: String,
     pub names: Vec<String>,
     pub shared: bool,
@@ -130,7 +132,7 @@ pub struct CloneSnapshot {
 }
 
 impl CloneSnapshot {
-    /// Whether it makes sense in any cluster.
+    /// Checks the rules that do not depend on the state of the cluster.
     pub fn check(&self) -> Result<(), String> {
         parse_snapshot_name(&self.snapshot)?;
         check_names(&self.names)?;
@@ -142,6 +144,6 @@ impl CloneSnapshot {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FlattenVolume {
     pub name: String,
-    /// Stops it instead. What has been copied stays copied.
+    /// Whether to stop flattening instead. What has been copied stays copied.
     pub cancel: bool,
 }

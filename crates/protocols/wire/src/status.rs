@@ -18,28 +18,30 @@ pub struct Status {
     pub active_controller: String,
     pub term: Term,
     pub upgrade: UpgradeReport,
-    /// By number of copies: new user data that will really be accepted from now on.
+    /// How much new user data will really be accepted from now on, for each number of copies.
     pub free_bytes: BTreeMap<String, u64>,
-    /// By number of copies: about how much new user data will fit, if it is given time to be striped. It is no promise.
+    /// About how much new user data will fit if it is given time to be striped, for each number of copies. This is
+    /// not a promise.
     pub free_once_striped_bytes: BTreeMap<String, u64>,
     /// Data that is waiting to be rewritten because its volume's copies or stripe have been changed.
     pub converting_bytes: u64,
-    /// By number of copies: where the raw space goes.
+    /// Where the raw space goes, for each number of copies.
     pub space: BTreeMap<String, SpaceReport>,
     /// Data in extents that lack their full count of good pieces on nodes that are up.
     pub degraded_bytes: u64,
-    /// If nothing else fails, nothing is degraded by then. [`NO_BOUND_SECONDS`] while the bound is withdrawn.
+    /// If nothing else fails, nothing is degraded after this time. It is [`NO_BOUND_SECONDS`] while the bound is
+    /// withdrawn.
     pub redundancy_bound_seconds: u64,
     /// When nothing will be degraded if repair goes on at its present pace. There is none without a bound.
     pub redundancy_estimate_seconds: Option<u64>,
     /// Why the bound is withdrawn, if it is.
     pub no_bound_reason: Option<String>,
-    /// Since `degraded_bytes` was last zero.
+    /// The bytes repaired since `degraded_bytes` was last zero.
     pub repaired_bytes: u64,
     pub rebalance: RebalanceReport,
     pub scrub: ScrubReport,
     pub counters: Counters,
-    /// Totals, like the counters.
+    /// The latencies of all requests so far. Like the counters, they only rise.
     pub latencies: Latencies,
     pub load: ClientLoad,
     pub volumes: u64,
@@ -100,7 +102,7 @@ pub struct ClientLoad {
     pub read_p99_seconds: f32,
     pub write_p50_seconds: f32,
     pub write_p99_seconds: f32,
-    /// What the percentiles come from.
+    /// The histograms that the percentiles come from.
     pub latencies: Latencies,
 }
 
@@ -116,7 +118,7 @@ impl ClientLoad {
         }
     }
 
-    /// The load of two gateways, or two cells, together.
+    /// Returns the load of two gateways, or two cells, together.
     pub fn plus(&self, other: &Self) -> Self {
         Self {
             reads_per_second: self.reads_per_second + other.reads_per_second,
@@ -139,15 +141,15 @@ impl ClientLoad {
     }
 }
 
-/// Raw bytes. They add up to the capacity of the nodes that are members.
+/// Where a cell's raw bytes go. The fields add up to the capacity of the nodes that are members.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct SpaceReport {
     /// Live data with its copies and parity, and open extents.
     pub stored_bytes: u64,
     pub garbage_bytes: u64,
-    /// The first copy of new data: `free_bytes`.
+    /// The room for the first copy of new data, which is `free_bytes` in [`Status`].
     pub writable_bytes: u64,
-    /// Its other copies.
+    /// The room for the other copies of new data.
     pub redundancy_bytes: u64,
     pub headroom_bytes: u64,
     pub stranded_bytes: u64,
@@ -157,9 +159,9 @@ pub struct SpaceReport {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RebalanceReport {
-    /// Under this controller.
+    /// The bytes moved under this controller.
     pub moved_bytes: u64,
-    /// The most room for data that is still to be gained. Zero unless rebalancing is under way.
+    /// The most room for data that is still to be gained. It is zero unless rebalancing is under way.
     pub gain_bytes: u64,
 }
 
@@ -188,19 +190,19 @@ pub struct NodeReport {
     pub draining: bool,
     /// What is left of its maintenance.
     pub maintenance_seconds: Option<u64>,
-    /// Changes when it restarts.
+    /// This changes when the node restarts.
     pub incarnation: Incarnation,
     pub spindles: u32,
     pub capacity_bytes: u64,
     /// Slow-tier space that is taken or reserved.
     pub used_bytes: u64,
-    /// The part of it in stripes.
+    /// The part of the used space in stripes.
     pub striped_bytes: u64,
     pub flash_bytes: u64,
     pub load: NodeLoad,
-    /// As of its last heartbeat to this controller.
+    /// The disks as of the node's last heartbeat to this controller.
     pub disks: Vec<DiskReport>,
-    /// By number of copies.
+    /// Where the node's space goes, for each number of copies.
     pub space: BTreeMap<String, NodeSpace>,
 }
 
@@ -219,7 +221,7 @@ pub struct NodeSpace {
     pub stranded_bytes: u64,
 }
 
-/// Over the last few seconds. Shares are from 0 to 1.
+/// A node's load over the last few seconds. Shares are from 0 to 1.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct NodeLoad {
     pub reads_per_second: f32,
@@ -265,8 +267,8 @@ macro_rules! counters {
     };
 }
 
-/// They are sent as a list without its last zeros. A release ignores those that it does not know, so a counter can be
-/// added at the end without a new version.
+/// Counters are sent as a list without its last zeros. A release ignores those that it does not know, so a counter
+/// can be added at the end without a new version.
 impl Serialize for Counters {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         if serializer.is_human_readable() {

@@ -1,7 +1,7 @@
-//! Which tenant a volume belongs to, and how much each tenant may have.
+//! The calls about which tenant a volume belongs to, and how much each tenant may have.
 //!
-//! A quota bounds the sizes of a tenant's volumes, not what has been written to them. So it is checked when an operator
-//! asks for more, and never fails a guest's write.
+//! A quota bounds the sizes of a tenant's volumes, not what has been written to them. So it is checked when an
+//! operator asks for more, and never fails a guest's write.
 
 use std::collections::BTreeMap;
 
@@ -36,7 +36,7 @@ impl Allocation {
     }
 }
 
-/// By default there is no limit.
+/// A tenant's limits. By default there are none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TenantQuota {
     pub volumes: Option<u64>,
@@ -80,7 +80,7 @@ impl SetQuota {
     }
 }
 
-/// The quotas are the whole cluster's, so in one of several cells the directory has them.
+/// Lists the quotas. They apply to the whole cluster, so if it has several cells the directory has them.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct ListQuotas;
 

@@ -1,10 +1,11 @@
-//! Who runs which release, and switching a new version on. See [`weir_core::compat`].
+//! The calls that report which release each process runs, and that switch a new version on. See
+//! [`weir_core::compat`].
 
 use serde::{Deserialize, Serialize};
 use weir_core::CellId;
 use weir_core::compat::{ClusterVersion, Software};
 
-/// A controller or a directory process describes itself, even while it stands by.
+/// Asks a controller or a directory process which release it runs. It answers even while it stands by.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct GetSoftware;
 
@@ -20,7 +21,7 @@ pub struct SwitchOn {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct UpgradeReport {
-    /// Of several cells, the lowest.
+    /// In a report on several cells, this is the lowest of their versions.
     pub cluster_version: ClusterVersion,
     /// A controller lists itself, its nodes and its gateways. The other controllers are asked by [`GetSoftware`].
     pub processes: Vec<ProcessReport>,
@@ -31,7 +32,7 @@ pub struct ProcessReport {
     pub role: ProcessRole,
     pub name: String,
     pub software: Software,
-    /// It has not been heard from lately, and this is what it ran before that.
+    /// The process has not been heard from lately, and this is what it ran before that.
     pub is_away: bool,
 }
 

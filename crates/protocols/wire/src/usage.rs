@@ -1,4 +1,4 @@
-//! What a volume's clients may ask of it, and what they have been asking.
+//! The rate limits of a volume, and the measured traffic of its clients.
 
 use std::num::NonZeroU64;
 
@@ -9,17 +9,17 @@ use crate::slow::SlowRequests;
 /// Limits on all of a volume's clients together.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Caps {
-    /// Reads, writes, zeroings and trims.
+    /// The limit on reads, writes, zeroings and trims.
     pub ops_per_second: Option<NonZeroU64>,
-    /// Read and written together. A trim moves no bytes.
+    /// The limit on bytes read and written together. A trim moves no bytes.
     pub bytes_per_second: Option<NonZeroU64>,
 }
 
-/// Over about a second, as the volume's owner saw it. Field names are those of `weir top --json`.
+/// A volume's traffic over about a second, as the volume's owner saw it. Field names are those of `weir top --json`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Usage {
     pub reads: Traffic,
-    /// With zeroings and trims.
+    /// Writes include zeroings and trims.
     pub writes: Traffic,
     /// The share of the requests that a cap kept waiting, from 0 to 1.
     pub capped_share: f32,

@@ -1,7 +1,7 @@
-//! What owners and the controller say to each other about snapshots and clones.
+//! The calls between volumes' owners and the controller about snapshots and clones.
 //!
-//! A *version* is a snapshot, or a writable *head*. Versions form a tree, and each extent has one *keeper* in it: the
-//! oldest version that can refer to the extent. Only the keeper decides what is live there.
+//! A *version* is a snapshot, or a writable *head*. Versions form a tree, and each extent has one *keeper* in it:
+//! the oldest version that can refer to the extent. Only the keeper decides what is live there.
 
 use serde::{Deserialize, Serialize};
 use weir_core::{Epoch, ExtentId, ExtentNumber, SlotBitmap, VolumeId};
@@ -11,8 +11,8 @@ use crate::control::{Commit, Extent, Garbage, VolumeInfo};
 /// Which extents a version keeps.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Keeping {
-    /// It keeps the extents with this number or a higher one. This rises only by the owner's own [`CommitCut`], and
-    /// falls when an ancestor is deleted.
+    /// The version keeps the extents with this number or a higher one. This rises only by the owner's own
+    /// [`CommitCut`], and falls when an ancestor is deleted.
     pub from: ExtentNumber,
     /// Its parent keeps the extents from this number up to `from`. This serves only to measure a [`Holding`].
     pub parent_from: ExtentNumber,
@@ -21,10 +21,10 @@ pub struct Keeping {
 /// How many bytes a version's map refers to, as blocks or as its own pages, and in whose extents.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Holding {
-    /// The bounds by which it was measured.
+    /// The bounds by which the holding was measured.
     pub keeping: Keeping,
     pub kept_bytes: u64,
-    /// In all extents that it does not keep.
+    /// The bytes in all extents that it does not keep.
     pub inherited_bytes: u64,
     /// The part of those in the extents that its parent keeps.
     pub parent_bytes: u64,
@@ -56,7 +56,7 @@ impl Holding {
     }
 }
 
-/// Drawn at random for each attempt to take some snapshots.
+/// Identifies one attempt to take some snapshots. It is drawn at random.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct CutId(pub u64);
 
@@ -72,7 +72,7 @@ pub struct CutOrder {
     pub attempt: u32,
 }
 
-/// Waits for the owners of all the volumes that are cut together to reach a stage.
+/// A barrier: it waits for the owners of all the volumes that are cut together to reach a stage.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Meet {
     pub cut: CutId,
@@ -94,7 +94,7 @@ pub enum CutStage {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Met {
     All,
-    /// Ask again.
+    /// The other owners have not all reached the stage. The caller should ask again.
     NotYet,
     CalledOff,
 }
@@ -109,7 +109,7 @@ pub struct CommitCut {
     pub cut: CutId,
     /// The checkpoint refers only to extents below this number, and has every record that is in them.
     pub at: ExtentNumber,
-    /// What deleting and squeezing could give back of the extents that pass to the snapshot.
+    /// The space that deleting and squeezing could free in the extents that pass to the snapshot.
     pub snapshot_garbage: Garbage,
 }
 
@@ -128,12 +128,13 @@ pub struct Review {
     pub volume: VolumeId,
     pub epoch: Epoch,
     pub delete: Vec<ExtentNumber>,
-    /// What is left after the deletions.
+    /// The garbage that is left after the deletions.
     pub garbage: Garbage,
     pub holding: Holding,
 }
 
-/// Cuts a head loose from its parent. The reply is its info, which is still flattening if it has been cut since.
+/// Detaches a head from its parent. The reply is its info, which is still flattening if it has had a snapshot taken
+/// since.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct FinishFlatten {
     pub volume: VolumeId,
@@ -142,8 +143,8 @@ pub struct FinishFlatten {
     pub refers_from: ExtentNumber,
 }
 
-/// Asks for an extent that a snapshot keeps to be rewritten with only its `live` slots. The request is not durable, and
-/// is repeated until it is settled or there is news of the new layout.
+/// Asks for an extent that a snapshot keeps to be rewritten with only its `live` slots. The request is not durable,
+/// and is repeated until the reply is [`Squeezed::Settled`], or a notification brings the new layout.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Squeeze {
     pub volume: VolumeId,

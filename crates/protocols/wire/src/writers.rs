@@ -9,7 +9,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use weir_core::{FencingToken, VolumeId};
 
-/// Drawn at random for each attachment, so that none is used twice, even by a store that was restored.
+/// Identifies an attachment. It is drawn at random, so that none is used twice, even by a store that was restored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AttachmentId(pub u64);
 
@@ -54,9 +54,9 @@ pub fn parse_export_name(export: &str) -> Option<(&str, Option<AttachmentId>)> {
 /// The attachments of one volume that have not ended.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Attachments {
-    /// Rises with each change that an operator makes.
+    /// This rises with each change that an operator makes.
     pub revision: u64,
-    /// While there is none, the volume's plain name may be used for writing.
+    /// The attachment that may write now. While there is none, the volume's plain name may be used for writing.
     pub holder: Option<Attachment>,
     /// The targets of migrations, oldest first. The first write of one ends the holder and all that are older.
     pub successors: Vec<Attachment>,
@@ -91,7 +91,7 @@ impl Attachments {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ConnectionId {
     pub fencing_token: FencingToken,
-    /// None if the client opened the volume by its plain name.
+    /// This is `None` if the client opened the volume by its plain name.
     pub attachment: Option<AttachmentId>,
 }
 
@@ -118,9 +118,9 @@ pub struct ShutOuts {
 }
 
 impl ShutOuts {
-    /// Long enough to count the turns of two guests that are nearly idle.
+    /// This is long enough to count how often two nearly idle guests take the volume from each other.
     pub const REMEMBERED_FOR: Duration = Duration::from_secs(300);
-    /// The most that one renewal carries.
+    /// The most volumes that one renewal carries.
     pub const MAX_REPORTED: usize = 16;
 }
 
@@ -128,11 +128,11 @@ impl ShutOuts {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OpenClient {
     pub volume: VolumeId,
-    /// Its certificate's name or its address, for people.
+    /// The name in the client's certificate, or its address, to be shown to operators.
     pub name: String,
     /// Whether it is the one connection that may write to a volume that is not shared.
     pub is_writer: bool,
-    /// A client that is still connecting has none.
+    /// A client that is still connecting has no token.
     pub fencing_token: Option<FencingToken>,
     /// The tenant that its certificate names.
     pub tenant: Option<String>,

@@ -1,4 +1,5 @@
-//! Who may make which call. The table is in each [`service!`](crate::service), and only this enforces it.
+//! Checks who may make which call. The table is in each [`service!`](crate::service), and only this module enforces
+//! it.
 
 use weir_core::Identity;
 

@@ -1,4 +1,4 @@
-//! Making a connection to a server: directly if possible, and otherwise through a [relay](super::relay).
+//! Makes a connection to a server: directly if possible, and otherwise through a [relay](super::relay).
 
 use std::cell::Cell;
 use std::io;
@@ -19,7 +19,7 @@ use super::{LinkError, Role};
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// A server that is flooded with handshakes takes them in turn.
 pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(4);
-/// A direct connection has this long to itself. After it has failed, the relays have as long.
+/// A direct connection is tried alone for this long. After it has failed, the relays are given the same time.
 const HEAD_START: Duration = Duration::from_millis(200);
 /// Callers try a server that is down again and again, and each attempt through a relay costs it a handshake.
 const REFUSAL_BELIEVED_FOR: Duration = Duration::from_secs(2);
@@ -58,7 +58,7 @@ pub(super) struct Connector {
 }
 
 impl Connector {
-    /// An error is that of the direct attempt.
+    /// If no path works, the error is that of the direct attempt.
     pub async fn connect(&self, server: Role) -> Result<Path, LinkError> {
         let direct =
             async { Ok(Path { stream: directly(&self.host, &self.address, server).await?, relay: None }) };
@@ -89,7 +89,7 @@ impl Connector {
         }
     }
 
-    /// A path other than the one through `silent_relay`, on which the server has just answered.
+    /// Finds a path other than the one through `silent_relay`, on which the server has just answered.
     pub async fn find_other_path(&self, server: Role, silent_relay: Option<&str>) -> Option<Path> {
         let relayed = pin!(self.through_any_relay(server, silent_relay));
         if silent_relay.is_none() {
@@ -102,7 +102,7 @@ impl Connector {
         }
     }
 
-    /// A direct path on which the server has just answered.
+    /// Finds a direct path on which the server has just answered.
     pub async fn find_direct_path(&self, server: Role) -> Option<Path> {
         let stream = directly(&self.host, &self.address, server).await.ok()?;
         self.host.timeout(CONNECT_TIMEOUT, relay::ask(&stream, Kind::Ping, &())).await.ok()?.ok()?;

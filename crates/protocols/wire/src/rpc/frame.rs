@@ -1,13 +1,13 @@
-//! The frame. Integers are little-endian.
+//! The frame, in which every call and reply is sent. Integers are little-endian.
 //!
 //! ```text
 //! 0        4         5      6        8      16              20              24
 //! | CRC-32C | version | kind | method | call | message bytes | payload bytes | message | payload |
 //! ```
 //!
-//! The version is that of the sender's release, and every release keeps it in this place. The message begins with its own
-//! [format](compat), which may be older. The checksum covers the rest of the header and the message. A payload is made
-//! of slots, which carry their own.
+//! The version is that of the sender's release, and every release keeps it in this place. The message begins with
+//! its own [format](compat), which may be older. The checksum covers the rest of the header and the message. A
+//! payload is made of slots, which carry their own.
 
 use std::io;
 
@@ -104,7 +104,7 @@ pub struct Frame {
     /// The version of the sender's release.
     pub sender: u8,
     pub message: Bytes,
-    /// The receiver may change it in place.
+    /// The receiver may change the payload in place.
     pub payload: BytesMut,
 }
 
@@ -120,7 +120,7 @@ pub fn send(outbox: &Outbox, head: Head, message: &impl Serialize, payload: Byte
     outbox.push(payload);
 }
 
-/// The payload must be queued next.
+/// Queues a frame without its payload. The caller must queue the payload next.
 pub fn send_head(outbox: &Outbox, head: Head, message: &impl Serialize, payload_bytes: usize) {
     outbox.put(|out| {
         let start = out.len();

@@ -1,4 +1,5 @@
-//! The calling end. It connects when it is first used, and again after a break or a rest.
+//! The client's end of an RPC connection. A link connects when it is first used, and again after a failure or an
+//! idle close.
 //!
 //! A link with [`Relays`] also goes around a dead path. It takes a path for dead when the server is silent on it and
 //! answers on another, so a server that is merely slow or paused loses no call.
@@ -30,7 +31,7 @@ const LAST_CHANCE: Duration = Duration::from_millis(50);
 const BETWEEN_SEARCHES: Duration = Duration::from_millis(500);
 /// How often a relayed link that is in use tries the direct path.
 const RETRY_DIRECT_AFTER: Duration = Duration::from_secs(1);
-/// How the record begins with which TLS answers what is not TLS.
+/// The first bytes of the alert with which a TLS server answers anything that is not TLS.
 const TLS_ALERT: [u8; 2] = [0x15, 0x03];
 /// Calls to a peer that does not read fail, rather than pile up.
 const MAX_QUEUED_BYTES: usize = 128 << 20;
@@ -81,7 +82,7 @@ impl From<FrameError> for LinkError {
     }
 }
 
-/// Dropping the link fails its pending calls.
+/// A connection to one server, which is remade as needed. Dropping the link fails its pending calls.
 pub struct Link {
     connector: Connector,
     current: RefCell<Option<(Rc<Connection>, Task)>>,
@@ -91,7 +92,7 @@ pub struct Link {
 struct Connection {
     outbox: Outbox,
     last_call: Cell<u64>,
-    /// As it was when the link was last asked whether it is idle.
+    /// The value of `last_call` when the link was last asked whether it is idle.
     last_call_before: Cell<u64>,
     calls: RefCell<FxHashMap<u64, Progress>>,
     /// Whether something was sent and nothing has been heard since.
@@ -136,12 +137,12 @@ impl Link {
         &self.connector.address
     }
 
-    /// Changes whenever something arrives.
+    /// Returns a count that changes whenever something arrives.
     pub fn times_heard(&self) -> u64 {
         self.current.borrow().as_ref().map_or(0, |(connection, _)| connection.times_heard.get())
     }
 
-    /// Sends at once, whether or not the result is awaited. There is no time limit while the peer lives.
+    /// Sends a call at once, whether or not the result is awaited. There is no time limit while the peer lives.
     pub fn call_with<C: Call>(&self, call: &C, payload: Bytes) -> Pending<C> {
         let connection = self.connection(C::SERVER);
         if connection.outbox.queued_bytes() > MAX_QUEUED_BYTES {
@@ -161,7 +162,7 @@ impl Link {
         Pending { connection, id, call: PhantomData }
     }
 
-    /// A call with no payload either way.
+    /// Makes a call with no payload either way.
     pub fn call<C: Call>(&self, call: &C) -> impl Future<Output = Result<C::Reply, LinkError>> + use<C> {
         let pending = self.call_with(call, Bytes::new());
         async move { Ok(pending.await?.0) }
@@ -218,7 +219,8 @@ impl Driver {
                 shared.fail(shared.watch_path(&connector, server, relay.as_deref()).await);
             })
         });
-        // Tasks of their own, so that a reply does not poll the writer, nor a call the reader.
+        // The reader and the writer are separate tasks, so that a reply does not poll the writer, nor a call the
+        // reader.
         let (shared, writing) = (self.0.clone(), stream.clone());
         let _writer = host.spawn_scoped(async move {
             let _ = shared.outbox.pump(&*writing).await;
@@ -360,7 +362,7 @@ impl Connection {
     }
 }
 
-/// A call on its way. Yields the reply and its payload. Dropping it abandons the reply.
+/// A call that is in flight. It yields the reply and its payload. Dropping it abandons the reply.
 pub struct Pending<C> {
     connection: Rc<Connection>,
     id: u64,

@@ -21,7 +21,7 @@ pub use server::{Presence, Replier, Responder, Service, serve};
 pub use weir_core::Role;
 
 pub trait Call: Serialize + DeserializeOwned + 'static {
-    /// Names the call on the wire. Unique among all services, and never reused.
+    /// The number that names the call on the wire. It is unique among all services, and is never reused.
     const METHOD: u16;
     const NAME: &str;
     const SERVER: Role;
@@ -34,7 +34,7 @@ pub trait Call: Serialize + DeserializeOwned + 'static {
     }
 }
 
-/// Is shown each call of a service, by that service's `visit`, so that tests and fuzzers miss none.
+/// A visitor is shown each call of a service, by that service's `visit`, so that tests and fuzzers miss none.
 pub trait Visitor {
     fn call<C: Call>(&mut self);
 }

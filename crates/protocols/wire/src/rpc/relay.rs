@@ -1,4 +1,4 @@
-//! Going around a dead link, through a third server that both ends can reach.
+//! Goes around a dead link, through a third server that both ends can reach.
 //!
 //! ```text
 //! caller --Relay{address}--> relay --Relayed--> server
@@ -58,7 +58,7 @@ pub(super) async fn ask(
     }
 }
 
-/// The relay's connection to the far end. The error does not say what else may be listening there.
+/// Makes the relay's connection to the far end. The error does not say what else may be listening there.
 pub(super) async fn connect_onward(host: &Host, to: Destination) -> Result<Rc<dyn Stream>, FrameError> {
     let onward = async {
         let stream = connect::directly(host, &to.address, to.role.parse().ok()?).await.ok()?;

@@ -1,4 +1,4 @@
-//! The answering end.
+//! The server's end of RPC connections: it accepts them, checks who is calling, and hands each call to the role.
 
 use std::marker::PhantomData;
 use std::rc::{Rc, Weak};
@@ -25,12 +25,12 @@ const HANDSHAKE_WITHIN: Duration = Duration::from_secs(10);
 const MAX_CONNECTIONS: usize = 16_384;
 /// A gateway needs two for each of its threads. An operator's scripts may run many commands at once.
 const MAX_CONNECTIONS_PER_CALLER: usize = 64;
-/// Above any call to a node, so that those never wait for a turn.
+/// This is larger than any call to a node, so that those calls never wait for a permit.
 const LARGE_FRAME_BYTES: usize = 5 << 20;
 const LARGE_FRAMES_PER_CALLER: usize = 4;
 const LARGE_FRAME_WITHIN: Duration = Duration::from_secs(60);
 
-/// The calls that a server understands. Made by [`service!`](crate::service).
+/// The calls that a server understands. It is implemented by [`service!`](crate::service).
 pub trait Service: Sized + 'static {
     /// Whether `role` may make any of the calls.
     fn serves(role: Role) -> bool;
@@ -38,7 +38,7 @@ pub trait Service: Sized + 'static {
     fn decode(method: u16, message: &[u8], replier: &Replier) -> Result<Self, FrameError>;
 }
 
-/// Two services on one address.
+/// Serves two services on one address.
 impl<A: Service, B: Service> Service for Either<A, B> {
     fn serves(role: Role) -> bool {
         A::serves(role) || B::serves(role)
@@ -96,13 +96,13 @@ impl Replier {
         self.line.outbox.is_closed()
     }
 
-    /// Known only with TLS.
+    /// Returns the caller's identity, which is known only with TLS.
     pub fn caller(&self) -> Option<&Identity> {
         self.line.caller.as_ref()
     }
 }
 
-/// Dropping it sends nothing, and leaves the caller waiting.
+/// Sends the reply to one call. Dropping it sends nothing, and leaves the caller waiting.
 pub struct Responder<C>(Replier, PhantomData<fn(C)>);
 
 impl<C: Call> Responder<C> {
@@ -140,7 +140,8 @@ impl<C: Call> Responder<C> {
         self.0.line.presence.clone()
     }
 
-    /// Also sees a hang-up that has arrived behind calls which have yet to be read. It costs a system call.
+    /// Unlike `caller_is_gone`, this also sees a hang-up that has arrived behind calls which have yet to be read. It
+    /// costs a system call.
     pub fn caller_has_hung_up(&self) -> bool {
         self.0.line.stream.as_ref().and_then(Weak::upgrade).is_none_or(|stream| stream.peer_has_closed())
     }
@@ -188,7 +189,7 @@ struct Server<F> {
     quota: Rc<ConnectionQuota<Option<Identity>, LargeFrames>>,
 }
 
-/// One caller's turns at sending a large frame, which pins its memory until the last byte comes.
+/// Limits how many large frames one caller may be sending, since each pins its memory until the last byte comes.
 struct LargeFrames(Semaphore);
 
 impl Default for LargeFrames {
@@ -264,7 +265,7 @@ impl<F> Server<F> {
     where
         F: Fn(S, BytesMut),
     {
-        // Before a byte is read, so that a tenant's certificate cannot make a node hold anything.
+        // This is checked before a byte is read, so that a tenant's certificate cannot make a node hold anything.
         let is_relay = line.caller.as_ref().is_none_or(|caller| relay::may_relay(caller.role()));
         if let Some(stranger) = line.caller.as_ref().filter(|caller| !S::serves(caller.role()) && !is_relay) {
             return Err(Forbidden::Stranger(stranger.clone()).into());
