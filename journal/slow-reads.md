@@ -2,7 +2,7 @@
 
 The worst seconds of the main job were not misses. Writes waited for the journal, used up a volume's 128 requests in flight, and its reads then waited in the client.
 Destages are now chosen when a spindle is free, compaction no longer holds up heavy flows, and quiet volumes have a queue of their own at each spindle.
-What is left is about 1.1% of reads that miss, of which six in ten are slow. That is near what this much flash and these spindles allow.
+About 1.1% of reads still miss, and six in ten of those are slow. `quarter-peak` no longer falls behind, but has not been seen to pass.
 
 All figures are single runs on a shared, busy 32-core VM, with files in memory, at real-time priority. A temporary trace logged every access to a spindle, every
 miss and every append that was held. Most runs were of two smaller jobs, with the same load for each spindle:
@@ -19,7 +19,7 @@ In the first of those, as it is now:
 | Before the kill | 0.95 | 0.48 | 35% | 26% | 5% | | 5% |
 | During the repair | 1.2 | 0.78 | 54% | 28% | 6% | 13% | 7% |
 
-Nearly all misses are of stripes, and are a granule's first to fourth read. The steady windows had not become worse: the figures in [rewarming](rewarming.md) were the machine's noise.
+Nearly all misses are of stripes, and are a granule's first to fourth read. The steady windows had not become worse: the higher figures in [rewarming](rewarming.md) were probably a busy machine, and the fault in compaction below.
 
 ## A small journal and a fast piece
 
@@ -76,6 +76,25 @@ copy in the journal. On flash, older frames came back. Every device that is reco
 [The pace](repair-pace.md) compares latency with the time before anything was degraded. But a node has been dead for 1.5 s by then, and those seconds raised the mean so far that repair took 48% of the spindles while slow reads doubled. The usual
 latency is now a median. Repair took 20% in the next run, and 33 s where it had taken 22, within a bound of 59.
 
+## The checks
+
+Slow reads in %. The smaller jobs were not run again after the changes to compaction, and lose a node without wiping it.
+
+| | Before the kill | From it | Afterwards | Write p99 |
+|---|---|---|---|---|
+| A third of `quarter-peak`, before these changes (two runs, the first short of processors) | 0.54, 0.66 | 2.72, 1.01 | 1.16, 0.69 | 184, 31 ms |
+| The same, after | 0.48 | 0.99 | 0.65 | 5 ms |
+| With 2 copies and 4+1, after | 0.46 | 0.85 | 0.56 | 3 ms |
+| Half of `long-rebuild`, after. One second before the kill had a pause of the machine | 1.05 | 1.12 | | 3 ms |
+| `quarter-peak --under /dev/shm`: **failed** | 0.49 | 3.66 | 0.69 | 82 ms |
+| Again, while the load itself ran late: **failed** | 14.6 | 6.55 | 0.64 | 84 ms |
+
+In the first `quarter-peak`, the three seconds from the kill had 19, 25 and 7%. A traced run was worse: two live nodes of 48 TB stood still for about 0.2 s, were read around, and set off more rewarming, and five
+seconds had over 30%. We suspect the wiping of 3 GB of memory at real-time priority, since a run without a wipe had 5% in that second, but did not prove it. **Whatever pauses them, a short pause of a second large node just after a loss
+costs seconds,** and that is not mended. Nor is the goal of 100 ms for a stall met on the main job.
+
+`flash` passed, and so did `replay vm`, at 0.81 of the yardstick. `long-rebuild` on a real disk, `peak-two-copies`, `restart`, `overwrite`, other skews and mixed sizes were not run to their end on this build.
+
 ## What would not help
 
 | Idea | Finding |
@@ -86,4 +105,4 @@ latency is now a median. Repair took 20% in the next run, and 33 s where it had 
 | Keeping logs and stripes on different spindles of a node | By calculation 15% fewer slow reads here, and none at true size. It would crowd repair onto half of the spindles, which the bound does not allow for |
 | Rewarming blocks that were read once or twice | Built, as a second pass. No gain could be told from chance on a cluster |
 
-At Zipf 1.0, even true rates would miss 1.8% once an eighth of flash is lost, so 1% of slow reads is out of reach during the repair.
+At Zipf 1.0, even true rates would miss 1.8% once an eighth of flash is lost. With six in ten slow, that is over 1% during the repair.
