@@ -8,7 +8,7 @@ This entry lists the bugs that it found, the bugs that were planted to test it, 
 repeat. So all three roles run unchanged in one thread, from a seed: `weir-world` is the machine, and `weir-sim`
 the cluster, its clients and its checkers.
 
-    cargo run --release -p weir-sim -- hunt --from 0 --count 10000
+    cargo run --release -p weir-sim -- sweep --from 0 --count 10000
     WEIR_LOG=debug cargo run --release -p weir-sim -- seed 42
 
 ## Choices

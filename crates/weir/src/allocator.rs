@@ -10,7 +10,7 @@ use mimalloc::MiMalloc;
 use rustix::time::{ClockId, clock_gettime};
 use weir_linux::WithSpareBlocks;
 
-const BETWEEN_LOOKS: Duration = Duration::from_secs(2);
+const POLL_INTERVAL: Duration = Duration::from_secs(2);
 /// A process is idle if it has used less processor time than this between two looks.
 const IDLE_BELOW: Duration = Duration::from_millis(40);
 const KEPT_WHILE_BUSY: Duration = Duration::from_secs(10);
@@ -38,7 +38,7 @@ pub fn keep_returning_free_memory() {
     unsafe { mi_option_set(PURGE_DELAY, KEPT_WHILE_BUSY.as_millis() as _) };
     let purge = || loop {
         let before = processor_time();
-        std::thread::sleep(BETWEEN_LOOKS);
+        std::thread::sleep(POLL_INTERVAL);
         // SAFETY: any thread may call it at any time. This one has next to no heap of its own to go through.
         unsafe { mi_collect(processor_time() - before < IDLE_BELOW) };
     };

@@ -25,13 +25,13 @@ const KEY: &str = "ca-key.pem";
 const ISSUED: &str = "issued";
 const REVOKED: &str = "revoked";
 
-pub struct Home {
+pub struct AuthorityDirectory {
     directory: PathBuf,
     authority: Authority,
     _lock: fs::File,
 }
 
-impl Home {
+impl AuthorityDirectory {
     pub fn is_at(directory: &Path) -> bool {
         directory.join(KEY).exists()
     }
@@ -52,8 +52,8 @@ impl Home {
         let directory = std::path::absolute(directory)?;
         let lock = fs::File::open(&directory).and_then(|file| file.lock().map(|()| file));
         let lock = lock.with_context(|| format!("cannot lock {}", directory.display()))?;
-        for shelf in [ISSUED, REVOKED] {
-            files::create_directory(&directory.join(shelf))?;
+        for folder in [ISSUED, REVOKED] {
+            files::create_directory(&directory.join(folder))?;
         }
         Ok(Self { directory, authority, _lock: lock })
     }
@@ -70,21 +70,21 @@ impl Home {
         lifetime: Duration,
     ) -> Result<Credentials> {
         let mut credentials = self.authority.issue(to, hosts, lifetime)?;
-        credentials.revocations = Some(self.authority.revocation_list(&self.shelved(REVOKED)?)?);
+        credentials.revocations = Some(self.authority.revocation_list(&self.stored_in(REVOKED)?)?);
         // First, so that no certificate is out that could not be revoked.
-        self.shelve(ISSUED, &Issued::parse(&credentials.certificate)?)?;
+        self.store_in(ISSUED, &Issued::parse(&credentials.certificate)?)?;
         Ok(credentials)
     }
 
     /// Those that are revoked already are among them.
     pub fn issued_to(&self, holder: &Identity) -> Result<Vec<Issued>> {
-        Ok(self.shelved(ISSUED)?.into_iter().filter(|issued| issued.holder == *holder).collect())
+        Ok(self.stored_in(ISSUED)?.into_iter().filter(|issued| issued.holder == *holder).collect())
     }
 
     /// Returns the certificate that was issued last to each holder, among those that are not revoked.
     pub fn latest(&self) -> Result<Vec<Issued>> {
-        let revoked: BTreeSet<_> = self.shelved(REVOKED)?.into_iter().map(|issued| issued.serial).collect();
-        let mut good = self.shelved(ISSUED)?;
+        let revoked: BTreeSet<_> = self.stored_in(REVOKED)?.into_iter().map(|issued| issued.serial).collect();
+        let mut good = self.stored_in(ISSUED)?;
         good.retain(|issued| !revoked.contains(&issued.serial));
         good.sort_by_key(|issued| (issued.holder.clone(), Reverse(issued.validity.from)));
         good.dedup_by(|later, first| later.holder == first.holder);
@@ -93,25 +93,27 @@ impl Home {
 
     /// Returns where the new list is.
     pub fn revoke(&self, certificates: &[Issued]) -> Result<PathBuf> {
-        certificates.iter().try_for_each(|certificate| self.shelve(REVOKED, certificate))?;
+        certificates.iter().try_for_each(|certificate| self.store_in(REVOKED, certificate))?;
         let path = self.directory.join(REVOCATIONS);
-        files::replace(&path, self.authority.revocation_list(&self.shelved(REVOKED)?)?.as_bytes())?;
+        files::replace(&path, self.authority.revocation_list(&self.stored_in(REVOKED)?)?.as_bytes())?;
         Ok(path)
     }
 
-    fn shelve(&self, shelf: &str, certificate: &Issued) -> Result<()> {
+    fn store_in(&self, folder: &str, certificate: &Issued) -> Result<()> {
         let serial: String = certificate.serial.iter().map(|byte| format!("{byte:02x}")).collect();
-        files::replace(&self.directory.join(format!("{shelf}/{serial}.pem")), certificate.pem.as_bytes())
+        files::replace(&self.directory.join(format!("{folder}/{serial}.pem")), certificate.pem.as_bytes())
     }
 
-    fn shelved(&self, shelf: &str) -> Result<Vec<Issued>> {
-        let shelf = self.directory.join(shelf);
+    fn stored_in(&self, folder: &str) -> Result<Vec<Issued>> {
+        let directory = self.directory.join(folder);
         let mut certificates = Vec::new();
-        for entry in fs::read_dir(&shelf).with_context(|| format!("cannot list {}", shelf.display()))? {
+        for entry in
+            fs::read_dir(&directory).with_context(|| format!("cannot list {}", directory.display()))?
+        {
             let name = entry?.file_name().to_string_lossy().into_owned();
             if name.ends_with(".pem") {
-                let parsed = Issued::parse(&read(&shelf, &name)?);
-                certificates.push(parsed.with_context(|| shelf.join(name).display().to_string())?);
+                let parsed = Issued::parse(&read(&directory, &name)?);
+                certificates.push(parsed.with_context(|| directory.join(name).display().to_string())?);
             }
         }
         Ok(certificates)

@@ -17,7 +17,7 @@ pub const CERTIFICATE: &str = "client-cert.pem";
 pub const KEY: &str = "client-key.pem";
 
 /// How soon new credentials or a new revocation list take effect.
-const BETWEEN_LOOKS: Duration = Duration::from_secs(1);
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The host, with the credentials in `directory` as they are from time to time.
 pub fn secure(host: &Host, directory: &Path) -> Result<Host> {
@@ -56,7 +56,7 @@ fn follow(host: &Host, directory: PathBuf, own: Credentials, revocations: Option
     thread::Builder::new().name("credentials".into()).spawn(move || {
         let in_words = |error: Error| format!("{error:#}");
         while !sender.is_closed() {
-            thread::sleep(BETWEEN_LOOKS);
+            thread::sleep(POLL_INTERVAL);
             let own = Found::Own(read_own(&directory).map_err(in_words));
             let revocations = Found::Revocations(read_revocations(&directory).map_err(in_words));
             for (known, found) in

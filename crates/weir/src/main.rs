@@ -144,7 +144,7 @@ fn main() -> ExitCode {
         Err(misuse) => {
             let text = misuse.to_string();
             let complaint = text.split("\n\n").next().unwrap_or_default().trim_start_matches("error: ");
-            terminal::complain(&format!("{complaint} (see --help)"));
+            terminal::print_error(&format!("{complaint} (see --help)"));
             return ExitCode::from(2);
         }
     };
@@ -160,7 +160,7 @@ fn main() -> ExitCode {
             ExitCode::FAILURE
         }
         Err(error) => {
-            terminal::complain(&format!("{error:#}"));
+            terminal::print_error(&format!("{error:#}"));
             ExitCode::FAILURE
         }
     }

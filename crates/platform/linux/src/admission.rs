@@ -34,7 +34,7 @@ impl Admission {
         self.is_late || !self.waiting.is_empty()
     }
 
-    pub fn line_up(&mut self, task: Waker) {
+    pub fn enqueue(&mut self, task: Waker) {
         self.waiting.push_back(task);
     }
 
@@ -83,7 +83,7 @@ mod tests {
         turns(&mut admission, 1, false);
         assert!(admission.is_behind());
 
-        (0..20).for_each(|_| admission.line_up(Waker::noop().clone()));
+        (0..20).for_each(|_| admission.enqueue(Waker::noop().clone()));
         assert_eq!(turns(&mut admission, 8, false), 2);
         assert_eq!((turns(&mut admission, 1, true), admission.is_behind()), (ADMITTED_AT_ONCE, true));
         assert_eq!((turns(&mut admission, 1, true), admission.is_behind()), (2, false));

@@ -78,7 +78,7 @@ impl Platform for Linux {
     }
 
     fn yield_to_io(&self, task: &Waker) {
-        self.events.poller.wake_after_look(task);
+        self.events.poller.wake_after_next_poll(task);
     }
 
     fn is_behind(&self) -> bool {
@@ -86,7 +86,7 @@ impl Platform for Linux {
     }
 
     fn wake_when_caught_up(&self, task: &Waker) {
-        self.events.admission.borrow_mut().line_up(task.clone());
+        self.events.admission.borrow_mut().enqueue(task.clone());
     }
 
     fn offload(&self, work: Box<dyn FnOnce() + Send>) {

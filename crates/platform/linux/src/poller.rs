@@ -55,7 +55,7 @@ impl Poller {
     }
 
     /// Unlike a plain wake, this puts the task behind the next look at the sockets.
-    pub fn wake_after_look(&self, task: &Waker) {
+    pub fn wake_after_next_poll(&self, task: &Waker) {
         self.yielded.borrow_mut().push(task.clone());
     }
 
@@ -74,7 +74,7 @@ impl Poller {
         let mut ready = 0;
         for Event { flags, data, .. } in events.drain(..) {
             if let Some(socket) = sockets.get_mut(data.u64() as usize) {
-                socket.hear(flags);
+                socket.record_events(flags);
                 ready += 1;
             }
         }
@@ -84,7 +84,7 @@ impl Poller {
 }
 
 impl Readiness {
-    fn hear(&mut self, flags: EventFlags) {
+    fn record_events(&mut self, flags: EventFlags) {
         self.has_ended |= flags.intersects(BROKEN | EventFlags::RDHUP);
         self.has_input |= flags.contains(EventFlags::IN) || self.has_ended;
         self.is_full &= !flags.intersects(BROKEN | EventFlags::OUT);
@@ -132,7 +132,7 @@ impl Watched {
     }
 
     pub fn yield_to_others(&self, cx: &Context<'_>) {
-        self.poller.wake_after_look(cx.waker());
+        self.poller.wake_after_next_poll(cx.waker());
     }
 
     pub fn poll_room(&self, cx: &Context<'_>) -> Poll<io::Result<()>> {

@@ -8,7 +8,7 @@ use tokio::sync::{Notify, watch};
 use weir_host::Host;
 
 /// A role that has not got round to answering by then is stuck.
-const PATIENCE: Duration = Duration::from_secs(3);
+const REFRESH_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub struct CachedState<T> {
     pub value: T,
@@ -59,7 +59,7 @@ impl<T: 'static> StateCache<T> {
             return known;
         }
         self.wanted.notify_one();
-        tokio::time::timeout(PATIENCE, latest.changed()).await.ok()?.ok()?;
+        tokio::time::timeout(REFRESH_TIMEOUT, latest.changed()).await.ok()?.ok()?;
         latest.borrow().clone()
     }
 }

@@ -5,11 +5,11 @@
 //!
 //! - `volume_index`: the records, and what each cell must do to match them. No I/O.
 //! - `spread`: which cell a new volume goes to. No I/O.
-//! - `envoy`: keeps one cell in line with the records.
-//! - `office`: one term, and the calls that it answers.
+//! - `reconciler`: keeps one cell in line with the records.
+//! - `leader`: one term, and the calls that it answers.
 
-mod envoy;
-mod office;
+mod leader;
+mod reconciler;
 mod spread;
 mod volume_index;
 
@@ -28,7 +28,7 @@ use weir_wire::rpc::{self, Call, Responder};
 use weir_wire::snapshots::volume_name_of;
 use weir_wire::upgrade::{ProcessReport, ProcessRole};
 
-use crate::office::Office;
+use crate::leader::Leader;
 use crate::volume_index::Standby;
 
 /// Beyond this many calls waiting, callers are sent away to try again.
@@ -72,19 +72,20 @@ pub async fn run_monitored(
     let listener = host
         .listen(&config.listen)
         .map_err(|source| StartError::Listen { address: config.listen.clone(), source })?;
-    let desk = Rc::new(Desk {
+    let dispatcher = Rc::new(Dispatcher {
         host: host.clone(),
         address: config.advertise.clone(),
         cells: config.cells,
-        office: RefCell::new(None),
+        leader: RefCell::new(None),
     });
-    let serving = desk.clone();
-    let _server = host.spawn_scoped(rpc::serve(host.clone(), listener, move |call, _| serving.take(call)));
+    let serving = dispatcher.clone();
+    let _server =
+        host.spawn_scoped(rpc::serve(host.clone(), listener, move |call, _| serving.dispatch(call)));
 
     let replica = Rc::new(Replica::new(&host, store, &config.advertise));
-    let monitored = (desk.clone(), replica.clone());
+    let monitored = (dispatcher.clone(), replica.clone());
     monitor.attach(move || {
-        let is_active = monitored.0.office.borrow().is_some();
+        let is_active = monitored.0.leader.borrow().is_some();
         HealthReport {
             not_ready_reason: monitored.1.not_ready_reason().filter(|_| !is_active),
             figures: RoleMetrics::Directory { is_active },
@@ -94,28 +95,28 @@ pub async fn run_monitored(
         let mut standby = Standby::default();
         let leadership = replica.campaign_while(&mut standby, Standby::check_readable).await?;
         let volume_index = standby.into_volume_index()?;
-        let (recorded, given) = (volume_index.cells(), desk.cells.len());
+        let (recorded, given) = (volume_index.cells(), dispatcher.cells.len());
         if recorded > given {
             return Err(StartError::CellsLeftOut { recorded, given });
         }
         tracing::info!(term = %leadership.term(), "now the active directory");
-        let office = Office::take(&host, &desk.cells, volume_index, leadership);
-        desk.office.replace(Some(office.clone()));
-        office.hold().await;
-        desk.office.replace(None);
+        let leader = Leader::new(&host, &dispatcher.cells, volume_index, leadership);
+        dispatcher.leader.replace(Some(leader.clone()));
+        leader.run().await;
+        dispatcher.leader.replace(None);
     }
 }
 
 /// Where calls arrive, whether or not this process is the active one.
-struct Desk {
+struct Dispatcher {
     host: Host,
     address: String,
     cells: Vec<Vec<String>>,
-    office: RefCell<Option<Rc<Office>>>,
+    leader: RefCell<Option<Rc<Leader>>>,
 }
 
-impl Desk {
-    fn take(&self, call: DirectoryCall) {
+impl Dispatcher {
+    fn dispatch(&self, call: DirectoryCall) {
         match call {
             // This needs no store, so that a gateway can start while the directory has no leader.
             DirectoryCall::ListCells(_, to) => to.reply(Ok(self.cells.clone())),
@@ -123,62 +124,62 @@ impl Desk {
                 to.reply(ProcessReport::of_this_process(ProcessRole::Directory, &self.address));
             }
             DirectoryCall::SwitchOn(call, to) => {
-                self.answer(to, async move |office| office.follow_cells_to(call.version).await);
+                self.answer(to, async move |leader| leader.wait_for_version(call.version).await);
             }
             DirectoryCall::Ping(_, to) => self.answer(to, async |_| Ok(())),
             DirectoryCall::FindCell(call, to) => {
-                self.answer(to, async move |office| {
-                    office.read(|volume_index| volume_index.cell_of(volume_name_of(&call.name))).await
+                self.answer(to, async move |leader| {
+                    leader.read(|volume_index| volume_index.cell_of(volume_name_of(&call.name))).await
                 });
             }
             DirectoryCall::ListNames(_, to) => {
-                self.answer(to, async |office| office.read(|volume_index| volume_index.names()).await);
+                self.answer(to, async |leader| leader.read(|volume_index| volume_index.names()).await);
             }
             DirectoryCall::CreateVolumes(call, to) => {
-                self.answer(to, async move |office| office.create(&call).await);
+                self.answer(to, async move |leader| leader.create(&call).await);
             }
             DirectoryCall::CloneSnapshot(call, to) => {
-                self.answer(to, async move |office| office.clone_snapshot(&call).await);
+                self.answer(to, async move |leader| leader.clone_snapshot(&call).await);
             }
             DirectoryCall::RenameVolume(call, to) => {
-                self.answer(to, async move |office| office.rename(&call).await);
+                self.answer(to, async move |leader| leader.rename(&call).await);
             }
             DirectoryCall::UndeleteVolume(call, to) => {
-                self.answer(to, async move |office| office.undelete(&call).await);
+                self.answer(to, async move |leader| leader.undelete(&call).await);
             }
             DirectoryCall::GrowVolume(call, to) => {
-                self.answer(to, async move |office| office.grow(&call).await);
+                self.answer(to, async move |leader| leader.grow(&call).await);
             }
             DirectoryCall::SetTenant(call, to) => {
-                self.answer(to, async move |office| office.set_tenant(&call).await);
+                self.answer(to, async move |leader| leader.set_tenant(&call).await);
             }
             DirectoryCall::SetQuota(call, to) => {
-                self.answer(to, async move |office| office.set_quota(&call).await);
+                self.answer(to, async move |leader| leader.set_quota(&call).await);
             }
             DirectoryCall::ListQuotas(_, to) => {
-                self.answer(to, async |office| {
-                    office.read(|volume_index| volume_index.quotas().clone()).await
+                self.answer(to, async |leader| {
+                    leader.read(|volume_index| volume_index.quotas().clone()).await
                 });
             }
             DirectoryCall::DeleteVolumes(call, to) => {
-                self.answer(to, async move |office| office.delete(&call).await);
+                self.answer(to, async move |leader| leader.delete(&call).await);
             }
         }
     }
 
-    fn answer<C, T>(&self, responder: Responder<C>, work: impl AsyncFnOnce(&Office) -> Answer<T> + 'static)
+    fn answer<C, T>(&self, responder: Responder<C>, work: impl AsyncFnOnce(&Leader) -> Answer<T> + 'static)
     where
         C: Call<Reply = Answer<T>>,
     {
         // Every task that waits has one reference.
-        let office = self.office.borrow().clone().filter(|office| Rc::strong_count(office) < MAX_CALLS_HELD);
-        let Some(office) = office else { return responder.reply(Err(NotActive)) };
-        let responder = match office.cluster_version() {
+        let leader = self.leader.borrow().clone().filter(|leader| Rc::strong_count(leader) < MAX_CALLS_HELD);
+        let Some(leader) = leader else { return responder.reply(Err(NotActive)) };
+        let responder = match leader.cluster_version() {
             Some(cluster) => responder.if_caller_fits(cluster),
             None => Some(responder),
         };
         if let Some(responder) = responder {
-            self.host.spawn(async move { responder.reply(work(&office).await) });
+            self.host.spawn(async move { responder.reply(work(&leader).await) });
         }
     }
 }

@@ -10,10 +10,12 @@ use weir_wire::directory::Room;
 /// One cell for each of `volumes`: the one that will have the most free bytes for each that it has promised.
 /// Empty if there are no cells.
 pub fn spread(mut cells: Vec<(CellId, Room)>, volumes: usize, size_bytes: u64) -> Vec<CellId> {
-    let ease =
+    let free_per_promised =
         |room: &Room| (room.free_bytes as f64 + 1.0) / (room.promised_bytes as f64 + size_bytes as f64);
     let place = |_| {
-        let (cell, room) = cells.iter_mut().min_by(|(_, a), (_, b)| ease(b).total_cmp(&ease(a)))?;
+        let (cell, room) = cells
+            .iter_mut()
+            .min_by(|(_, a), (_, b)| free_per_promised(b).total_cmp(&free_per_promised(a)))?;
         room.promised_bytes = room.promised_bytes.saturating_add(size_bytes);
         Some(*cell)
     };

@@ -82,7 +82,7 @@ pub type Change = (String, Option<Vec<u8>>);
 pub struct VolumeIndex {
     entries: BTreeMap<String, Entry>,
     /// The cells whose names are all in `entries`, each with its version as of its last volume list.
-    enrolled: BTreeMap<CellId, ClusterVersion>,
+    listed_cells: BTreeMap<CellId, ClusterVersion>,
     /// How many deletions have begun for each name, and not ended. A new term has none.
     undecided: BTreeMap<String, usize>,
     quotas: Quotas,
@@ -120,7 +120,7 @@ impl VolumeIndex {
     }
 
     /// Returns one of the volumes that is still there, and is not being deleted.
-    pub fn first_remaining(&self, Identities(volumes): &Identities) -> Option<String> {
+    pub fn first_not_deleted(&self, Identities(volumes): &Identities) -> Option<String> {
         let remains = |(name, request): &&(String, Option<u64>)| {
             self.entries
                 .get(name)
@@ -131,20 +131,20 @@ impl VolumeIndex {
 
     /// Returns the version that every cell is known to have switched on. There is none until a cell has been heard.
     pub fn cluster_version(&self) -> Option<ClusterVersion> {
-        self.enrolled.values().min().copied()
+        self.listed_cells.values().min().copied()
     }
 
     pub fn has_switched_on(&self, cell: CellId, version: u8) -> bool {
-        self.enrolled.get(&cell).is_some_and(|known| known.get() >= version)
+        self.listed_cells.get(&cell).is_some_and(|known| known.get() >= version)
     }
 
     /// How many cells the cluster is known to have.
     pub fn cells(&self) -> usize {
-        self.enrolled.last_key_value().map_or(0, |(cell, _)| usize::from(cell.0) + 1)
+        self.listed_cells.last_key_value().map_or(0, |(cell, _)| usize::from(cell.0) + 1)
     }
 
-    pub fn is_enrolled(&self, cell: CellId) -> bool {
-        self.enrolled.contains_key(&cell)
+    pub fn has_listed(&self, cell: CellId) -> bool {
+        self.listed_cells.contains_key(&cell)
     }
 
     /// Whether the call has been recorded already. It is refused if one of its names is another call's.
@@ -160,7 +160,7 @@ impl VolumeIndex {
     }
 
     /// The sizes of the volumes that `cell` may not have heard of yet.
-    pub fn coming_bytes(&self, cell: CellId) -> u64 {
+    pub fn pending_bytes(&self, cell: CellId) -> u64 {
         let additions = self
             .entries
             .values()
@@ -170,7 +170,7 @@ impl VolumeIndex {
     }
 
     /// Returns what a tenant has been given that the cells may not have heard of yet.
-    pub fn coming_to(&self, tenant: &str) -> Allocation {
+    pub fn pending_allocation(&self, tenant: &str) -> Allocation {
         let additions = self.entries.values().filter_map(|entry| entry.stage.addition());
         let own = additions.filter(|&(_, owner)| owner == Some(tenant));
         own.map(|(size_bytes, _)| Allocation::of(1, size_bytes)).fold(Allocation::default(), Allocation::plus)
@@ -218,7 +218,7 @@ impl VolumeIndex {
 
     /// The new name must be free. The old one is free again once a volume list lacks it.
     pub fn rename(&mut self, RenameVolume { request, from, to }: &RenameVolume) -> Result<(), String> {
-        self.check_keep_their_names(std::slice::from_ref(from))?;
+        self.check_not_being_renamed(std::slice::from_ref(from))?;
         let Entry { cell, stage, .. } =
             self.entries.get(from).ok_or_else(|| format!("there is no volume '{from}'"))?;
         if *stage != Stage::There || self.undecided.contains_key(from) {
@@ -236,7 +236,7 @@ impl VolumeIndex {
     }
 
     /// Fails if one of the names is the old or the new name of a volume that is being renamed.
-    fn check_keep_their_names(&self, names: &[String]) -> Result<(), String> {
+    fn check_not_being_renamed(&self, names: &[String]) -> Result<(), String> {
         self.entries.iter().try_for_each(|(to, entry)| match &entry.stage {
             Stage::Renaming { from } if names.contains(from) || names.contains(to) => {
                 Err(format!("volume '{from}' is still being renamed in cell {}", entry.cell))
@@ -254,7 +254,7 @@ impl VolumeIndex {
 
     /// Begins a deletion that needs the consent of the volumes' cells. It must be given to [`Self::end_deletion`].
     pub fn begin_deletion(&mut self, names: &[String]) -> Result<Deletion, String> {
-        self.check_keep_their_names(names)?;
+        self.check_not_being_renamed(names)?;
         let with_entry = |name: &String| match self.entries.get(name) {
             None => Err(format!("there is no volume '{name}'")),
             Some(Entry { stage, cell, .. }) if stage.addition().is_some() => {
@@ -284,7 +284,7 @@ impl VolumeIndex {
 
     /// All of them, or none.
     pub fn delete(&mut self, names: &[String]) -> Result<(), String> {
-        self.check_keep_their_names(names)?;
+        self.check_not_being_renamed(names)?;
         if let Some(name) = names.iter().find(|&name| !self.entries.contains_key(name)) {
             return Err(format!("there is no volume '{name}'"));
         }
@@ -295,7 +295,7 @@ impl VolumeIndex {
     }
 
     /// The cells that have yet to create or delete one of these.
-    pub fn lagging(&self, names: &[String]) -> BTreeSet<CellId> {
+    pub fn lagging_cells(&self, names: &[String]) -> BTreeSet<CellId> {
         let entries = names.iter().filter_map(|name| self.entries.get(name));
         entries.filter(|entry| entry.stage != Stage::There).map(|entry| entry.cell).collect()
     }
@@ -303,7 +303,7 @@ impl VolumeIndex {
     /// Takes in what a cell holds, and returns what it has left to do. It must have been sent nothing since.
     pub fn reconcile(&mut self, cell: CellId, volume_list: &VolumeList) -> Option<ChangeVolumes> {
         let mut unclaimed: BTreeSet<&String> = volume_list.names.iter().collect();
-        let (mut settled, mut change_volumes) = (Vec::new(), ChangeVolumes::empty(volume_list.permit));
+        let (mut updates, mut change_volumes) = (Vec::new(), ChangeVolumes::empty(volume_list.permit));
         let mut create = BTreeMap::<u64, CreateVolumes>::new();
         let mut clone = BTreeMap::<u64, (VolumeId, CloneSnapshot)>::new();
         for (name, entry) in self.entries.iter().filter(|(_, entry)| entry.cell == cell) {
@@ -347,13 +347,13 @@ impl VolumeIndex {
                 }
                 (Stage::Going, true) => change_volumes.delete.push(name.clone()),
                 (Stage::There, true) => {}
-                (_, true) => settled.push((name.clone(), Some(Entry { stage: Stage::There, ..*entry }))),
+                (_, true) => updates.push((name.clone(), Some(Entry { stage: Stage::There, ..*entry }))),
                 (Stage::There | Stage::Going | Stage::Renaming { .. }, false) => {
-                    settled.push((name.clone(), None))
+                    updates.push((name.clone(), None))
                 }
             }
         }
-        settled.into_iter().for_each(|(name, entry)| self.set(&name, entry));
+        updates.into_iter().for_each(|(name, entry)| self.set(&name, entry));
         for name in unclaimed {
             match self.cell_of(name) {
                 None => self.set(name, Some(Entry { cell, request: None, stage: Stage::There })),
@@ -363,7 +363,7 @@ impl VolumeIndex {
                 }
             }
         }
-        if self.enrolled.insert(cell, volume_list.cluster_version) != Some(volume_list.cluster_version) {
+        if self.listed_cells.insert(cell, volume_list.cluster_version) != Some(volume_list.cluster_version) {
             self.changes.push((format!("c/{cell}"), Some(compat::encode(&volume_list.cluster_version))));
         }
         (change_volumes.create, change_volumes.clone) =
@@ -412,7 +412,7 @@ impl VolumeIndex {
         match (key.split_once('/').ok_or_else(foreign)?, value) {
             (("c", cell), Some(value)) => {
                 let cell = CellId(cell.parse().map_err(|_| foreign())?);
-                self.enrolled.insert(cell, compat::decode(value).map_err(unreadable)?);
+                self.listed_cells.insert(cell, compat::decode(value).map_err(unreadable)?);
             }
             (("n", name), Some(value)) => {
                 self.entries.insert(name.into(), compat::decode(value).map_err(unreadable)?);
@@ -442,12 +442,12 @@ pub enum Unreadable {
 #[derive(Default)]
 pub struct Standby {
     volume_index: VolumeIndex,
-    trouble: Option<Unreadable>,
+    last_error: Option<Unreadable>,
 }
 
 impl Standby {
     pub fn check_readable(&self) -> Result<(), Unreadable> {
-        self.trouble.clone().map_or(Ok(()), Err)?;
+        self.last_error.clone().map_or(Ok(()), Err)?;
         self.volume_index
             .cluster_version()
             .map_or(Ok(()), |cluster| cluster.admit(VERSION).map_err(Unreadable::Release))
@@ -465,8 +465,8 @@ impl Follower for Standby {
 
     fn apply(&mut self, key: &[u8], value: Option<&[u8]>) {
         let key = String::from_utf8_lossy(key);
-        if let Err(trouble) = self.volume_index.apply(&key, value) {
-            self.trouble.get_or_insert(trouble);
+        if let Err(last_error) = self.volume_index.apply(&key, value) {
+            self.last_error.get_or_insert(last_error);
         }
     }
 }
@@ -526,7 +526,7 @@ mod tests {
         assert!(volume_index.reconcile(CellId(0), &volume_list(&[])).is_none());
         assert_eq!(volume_index.reconcile(CELL, &volume_list(&[])).unwrap().create[0].names, ["a"]);
         assert!(volume_index.reconcile(CELL, &volume_list(&["a"])).is_none());
-        assert!(after_a_crash(volume_index).lagging(&call(1).names).is_empty());
+        assert!(after_a_crash(volume_index).lagging_cells(&call(1).names).is_empty());
     }
 
     #[test]
@@ -564,11 +564,11 @@ mod tests {
     fn a_volume_that_turns_out_to_have_a_snapshot_is_spared() {
         let (mut volume_index, names) = (VolumeIndex::default(), call(1).names);
         volume_index.create(&call(1), &[CELL]);
-        let doomed = volume_index.identify(&names);
+        let targets = volume_index.identify(&names);
         volume_index.delete(&names).unwrap();
         volume_index.withdraw(&Declined { missing: Vec::new(), spared: names });
         assert!(volume_index.reconcile(CELL, &volume_list(&["a"])).is_none());
-        assert_eq!(after_a_crash(volume_index).first_remaining(&doomed).as_deref(), Some("a"));
+        assert_eq!(after_a_crash(volume_index).first_not_deleted(&targets).as_deref(), Some("a"));
     }
 
     #[test]

@@ -134,12 +134,12 @@ impl Lane {
             blocks.clone().map(|block| self.history.borrow().oldest_readable(block)).collect();
         let data = self.route.send(|client| client.read(offset, bytes)).await?;
         let checks = blocks.zip(oldest).zip(data.chunks(BLOCK_BYTES));
-        Ok(checks.filter_map(|((block, oldest), data)| self.complaint(block, oldest, data)).collect())
+        Ok(checks.filter_map(|((block, oldest), data)| self.describe_mismatch(block, oldest, data)).collect())
     }
 
-    fn complaint(&self, block: usize, oldest: Version, data: &[u8]) -> Option<String> {
+    fn describe_mismatch(&self, block: usize, oldest: Version, data: &[u8]) -> Option<String> {
         let newest = self.history.borrow().newest(block);
-        let complaint = match self.pattern.version_in(data, block as u64) {
+        let describe_mismatch = match self.pattern.version_in(data, block as u64) {
             Ok(0) if oldest > 0 => format!("it holds zeros, though version {oldest} was acknowledged"),
             Ok(found) if found < oldest => {
                 format!("it holds version {found}, though {oldest} was acknowledged")
@@ -148,7 +148,7 @@ impl Lane {
             Ok(_) => return None,
             Err(garbled) => garbled.to_string(),
         };
-        Some(format!("{} at byte {}: {complaint}", self.plan.target.label, self.offset_of(block)))
+        Some(format!("{} at byte {}: {describe_mismatch}", self.plan.target.label, self.offset_of(block)))
     }
 
     fn offset_of(&self, block: usize) -> u64 {

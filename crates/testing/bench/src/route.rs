@@ -14,7 +14,7 @@ use crate::target::Target;
 const PAUSE_BETWEEN_ATTEMPTS: Duration = Duration::from_millis(50);
 
 pub struct Route {
-    dialler: Dialler,
+    connector: Connector,
     give_up_after: Duration,
     client: RefCell<Rc<Client>>,
     /// Held by the one request that reconnects, while the others wait.
@@ -22,15 +22,15 @@ pub struct Route {
     reconnections: Cell<u64>,
 }
 
-struct Dialler {
+struct Connector {
     host: Host,
     target: Target,
     timeout: Duration,
     attempts: Cell<usize>,
 }
 
-impl Dialler {
-    async fn dial_next(&self) -> Result<Client, ClientError> {
+impl Connector {
+    async fn connect_next(&self) -> Result<Client, ClientError> {
         let Target { addresses, export, .. } = &self.target;
         let address = &addresses[self.attempts.replace(self.attempts.get() + 1) % addresses.len()];
         match self.host.timeout(self.timeout, Client::connect(&self.host, address, export)).await {
@@ -46,20 +46,20 @@ impl Dialler {
 impl Route {
     /// Tries each address once, so that a mistyped one is reported at once.
     pub async fn open(host: &Host, args: &Args, target: &Target) -> Result<Self, ClientError> {
-        let dialler = Dialler {
+        let connector = Connector {
             host: host.clone(),
             target: target.clone(),
             timeout: args.timeout,
             attempts: Cell::new(0),
         };
-        let mut client = dialler.dial_next().await;
+        let mut client = connector.connect_next().await;
         while matches!(client, Err(ClientError::Disconnected(_)))
-            && dialler.attempts.get() < target.addresses.len()
+            && connector.attempts.get() < target.addresses.len()
         {
-            client = dialler.dial_next().await;
+            client = connector.connect_next().await;
         }
         Ok(Self {
-            dialler,
+            connector,
             give_up_after: args.give_up_after,
             client: RefCell::new(Rc::new(client?)),
             turn: Mutex::new(()),
@@ -80,7 +80,7 @@ impl Route {
     where
         F: Future<Output = Result<T, ClientError>>,
     {
-        let Dialler { host, timeout, .. } = &self.dialler;
+        let Connector { host, timeout, .. } = &self.connector;
         let deadline = host.now() + self.give_up_after;
         loop {
             let client = self.client.borrow().clone();
@@ -99,7 +99,7 @@ impl Route {
                 if !self.client.borrow().is_closed() {
                     break;
                 }
-                match self.dialler.dial_next().await {
+                match self.connector.connect_next().await {
                     Ok(client) => {
                         self.client.replace(Rc::new(client));
                         self.reconnections.update(|count| count + 1);

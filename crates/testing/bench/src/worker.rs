@@ -148,8 +148,8 @@ impl Worker<'_> {
     }
 
     async fn perform(&self, lane: &Lane, request: &Request) -> Result<(), ClientError> {
-        for complaint in lane.perform(request).await? {
-            self.tally.borrow_mut().wrong_blocks.add(complaint);
+        for describe_mismatch in lane.perform(request).await? {
+            self.tally.borrow_mut().wrong_blocks.add(describe_mismatch);
         }
         Ok(())
     }

@@ -106,12 +106,12 @@ fn the_load_moves_to_another_address_when_its_server_dies() {
     let disk = tempfile::NamedTempFile::new().unwrap();
     disk.as_file().set_len(1 << 20).unwrap();
     let plugin = format!("--filter=noparallel file {}", disk.path().display());
-    let (doomed, spare) = (Nbdkit::start(&plugin), Nbdkit::start(&plugin));
-    let line = format!("{} --via {} --overwrite --duration 2s --read-back", doomed.uri(), spare.socket);
+    let (failing, spare) = (Nbdkit::start(&plugin), Nbdkit::start(&plugin));
+    let line = format!("{} --via {} --overwrite --duration 2s --read-back", failing.uri(), spare.socket);
 
     let run = thread::spawn(move || bench(&line));
     wait_until(|| fs::read(disk.path()).unwrap().iter().any(|&byte| byte != 0));
-    drop(doomed);
+    drop(failing);
 
     let report = run.join().unwrap().unwrap();
     assert_eq!(report.reconnections, 1);

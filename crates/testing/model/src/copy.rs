@@ -17,12 +17,12 @@ pub struct Copy {
     pub written_off: bool,
     /// It has lost slots or been written off, and so counts against the policy's tolerance.
     pub failed: bool,
-    pub heard: Heard,
+    pub heard: Response,
 }
 
 /// What the current successor knows. It may be out of date as soon as it is known.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Heard {
+pub enum Response {
     Nothing,
     Fenced { slots: u8, witness: bool, intact: bool },
     Mended,
@@ -38,7 +38,7 @@ impl Copy {
         rolled_back: false,
         written_off: false,
         failed: false,
-        heard: Heard::Nothing,
+        heard: Response::Nothing,
     };
 
     /// The owner's next append is stored only if it continues the piece.
@@ -48,7 +48,7 @@ impl Copy {
 
     pub fn answer(&self) -> Answer {
         match self.heard {
-            Heard::Fenced { slots, witness, intact } => {
+            Response::Fenced { slots, witness, intact } => {
                 Answer::Fenced(Fenced { slots: slots.into(), acknowledged_slots: 0, witness, intact })
             }
             _ if self.written_off => Answer::WrittenOff,

@@ -101,16 +101,16 @@ impl Model for Cut {
         if let Some(&extent) = unended.last() {
             return steps.extend((0..=state.length_of(extent)).map(Step::DoubtFrom));
         }
-        let is_thick = state.doubtful_block().is_none();
-        let has_replayed_doubt = state.replayed().any(|(at, _)| state.is_doomed(at));
+        let is_fully_replicated = state.under_replicated_block().is_none();
+        let has_replayed_uncertain = state.replayed().any(|(at, _)| state.may_be_cut_off(at));
         offer(Step::Write, cuts.is_empty() && state.blocks < BLOCKS);
         offer(Step::MoveOn, state.next.slot() > 0 && state.moves < MOVES);
         offer(Step::OwnerSeals, state.oldest_finished().is_some());
-        offer(Step::WriteAgain, !is_thick);
-        offer(Step::StorePages, is_thick && draft.is_none() && !has_checkpointed);
+        offer(Step::WriteAgain, !is_fully_replicated);
+        offer(Step::StorePages, is_fully_replicated && draft.is_none() && !has_checkpointed);
         offer(Step::StoreSummary, draft.as_ref().is_some_and(|draft| draft.summary.is_none()));
         offer(Step::Commit, draft.as_ref().is_some_and(|draft| draft.summary.is_some()));
-        offer(Step::SuccessorSeals, !cuts.is_empty() && !has_replayed_doubt);
+        offer(Step::SuccessorSeals, !cuts.is_empty() && !has_replayed_uncertain);
     }
 
     fn next_state(&self, state: &State, step: Step) -> Option<State> {
@@ -144,9 +144,9 @@ impl Model for Cut {
                 let spared = state.checkpoint.as_ref().map_or(0, |last| self.spared_slots(extent, last));
                 next.owner.cuts.push(Location::new(extent, slot.max(spared).min(state.length_of(extent))));
             }
-            Step::WriteAgain => _ = next.append(Record::Block(state.doubtful_block()?)),
+            Step::WriteAgain => _ = next.append(Record::Block(state.under_replicated_block()?)),
             Step::SuccessorSeals => {
-                next.log.retain(|&at, _| !state.is_doomed(at));
+                next.log.retain(|&at, _| !state.may_be_cut_off(at));
                 next.open.retain(|&extent| !state.was_found_open(extent));
                 next.owner.cuts.clear();
             }
@@ -213,7 +213,7 @@ impl State {
         self.open.iter().copied().find(|&extent| extent < self.next.extent() && !self.was_found_open(extent))
     }
 
-    fn is_doomed(&self, at: Location) -> bool {
+    fn may_be_cut_off(&self, at: Location) -> bool {
         self.owner.cuts.iter().any(|&cut| cut.extent() == at.extent() && cut <= at)
     }
 
@@ -233,8 +233,11 @@ impl State {
     }
 
     /// Only what is replayed is written again.
-    fn doubtful_block(&self) -> Option<u8> {
+    fn under_replicated_block(&self) -> Option<u8> {
         let is_replayed = |at| self.replayed().any(|(replayed, _)| replayed == at);
-        self.map().into_iter().find(|&(_, at)| self.is_doomed(at) && is_replayed(at)).map(|(block, _)| block)
+        self.map()
+            .into_iter()
+            .find(|&(_, at)| self.may_be_cut_off(at) && is_replayed(at))
+            .map(|(block, _)| block)
     }
 }

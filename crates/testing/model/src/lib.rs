@@ -21,4 +21,4 @@ pub mod versions;
 
 pub use cut::{Cut, KEEPS_BLOCKS, KEEPS_CHECKPOINT, Spares};
 pub use promise::{KEEPS_ACKNOWLEDGED, NOTHING_ACKNOWLEDGED_LATER, SEALED_SLOTS_SURVIVE};
-pub use takeover::{Flaw, Takeover};
+pub use takeover::{Bug, Takeover};

@@ -3,7 +3,7 @@
 use stateright::{Model, Property};
 use weir_gateway::log_end::{Answer, find_end, presume_end};
 
-use crate::copy::{Copy, Heard};
+use crate::copy::{Copy, Response};
 use crate::promise;
 
 /// Two successors are enough for one to interrupt the other.
@@ -14,12 +14,12 @@ pub struct Takeover {
     pub copies: usize,
     /// How many slots the owner has sent.
     pub slots: u8,
-    pub flaw: Option<Flaw>,
+    pub bug: Option<Bug>,
 }
 
 /// A departure from the design, to show that the model notices.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Flaw {
+pub enum Bug {
     SealAtShortestCopy,
     AppendAfterRestart,
     /// Only the copies that answered are brought to the end before it is sealed.
@@ -128,7 +128,7 @@ impl Model for Takeover {
             Step::PresumeEnd if state.is_taken_over() && state.end.is_none() => {
                 next.end = Some(self.presume_end(state)?)
             }
-            Step::SuccessorSeals if is_open && self.has_mended_enough(state) => next.seal_at(state.end?),
+            Step::SuccessorSeals if is_open && self.has_caught_up_enough(state) => next.seal_at(state.end?),
             Step::AtCopy(index, event) => {
                 next.copies[index] = self.next_copy(state, state.copies[index], event)?
             }
@@ -156,21 +156,21 @@ impl Takeover {
             Event::Append if copy.can_append() && copy.slots < self.slots => {
                 Copy { slots: copy.slots + 1, confirmed: copy.slots + 1, ..copy }
             }
-            Event::Fence if state.is_taken_over() && copy.heard == Heard::Nothing => Copy {
-                heard: Heard::Fenced { slots: copy.slots, witness: copy.witness, intact: copy.intact },
+            Event::Fence if state.is_taken_over() && copy.heard == Response::Nothing => Copy {
+                heard: Response::Fenced { slots: copy.slots, witness: copy.witness, intact: copy.intact },
                 ..closed
             },
             Event::FenceUnanswered if state.epoch > 0 => closed,
-            Event::Mend if matches!(copy.heard, Heard::Fenced { .. }) => {
-                Copy { heard: Heard::Mended, ..state.mended(copy, state.end?)? }
+            Event::Mend if matches!(copy.heard, Response::Fenced { .. }) => {
+                Copy { heard: Response::Mended, ..state.mended(copy, state.end?)? }
             }
             Event::DeposedMend if !copy.takes_appends => state.mended(copy, state.deposed_end?)?,
             // Fences are kept in memory, so a restart forgets them.
             Event::Restart => {
-                Copy { witness: false, takes_appends: self.has(Flaw::AppendAfterRestart), ..copy }
+                Copy { witness: false, takes_appends: self.has(Bug::AppendAfterRestart), ..copy }
             }
             Event::ShrinkTo(slots) if may_fail && !copy.rolled_back => {
-                let intact = self.has(Flaw::TrustEmptiedCopies);
+                let intact = self.has(Bug::TrustEmptiedCopies);
                 Copy { slots, witness: false, intact, failed: true, ..copy }
             }
             Event::RollBackTo(slots) if may_fail && copy.intact && state.seal.is_none() => {
@@ -184,7 +184,7 @@ impl Takeover {
     fn find_end(&self, state: &State) -> Option<u8> {
         let answers: Vec<Answer> = state.copies.iter().map(Copy::answer).collect();
         let mut end = find_end(&answers)?;
-        if self.has(Flaw::SealAtShortestCopy) {
+        if self.has(Bug::SealAtShortestCopy) {
             end = answers.iter().filter_map(Answer::fenced).map(|copy| copy.slots).min()?;
         }
         Some(u8::try_from(end).expect("the end is the length of some copy"))
@@ -193,28 +193,28 @@ impl Takeover {
     fn presume_end(&self, state: &State) -> Option<u8> {
         let rollbacks = state.copies.iter().filter(|copy| copy.rolled_back).count();
         let mut answers: Vec<Answer> = state.copies.iter().map(Copy::answer).collect();
-        if find_end(&answers).is_some() || (rollbacks >= 2 && !self.has(Flaw::TwoRollbacksAndASilence)) {
+        if find_end(&answers).is_some() || (rollbacks >= 2 && !self.has(Bug::TwoRollbacksAndASilence)) {
             return None;
         }
-        if self.has(Flaw::TrustOneCopy) {
+        if self.has(Bug::TrustOneCopy) {
             answers.extend_from_within(..);
         }
         Some(u8::try_from(presume_end(&answers)?).expect("the end is the length of some copy"))
     }
 
-    fn has_mended_enough(&self, state: &State) -> bool {
+    fn has_caught_up_enough(&self, state: &State) -> bool {
         let is_excused = |copy: &Copy| {
-            copy.written_off || (copy.heard == Heard::Nothing && self.has(Flaw::LeaveSilentCopiesShort))
+            copy.written_off || (copy.heard == Response::Nothing && self.has(Bug::LeaveSilentCopiesShort))
         };
-        state.copies.iter().all(|copy| copy.heard == Heard::Mended || is_excused(copy))
+        state.copies.iter().all(|copy| copy.heard == Response::Mended || is_excused(copy))
     }
 
     fn tolerance(&self) -> usize {
-        if self.has(Flaw::EveryCopyMayFail) { self.copies } else { self.copies - 1 }
+        if self.has(Bug::EveryCopyMayFail) { self.copies } else { self.copies - 1 }
     }
 
-    fn has(&self, flaw: Flaw) -> bool {
-        self.flaw == Some(flaw)
+    fn has(&self, bug: Bug) -> bool {
+        self.bug == Some(bug)
     }
 }
 
@@ -227,7 +227,7 @@ impl State {
     pub(crate) fn has_presumed_end(&self) -> bool {
         self.end.is_some()
             && find_end(&self.copies.iter().map(Copy::answer).collect::<Vec<_>>()).is_none()
-            && self.copies.iter().all(|copy| copy.heard != Heard::Mended)
+            && self.copies.iter().all(|copy| copy.heard != Response::Mended)
     }
 
     fn is_taken_over(&self) -> bool {
@@ -245,6 +245,6 @@ impl State {
     }
 
     fn forget_answers(&mut self) {
-        self.copies.iter_mut().for_each(|copy| copy.heard = Heard::Nothing);
+        self.copies.iter_mut().for_each(|copy| copy.heard = Response::Nothing);
     }
 }

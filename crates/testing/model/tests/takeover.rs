@@ -1,25 +1,25 @@
 //! Run with `--nocapture` to see the sizes of the searches, and the steps that expose each flaw.
 
 use stateright::{Checker, HasDiscoveries, Model};
-use weir_model::{Flaw, KEEPS_ACKNOWLEDGED, NOTHING_ACKNOWLEDGED_LATER, SEALED_SLOTS_SURVIVE, Takeover};
+use weir_model::{Bug, KEEPS_ACKNOWLEDGED, NOTHING_ACKNOWLEDGED_LATER, SEALED_SLOTS_SURVIVE, Takeover};
 
 const SIZES: [(usize, u8); 2] = [(2, 3), (3, 2)];
 
-fn search_all(copies: usize, slots: u8, flaw: Option<Flaw>) -> impl Checker<Takeover> {
-    let checker = Takeover { copies, slots, flaw }.checker().threads(4).spawn_bfs().join();
-    println!("{copies} copies of {slots} slots, flaw {flaw:?}: {} states", checker.unique_state_count());
+fn search_all(copies: usize, slots: u8, bug: Option<Bug>) -> impl Checker<Takeover> {
+    let checker = Takeover { copies, slots, bug }.checker().threads(4).spawn_bfs().join();
+    println!("{copies} copies of {slots} slots, flaw {bug:?}: {} states", checker.unique_state_count());
     checker
 }
 
-fn assert_breaks(flaw: Flaw, promise: &'static str) {
-    assert_breaks_at(&SIZES, flaw, promise);
+fn assert_breaks(bug: Bug, promise: &'static str) {
+    assert_breaks_at(&SIZES, bug, promise);
 }
 
-fn assert_breaks_at(sizes: &[(usize, u8)], flaw: Flaw, promise: &'static str) {
+fn assert_breaks_at(sizes: &[(usize, u8)], bug: Bug, promise: &'static str) {
     for &(copies, slots) in sizes {
-        let checker = Takeover { copies, slots, flaw: Some(flaw) }.checker();
+        let checker = Takeover { copies, slots, bug: Some(bug) }.checker();
         let checker = checker.finish_when(HasDiscoveries::AnyOf([promise].into())).spawn_bfs().join();
-        println!("{flaw:?}, {copies} copies: {:?}", checker.assert_any_discovery(promise).into_actions());
+        println!("{bug:?}, {copies} copies: {:?}", checker.assert_any_discovery(promise).into_actions());
     }
 }
 
@@ -32,39 +32,39 @@ fn no_interleaving_of_takeovers_and_tolerated_faults_breaks_a_promise() {
 
 #[test]
 fn sealing_at_the_shortest_copy_loses_acknowledged_writes() {
-    assert_breaks(Flaw::SealAtShortestCopy, KEEPS_ACKNOWLEDGED);
+    assert_breaks(Bug::SealAtShortestCopy, KEEPS_ACKNOWLEDGED);
 }
 
 #[test]
 fn appends_after_a_restart_let_a_deposed_owner_acknowledge_beyond_the_seal() {
-    assert_breaks(Flaw::AppendAfterRestart, NOTHING_ACKNOWLEDGED_LATER);
+    assert_breaks(Bug::AppendAfterRestart, NOTHING_ACKNOWLEDGED_LATER);
 }
 
 #[test]
 fn one_failure_more_than_the_policy_tolerates_loses_acknowledged_writes() {
-    assert_breaks(Flaw::EveryCopyMayFail, KEEPS_ACKNOWLEDGED);
+    assert_breaks(Bug::EveryCopyMayFail, KEEPS_ACKNOWLEDGED);
 }
 
 #[test]
 fn passing_over_a_silent_copy_loses_writes_if_both_others_were_rolled_back_unnoticed() {
-    assert_breaks_at(&[(3, 2)], Flaw::TwoRollbacksAndASilence, KEEPS_ACKNOWLEDGED);
+    assert_breaks_at(&[(3, 2)], Bug::TwoRollbacksAndASilence, KEEPS_ACKNOWLEDGED);
 }
 
 #[test]
 fn copies_that_have_come_back_empty_must_not_stand_in_for_a_silent_one() {
-    assert_breaks_at(&[(3, 2)], Flaw::TrustEmptiedCopies, KEEPS_ACKNOWLEDGED);
+    assert_breaks_at(&[(3, 2)], Bug::TrustEmptiedCopies, KEEPS_ACKNOWLEDGED);
 }
 
 #[test]
 fn one_restarted_copy_must_not_stand_in_for_a_silent_one() {
-    assert_breaks(Flaw::TrustOneCopy, KEEPS_ACKNOWLEDGED);
+    assert_breaks(Bug::TrustOneCopy, KEEPS_ACKNOWLEDGED);
 }
 
 /// A successor that will not wait for a silent copy must give the tail its full count somewhere else.
 #[test]
 fn leaving_a_silent_copy_short_risks_the_unacknowledged_tail_and_nothing_more() {
     for (copies, slots) in SIZES {
-        let checker = search_all(copies, slots, Some(Flaw::LeaveSilentCopiesShort));
+        let checker = search_all(copies, slots, Some(Bug::LeaveSilentCopiesShort));
         checker.assert_no_discovery(KEEPS_ACKNOWLEDGED);
         checker.assert_no_discovery(NOTHING_ACKNOWLEDGED_LATER);
         println!("{:?}", checker.assert_any_discovery(SEALED_SLOTS_SURVIVE).into_actions());

@@ -18,8 +18,8 @@ use weir_wire::Controllers;
 use weir_wire::admin::{CreateVolumes, DeleteVolumes};
 use weir_wire::control::{ListNames, Lookup};
 
-use crate::chance::Chance;
-use crate::guest::{Habits, Workload};
+use crate::guest::{Workload, WorkloadProfile};
+use crate::random_choices::RandomChoices;
 use crate::snapshots::SnapshotLoad;
 use crate::{Cluster, Machine, Shape};
 
@@ -29,7 +29,7 @@ const NAMES_PER_CALL: usize = 4;
 const CONTESTED_GROUPS: usize = 3;
 
 /// For each group of names, whether its creation was confirmed. Contested groups are not listed.
-type Orders = Rc<RefCell<BTreeMap<String, bool>>>;
+type Creations = Rc<RefCell<BTreeMap<String, bool>>>;
 
 /// Panics if a promise is broken.
 pub fn run_cells(seed: u64) {
@@ -49,18 +49,18 @@ fn run_with_buggify_rate(seed: u64, buggify_rate: f64, has_snapshots: bool) {
     let shape = Shape { cells, controllers, gateways: 3, keep_deleted, ..Shape::roomy(4 * cells) };
     let cluster = Cluster::new(rng.random(), shape);
     cluster.world.adjust(|conditions| conditions.buggify_rate = buggify_rate);
-    let (host, orders) = (cluster.world.host(), Orders::default());
+    let (host, orders) = (cluster.world.host(), Creations::default());
     let volumes: Vec<_> =
         (0..cells).map(|n| cluster.create_volume(&format!("v{n}"), 64, policy(), false)).collect();
     let workloads: Vec<_> =
-        volumes.iter().map(|v| Workload::start(&host, v, 3, Habits::random(rng), None)).collect();
+        volumes.iter().map(|v| Workload::start(&host, v, 3, WorkloadProfile::random(rng), None)).collect();
     let operate =
         |_| host.spawn_scoped(operate(host.clone(), cluster.shape.front_addresses(), orders.clone()));
     let operators: Vec<_> = (0..OPERATORS).map(operate).collect();
     let snapshots = has_snapshots.then(|| SnapshotLoad::start(&cluster, &volumes, rng));
 
     for _ in 0..30 {
-        strike(&cluster, rng);
+        inject(&cluster, rng);
         workloads.iter().for_each(Workload::burst);
         snapshots.iter().for_each(SnapshotLoad::burst);
         cluster.world.run_for(rng.duration_up_to(Duration::from_secs(4)));
@@ -82,7 +82,7 @@ fn policy() -> Policy {
 }
 
 /// Each call is for a whole group of names, whose size is drawn afresh so that a mixture of two calls shows.
-async fn operate(host: Host, directory: Vec<String>, orders: Orders) {
+async fn operate(host: Host, directory: Vec<String>, orders: Creations) {
     let (directory, rng) = (Controllers::new(&host, &directory), &mut host.rng());
     loop {
         let (request, is_contested) = (rng.random(), rng.random_bool(0.9));
@@ -108,7 +108,7 @@ async fn operate(host: Host, directory: Vec<String>, orders: Orders) {
     }
 }
 
-fn strike(cluster: &Cluster, rng: &mut SmallRng) {
+fn inject(cluster: &Cluster, rng: &mut SmallRng) {
     let mut machines = cluster.shape.machines();
     machines.retain(|machine| !matches!(machine, Machine::Node(_)));
     let directories: Vec<_> = cluster.shape.directories().collect();

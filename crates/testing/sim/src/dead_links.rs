@@ -73,7 +73,7 @@ impl DeadLink {
 }
 
 impl Cluster {
-    /// The link stays dead until [`Cluster::mend_links`], whatever else is healed.
+    /// The link stays dead until [`Cluster::restore_links`], whatever else is healed.
     pub fn kill_link(&self, link: DeadLink) {
         let sever = |from: Machine, to: Machine| self.world.sever(&from.to_string(), &to.to_string());
         match link {
@@ -89,7 +89,7 @@ impl Cluster {
         }
     }
 
-    pub fn mend_links(&self) {
+    pub fn restore_links(&self) {
         self.world.mend();
         self.stores.iter().for_each(|store| store.mend());
     }

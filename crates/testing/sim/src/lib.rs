@@ -5,8 +5,8 @@
 //!
 //! | Promise | Checked by |
 //! |---|---|
-//! | An acknowledged write is durable on the full count of nodes | `storm`: a blackout on the heels of an acknowledgement, which all copies but one do not survive |
-//! | No acknowledged write is lost | `storm` destroys as much as the policy tolerates, and everything is read back |
+//! | An acknowledged write is durable on the full count of nodes | `nemesis`: a blackout on the heels of an acknowledgement, which all copies but one do not survive |
+//! | No acknowledged write is lost | `nemesis` destroys as much as the policy tolerates, and everything is read back |
 //! | Every read returns the latest acknowledged write | `check::history` |
 //! | Writes are refused, not co-located | `check::placement`, and `guest::connection` for the form of a refusal |
 //! | With several cells, a name is in one at most, and a call creates all of its volumes or none | [`run_cells`] |
@@ -17,20 +17,20 @@
 //! | Redundancy returns within the stated bound | `check::redundancy`, and `check::space` for what is left over |
 
 mod cells;
-mod chance;
 mod check;
 mod cluster;
 mod dead_links;
 mod guest;
+mod nemesis;
+mod random_choices;
 mod run;
 mod snapshots;
-mod storm;
 mod trials;
 
 pub use cells::{run_cells, run_cells_with_snapshots};
 pub use cluster::{Cluster, Machine, Shape};
 pub use dead_links::DeadLink;
-pub use guest::{Guest, Orchestrator, Outcome, Roamer, Tally, Uri, Volume};
+pub use guest::{Guest, MultipathClient, Orchestrator, Outcome, Tally, Uri, Volume};
 pub use run::{Report, replay_command, run, run_with_snapshots};
 pub use snapshots::{Snapshot, SnapshotTally};
 pub use trials::{BootFigures, BootTrial, RebuildFigures, RebuildTrial, RetentionFigures, RetentionTrial};

@@ -17,7 +17,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// A seed that takes this long is spinning. By the wall clock, a busy machine would fail sound seeds.
 const SEED_CPU_SECONDS: u64 = 120;
-/// A seed that is blocked uses no CPU time, and would hold up the hunt for ever.
+/// A seed that is blocked uses no CPU time, and would hold up the sweep for ever.
 const SEED_WALL_LIMIT: Duration = Duration::from_secs(10 * SEED_CPU_SECONDS);
 
 /// Runs whole Weir clusters under faults, each from a seed, and checks every promise.
@@ -30,11 +30,11 @@ enum Arguments {
         kind: Kind,
     },
     /// Runs a range of seeds, and prints how to replay each one that fails.
-    Hunt(Hunt),
+    Sweep(Sweep),
 }
 
 #[derive(clap::Args)]
-struct Hunt {
+struct Sweep {
     #[arg(long, default_value_t = 0)]
     from: u64,
     #[arg(long, default_value_t = 10_000)]
@@ -80,13 +80,13 @@ impl Kind {
 fn main() -> ExitCode {
     match Arguments::parse() {
         Arguments::Seed { seed, kind } => kind.run(seed),
-        Arguments::Hunt(hunt) => return hunt.run(),
+        Arguments::Sweep(sweep) => return sweep.run(),
     }
     ExitCode::SUCCESS
 }
 
-impl Hunt {
-    #[expect(clippy::disallowed_methods, reason = "this is the real time that the hunt takes")]
+impl Sweep {
+    #[expect(clippy::disallowed_methods, reason = "this is the real time that the sweep takes")]
     fn run(&self) -> ExitCode {
         let (started, failures, clean, next) =
             (Instant::now(), AtomicU64::new(0), AtomicU64::new(0), AtomicU64::new(0));
@@ -98,7 +98,7 @@ impl Hunt {
             let places = std::iter::repeat_with(|| next.fetch_add(1, Relaxed));
             for place in places.take_while(|&place| place < self.count && goes_on()) {
                 let seed = self.from.wrapping_add(place);
-                match run_apart(seed, self.kind) {
+                match run_in_child_process(seed, self.kind) {
                     Ok(()) => clean.fetch_add(1, Relaxed),
                     Err(why) => {
                         println!(
@@ -124,8 +124,8 @@ impl Hunt {
     }
 }
 
-/// In a process of its own, so that the hunt outlives an abort or an endless loop.
-fn run_apart(seed: u64, kind: Kind) -> Result<(), String> {
+/// In a process of its own, so that the sweep outlives an abort or an endless loop.
+fn run_in_child_process(seed: u64, kind: Kind) -> Result<(), String> {
     let spawn = |program| {
         let mut command = Command::new(program);
         command.args(["seed", &seed.to_string()]).args(kind.flags()).env("RUST_BACKTRACE", "0");

@@ -13,10 +13,10 @@ use weir_core::{Policy, Stripe};
 use weir_wire::status::Counters;
 use weir_world::{Conditions, Latency};
 
-use crate::chance::Chance;
-use crate::guest::{Habits, Workload};
+use crate::guest::{Workload, WorkloadProfile};
+use crate::nemesis::{Fault, Nemesis};
+use crate::random_choices::RandomChoices;
 use crate::snapshots::{SnapshotLoad, SnapshotTally};
-use crate::storm::{Fault, Storm};
 use crate::{Cluster, Shape, Tally, Volume};
 
 /// No volume of a tight cluster is larger, to keep a seed cheap.
@@ -88,7 +88,7 @@ fn run_seed(seed: u64, has_snapshots: bool) -> Report {
     let start_load = |volume: &Rc<Volume>| {
         volume.needs_attachment.set(!volume.shared && rng.random_bool(0.35));
         let orchestrator = volume.needs_attachment.get().then(|| cluster.orchestrator_of(volume));
-        Workload::start(&host, volume, gateways, Habits::random(rng), orchestrator)
+        Workload::start(&host, volume, gateways, WorkloadProfile::random(rng), orchestrator)
     };
     let workloads: Vec<Workload> = volumes.iter().map(start_load).collect();
     let snapshots = has_snapshots.then(|| SnapshotLoad::start(&cluster, &volumes, rng));
@@ -98,26 +98,26 @@ fn run_seed(seed: u64, has_snapshots: bool) -> Report {
         cluster.world.run_for(rng.duration_up_to(Duration::from_secs(3)));
         cluster.check_headroom();
     }
-    let mut storm = Storm::new(&cluster, &volumes, &workloads, snapshots.as_ref(), faults);
+    let mut nemesis = Nemesis::new(&cluster, &volumes, &workloads, snapshots.as_ref(), faults);
     for _ in 0..rng.one_of([0, 0, 1, 2]) {
-        storm.kill_a_link();
+        nemesis.kill_a_link();
     }
     match rng.random_range(0..10) {
-        0 | 1 => storm.lose_a_node(),
-        2 => storm.retire_a_node(),
+        0 | 1 => nemesis.lose_a_node(),
+        2 => nemesis.retire_a_node(),
         _ => {}
     }
     for _ in 0..rng.random_range(1..=2) {
-        storm.rage(rng.random_range(1..=24));
+        nemesis.inject_faults(rng.random_range(1..=24));
         if rng.random_bool(0.2) {
-            storm.destroy_and_read_back();
+            nemesis.destroy_and_read_back();
         }
-        storm.calm();
+        nemesis.heal_and_settle();
     }
     if rng.random_bool(0.3) {
         // Status has said that redundancy is whole.
-        storm.destroy_and_read_back();
-        storm.calm();
+        nemesis.destroy_and_read_back();
+        nemesis.heal_and_settle();
     }
     drop(workloads);
     for volume in volumes.iter().filter(|volume| volume.needs_attachment.take()) {

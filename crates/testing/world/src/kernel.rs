@@ -49,7 +49,7 @@ pub struct Kernel {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Life {
+pub enum RunState {
     Running,
     Paused,
     Crashed,
@@ -59,7 +59,7 @@ pub enum Life {
 /// The tasks of one thread. That of a process's first thread also stands for the process.
 pub struct Group {
     pub name: Rc<str>,
-    pub life: Cell<Life>,
+    pub run_state: Cell<RunState>,
     pub busy_time: Cell<Duration>,
     ready: RefCell<VecDeque<TaskId>>,
     is_listed: Cell<bool>,
@@ -71,7 +71,7 @@ impl Group {
     pub fn new(name: &str) -> Self {
         Self {
             name: name.into(),
-            life: Cell::new(Life::Running),
+            run_state: Cell::new(RunState::Running),
             busy_time: Cell::default(),
             ready: RefCell::default(),
             is_listed: Cell::new(false),
@@ -80,30 +80,30 @@ impl Group {
     }
 
     pub fn is_alive(&self) -> bool {
-        matches!(self.life.get(), Life::Running | Life::Paused)
+        matches!(self.run_state.get(), RunState::Running | RunState::Paused)
     }
 }
 
 struct Task {
     group: Rc<Group>,
-    bell: Arc<Bell>,
+    task_waker: Arc<TaskWaker>,
     /// Absent while it is being polled.
     future: Option<LocalBoxFuture<'static, ()>>,
 }
 
-struct Bell {
+struct TaskWaker {
     task: TaskId,
-    rung: AtomicBool,
+    is_woken: AtomicBool,
     woken: Arc<Mutex<Vec<TaskId>>>,
 }
 
-impl Wake for Bell {
+impl Wake for TaskWaker {
     fn wake(self: Arc<Self>) {
         self.wake_by_ref();
     }
 
     fn wake_by_ref(self: &Arc<Self>) {
-        if !self.rung.swap(true, Relaxed) {
+        if !self.is_woken.swap(true, Relaxed) {
             self.woken.lock().expect("nothing panics under this lock").push(self.task);
         }
     }
@@ -167,30 +167,30 @@ impl Kernel {
 
     pub fn spawn(&self, group: &Rc<Group>, future: LocalBoxFuture<'static, ()>) {
         if group.is_alive() && !self.ended.get() {
-            let bell = self.bell();
-            bell.wake_by_ref();
+            let task_waker = self.task_waker();
+            task_waker.wake_by_ref();
             self.tasks
                 .borrow_mut()
-                .insert(bell.task, Task { group: group.clone(), bell, future: Some(future) });
+                .insert(task_waker.task, Task { group: group.clone(), task_waker, future: Some(future) });
         }
     }
 
-    pub fn set_life(&self, group: &Rc<Group>, life: Life) {
-        group.life.set(life);
+    pub fn set_run_state(&self, group: &Rc<Group>, run_state: RunState) {
+        group.run_state.set(run_state);
         self.runnable.borrow_mut().retain(|listed| !Rc::ptr_eq(listed, group));
         group.is_listed.set(false);
         self.list_if_runnable(group);
         if !group.is_alive() {
-            let doomed: BTreeMap<_, _> =
+            let killed: BTreeMap<_, _> =
                 self.tasks.borrow_mut().extract_if(|_, task| Rc::ptr_eq(&task.group, group)).collect();
-            drop(doomed);
+            drop(killed);
         }
     }
 
     /// Runs none of the group's tasks for a while.
     pub fn stall(self: &Rc<Self>, group: &Rc<Group>, time: Duration) {
         group.stalls.update(|stalls| stalls + 1);
-        self.set_life(group, group.life.get());
+        self.set_run_state(group, group.run_state.get());
         let (kernel, group) = (self.clone(), group.clone());
         self.schedule(self.now() + time, move || {
             group.stalls.update(|stalls| stalls - 1);
@@ -207,18 +207,18 @@ impl Kernel {
 
     /// Runs until `work` is done or `deadline` has come.
     pub fn run<T>(&self, deadline: Instant, mut work: Pin<&mut impl Future<Output = T>>) -> Option<T> {
-        let bell = self.bell();
-        let waker = Waker::from(bell.clone());
+        let task_waker = self.task_waker();
+        let waker = Waker::from(task_waker.clone());
         waker.wake_by_ref();
         loop {
             let mut is_busy = true;
             for _ in 0..POLLS_PER_TICK {
-                if bell.rung.swap(false, Relaxed)
+                if task_waker.is_woken.swap(false, Relaxed)
                     && let Poll::Ready(done) = work.as_mut().poll(&mut Context::from_waker(&waker))
                 {
                     return Some(done);
                 }
-                is_busy = self.poll_one() || bell.rung.load(Relaxed);
+                is_busy = self.poll_one() || task_waker.is_woken.load(Relaxed);
                 if !is_busy {
                     break;
                 }
@@ -262,8 +262,8 @@ impl Kernel {
     fn poll_one(&self) -> bool {
         let Some((group, id)) = self.next_ready() else { return false };
         let taken = self.tasks.borrow_mut().get_mut(&id).and_then(|task| {
-            task.bell.rung.store(false, Relaxed);
-            Some((task.future.take()?, Waker::from(task.bell.clone())))
+            task.task_waker.is_woken.store(false, Relaxed);
+            Some((task.future.take()?, Waker::from(task.task_waker.clone())))
         });
         let Some((mut future, waker)) = taken else { return true };
         self.record((self.now(), id));
@@ -301,7 +301,7 @@ impl Kernel {
     }
 
     fn list_if_runnable(&self, group: &Rc<Group>) {
-        if group.life.get() == Life::Running
+        if group.run_state.get() == RunState::Running
             && group.stalls.get() == 0
             && !group.ready.borrow().is_empty()
             && !group.is_listed.replace(true)
@@ -310,8 +310,12 @@ impl Kernel {
         }
     }
 
-    fn bell(&self) -> Arc<Bell> {
-        Arc::new(Bell { task: self.next_serial(), rung: AtomicBool::new(false), woken: self.woken.clone() })
+    fn task_waker(&self) -> Arc<TaskWaker> {
+        Arc::new(TaskWaker {
+            task: self.next_serial(),
+            is_woken: AtomicBool::new(false),
+            woken: self.woken.clone(),
+        })
     }
 
     fn next_serial(&self) -> u64 {

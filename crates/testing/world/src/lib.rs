@@ -42,7 +42,7 @@ use crate::kernel::Kernel;
 use crate::net::Net;
 
 /// A test that has waited this long in virtual time is stuck.
-const PATIENCE: Duration = Duration::from_secs(24 * 3600);
+const STUCK_AFTER: Duration = Duration::from_secs(24 * 3600);
 
 const OBSERVER: &str = "test";
 
@@ -97,7 +97,7 @@ impl World {
     /// Runs the world until `work` is done. Panics if it never will be.
     #[track_caller]
     pub fn block_on<T>(&self, work: impl Future<Output = T>) -> T {
-        self.try_block_on(PATIENCE, work).expect("stuck: nothing is left to happen, or a day has passed")
+        self.try_block_on(STUCK_AFTER, work).expect("stuck: nothing is left to happen, or a day has passed")
     }
 
     /// Runs the world until `work` is done, or until `limit` has passed.

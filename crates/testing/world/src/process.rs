@@ -11,7 +11,7 @@ use weir_host::device::Devices;
 use weir_host::net::{Listener, Network, Stream};
 use weir_host::{AlarmId, Host, Instant, Platform, ThreadMain};
 
-use crate::kernel::{Group, Kernel, Life};
+use crate::kernel::{Group, Kernel, RunState};
 use crate::net::Net;
 use crate::{Clock, Drives};
 
@@ -72,16 +72,16 @@ impl Process {
     }
 
     pub fn has_lost_power(&self) -> bool {
-        self.0.group.life.get() == Life::LostPower
+        self.0.group.run_state.get() == RunState::LostPower
     }
 
     /// As `SIGSTOP`: its clock runs on, and its sockets accept and buffer.
     pub fn pause(&self) {
-        self.become_if_alive(Life::Paused);
+        self.become_if_alive(RunState::Paused);
     }
 
     pub fn resume(&self) {
-        self.become_if_alive(Life::Running);
+        self.become_if_alive(RunState::Running);
     }
 
     /// How many threads it has, the first included.
@@ -99,23 +99,23 @@ impl Process {
 
     /// As `SIGKILL`: peers hear of it, and unsynced writes stay in the drives' caches.
     pub fn crash(&self) {
-        self.become_if_alive(Life::Crashed);
+        self.become_if_alive(RunState::Crashed);
     }
 
     /// Peers hear nothing until the machine starts again. Unsynced writes are lost, kept or torn, even if the
     /// process had crashed already.
     pub fn lose_power(&self) {
         self.0.net.power_off(self.name());
-        self.become_if_alive(Life::LostPower);
+        self.become_if_alive(RunState::LostPower);
         self.0.drives.borrow().iter().for_each(Drives::lose_power);
     }
 
-    fn become_if_alive(&self, life: Life) {
+    fn become_if_alive(&self, run_state: RunState) {
         if self.is_alive() {
-            tracing::info!("{} is now {life:?}", self.name());
-            self.0.kernel.set_life(&self.0.group, life);
+            tracing::info!("{} is now {run_state:?}", self.name());
+            self.0.kernel.set_run_state(&self.0.group, run_state);
             let threads = self.0.threads.borrow().clone();
-            threads.iter().for_each(|thread| self.0.kernel.set_life(thread, life));
+            threads.iter().for_each(|thread| self.0.kernel.set_run_state(thread, run_state));
             if !self.is_alive() {
                 self.0.threads.take();
                 self.0.net.close_all_of(&self.0.group);
@@ -147,13 +147,13 @@ impl Platform for Thread {
 
     fn spawn_thread(&self, _name: &str, main: ThreadMain) -> io::Result<()> {
         let (process, group) = (self.process.clone(), Rc::new(Group::new(&self.group.name)));
-        group.life.set(process.group.life.get());
+        group.run_state.set(process.group.run_state.get());
         process.threads.borrow_mut().push(group.clone());
         let host = Host::new(Rc::new(Thread { process: process.clone(), group: group.clone() }));
         host.clone().spawn(async move {
             main(host).await;
             process.threads.borrow_mut().retain(|thread| !Rc::ptr_eq(thread, &group));
-            process.kernel.set_life(&group, Life::Crashed);
+            process.kernel.set_run_state(&group, RunState::Crashed);
         });
         Ok(())
     }

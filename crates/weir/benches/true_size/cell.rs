@@ -19,7 +19,7 @@ use crate::rig::Rig;
 const VOLUMES: usize = 6000;
 const WRITERS: usize = 256;
 const REBUILD_AFTER: Duration = Duration::from_secs(20);
-const SPELL: Duration = Duration::from_secs(5);
+const PHASE_LENGTH: Duration = Duration::from_secs(5);
 /// As long as the identifiers that a controller issues.
 pub const FIRST_PIECE: u64 = 1 << 41;
 
@@ -47,11 +47,11 @@ pub async fn run(host: &Host, flags: Flags) -> Result<()> {
     let session = Session::join(&rig).await?;
     let mut owners = try_join_all(volumes[..WRITERS].iter().map(|&id| session.claim(&rig, id))).await?;
     // Inventories are taken again after 10 s, and next after 40 more.
-    host.sleep(3 * SPELL).await;
+    host.sleep(3 * PHASE_LENGTH).await;
     let active = rig.status().await.active_controller;
     let before = rig.cluster.cpu_time(&active)?;
-    host.sleep(SPELL).await;
-    println!("idle: {:.3} cores", (rig.cluster.cpu_time(&active)? - before).div_duration_f64(SPELL));
+    host.sleep(PHASE_LENGTH).await;
+    println!("idle: {:.3} cores", (rig.cluster.cpu_time(&active)? - before).div_duration_f64(PHASE_LENGTH));
     churn(&rig, &active, &mut owners[..1]).await?;
     churn(&rig, &active, &mut owners).await?;
     println!("peak memory of the active controller: {}", rig.cluster.peak_memory(&active)?);
@@ -69,7 +69,7 @@ pub async fn run(host: &Host, flags: Flags) -> Result<()> {
     println!("failover: every inventory compared after {:.2?}", host.now() - killed);
     println!("failover: longest wait for a renewal {:.2?}", session.longest_gap.take());
 
-    host.sleep(3 * SPELL).await;
+    host.sleep(3 * PHASE_LENGTH).await;
     let before = rig.cluster.cpu_time(&successor)?;
     lose_the_largest(&rig, &session).await;
     println!("repair: {:.2?} of CPU from the silence on", rig.cluster.cpu_time(&successor)? - before);
@@ -125,7 +125,7 @@ async fn churn(rig: &Rig, active: &str, owners: &mut [Owner<'_>]) -> Result<()> 
     let (writers, before, started) = (owners.len(), rig.cluster.cpu_time(active)?, rig.host.now());
     let write = async |owner: &mut Owner<'_>| {
         let mut waits = Vec::new();
-        while rig.host.now() - started < SPELL {
+        while rig.host.now() - started < PHASE_LENGTH {
             waits.push(owner.churn().await?);
         }
         anyhow::Ok(waits)
@@ -151,9 +151,9 @@ async fn lose_the_largest(rig: &Rig, session: &Session) {
     while common.first_job_at.get().is_none() {
         rig.host.sleep(Duration::from_millis(100)).await;
     }
-    rig.host.sleep(SPELL).await;
+    rig.host.sleep(PHASE_LENGTH).await;
     match common.first_job_at.get() {
-        Some(&at) if at + SPELL < due => println!("repair: a job began before any node was lost"),
+        Some(&at) if at + PHASE_LENGTH < due => println!("repair: a job began before any node was lost"),
         at => println!(
             "repair of {} pieces: the first job begins {:.2?} after the loss; longest wait for a renewal {:.2?}",
             victim.pieces(),

@@ -7,12 +7,12 @@
 //! The nodes are stand-ins that hold no data. The stores live in `TMPDIR`.
 
 mod cell;
+mod fake_node;
 mod fragmented;
 mod gateway;
 mod owner;
 mod rig;
 mod snapshot;
-mod stand_in;
 
 use std::time::Duration;
 

@@ -20,7 +20,7 @@ use weir_wire::admin::{GetStatus, ListVolumes};
 use weir_wire::control::{Extent, ExtentState};
 use weir_wire::status::{NodeState, Status};
 
-use crate::stand_in::Fleet;
+use crate::fake_node::Fleet;
 
 /// Harrowgate's 64 nodes, as counts and terabytes. A larger fleet repeats them.
 const SIZES: [(usize, u64); 7] = [(21, 48), (4, 32), (7, 24), (6, 16), (8, 12), (8, 8), (10, 4)];

@@ -18,16 +18,16 @@ use weir_wire::control::Answer;
 use weir_wire::rpc::{Call, Link, LinkError};
 use weir_wire::status::Status;
 
-pub use self::software::Unheard;
+pub use self::software::Unanswered;
 use crate::local::Manifest;
 
 /// Outlasts a failover, even one that needs an election in etcd first.
-const PATIENCE: Duration = Duration::from_secs(15);
+const CALL_TIMEOUT: Duration = Duration::from_secs(15);
 /// If nothing even listens, there is no failover to wait for.
-const PATIENCE_WITH_NOBODY: Duration = Duration::from_secs(3);
+const TIMEOUT_IF_NONE_LISTENS: Duration = Duration::from_secs(3);
 const PAUSE: Duration = Duration::from_millis(50);
 /// How often a command that waits for a long job looks at status.
-const GLANCE: Duration = Duration::from_millis(200);
+const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// What `--cluster` names.
 pub enum Target {
@@ -123,7 +123,7 @@ impl Client {
 
     /// The status a moment from now.
     pub async fn next_status(&self) -> Result<Status> {
-        self.host.sleep(GLANCE).await;
+        self.host.sleep(STATUS_POLL_INTERVAL).await;
         self.status().await
     }
 
@@ -154,13 +154,13 @@ impl Client {
             if refusing.iter().all(Cell::get) {
                 return None;
             }
-            if absent.iter().all(Cell::get) && self.host.now() - started > PATIENCE_WITH_NOBODY {
+            if absent.iter().all(Cell::get) && self.host.now() - started > TIMEOUT_IF_NONE_LISTENS {
                 return None;
             }
             self.host.sleep(PAUSE).await;
         };
         let first = select_all((0..self.controllers.len()).map(|index| Box::pin(pester(index))));
-        if let Ok((Some(reply), ..)) = self.host.timeout(PATIENCE, first).await {
+        if let Ok((Some(reply), ..)) = self.host.timeout(CALL_TIMEOUT, first).await {
             return reply.map_err(|misfit| Error::msg(misfit.to_string()));
         }
         let whom = match self.peer {

@@ -8,11 +8,11 @@ use serde_json::json;
 use weir_core::{Identity, Role};
 use weir_tls::Issued;
 
-use crate::authority::Home;
+use crate::authority::AuthorityDirectory;
 use crate::credentials;
 use crate::install::MakeBundle;
 use crate::terminal::phrase::count;
-use crate::terminal::{Consent, Output, PLAIN, Table, WARY, paint};
+use crate::terminal::{Consent, Output, PLAIN, Table, WARNING, paint};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -78,26 +78,26 @@ impl Command {
     pub fn run(self, output: Output) -> Result<()> {
         match self {
             Self::Create { directory, valid_for } => {
-                Home::create(&directory, valid_for)?;
+                AuthorityDirectory::create(&directory, valid_for)?;
                 output.show(&json!({ "authority": directory }), || {
                     format!("Made an authority in {}. Keep its key off the cluster.", directory.display())
                 })
             }
             Self::Issue(issue) => issue.run(output),
             Self::Bundle(bundle) => bundle.run(output),
-            Self::List { ca } => list(&Home::open(&ca)?, output),
+            Self::List { ca } => list(&AuthorityDirectory::open(&ca)?, output),
             Self::Revoke(revoke) => revoke.run(output),
         }
     }
 }
 
-fn list(home: &Home, output: Output) -> Result<()> {
+fn list(home: &AuthorityDirectory, output: Output) -> Result<()> {
     let mut issued = home.latest()?;
     issued.sort_by_key(|issued| issued.validity.until);
     let (mut values, mut table) = (Vec::new(), Table::new(["role", "name", "certificate", "hosts"]));
     for Issued { holder, validity, hosts, .. } in issued {
         let (role, name, expiry) = (holder.role().name(), holder.name(), validity.expiry(&holder));
-        let style = if expiry.is_due { WARY } else { PLAIN };
+        let style = if expiry.is_due { WARNING } else { PLAIN };
         table.row([role.into(), name.into(), paint(style, &expiry), hosts.join(", ")]);
         values.push(json!({
             "role": role, "name": name, "expires": validity.until, "due": expiry.is_due, "hosts": hosts,
@@ -110,7 +110,7 @@ impl Issue {
     fn run(self, output: Output) -> Result<()> {
         let (identity, out) = (Identity::new(self.role, &self.name)?, &self.out);
         ensure!(self.renew || !credentials::are_in(out), "{} holds credentials: give --renew", out.display());
-        let (home, mut hosts) = (Home::open(&self.ca)?, self.hosts);
+        let (home, mut hosts) = (AuthorityDirectory::open(&self.ca)?, self.hosts);
         if self.renew && hosts.is_empty() {
             let issued = home.issued_to(&identity)?.into_iter();
             hosts =
@@ -125,8 +125,8 @@ impl Issue {
 
 impl Revoke {
     fn run(self, output: Output) -> Result<()> {
-        let (holder, home) = (Identity::new(self.role, &self.name)?, Home::open(&self.ca)?);
-        let mut doomed = home.issued_to(&holder)?;
+        let (holder, home) = (Identity::new(self.role, &self.name)?, AuthorityDirectory::open(&self.ca)?);
+        let mut to_revoke = home.issued_to(&holder)?;
         if let Some(directory) = &self.keep {
             let kept = Issued::parse(&credentials::read(directory, credentials::CERTIFICATE)?)?;
             ensure!(
@@ -135,13 +135,13 @@ impl Revoke {
                 directory.display(),
                 kept.holder
             );
-            doomed.retain(|issued| issued.serial != kept.serial);
+            to_revoke.retain(|issued| issued.serial != kept.serial);
         }
-        ensure!(!doomed.is_empty(), "{holder} has no certificate to revoke");
-        let what = format!("{} of {holder}", count(doomed.len(), "certificate"));
+        ensure!(!to_revoke.is_empty(), "{holder} has no certificate to revoke");
+        let what = format!("{} of {holder}", count(to_revoke.len(), "certificate"));
         self.consent.obtain(&format!("revoke {what} for good"))?;
-        let list = home.revoke(&doomed)?;
-        output.show(&json!({ "revoked": doomed.len(), "list": list }), || {
+        let list = home.revoke(&to_revoke)?;
+        output.show(&json!({ "revoked": to_revoke.len(), "list": list }), || {
             format!(
                 "Revoked {what}.\nTo put that in force, copy {} into every process's credentials. None needs a restart.",
                 list.display()

@@ -10,7 +10,7 @@ use weir_wire::status::Status;
 use super::node::find;
 use crate::client::Client;
 use crate::terminal::phrase::{percent, share};
-use crate::terminal::{BAD, GOOD, Output, Progress, Standing, Table, Unit, WARY, paint};
+use crate::terminal::{BAD, GOOD, Output, Progress, ProgressUpdate, Table, Unit, WARNING, paint};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -140,7 +140,7 @@ impl<'a> NodeDisk<'a> {
                 return Ok(());
             }
             let done = total.saturating_sub(disk.used_bytes);
-            progress.show(Standing {
+            progress.show(ProgressUpdate {
                 doing: format!("Draining {}", self.path),
                 done,
                 total,
@@ -152,8 +152,8 @@ impl<'a> NodeDisk<'a> {
 
     /// A node tells the controller of a change with its next heartbeat.
     async fn until_reported(&self, is_as_ordered: impl Fn(&DiskReport) -> bool) -> Result<DiskReport> {
-        const GLANCES: u32 = 50;
-        for _ in 0..GLANCES {
+        const MAX_POLLS: u32 = 50;
+        for _ in 0..MAX_POLLS {
             let status = self.cell.next_status().await?;
             let mut disks = find(&status, self.node)?.disks.iter();
             if let Some(disk) = disks.find(|disk| disk.path == self.path && is_as_ordered(disk)) {
@@ -176,7 +176,7 @@ fn list(status: &Status, only: Option<&str>, output: Output) -> Result<()> {
         for (node, disk) in all() {
             let style = match disk.state {
                 DiskState::Active => GOOD,
-                DiskState::Draining => WARY,
+                DiskState::Draining => WARNING,
                 DiskState::Failed(_) | DiskState::Missing => BAD,
             };
             table.row(vec![

@@ -11,7 +11,7 @@ use weir_wire::status::{NodeReport, NodeState, Status};
 
 use super::disk::NodeDisk;
 use crate::client::Client;
-use crate::terminal::{Consent, Output, Progress, Standing, Unit};
+use crate::terminal::{Consent, Output, Progress, ProgressUpdate, Unit};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -79,7 +79,7 @@ impl Command {
                 client.order(&DrainNode { name: name.clone() }).await?;
                 if wait {
                     let progress = Progress::default();
-                    until_empty(client, &name, |standing| progress.show(standing)).await?;
+                    until_empty(client, &name, |update| progress.show(update)).await?;
                 }
                 output.show(&json!({ "name": name, "drained": wait }), || match wait {
                     true => format!("{name} holds nothing now. Stop it, and then start it on an empty disk or run `weir node forget {name}`."),
@@ -112,7 +112,7 @@ impl Command {
 }
 
 /// Returns the node as it was last seen.
-pub async fn until_empty(client: &Client, name: &str, tell: impl Fn(Standing)) -> Result<NodeReport> {
+pub async fn until_empty(client: &Client, name: &str, tell: impl Fn(ProgressUpdate)) -> Result<NodeReport> {
     let (mut total, mut left) = (0, 0);
     loop {
         let status = client.next_status().await?;
@@ -127,7 +127,7 @@ pub async fn until_empty(client: &Client, name: &str, tell: impl Fn(Standing)) -
         );
         if node.used_bytes != left {
             (total, left) = (node.used_bytes.max(total), node.used_bytes);
-            tell(Standing {
+            tell(ProgressUpdate {
                 doing: format!("Draining {name}"),
                 done: total - left,
                 total,

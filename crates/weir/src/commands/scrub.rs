@@ -10,7 +10,7 @@ use weir_wire::status::ScrubReport;
 
 use crate::client::Client;
 use crate::terminal::phrase::count;
-use crate::terminal::{Output, Progress, Standing, Unit};
+use crate::terminal::{Output, Progress, ProgressUpdate, Unit};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -34,7 +34,7 @@ impl Args {
             whole_pass(cell, |report| {
                 last.set(report);
                 let (done, total) = (sum().checked_bytes, sum().total_bytes);
-                progress.show(Standing { doing: "Scrubbing".into(), done, total, unit: Unit::Bytes });
+                progress.show(ProgressUpdate { doing: "Scrubbing".into(), done, total, unit: Unit::Bytes });
             })
         });
         // A cell that is down does not keep the others from being scrubbed.

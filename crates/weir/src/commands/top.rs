@@ -12,7 +12,7 @@ use weir_wire::usage::{Caps, Traffic, Usage};
 use super::volume::limits;
 use crate::client::Client;
 use crate::terminal::phrase::{count, percent};
-use crate::terminal::{self, BOLD, DIM, Output, Table, WARY, paint};
+use crate::terminal::{self, BOLD, DIM, Output, Table, WARNING, paint};
 
 /// Gateways report no more often.
 const REFRESH: Duration = Duration::from_secs(1);
@@ -90,13 +90,13 @@ impl Args {
             usage: volume.usage.unwrap_or_default(),
         };
         let mut rows: Vec<Row> = chosen.into_iter().map(row).collect();
-        rows.sort_by(|a, b| self.sort.weigh(&b.usage).total_cmp(&self.sort.weigh(&a.usage)));
+        rows.sort_by(|a, b| self.sort.sort_key(&b.usage).total_cmp(&self.sort.sort_key(&a.usage)));
         Ok(rows)
     }
 }
 
 impl Order {
-    fn weigh(self, Usage { reads, writes, .. }: &Usage) -> f32 {
+    fn sort_key(self, Usage { reads, writes, .. }: &Usage) -> f32 {
         match self {
             Self::Ops => reads.ops_per_second + writes.ops_per_second,
             Self::Bytes => reads.bytes_per_second + writes.bytes_per_second,
@@ -107,7 +107,7 @@ impl Order {
 
 fn render(volumes: &[VolumeReport], rows: &[Row]) -> String {
     let active = || volumes.iter().filter_map(|volume| volume.usage);
-    let total = |of: Order| active().fold(0.0, |sum, usage| sum + of.weigh(&usage));
+    let total = |of: Order| active().fold(0.0, |sum, usage| sum + of.sort_key(&usage));
     let headline = format!(
         "{} of {} in use: {:.0} op/s, {}/s",
         active().count(),
@@ -172,6 +172,6 @@ fn caps(row: &Row) -> String {
     match row.usage.capped_share {
         _ if row.caps == Caps::default() => String::new(),
         0.0 => limits(row.caps),
-        share => paint(WARY, format_args!("{}: {} wait", limits(row.caps), percent(share.into()))),
+        share => paint(WARNING, format_args!("{}: {} wait", limits(row.caps), percent(share.into()))),
     }
 }

@@ -11,7 +11,7 @@ use weir_wire::control::LEASE;
 use weir_wire::upgrade::{ProcessReport, ProcessRole, SwitchOn, UpgradeReport};
 
 use super::status::in_counting_order;
-use crate::client::{Client, Unheard};
+use crate::client::{Client, Unanswered};
 use crate::terminal::phrase::some_of;
 use crate::terminal::{Output, Table};
 
@@ -33,17 +33,17 @@ pub enum Command {
 }
 
 #[derive(Serialize)]
-struct Survey {
+struct UpgradeStatus {
     #[serde(flatten)]
     report: UpgradeReport,
-    unheard: Vec<Unheard>,
+    unheard: Vec<Unanswered>,
 }
 
 impl Command {
     pub async fn run(self, client: &Client, output: Output) -> Result<()> {
         match self {
             Self::Status => {
-                let survey = Survey::take(client).await?;
+                let survey = UpgradeStatus::take(client).await?;
                 output.show(&survey, || survey.render())
             }
             Self::Finish { without } => finish(client, &without, output).await,
@@ -53,18 +53,18 @@ impl Command {
 
 async fn finish(client: &Client, without: &[String], output: Output) -> Result<()> {
     let deadline = client.host().now() + LEASES_END_WITHIN;
-    let mut survey = Survey::take(client).await?;
+    let mut survey = UpgradeStatus::take(client).await?;
     while waits_only_for_leases(&survey.report) && client.host().now() < deadline {
         client.host().sleep(POLL).await;
-        survey = Survey::take(client).await?;
+        survey = UpgradeStatus::take(client).await?;
     }
-    let Survey { report, unheard } = survey;
+    let UpgradeStatus { report, unheard } = survey;
     let newest = newest_version(&report);
     ensure!(newest <= VERSION, "this command has version {VERSION}: run the one that has version {newest}");
     let before = report.cluster_version;
     if before.get() < VERSION {
         report.check_all_have(VERSION).map_err(Error::msg)?;
-        if let Some(Unheard { address, why }) = unheard.iter().find(|it| !without.contains(&it.address)) {
+        if let Some(Unanswered { address, why }) = unheard.iter().find(|it| !without.contains(&it.address)) {
             bail!("cannot tell what {address} runs ({why}): start it, or give --without {address}");
         }
     }
@@ -115,10 +115,10 @@ pub fn under_way(report: &UpgradeReport) -> Option<Vec<String>> {
         names.sort_by_cached_key(|name| in_counting_order(name));
         format!("{software} runs on {}.", some_of(&names))
     };
-    Some(by_release.into_iter().map(line).chain([outlook(report)]).collect())
+    Some(by_release.into_iter().map(line).chain([what_is_next(report)]).collect())
 }
 
-fn outlook(report: &UpgradeReport) -> String {
+fn what_is_next(report: &UpgradeReport) -> String {
     let (cluster, newest) = (report.cluster_version, newest_version(report));
     if newest <= cluster.get() {
         format!("Version {cluster} is switched on.")
@@ -131,7 +131,7 @@ fn outlook(report: &UpgradeReport) -> String {
     }
 }
 
-impl Survey {
+impl UpgradeStatus {
     async fn take(client: &Client) -> Result<Self> {
         let mut report = client.status().await?.upgrade;
         let unheard = client.add_standbys(&mut report, ANSWER_WITHIN).await?;
@@ -148,6 +148,6 @@ impl Survey {
         }
         let unheard =
             self.unheard.iter().map(|it| format!("Cannot tell what {} runs: {}.\n", it.address, it.why));
-        format!("{table}\n{}{}", unheard.collect::<String>(), outlook(&self.report))
+        format!("{table}\n{}{}", unheard.collect::<String>(), what_is_next(&self.report))
     }
 }

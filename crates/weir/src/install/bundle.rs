@@ -12,7 +12,7 @@ use weir_core::{Identity, Role, is_plain_name};
 use weir_host::tls::Credentials;
 
 use super::settings::Settings;
-use crate::authority::Home;
+use crate::authority::AuthorityDirectory;
 use crate::files;
 use crate::terminal::Output;
 
@@ -146,7 +146,7 @@ impl MakeBundle {
             }
         }
 
-        let home = Home::open(&ca)?;
+        let home = AuthorityDirectory::open(&ca)?;
         let issue = |&service: &Service| {
             let hosts = match service {
                 Service::Etcd => [std::slice::from_ref(&machine), &hosts].concat(),

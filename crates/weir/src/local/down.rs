@@ -11,7 +11,7 @@ use weir_host::Host;
 use super::job;
 use super::manifest::Manifest;
 use super::member::{Member, Role};
-use super::process::Life;
+use super::process::Liveness;
 use super::process_table::ProcessTable;
 use crate::terminal::Output;
 use crate::terminal::phrase::some_of;
@@ -19,14 +19,14 @@ use crate::terminal::phrase::some_of;
 /// Longer than a gateway takes to hand its volumes back.
 const GRACE: Duration = Duration::from_secs(3);
 /// A killed process lingers only while the kernel finishes its disk requests.
-const LINGERING: Duration = Duration::from_secs(40);
+const KILL_TIMEOUT: Duration = Duration::from_secs(40);
 const POLL: Duration = Duration::from_millis(5);
 
 pub async fn down(host: &Host, root: &Path, output: Output) -> Result<()> {
     let manifest = Manifest::load(root)?;
     let processes = ProcessTable::lock(root)?;
     job::end_all(root)?;
-    let running = manifest.spec.members().filter(|&member| processes.life(member) != Life::Gone);
+    let running = manifest.spec.members().filter(|&member| processes.life(member) != Liveness::Gone);
     let running: Vec<_> = running.collect();
     stop(host, &processes, &running).await?;
     processes.save(&manifest)?;
@@ -65,7 +65,7 @@ pub(super) async fn stop(host: &Host, processes: &ProcessTable, members: &[Membe
 
 /// For members that have been killed.
 pub(super) async fn until_gone(host: &Host, processes: &ProcessTable, members: &[Member]) -> Result<()> {
-    let stuck = survivors(host, processes, members, LINGERING).await;
+    let stuck = survivors(host, processes, members, KILL_TIMEOUT).await;
     let names: Vec<_> = stuck.iter().map(Member::to_string).collect();
     ensure!(names.is_empty(), "{} will not end, though killed: is a disk stuck?", some_of(&names));
     Ok(())
@@ -75,12 +75,12 @@ async fn survivors(
     host: &Host,
     processes: &ProcessTable,
     members: &[Member],
-    patience: Duration,
+    timeout: Duration,
 ) -> Vec<Member> {
-    let deadline = host.now() + patience;
+    let deadline = host.now() + timeout;
     let mut left = members.to_vec();
     loop {
-        left.retain(|&member| processes.life(member) != Life::Gone);
+        left.retain(|&member| processes.life(member) != Liveness::Gone);
         if left.is_empty() || host.now() > deadline {
             return left;
         }

@@ -18,7 +18,7 @@ use super::member::Member;
 
 const POLL: Duration = Duration::from_millis(1);
 /// This is as long as a gateway is given to stop.
-const PATIENCE: Duration = Duration::from_secs(3);
+const BIND_TIMEOUT: Duration = Duration::from_secs(3);
 /// The kernel lowers this to its limit.
 const BACKLOG: i32 = i32::MAX;
 const FIRST_PASSED: RawFd = 3;
@@ -41,7 +41,7 @@ impl HeldSockets {
                 }
             }
         };
-        let Ok(tcp) = host.timeout(PATIENCE, bind).await else { return Self::default() };
+        let Ok(tcp) = host.timeout(BIND_TIMEOUT, bind).await else { return Self::default() };
         let unix = manifest.nbd_socket(member).and_then(|path| {
             fs::remove_file(&path).and_then(|()| UnixListener::bind(path)).ok().map(OwnedFd::from)
         });

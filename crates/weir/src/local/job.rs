@@ -24,8 +24,8 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use weir_host::Host;
 
-use super::process::{Life, Process};
-use crate::terminal::{self, Output, Progress, Standing};
+use super::process::{Liveness, Process};
+use crate::terminal::{self, Output, Progress, ProgressUpdate};
 use crate::{files, signals};
 
 /// In a worker's environment.
@@ -49,7 +49,7 @@ pub struct Summary {
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 enum Report {
-    Standing(Standing),
+    Standing(ProgressUpdate),
     Done(Summary),
     Failed(String),
 }
@@ -65,9 +65,9 @@ pub fn is_worker() -> bool {
 }
 
 /// For a worker, to say how far it is.
-pub fn report(standing: Standing) {
+pub fn report(update: ProgressUpdate) {
     // A log that cannot be written is no reason to leave a job half done.
-    drop(Report::Standing(standing).write());
+    drop(Report::Standing(update).write());
 }
 
 /// Ends every worker. The caller has locked the process table, so none is between stopping a process and starting it
@@ -171,10 +171,10 @@ impl Job<'_> {
         let mut outcome = Err(anyhow!("the job was cut short: see {}", self.log().display()));
         loop {
             // Before reading, so that its last words are not missed.
-            let has_ended = worker.life() == Life::Gone;
+            let has_ended = worker.life() == Liveness::Gone;
             while log.read_line(&mut line)? > 0 && line.ends_with('\n') {
                 match serde_json::from_str(&std::mem::take(&mut line)) {
-                    Ok(Report::Standing(standing)) => progress.show(standing),
+                    Ok(Report::Standing(update)) => progress.show(update),
                     Ok(Report::Done(summary)) => outcome = Ok(summary),
                     Ok(Report::Failed(why)) => outcome = Err(anyhow!(why)),
                     Err(_) => {}
@@ -204,5 +204,5 @@ impl Report {
 
 fn running(record: &Path) -> Option<Record> {
     let record: Record = serde_json::from_slice(&fs::read(record).ok()?).ok()?;
-    (record.worker.life() == Life::Alive).then_some(record)
+    (record.worker.life() == Liveness::Alive).then_some(record)
 }

@@ -22,7 +22,7 @@ use crate::terminal::phrase::some_of;
 use crate::{files, terminal};
 
 /// Enough for a thousand processes on a busy machine.
-const PATIENCE: Duration = Duration::from_secs(120);
+const START_TIMEOUT: Duration = Duration::from_secs(120);
 const POLL: Duration = Duration::from_millis(10);
 
 /// Starts members that are not running, and returns once they listen.
@@ -101,7 +101,7 @@ impl<'a> Launch<'a> {
     }
 
     pub async fn until_listening(&mut self) -> Result<()> {
-        let deadline = self.host.now() + PATIENCE;
+        let deadline = self.host.now() + START_TIMEOUT;
         for index in 0..self.children.len() {
             let member = self.children[index].0;
             for address in self.manifest.addresses(member).all() {
@@ -139,7 +139,7 @@ impl<'a> Launch<'a> {
         client: &Client,
         missing: impl Fn(&Status) -> Vec<String>,
     ) -> Result<()> {
-        let deadline = self.host.now() + PATIENCE;
+        let deadline = self.host.now() + START_TIMEOUT;
         loop {
             let complaint = match client.status().await.map(|status| missing(&status)) {
                 Ok(missing) if missing.is_empty() => return Ok(()),
@@ -166,7 +166,7 @@ impl<'a> Launch<'a> {
         loop {
             self.host.sleep(50 * POLL).await;
             while let Some(ending) = self.next_ending() {
-                terminal::complain(&ending);
+                terminal::print_error(&ending);
                 if self.children.is_empty() {
                     return;
                 }

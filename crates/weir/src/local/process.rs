@@ -20,7 +20,7 @@ pub struct Process {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Life {
+pub enum Liveness {
     /// Running or paused.
     Alive,
     /// Past saving, but it may still hold its ports and files.
@@ -35,15 +35,15 @@ impl Process {
         Ok(Self { pid, boot: BOOT.clone(), start_tick: stat.start_tick })
     }
 
-    pub fn life(&self) -> Life {
+    pub fn life(&self) -> Liveness {
         match Stat::read(self.pid) {
             Some(stat) if stat.start_tick == self.start_tick && self.boot == *BOOT => stat.life,
-            _ => Life::Gone,
+            _ => Liveness::Gone,
         }
     }
 
     pub fn signal(&self, signal: Signal) -> Result<()> {
-        let pid = self.pid.try_into().ok().and_then(Pid::from_raw).filter(|_| self.life() != Life::Gone);
+        let pid = self.pid.try_into().ok().and_then(Pid::from_raw).filter(|_| self.life() != Liveness::Gone);
         match pid.map(|pid| kill_process(pid, signal)) {
             None | Some(Ok(()) | Err(Errno::SRCH)) => Ok(()),
             Some(Err(error)) => Err(error).with_context(|| format!("cannot signal process {}", self.pid)),
@@ -53,7 +53,7 @@ impl Process {
 
 struct Stat {
     start_tick: u64,
-    life: Life,
+    life: Liveness,
 }
 
 impl Stat {
@@ -67,9 +67,9 @@ impl Stat {
         let (flags, threads, start_tick) = (number(9)?, number(20)?, number(22)?);
         let life = match *fields.first()? {
             // The first thread is a zombie as soon as it ends, while another may still be in a sync.
-            "Z" | "X" if threads <= 1 => Life::Gone,
-            _ if flags & PF_EXITING != 0 || has_been_killed(pid)? => Life::Dying,
-            _ => Life::Alive,
+            "Z" | "X" if threads <= 1 => Liveness::Gone,
+            _ if flags & PF_EXITING != 0 || has_been_killed(pid)? => Liveness::Dying,
+            _ => Liveness::Alive,
         };
         Some(Self { start_tick, life })
     }
@@ -95,13 +95,13 @@ mod tests {
         let mut child = std::process::Command::new("sleep").arg("60").spawn().unwrap();
         let process = Process::identify(child.id()).unwrap();
         let earlier = Process { start_tick: process.start_tick - 1, ..process.clone() };
-        assert_eq!(earlier.life(), Life::Gone);
+        assert_eq!(earlier.life(), Liveness::Gone);
         earlier.signal(Signal::KILL).unwrap();
-        assert_eq!(process.life(), Life::Alive);
+        assert_eq!(process.life(), Liveness::Alive);
 
         process.signal(Signal::KILL).unwrap();
         waitid(WaitId::Pid(Pid::from_child(&child)), WaitIdOptions::EXITED | WaitIdOptions::NOWAIT).unwrap();
-        assert_eq!(process.life(), Life::Gone);
+        assert_eq!(process.life(), Liveness::Gone);
         child.wait().unwrap();
     }
 }

@@ -12,7 +12,7 @@ use weir_core::CellId;
 
 use super::manifest::Manifest;
 use super::member::{Member, Role};
-use super::process::{Life, Process};
+use super::process::{Liveness, Process};
 use crate::files;
 
 const FILE: &str = "processes.json";
@@ -74,8 +74,8 @@ impl ProcessTable {
         self.processes.get(&member.to_string())
     }
 
-    pub fn life(&self, member: Member) -> Life {
-        self.process(member).map_or(Life::Gone, Process::life)
+    pub fn life(&self, member: Member) -> Liveness {
+        self.process(member).map_or(Liveness::Gone, Process::life)
     }
 
     pub fn record(&mut self, member: Member, process: Process) {
@@ -88,7 +88,7 @@ impl ProcessTable {
             role: member.role,
             cell: manifest.cell_of(member),
             process: self.process(member),
-            running: self.life(member) == Life::Alive,
+            running: self.life(member) == Liveness::Alive,
             address: manifest.addresses(member).listen,
             dir: manifest.directory(member),
             nbd: manifest.nbd(member),

@@ -18,14 +18,14 @@ use super::held_sockets::HeldSockets;
 use super::job::{self, Job, Summary};
 use super::manifest::Manifest;
 use super::member::{Member, Role};
-use super::process::Life;
+use super::process::Liveness;
 use super::process_table::ProcessTable;
 use super::{down, launch};
 use crate::client::{Client, Target};
 use crate::signals;
 use crate::store::Location;
 use crate::terminal::phrase::some_of;
-use crate::terminal::{Output, Standing, Unit};
+use crate::terminal::{Output, ProgressUpdate, Unit};
 
 /// If the job is killed while a node is down, the node is rebuilt after this long.
 const MAINTENANCE: Duration = Duration::from_secs(300);
@@ -48,15 +48,15 @@ pub struct Restart {
     cancel: bool,
 }
 
-struct Round<'a> {
+struct RollingRestart<'a> {
     client: &'a Client,
     manifest: &'a Manifest,
     /// Those that were running at the start.
     running: Vec<Member>,
-    patience: Duration,
+    timeout: Duration,
 }
 
-struct Turn {
+struct RestartStep {
     member: Member,
     /// As it was before, if it is a node.
     node: Option<NodeReport>,
@@ -82,15 +82,16 @@ impl Restart {
             (Manifest::load(root)?, Client::reaching(host, Target::Directory(root.into()))?);
         let processes = ProcessTable::lock(root)?;
         let running =
-            manifest.spec.members().filter(|&member| processes.life(member) == Life::Alive).collect();
+            manifest.spec.members().filter(|&member| processes.life(member) == Liveness::Alive).collect();
         drop(processes);
-        let round = Round { client: &client, manifest: &manifest, running, patience: self.give_up_after };
+        let round =
+            RollingRestart { client: &client, manifest: &manifest, running, timeout: self.give_up_after };
         let order = round.order(&self.names).await?;
         let names: Vec<String> = order.iter().map(Member::to_string).collect();
 
         for (done, &member) in order.iter().enumerate() {
             let (doing, total) = (format!("Restarting {member}"), order.len() as u64);
-            job::report(Standing { doing, done: done as u64, total, unit: Unit::Steps });
+            job::report(ProgressUpdate { doing, done: done as u64, total, unit: Unit::Steps });
             let step = async {
                 let mut refusals = 0;
                 let turn = loop {
@@ -98,7 +99,7 @@ impl Restart {
                         Either::Left(_) => bail!("the restart was called off"),
                         Either::Right((whole, _)) => whole?,
                     }
-                    match round.begin_turn(member).await? {
+                    match round.begin_step(member).await? {
                         Ok(turn) => break turn,
                         Err(_) if refusals < MAX_REFUSALS => refusals += 1,
                         Err(refusal) => bail!(refusal),
@@ -116,7 +117,7 @@ impl Restart {
     }
 }
 
-impl Round<'_> {
+impl RollingRestart<'_> {
     /// By role, and each cell's active controller after those that stand by, so that it fails over only once.
     async fn order(&self, names: &[String]) -> Result<Vec<Member>> {
         let mut active = Vec::new();
@@ -140,7 +141,7 @@ impl Round<'_> {
     }
 
     /// The inner error is the controller's reason why it cannot do without the member.
-    async fn begin_turn(&self, member: Member) -> Result<Result<Turn, String>> {
+    async fn begin_step(&self, member: Member) -> Result<Result<RestartStep, String>> {
         let name = member.to_string();
         let node = self.client.status().await?.nodes.into_iter().find(|node| node.name == name);
         // The operator's own maintenance or drain stands in for ours, and must not be ended by it.
@@ -153,15 +154,15 @@ impl Round<'_> {
             }
             self.client.host().sleep(REWARMING).await;
         }
-        Ok(Ok(Turn { member, node, is_excused }))
+        Ok(Ok(RestartStep { member, node, is_excused }))
     }
 
-    async fn restart(&self, Turn { member, node, is_excused }: Turn) -> Result<()> {
+    async fn restart(&self, RestartStep { member, node, is_excused }: RestartStep) -> Result<()> {
         let (host, name) = (self.client.host(), member.to_string());
         let mut processes = ProcessTable::lock(self.manifest.root())?;
         // Nodes may have been added or replaced since the last step.
         let manifest = Manifest::load(self.manifest.root())?;
-        ensure!(processes.life(member) == Life::Alive, "{name} has stopped meanwhile");
+        ensure!(processes.life(member) == Liveness::Alive, "{name} has stopped meanwhile");
         let (members, taking) = ([member], HeldSockets::take_from(host, &manifest, member));
         let (stopped, held) = futures::future::join(down::stop(host, &processes, &members), taking).await;
         stopped?;
@@ -180,7 +181,7 @@ impl Round<'_> {
 
     async fn until_whole(&self) -> Result<()> {
         let host = self.client.host();
-        let deadline = host.now() + self.patience;
+        let deadline = host.now() + self.timeout;
         loop {
             match self.check_whole().await {
                 Err(_) if host.now() < deadline => host.sleep(POLL).await,
@@ -201,7 +202,7 @@ impl Round<'_> {
         ensure!(status.degraded_bytes == 0, "{} lacks its full redundancy", Size(status.degraded_bytes));
         for member in &self.running {
             let name = member.to_string();
-            let is_ailing = match member.role {
+            let is_unhealthy = match member.role {
                 // One that has been forgotten is not listed, and nothing depends on it.
                 Role::Node => {
                     status.nodes.iter().any(|node| node.name == name && node.state != NodeState::Up)
@@ -209,7 +210,7 @@ impl Round<'_> {
                 Role::Gateway => !status.gateways.contains(&name),
                 Role::Etcd | Role::Controller | Role::Directory => false,
             };
-            ensure!(!is_ailing, "{name} is not up");
+            ensure!(!is_unhealthy, "{name} is not up");
         }
         Ok(())
     }

@@ -10,7 +10,7 @@ use weir_host::Host;
 
 use super::manifest::Manifest;
 use super::member::{self, Member};
-use crate::authority::Home;
+use crate::authority::AuthorityDirectory;
 use crate::credentials;
 
 const LIFETIME: Duration = Duration::from_secs(20 * 365 * 24 * 3600);
@@ -36,10 +36,10 @@ impl Manifest {
     /// Makes whatever is missing.
     pub(super) fn issue_credentials(&self) -> Result<()> {
         let Some(home) = self.credentials_of("ca") else { return Ok(()) };
-        if !Home::is_at(&home) {
-            Home::create(&home, LIFETIME)?;
+        if !AuthorityDirectory::is_at(&home) {
+            AuthorityDirectory::create(&home, LIFETIME)?;
         }
-        let authority = Home::open(&home)?;
+        let authority = AuthorityDirectory::open(&home)?;
         let issue = |role, name: &str, hosts: &[String]| {
             let directory = home.with_file_name(name);
             if credentials::are_in(&directory) {

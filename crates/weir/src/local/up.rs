@@ -10,7 +10,7 @@ use weir_host::Host;
 use super::launch::Launch;
 use super::manifest::Manifest;
 use super::member::{Member, Role};
-use super::process::Life;
+use super::process::Liveness;
 use super::process_table::ProcessTable;
 use super::spec::Spec;
 use super::{down, job};
@@ -48,7 +48,7 @@ impl Up {
         let wanted = self.wanted(&manifest)?;
         let newcomers: Vec<_> = wanted.iter().copied().filter(|&m| processes.process(m).is_none()).collect();
         let absent: Vec<_> =
-            wanted.into_iter().filter(|&member| processes.life(member) != Life::Alive).collect();
+            wanted.into_iter().filter(|&member| processes.life(member) != Liveness::Alive).collect();
         down::until_gone(host, &processes, &absent).await?;
 
         // From here on Ctrl-C is an event, so that no process is left running and unlisted.
@@ -102,7 +102,7 @@ impl Up {
 
     fn greeting(&self, manifest: &Manifest, started: &[Member]) -> String {
         let names: Vec<_> = started.iter().map(Member::to_string).collect();
-        let news = match names.len() {
+        let summary = match names.len() {
             0 => "Already running.".into(),
             all if all == manifest.spec.members().count() => {
                 let each =
@@ -120,6 +120,6 @@ impl Up {
         let farewell = if self.detach { "" } else { "\nCtrl-C stops it." };
         let dashboard =
             manifest.dashboard().map(|url| format!("\nThe dashboard is at {url}")).unwrap_or_default();
-        format!("{news}\nNBD is on {nbd}. Logs are in {}.{dashboard}{farewell}", logs.display())
+        format!("{summary}\nNBD is on {nbd}. Logs are in {}.{dashboard}{farewell}", logs.display())
     }
 }

@@ -9,7 +9,7 @@ use weir_host::Host;
 use weir_observe::Dashboard;
 
 use super::CommonFlags;
-use super::expiries::{self, Audience};
+use super::expiries::{self, WarningTarget};
 use crate::signals;
 use crate::store::{Location, StoreFlags};
 use crate::terminal::Output;
@@ -47,7 +47,7 @@ impl Controller {
         signals::exit_on_stop_request()?;
         let monitor =
             self.common.observed(&host, "controller", Dashboard::OwnCell(self.common.advertised()?))?;
-        let audience = Audience::OwnCell(monitor.clone(), self.common.advertised()?);
+        let audience = WarningTarget::OwnCell(monitor.clone(), self.common.advertised()?);
         expiries::keep_reporting(&host, &self.common.name, audience);
         expiries::keep_visiting_etcd(&host, location.etcd_members());
         let usual = Config::new(&self.common.name, &self.common.listen);

@@ -7,7 +7,7 @@ use weir_host::Host;
 use weir_observe::Dashboard;
 
 use super::CommonFlags;
-use super::expiries::{self, Audience};
+use super::expiries::{self, WarningTarget};
 use crate::store::{Location, StoreFlags};
 use crate::terminal::Output;
 
@@ -31,7 +31,7 @@ impl Directory {
         let cells: Vec<_> =
             self.cells.iter().map(|cell| cell.split(',').map(String::from).collect()).collect();
         let monitor = self.common.observed(&host, "directory", Dashboard::Cells(cells.clone()))?;
-        expiries::keep_reporting(&host, &self.common.name, Audience::Cell(cells[0].clone()));
+        expiries::keep_reporting(&host, &self.common.name, WarningTarget::Cell(cells[0].clone()));
         expiries::keep_visiting_etcd(&host, location.etcd_members());
         let config = Config { advertise: self.common.advertised()?, listen: self.common.listen, cells };
         let store = location.open(&host).await?;

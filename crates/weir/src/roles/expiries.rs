@@ -9,7 +9,7 @@ use weir_wire::admin::ListCells;
 use weir_wire::control::ReportExpiries;
 use weir_wire::health_report::{Monitor, RoleMetrics};
 
-const BETWEEN_LOOKS: Duration = Duration::from_secs(2);
+const POLL_INTERVAL: Duration = Duration::from_secs(2);
 /// A new controller has heard no report, so they are repeated.
 const BETWEEN_REPORTS: Duration = Duration::from_secs(60);
 const BETWEEN_LOG_LINES: Duration = Duration::from_secs(3600);
@@ -19,7 +19,7 @@ const BETWEEN_VISITS: Duration = Duration::from_secs(600);
 const BETWEEN_EAGER_VISITS: Duration = Duration::from_secs(10);
 
 /// Whose status is to show the warnings.
-pub enum Audience {
+pub enum WarningTarget {
     Cell(Vec<String>),
     /// The first of the cells that this directory knows.
     Directory(Vec<String>),
@@ -27,7 +27,7 @@ pub enum Audience {
     OwnCell(Monitor, String),
 }
 
-impl Audience {
+impl WarningTarget {
     async fn tell(&self, host: &Host, report: &ReportExpiries) -> Option<()> {
         let addresses = match self {
             Self::Cell(controllers) => controllers.clone(),
@@ -53,12 +53,12 @@ fn due(host: &Host) -> Vec<Expiry> {
 }
 
 /// It reports once at the start, which withdraws what an earlier run has reported. Then it is silent until something is due.
-pub fn keep_reporting(host: &Host, name: &str, audience: Audience) {
+pub fn keep_reporting(host: &Host, name: &str, audience: WarningTarget) {
     let (own, name) = (host.clone(), name.to_owned());
     let reporting = async move {
         let (host, mut reported, mut log_at) = (own, None::<(Instant, Vec<String>)>, Instant::default());
         loop {
-            host.sleep(BETWEEN_LOOKS).await;
+            host.sleep(POLL_INTERVAL).await;
             let due = due(&host);
             if !due.is_empty() && host.now() >= log_at {
                 due.iter().for_each(|expiry| tracing::warn!("{}", expiry.warning("")));

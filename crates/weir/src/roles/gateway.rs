@@ -10,7 +10,7 @@ use weir_host::Host;
 use weir_observe::Dashboard;
 use weir_wire::control::Succession;
 
-use super::expiries::{self, Audience};
+use super::expiries::{self, WarningTarget};
 use super::{CommonFlags, LabelFlags, gateway_lock};
 use crate::signals;
 use crate::terminal::Output;
@@ -53,8 +53,8 @@ impl Gateway {
         };
         let monitor = self.common.observed(&host, "gateway", Dashboard::None)?;
         let audience = match self.directory.is_empty() {
-            true => Audience::Cell(self.controllers.clone()),
-            false => Audience::Directory(self.directory.clone()),
+            true => WarningTarget::Cell(self.controllers.clone()),
+            false => WarningTarget::Directory(self.directory.clone()),
         };
         expiries::keep_reporting(&host, &self.common.name, audience);
         let config = Config {

@@ -15,7 +15,7 @@ use weir_linux::IoEngine;
 use weir_node::Config;
 use weir_observe::Dashboard;
 
-use super::expiries::{self, Audience};
+use super::expiries::{self, WarningTarget};
 use super::{CommonFlags, LabelFlags};
 use crate::files;
 use crate::signals;
@@ -104,7 +104,7 @@ impl Node {
         super::begin("node", &self.common, output)?;
         signals::exit_on_stop_request()?;
         let monitor = self.common.observed(&host, "node", Dashboard::None)?;
-        expiries::keep_reporting(&host, &self.common.name, Audience::Cell(self.controllers.clone()));
+        expiries::keep_reporting(&host, &self.common.name, WarningTarget::Cell(self.controllers.clone()));
         let _claim = self.dir.as_deref().map(claim).transpose()?;
         let config = Config {
             advertise: self.common.advertised()?,

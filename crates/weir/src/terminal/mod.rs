@@ -9,7 +9,7 @@ use std::io::{self, IsTerminal, Write};
 
 use anstyle::{AnsiColor, Style};
 use anyhow::{Context, Result, bail, ensure};
-pub use progress::{Progress, Standing, Unit};
+pub use progress::{Progress, ProgressUpdate, Unit};
 use serde::Serialize;
 pub use table::Table;
 
@@ -17,9 +17,9 @@ pub const PLAIN: Style = Style::new();
 pub const BOLD: Style = Style::new().bold();
 pub const DIM: Style = Style::new().dimmed();
 pub const GOOD: Style = AnsiColor::Green.on_default();
-pub const WARY: Style = AnsiColor::Yellow.on_default();
+pub const WARNING: Style = AnsiColor::Yellow.on_default();
 pub const BAD: Style = AnsiColor::Red.on_default();
-pub const WATER: Style = AnsiColor::Blue.on_default();
+pub const USED_SPACE: Style = AnsiColor::Blue.on_default();
 
 /// [`print`] takes the colours out again where they are not wanted.
 pub fn paint(style: Style, text: impl Display) -> String {
@@ -50,7 +50,7 @@ pub fn print(text: &str) -> Result<()> {
 }
 
 /// One line on standard error.
-pub fn complain(message: &str) {
+pub fn print_error(message: &str) {
     let line = message.split_whitespace().collect::<Vec<_>>().join(" ");
     // There is nowhere left to report a failure to.
     let _ = writeln!(io::stderr(), "weir: {line}");

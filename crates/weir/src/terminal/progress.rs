@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 /// How far a job is.
 #[derive(Serialize, Deserialize)]
-pub struct Standing {
+pub struct ProgressUpdate {
     pub doing: String,
     pub done: u64,
     pub total: u64,
@@ -28,16 +28,16 @@ impl Default for Progress {
 }
 
 impl Progress {
-    pub fn show(&self, standing: Standing) {
-        let template = match standing.unit {
+    pub fn show(&self, update: ProgressUpdate) {
+        let template = match update.unit {
             Unit::Bytes => "{msg} {bar:40.blue} {bytes} of {total_bytes}, {elapsed}",
             Unit::Steps => "{msg} {bar:40.blue} {pos} of {len}, {elapsed}",
         };
         self.0.set_style(ProgressStyle::with_template(template).expect("the template is valid"));
         self.0.update(|bar| {
-            bar.set_len(standing.total);
-            bar.set_pos(standing.done);
+            bar.set_len(update.total);
+            bar.set_pos(update.done);
         });
-        self.0.set_message(standing.doing);
+        self.0.set_message(update.doing);
     }
 }

@@ -57,7 +57,7 @@ fn an_attachment_that_was_ended_by_force_stays_fenced_through_a_restart_of_every
         );
 
         cluster.run("down");
-        cluster.revive();
+        cluster.ensure_running();
         assert!(
             matches!(cluster.write_block("g0", &first, 9), Err(ClientError::Refused(why)) if why.contains("ended"))
         );

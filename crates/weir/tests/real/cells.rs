@@ -71,7 +71,7 @@ fn a_cell_that_is_down_affects_no_other() {
     assert!(refuse(&mut cluster.command("volume create v0 --size 1MiB")).contains("'v0' exists"));
     let partial = cluster.command("status").output().unwrap();
     assert!(!partial.status.success() && String::from_utf8_lossy(&partial.stdout).contains("no answer"));
-    cluster.revive();
+    cluster.ensure_running();
     cluster.verify("g1", "v0");
 }
 
@@ -84,7 +84,7 @@ fn volumes_are_served_without_the_directory_and_it_can_lose_its_store() {
     }
 
     fs::remove_dir_all(cluster.directory("d0")).unwrap();
-    cluster.revive();
+    cluster.ensure_running();
     assert!(refuse(&mut cluster.command("volume create v1 --size 1MiB")).contains("'v1' exists"));
 }
 

@@ -9,7 +9,7 @@ use rustix::process::{Pid, Signal, kill_process, kill_process_group};
 use serde_json::Value;
 use weir_core::size::MIB;
 
-use crate::support::{Cluster, Load, PATIENCE, eventually, items, node, refuse, spec};
+use crate::support::{Cluster, Load, TEST_TIMEOUT, eventually, items, node, refuse, spec};
 
 fn free_bytes(status: &Value) -> u64 {
     status["free_bytes"]["3"].as_u64().unwrap()
@@ -17,7 +17,7 @@ fn free_bytes(status: &Value) -> u64 {
 
 /// Waits until there is one, other than `earlier`.
 fn restart_worker(cluster: &Cluster, earlier: Option<Pid>) -> Pid {
-    let deadline = Instant::now() + PATIENCE;
+    let deadline = Instant::now() + TEST_TIMEOUT;
     loop {
         assert!(Instant::now() < deadline, "no job has begun");
         let record = fs::read(cluster.path("cluster/run/jobs/restart")).unwrap_or_default();
@@ -95,7 +95,7 @@ fn a_disk_is_replaced_by_a_larger_one_with_nothing_degraded_though_the_command_i
     load.finish();
 
     cluster.run("down");
-    cluster.revive();
+    cluster.ensure_running();
     cluster.await_redundancy(&[]);
     assert_eq!(node(&cluster.json("status"), "n1")["capacity_bytes"], 256 * MIB);
     cluster.kill(&["n0"]);
@@ -138,7 +138,7 @@ fn a_node_in_maintenance_is_not_rebuilt_until_its_time_is_up() {
     assert_eq!(node(&cluster.json("status"), "n0")["state"], "suspect");
     assert!(extents_on_n0("resting") > 0);
 
-    cluster.revive();
+    cluster.ensure_running();
     cluster.await_redundancy(&[]);
     cluster.run("node resume n0");
     assert!(
@@ -185,7 +185,7 @@ fn a_restart_waits_for_redundancy_and_when_called_off_leaves_nothing_down() {
     assert!(refuse(&mut cluster.command("restart --give-up-after 1s")).contains("lacks its full redundancy"));
     assert_eq!(cluster.pid("c0"), untouched);
 
-    cluster.revive();
+    cluster.ensure_running();
     cluster.await_redundancy(&[]);
     let (first, earlier) = (cluster.pid("n0"), restart_worker(&cluster, None));
     let restart =
@@ -199,10 +199,10 @@ fn a_restart_waits_for_redundancy_and_when_called_off_leaves_nothing_down() {
         cluster.pid("n0") != first || !cluster.is_alive("n0")
     });
     [Signal::TERM, Signal::CONT].into_iter().for_each(|signal| kill_process(worker, signal).unwrap());
-    let complaint = String::from_utf8(restart.wait_with_output().unwrap().stderr).unwrap();
+    let error_message = String::from_utf8(restart.wait_with_output().unwrap().stderr).unwrap();
     assert!(
-        complaint.contains("called off. To go on: weir restart n") && complaint.ends_with("g0\n"),
-        "{complaint}"
+        error_message.contains("called off. To go on: weir restart n") && error_message.ends_with("g0\n"),
+        "{error_message}"
     );
     assert!(cluster.pid("n0") != first);
     cluster.await_redundancy(&[]);
@@ -227,11 +227,11 @@ fn a_restart_goes_on_when_its_command_is_interrupted() {
     let (cluster, command) = with_a_restart_that_waits();
     let gateway = cluster.pid("g0");
     kill_process_group(Pid::from_child(&command), Signal::INT).unwrap();
-    let complaint = String::from_utf8(command.wait_with_output().unwrap().stderr).unwrap();
-    assert!(complaint.contains("the job goes on"), "{complaint}");
+    let error_message = String::from_utf8(command.wait_with_output().unwrap().stderr).unwrap();
+    assert!(error_message.contains("the job goes on"), "{error_message}");
     assert!(refuse(&mut cluster.command("restart n2")).contains("a different restart is under way"));
 
-    cluster.revive();
+    cluster.ensure_running();
     eventually("the last has had its turn", || cluster.pid("g0") != gateway);
     cluster.await_redundancy(&[]);
 }
@@ -248,7 +248,7 @@ fn the_same_command_follows_a_job_to_its_end_and_starts_no_other() {
         files.filter_map(|file| fs::read_link(file.path()).ok()).any(|path| path.ends_with("restart.log"))
     });
 
-    cluster.revive();
+    cluster.ensure_running();
     let output = second.wait_with_output().unwrap();
     assert!(output.status.success() && output.stdout.starts_with(b"Restarted"), "{output:?}");
     assert_eq!(restart_worker(&cluster, None), worker);
@@ -259,8 +259,8 @@ fn a_restart_ends_when_it_is_called_off_or_the_cluster_is_stopped() {
     for (line, words) in [("restart --cancel", "To go on: weir restart n1 g0"), ("down", "cut short")] {
         let (cluster, command) = with_a_restart_that_waits();
         cluster.run(line);
-        let complaint = String::from_utf8(command.wait_with_output().unwrap().stderr).unwrap();
-        assert!(complaint.contains(words), "{complaint}");
+        let error_message = String::from_utf8(command.wait_with_output().unwrap().stderr).unwrap();
+        assert!(error_message.contains(words), "{error_message}");
         assert!(refuse(&mut cluster.command("restart --cancel")).contains("no restart is under way"));
     }
 }

@@ -5,7 +5,7 @@ use std::net::TcpStream;
 
 use serde_json::Value;
 
-use crate::support::{Cluster, PATIENCE, items, refuse, spec, succeed, weir};
+use crate::support::{Cluster, TEST_TIMEOUT, items, refuse, spec, succeed, weir};
 
 #[test]
 fn a_bad_spec_is_refused_with_its_line_and_leaves_nothing_behind() {
@@ -18,7 +18,7 @@ fn a_bad_spec_is_refused_with_its_line_and_leaves_nothing_behind() {
 #[test]
 fn misuse_is_explained_in_one_line() {
     let cluster = Cluster::unstarted("");
-    for (line, complaint) in [
+    for (line, error_message) in [
         ("up", "there is no cluster in"),
         ("status", "there is no cluster in"),
         ("volume create a", "--size"),
@@ -30,7 +30,7 @@ fn misuse_is_explained_in_one_line() {
         ("volume create a --size 1GiB --copies 3 --stripe 4+1 --cluster 127.0.0.1:1", "survives only 1"),
     ] {
         let error = refuse(&mut cluster.command(line));
-        assert!(error.contains(complaint), "{line}: {error}");
+        assert!(error.contains(error_message), "{line}: {error}");
     }
     assert!(refuse(weir().arg("status")).contains("WEIR_CLUSTER"));
 }
@@ -65,7 +65,7 @@ fn a_plan_gives_the_water_filling_bound() {
 fn a_refused_creation_says_why_and_creates_nothing() {
     let cluster = Cluster::start(&spec("", &[64; 3]));
     cluster.run("volume create taken --size 1MiB --copies 2");
-    for (line, complaint) in [
+    for (line, error_message) in [
         ("fresh taken --size 1MiB --copies 2", "taken"),
         ("twin twin --size 1MiB --copies 2", "twin"),
         ("fresh --size 1MiB --copies 3", "4 failure domains"),
@@ -73,7 +73,7 @@ fn a_refused_creation_says_why_and_creates_nothing() {
         ("fresh --size 0 --copies 2", "size"),
     ] {
         let error = refuse(&mut cluster.command(&format!("volume create {line}")));
-        assert!(error.contains(complaint), "{line}: {error}");
+        assert!(error.contains(error_message), "{line}: {error}");
     }
     assert_eq!(items(&cluster.json("volume list")).len(), 1);
 }
@@ -112,7 +112,7 @@ fn garbage_on_an_internal_port_ends_only_that_connection() {
     for name in ["n0", "g0", "c0"] {
         for garbage in [b"GET / HTTP/1.1\r\n\r\n".repeat(8), vec![0; 4096], vec![0xff; 4096]] {
             let mut stream = TcpStream::connect(cluster.process(name)["address"].as_str().unwrap()).unwrap();
-            stream.set_read_timeout(Some(PATIENCE)).unwrap();
+            stream.set_read_timeout(Some(TEST_TIMEOUT)).unwrap();
             stream.write_all(&garbage).unwrap();
             let ended = stream.read_to_end(&mut Vec::new());
             assert!(

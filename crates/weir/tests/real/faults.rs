@@ -22,7 +22,7 @@ fn nodes_die_and_freeze_and_no_client_notices() {
     cluster.await_redundancy(&["n0", "n1"]);
 
     cluster.thaw("n1");
-    cluster.revive();
+    cluster.ensure_running();
     cluster.await_redundancy(&[]);
     cluster.kill(&["n2", "n3"]);
     load.await_progress();
@@ -39,7 +39,7 @@ fn a_node_that_returns_empty_is_filled_again() {
     cluster.kill(&["n0"]);
     cluster.await_status("n0 is missed", |status| node(status, "n0")["state"] != "up");
     std::fs::remove_dir_all(cluster.directory("n0")).unwrap();
-    cluster.revive();
+    cluster.ensure_running();
     cluster.await_redundancy(&[]);
     cluster.kill(&["n1"]);
     load.await_progress();
@@ -61,7 +61,7 @@ fn clients_of_a_dead_or_frozen_gateway_carry_on_through_another() {
     cluster.kill(&["g0"]);
     await_owner("g1");
     load.await_progress();
-    cluster.revive();
+    cluster.ensure_running();
 
     cluster.freeze("g1");
     await_owner("g0");
@@ -82,7 +82,7 @@ fn losing_or_freezing_a_controller_or_an_etcd_member_drops_no_connection() {
 
     cluster.kill(&[&active()]);
     load.await_progress();
-    cluster.revive();
+    cluster.ensure_running();
 
     let frozen = active();
     cluster.freeze(&frozen);
@@ -114,7 +114,7 @@ fn while_there_is_no_controller_requests_wait_and_then_carry_on() {
     cluster.freeze("c0");
     assert!(refuse(&mut cluster.command("status")).contains("no controller is active"));
     cluster.kill(&["c0"]);
-    cluster.revive();
+    cluster.ensure_running();
     load.await_progress();
 
     assert_eq!(load.finish().reconnections, 0);
@@ -126,7 +126,7 @@ fn killing_every_process_at_once_loses_nothing_that_was_acknowledged() {
     let load = Load::start(&cluster, "--copies 2", "");
     for _ in 0..2 {
         cluster.kill(&["g0", "c0", "n0", "n1", "n2", "n3", "n4", "n5"]);
-        cluster.revive();
+        cluster.ensure_running();
         load.await_progress();
     }
     load.finish();

@@ -27,7 +27,7 @@ fn a_gateway_proves_that_its_predecessor_is_dead_but_does_not_start_beside_one_t
     assert_eq!(deaths_reported(&cluster), 0);
 
     cluster.kill(&["g0"]);
-    cluster.revive();
+    cluster.ensure_running();
     eventually("the controller hears of the death", || deaths_reported(&cluster) > 0);
     load.await_progress();
     load.finish();

@@ -21,7 +21,7 @@ fn up_starts_only_what_is_missing_or_named() {
 
     cluster.run("up --detach n1");
     assert!(cluster.is_alive("n1") && !cluster.is_alive("n0"));
-    cluster.revive();
+    cluster.ensure_running();
     assert!(cluster.is_alive("n0"));
     assert_eq!(cluster.pid("n2"), bystander);
     assert!(refuse(&mut cluster.command("up --detach n3")).contains("no process 'n3'"));
@@ -38,7 +38,7 @@ fn down_ends_paused_processes_too_and_keeps_the_data_and_the_addresses() {
     cluster.run("down");
     assert!(ALL.iter().all(|name| !cluster.is_alive(name)));
     assert!(refuse(&mut cluster.command("status")).contains("weir up"));
-    cluster.revive();
+    cluster.ensure_running();
     assert_eq!(cluster.uri("g0", "kept"), uri);
     cluster.verify("g0", "kept");
 }
@@ -91,7 +91,7 @@ fn a_launcher_that_is_killed_halfway_leaves_nothing_that_down_would_miss() {
 
     cluster.run("down");
     eventually("nothing of the cluster runs", || running() == 0);
-    cluster.revive();
+    cluster.ensure_running();
 }
 
 #[test]

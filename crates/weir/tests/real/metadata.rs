@@ -48,7 +48,7 @@ fn assert_refused_and_harmless(cluster: &Cluster, diagnosis: &str) {
     // The gateway remembers nothing, and asks before any node can speak up.
     cluster.run("up --detach c0 g0");
     assert_not_served(cluster);
-    cluster.revive();
+    cluster.ensure_running();
     cluster.await_status("status says what is wrong, and counts on no node", is_refused);
     assert_not_served(cluster);
     assert!(is_refused(&cluster.json("status")), "the refusal did not last");
@@ -56,7 +56,7 @@ fn assert_refused_and_harmless(cluster: &Cluster, diagnosis: &str) {
     cluster.run("down");
     fs::remove_dir_all(cluster.directory("c0")).unwrap();
     fs::rename(cluster.path("true"), cluster.directory("c0")).unwrap();
-    cluster.revive();
+    cluster.ensure_running();
     cluster.await_redundancy(&[]);
     // Repair would hide the deletion of one copy.
     assert_eq!(cluster.json("status")["counters"]["pieces_rebuilt"], 0);
@@ -77,7 +77,7 @@ fn a_rolled_back_store_is_refused_and_deletes_nothing() {
     let cluster = start("");
     cluster.run("down");
     copy_directory(&cluster.directory("c0"), &cluster.path("old"));
-    cluster.revive();
+    cluster.ensure_running();
     cluster.store("late", 8, "--copies 2");
     cluster.run("down");
     fs::rename(cluster.directory("c0"), cluster.path("true")).unwrap();
@@ -103,7 +103,7 @@ fn survives_the_loss_of_its_store(cluster: Cluster, holders: &[&str]) {
     assert!(
         refuse(&mut cluster.command(&format!("metadata restore {backup} --yes"))).contains("--overwrite")
     );
-    cluster.revive();
+    cluster.ensure_running();
     cluster.await_redundancy(&[]);
 
     cluster.verify("g0", "early");
@@ -137,6 +137,6 @@ fn a_damaged_backup_is_refused_before_the_store_is_touched() {
     assert!(
         refuse(cluster.command("metadata restore --overwrite --yes").arg(&backup)).contains("cannot read")
     );
-    cluster.revive();
+    cluster.ensure_running();
     cluster.verify("g0", "early");
 }

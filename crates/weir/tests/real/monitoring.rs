@@ -7,14 +7,14 @@ use std::process::{Command, Stdio};
 
 use serde_json::Value;
 
-use crate::support::{Cluster, Load, PATIENCE, eventually, items, refuse, spec, succeed, unpacked, weir};
+use crate::support::{Cluster, Load, TEST_TIMEOUT, eventually, items, refuse, spec, succeed, unpacked, weir};
 
 /// The body. Empty if nothing answers.
 pub fn get(cluster: &Cluster, name: &str, path: &str) -> String {
     let mut reply = String::new();
     let _unanswered =
         TcpStream::connect(cluster.process(name)["http"].as_str().unwrap()).and_then(|mut stream| {
-            stream.set_read_timeout(Some(PATIENCE))?;
+            stream.set_read_timeout(Some(TEST_TIMEOUT))?;
             stream.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes())?;
             stream.read_to_string(&mut reply)
         });
@@ -41,7 +41,7 @@ fn nodes_and_gateways_are_alive_but_not_ready_while_they_have_no_controller() {
     await_readiness(&cluster, "n0", "not ready: no controller answers");
     assert_eq!([get(&cluster, "g0", "/alive"), get(&cluster, "n0", "/alive")], ["alive"; 2]);
 
-    cluster.revive();
+    cluster.ensure_running();
     ["n0", "g0", "c0"].into_iter().for_each(|name| await_readiness(&cluster, name, "ready"));
 }
 

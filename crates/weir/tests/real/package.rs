@@ -76,14 +76,14 @@ fn the_package_is_installed_joined_upgraded_and_purged_and_the_data_stays() {
     // The device's number is one that is set aside for local use, so no disk has it.
     root.run("mkdir -p /srv/weir/flash /dev/disk/by-id; mknod /dev/sdx b 240 0; ln -s ../../sdx /dev/disk/by-id/wwn-1");
     let join = "weir join s1.bundle --slow-disk /dev/disk/by-id/wwn-1 --flash-disk /srv/weir/flash";
-    for (mistake, complaint) in [
+    for (mistake, error_message) in [
         ("weir ca bundle s3 directory --ca ca", "lacks DIRECTORY_FLAGS"),
         ("weir join cluster.env", "is not a bundle"),
         ("weir join s1.bundle", "needs --slow-disk"),
         (&join.replace("wwn-1", "wwn-2"), "cannot find"),
         (&join.replace("/srv/weir/flash", "/srv/weir/../../etc"), "neither a block device nor"),
     ] {
-        assert!(refuse(&mut root.command(mistake)).contains(complaint), "{mistake}");
+        assert!(refuse(&mut root.command(mistake)).contains(error_message), "{mistake}");
         assert!(!root.path("etc/weir").exists(), "{mistake} has changed something");
     }
 

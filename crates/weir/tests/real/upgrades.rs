@@ -118,7 +118,7 @@ fn a_loaded_cluster_goes_forward_back_and_forward_for_good_with_no_error_at_a_cl
     eventually("the node is named", || {
         refuse(&mut cluster.command("upgrade finish")).contains(&format!("node n4 (version {VERSION}, away)"))
     });
-    cluster.revive();
+    cluster.ensure_running();
     let active = cluster.json("status")["active_controller"].take();
     let standby = ["c0", "c1"].into_iter().find(|&name| active != name).unwrap();
     cluster.kill(&[standby]);
@@ -139,7 +139,7 @@ fn a_loaded_cluster_goes_forward_back_and_forward_for_good_with_no_error_at_a_cl
 
     // From now on the old release refuses, or is refused, and changes nothing.
     assert_this_release_stops(&cluster, standby);
-    cluster.revive();
+    cluster.ensure_running();
     cluster.install(THIS_RELEASE);
     for line in ["status", "restart n0", "volume delete new --force"] {
         assert!(has_both_numbers(&refuse(&mut cluster.command(line))), "{line}");
@@ -151,7 +151,7 @@ fn a_loaded_cluster_goes_forward_back_and_forward_for_good_with_no_error_at_a_cl
     let disks = checksums_under(&cluster.directory("n0"));
     assert_this_release_stops(&cluster, "n0");
     assert_eq!(checksums_under(&cluster.directory("n0")), disks);
-    cluster.revive();
+    cluster.ensure_running();
     cluster.await_redundancy(&[]);
 
     assert_eq!(cluster.json("volume show load-1")["note"], "hello");
@@ -195,7 +195,7 @@ fn several_cells_and_their_directory_are_switched_on_together() {
     }
     cluster.kill(&["d0"]);
     assert_this_release_stops(&cluster, "d0");
-    cluster.revive();
+    cluster.ensure_running();
     load.await_progress();
     load.finish();
     for volume in ["old", "new"] {

@@ -47,8 +47,8 @@ fn a_command_and_a_node_say_that_their_controller_is_of_another_version() {
                 stream.write_all(&frame_from_the_future()).and_then(|()| stream.read_to_end(&mut Vec::new()));
         }
     });
-    let complaint = refuse(weir().args(["status", "--cluster", &controller]));
-    assert!(complaint.contains(&mismatch()), "{complaint}");
+    let error_message = refuse(weir().args(["status", "--cluster", &controller]));
+    assert!(error_message.contains(&mismatch()), "{error_message}");
 
     let home = tempfile::tempdir().unwrap();
     let log = home.path().join("log");

@@ -33,7 +33,7 @@ fn a_volume_grows_under_a_connection_that_goes_on_working() {
 
     assert!(refuse(&mut cluster.command("volume grow disk --size 4MiB")).contains("cannot shrink"));
     cluster.run("down");
-    cluster.revive();
+    cluster.ensure_running();
     assert_eq!(cluster.json("volume show disk")["size_bytes"], 8 * MIB);
     cluster.verify("g1", "disk");
 }
@@ -74,7 +74,7 @@ fn caps_hold_through_any_gateway_and_after_a_restart() {
 
     cluster.run("volume cap disk --bandwidth 4MiB");
     cluster.run("down");
-    cluster.revive();
+    cluster.ensure_running();
     assert!(time_to_read(&cluster, "g1", 6, MIB) >= Duration::from_secs(1));
     assert!(refuse(&mut cluster.command("volume cap disk --bandwidth 0")).contains("zero"));
 }

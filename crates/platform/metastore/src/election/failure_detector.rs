@@ -24,7 +24,7 @@ const NO_HEARTBEAT: Duration = Duration::from_millis(2500);
 const LOADING: Duration = Duration::from_secs(5);
 /// One observation counts for at most this long, so the leader is not blamed for time in which this controller was
 /// paused, or the store answered nobody.
-const LONGEST_LOOK: Duration = Duration::from_millis(200);
+const MAX_POLL_GAP: Duration = Duration::from_millis(200);
 const MAX_DOUBLINGS: u32 = 4;
 /// A wait counts as a stall from here on. Two pings, or two heartbeats of an idle leader, are closer together.
 const STALL: Duration = Duration::from_millis(380);
@@ -140,7 +140,7 @@ impl FailureDetector {
         fitness: Fitness,
     ) -> Option<&'static str> {
         let since_last_look = now - std::mem::replace(&mut self.looked_at, now);
-        let passed = since_last_look.min(LONGEST_LOOK);
+        let passed = since_last_look.min(MAX_POLL_GAP);
         let still_for = self.heartbeat.observe(head.heartbeat, passed);
         let idle_for = self.served.observe(head.served, passed);
         self.silent_for += passed;

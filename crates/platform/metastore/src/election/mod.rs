@@ -22,11 +22,11 @@ use crate::store::{RetryingStore, Store};
 
 /// How often a standby reads the head and pings the leader.
 const POLL: Duration = Duration::from_millis(100);
-const SIGHTING_LASTS: Duration = Duration::from_secs(3);
+const OBSERVATION_LASTS: Duration = Duration::from_secs(3);
 /// A leader may be slow from its work and not from its machine, and then so is the next. So one that has led does not
 /// replace another for slowness this soon.
-const TURN_LASTS: Duration = Duration::from_secs(300);
-const PAUSE_AFTER_TROUBLE: Duration = Duration::from_secs(1);
+const MIN_TERM_IF_SLOW: Duration = Duration::from_secs(300);
+const PAUSE_AFTER_ERROR: Duration = Duration::from_secs(1);
 
 /// One controller's place among those that share a store.
 pub struct Replica {
@@ -36,20 +36,20 @@ pub struct Replica {
     lone_terms: Cell<u32>,
     has_led: Cell<bool>,
     rests_until: Cell<Instant>,
-    trouble: RefCell<Option<ReadError>>,
+    last_error: RefCell<Option<ReadError>>,
     /// The leader's address at the last look, and when that was.
     sighting: RefCell<Option<(String, Instant)>>,
 }
 
 /// What a standby knows of one term.
-struct Watch {
+struct TermObservation {
     term_nonce: TermNonce,
     failure_detector: FailureDetector,
     ping_result: Rc<Cell<Option<PingResult>>>,
     _pings: Task,
 }
 
-impl Watch {
+impl TermObservation {
     fn is_of(&self, head: &Head) -> bool {
         self.term_nonce == head.metadata_version.term_nonce
     }
@@ -59,12 +59,12 @@ impl Replica {
     /// `own_address` is where the other controllers ping this one. No two may give the same.
     pub fn new(host: &Host, store: Rc<dyn Store>, own_address: impl Into<String>) -> Self {
         let store = RetryingStore::new(host, store);
-        let (lone_terms, has_led, rests_until, trouble, sighting) = Default::default();
-        Self { store, address: own_address.into(), lone_terms, has_led, rests_until, trouble, sighting }
+        let (lone_terms, has_led, rests_until, last_error, sighting) = Default::default();
+        Self { store, address: own_address.into(), lone_terms, has_led, rests_until, last_error, sighting }
     }
 
     /// Resets `follower` and keeps it up to date until this controller leads, however long that takes. It
-    /// then holds all that was ever committed. A store that is damaged is never led: see [`Self::trouble`].
+    /// then holds all that was ever committed. A store that is damaged is never led: see [`Self::last_error`].
     pub async fn campaign(&self, follower: &mut impl Follower) -> Leadership {
         let Ok(leadership) = self.campaign_while(follower, |_| Ok::<(), Infallible>(())).await;
         leadership
@@ -78,7 +78,7 @@ impl Replica {
         check: impl Fn(&F) -> Result<(), E>,
     ) -> Result<Leadership, E> {
         let (mut reader, mut watch) = (Reader::new(&self.store), None);
-        let rests_for = if self.has_led.replace(true) { TURN_LASTS } else { Duration::ZERO };
+        let rests_for = if self.has_led.replace(true) { MIN_TERM_IF_SLOW } else { Duration::ZERO };
         self.rests_until.set(self.store.host.now() + rests_for);
         loop {
             let round = match reader.catch_up(follower).await {
@@ -88,7 +88,7 @@ impl Replica {
                 }
                 Err(error) => Err(error),
             };
-            let earlier = self.trouble.replace(round.as_ref().err().cloned());
+            let earlier = self.last_error.replace(round.as_ref().err().cloned());
             match round {
                 Ok(Some(leadership)) => return Ok(leadership),
                 Ok(None) => self.store.host.sleep(POLL).await,
@@ -96,27 +96,27 @@ impl Replica {
                     if earlier.as_ref() != Some(&error) {
                         tracing::error!(%error, "cannot follow the metadata store");
                     }
-                    self.store.host.sleep(PAUSE_AFTER_TROUBLE).await;
+                    self.store.host.sleep(PAUSE_AFTER_ERROR).await;
                 }
             }
         }
     }
 
     /// Why the campaign is getting nowhere, if it is.
-    pub fn trouble(&self) -> Option<ReadError> {
-        self.trouble.borrow().clone()
+    pub fn last_error(&self) -> Option<ReadError> {
+        self.last_error.borrow().clone()
     }
 
     /// The leader's address, while this controller stands by and keeps up with the store.
     pub fn leader(&self) -> Option<String> {
         let (leader, at) = self.sighting.borrow().clone()?;
-        (self.store.host.now() - at < SIGHTING_LASTS).then_some(leader)
+        (self.store.host.now() - at < OBSERVATION_LASTS).then_some(leader)
     }
 
     /// Why a standby could not take over now, in plain words.
     pub fn not_ready_reason(&self) -> Option<String> {
-        match self.trouble() {
-            Some(trouble) => Some(format!("it cannot follow the metadata store: {trouble}")),
+        match self.last_error() {
+            Some(last_error) => Some(format!("it cannot follow the metadata store: {last_error}")),
             None => self.leader().is_none().then(|| "it has not heard from the metadata store lately".into()),
         }
     }
@@ -125,7 +125,7 @@ impl Replica {
         &self,
         head: Option<Head>,
         reader: &Reader,
-        watch: &mut Option<Watch>,
+        watch: &mut Option<TermObservation>,
         follower: &impl Follower,
     ) -> Result<Option<Leadership>, ReadError> {
         let reason =
@@ -146,7 +146,7 @@ impl Replica {
         &self,
         head: &Head,
         fitness: Fitness,
-        watch: &mut Option<Watch>,
+        watch: &mut Option<TermObservation>,
     ) -> Option<&'static str> {
         let host = &self.store.host;
         let Some(leader) = &head.leader else { return Some("the store has been restored") };
@@ -159,7 +159,7 @@ impl Replica {
             let ping_result = Rc::default();
             let _pings =
                 host.spawn_scoped(ping(host.clone(), Link::new(host, leader), Rc::clone(&ping_result)));
-            Watch {
+            TermObservation {
                 term_nonce: head.metadata_version.term_nonce,
                 failure_detector: FailureDetector::new(host.now(), self.lone_terms.get()),
                 ping_result,

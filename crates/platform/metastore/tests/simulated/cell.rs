@@ -19,11 +19,11 @@ pub struct Cell {
 pub struct Controller {
     pub process: Process,
     pub replica: Rc<Replica>,
-    pub mind: Rc<Mind>,
+    pub state: Rc<ControllerState>,
 }
 
 #[derive(Default)]
-pub struct Mind {
+pub struct ControllerState {
     pub records: RefCell<Records>,
     pub resets: RefCell<u32>,
     /// How long it stays inactive after it has won.
@@ -32,7 +32,7 @@ pub struct Mind {
     pub activated: Signal,
 }
 
-impl Follower for &Mind {
+impl Follower for &ControllerState {
     fn reset(&mut self) {
         *self.resets.borrow_mut() += 1;
         self.records.borrow_mut().reset();
@@ -48,31 +48,31 @@ impl Controller {
         let process = world.start(&format!("c{index}"));
         let (host, address) = (process.host(), format!("c{index}:1"));
         let replica = Rc::new(Replica::new(&host, store.connect(&host, process.name()), &address));
-        let mind = Rc::new(Mind::default());
-        let asked = mind.clone();
+        let state = Rc::new(ControllerState::default());
+        let asked = state.clone();
         process.spawn(serve(host.clone(), host.listen(&address).unwrap(), move |call, _| {
             if let ControlCall::Ping(_, responder) = call {
                 responder.reply(asked.leadership.borrow().as_ref().map(drop).ok_or(NotActive));
             }
         }));
-        process.spawn(Self::run(host, replica.clone(), mind.clone()));
-        Self { process, replica, mind }
+        process.spawn(Self::run(host, replica.clone(), state.clone()));
+        Self { process, replica, state }
     }
 
-    async fn run(host: Host, replica: Rc<Replica>, mind: Rc<Mind>) {
+    async fn run(host: Host, replica: Rc<Replica>, state: Rc<ControllerState>) {
         loop {
-            let leadership = replica.campaign(&mut &*mind).await;
-            host.sleep(mind.loading.take()).await;
-            mind.leadership.replace(Some(leadership.clone()));
-            mind.activated.raise();
+            let leadership = replica.campaign(&mut &*state).await;
+            host.sleep(state.loading.take()).await;
+            state.leadership.replace(Some(leadership.clone()));
+            state.activated.raise();
             leadership.deposed().await;
-            mind.leadership.take();
+            state.leadership.take();
         }
     }
 
     /// What it believes, rightly or not.
     pub fn leadership(&self) -> Option<Leadership> {
-        self.mind.leadership.borrow().clone().filter(|_| self.process.is_alive())
+        self.state.leadership.borrow().clone().filter(|_| self.process.is_alive())
     }
 }
 

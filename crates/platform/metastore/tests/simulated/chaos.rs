@@ -11,7 +11,7 @@ use weir_core::{MetadataVersion, Term};
 use weir_host::Host;
 use weir_metastore::{Follower, Records};
 
-use crate::cell::{Cell, Mind, SECOND};
+use crate::cell::{Cell, ControllerState, SECOND};
 
 const SEEDS: u64 = 200;
 const COUNTER: &[u8] = b"counter";
@@ -38,16 +38,16 @@ fn steps_in(records: &Records) -> u64 {
 
 /// What the world outside has been told.
 #[derive(Default)]
-struct Told {
+struct Confirmed {
     steps: Shared<u64>,
     term: Shared<Term>,
     metadata_version: Shared<Option<MetadataVersion>>,
 }
 
-async fn work(host: Host, mind: Rc<Mind>, told: Rc<Told>) {
+async fn work(host: Host, state: Rc<ControllerState>, told: Rc<Confirmed>) {
     loop {
-        let leader = mind.activated.until_some(|| mind.leadership.borrow().clone()).await;
-        let mut steps = steps_in(&mind.records.borrow());
+        let leader = state.activated.until_some(|| state.leadership.borrow().clone()).await;
+        let mut steps = steps_in(&state.records.borrow());
         told.term.set(told.term.get().max(leader.term()));
         loop {
             let (known_steps, known_term, known_metadata_version) =
@@ -74,10 +74,10 @@ async fn work(host: Host, mind: Rc<Mind>, told: Rc<Told>) {
 }
 
 fn run(seed: u64) {
-    let (mut cell, told) = (Cell::new(seed, 3), Rc::new(Told::default()));
+    let (mut cell, told) = (Cell::new(seed, 3), Rc::new(Confirmed::default()));
     let employ = |cell: &Cell, index: usize| {
         let controller = &cell.controllers[index];
-        controller.process.spawn(work(controller.process.host(), controller.mind.clone(), told.clone()));
+        controller.process.spawn(work(controller.process.host(), controller.state.clone(), told.clone()));
     };
     let heal = |cell: &Cell| {
         cell.world.heal();
@@ -118,7 +118,7 @@ fn run(seed: u64) {
     cell.world.run_for(10 * SECOND);
     assert!(cell.leader_and_term() == leader && told.steps.get() > steps, "the cell did not settle");
     for controller in cell.controllers.iter().filter(|controller| controller.leadership().is_none()) {
-        assert!(steps_in(&controller.mind.records.borrow()) > steps, "a standby is not warm");
+        assert!(steps_in(&controller.state.records.borrow()) > steps, "a standby is not warm");
     }
 }
 

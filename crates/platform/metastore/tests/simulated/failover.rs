@@ -25,8 +25,8 @@ fn a_warm_standby_succeeds_a_crashed_leader_at_once() {
     cell.world.run_for(Duration::from_millis(350));
 
     let (successor, term) = cell.leader_and_term().unwrap();
-    let mind = &cell.controllers[successor].mind;
-    assert_eq!((term, mind.resets.take(), mind.records.take()), (2, 1, records([("key", "value")])));
+    let state = &cell.controllers[successor].state;
+    assert_eq!((term, state.resets.take(), state.records.take()), (2, 1, records([("key", "value")])));
     cell.world.run_for(30 * SECOND);
     assert_eq!(cell.leader_and_term(), Some((successor, 2)));
 }
@@ -113,7 +113,7 @@ fn a_standby_does_not_blame_the_leader_for_its_own_pause() {
 #[test]
 fn a_leader_is_given_time_to_load() {
     let cell = Cell::new(6, 3);
-    cell.controllers.iter().for_each(|controller| *controller.mind.loading.borrow_mut() = 4 * SECOND);
+    cell.controllers.iter().for_each(|controller| *controller.state.loading.borrow_mut() = 4 * SECOND);
     cell.controllers[0].process.crash();
     cell.world.run_for(20 * SECOND);
     assert_eq!(cell.leadership().term().0, 2);

@@ -53,8 +53,8 @@ fn a_standby_that_slept_through_a_trim_starts_over_and_one_that_kept_up_does_not
     cell.world.run_for(SECOND);
 
     for (standby, resets) in [(1, 1), (2, 2)] {
-        let mind = &cell.controllers[standby].mind;
-        assert_eq!((mind.resets.take(), mind.records.take()), (resets, records([("kept", "value")])));
+        let state = &cell.controllers[standby].state;
+        assert_eq!((state.resets.take(), state.records.take()), (resets, records([("kept", "value")])));
     }
 }
 
@@ -90,7 +90,7 @@ fn a_store_that_was_rolled_back_never_passes_for_what_peers_have_seen() {
     assert!(new.metadata_version().follows(lost), "its revision has caught up");
     assert!(new.follows(shared) && new.follows(new.metadata_version()) && !new.follows(lost));
     let standby = &cell.controllers[1 - cell.leader_and_term().unwrap().0];
-    assert_eq!(standby.mind.records.take(), records([("before", "1"), ("after", "3")]));
+    assert_eq!(standby.state.records.take(), records([("before", "1"), ("after", "3")]));
 }
 
 #[test]
@@ -105,7 +105,7 @@ fn a_standby_that_slept_through_a_rollback_does_not_mix_two_histories() {
     (0..3).for_each(|_| cell.commit("after", "2"));
     cell.controllers[1].process.resume();
     cell.world.run_for(SECOND);
-    assert_eq!(cell.controllers[1].mind.records.take(), records([("after", "2")]));
+    assert_eq!(cell.controllers[1].state.records.take(), records([("after", "2")]));
 }
 
 #[test]
@@ -138,7 +138,7 @@ fn any_value_that_is_missing_or_corrupt_is_reported_and_nobody_leads() {
             cell.store.replace(image.clone());
             cell.restart(0);
             cell.world.run_for(3 * SECOND);
-            assert_eq!(cell.controllers[0].replica.trouble(), Some(ReadError::Damaged(damage)));
+            assert_eq!(cell.controllers[0].replica.last_error(), Some(ReadError::Damaged(damage)));
             assert!(cell.leader_and_term().is_none() && cell.store.image() == image);
         }
     }
@@ -153,7 +153,7 @@ fn a_store_that_has_lost_both_head_and_turn_is_not_taken_for_a_new_one() {
     cell.store.replace(image.clone());
     cell.restart(0);
     cell.world.run_for(3 * SECOND);
-    assert_eq!(cell.controllers[0].replica.trouble(), Some(Damage::Headless.into()));
+    assert_eq!(cell.controllers[0].replica.last_error(), Some(Damage::Headless.into()));
     assert!(cell.store.image() == image);
 }
 
@@ -190,7 +190,7 @@ fn nobody_leads_a_store_whose_restore_was_interrupted() {
     assert_eq!(cell.world.try_block_on(Duration::from_millis(10), restoring), None);
     cell.world.run_for(10 * SECOND);
     assert_eq!(cell.leader_and_term(), None);
-    assert_eq!(cell.controllers[1].replica.trouble(), Some(Damage::Headless.into()));
+    assert_eq!(cell.controllers[1].replica.last_error(), Some(Damage::Headless.into()));
 }
 
 /// A store in format 1, with a snapshot and a log, and then a backup of it: lines of a key and hexadecimal.

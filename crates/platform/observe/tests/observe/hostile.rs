@@ -6,12 +6,12 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::mpsc;
 use std::time::Instant;
 
-use crate::rig::{PATIENCE, active, request, serve, status};
+use crate::rig::{TEST_TIMEOUT, active, request, serve, status};
 
 /// What the server said before it hung up.
 fn last_words(mut stream: TcpStream) -> String {
     let mut said = Vec::new();
-    stream.set_read_timeout(Some(PATIENCE)).unwrap();
+    stream.set_read_timeout(Some(TEST_TIMEOUT)).unwrap();
     let ended = stream.read_to_end(&mut said);
     assert!(!ended.is_err_and(|error| error.kind() == ErrorKind::WouldBlock), "it kept listening");
     String::from_utf8_lossy(&said).into()

@@ -16,14 +16,14 @@ use weir_wire::status::{
     ClientLoad, Counters, NodeLoad, NodeReport, NodeSpace, NodeState, SpaceReport, Status,
 };
 
-pub const PATIENCE: Duration = Duration::from_secs(120);
+pub const TEST_TIMEOUT: Duration = Duration::from_secs(120);
 pub const HOSTILE: &str = "<img src=x onerror=alert(1)>\"\\\n</script>";
 
 pub fn serve(read: impl Fn() -> HealthReport + Send + 'static) -> SocketAddr {
     let (tell, told) = mpsc::channel();
     std::thread::spawn(move || {
         weir_linux::run(async |host| {
-            let (identity, lifetime) = (Identity::new(Role::Controller, "c0").unwrap(), 100 * PATIENCE);
+            let (identity, lifetime) = (Identity::new(Role::Controller, "c0").unwrap(), 100 * TEST_TIMEOUT);
             let credentials = Authority::create(lifetime).unwrap().issue(&identity, &[], lifetime).unwrap();
             let host = weir_tls::secure(&host, credentials).unwrap();
             let monitor = Monitor::default();
@@ -47,7 +47,7 @@ pub fn active(status: &Status) -> HealthReport {
 /// The code and the body.
 pub fn request(address: SocketAddr, method_and_path: &str) -> (u16, String) {
     let (mut stream, mut reply) = (TcpStream::connect(address).unwrap(), String::new());
-    stream.set_read_timeout(Some(PATIENCE)).unwrap();
+    stream.set_read_timeout(Some(TEST_TIMEOUT)).unwrap();
     stream.write_all(format!("{method_and_path} HTTP/1.1\r\nHost: weir\r\n\r\n").as_bytes()).unwrap();
     stream.read_to_string(&mut reply).unwrap();
     (reply[9..12].parse().unwrap(), reply.split_once("\r\n\r\n").unwrap().1.into())

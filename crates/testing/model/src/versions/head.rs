@@ -1,6 +1,6 @@
 //! A head's owner: writing, cleaning, checkpoints and cuts.
 
-use super::Flaw;
+use super::Bug;
 use super::state::{State, Version};
 use super::stored::{Content, Extent, Loaded, Location, Root, Slot};
 use super::tree::VersionId;
@@ -126,11 +126,11 @@ impl State {
         Some(())
     }
 
-    pub fn commit_checkpoint(&mut self, id: VersionId, flaw: Option<Flaw>) -> Option<()> {
+    pub fn commit_checkpoint(&mut self, id: VersionId, bug: Option<Bug>) -> Option<()> {
         let Checkpoint { root, delete, floor } = self.head_mut(id).checkpoint.take()?;
         self.head_mut(id).root = root;
         delete.into_iter().for_each(|number| self.delete_extent(id, number));
-        self.note_review(id, floor, flaw);
+        self.note_review(id, floor, bug);
         Some(())
     }
 
@@ -142,13 +142,13 @@ impl State {
     }
 
     /// Writes that follow go to a new extent, and need not wait for the commit.
-    pub fn fix_cut(&mut self, id: VersionId, flaw: Option<Flaw>) -> Option<()> {
+    pub fn fix_cut(&mut self, id: VersionId, bug: Option<Bug>) -> Option<()> {
         let log = self.log(id);
         let mut root = self.store_map(id, log)?;
         let (content, head) = (self.versions[&id].content, self.head_mut(id));
-        if flaw != Some(Flaw::ExtentStraddlesTheCut) {
+        if bug != Some(Bug::ExtentStraddlesTheCut) {
             head.open = None;
-            if flaw != Some(Flaw::ReplayBeginsBelowTheCut) {
+            if bug != Some(Bug::ReplayBeginsBelowTheCut) {
                 root.replay_from = Location { extent: head.next_number, slot: 0 };
             }
         } else {
@@ -165,9 +165,9 @@ impl State {
     }
 
     /// A head that has not changed since its last checkpoint is frozen with the same root.
-    pub fn snapshot_as_it_is(&mut self, id: VersionId, flaw: Option<Flaw>) {
+    pub fn snapshot_as_it_is(&mut self, id: VersionId, bug: Option<Bug>) {
         let Head { mut root, next_number, .. } = *self.head(id);
-        if flaw != Some(Flaw::ReplayBeginsBelowTheCut) {
+        if bug != Some(Bug::ReplayBeginsBelowTheCut) {
             root.replay_from = Location { extent: next_number, slot: 0 };
         }
         self.freeze(id, root, next_number, self.versions[&id].content);

@@ -24,7 +24,7 @@ use self::tree::VersionId;
 #[derive(Clone, Copy, Debug)]
 pub struct Versions {
     pub budget: Budget,
-    pub flaw: Option<Flaw>,
+    pub bug: Option<Bug>,
 }
 
 /// How often each thing may happen in a history. Deletions, reviews and the ends of extents have no limit.
@@ -40,7 +40,7 @@ pub struct Budget {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Flaw {
+pub enum Bug {
     /// The log goes on in an extent that the snapshot keeps.
     ExtentStraddlesTheCut,
     /// The cleaner's output is opened before the cut, and installed after it.
@@ -78,7 +78,7 @@ pub enum Step {
 impl Versions {
     fn head_steps(&self, state: &State, id: VersionId, head: &Head, steps: &mut Vec<Step>) {
         let mut offer = |step, is_possible: bool| steps.extend(is_possible.then_some(step));
-        let (left, has) = (state.left, |flaw| self.flaw == Some(flaw));
+        let (left, has) = (state.left, |bug| self.bug == Some(bug));
         (0..BLOCKS as u8).for_each(|block| offer(Step::Write { head: id, block }, left.writes > 0));
         offer(Step::Seal(id), head.open.is_some());
         for victim in (0..head.next_number).filter(|&number| Some(number) != head.open) {
@@ -87,11 +87,11 @@ impl Versions {
         }
         offer(Step::Install(id), head.cleaning.is_some());
         let may_store =
-            head.checkpoint.is_none() && (head.cut.is_none() || has(Flaw::CheckpointOvertakesTheCut));
+            head.checkpoint.is_none() && (head.cut.is_none() || has(Bug::CheckpointOvertakesTheCut));
         offer(Step::StoreCheckpoint(id), left.checkpoints > 0 && may_store);
         offer(Step::CommitCheckpoint(id), head.checkpoint.is_some());
         let is_between_checkpoints = head.checkpoint.is_none() && head.cut.is_none();
-        let is_between_cleanings = head.cleaning.is_none() || has(Flaw::CleaningStraddlesTheCut);
+        let is_between_cleanings = head.cleaning.is_none() || has(Bug::CleaningStraddlesTheCut);
         offer(Step::FixCut(id), left.snapshots > 0 && is_between_checkpoints && is_between_cleanings);
         offer(Step::CommitCut(id), head.cut.is_some() && head.checkpoint.is_none());
         let is_tidy = || head.is_idle() && state.view(id).load(head.root.summary) == Some(head.loaded);
@@ -137,10 +137,10 @@ impl Model for Versions {
             Step::Copy { head, victim } => next.copy(head, victim)?,
             Step::Install(head) => next.install(head)?,
             Step::StoreCheckpoint(head) => next.store_checkpoint(head)?,
-            Step::CommitCheckpoint(head) => next.commit_checkpoint(head, self.flaw)?,
-            Step::FixCut(head) => next.fix_cut(head, self.flaw)?,
+            Step::CommitCheckpoint(head) => next.commit_checkpoint(head, self.bug)?,
+            Step::FixCut(head) => next.fix_cut(head, self.bug)?,
             Step::CommitCut(head) => next.commit_cut(head)?,
-            Step::SnapshotAsItIs(head) => next.snapshot_as_it_is(head, self.flaw),
+            Step::SnapshotAsItIs(head) => next.snapshot_as_it_is(head, self.bug),
             Step::TakeOver(head) => next.take_over(head)?,
             Step::Detach(head) => next.reshape(|tree| tree.detach(head)),
             Step::Clone(snapshot) => next.branch(snapshot)?,
@@ -148,12 +148,12 @@ impl Model for Versions {
                 next.branch(to)?;
                 next.reshape(|tree| tree.delete(head));
             }
-            Step::Delete(version) if self.flaw == Some(Flaw::OneOfSeveralChildrenInherits) => {
+            Step::Delete(version) if self.bug == Some(Bug::OneOfSeveralChildrenInherits) => {
                 next.reshape(|tree| tree.delete_in_favour_of_the_first_child(version));
             }
             Step::Delete(version) => next.reshape(|tree| tree.delete(version)),
-            Step::BeginReview(snapshot) => next.begin_review(snapshot, self.flaw)?,
-            Step::EndReview => next.end_review(self.flaw)?,
+            Step::BeginReview(snapshot) => next.begin_review(snapshot, self.bug)?,
+            Step::EndReview => next.end_review(self.bug)?,
         }
         next.left.spend(step);
         Some(next)

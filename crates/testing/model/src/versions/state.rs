@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use super::head::Head;
 use super::stored::{Content, Extent, Extents, Loaded, Location, Root, Slot, View};
 use super::tree::{Change, ExtentId, Tree, VersionId};
-use super::{Budget, Flaw};
+use super::{Budget, Bug};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct State {
@@ -117,17 +117,17 @@ impl State {
     }
 
     /// A review counts only if the version has inherited nothing since it began.
-    pub(super) fn note_review(&mut self, id: VersionId, floor: u8, flaw: Option<Flaw>) {
-        if floor == self.tree.floor(id) || flaw == Some(Flaw::AnyReviewCounts) {
+    pub(super) fn note_review(&mut self, id: VersionId, floor: u8, bug: Option<Bug>) {
+        if floor == self.tree.floor(id) || bug == Some(Bug::AnyReviewCounts) {
             self.version_mut(id).owes_review = false;
         }
     }
 
-    pub(super) fn begin_review(&mut self, version: VersionId, flaw: Option<Flaw>) -> Option<()> {
+    pub(super) fn begin_review(&mut self, version: VersionId, bug: Option<Bug>) -> Option<()> {
         let Kind::Snapshot { root, .. } = self.versions[&version].kind else { return None };
         let view = self.view(version);
         let loaded = view.load(root.summary)?;
-        let summary = Some(root.summary).filter(|_| flaw != Some(Flaw::SummaryLooksUnused));
+        let summary = Some(root.summary).filter(|_| bug != Some(Bug::SummaryLooksUnused));
         let live_in = |number| {
             let slots = loaded.locations().chain(summary).filter(|at| at.extent == number);
             Some((self.tree.resolve(version, number)?, slots.fold(0, |live, at| live | 1 << at.slot)))
@@ -137,7 +137,7 @@ impl State {
         Some(())
     }
 
-    pub(super) fn end_review(&mut self, flaw: Option<Flaw>) -> Option<()> {
+    pub(super) fn end_review(&mut self, bug: Option<Bug>) -> Option<()> {
         let Review { version, floor, live } = self.review.take()?;
         let exists = self.tree.contains(version);
         for (id, live) in live {
@@ -151,7 +151,7 @@ impl State {
             }
         }
         if exists {
-            self.note_review(version, floor, flaw);
+            self.note_review(version, floor, bug);
         }
         Some(())
     }

@@ -36,16 +36,16 @@ struct Write {
     is_certain: bool,
     is_answered: bool,
     applied_by: Moment,
-    standing_at: Moment,
-    /// The latest `standing_at` of this write and all that were sent before it.
-    any_standing_at: Moment,
+    current_at: Moment,
+    /// The latest `current_at` of this write and all that were sent before it.
+    any_current_at: Moment,
     /// The acknowledged write of a newer connection, on top of which this one must not land.
     fenced_by: Option<WriteId>,
 }
 
 impl Write {
     fn precedes(&self, other: &Write) -> bool {
-        self.applied_by < other.standing_at || self.fenced_by == Some(other.id)
+        self.applied_by < other.current_at || self.fenced_by == Some(other.id)
     }
 
     fn clashes_with(&self, other: &Write) -> bool {
@@ -105,8 +105,8 @@ impl History {
             is_certain,
             is_answered,
             applied_by: NEVER,
-            standing_at: now,
-            any_standing_at: now,
+            current_at: now,
+            any_current_at: now,
             fenced_by,
         });
     }
@@ -151,8 +151,8 @@ impl History {
         let candidates = &candidates[..candidates.partition_point(|&place| self.writes[place].sent <= now)];
         for &place in candidates.iter().rev() {
             let write = &self.writes[place];
-            let (applied_by, standing_at) = (write.applied_by.min(now), write.standing_at.max(sent));
-            let seen = Write { is_certain: true, applied_by, standing_at, ..*write };
+            let (applied_by, current_at) = (write.applied_by.min(now), write.current_at.max(sent));
+            let seen = Write { is_certain: true, applied_by, current_at, ..*write };
             match self.conflict_with(&seen) {
                 Some(later) => anomaly = anomaly.or(Some(Anomaly::Stale { seen: seen.id, later })),
                 None if explanation.is_some() => return Ok(Moment::default()),
@@ -160,11 +160,10 @@ impl History {
             }
         }
         let (place, seen) = explanation.ok_or(anomaly.unwrap_or(Anomaly::Invented(value)))?;
-        let Write { standing_at, sent, .. } = seen;
+        let Write { current_at, sent, .. } = seen;
         self.writes[place] = seen;
-        let outdated =
-            self.writes[place..].iter_mut().take_while(|later| later.any_standing_at < standing_at);
-        outdated.for_each(|later| later.any_standing_at = standing_at);
+        let outdated = self.writes[place..].iter_mut().take_while(|later| later.any_current_at < current_at);
+        outdated.for_each(|later| later.any_current_at = current_at);
         Ok(sent)
     }
 
@@ -184,7 +183,7 @@ impl History {
     /// A write that would have to come both before and after this one.
     fn conflict_with(&self, write: &Write) -> Option<WriteId> {
         // It precedes none of the others.
-        let recent = self.writes.iter().rev().take_while(|other| write.applied_by < other.any_standing_at);
+        let recent = self.writes.iter().rev().take_while(|other| write.applied_by < other.any_current_at);
         let fence = write.fenced_by.and_then(|id| self.place_of(id)).map(|place| &self.writes[place]);
         recent.chain(fence).find(|other| write.clashes_with(other)).map(|other| other.id)
     }
@@ -262,10 +261,14 @@ mod tests {
                     _ => drop(history.observe(value, at(rng.random_range(0..now)), at(now))),
                 }
                 for write in &history.writes {
-                    let seen = Write { standing_at: at(rng.random_range(0..=now)), ..*write };
-                    let rival = history.writes.iter().rev().find(|other| seen.clashes_with(other));
-                    assert_eq!(history.conflict_with(&seen), rival.map(|rival| rival.id), "seed {seed}");
-                    clashes += u32::from(rival.is_some());
+                    let seen = Write { current_at: at(rng.random_range(0..=now)), ..*write };
+                    let conflict = history.writes.iter().rev().find(|other| seen.clashes_with(other));
+                    assert_eq!(
+                        history.conflict_with(&seen),
+                        conflict.map(|conflict| conflict.id),
+                        "seed {seed}"
+                    );
+                    clashes += u32::from(conflict.is_some());
                 }
             }
         }

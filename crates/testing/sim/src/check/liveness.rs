@@ -16,13 +16,13 @@ const ANSWERED_WITHIN: Duration = Duration::from_secs(15);
 const BETWEEN_TRIES: Duration = Duration::from_millis(100);
 
 impl Cluster {
-    /// Runs `aftermath`, and meanwhile has clients try each volume. There must be no fault left.
+    /// Runs `recovery`, and meanwhile has clients try each volume. There must be no fault left.
     #[track_caller]
-    pub(crate) fn expecting_answers(&self, volumes: &[Rc<Volume>], aftermath: impl FnOnce()) {
-        let (host, mut trials) = (self.world.host(), Vec::new());
+    pub(crate) fn expecting_answers(&self, volumes: &[Rc<Volume>], recovery: impl FnOnce()) {
+        let (host, mut probes) = (self.world.host(), Vec::new());
         for volume in volumes {
             for gateway in 0..self.shape.gateways {
-                trials.push(Trial {
+                probes.push(Probe {
                     host: host.clone(),
                     volume: volume.clone(),
                     gateway,
@@ -34,7 +34,7 @@ impl Cluster {
             if !self.shape.is_tight() {
                 let gateway = host.random() as usize % self.shape.gateways;
                 let orchestrator = volume.needs_attachment.get().then(|| self.orchestrator_of(volume));
-                trials.push(Trial {
+                probes.push(Probe {
                     host: host.clone(),
                     volume: volume.clone(),
                     gateway,
@@ -43,14 +43,14 @@ impl Cluster {
                 });
             }
         }
-        let (run, ended) = join_all(trials.into_iter().map(Trial::run)).remote_handle();
+        let (run, ended) = join_all(probes.into_iter().map(Probe::run)).remote_handle();
         host.spawn(run);
-        aftermath();
+        recovery();
         self.wait("the trials to end", ended);
     }
 }
 
-struct Trial {
+struct Probe {
     host: Host,
     volume: Rc<Volume>,
     gateway: usize,
@@ -59,11 +59,11 @@ struct Trial {
     orchestrator: Option<Orchestrator>,
 }
 
-impl Trial {
+impl Probe {
     async fn run(self) {
         let Self { host, volume, gateway, writes, .. } = &self;
         let (what, began) = (if *writes { "write" } else { "read" }, host.now());
-        volume.is_on_trial.update(|is_on_trial| is_on_trial || *writes);
+        volume.is_being_probed.update(|is_being_probed| is_being_probed || *writes);
         let until_answered = async {
             while !self.is_answered().await {
                 host.sleep(BETWEEN_TRIES).await;
@@ -74,7 +74,7 @@ impl Trial {
             "stalled: g{gateway} answered no {what} of {} within {ANSWERED_WITHIN:?} of the last fault, at {began:?}",
             volume.name
         );
-        volume.is_on_trial.update(|is_on_trial| is_on_trial && !*writes);
+        volume.is_being_probed.update(|is_being_probed| is_being_probed && !*writes);
         tracing::info!(volume = volume.name, gateway, took = ?host.now() - began, "a trial {what} was answered");
     }
 

@@ -6,7 +6,7 @@ use crate::check::placement::Placement;
 use crate::{Cluster, Machine};
 
 /// Long enough for a connection that broke during the faults to be found out, and a restarted node to be heard.
-const AFTERMATH: Duration = Duration::from_secs(7);
+const SETTLING_TIME: Duration = Duration::from_secs(7);
 /// The shortest bound that status ever states.
 const LONGEST_WITHDRAWAL: Duration = Duration::from_secs(6);
 
@@ -16,7 +16,7 @@ impl Cluster {
     #[track_caller]
     pub fn settle(&self) {
         let is_away = |&node: &usize| !self.process(Machine::Node(node)).is_alive();
-        self.world.run_for(AFTERMATH);
+        self.world.run_for(SETTLING_TIME);
         self.wait_for_nodes(&(0..self.shape.nodes()).filter(is_away).collect::<Vec<_>>());
         self.await_redundancy();
         Placement::of(&self.shape, &self.extents());

@@ -22,8 +22,8 @@ use weir_world::{DiskFaults, Drive, Drives, DrivesImage, Process, World};
 use crate::guest::Timeline;
 
 /// Whatever should happen in a cluster that is being left alone happens within this time.
-const PATIENCE: Duration = Duration::from_secs(120);
-const LOOK_EVERY: Duration = Duration::from_millis(200);
+const STUCK_AFTER: Duration = Duration::from_secs(120);
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 pub struct Cluster {
     pub shape: Shape,
@@ -72,7 +72,7 @@ impl Cluster {
     }
 
     /// Starts a machine's role if it is dead, and resumes it if it is paused.
-    pub fn revive(&self, machine: Machine) {
+    pub fn ensure_running(&self, machine: Machine) {
         let running = self.processes.borrow().get(&machine).filter(|process| process.is_alive()).cloned();
         match running {
             Some(process) => process.resume(),
@@ -85,7 +85,7 @@ impl Cluster {
 
     pub fn restart(&self, machine: Machine) {
         self.process(machine).crash();
-        self.revive(machine);
+        self.ensure_running(machine);
     }
 
     /// As `SIGTERM`, with the wait for it to hand its volumes back and exit.
@@ -148,13 +148,13 @@ impl Cluster {
         self.world.heal();
         self.stores.iter().for_each(|store| store.set_faults(|faults| *faults = Default::default()));
         (0..self.disks.len()).for_each(|node| self.heal_disks(node));
-        self.shape.machines().into_iter().for_each(|machine| self.revive(machine));
+        self.shape.machines().into_iter().for_each(|machine| self.ensure_running(machine));
     }
 
     /// Runs the world until `work` is done.
     #[track_caller]
     pub fn wait<T>(&self, what: &str, work: impl Future<Output = T>) -> T {
-        match self.world.try_block_on(PATIENCE, work) {
+        match self.world.try_block_on(STUCK_AFTER, work) {
             Some(done) => done,
             None => self.give_up_on(what),
         }
@@ -163,17 +163,21 @@ impl Cluster {
     /// Runs the world until `holds`.
     #[track_caller]
     pub fn wait_until(&self, what: &str, mut holds: impl FnMut() -> bool) {
-        let deadline = self.world.elapsed() + PATIENCE;
+        let deadline = self.world.elapsed() + STUCK_AFTER;
         while !holds() {
             if self.world.elapsed() > deadline {
                 self.give_up_on(what);
             }
-            self.world.run_for(LOOK_EVERY);
+            self.world.run_for(POLL_INTERVAL);
         }
     }
 
     #[track_caller]
     fn give_up_on(&self, what: &str) -> ! {
-        panic!("stuck: waited {PATIENCE:?} for {what}, until {:?}\n{}", self.world.elapsed(), self.describe())
+        panic!(
+            "stuck: waited {STUCK_AFTER:?} for {what}, until {:?}\n{}",
+            self.world.elapsed(),
+            self.describe()
+        )
     }
 }

@@ -19,7 +19,7 @@ use weir_wire::status::{NodeState, Status};
 use super::{Cluster, Machine};
 use crate::Volume;
 
-const GLANCE: Duration = Duration::from_millis(100);
+const TRY_TIMEOUT: Duration = Duration::from_millis(100);
 
 impl Cluster {
     /// Asks the first cell.
@@ -49,7 +49,7 @@ impl Cluster {
 
     /// As [`Cluster::ask`], for when there may be no active controller.
     pub(crate) fn try_ask<C: Call<Reply = Answer<T>>, T>(&self, call: &C) -> Option<T> {
-        self.world.try_block_on(GLANCE, self.cells[0].call(call))
+        self.world.try_block_on(TRY_TIMEOUT, self.cells[0].call(call))
     }
 
     /// As [`Cluster::ask`], without waiting for the answer.
@@ -137,7 +137,7 @@ impl Cluster {
     }
 
     /// The nodes of the first extent there is, in layout order.
-    pub fn first_homes(&self) -> Vec<usize> {
+    pub fn first_extent_nodes(&self) -> Vec<usize> {
         self.extents()[0].nodes.iter().map(|name| Machine::number_in(name)).collect()
     }
 

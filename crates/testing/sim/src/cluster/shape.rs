@@ -9,7 +9,7 @@ use weir_device::{DeviceConfig, LocalDisks, StandInModel};
 use weir_gateway::Threads;
 
 use crate::Machine;
-use crate::chance::Chance;
+use crate::random_choices::RandomChoices;
 
 /// No seed fills nodes of this size.
 const ROOMY_BYTES: u64 = 32 * MIB;

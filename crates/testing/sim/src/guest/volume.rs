@@ -36,13 +36,13 @@ pub struct Volume {
     pub(crate) needs_attachment: Cell<bool>,
     /// A check of liveness is attaching it. Nothing is promised to a VM whose attachment is ended by force again and
     /// again, so the workload makes no new attachments meanwhile. It goes on trying its old ones.
-    pub(crate) is_on_trial: Cell<bool>,
+    pub(crate) is_being_probed: Cell<bool>,
     /// It is being renamed or deleted, so gateways may not know its name.
     pub(crate) is_leaving: Cell<bool>,
     /// Its workload is to hang up and wait.
     is_stopped: Cell<bool>,
     /// How often its workload has been asked for a burst by somebody who has only the volume.
-    stirrings: Cell<u64>,
+    bursts_asked: Cell<u64>,
     ordered: Signal,
 }
 
@@ -93,10 +93,10 @@ impl Volume {
             newest_writer: Cell::default(),
             plain_generation: Cell::new(0),
             needs_attachment: Cell::new(false),
-            is_on_trial: Cell::new(false),
+            is_being_probed: Cell::new(false),
             is_leaving: Cell::new(false),
             is_stopped: Cell::new(false),
-            stirrings: Cell::new(0),
+            bursts_asked: Cell::new(0),
             ordered: Signal::default(),
         }
     }
@@ -138,14 +138,14 @@ impl Volume {
         self.ordered.raise();
     }
 
-    pub(crate) fn stir(&self) {
-        self.stirrings.update(|stirrings| stirrings + 1);
+    pub(crate) fn ask_for_burst(&self) {
+        self.bursts_asked.update(|bursts_asked| bursts_asked + 1);
         self.ordered.raise();
     }
 
-    pub(super) async fn until_stirred(&self) {
-        let before = self.stirrings.get();
-        self.ordered.until(|| self.stirrings.get() > before).await;
+    pub(super) async fn until_burst_is_asked(&self) {
+        let before = self.bursts_asked.get();
+        self.ordered.until(|| self.bursts_asked.get() > before).await;
     }
 
     pub(super) async fn until_stopped_is(&self, is_stopped: bool) {

@@ -19,17 +19,17 @@ use weir_wire::admin::AttachMode;
 
 use super::registers::{self, REGISTERS_PER_BLOCK, Registers};
 use super::{Change, Connection, Orchestrator, Outcome, Uri, Volume};
-use crate::chance::Chance;
+use crate::random_choices::RandomChoices;
 
 #[derive(Clone, Debug)]
-pub struct Habits {
+pub struct WorkloadProfile {
     writing_connections: usize,
     /// These go through any gateway, so their reads are often forwarded.
     reading_connections: usize,
     depth: usize,
     burst_requests: u32,
     rest: Duration,
-    patience: Duration,
+    timeout: Duration,
     read_share: f64,
     zeros_share: f64,
     unaligned_share: f64,
@@ -40,7 +40,7 @@ pub struct Habits {
     migration_rate: f64,
 }
 
-impl Habits {
+impl WorkloadProfile {
     pub fn random(rng: &mut SmallRng) -> Self {
         Self {
             writing_connections: rng.one_of([1, 1, 2, 3]),
@@ -48,7 +48,7 @@ impl Habits {
             depth: rng.one_of([1, 4, 16, 40]),
             burst_requests: rng.one_of([4, 16, 40]),
             rest: Duration::from_millis(rng.one_of([300, 1000, 3000, 10_000])),
-            patience: Duration::from_millis(rng.one_of([200, 2000, 20_000])),
+            timeout: Duration::from_millis(rng.one_of([200, 2000, 20_000])),
             read_share: rng.one_of([0.2, 0.5]),
             zeros_share: rng.one_of([0.0, 0.05, 0.3]),
             unaligned_share: rng.one_of([0.0, 0.1, 0.6]),
@@ -69,7 +69,7 @@ pub struct Workload {
 struct Vm {
     host: Host,
     volume: Rc<Volume>,
-    habits: Habits,
+    profile: WorkloadProfile,
     gateways: usize,
     /// Where it writes, unless the volume is shared.
     home: Cell<usize>,
@@ -87,14 +87,14 @@ impl Workload {
         host: &Host,
         volume: &Rc<Volume>,
         gateways: usize,
-        habits: Habits,
+        profile: WorkloadProfile,
         orchestrator: Option<Orchestrator>,
     ) -> Self {
-        let (writers, readers) = (habits.writing_connections, habits.reading_connections);
+        let (writers, readers) = (profile.writing_connections, profile.reading_connections);
         let vm = Rc::new(Vm {
             host: host.clone(),
             volume: volume.clone(),
-            habits,
+            profile,
             gateways,
             home: Cell::new(host.rng().random_range(0..gateways)),
             orchestrator,
@@ -139,16 +139,18 @@ impl Vm {
                 _ => self.volume.plain_uri(gateway),
             };
             let opening = Connection::open_at(&self.host, &self.volume, &uri);
-            let mut opened = self.host.timeout(self.habits.patience, opening).await.ok().flatten();
-            if let Some(unused) = opened.take_if(|_| rng.random_bool(self.habits.migration_rate)) {
-                left_behind = Some(self.host.spawn_scoped(self.clone().dawdle(unused, writes)));
+            let mut opened = self.host.timeout(self.profile.timeout, opening).await.ok().flatten();
+            if let Some(unused) = opened.take_if(|_| rng.random_bool(self.profile.migration_rate)) {
+                left_behind =
+                    Some(self.host.spawn_scoped(self.clone().run_as_cancelled_destination(unused, writes)));
             }
             if let Some(connection) = opened {
                 let moves_asked = self.moves_asked.get();
                 while self.burst(&connection, writes, &mut rng).await {
-                    if self.moves_asked.get() > moves_asked || rng.random_bool(self.habits.migration_rate) {
-                        let lingers = self.clone().linger(connection, writes && rng.random_bool(0.2));
-                        left_behind = rng.random_bool(0.7).then(|| self.host.spawn_scoped(lingers));
+                    if self.moves_asked.get() > moves_asked || rng.random_bool(self.profile.migration_rate) {
+                        let old_source =
+                            self.clone().run_as_old_source(connection, writes && rng.random_bool(0.2));
+                        left_behind = rng.random_bool(0.7).then(|| self.host.spawn_scoped(old_source));
                         break;
                     }
                     self.rest(&mut rng).await;
@@ -165,7 +167,7 @@ impl Vm {
     /// Takes an attachment that it has had, as a VM does that reconnects or was never stopped, or else makes a new one.
     async fn pick_attachment(&self, orchestrator: &Orchestrator, gateway: usize, rng: &mut SmallRng) -> Uri {
         let old = self.uris.borrow().iter().rev().nth(rng.one_of([0, 0, 0, 1, 3])).cloned();
-        if let Some(old) = old.filter(|_| rng.random_bool(0.4) || self.volume.is_on_trial.get()) {
+        if let Some(old) = old.filter(|_| rng.random_bool(0.4) || self.volume.is_being_probed.get()) {
             return old;
         }
         loop {
@@ -187,7 +189,7 @@ impl Vm {
     }
 
     /// The source of a migration, which has not been shut down.
-    async fn linger(self: Rc<Self>, connection: Connection, writes: bool) {
+    async fn run_as_old_source(self: Rc<Self>, connection: Connection, writes: bool) {
         let mut rng = self.host.rng();
         while self.burst(&connection, writes, &mut rng).await {
             self.rest(&mut rng).await;
@@ -195,31 +197,31 @@ impl Vm {
     }
 
     /// The destination of a migration that was called off, which starts up all the same.
-    async fn dawdle(self: Rc<Self>, connection: Connection, writes: bool) {
+    async fn run_as_cancelled_destination(self: Rc<Self>, connection: Connection, writes: bool) {
         self.rest(&mut self.host.rng()).await;
-        self.linger(connection, writes).await;
+        self.run_as_old_source(connection, writes).await;
     }
 
     async fn rest(&self, rng: &mut SmallRng) {
         let asked = self.bursts_asked.get();
-        let rested = self.host.sleep(self.habits.rest.mul_f64(rng.random()));
+        let rested = self.host.sleep(self.profile.rest.mul_f64(rng.random()));
         let is_asked = pin!(self.asked.until(|| self.bursts_asked.get() > asked));
-        select(rested, select(is_asked, pin!(self.volume.until_stirred()))).await;
+        select(rested, select(is_asked, pin!(self.volume.until_burst_is_asked()))).await;
     }
 
     /// Returns whether the connection is worth keeping.
     async fn burst(&self, connection: &Connection, writes: bool, rng: &mut SmallRng) -> bool {
-        let mut unsent = rng.random_range(1..=self.habits.burst_requests);
+        let mut unsent = rng.random_range(1..=self.profile.burst_requests);
         let mut in_flight = FuturesUnordered::new();
         loop {
-            while unsent > 0 && in_flight.len() < self.habits.depth {
+            while unsent > 0 && in_flight.len() < self.profile.depth {
                 unsent -= 1;
                 in_flight.push(match self.pick_change(rng).filter(|_| writes) {
                     Some(change) => connection.change(change, self.pick_registers(rng)).left_future(),
                     None => connection.read(self.pick_registers(rng)).right_future(),
                 });
             }
-            match self.host.timeout(self.habits.patience, in_flight.next()).await {
+            match self.host.timeout(self.profile.timeout, in_flight.next()).await {
                 Ok(None) => return true,
                 Ok(Some(Outcome::Done | Outcome::NoSpace)) => {}
                 Ok(Some(Outcome::Disconnected | Outcome::NotPermitted)) | Err(_) => return false,
@@ -228,9 +230,9 @@ impl Vm {
     }
 
     fn pick_change(&self, rng: &mut SmallRng) -> Option<Change> {
-        if rng.random_bool(self.habits.read_share) {
+        if rng.random_bool(self.profile.read_share) {
             None
-        } else if rng.random_bool(self.habits.zeros_share) {
+        } else if rng.random_bool(self.profile.zeros_share) {
             [Change::Trim, Change::Punch, Change::Zero].choose(rng).copied()
         } else {
             Some(Change::Write)
@@ -238,13 +240,13 @@ impl Vm {
     }
 
     fn pick_registers(&self, rng: &mut SmallRng) -> Registers {
-        let Vm { habits, volume, .. } = self;
-        let among = if rng.random_bool(habits.hot_share) { habits.hot_blocks } else { volume.blocks };
+        let Vm { profile, volume, .. } = self;
+        let among = if rng.random_bool(profile.hot_share) { profile.hot_blocks } else { volume.blocks };
         let first = rng.random_range(0..among.min(volume.blocks));
-        let most = if rng.random_bool(0.01) { 100 } else { habits.max_request_blocks };
+        let most = if rng.random_bool(0.01) { 100 } else { profile.max_request_blocks };
         let mut registers =
             registers::of_blocks(first..volume.blocks.min(first + rng.random_range(1..=most)));
-        if rng.random_bool(habits.unaligned_share) {
+        if rng.random_bool(profile.unaligned_share) {
             registers.start += rng.random_range(0..REGISTERS_PER_BLOCK);
             registers.end =
                 (registers.end - rng.random_range(0..REGISTERS_PER_BLOCK)).max(registers.start + 1);

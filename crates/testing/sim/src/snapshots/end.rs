@@ -12,7 +12,7 @@ use weir_wire::admin::DeleteVolumes;
 use weir_wire::snapshots::{DeleteSnapshots, ListSnapshots};
 
 use super::{Snapshot, SnapshotLoad};
-use crate::chance::Chance;
+use crate::random_choices::RandomChoices;
 use crate::{Cluster, Volume};
 
 /// A cell that offers this much is not full.

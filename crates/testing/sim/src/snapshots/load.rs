@@ -18,8 +18,8 @@ use weir_host::{Signal, Task};
 
 use super::Snapshot;
 use super::admin::Admin;
-use crate::chance::Chance;
-use crate::guest::{Habits, Workload};
+use crate::guest::{Workload, WorkloadProfile};
+use crate::random_choices::RandomChoices;
 use crate::{Cluster, Volume};
 
 /// To keep a seed cheap.
@@ -295,13 +295,14 @@ impl Shared {
         let together = count > 1 && rng.random_bool(0.8);
         // A cut must meet writes, and one of several volumes must meet a write that follows another's acknowledgement.
         let bursts = rng.one_of([0, 1, if together { 12 } else { 4 }]);
-        let stir = async {
+        let ask_for_burst = async {
             for _ in 0..bursts {
-                volumes.iter().for_each(|volume| volume.stir());
+                volumes.iter().for_each(|volume| volume.ask_for_burst());
                 self.admin.host.sleep(BETWEEN_BURSTS).await;
             }
         };
-        let (outcome, ()) = join(self.admin.snapshot(&volumes, &self.new_name("s"), together), stir).await;
+        let (outcome, ()) =
+            join(self.admin.snapshot(&volumes, &self.new_name("s"), together), ask_for_burst).await;
         let taken = self.count(outcome, |tally| {
             tally.snapshots += volumes.len() as u32;
             tally.taken_together += u32::from(together && volumes.len() > 1);
@@ -335,8 +336,8 @@ impl Shared {
         let names: Vec<_> = (0..rng.one_of([1, 1, 2])).map(|_| self.new_name("c")).collect();
         let outcome = self.admin.clone_snapshot(snapshot, &names, rng.random_bool(0.2)).await;
         for volume in self.count(outcome, |tally| tally.clones += names.len() as u32).into_iter().flatten() {
-            let (habits, is_used) = (Habits::random(rng), rng.random_bool(0.8));
-            let workload = is_used.then(|| Workload::start(host, &volume, *gateways, habits, None));
+            let (profile, is_used) = (WorkloadProfile::random(rng), rng.random_bool(0.8));
+            let workload = is_used.then(|| Workload::start(host, &volume, *gateways, profile, None));
             self.heads.borrow_mut().push(Head::new(volume, head.family.clone(), workload));
         }
     }
@@ -372,7 +373,7 @@ impl Shared {
         let Admin { host, gateways, .. } = &self.admin;
         let (head, name) = (unlist(&mut self.heads.borrow_mut(), Head::is_clone, rng)?, self.new_name("c"));
         head.volume.is_leaving.set(true);
-        head.volume.stir();
+        head.volume.ask_for_burst();
         if action == Action::RenameClone {
             self.admin.rename(&head.volume, &name).await;
             self.tally.borrow_mut().renames += 1;
@@ -383,7 +384,7 @@ impl Shared {
         }
         head.workload.take();
         let volume = Rc::new(head.volume.renamed(&name));
-        let workload = Workload::start(host, &volume, *gateways, Habits::random(rng), None);
+        let workload = Workload::start(host, &volume, *gateways, WorkloadProfile::random(rng), None);
         self.heads.borrow_mut().push(Head::new(volume, head.family.clone(), Some(workload)));
         Some(())
     }

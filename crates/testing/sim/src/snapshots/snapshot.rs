@@ -16,7 +16,7 @@ use crate::{Machine, Volume};
 
 const READS_AT_ONCE: usize = 4;
 /// A reader tries another gateway after this long without an answer.
-const PATIENCE: Duration = Duration::from_secs(5);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 const BETWEEN_TRIES: Duration = Duration::from_millis(100);
 
 pub struct Snapshot {
@@ -33,8 +33,11 @@ impl Snapshot {
     /// Reads over one connection until that is lost or too slow, and returns the blocks that are left.
     pub(super) async fn read(&self, host: &Host, gateway: usize, mut blocks: Range<u32>) -> Range<u32> {
         let address = Machine::Gateway(gateway).nbd_address();
-        let opened = host.timeout(PATIENCE, Client::connect(host, &address, &self.name)).await;
-        let Some(client) = opened.ok().and_then(|opened| self.excuse(gateway, opened)) else { return blocks };
+        let opened = host.timeout(REQUEST_TIMEOUT, Client::connect(host, &address, &self.name)).await;
+        let Some(client) = opened.ok().and_then(|opened| self.tolerate_expected_error(gateway, opened))
+        else {
+            return blocks;
+        };
         assert!(client.export().is_read_only, "{} is offered for writing", self.name);
         let read = |blocks: Range<u32>| {
             let registers = registers::of_blocks(blocks.clone());
@@ -42,8 +45,8 @@ impl Snapshot {
             async move { (blocks.end, registers, answer.await) }
         };
         let mut answers = stream::iter(requests(blocks.clone())).map(read).buffered(READS_AT_ONCE);
-        while let Ok(Some((end, registers, answer))) = host.timeout(PATIENCE, answers.next()).await {
-            let Some(data) = self.excuse(gateway, answer) else { break };
+        while let Ok(Some((end, registers, answer))) = host.timeout(REQUEST_TIMEOUT, answers.next()).await {
+            let Some(data) = self.tolerate_expected_error(gateway, answer) else { break };
             self.cut.observe(self.member, registers, &data);
             blocks.start = end;
         }
@@ -81,8 +84,12 @@ impl Snapshot {
     ) -> bool {
         let address = Machine::Gateway(gateway).nbd_address();
         let bitmap = base.name.strip_prefix(&format!("{}@", self.volume.name)).unwrap_or(&base.name);
-        let answer = host.timeout(PATIENCE, Client::changed_ranges(host, &address, &self.name, bitmap)).await;
-        let Some(changed) = answer.ok().and_then(|answer| self.excuse(gateway, answer)) else { return false };
+        let answer =
+            host.timeout(REQUEST_TIMEOUT, Client::changed_ranges(host, &address, &self.name, bitmap)).await;
+        let Some(changed) = answer.ok().and_then(|answer| self.tolerate_expected_error(gateway, answer))
+        else {
+            return false;
+        };
         let (old, new) = (base.content(host, gateways).await, self.content(host, gateways).await);
         for (register, (old, new)) in (0..).zip(old.into_iter().zip(new)).filter(|(_, (old, new))| old != new)
         {
@@ -98,7 +105,7 @@ impl Snapshot {
     }
 
     /// Returns None for a failure that a reader must expect, and panics at any other.
-    fn excuse<T>(&self, gateway: usize, answer: Result<T, ClientError>) -> Option<T> {
+    fn tolerate_expected_error<T>(&self, gateway: usize, answer: Result<T, ClientError>) -> Option<T> {
         match answer {
             Ok(answer) => Some(answer),
             Err(ClientError::Disconnected(_)) => None,

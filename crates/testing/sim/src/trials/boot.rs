@@ -16,13 +16,13 @@ use weir_core::slot::BLOCK_BYTES;
 use weir_wire::snapshots::CloneSnapshot;
 
 use super::plain_disk::{PlainDisk, take_snapshot};
-use crate::chance::Chance;
+use crate::random_choices::RandomChoices;
 use crate::{Cluster, Shape};
 
 const NODES: usize = 8;
 const SECOND: Duration = Duration::from_secs(1);
 /// The guest computes for up to this long after each read.
-const LONGEST_THOUGHT: Duration = Duration::from_millis(4);
+const MAX_THINK_TIME: Duration = Duration::from_millis(4);
 const READS_PER_WRITE: usize = 16;
 
 #[derive(Clone, Copy, Debug)]
@@ -80,7 +80,7 @@ impl BootTrial {
                     // It rewrites a block that every clone reads, as a guest does with its file system's metadata.
                     disk.write(read.start..read.start + 1, 0).await;
                 }
-                host.sleep(rng.duration_up_to(LONGEST_THOUGHT)).await;
+                host.sleep(rng.duration_up_to(MAX_THINK_TIME)).await;
             }
             host.now() - began
         };

@@ -128,7 +128,7 @@ fn a_suspect_node_gets_no_new_extents_and_is_not_rebuilt() {
 fn the_downtime_of_a_flapping_node_adds_up() {
     let cluster = Cluster::new(1, Shape { rebuild_after: 20 * SECOND, ..Shape::roomy(4) });
     cluster.wait_until("the node to be lost", || {
-        cluster.revive(Node(0));
+        cluster.ensure_running(Node(0));
         cluster.world.run_for(SECOND);
         cluster.process(Node(0)).pause();
         cluster.world.run_for(10 * SECOND);

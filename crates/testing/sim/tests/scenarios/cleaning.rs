@@ -7,14 +7,14 @@ use crate::{MILLISECOND, SECOND, replicated};
 const BLOCKS: u32 = 256;
 
 /// Cleans and checkpoints whenever it can.
-fn restless(seed: u64) -> Cluster {
+fn cluster_with_eager_gc(seed: u64) -> Cluster {
     let cluster = Cluster::new(seed, Shape { max_extent_slots: 32, ..Shape::roomy(4) });
     cluster.world.adjust(|conditions| conditions.buggify_rate = 0.5);
     cluster
 }
 
 /// Leaves one live block in four.
-fn riddle(guest: &Guest) {
+fn leave_one_block_in_four(guest: &Guest) {
     guest.write(0..BLOCKS);
     (0..BLOCKS).step_by(4).for_each(|block| guest.trim(block + 1..block + 4));
 }
@@ -22,10 +22,10 @@ fn riddle(guest: &Guest) {
 #[test]
 fn a_block_rewritten_while_it_is_being_moved_keeps_its_new_bytes() {
     for seed in 0..5 {
-        let cluster = restless(seed);
+        let cluster = cluster_with_eager_gc(seed);
         let volume = replicated(&cluster, 2, BLOCKS);
         let guest = cluster.attach(&volume, 0);
-        riddle(&guest);
+        leave_one_block_in_four(&guest);
         for block in (0..BLOCKS).step_by(4).cycle().step_by(7).take(600) {
             guest.write(block..block + 1);
             cluster.world.run_for(5 * MILLISECOND);
@@ -39,9 +39,9 @@ fn a_block_rewritten_while_it_is_being_moved_keeps_its_new_bytes() {
 #[test]
 fn a_gateway_that_dies_at_any_step_of_cleaning_loses_no_block_and_revives_no_trimmed_one() {
     for step in 0..20 {
-        let cluster = restless(step.into());
+        let cluster = cluster_with_eager_gc(step.into());
         let volume = replicated(&cluster, 2, BLOCKS);
-        riddle(&cluster.attach(&volume, 0));
+        leave_one_block_in_four(&cluster.attach(&volume, 0));
         cluster.world.run_for(step * step * 5 * MILLISECOND);
         cluster.process(Gateway(0)).crash();
         cluster.attach(&volume, 1).verify(0..BLOCKS);
@@ -62,11 +62,11 @@ fn an_extent_that_holds_only_trims_is_kept_until_a_checkpoint_covers_them() {
 
 #[test]
 fn a_slow_read_outlives_the_cleaning_of_its_extent() {
-    let cluster = restless(1);
+    let cluster = cluster_with_eager_gc(1);
     let volume = replicated(&cluster, 2, BLOCKS);
     let guest = cluster.attach(&volume, 0);
     guest.write(0..BLOCKS);
-    cluster.first_homes().into_iter().for_each(|node| cluster.keep_from_node(0, node));
+    cluster.first_extent_nodes().into_iter().for_each(|node| cluster.keep_from_node(0, node));
     let read = guest.begin_read(0..4);
     guest.trim(1..BLOCKS);
     cluster.world.run_for(20 * SECOND);

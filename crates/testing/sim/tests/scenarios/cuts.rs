@@ -12,11 +12,11 @@ use weir_gateway::Threads;
 use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Outcome, Shape, Snapshot, Volume};
 
-use crate::{MILLISECOND, SECOND, longest_wait_in_lanes, replicated};
+use crate::{MILLISECOND, SECOND, longest_wait_in_streams, replicated};
 
 const BLOCKS: u32 = 256;
 const BLOCKS_PER_LEAF: u32 = 256;
-const CLIENT_PATIENCE: Duration = Duration::from_secs(2);
+const CLIENT_TIMEOUT: Duration = Duration::from_secs(2);
 
 fn fast(seed: u64, max_extent_slots: u32) -> Cluster {
     Cluster::new(seed, Shape { max_extent_slots, throttle: false, ..Shape::of_mebibytes(&[128; 6]) })
@@ -70,7 +70,7 @@ fn snapshots_of_a_busy_volume_are_each_one_instant_and_keep_no_request_waiting()
         let guests: Vec<_> = gateways.iter().map(|&gateway| cluster.attach(&volume, gateway)).collect();
         guests[0].write(0..BLOCKS);
         let series = Series::begin(&cluster, &[volume], 10, 50 * MILLISECOND);
-        let waited = longest_wait_in_lanes(&cluster, guests.iter().cycle().take(8), 0..BLOCKS, SECOND, 8);
+        let waited = longest_wait_in_streams(&cluster, guests.iter().cycle().take(8), 0..BLOCKS, SECOND, 8);
         assert!(waited < 50 * MILLISECOND && series.is_done(), "seed {seed}: {waited:?}");
         series.verify(&cluster, 1);
     }
@@ -83,9 +83,9 @@ fn a_slow_controller_delays_a_snapshot_but_not_the_writes_around_it() {
     let guest = cluster.attach(&volume, 0);
     guest.write(0..BLOCKS);
     cluster.stores[0].set_faults(|faults| faults.delay = 100 * MILLISECOND);
-    longest_wait_in_lanes(&cluster, [&guest; 4], 0..BLOCKS, 3 * SECOND, 40);
+    longest_wait_in_streams(&cluster, [&guest; 4], 0..BLOCKS, 3 * SECOND, 40);
     let series = Series::begin(&cluster, &[volume], 3, SECOND);
-    let waited = longest_wait_in_lanes(&cluster, [&guest; 4], 0..BLOCKS, 8 * SECOND, 40);
+    let waited = longest_wait_in_streams(&cluster, [&guest; 4], 0..BLOCKS, 8 * SECOND, 40);
     assert!(waited < 50 * MILLISECOND && series.is_done(), "{waited:?}");
     series.verify(&cluster, 0);
 }
@@ -117,7 +117,7 @@ fn at_any_step_of_a_cut(fault: impl Fn(&Cluster)) {
         let cluster = fast(step.into(), 64);
         let volume = create(&cluster, "disk", false);
         cluster.attach(&volume, 0).write(0..BLOCKS);
-        let client = cluster.roam(&volume, &[0, 1], CLIENT_PATIENCE);
+        let client = cluster.multipath_client(&volume, &[0, 1], CLIENT_TIMEOUT);
         cluster.world.run_for(200 * MILLISECOND);
         let series = Series::begin(&cluster, std::slice::from_ref(&volume), 1, Duration::ZERO);
         cluster.world.run_for(step * MILLISECOND / 2);
@@ -183,7 +183,7 @@ fn volumes_that_keep_moving_between_threads_are_cut_alone_and_together() {
         let guests: Vec<_> = volumes.iter().map(|volume| cluster.attach(volume, 0)).collect();
         cluster.world.adjust(|conditions| conditions.buggify_rate = 0.5);
         let series = Series::begin(&cluster, &volumes, 10, 400 * MILLISECOND);
-        longest_wait_in_lanes(&cluster, &guests, 0..BLOCKS, 6 * SECOND, 40);
+        longest_wait_in_streams(&cluster, &guests, 0..BLOCKS, 6 * SECOND, 40);
         series.verify(&cluster, 1);
     }
 }
@@ -196,7 +196,7 @@ fn volumes_on_two_gateways_are_cut_at_one_instant_though_one_hears_the_controlle
         let guests = [0, 1].map(|gateway| cluster.attach(&volumes[gateway], gateway));
         cluster.world.narrow(&Gateway(1).to_string(), 8 << 20);
         let series = Series::begin(&cluster, &volumes, 8, 50 * MILLISECOND);
-        longest_wait_in_lanes(&cluster, guests.iter().cycle().take(4), 0..BLOCKS, SECOND, 3);
+        longest_wait_in_streams(&cluster, guests.iter().cycle().take(4), 0..BLOCKS, SECOND, 3);
         series.verify(&cluster, 0);
     }
 }
@@ -211,7 +211,7 @@ fn a_volume_is_not_held_for_long_by_another_whose_gateway_freezes_while_they_are
         let (series, frozen) = (Series::begin(&cluster, &volumes, 1, Duration::ZERO), Gateway(1));
         cluster.world.run_for(step * MILLISECOND / 3);
         cluster.process(frozen).pause();
-        let waited = longest_wait_in_lanes(&cluster, [&guests[0]], 0..BLOCKS, 3 * SECOND, 10);
+        let waited = longest_wait_in_streams(&cluster, [&guests[0]], 0..BLOCKS, 3 * SECOND, 10);
         assert!(waited < 50 * MILLISECOND, "step {step}: {waited:?}");
         cluster.process(frozen).resume();
         series.verify(&cluster, 0);

@@ -38,7 +38,7 @@ fn a_gateway_that_cannot_reach_the_leader_goes_through_a_standby_within_a_second
         assert!(is_warned_of(&cluster, "g0 cannot reach the active controller"));
         assert_eq!(cluster.status().term, before.term);
 
-        cluster.mend_links();
+        cluster.restore_links();
         let waited = longest_wait(&cluster, &guest, 0..256, 6 * SECOND);
         assert!(waited < SECOND, "seed {seed}: {waited:?}");
         assert!(!is_warned_of(&cluster, "cannot reach"));
@@ -64,7 +64,7 @@ fn a_gateway_that_starts_behind_a_dead_link_serves_and_survives_the_loss_of_eith
 #[test]
 fn a_node_that_cannot_reach_the_leader_stays_up_and_is_still_scrubbed() {
     let (cluster, _) = with_standbys(1);
-    let node = cluster.first_homes()[0];
+    let node = cluster.first_extent_nodes()[0];
     cluster.kill_link(DeadLink::BothWays(Node(node), cluster.active_controller()));
     for _ in 0..100 {
         cluster.world.run_for(SECOND / 10);
@@ -91,7 +91,7 @@ fn the_last_copy_is_read_although_its_link_to_the_gateway_is_dead() {
     let cluster = Cluster::new(1, Shape { rebuild_after: 600 * SECOND, ..Shape::roomy(5) });
     let guest = cluster.attach(&replicated(&cluster, 2, 16), 0);
     guest.write(0..16);
-    let homes = cluster.first_homes();
+    let homes = cluster.first_extent_nodes();
     cluster.kill_link(DeadLink::BothWays(Gateway(0), Node(homes[0])));
     cluster.process(Node(homes[1])).lose_power();
     guest.verify(0..16);

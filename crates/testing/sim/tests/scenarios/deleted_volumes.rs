@@ -34,7 +34,7 @@ fn a_volume_that_is_deleted_under_its_writer_is_sealed_and_repaired_while_it_is_
         guest.leave_write(0..8);
         let id = delete(&cluster, &volume);
         for _ in 0..2 {
-            cluster.destroy(*cluster.first_homes().last().unwrap());
+            cluster.destroy(*cluster.first_extent_nodes().last().unwrap());
             cluster.world.run_for(30 * SECOND);
             assert_eq!(cluster.status().degraded_bytes, 0);
         }

@@ -10,7 +10,7 @@ use crate::{MILLISECOND, SECOND};
 const BLOCKS: u32 = 192;
 
 /// Three copies of everything, about to become 4+2.
-fn cooling(seed: u64) -> (Cluster, Rc<Volume>) {
+fn cluster_about_to_encode(seed: u64) -> (Cluster, Rc<Volume>) {
     let cluster = Cluster::new(seed, Shape { encode_after: SECOND, ..Shape::roomy(8) });
     let volume = cluster.create_volume("disk", BLOCKS, Policy::with_usual_stripe(3).unwrap(), false);
     cluster.attach(&volume, 0).write(0..BLOCKS);
@@ -20,7 +20,7 @@ fn cooling(seed: u64) -> (Cluster, Rc<Volume>) {
 fn await_stripes(cluster: &Cluster, volume: &Volume) {
     cluster.wait_until("most of the volume to be in stripes", || {
         let report = cluster.report_on(volume);
-        2 * report.striped_extents > report.extents && cluster.first_homes().len() == 6
+        2 * report.striped_extents > report.extents && cluster.first_extent_nodes().len() == 6
     });
 }
 
@@ -36,27 +36,27 @@ fn await_encoding(cluster: &Cluster) {
 
 #[test]
 fn cold_data_becomes_stripes_that_survive_the_loss_of_two_nodes() {
-    let (cluster, volume) = cooling(1);
+    let (cluster, volume) = cluster_about_to_encode(1);
     await_stripes(&cluster, &volume);
-    cluster.first_homes()[..2].iter().for_each(|&node| cluster.destroy(node));
+    cluster.first_extent_nodes()[..2].iter().for_each(|&node| cluster.destroy(node));
     cluster.attach(&volume, 0).verify(0..BLOCKS);
     cluster.world.run_for(2 * SECOND);
     assert!(cluster.status().counters.decoded_reads > 0);
 
     cluster.settle();
-    cluster.first_homes()[2..4].iter().for_each(|&node| cluster.destroy(node));
+    cluster.first_extent_nodes()[2..4].iter().for_each(|&node| cluster.destroy(node));
     cluster.attach(&volume, 1).verify(0..BLOCKS);
 }
 
 #[test]
 fn a_rewrite_during_encoding_survives_a_rebuild() {
-    let (cluster, volume) = cooling(1);
+    let (cluster, volume) = cluster_about_to_encode(1);
     let guest = cluster.attach(&volume, 0);
     await_encoding(&cluster);
     (0..BLOCKS).step_by(16).for_each(|block| guest.write(block..block + 1));
     await_stripes(&cluster, &volume);
 
-    cluster.destroy(cluster.first_homes()[0]);
+    cluster.destroy(cluster.first_extent_nodes()[0]);
     cluster.settle();
     guest.verify(0..BLOCKS);
 }
@@ -64,10 +64,10 @@ fn a_rewrite_during_encoding_survives_a_rebuild() {
 #[test]
 fn a_blackout_at_any_step_of_encoding_leaves_the_copies_or_the_stripe_whole() {
     for step in 0..16 {
-        let (cluster, volume) = cooling(step.into());
+        let (cluster, volume) = cluster_about_to_encode(step.into());
         await_encoding(&cluster);
         cluster.world.run_for(step * 10 * MILLISECOND);
-        let homes = cluster.first_homes();
+        let homes = cluster.first_extent_nodes();
         cluster.black_out();
         homes[..2].iter().for_each(|&node| cluster.destroy(node));
         cluster.heal();
@@ -78,8 +78,8 @@ fn a_blackout_at_any_step_of_encoding_leaves_the_copies_or_the_stripe_whole() {
 #[test]
 fn a_crash_of_any_role_during_encoding_leaks_no_space() {
     for step in 0..15 {
-        let (cluster, volume) = cooling(step.into());
-        let victim = [Controller(0), Gateway(0), Node(cluster.first_homes()[0])][step as usize % 3];
+        let (cluster, volume) = cluster_about_to_encode(step.into());
+        let victim = [Controller(0), Gateway(0), Node(cluster.first_extent_nodes()[0])][step as usize % 3];
         await_encoding(&cluster);
         cluster.world.run_for(step * 10 * MILLISECOND);
         cluster.restart(victim);
@@ -92,7 +92,7 @@ fn a_crash_of_any_role_during_encoding_leaks_no_space() {
 #[test]
 fn deleting_a_volume_during_encoding_leaks_no_space() {
     for step in 0..8 {
-        let (cluster, volume) = cooling(step.into());
+        let (cluster, volume) = cluster_about_to_encode(step.into());
         await_encoding(&cluster);
         cluster.world.run_for(step * 10 * MILLISECOND);
         cluster.delete_volume(&volume);
@@ -102,21 +102,21 @@ fn deleting_a_volume_during_encoding_leaks_no_space() {
 
 #[test]
 fn a_scrub_mends_rot_before_it_can_add_up() {
-    let (cluster, volume) = cooling(1);
+    let (cluster, volume) = cluster_about_to_encode(1);
     await_stripes(&cluster, &volume);
     for slow in (0..cluster.disks.len()).flat_map(|node| cluster.drives_of(node, "slow")) {
         (0..30).for_each(|_| slow.flip_random_bit());
         cluster.settle_and_scrub();
     }
     assert!(cluster.status().counters.pieces_rebuilt > 0);
-    cluster.first_homes()[..2].iter().for_each(|&node| cluster.destroy(node));
+    cluster.first_extent_nodes()[..2].iter().for_each(|&node| cluster.destroy(node));
     cluster.attach(&volume, 1).verify(0..BLOCKS);
 }
 
 #[test]
 fn a_node_that_returns_from_before_the_encoding_never_answers_wrongly() {
-    let (cluster, volume) = cooling(1);
-    let node = cluster.first_homes()[0];
+    let (cluster, volume) = cluster_about_to_encode(1);
+    let node = cluster.first_extent_nodes()[0];
     let old = cluster.image_of(node);
     await_stripes(&cluster, &volume);
     cluster.attach(&volume, 0).write(0..32);
@@ -131,7 +131,7 @@ fn a_node_that_returns_from_before_the_encoding_never_answers_wrongly() {
 /// Each read is late, begins to decode, and then hears that its own node has restarted.
 #[test]
 fn reads_of_a_stripe_that_wait_out_a_power_cut_are_all_answered() {
-    let (cluster, volume) = cooling(1);
+    let (cluster, volume) = cluster_about_to_encode(1);
     await_stripes(&cluster, &volume);
     let guest = cluster.attach(&volume, 0);
     guest.verify(0..BLOCKS);

@@ -11,7 +11,7 @@ use weir_wire::control::LEASE;
 
 use crate::{MILLISECOND, SECOND, replicated};
 
-const CLIENT_PATIENCE: Duration = Duration::from_secs(5);
+const CLIENT_TIMEOUT: Duration = Duration::from_secs(5);
 /// The promise is 10 s. The rest is for machines that are slower than these.
 const WITH_SLACK: Duration = Duration::from_secs(9);
 
@@ -24,7 +24,7 @@ fn with_controllers(seed: u64, controllers: usize) -> (Cluster, Rc<Volume>) {
 
 /// Cuts the power of a busy client's gateway, lets `meanwhile` happen, and returns how long the client stalled.
 fn stall_after_death(cluster: &Cluster, volume: &Rc<Volume>, meanwhile: impl FnOnce()) -> Duration {
-    let client = cluster.roam(volume, &[0, 1, 2], CLIENT_PATIENCE);
+    let client = cluster.multipath_client(volume, &[0, 1, 2], CLIENT_TIMEOUT);
     cluster.world.run_for(2 * SECOND);
     cluster.process(Gateway(0)).lose_power();
     let died = cluster.world.elapsed();
@@ -66,7 +66,7 @@ fn a_read_that_was_forwarded_to_a_dead_owner_waits_no_longer_than_its_lease() {
     reader.verify(0..1);
     cluster.process(Gateway(0)).lose_power();
     let died = cluster.world.elapsed();
-    cluster.world.run_for(CLIENT_PATIENCE);
+    cluster.world.run_for(CLIENT_TIMEOUT);
     reader.verify(0..1);
     let stall = cluster.world.elapsed() - died;
     assert!(stall < LEASE + SECOND, "{stall:?}");
@@ -123,7 +123,7 @@ fn a_controller_that_keeps_stalling_does_not_keep_a_dead_gateways_lease_alive() 
         for _ in 0..8 {
             cluster.process(Controller(0)).pause();
             cluster.world.run_for(500 * MILLISECOND);
-            cluster.revive(Controller(0));
+            cluster.ensure_running(Controller(0));
             cluster.world.run_for(250 * MILLISECOND);
         }
     });
@@ -160,7 +160,7 @@ fn controllers_that_are_all_starved_keep_their_leader_and_still_renew_leases() {
 }
 
 /// One blow to the control plane, or the end of one, and then up to 1.5 s.
-fn trouble_the_controllers(cluster: &Cluster, rng: &mut impl Rng) -> Duration {
+fn disrupt_the_controllers(cluster: &Cluster, rng: &mut impl Rng) -> Duration {
     let (controller, store) = (Controller(rng.random_range(0..3)), &cluster.stores[0]);
     match rng.random_range(0..10) {
         0 => cluster.process(controller).lose_power(),
@@ -171,7 +171,7 @@ fn trouble_the_controllers(cluster: &Cluster, rng: &mut impl Rng) -> Duration {
         6 => store.set_faults(|faults| (faults.unknown_percent, faults.latency) = (20, 100 * MILLISECOND)),
         _ => {
             store.set_faults(|faults| *faults = Default::default());
-            (0..3).for_each(|nth| cluster.revive(Controller(nth)));
+            (0..3).for_each(|nth| cluster.ensure_running(Controller(nth)));
         }
     }
     rng.random_range(0..1500) * MILLISECOND
@@ -191,19 +191,19 @@ fn however_controllers_fail_an_owner_has_stopped_serving_before_its_successor_wr
             } else {
                 cluster.world.heal()
             }
-            cluster.world.run_for(trouble_the_controllers(&cluster, &mut rng));
+            cluster.world.run_for(disrupt_the_controllers(&cluster, &mut rng));
         }
         cut_off();
 
         let mut write = Box::pin(successor.begin_write(0..1));
         loop {
-            match cluster.world.try_block_on(trouble_the_controllers(&cluster, &mut rng), &mut write) {
+            match cluster.world.try_block_on(disrupt_the_controllers(&cluster, &mut rng), &mut write) {
                 None => continue,
                 Some(Outcome::Done) => break,
                 Some(_) => cluster.stores[0].set_faults(|faults| *faults = Default::default()),
             }
             // Its own session has ended.
-            (0..3).for_each(|nth| cluster.revive(Controller(nth)));
+            (0..3).for_each(|nth| cluster.ensure_running(Controller(nth)));
             successor = cluster.attach(&volume, 1);
             write = Box::pin(successor.begin_write(0..1));
         }
@@ -242,7 +242,7 @@ fn a_volume_that_must_wait_for_dead_nodes_does_not_hold_up_one_with_more_copies(
     cluster.world.run_for(10 * SECOND);
     [Controller(0), Node(0), Node(1)].into_iter().for_each(|machine| cluster.process(machine).lose_power());
     cluster.world.run_for(LEASE + 2 * SECOND);
-    cluster.revive(Controller(0));
+    cluster.ensure_running(Controller(0));
     let [narrow, wide] = guests.map(|guest| cluster.world.try_block_on(5 * SECOND, guest.begin_read(0..8)));
     assert_eq!((narrow, wide), (None, Some(Outcome::Done)));
 }

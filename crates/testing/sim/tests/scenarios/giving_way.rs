@@ -29,7 +29,7 @@ fn cut_off_from_six(cluster: &Cluster, controller: Machine) {
     (3..9).for_each(|node| cluster.partition(controller, Node(node)));
 }
 
-fn part_the_controllers(cluster: &Cluster) {
+fn partition_the_controllers(cluster: &Cluster) {
     (0..3).for_each(|nth| cluster.partition(Controller(nth), Controller((nth + 1) % 3)));
 }
 
@@ -47,7 +47,7 @@ fn a_leader_that_is_cut_off_from_most_nodes_gives_way_once_and_nothing_is_rewrit
         guest.write(0..1);
         cut_off_from_six(&cluster, cluster.active_controller());
         if !can_be_relayed {
-            part_the_controllers(&cluster);
+            partition_the_controllers(&cluster);
         }
         let waited = longest_wait(&cluster, &guest, 0..16, 40 * SECOND);
         assert!(waited < if can_be_relayed { SECOND } else { 3 * SECOND }, "{waited:?}");
@@ -85,7 +85,7 @@ fn without_gateways_the_controller_that_most_nodes_reach_keeps_leading() {
     let Controller(leader) = cluster.active_controller() else { unreachable!() };
     cut_off_from_six(&cluster, Controller(leader));
     cluster.partition(Controller((leader + 1) % 3), Node(0));
-    part_the_controllers(&cluster);
+    partition_the_controllers(&cluster);
     cluster.world.run_for(15 * SECOND);
     let settled = cluster.status();
     assert_eq!(settled.active_controller, Controller((leader + 2) % 3).to_string());

@@ -35,7 +35,7 @@ fn begin_recovery<'a>(cluster: &'a Cluster, volume: &Rc<Volume>) -> Guest<'a> {
 #[test]
 fn a_client_that_keeps_changing_gateways_is_served_however_long_the_recovery_takes() {
     let (cluster, volume) = with_a_long_recovery();
-    let restless = cluster.roam(&volume, &[0, 1], SECOND);
+    let restless = cluster.multipath_client(&volume, &[0, 1], SECOND);
     cluster.world.run_for(11 * SECOND);
     assert!(restless.stalled_for() > 10 * SECOND, "the recovery is too short to show anything");
     cluster.wait_until("a write to be acknowledged", || restless.stalled_for() < SECOND);
@@ -44,7 +44,7 @@ fn a_client_that_keeps_changing_gateways_is_served_however_long_the_recovery_tak
 #[test]
 fn a_reader_is_served_though_every_owner_is_asked_to_leave_before_it_is_ready() {
     let (cluster, volume) = with_a_long_recovery();
-    let _restless = cluster.roam(&volume, &[0, 1], 150 * MILLISECOND);
+    let _restless = cluster.multipath_client(&volume, &[0, 1], 150 * MILLISECOND);
     cluster.wait_until("a new owner", || cluster.report_on(&volume).owner.is_some_and(|owner| owner != "g3"));
     cluster.attach(&volume, 2).verify(0..64);
 }

@@ -104,7 +104,7 @@ fn a_store_that_is_rolled_back_while_a_gateway_is_away_is_exposed_when_it_return
         .chain([Gateway(1), Gateway(2), Controller(1)])
         .for_each(|machine| cluster.process(machine).lose_power());
     cluster.stores[1].replace(old);
-    cluster.revive(Controller(1));
+    cluster.ensure_running(Controller(1));
     let read = cluster.attach(&far, 0);
     assert_eq!(cluster.world.try_block_on(20 * SECOND, read.begin_read(0..8)), None);
 

@@ -15,7 +15,7 @@ fn with_a_known_session() -> (Cluster, Rc<Volume>, SessionId) {
     let cluster = Cluster::new(1, Shape::roomy(5));
     cluster.world.run_for(2 * LEASE);
     cluster.stop_gateway(0);
-    cluster.revive(Gateway(0));
+    cluster.ensure_running(Gateway(0));
     cluster.world.run_for(SECOND);
     let next = cluster.ask(&Join {
         software: Software::default(),
@@ -52,7 +52,7 @@ fn a_volume_that_was_granted_to_a_gateway_that_had_handed_it_over_is_still_read(
     cluster.attach(&volume, 1).write(0..4);
     cluster.stop_gateway(1);
     deliver_late_claim(&cluster, &volume, session);
-    cluster.revive(Gateway(1));
+    cluster.ensure_running(Gateway(1));
     cluster.attach(&volume, 1).verify(0..8);
 }
 
@@ -61,6 +61,6 @@ fn an_open_extent_is_repaired_though_its_owner_has_not_heard_of_its_epoch_and_no
     let (cluster, volume, session) = with_a_known_session();
     cluster.attach(&volume, 0).write(0..8);
     deliver_late_claim(&cluster, &volume, session);
-    cluster.destroy(cluster.first_homes()[0]);
+    cluster.destroy(cluster.first_extent_nodes()[0]);
     cluster.settle();
 }

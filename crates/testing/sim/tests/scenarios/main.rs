@@ -2,6 +2,7 @@
 //!
 //! Every read is checked against the whole history of its volume, so `verify` needs no expected value.
 
+mod abandoned_requests;
 mod blackout;
 mod capacity;
 mod cells;
@@ -16,7 +17,6 @@ mod failover;
 mod giving_way;
 mod hand_over;
 mod idleness;
-mod impatience;
 mod invariants;
 mod large_requests;
 mod late_claims;
@@ -61,20 +61,20 @@ fn replicated(cluster: &Cluster, copies: u8, blocks: u32) -> Rc<Volume> {
 /// Reads and writes random blocks among `blocks` for `time`, 200 a second with up to 16 under way. Returns the longest
 /// that a request took.
 fn longest_wait(cluster: &Cluster, guest: &Guest<'_>, blocks: Range<u32>, time: Duration) -> Duration {
-    longest_wait_in_lanes(cluster, [guest; 16], blocks, time, 160)
+    longest_wait_in_streams(cluster, [guest; 16], blocks, time, 160)
 }
 
 /// Each lane has one request under way at a time, and rests for up to `most_rest_ms` before the next.
-fn longest_wait_in_lanes<'a>(
+fn longest_wait_in_streams<'a>(
     cluster: &Cluster,
-    lanes: impl IntoIterator<Item = &'a Guest<'a>>,
+    streams: impl IntoIterator<Item = &'a Guest<'a>>,
     blocks: Range<u32>,
     time: Duration,
     most_rest_ms: u32,
 ) -> Duration {
     let host = cluster.world.host();
     let end = host.now() + time;
-    let lane = async |guest: &Guest<'_>| {
+    let stream = async |guest: &Guest<'_>| {
         let (mut rng, mut longest) = (host.rng(), Duration::ZERO);
         while host.now() < end {
             host.sleep(rng.random_range(0..most_rest_ms) * MILLISECOND).await;
@@ -88,5 +88,5 @@ fn longest_wait_in_lanes<'a>(
         }
         longest
     };
-    cluster.world.block_on(join_all(lanes.into_iter().map(lane))).into_iter().max().unwrap_or_default()
+    cluster.world.block_on(join_all(streams.into_iter().map(stream))).into_iter().max().unwrap_or_default()
 }

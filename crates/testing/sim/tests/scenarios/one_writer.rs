@@ -64,7 +64,7 @@ fn what_an_older_connection_has_queued_does_not_land_on_the_trim_of_a_newer_one(
         (0..30).for_each(|_| old.leave_write(0..200));
         let trim = new.begin_trim(0..200);
         cluster.world.run_for(10 * MILLISECOND);
-        cluster.revive(Controller(0));
+        cluster.ensure_running(Controller(0));
 
         assert_eq!(cluster.wait("the trim", trim), Outcome::Done);
         cluster.world.run_for(5 * SECOND);
@@ -219,7 +219,7 @@ fn a_fence_is_completed_by_the_next_controller_though_the_operator_has_stopped_a
     cluster.process(Gateway(0)).pause();
     assert!(cluster.world.try_block_on(500 * MILLISECOND, orchestrator.detach()).is_none());
     cluster.restart(Controller(0));
-    cluster.revive(Gateway(0));
+    cluster.ensure_running(Gateway(0));
 
     cluster.wait_until("the fence", || zombie.try_write(0..1) == Outcome::Disconnected);
 }

@@ -32,10 +32,10 @@ fn carried(cluster: &Cluster, guests: &[Guest], depth: u32) -> u32 {
 async fn load(cluster: &Cluster, guests: &[Guest<'_>], depth: u32) -> (u32, Duration) {
     let (done, longest, host) = (Cell::new(0), Cell::new(Duration::ZERO), cluster.world.host());
     let end = host.now() + 10 * SECOND;
-    let lane = async |guest: &Guest, lane: u32| {
+    let stream = async |guest: &Guest, stream: u32| {
         for nth in (0..).take_while(|_| host.now() < end) {
-            let (block, sent) = ((nth * 37 * depth + lane) % BLOCKS, host.now());
-            let outcome = match (nth + lane) % 10 {
+            let (block, sent) = ((nth * 37 * depth + stream) % BLOCKS, host.now());
+            let outcome = match (nth + stream) % 10 {
                 0 => guest.begin_write(block..block + 1).await,
                 _ => guest.begin_read(block..block + 1).await,
             };
@@ -44,8 +44,8 @@ async fn load(cluster: &Cluster, guests: &[Guest<'_>], depth: u32) -> (u32, Dura
             done.update(|done| done + u32::from(host.now() < end));
         }
     };
-    let lanes = guests.iter().flat_map(|guest| (0..depth).map(move |nth| lane(guest, nth)));
-    join_all(lanes).await;
+    let streams = guests.iter().flat_map(|guest| (0..depth).map(move |nth| stream(guest, nth)));
+    join_all(streams).await;
     (done.get(), longest.get())
 }
 
@@ -99,7 +99,7 @@ fn a_frozen_node_is_gone_around_at_once_whichever_it_is() {
         cluster.process(node).pause();
         let everywhere = join_all((0..BLOCKS).map(|block| guest.begin_read(block..block + 1)));
         assert!(cluster.world.try_block_on(200 * MILLISECOND, everywhere).is_some(), "waited for {node}");
-        cluster.revive(node);
+        cluster.ensure_running(node);
         cluster.world.run_for(2 * SECOND);
     }
 }

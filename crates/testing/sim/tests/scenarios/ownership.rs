@@ -12,7 +12,7 @@ fn an_acknowledged_write_survives_a_blackout_on_any_one_of_its_copies() {
         let volume = replicated(&cluster, 3, 8);
         let guest = cluster.attach(&volume, 0);
         guest.write(0..1);
-        let mut homes = cluster.first_homes();
+        let mut homes = cluster.first_extent_nodes();
         guest.write(0..8);
         cluster.black_out();
 
@@ -73,7 +73,7 @@ fn a_frozen_gateway_that_wakes_serves_no_stale_read_and_lands_no_late_write() {
 
     let read = reader.begin_read(0..8);
     cluster.partition(Gateway(0), Controller(0));
-    cluster.revive(Gateway(0));
+    cluster.ensure_running(Gateway(0));
     cluster.world.run_for(SECOND);
     cluster.heal();
     cluster.wait("the read to be answered or dropped", read);
@@ -133,7 +133,7 @@ fn with_a_copy_rolled_back() -> (Cluster, std::rc::Rc<weir_sim::Volume>, Vec<usi
     let volume = replicated(&cluster, 2, 8);
     let guest = cluster.attach(&volume, 0);
     guest.write(0..2);
-    let homes = cluster.first_homes();
+    let homes = cluster.first_extent_nodes();
     let old = cluster.image_of(homes[0]);
     guest.write(0..4);
     cluster.black_out();
@@ -177,7 +177,7 @@ fn giving_a_node_up_is_advised_only_once_it_has_been_waited_for_in_vain() {
     let cluster = Cluster::new(1, Shape { rebuild_after: 60 * SECOND, ..Shape::roomy(4) });
     let volume = replicated(&cluster, 2, 8);
     cluster.attach(&volume, 0).write(0..8);
-    let away = cluster.first_homes()[0];
+    let away = cluster.first_extent_nodes()[0];
     cluster.black_out();
     cluster.heal();
     cluster.process(Node(away)).lose_power();
@@ -195,7 +195,7 @@ fn rot_in_one_copy_cuts_no_acknowledged_write_off_the_log_though_every_node_has_
         let volume = replicated(&cluster, 3, 32);
         let guest = cluster.attach(&volume, 0);
         guest.write(0..1);
-        let homes = cluster.first_homes();
+        let homes = cluster.first_extent_nodes();
         let old = cluster.image_of(homes[0]);
         guest.write(0..32);
         cluster.black_out();
@@ -214,7 +214,7 @@ fn a_takeover_with_one_copy_wiped_and_the_other_rotten_says_so_rather_than_go_ba
     let volume = replicated(&cluster, 2, 400);
     let guest = cluster.attach(&volume, 0);
     (0..8).for_each(|block| guest.write(block..block + 1));
-    let homes = cluster.first_homes();
+    let homes = cluster.first_extent_nodes();
     cluster.process(Gateway(0)).crash();
     // The takeover waits until the slots are on the spindles. A destage from memory would heal rot in the journal.
     (0..cluster.shape.controllers).for_each(|controller| cluster.process(Controller(controller)).crash());
@@ -235,7 +235,7 @@ fn forgetting_a_node_lets_a_takeover_go_on_without_it() {
     let cluster = Cluster::new(1, Shape::roomy(4));
     let volume = replicated(&cluster, 2, 8);
     cluster.attach(&volume, 0).write(0..8);
-    let gone = cluster.first_homes()[0];
+    let gone = cluster.first_extent_nodes()[0];
     cluster.black_out();
     cluster.heal();
     cluster.destroy(gone);
@@ -284,7 +284,7 @@ fn the_open_extent_of_a_dead_gateway_is_repaired_though_nobody_attaches_the_volu
     let cluster = Cluster::new(1, Shape::roomy(5));
     let volume = replicated(&cluster, 2, 8);
     cluster.attach(&volume, 0).write(0..8);
-    let homes = cluster.first_homes();
+    let homes = cluster.first_extent_nodes();
     cluster.process(Gateway(0)).lose_power();
     cluster.destroy(homes[0]);
     cluster.settle();
@@ -298,7 +298,7 @@ fn a_volume_is_read_though_too_few_nodes_are_left_to_write_on() {
     let cluster = Cluster::new(1, Shape::roomy(4));
     let volume = replicated(&cluster, 3, 8);
     cluster.attach(&volume, 0).write(0..8);
-    let homes = cluster.first_homes();
+    let homes = cluster.first_extent_nodes();
     cluster.process(Gateway(0)).crash();
     homes[..2].iter().for_each(|&node| cluster.destroy(node));
     cluster.wait_until("status to say what would help", || {
@@ -314,7 +314,7 @@ fn a_takeover_with_too_few_nodes_to_write_on_goes_on_when_the_copy_that_it_misse
     let cluster = Cluster::new(1, Shape::roomy(4));
     let volume = replicated(&cluster, 3, 8);
     cluster.attach(&volume, 0).write(0..8);
-    let homes = cluster.first_homes();
+    let homes = cluster.first_extent_nodes();
     cluster.process(Gateway(0)).crash();
     cluster.process(Node(homes[0])).lose_power();
     for node in (0..4).filter(|node| !homes[..2].contains(node)) {
@@ -325,7 +325,7 @@ fn a_takeover_with_too_few_nodes_to_write_on_goes_on_when_the_copy_that_it_misse
         cluster.status().warnings.iter().any(|warning| warning.contains("start the node"))
     });
 
-    cluster.revive(Node(homes[0]));
+    cluster.ensure_running(Node(homes[0]));
     cluster.attach(&volume, 1).verify(0..8);
 }
 
@@ -334,7 +334,7 @@ fn a_takeover_that_is_only_slow_does_not_ask_for_another_node() {
     let cluster = Cluster::new(1, Shape::roomy(6));
     let volume = replicated(&cluster, 3, 16);
     cluster.attach(&volume, 0).write(0..16);
-    let away = cluster.first_homes()[0];
+    let away = cluster.first_extent_nodes()[0];
     cluster.process(Gateway(0)).crash();
     cluster.process(Node(away)).lose_power();
     let slow = Latency::between(150 * MILLISECOND, 151 * MILLISECOND);
@@ -362,7 +362,7 @@ fn a_takeover_that_interrupts_another_cuts_off_nothing_that_its_checkpoint_needs
             .adjust(|conditions| conditions.network_latency = Latency::between(MILLISECOND, MILLISECOND));
         let guest = cluster.attach(&volume, 0);
         guest.write(0..4);
-        let (first, homes) = (cluster.extents()[0].id, cluster.first_homes());
+        let (first, homes) = (cluster.extents()[0].id, cluster.first_extent_nodes());
         let is_uncut =
             || cluster.extents().iter().any(|extent| extent.id == first && extent.piece_bytes > 5 << 12);
         cluster.partition(Gateway(0), Node(homes[1]));

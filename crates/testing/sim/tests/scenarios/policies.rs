@@ -57,7 +57,7 @@ fn any_policy_becomes_any_other_under_load_and_then_survives_what_it_promises() 
         assert!(widths_at_last(&cluster).is_subset(&allowed), "{old} to {new}");
         guest.write(0..1);
         cluster.check_headroom();
-        let homes = cluster.first_homes();
+        let homes = cluster.first_extent_nodes();
         homes[1..new.copies().into()].iter().for_each(|&node| cluster.process(Machine::Node(node)).crash());
         guest.verify(0..BLOCKS);
     }
@@ -73,7 +73,7 @@ fn a_conversion_goes_on_after_a_power_cut_and_the_loss_of_a_node() {
         cluster.world.run_for(delay_ms * MILLISECOND);
         cluster.black_out();
         cluster.destroy(3);
-        cluster.shape.machines().into_iter().for_each(|machine| cluster.revive(machine));
+        cluster.shape.machines().into_iter().for_each(|machine| cluster.ensure_running(machine));
         assert!(widths_at_last(&cluster).is_subset(&[3, 6].into()));
         cluster.settle_and_scrub();
         cluster.read_back(&volume, 1);

@@ -103,14 +103,14 @@ fn the_bound_is_withdrawn_while_an_open_extent_waits_for_a_takeover_after_a_blac
     let volume = cluster.create_volume("disk", BLOCKS, copies(2), false);
     let guest = cluster.attach(&volume, 0);
     guest.write(0..8);
-    let missing = Node(cluster.first_homes()[0]);
+    let missing = Node(cluster.first_extent_nodes()[0]);
     cluster.black_out();
     let returning = cluster.shape.machines().into_iter().filter(|&machine| machine != missing);
-    returning.for_each(|machine| cluster.revive(machine));
+    returning.for_each(|machine| cluster.ensure_running(machine));
 
     let reason = follow_the_bound(&cluster).expect("one of two restarted copies does not show the log's end");
     assert!(reason.contains("an open extent of disk"), "{reason}");
-    cluster.revive(missing);
+    cluster.ensure_running(missing);
     cluster.settle();
     cluster.read_back(&volume, 0);
 }

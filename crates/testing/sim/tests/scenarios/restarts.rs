@@ -19,7 +19,8 @@ fn longest_stall(seed: u64, shape: Shape, fault: impl Fn(&Cluster)) -> Duration 
     let create =
         |nth| cluster.create_volume(&format!("v{nth}"), BLOCKS, Policy::new(3, None).unwrap(), nth == 0);
     let volumes: Vec<_> = (0..4).map(create).collect();
-    let clients: Vec<_> = volumes.iter().map(|volume| cluster.roam(volume, &[0], 10 * SECOND)).collect();
+    let clients: Vec<_> =
+        volumes.iter().map(|volume| cluster.multipath_client(volume, &[0], 10 * SECOND)).collect();
     cluster.world.run_for(8 * SECOND + 53 * MILLISECOND * seed as u32);
     let began = cluster.world.elapsed();
     fault(&cluster);
@@ -45,7 +46,7 @@ fn a_gateway_that_is_stopped_and_started_again_pauses_its_clients_for_under_a_se
     for seed in 0..4 {
         let stall = longest_stall(seed, Shape::roomy(5), |cluster| {
             cluster.stop_gateway(0);
-            cluster.revive(Gateway(0));
+            cluster.ensure_running(Gateway(0));
         });
         assert!(stall < SECOND, "seed {seed}: {stall:?}");
     }
@@ -55,7 +56,7 @@ fn a_gateway_that_is_stopped_and_started_again_pauses_its_clients_for_under_a_se
 fn a_gateway_that_cannot_prove_its_predecessor_dead_waits_for_the_lease() {
     let stall = longest_stall(1, Shape::roomy(5), |cluster| {
         cluster.process(Gateway(0)).lose_power();
-        cluster.revive(Gateway(0));
+        cluster.ensure_running(Gateway(0));
     });
     assert!(stall > LEASE - SECOND, "{stall:?}");
 }

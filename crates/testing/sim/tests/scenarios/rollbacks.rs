@@ -52,10 +52,10 @@ fn a_rolled_back_store_serves_no_old_data_to_a_gateway_that_is_up_before_the_nod
 
         if are_cut_off {
             (0..4).for_each(|node| cluster.partition(Controller(0), Node(node)));
-            (0..4).for_each(|node| cluster.revive(Node(node)));
+            (0..4).for_each(|node| cluster.ensure_running(Node(node)));
         }
-        cluster.revive(Controller(0));
-        cluster.revive(Gateway(0));
+        cluster.ensure_running(Controller(0));
+        cluster.ensure_running(Gateway(0));
         cluster.world.run_for(100 * MILLISECOND);
         let guest = cluster.attach(&volume, 0);
         let mut read = Box::pin(guest.begin_read(0..8));
@@ -68,7 +68,7 @@ fn a_rolled_back_store_serves_no_old_data_to_a_gateway_that_is_up_before_the_nod
 
 #[test]
 fn a_store_that_is_rolled_back_by_less_than_a_heartbeat_serves_no_old_data() {
-    for are_witnesses_late in [false, true] {
+    for are_holders_late in [false, true] {
         let cluster = Cluster::new(1, Shape::roomy(7));
         let volume = replicated(&cluster, 2, 8);
         let guest = cluster.attach(&volume, 0);
@@ -78,17 +78,17 @@ fn a_store_that_is_rolled_back_by_less_than_a_heartbeat_serves_no_old_data() {
         (0..7).for_each(|node| cluster.partition(Controller(0), Node(node)));
         let (old, known) = (cluster.stores[0].image(), cluster.extents());
         guest.write(0..8);
-        let mut witnesses = cluster.extents();
-        witnesses.retain(|extent| known.iter().all(|old| old.id != extent.id));
+        let mut holders = cluster.extents();
+        holders.retain(|extent| known.iter().all(|old| old.id != extent.id));
         cluster.black_out();
         let current = cluster.stores[0].image();
         cluster.stores[0].replace(old);
         cluster.heal();
 
-        let is_witness =
-            |node: &usize| witnesses.iter().any(|extent| extent.nodes.contains(&Node(*node).to_string()));
-        assert!((2..=3).contains(&(0..7).filter(is_witness).count()), "a majority must know no better");
-        let late = (0..7).filter(is_witness).filter(|_| are_witnesses_late);
+        let is_holder =
+            |node: &usize| holders.iter().any(|extent| extent.nodes.contains(&Node(*node).to_string()));
+        assert!((2..=3).contains(&(0..7).filter(is_holder).count()), "a majority must know no better");
+        let late = (0..7).filter(is_holder).filter(|_| are_holders_late);
         late.for_each(|node| cluster.partition(Controller(0), Node(node)));
         let guest = cluster.attach(&volume, 1);
         let mut read = Box::pin(guest.begin_read(0..8));
@@ -117,7 +117,7 @@ fn a_gateway_exposes_a_store_that_has_forgotten_giving_it_a_volume() {
     cluster.process(Controller(0)).lose_power();
     cluster.stores[0].replace(old);
     (0..4).for_each(|node| cluster.partition(Controller(0), Node(node)));
-    cluster.revive(Controller(0));
+    cluster.ensure_running(Controller(0));
     cluster.wait_until("the rollback to come to light", || {
         cluster.status().warnings.iter().any(|warning| warning.contains("older than one that g0 has seen"))
     });
@@ -159,10 +159,10 @@ impl<'a> Stage<'a> {
     fn write_elsewhere(self, down: Duration, time: Duration) {
         let Self { cluster, volume, guest, .. } = self;
         cut_off(cluster, Gateway(0));
-        cluster.revive(Gateway(1));
-        let successor = cluster.roam(&volume, &[1], 10 * SECOND);
+        cluster.ensure_running(Gateway(1));
+        let successor = cluster.multipath_client(&volume, &[1], 10 * SECOND);
         cluster.world.run_for(down);
-        cluster.shape.controllers_of(0).for_each(|controller| cluster.revive(controller));
+        cluster.shape.controllers_of(0).for_each(|controller| cluster.ensure_running(controller));
         cluster.world.run_for(time);
         drop(successor);
         cluster.world.try_block_on(SECOND, guest.begin_read(0..8));
@@ -213,11 +213,11 @@ fn a_rollback_that_no_node_could_expose_does_not_cut_short_a_lease_either() {
 
 #[test]
 fn a_rollback_that_few_nodes_could_expose_waits_for_them() {
-    for (nodes, copies, witnesses, down) in [(4, 2, 1, 0), (4, 2, 1, 3), (7, 3, 2, 3), (7, 3, 1, 3)] {
+    for (nodes, copies, holders, down) in [(4, 2, 1, 0), (4, 2, 1, 3), (7, 3, 2, 3), (7, 3, 1, 3)] {
         for seed in 0..60 {
             let cluster = Cluster::new(seed, Shape::roomy(nodes));
             let stage = Stage::after_a_silence(&cluster, copies, seed as u32 * 20 * MILLISECOND, || ());
-            (witnesses..nodes).for_each(|node| cut_off(&cluster, Node(node)));
+            (holders..nodes).for_each(|node| cut_off(&cluster, Node(node)));
             cluster.world.run_for(5 * SECOND);
             cluster.world.try_block_on(3 * SECOND, stage.guest.begin_read(0..8));
             stage.roll_back();
@@ -230,12 +230,12 @@ fn a_rollback_that_few_nodes_could_expose_waits_for_them() {
 /// After an outage of every controller, a node may be seconds late in finding the new one.
 #[test]
 fn a_gateway_whose_renewal_too_few_nodes_know_of_waits_and_status_says_so() {
-    for ((nodes, copies, witnesses), seed) in
+    for ((nodes, copies, holders), seed) in
         [(4, 2, 1), (7, 3, 2)].into_iter().flat_map(|shape| (50..150).map(move |seed| (shape, seed)))
     {
         let cluster = Cluster::new(seed, Shape { controllers: 3, ..Shape::roomy(nodes) });
         let stage = Stage::after_a_silence(&cluster, copies, seed as u32 % 60 * 20 * MILLISECOND, || ());
-        (witnesses..nodes).for_each(|node| cut_off(&cluster, Node(node)));
+        (holders..nodes).for_each(|node| cut_off(&cluster, Node(node)));
         cluster.world.run_for(5 * SECOND);
         assert_eq!(cluster.world.try_block_on(3 * SECOND, stage.guest.begin_read(0..8)), None);
         assert!(cluster.status().warnings.iter().any(|warning| warning.contains("The lease of g0")));
@@ -246,7 +246,7 @@ fn a_gateway_whose_renewal_too_few_nodes_know_of_waits_and_status_says_so() {
 }
 
 #[test]
-fn a_witness_that_is_cordoned_is_waited_for_like_any_other() {
+fn a_quorum_member_that_is_cordoned_is_waited_for_like_any_other() {
     for (is_drained, seed) in (50..150).flat_map(|seed| [(false, seed), (true, seed)]) {
         let cluster = Cluster::new(seed, Shape { controllers: 3, ..Shape::roomy(5) });
         let stage = Stage::after_a_silence(&cluster, 2, seed as u32 % 60 * 20 * MILLISECOND, || {
@@ -291,7 +291,7 @@ fn a_store_that_has_forgotten_a_grant_gives_the_volume_to_nobody_else() {
 fn swap_store(cluster: &Cluster, image: &Image) {
     cluster.shape.controllers_of(0).for_each(|controller| cluster.process(controller).lose_power());
     cluster.stores[0].replace(image.clone());
-    cluster.shape.controllers_of(0).for_each(|controller| cluster.revive(controller));
+    cluster.shape.controllers_of(0).for_each(|controller| cluster.ensure_running(controller));
 }
 
 /// It needs no grant, only a renewal.
@@ -305,7 +305,8 @@ fn an_owner_whose_replacement_is_rolled_back_does_not_serve_again() {
         cluster.world.run_for(10 * SECOND);
         cut_off(&cluster, Gateway(0));
         // These know no better, and are enough to witness.
-        let ignorant: Vec<_> = (0..6).filter(|node| !cluster.first_homes().contains(node)).take(2).collect();
+        let ignorant: Vec<_> =
+            (0..6).filter(|node| !cluster.first_extent_nodes().contains(node)).take(2).collect();
         ignorant.iter().for_each(|&node| cluster.process(Node(node)).lose_power());
         cluster.world.run_for(seed as u32 % 3 * 2 * SECOND);
         let old = cluster.stores[0].image();
@@ -314,7 +315,7 @@ fn an_owner_whose_replacement_is_rolled_back_does_not_serve_again() {
 
         swap_store(&cluster, &old);
         cluster.world.heal();
-        ignorant.iter().for_each(|&node| cluster.revive(Node(node)));
+        ignorant.iter().for_each(|&node| cluster.ensure_running(Node(node)));
         let late = (0..6).filter(|node| seed % 4 < 2 && !ignorant.contains(node));
         late.for_each(|node| cut_off(&cluster, Node(node)));
         assert_eq!(cluster.world.try_block_on(20 * SECOND, guest.begin_read(0..8)), None);
@@ -352,7 +353,7 @@ fn a_frozen_leader_that_finds_its_own_head_again_does_not_carry_on() {
         let volume = replicated(&cluster, 3, 8);
         cluster.attach(&volume, 1).write(0..8);
         cluster.stop_gateway(1);
-        cluster.revive(Gateway(1));
+        cluster.ensure_running(Gateway(1));
         cluster.world.run_for(10 * SECOND + seed as u32 * 10 * MILLISECOND);
         let (leader, writer) = (cluster.active_controller(), cluster.attach(&volume, 1));
         [leader, Gateway(1)].into_iter().for_each(|machine| cluster.process(machine).pause());
@@ -373,9 +374,9 @@ fn a_frozen_leader_that_finds_its_own_head_again_does_not_carry_on() {
             cut_off(&cluster, Gateway(0));
             (2..6).for_each(|node| cut_off(&cluster, Node(node)));
         }
-        cluster.revive(leader);
+        cluster.ensure_running(leader);
         cluster.world.run_for(20 * MILLISECOND);
-        cluster.revive(Gateway(1));
+        cluster.ensure_running(Gateway(1));
         cluster.world.run_for(seed as u32 * 10 * MILLISECOND);
         cluster.world.try_block_on(3 * SECOND, writer.begin_write(0..8));
         cluster.world.try_block_on(SECOND, guest.begin_read(0..8));
@@ -383,7 +384,7 @@ fn a_frozen_leader_that_finds_its_own_head_again_does_not_carry_on() {
 }
 
 #[test]
-fn status_says_what_to_do_when_too_few_nodes_are_left_to_witness_a_grant() {
+fn status_says_what_to_do_when_too_few_nodes_are_left_to_record_a_grant() {
     let cluster = Cluster::new(1, Shape::roomy(7));
     let volume = replicated(&cluster, 2, 8);
     for node in 0..4 {
@@ -450,7 +451,7 @@ fn trouble(cluster: &Cluster, rng: &mut impl Rng) {
         4 => (0..node).for_each(|node| cluster.restart(Node(node))),
         5 => cluster.process(Node(node)).pause(),
         6 => cluster.restart(Controller(rng.random_range(0..cluster.shape.controllers))),
-        7 => (0..=node).for_each(|node| cluster.revive(Node(node))),
+        7 => (0..=node).for_each(|node| cluster.ensure_running(Node(node))),
         _ => cluster.world.heal(),
     }
 }
@@ -524,7 +525,7 @@ fn a_leader_that_wakes_waits_for_the_suspect_nodes_that_its_lost_successor_wrote
         let writer = cluster.attach(&volume, 0);
         writer.write(0..8);
         cluster.world.run_for(30 * SECOND);
-        let (leader, homes) = (cluster.active_controller(), cluster.first_homes());
+        let (leader, homes) = (cluster.active_controller(), cluster.first_extent_nodes());
         let others: Vec<_> = cluster.shape.controllers_of(0).filter(|&other| other != leader).collect();
         let suspects: Vec<_> = (0..6).filter(|node| !homes.contains(node)).take(2).map(Node).collect();
         for node in (0..6).map(Node) {
@@ -540,12 +541,12 @@ fn a_leader_that_wakes_waits_for_the_suspect_nodes_that_its_lost_successor_wrote
         cluster.world.run_for(7 * SECOND);
         writer.write(0..8);
 
-        let witnesses = others.into_iter().chain(suspects).chain([Gateway(0)]);
-        witnesses.for_each(|machine| cluster.process(machine).lose_power());
+        let holders = others.into_iter().chain(suspects).chain([Gateway(0)]);
+        holders.for_each(|machine| cluster.process(machine).lose_power());
         cluster.stores[0].replace(old);
-        cluster.revive(leader);
+        cluster.ensure_running(leader);
         cluster.world.run_for(SECOND);
-        cluster.revive(Gateway(1));
+        cluster.ensure_running(Gateway(1));
         let reader = cluster.attach(&volume, 1);
         assert_eq!(cluster.world.try_block_on(60 * SECOND, reader.begin_read(0..8)), None);
     }

@@ -77,7 +77,7 @@ fn a_forwarded_write_that_waits_at_the_owner_does_not_land_on_the_trim_of_a_new_
 
         let trim = guest.begin_trim(0..40);
         cluster.world.run_for(10 * MILLISECOND);
-        cluster.revive(Controller(0));
+        cluster.ensure_running(Controller(0));
         assert_eq!(cluster.wait("the trim", trim), Outcome::Done);
         cluster.world.run_for(SECOND);
         cluster.heal();

@@ -43,14 +43,14 @@ fn slow_writes_tell_a_cap_from_slow_flash_and_from_a_slow_network() {
     assert_mostly(Stage::Queue, slow_during(&cluster, write_some)[1]);
     cluster.ask(&cap(0)).unwrap();
 
-    let limp = |added_latency| {
+    let add_latency = |added_latency| {
         (0..4).for_each(|node| {
             cluster.ask(&ThrottleNode { name: Node(node).to_string(), added_latency }).unwrap()
         })
     };
-    limp(15 * MILLISECOND);
+    add_latency(15 * MILLISECOND);
     assert_mostly(Stage::Flash, slow_during(&cluster, write_some)[1]);
-    limp(Duration::ZERO);
+    add_latency(Duration::ZERO);
 
     cluster
         .world
@@ -83,7 +83,7 @@ fn a_read_that_waits_for_a_page_of_the_map_says_so() {
     cluster.attach(&volume, 0).write(0..4000);
     cluster.stop_gateway(0);
     cluster.world.run_for(60 * SECOND);
-    cluster.revive(Gateway(0));
+    cluster.ensure_running(Gateway(0));
     let guest = cluster.attach(&volume, 1);
     guest.verify(0..1);
     let [reads, _] =

@@ -72,7 +72,7 @@ fn assert_lease_holds(seed: u64, trouble: impl Fn(&Cluster, u32)) {
     let guest = cluster.attach(&replicated(&cluster, 3, 256), 0);
     guest.write(0..256);
     let busy = cluster.create_volume("busy", 256, Policy::new(3, None).unwrap(), false);
-    let _load = cluster.roam(&busy, &[0], 60 * SECOND);
+    let _load = cluster.multipath_client(&busy, &[0], 60 * SECOND);
     for nth in 0..300 {
         trouble(&cluster, nth);
         let read = cluster.world.try_block_on(SECOND / 10, guest.begin_read(0..1));

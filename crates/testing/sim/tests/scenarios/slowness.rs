@@ -44,7 +44,7 @@ fn one_decode_brings_back_all_the_hot_granules_of_a_stretch() {
     let read_each_granule = || (0..512).step_by(8).for_each(|block| guest.verify(block..block + 1));
     (0..6).for_each(|_| read_each_granule());
 
-    let (node, extents) = (cluster.first_homes()[0], cluster.extents().len() as u64);
+    let (node, extents) = (cluster.first_extent_nodes()[0], cluster.extents().len() as u64);
     cluster.process(weir_sim::Machine::Node(node)).crash();
     read_each_granule();
     cluster.world.run_for(2 * SECOND);
@@ -80,7 +80,7 @@ fn one_dead_link_between_survivors_does_not_hold_a_rebuild_past_its_bound() {
     cluster.attach(&volume, 0).write(0..4000);
     cluster.world.run_for(20 * SECOND);
     let idle = cluster.create_volume("other", 8, volume.policy, false);
-    let _client = cluster.roam(&idle, &[0], 10 * SECOND);
+    let _client = cluster.multipath_client(&idle, &[0], 10 * SECOND);
     cluster.partition(Node(1), Node(2));
     cluster.process(Node(0)).lose_power();
     cluster.settle();

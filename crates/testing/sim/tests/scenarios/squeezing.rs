@@ -83,13 +83,13 @@ fn a_squeezed_stripe_is_read_from_cold_without_two_nodes_and_is_repaired_and_scr
     cluster.world.run_for(20 * SECOND);
     assert!(squeezed(&cluster) > 0);
     // The first piece has the bitmap.
-    let homes = cluster.first_homes();
+    let homes = cluster.first_extent_nodes();
     homes[..2].iter().for_each(|&node| cluster.process(Machine::Node(node)).crash());
     (0..2).for_each(|gateway| cluster.restart(Machine::Gateway(gateway)));
     cluster.verify_snapshot(&new, 1);
     for &node in &homes[..2] {
         cluster.destroy(node);
-        cluster.revive(Machine::Node(node));
+        cluster.ensure_running(Machine::Node(node));
     }
     cluster.settle_and_scrub();
     homes[2..4].iter().for_each(|&node| cluster.process(Machine::Node(node)).crash());
@@ -104,7 +104,7 @@ fn squeezing_is_finished_whenever_the_power_is_cut() {
         cluster.delete_snapshot(&old);
         cluster.world.run_for(delay_ms * MILLISECOND);
         cluster.black_out();
-        cluster.shape.machines().into_iter().for_each(|machine| cluster.revive(machine));
+        cluster.shape.machines().into_iter().for_each(|machine| cluster.ensure_running(machine));
         cluster.wait_until("the space to come back", || used_blocks(&cluster) < u64::from(BLOCKS) * 15 / 8);
         cluster.verify_snapshot(&new, 0);
         cluster.read_back(&volume, 1);

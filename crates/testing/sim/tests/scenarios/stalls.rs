@@ -10,7 +10,7 @@ use weir_sim::{Cluster, Guest, Machine, Outcome, Shape};
 use weir_wire::status::NodeState;
 use weir_world::Process;
 
-use crate::{MILLISECOND, SECOND, longest_wait_in_lanes, replicated};
+use crate::{MILLISECOND, SECOND, longest_wait_in_streams, replicated};
 
 const BLOCKS: u32 = 512;
 const VOLUMES: u32 = 16;
@@ -68,12 +68,13 @@ fn longest_wait_around(cluster: &Cluster, fault: impl AsyncFnOnce(Process) + 'st
     let volume = replicated(cluster, 3, 4096);
     let guest = cluster.attach(&volume, 0);
     guest.write(0..1);
-    let (host, node) = (cluster.world.host(), cluster.process(Machine::Node(cluster.first_homes()[0])));
+    let (host, node) =
+        (cluster.world.host(), cluster.process(Machine::Node(cluster.first_extent_nodes()[0])));
     cluster.world.host().spawn(async move {
         host.sleep(20 * MILLISECOND).await;
         fault(node).await;
     });
-    longest_wait_in_lanes(cluster, [&guest; 4], 0..8, 120 * MILLISECOND, 20)
+    longest_wait_in_streams(cluster, [&guest; 4], 0..8, 120 * MILLISECOND, 20)
 }
 
 /// Waiting for the node and then for the store would take over 100 ms.
@@ -118,13 +119,13 @@ fn a_node_that_has_restarted_is_read_from_as_soon_as_the_controller_lists_it_as_
         cluster.world.run_for(2 * SECOND);
         cluster.status().counters.decoded_reads
     };
-    let node = Machine::Node(cluster.first_homes()[0]);
+    let node = Machine::Node(cluster.first_extent_nodes()[0]);
     cluster.process(node).crash();
     read_all();
     let before = decodes();
     assert!(before > 0);
 
-    cluster.revive(node);
+    cluster.ensure_running(node);
     while cluster.status().nodes.iter().any(|node| node.state != NodeState::Up) {
         cluster.world.run_for(5 * MILLISECOND);
     }

@@ -6,12 +6,12 @@ use std::time::Duration;
 use rand::Rng;
 use weir_core::Policy;
 use weir_sim::Machine::{Controller, Gateway, Node};
-use weir_sim::{Cluster, Roamer, Shape, Volume};
+use weir_sim::{Cluster, MultipathClient, Shape, Volume};
 use weir_wire::control::LEASE;
 
 use crate::{MILLISECOND, SECOND, replicated};
 
-const CLIENT_PATIENCE: Duration = Duration::from_secs(5);
+const CLIENT_TIMEOUT: Duration = Duration::from_secs(5);
 
 fn volumes(cluster: &Cluster, count: usize, blocks: u32, policy: Policy) -> Vec<Rc<Volume>> {
     let create = |nth| cluster.create_volume(&format!("v{nth}"), blocks, policy, false);
@@ -50,16 +50,16 @@ fn volumes_that_are_catching_up_do_not_hold_up_the_recovery_of_the_rest() {
     for seed in 0..6 {
         let cluster = Cluster::new(seed, Shape { throttle: false, ..Shape::roomy(8) });
         let volumes = volumes(&cluster, 16, 256, Policy::new(3, None).unwrap());
-        let roam = |volume| cluster.roam(volume, &[0, 1], CLIENT_PATIENCE);
-        let clients: Vec<_> = volumes.iter().map(roam).collect();
+        let multipath_client = |volume| cluster.multipath_client(volume, &[0, 1], CLIENT_TIMEOUT);
+        let clients: Vec<_> = volumes.iter().map(multipath_client).collect();
         cluster.world.run_for(2 * SECOND);
         cluster.world.narrow(&Gateway(1).to_string(), 12 << 20);
         let (died, mut stall) = (lose_the_first_gateway(&cluster), Duration::ZERO);
         while cluster.world.elapsed() - died < 17 * SECOND {
             cluster.world.run_for(10 * MILLISECOND);
-            stall = clients.iter().map(Roamer::stalled_for).fold(stall, Duration::max);
+            stall = clients.iter().map(MultipathClient::stalled_for).fold(stall, Duration::max);
         }
-        assert!(stall < 2 * CLIENT_PATIENCE, "seed {seed}: {stall:?}");
+        assert!(stall < 2 * CLIENT_TIMEOUT, "seed {seed}: {stall:?}");
     }
 }
 
@@ -72,7 +72,7 @@ fn the_calls_that_a_gateway_left_with_a_paused_controller_do_not_start_its_lease
     cluster.world.run_for(3 * SECOND);
     cluster.process(Gateway(0)).crash();
     cluster.world.run_for(5 * SECOND);
-    cluster.revive(Controller(0));
+    cluster.ensure_running(Controller(0));
     let resumed = cluster.world.elapsed();
     cluster.attach(&volume, 1).write(0..1);
     let waited = cluster.world.elapsed() - resumed;
@@ -85,7 +85,7 @@ fn a_takeover_that_lacks_room_says_so_and_does_not_advise_giving_up_a_node_for_a
     for seed in 0..8 {
         let cluster = Cluster::new(seed, Shape::roomy(4));
         let volume = replicated(&cluster, 3, 256);
-        let _client = cluster.roam(&volume, &[0, 1], CLIENT_PATIENCE);
+        let _client = cluster.multipath_client(&volume, &[0, 1], CLIENT_TIMEOUT);
         cluster.world.run_for(2 * SECOND + 300 * seed as u32 * MILLISECOND);
         lose_the_first_gateway(&cluster);
         cluster.process(Node(1)).lose_power();
@@ -105,8 +105,10 @@ fn a_volume_whose_takeover_was_left_unfinished_is_read_through_any_gateway() {
         let volumes: Vec<_> =
             (0..6).map(|nth| cluster.create_volume(&format!("v{nth}"), 8, policy, nth == 0)).collect();
         let paths = [&[0, 1, 1, 1][..], &[0, 1, 2], &[0, 1]].into_iter().cycle();
-        let roam = |(volume, paths)| cluster.roam(volume, paths, rng.random_range(150..1500) * MILLISECOND);
-        let clients: Vec<_> = volumes.iter().zip(paths).map(roam).collect();
+        let multipath_client = |(volume, paths)| {
+            cluster.multipath_client(volume, paths, rng.random_range(150..1500) * MILLISECOND)
+        };
+        let clients: Vec<_> = volumes.iter().zip(paths).map(multipath_client).collect();
         cluster.world.run_for(SECOND);
         cluster.world.narrow(&Gateway(1).to_string(), rng.random_range(1..6) << 20);
         if seed % 2 == 0 {
@@ -119,7 +121,7 @@ fn a_volume_whose_takeover_was_left_unfinished_is_read_through_any_gateway() {
             let node = Node(rng.random_range(0..6));
             cluster.process(node).pause();
             cluster.world.run_for(rng.random_range(0..900) * MILLISECOND);
-            cluster.revive(node);
+            cluster.ensure_running(node);
         }
         drop(clients);
         cluster.heal();

@@ -8,7 +8,7 @@ use weir_core::Policy;
 use weir_gateway::Threads;
 use weir_sim::{Cluster, Guest, Machine, Shape, Volume};
 
-use crate::{MILLISECOND, SECOND, longest_wait_in_lanes};
+use crate::{MILLISECOND, SECOND, longest_wait_in_streams};
 
 const BLOCKS: u32 = 64;
 
@@ -29,7 +29,7 @@ fn shards(cluster: &Cluster) -> usize {
 
 /// Has each guest make about 100 requests a second. Returns the longest that one took. A broken connection fails it.
 fn load(cluster: &Cluster, guests: &[Guest<'_>], time: Duration) -> Duration {
-    longest_wait_in_lanes(cluster, guests.iter().chain(guests), 0..BLOCKS, time, 40)
+    longest_wait_in_streams(cluster, guests.iter().chain(guests), 0..BLOCKS, time, 40)
 }
 
 #[test]

@@ -22,7 +22,7 @@ fn only_the_copy_beside_a_reader_is_promoted_wherever_the_reader_goes() {
         let cluster = Cluster::new(seed, Shape { gateways: 9, ..Shape::roomy(4) });
         let volume = replicated(&cluster, 3, 4096);
         cluster.attach(&volume, 8).write(0..64);
-        let (homes, mut owner) = (cluster.first_homes(), 8);
+        let (homes, mut owner) = (cluster.first_extent_nodes(), 8);
         cluster.world.run_for(120 * SECOND);
         // What was written is kept by the copy that its writer would read. Gateway 8 shares a rack with node 0.
         let mut expected = vec![format!("n{}", if homes.contains(&0) { 0 } else { homes[0] })];
@@ -135,7 +135,7 @@ fn a_dead_nodes_blocks_that_were_read_only_once_come_back_to_flash_too_if_it_has
 #[test]
 fn a_node_in_maintenance_passes_on_its_hot_blocks_before_it_stops_and_is_warm_when_it_is_back() {
     let (cluster, volume) = hot_stripe(1);
-    let (node, decodes) = (cluster.first_homes()[0], cluster.status().counters.decoded_reads);
+    let (node, decodes) = (cluster.first_extent_nodes()[0], cluster.status().counters.decoded_reads);
     let name = format!("n{node}");
     cluster.ask(&MaintainNode { name: name.clone(), period: 600 * SECOND }).unwrap();
     cluster.world.run_for(SECOND);
@@ -162,7 +162,7 @@ fn a_hot_block_whose_node_has_come_back_empty_is_decoded_once_and_not_for_every_
     let guest = cluster.attach(&volume, 0);
     guest.write(0..64);
     cluster.world.run_for(10 * SECOND);
-    let node = cluster.first_homes()[0];
+    let node = cluster.first_extent_nodes()[0];
     cluster.destroy(node);
     cluster.restart(Machine::Node(node));
     for _ in 0..1000 {

@@ -19,7 +19,7 @@ fn out_of_reach(cluster: &Cluster) -> (Rc<Volume>, Guest<'_>) {
     assert_eq!(cluster.extents().len(), 1);
     let guest = cluster.attach(&volume, 1);
     guest.verify(BLOCKS - 1..BLOCKS);
-    cluster.first_homes().into_iter().for_each(|node| cluster.process(Node(node)).pause());
+    cluster.first_extent_nodes().into_iter().for_each(|node| cluster.process(Node(node)).pause());
     (volume, guest)
 }
 
@@ -84,7 +84,7 @@ fn a_block_that_is_rewritten_while_it_is_being_filled_out_keeps_its_new_bytes() 
     let guest = cluster.attach(&volume, 0);
     guest.write(0..4);
     guest.write_part(1, 0);
-    let homes = cluster.first_homes();
+    let homes = cluster.first_extent_nodes();
     homes.iter().for_each(|&node| cluster.process(Node(node)).pause());
     // By now the old block has been asked for.
     cluster.world.run_for(3400 * MILLISECOND);
@@ -106,8 +106,8 @@ fn a_tail_that_lacks_a_copy_is_written_again_with_the_parts_that_followed_its_bl
     assert_eq!(cluster.wait("two writes", writes), (Outcome::Done, Outcome::Done));
     guest.verify(0..2);
     cluster.process(Gateway(0)).crash();
-    cluster.destroy(cluster.first_homes()[0]);
-    cluster.process(Node(cluster.first_homes()[0])).crash();
+    cluster.destroy(cluster.first_extent_nodes()[0]);
+    cluster.process(Node(cluster.first_extent_nodes()[0])).crash();
     cluster.attach(&volume, 1).verify(0..2);
 }
 
@@ -156,7 +156,7 @@ fn many_parts_that_are_pending_when_the_cell_fills_up_keep_no_trim_from_making_r
         assert!(neighbour.fill(16 * BLOCKS) < 16 * BLOCKS);
         cluster.process(Gateway(0)).crash();
         if loses_a_node {
-            cluster.destroy(cluster.first_homes()[0]);
+            cluster.destroy(cluster.first_extent_nodes()[0]);
         }
 
         let guest = cluster.attach(&patched, 1);

@@ -29,18 +29,18 @@ const SYN_TIMEOUTS: Backoff = Backoff { first: Duration::from_secs(1), ..DATA_TI
 const SEGMENT_OVERHEAD_BYTES: usize = 1024;
 
 /// A machine, or any machine.
-type Among = Option<Rc<str>>;
+type MachineFilter = Option<Rc<str>>;
 
 pub struct Net {
     kernel: Rc<Kernel>,
     ports: RefCell<BTreeMap<String, Port>>,
-    cuts: RefCell<Vec<(Among, Among)>>,
+    cuts: RefCell<Vec<(MachineFilter, MachineFilter)>>,
     /// Like cuts, but healing leaves them.
-    severed: RefCell<Vec<(Among, Among)>>,
+    severed: RefCell<Vec<(MachineFilter, MachineFilter)>>,
     powered_off: RefCell<BTreeSet<String>>,
     bottlenecks: RefCell<BTreeMap<String, Bottleneck>>,
     /// Deliveries to try again when a partition heals or a machine starts.
-    held_up: RefCell<Vec<HeldUp>>,
+    held_up: RefCell<Vec<HeldTraffic>>,
     connections: RefCell<Vec<Weak<Connection>>>,
 }
 
@@ -50,7 +50,7 @@ struct Bottleneck {
     busy_until: Instant,
 }
 
-struct HeldUp {
+struct HeldTraffic {
     since: Instant,
     timeouts: Backoff,
     retry: Box<dyn FnOnce()>,
@@ -205,7 +205,8 @@ impl Net {
     }
 
     fn is_blocked(&self, from: &str, to: &str) -> bool {
-        let covers = |among: &Among, machine: &str| among.as_deref().is_none_or(|name| name == machine);
+        let covers =
+            |among: &MachineFilter, machine: &str| among.as_deref().is_none_or(|name| name == machine);
         let (cuts, severed) = (self.cuts.borrow(), self.severed.borrow());
         let is_cut = cuts.iter().chain(&*severed).any(|cut| covers(&cut.0, from) && covers(&cut.1, to));
         (is_cut && from != to) || self.powered_off.borrow().contains(to)
@@ -224,11 +225,15 @@ impl Net {
     }
 
     fn hold_up(&self, timeouts: Backoff, retry: impl FnOnce() + 'static) {
-        self.held_up.borrow_mut().push(HeldUp { since: self.kernel.now(), timeouts, retry: Box::new(retry) });
+        self.held_up.borrow_mut().push(HeldTraffic {
+            since: self.kernel.now(),
+            timeouts,
+            retry: Box::new(retry),
+        });
     }
 
     fn retransmit(&self) {
-        for HeldUp { since, timeouts, retry } in self.held_up.take() {
+        for HeldTraffic { since, timeouts, retry } in self.held_up.take() {
             let (now, mut at, mut tries) = (self.kernel.now(), since, 0);
             while self.kernel.conditions.borrow().retransmissions_back_off && at < now {
                 (at, tries) = (at + timeouts.after(tries), tries + 1);

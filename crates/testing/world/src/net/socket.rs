@@ -13,7 +13,7 @@ use weir_host::Instant;
 use weir_host::net::{Detached, Stream, sole_owner};
 
 use super::{DATA_TIMEOUTS, Net, RETRANSMISSION};
-use crate::kernel::{Group, Life};
+use crate::kernel::{Group, RunState};
 
 #[derive(Clone, Copy)]
 pub enum Side {
@@ -118,9 +118,9 @@ impl Connection {
         end.wake();
         drop(end);
         let peer = side.other();
-        match self.owner(side).life.get() {
-            Life::LostPower => self.lose_some_incoming(peer),
-            Life::Crashed if self.net.kernel.chance(0.5) => {
+        match self.owner(side).run_state.get() {
+            RunState::LostPower => self.lose_some_incoming(peer),
+            RunState::Crashed if self.net.kernel.chance(0.5) => {
                 self.lose_some_incoming(peer);
                 self.send(peer, Segment::Reset);
             }

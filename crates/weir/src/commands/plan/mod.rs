@@ -49,14 +49,14 @@ struct Node {
 #[derive(Serialize)]
 struct Report {
     #[serde(flatten)]
-    now: Outlook,
+    now: Forecast,
     /// With `--add` and `--retire`.
     #[serde(skip_serializing_if = "Option::is_none")]
-    after: Option<Outlook>,
+    after: Option<Forecast>,
 }
 
 #[derive(Serialize)]
-struct Outlook {
+struct Forecast {
     #[serde(flatten)]
     plan: Plan,
     /// Of a live cluster, by number of copies: the new data that it would take beside what it holds.
@@ -76,20 +76,20 @@ impl Args {
         } else {
             (with_added(Vec::new(), &self.nodes, "n")?, None)
         };
-        let outlook = |nodes: &[Node], retired: &[usize]| {
+        let forecast = |nodes: &[Node], retired: &[usize]| {
             let mut specs: Vec<NodeSpec> = nodes.iter().map(|node| node.spec.clone()).collect();
             retired.iter().for_each(|&index| specs[index].standing = Standing::Gone);
             let (free_bytes, refused_because) = contents.as_ref().map(|held| held.on(nodes, retired)).unzip();
-            Outlook {
+            Forecast {
                 plan: Plan::new(&specs, &RepairModel::default()),
                 free_bytes,
                 refused_because: refused_because.flatten(),
             }
         };
-        let mut report = Report { now: outlook(&nodes, &[]), after: None };
+        let mut report = Report { now: forecast(&nodes, &[]), after: None };
         if !self.add.is_empty() || !self.retire.is_empty() {
             let retired = choose(&nodes, &self.retire)?;
-            report.after = Some(outlook(&with_added(nodes, &self.add, "new")?, &retired));
+            report.after = Some(forecast(&with_added(nodes, &self.add, "new")?, &retired));
         }
         output.show(&report, || render::render(&report))
     }

@@ -5,27 +5,27 @@ use std::collections::BTreeMap;
 use weir_core::size::{GIB, MIB};
 use weir_placement::Plan;
 
-use super::{Outlook, Report};
+use super::{Forecast, Report};
 use crate::terminal::phrase::{count, percent, share, within};
 use crate::terminal::{BAD, BOLD, Table, paint};
 
 pub(super) fn render(Report { now, after }: &Report) -> String {
     let raw_bytes = after.as_ref().map_or(0, |after| after.plan.raw_bytes).max(now.plan.raw_bytes);
     let unit = Unit::for_raw(raw_bytes);
-    let Some(after) = after else { return outlook(now, unit) };
+    let Some(after) = after else { return forecast(now, unit) };
     let refusal = after.refused_because.iter().map(|why| format!("\n{} {why}.\n", paint(BAD.bold(), "!")));
     format!(
         "{} {}\n{} {}\n{}{}",
         paint(BOLD, "Now:"),
-        outlook(now, unit),
+        forecast(now, unit),
         paint(BOLD, "After:"),
-        outlook(after, unit),
+        forecast(after, unit),
         changes(&now.plan, &after.plan, unit),
         refusal.collect::<String>()
     )
 }
 
-fn outlook(Outlook { plan, free_bytes, .. }: &Outlook, unit: Unit) -> String {
+fn forecast(Forecast { plan, free_bytes, .. }: &Forecast, unit: Unit) -> String {
     let free = |(copies, &bytes): (&String, &u64)| format!("{} with {copies} copies", unit.show(bytes));
     let free = free_bytes.iter().map(|by_copies| by_copies.iter().map(free).collect::<Vec<_>>().join(" or "));
     capacities(plan, unit)

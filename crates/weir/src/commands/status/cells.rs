@@ -5,7 +5,7 @@ use serde::Serialize;
 use weir_core::size::Size;
 use weir_wire::status::{NodeState, Status};
 
-use crate::terminal::{BAD, BOLD, GOOD, Table, WARY, paint};
+use crate::terminal::{BAD, BOLD, GOOD, Table, WARNING, paint};
 
 #[derive(Serialize)]
 pub struct CellStatus {
@@ -45,7 +45,7 @@ pub fn render(cells: &[CellStatus]) -> String {
         let up = status.nodes.iter().filter(|node| node.state == NodeState::Up).count();
         let state = match status.degraded_bytes {
             0 if up == status.nodes.len() && status.warnings.is_empty() => paint(GOOD, "healthy"),
-            0 => paint(WARY, "needs attention"),
+            0 => paint(WARNING, "needs attention"),
             _ => paint(BAD, "degraded"),
         };
         let facts = [

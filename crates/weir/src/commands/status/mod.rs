@@ -16,7 +16,7 @@ use weir_wire::status::{NodeState, Status};
 use self::cells::CellStatus;
 use crate::client::Client;
 use crate::terminal::phrase::{count, percent, share, within};
-use crate::terminal::{BAD, BOLD, DIM, GOOD, Output, WARY, paint};
+use crate::terminal::{BAD, BOLD, DIM, GOOD, Output, WARNING, paint};
 
 /// A controller that is frozen must not hold status up. `weir upgrade status` waits for longer.
 const STANDBYS_ANSWER_WITHIN: Duration = Duration::from_millis(100);
@@ -95,7 +95,7 @@ fn summary(status: &Status, cells: usize) -> String {
     let verdict = if status.degraded_bytes > 0 {
         paint(BAD.bold(), "Degraded")
     } else if up < status.nodes.len() || !status.warnings.is_empty() {
-        paint(WARY.bold(), "Needs attention")
+        paint(WARNING.bold(), "Needs attention")
     } else {
         paint(GOOD.bold(), "Healthy")
     };
@@ -107,7 +107,7 @@ fn summary(status: &Status, cells: usize) -> String {
     ];
     let mut text = format!("{verdict}  {}\n", facts.join(&paint(DIM, " · ")));
     if status.degraded_bytes > 0 {
-        let outlook = match &status.no_bound_reason {
+        let what_is_next = match &status.no_bound_reason {
             Some(reason) => format!("No time can be promised: {reason}."),
             None => format!(
                 "If nothing else fails, all is whole in about {}, and certainly within {}.",
@@ -117,7 +117,7 @@ fn summary(status: &Status, cells: usize) -> String {
         };
         let whole = status.repaired_bytes.saturating_add(status.degraded_bytes);
         text += &format!(
-            "\n{}  {} lacks its full redundancy; {} ({}) has been repaired.\n        {outlook}\n",
+            "\n{}  {} lacks its full redundancy; {} ({}) has been repaired.\n        {what_is_next}\n",
             paint(BOLD, "Repair"),
             Size(status.degraded_bytes),
             Size(status.repaired_bytes),
@@ -172,7 +172,9 @@ fn summary(status: &Status, cells: usize) -> String {
     }
     if !status.warnings.is_empty() {
         text.push('\n');
-        text.extend(status.warnings.iter().map(|warning| format!("{} {warning}\n", paint(WARY.bold(), "!"))));
+        text.extend(
+            status.warnings.iter().map(|warning| format!("{} {warning}\n", paint(WARNING.bold(), "!"))),
+        );
     }
     text
 }

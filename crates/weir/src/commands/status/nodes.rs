@@ -7,11 +7,11 @@ use weir_wire::disk::DiskState;
 use weir_wire::status::{NodeLoad, NodeReport, NodeState};
 
 use crate::terminal::phrase::{count, percent, share};
-use crate::terminal::{BAD, DIM, GOOD, Table, WARY, WATER, paint};
+use crate::terminal::{BAD, DIM, GOOD, Table, USED_SPACE, WARNING, paint};
 
 const MAX_LISTED: usize = 24;
 const MAX_GROUPS: usize = 10;
-const MAX_AILING: usize = 10;
+const MAX_UNHEALTHY: usize = 10;
 const BAR_CELLS: f64 = 20.0;
 
 pub fn render(nodes: &[NodeReport], list_all: bool) -> String {
@@ -37,19 +37,19 @@ pub fn render(nodes: &[NodeReport], list_all: bool) -> String {
     if list_all || nodes.len() <= MAX_LISTED {
         nodes.iter().for_each(|node| add(name(node), &[node]));
     } else {
-        let (mut sound, ailing): (Vec<_>, Vec<_>) = nodes.iter().partition(|node| {
+        let (mut sound, unhealthy): (Vec<_>, Vec<_>) = nodes.iter().partition(|node| {
             node.state == NodeState::Up
                 && !node.draining
                 && node.maintenance_seconds.is_none()
-                && ailing_disks(node).is_empty()
+                && unhealthy_disks(node).is_empty()
         });
-        ailing.iter().take(MAX_AILING).for_each(|node| add(name(node), &[node]));
+        unhealthy.iter().take(MAX_UNHEALTHY).for_each(|node| add(name(node), &[node]));
         sound.sort_by_key(|node| Reverse(node.capacity_bytes));
         groups(&sound).into_iter().for_each(|group| add(count(group.len(), "node"), group));
-        if ailing.len() > MAX_AILING {
+        if unhealthy.len() > MAX_UNHEALTHY {
             footnote += &format!(
                 "\n{} more are suspect, lost, draining, in maintenance or short of a disk",
-                ailing.len() - MAX_AILING
+                unhealthy.len() - MAX_UNHEALTHY
             );
         }
         footnote += "\nA group shows its average node. --all-nodes lists each.";
@@ -84,7 +84,7 @@ fn row(name: String, nodes: &[&NodeReport], largest_bytes: u64) -> Vec<String> {
     let mut cells = vec![
         name,
         state(nodes[0]),
-        vessel(capacity, used, bytes(|node| node.striped_bytes), largest_bytes),
+        usage_bar(capacity, used, bytes(|node| node.striped_bytes), largest_bytes),
         Size(capacity).to_string(),
         percent(share(used, capacity)),
     ];
@@ -98,14 +98,18 @@ fn row(name: String, nodes: &[&NodeReport], largest_bytes: u64) -> Vec<String> {
             Size(bytes(|node| node.load.cached_bytes)).to_string(),
             percent(load(|load| load.flash_busy_share)),
             percent(load(|load| load.spindle_busy_share)),
-            format!("{:.0}{}", mean(&|node| node.disks.len() as f64), paint(WARY, ailing_disks(nodes[0]))),
+            format!(
+                "{:.0}{}",
+                mean(&|node| node.disks.len() as f64),
+                paint(WARNING, unhealthy_disks(nodes[0]))
+            ),
         ]);
     }
     cells
 }
 
 /// Like ", 1 failed", or nothing.
-fn ailing_disks(node: &NodeReport) -> String {
+fn unhealthy_disks(node: &NodeReport) -> String {
     let mut states: Vec<_> = node
         .disks
         .iter()
@@ -118,21 +122,22 @@ fn ailing_disks(node: &NodeReport) -> String {
 
 fn state(node: &NodeReport) -> String {
     match node.state {
-        NodeState::Up if node.maintenance_seconds.is_some() => paint(WARY, "maintenance"),
-        NodeState::Suspect if node.maintenance_seconds.is_some() => paint(WARY, "away"),
-        NodeState::Up if node.draining && node.used_bytes == 0 => paint(WARY, "drained"),
-        NodeState::Up if node.draining => paint(WARY, "draining"),
+        NodeState::Up if node.maintenance_seconds.is_some() => paint(WARNING, "maintenance"),
+        NodeState::Suspect if node.maintenance_seconds.is_some() => paint(WARNING, "away"),
+        NodeState::Up if node.draining && node.used_bytes == 0 => paint(WARNING, "drained"),
+        NodeState::Up if node.draining => paint(WARNING, "draining"),
         NodeState::Up => paint(GOOD, "up"),
-        NodeState::Suspect => paint(WARY, "suspect"),
+        NodeState::Suspect => paint(WARNING, "suspect"),
         NodeState::Lost => paint(BAD, "lost"),
     }
 }
 
 /// All vessels are drawn to one scale, so that skew can be seen.
-fn vessel(capacity_bytes: u64, used_bytes: u64, striped_bytes: u64, largest_bytes: u64) -> String {
+fn usage_bar(capacity_bytes: u64, used_bytes: u64, striped_bytes: u64, largest_bytes: u64) -> String {
     let cells = |bytes| (share(bytes, largest_bytes) * BAR_CELLS).round() as usize;
     let length = cells(capacity_bytes).max(1);
     let used = cells(used_bytes).min(length);
     let striped = cells(striped_bytes).min(used);
-    paint(WATER, "█".repeat(used - striped) + &"▓".repeat(striped)) + &paint(DIM, "░".repeat(length - used))
+    paint(USED_SPACE, "█".repeat(used - striped) + &"▓".repeat(striped))
+        + &paint(DIM, "░".repeat(length - used))
 }

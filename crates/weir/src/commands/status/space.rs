@@ -5,7 +5,7 @@ use weir_core::size::Size;
 use weir_wire::status::{SpaceReport, Status};
 
 use crate::terminal::phrase::{percent, share};
-use crate::terminal::{BAD, BOLD, DIM, GOOD, PLAIN, Table, WARY, WATER, paint};
+use crate::terminal::{BAD, BOLD, DIM, GOOD, PLAIN, Table, USED_SPACE, WARNING, paint};
 
 const BAR_CELLS: f64 = 64.0;
 
@@ -18,11 +18,13 @@ struct Part {
 }
 
 const PARTS: [Part; 7] = [
-    Part { name: "stored, with its redundancy", glyph: "█", style: WATER, bytes: |s| s.stored_bytes },
-    Part { name: "garbage, until it is cleaned", glyph: "▚", style: WATER, bytes: |s| s.garbage_bytes },
+    Part { name: "stored, with its redundancy", glyph: "█", style: USED_SPACE, bytes: |s| s.stored_bytes },
+    Part {
+        name: "garbage, until it is cleaned", glyph: "▚", style: USED_SPACE, bytes: |s| s.garbage_bytes
+    },
     Part { name: "can be written", glyph: "▓", style: GOOD, bytes: |s| s.writable_bytes },
     Part { name: "its other copies", glyph: "░", style: GOOD, bytes: |s| s.redundancy_bytes },
-    Part { name: "headroom to rebuild a loss", glyph: "▒", style: WARY, bytes: |s| s.headroom_bytes },
+    Part { name: "headroom to rebuild a loss", glyph: "▒", style: WARNING, bytes: |s| s.headroom_bytes },
     Part { name: "stranded by unequal sizes", glyph: "×", style: BAD, bytes: |s| s.stranded_bytes },
     Part { name: "reserves", glyph: "·", style: PLAIN, bytes: |s| s.reserve_bytes },
 ];

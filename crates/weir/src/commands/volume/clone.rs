@@ -11,9 +11,9 @@ use super::{describe, volume_name};
 use crate::client::Client;
 use crate::commands::snapshot::snapshot_name;
 use crate::terminal::phrase::some_of;
-use crate::terminal::{Output, Progress, Standing, Unit};
+use crate::terminal::{Output, Progress, ProgressUpdate, Unit};
 
-const BETWEEN_LOOKS: Duration = Duration::from_millis(200);
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
 pub struct MakeClones {
@@ -80,8 +80,8 @@ impl Flatten {
             // A snapshot that is taken meanwhile adds to what is shared.
             total = total.max(left);
             let doing = format!("Flattening {name}");
-            progress.show(Standing { doing, done: total - left, total, unit: Unit::Bytes });
-            client.host().sleep(BETWEEN_LOOKS).await;
+            progress.show(ProgressUpdate { doing, done: total - left, total, unit: Unit::Bytes });
+            client.host().sleep(POLL_INTERVAL).await;
         };
         drop(progress);
         let state = json!({ "name": name, "flattening": left.is_some(), "left_bytes": left.unwrap_or(0) });

@@ -10,9 +10,9 @@ use weir_wire::admin::ChangePolicy;
 
 use super::{describe, volume_name};
 use crate::client::Client;
-use crate::terminal::{Output, Progress, Standing, Unit};
+use crate::terminal::{Output, Progress, ProgressUpdate, Unit};
 
-const BETWEEN_LOOKS: Duration = Duration::from_millis(200);
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
 pub struct Change {
@@ -61,13 +61,13 @@ impl Change {
                 break left;
             }
             total = left.max(total);
-            progress.show(Standing {
+            progress.show(ProgressUpdate {
                 doing: format!("Converting {name}"),
                 done: total - left,
                 total,
                 unit: Unit::Bytes,
             });
-            client.host().sleep(BETWEEN_LOOKS).await;
+            client.host().sleep(POLL_INTERVAL).await;
         };
         drop(progress);
         let stripe = policy.stripe().map(|stripe| stripe.to_string());

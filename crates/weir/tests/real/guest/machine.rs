@@ -8,7 +8,7 @@ use std::process::{Child, Stdio};
 
 use serde_json::{Value, json};
 
-use crate::support::{Cluster, PATIENCE, eventually};
+use crate::support::{Cluster, TEST_TIMEOUT, eventually};
 
 /// Its guest runs the task `stream`. It is killed when dropped.
 pub struct Machine {
@@ -41,7 +41,7 @@ impl Machine {
             stream.is_some()
         });
         let mut machine = Self { qemu, console, monitor: BufReader::new(stream.unwrap()) };
-        machine.monitor.get_ref().set_read_timeout(Some(PATIENCE)).unwrap();
+        machine.monitor.get_ref().set_read_timeout(Some(TEST_TIMEOUT)).unwrap();
         machine.execute("qmp_capabilities", json!({}));
         machine
     }

@@ -84,7 +84,7 @@ fn a_guest_with_the_line_that_make_run_prints_outlives_a_stop_and_a_crash_of_its
     for signal in [Signal::TERM, Signal::KILL] {
         cluster.signal("g0", signal);
         eventually("the gateway has gone", || !cluster.is_alive("g0"));
-        cluster.revive();
+        cluster.ensure_running();
         let written = guest.files_written();
         eventually("the guest writes on", || guest.files_written() >= written + 5);
         assert_eq!(guest.state(), "running");

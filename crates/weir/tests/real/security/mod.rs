@@ -12,7 +12,7 @@ use std::path::PathBuf;
 
 use weir_host::Host;
 
-use crate::support::{Cluster, PATIENCE, holding, spec, succeed};
+use crate::support::{Cluster, TEST_TIMEOUT, holding, spec, succeed};
 
 /// Four nodes, with volumes `red` and `blue` that belong to tenants of the same names.
 fn secured(settings: &str) -> Cluster {
@@ -53,5 +53,5 @@ impl Cluster {
 }
 
 fn on_host<T>(scenario: impl AsyncFnOnce(&Host) -> T) -> T {
-    weir_linux::run(async |host| host.timeout(PATIENCE, scenario(&host)).await).unwrap().expect("it ends")
+    weir_linux::run(async |host| host.timeout(TEST_TIMEOUT, scenario(&host)).await).unwrap().expect("it ends")
 }

@@ -35,8 +35,8 @@ pub fn etcd_lets_in(cluster: &Cluster, credentials: Option<&Path>) -> bool {
 }
 
 #[track_caller]
-pub fn assert_says(complaint: impl ToString, words: &str) {
-    assert!(complaint.to_string().contains(words), "{}", complaint.to_string());
+pub fn assert_says(error_message: impl ToString, words: &str) {
+    assert!(error_message.to_string().contains(words), "{}", error_message.to_string());
 }
 
 #[test]

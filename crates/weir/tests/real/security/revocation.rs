@@ -5,7 +5,7 @@ use std::path::Path;
 use std::process::Command;
 
 use super::refusals::{assert_says, etcd_lets_in, status};
-use super::tenants::{complaint, qemu_img};
+use super::tenants::{error_message, qemu_img};
 use super::{holding, on_host, secured};
 use crate::support::{Cluster, eventually, refuse, succeed};
 
@@ -54,10 +54,10 @@ fn a_revoked_tenant_loses_its_open_connections_while_its_new_key_and_other_tenan
 
     let info = |directory: &Path| qemu_img(&cluster, directory, "info --image-opts", "red");
     cluster.run("restart g0");
-    complaint(&mut info(&leaked));
+    error_message(&mut info(&leaked));
     fs::write(cluster.path("cluster/tls/g0/ca-crl.pem"), "").unwrap();
     await_log(&cluster, "g0", "keeping the old revocation list");
-    complaint(&mut info(&leaked));
+    error_message(&mut info(&leaked));
     succeed(&mut info(&renewed));
 }
 

@@ -28,7 +28,7 @@ pub fn qemu_img(cluster: &Cluster, credentials: &Path, line: &str, volume: &str)
 }
 
 #[track_caller]
-pub fn complaint(command: &mut Command) -> String {
+pub fn error_message(command: &mut Command) -> String {
     let output = command.output().unwrap();
     assert!(!output.status.success(), "{command:?} succeeded");
     String::from_utf8_lossy(&output.stderr).into()
@@ -64,8 +64,9 @@ fn a_tenant_lists_and_opens_only_its_own_volumes() {
     assert_eq!(listed(&cluster, &red), ["red"]);
     assert_eq!(listed(&cluster, &cluster.issue("operator", "ada")), ["blue", "nobodys", "red"]);
 
-    let refusal =
-        |volume| complaint(&mut qemu_img(&cluster, &red, "info --image-opts", volume)).replace(volume, "");
+    let refusal = |volume| {
+        error_message(&mut qemu_img(&cluster, &red, "info --image-opts", volume)).replace(volume, "")
+    };
     assert!(refusal("absent").contains("there is no volume named"));
     assert_eq!(refusal("blue"), refusal("absent"));
     assert_eq!(refusal("nobodys"), refusal("absent"));
@@ -75,10 +76,10 @@ fn a_tenant_lists_and_opens_only_its_own_volumes() {
 fn no_volume_opens_without_tls_or_a_certificate_or_with_a_foreign_one_or_a_nodes() {
     let cluster = secured("");
     let info =
-        |credentials: &Path| complaint(&mut qemu_img(&cluster, credentials, "info --image-opts", "red"));
+        |credentials: &Path| error_message(&mut qemu_img(&cluster, credentials, "info --image-opts", "red"));
     let socket = format!("nbd+unix:///red?socket={}", cluster.at("g0", "nbd_socket"));
     for plain in [cluster.uri("g0", "red"), socket] {
-        assert!(complaint(Command::new("qemu-img").args(["info", &plain])).contains("requires TLS"));
+        assert!(error_message(Command::new("qemu-img").args(["info", &plain])).contains("requires TLS"));
     }
     // An authority's directory has the certificate to trust, and none to show.
     info(&cluster.path("cluster/tls/ca"));
@@ -120,7 +121,7 @@ fn a_new_volume_never_shows_a_deleted_ones_bytes() {
 #[test]
 fn a_tenant_reads_and_compares_only_its_own_snapshots_and_the_clones_that_it_is_given() {
     let cluster = secured("");
-    cluster.scribble("blue", "template", Some(0..MIB));
+    cluster.write_pattern("blue", "template", Some(0..MIB));
     cluster.run("snapshot create red@a red@b blue@a blue@b");
     cluster.run("volume clone blue@a gift --tenant red");
     cluster.run("volume clone blue@a kept");
@@ -131,8 +132,9 @@ fn a_tenant_reads_and_compares_only_its_own_snapshots_and_the_clones_that_it_is_
     succeed(Command::new("nbdcopy").arg(uri(&cluster, &red, "gift@a")).arg(cluster.path("out")));
     assert!(fs::read(cluster.path("out")).unwrap().starts_with(&pattern("template", 0..MIB)));
 
-    let refusal =
-        |export| complaint(&mut qemu_img(&cluster, &red, "info --image-opts", export)).replace(export, "");
+    let refusal = |export| {
+        error_message(&mut qemu_img(&cluster, &red, "info --image-opts", export)).replace(export, "")
+    };
     assert_eq!(refusal("blue@a"), refusal("blue@absent"));
     let compare = |export, base| {
         let mut nbdinfo = Command::new("nbdinfo");
@@ -141,7 +143,7 @@ fn a_tenant_reads_and_compares_only_its_own_snapshots_and_the_clones_that_it_is_
     };
     succeed(&mut compare("red@b", "a"));
     succeed(&mut compare("gift@a", "red@a"));
-    let refusal = |base| complaint(&mut compare("gift@a", base)).replace(base, "");
+    let refusal = |base| error_message(&mut compare("gift@a", base)).replace(base, "");
     assert_eq!(refusal("blue@a"), refusal("blue@absent"));
 }
 

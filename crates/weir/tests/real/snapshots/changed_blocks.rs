@@ -42,15 +42,15 @@ fn changed(cluster: &Cluster, export: &str, base: &str) -> Vec<Range<u64>> {
 fn changes_are_found_across_trims_deleted_snapshots_growth_rollbacks_and_clones() {
     let cluster = start("");
     cluster.run("volume create disk --size 5GiB");
-    cluster.scribble("disk", "a", [0..8 * MIB, 3 * GIB..3 * GIB + MIB]);
+    cluster.write_pattern("disk", "a", [0..8 * MIB, 3 * GIB..3 * GIB + MIB]);
     cluster.run("snapshot create disk@a disk@same");
     assert_eq!(changed(&cluster, "disk@same", "a"), []);
 
-    cluster.scribble("disk", "between", [BLOCK..2 * BLOCK, 10 * BLOCK + 5..10 * BLOCK + 6]);
+    cluster.write_pattern("disk", "between", [BLOCK..2 * BLOCK, 10 * BLOCK + 5..10 * BLOCK + 6]);
     cluster.run("snapshot create disk@between");
     cluster.attach("g0", "disk", async |client| client.trim(3 * GIB, MIB as u32).await).unwrap();
     cluster.run("volume grow disk --size 9GiB");
-    cluster.scribble("disk", "b", Some(8 * GIB..8 * GIB + BLOCK));
+    cluster.write_pattern("disk", "b", Some(8 * GIB..8 * GIB + BLOCK));
     cluster.run("snapshot create disk@b");
     cluster.run("snapshot delete disk@between --yes");
     let in_b = [BLOCK..2 * BLOCK, 10 * BLOCK..11 * BLOCK, 3 * GIB..3 * GIB + MIB, 8 * GIB..8 * GIB + BLOCK];
@@ -61,7 +61,7 @@ fn changes_are_found_across_trims_deleted_snapshots_growth_rollbacks_and_clones(
     cluster.run("snapshot rollback disk@same --yes");
     cluster.run("volume clone disk@same twin");
     for volume in ["disk", "twin"] {
-        cluster.scribble(volume, volume, Some(BLOCK..2 * BLOCK));
+        cluster.write_pattern(volume, volume, Some(BLOCK..2 * BLOCK));
     }
     cluster.run("snapshot create disk@c twin@c");
     assert_eq!(changed(&cluster, "disk@c", "b")[..3], in_b[..3]);

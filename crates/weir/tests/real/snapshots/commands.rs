@@ -13,9 +13,9 @@ fn names(listed: &Value) -> Vec<&str> {
 
 #[track_caller]
 fn expect_refusals(cluster: &Cluster, refusals: &[(&str, &str)]) {
-    for (line, complaint) in refusals {
+    for (line, error_message) in refusals {
         let error = refuse(&mut cluster.command(line));
-        assert!(error.contains(complaint), "{line}: {error}");
+        assert!(error.contains(error_message), "{line}: {error}");
     }
 }
 
@@ -85,7 +85,7 @@ fn the_list_says_what_deleting_a_snapshot_frees_and_that_space_comes_back() {
     let cluster = start("");
     cluster.store("disk", 32, "--stripe none");
     cluster.run("snapshot create disk@old");
-    cluster.scribble("disk", "new", Some(0..24 * MIB));
+    cluster.write_pattern("disk", "new", Some(0..24 * MIB));
     cluster.run("snapshot create disk@new");
     cluster.run("volume clone disk@new copy");
 
@@ -138,7 +138,7 @@ fn a_command_takes_the_snapshots_of_several_cells_or_none_and_clones_stay_in_the
     assert_eq!(names(&cluster.json("snapshot list")), ["v0@b", "v1@a", "v1@b"]);
     assert_eq!(cluster.json("status")["snapshots"]["count"], 3);
     for volume in ["v0", "v1"] {
-        cluster.scribble(volume, "later", Some(0..MIB));
+        cluster.write_pattern(volume, "later", Some(0..MIB));
     }
     cluster.run("snapshot rollback v0@b v1@b --yes");
     assert_eq!(cluster.checksums("g1", "v1@b"), before);

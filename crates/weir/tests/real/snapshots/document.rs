@@ -29,11 +29,11 @@ fn every_example_works_and_an_incremental_backup_is_small_and_restores() {
     };
     let cluster = start("");
     cluster.run("volume create disk logs --size 1GiB");
-    cluster.scribble("disk", "first", [0..24 * MIB, 1000 * MIB..1008 * MIB]);
+    cluster.write_pattern("disk", "first", [0..24 * MIB, 1000 * MIB..1008 * MIB]);
     let first = cluster.checksums("g0", "disk");
 
     run(&cluster, take);
-    cluster.scribble("disk", "upgrade", [MIB..2 * MIB, 40 * MIB..41 * MIB]);
+    cluster.write_pattern("disk", "upgrade", [MIB..2 * MIB, 40 * MIB..41 * MIB]);
     run(&cluster, clone);
     run(&cluster, roll_back);
     for volume in ["disk", "vm1", "vm2"] {
@@ -42,7 +42,7 @@ fn every_example_works_and_an_incremental_backup_is_small_and_restores() {
 
     run(&cluster, full);
     let scattered = (0..100).map(|n| n * 100_003..n * 100_003 + 700);
-    cluster.scribble("disk", "second", scattered.chain([300 * MIB..305 * MIB, 1023 * MIB..1024 * MIB]));
+    cluster.write_pattern("disk", "second", scattered.chain([300 * MIB..305 * MIB, 1023 * MIB..1024 * MIB]));
     cluster.attach("g0", "disk", async |client| client.trim(1002 * MIB, 2 * MIB as u32).await).unwrap();
     let second = cluster.checksums("g0", "disk");
     run(&cluster, incremental);

@@ -17,7 +17,7 @@ fn start(settings: &str) -> Cluster {
 impl Cluster {
     /// Writes bytes that depend on `salt` to each of the ranges, through g0.
     #[track_caller]
-    pub fn scribble(&self, volume: &str, salt: &str, ranges: impl IntoIterator<Item = Range<u64>>) {
+    pub fn write_pattern(&self, volume: &str, salt: &str, ranges: impl IntoIterator<Item = Range<u64>>) {
         let written = self.attach("g0", volume, async |client| {
             for range in ranges {
                 let mut data = pattern(salt, range.clone());

@@ -9,7 +9,7 @@ use weir_host::Host;
 use weir_host::tls::Credentials;
 use weir_nbd::{Client, ClientError};
 
-use super::{Cluster, PATIENCE};
+use super::{Cluster, TEST_TIMEOUT};
 
 impl Cluster {
     /// Runs `work` on a connection of its own, as the operator if the cluster has TLS.
@@ -25,7 +25,7 @@ impl Cluster {
         let outcome = weir_linux::run(async |host| {
             let host = if operator.exists() { holding(&host, &operator) } else { host };
             let session = async { work(&Client::connect(&host, &address, volume).await?).await };
-            host.timeout(PATIENCE, session).await
+            host.timeout(TEST_TIMEOUT, session).await
         });
         outcome.unwrap().expect("the gateway answers in the end")
     }

@@ -42,7 +42,7 @@ impl Cluster {
     }
 
     /// Starts whatever is not running.
-    pub fn revive(&self) {
+    pub fn ensure_running(&self) {
         self.run("up --detach");
     }
 

@@ -16,7 +16,7 @@ pub use faults::{items, node};
 pub use load::Load;
 
 /// Tests assert behaviour, never speed, so this is only there to turn a hang into a failure.
-pub const PATIENCE: Duration = Duration::from_secs(120);
+pub const TEST_TIMEOUT: Duration = Duration::from_secs(120);
 
 pub fn weir() -> Command {
     weir_at(env!("CARGO_BIN_EXE_weir").as_ref())
@@ -65,7 +65,7 @@ fn finish(command: &mut Command) -> Output {
 
 #[track_caller]
 pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
-    let deadline = Instant::now() + PATIENCE;
+    let deadline = Instant::now() + TEST_TIMEOUT;
     while !holds() {
         assert!(Instant::now() < deadline, "gave up waiting until {what}");
         std::thread::sleep(Duration::from_millis(50));

@@ -1,4 +1,4 @@
-//! Keeps one cell in line with the records. Each cell has its own envoy, so one that is down holds up no other.
+//! Keeps one cell in line with the records. Each cell has its own reconciler, so one that is down holds up no other.
 
 use std::cell::{Cell, RefCell};
 use std::time::Duration;
@@ -12,10 +12,10 @@ use weir_wire::control::Answer;
 use weir_wire::directory::{CheckDeletion, Declined, GetRoom, GetVolumeList, MarkForDeletion, Marking, Room};
 use weir_wire::rpc::Call;
 
-use crate::office::Office;
+use crate::leader::Leader;
 
-const WORK_WITHIN: Duration = Duration::from_secs(3);
-const RETRY: Duration = Duration::from_millis(200);
+const CALL_TIMEOUT: Duration = Duration::from_secs(3);
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// A volume list with no cause finds out if a cell has been restored from a backup.
 const VOLUME_LIST_EVERY: Duration = Duration::from_secs(300);
 
@@ -24,36 +24,36 @@ pub enum NoRoom {
     Unreachable(String),
 }
 
-pub struct Envoy {
+pub struct Reconciler {
     pub cell: CellId,
     controllers: Controllers,
     /// This is held from a volume list until its permit has been used, since another volume list would void that.
     permit_in_use: Mutex<()>,
     has_work: Cell<bool>,
-    stirred: Signal,
+    work_arrived: Signal,
     /// Why the last attempt failed, if it did.
-    trouble: RefCell<Option<String>>,
+    last_error: RefCell<Option<String>>,
 }
 
-impl Envoy {
+impl Reconciler {
     pub fn new(host: &Host, cell: CellId, controllers: &[String]) -> Self {
         Self {
             cell,
             controllers: Controllers::new(host, controllers),
             permit_in_use: Mutex::default(),
             has_work: Cell::new(false),
-            stirred: Signal::default(),
-            trouble: RefCell::default(),
+            work_arrived: Signal::default(),
+            last_error: RefCell::default(),
         }
     }
 
-    pub fn stir(&self) {
+    pub fn wake(&self) {
         self.has_work.set(true);
-        self.stirred.raise();
+        self.work_arrived.raise();
     }
 
-    pub fn excuse(&self) -> String {
-        format!("cell {}: {}", self.cell, self.trouble.borrow().as_deref().unwrap_or("no answer yet"))
+    pub fn describe_error(&self) -> String {
+        format!("cell {}: {}", self.cell, self.last_error.borrow().as_deref().unwrap_or("no answer yet"))
     }
 
     pub async fn room(&self, copies: u8, limit: Duration) -> Result<Room, NoRoom> {
@@ -66,9 +66,9 @@ impl Envoy {
         &self,
         host: &Host,
         call: &C,
-        patience: Duration,
+        timeout: Duration,
     ) -> Result<T, String> {
-        let answer = host.timeout(patience, self.controllers.call(call)).await;
+        let answer = host.timeout(timeout, self.controllers.call(call)).await;
         answer.map_err(|_| format!("cell {} does not answer", self.cell))
     }
 
@@ -80,73 +80,73 @@ impl Envoy {
     /// Keeps trying for as long as a failover in the cell may take.
     pub async fn mark_for_deletion(
         &self,
-        office: &Office,
+        leader: &Leader,
         names: &[String],
-        patience: Duration,
+        timeout: Duration,
     ) -> Result<(), String> {
-        let deadline = office.host.now() + patience;
+        let deadline = leader.host.now() + timeout;
         loop {
-            let why = match self.try_to_mark(office, names).await {
+            let why = match self.try_to_mark(leader, names).await {
                 Ok(Ok(Marking::Done)) => return Ok(()),
                 Ok(Err(in_use)) => return Err(in_use),
                 Ok(Ok(Marking::TryAgain)) => "there has been another volume list".into(),
                 Err(why) => why,
             };
-            if office.host.now() >= deadline {
+            if leader.host.now() >= deadline {
                 return Err(format!(
                     "cannot tell what is in use in cell {} (--force deletes regardless): {why}",
                     self.cell
                 ));
             }
-            office.host.sleep(RETRY).await;
+            leader.host.sleep(RETRY_PAUSE).await;
         }
     }
 
     /// The inner error says which volume is in use. As with an amendment, any later volume list voids the call or sees the marks.
     async fn try_to_mark(
         &self,
-        office: &Office,
+        leader: &Leader,
         names: &[String],
     ) -> Result<Result<Marking, String>, String> {
         let _permit_in_use = self.permit_in_use.lock().await;
-        let permit = self.ask(&GetVolumeList { cell: self.cell }, WORK_WITHIN).await?.permit;
-        office.read(|_| ()).await.map_err(|deposed| deposed.to_string())?;
+        let permit = self.ask(&GetVolumeList { cell: self.cell }, CALL_TIMEOUT).await?.permit;
+        leader.read(|_| ()).await.map_err(|deposed| deposed.to_string())?;
         let call = MarkForDeletion { permit, names: names.to_vec() };
-        self.controllers.try_each(&call, WORK_WITHIN).await.map_err(|unreachable| unreachable.to_string())
+        self.controllers.try_each(&call, CALL_TIMEOUT).await.map_err(|unreachable| unreachable.to_string())
     }
 
-    pub async fn serve(&self, office: &Office) {
+    pub async fn serve(&self, leader: &Leader) {
         loop {
             self.has_work.set(false);
-            let trouble = self.bring_into_line(office).await.err();
-            if self.trouble.replace(trouble.clone()) != trouble && trouble.is_some() {
-                tracing::warn!("{}", self.excuse());
+            let last_error = self.reconcile(leader).await.err();
+            if self.last_error.replace(last_error.clone()) != last_error && last_error.is_some() {
+                tracing::warn!("{}", self.describe_error());
             }
-            match trouble {
-                Some(_) => office.host.sleep(RETRY).await,
+            match last_error {
+                Some(_) => leader.host.sleep(RETRY_PAUSE).await,
                 None => {
-                    _ = office
+                    _ = leader
                         .host
-                        .timeout(VOLUME_LIST_EVERY, self.stirred.until(|| self.has_work.get()))
+                        .timeout(VOLUME_LIST_EVERY, self.work_arrived.until(|| self.has_work.get()))
                         .await
                 }
             }
         }
     }
 
-    async fn bring_into_line(&self, office: &Office) -> Result<(), String> {
+    async fn reconcile(&self, leader: &Leader) -> Result<(), String> {
         loop {
             let _permit_in_use = self.permit_in_use.lock().await;
-            let volume_list = self.ask(&GetVolumeList { cell: self.cell }, WORK_WITHIN).await?;
+            let volume_list = self.ask(&GetVolumeList { cell: self.cell }, CALL_TIMEOUT).await?;
             // Confirmed after the volume list, so any successor's first volume list comes later and voids this permit.
             let change_volumes =
-                office.change(|volume_index| volume_index.reconcile(self.cell, &volume_list)).await;
+                leader.change(|volume_index| volume_index.reconcile(self.cell, &volume_list)).await;
             let Some(change_volumes) = change_volumes.map_err(|deposed| deposed.to_string())? else {
                 return Ok(());
             };
-            let declined = self.ask(&change_volumes, WORK_WITHIN).await?;
+            let declined = self.ask(&change_volumes, CALL_TIMEOUT).await?;
             if declined != Declined::default() {
-                office
+                leader
                     .change(|volume_index| volume_index.withdraw(&declined))
                     .await
                     .map_err(|deposed| deposed.to_string())?;

@@ -7,10 +7,10 @@ use weir_wire::control::VolumeInfo;
 use weir_wire::names::{ListDeleted, RenameVolume, UndeleteVolume};
 use weir_wire::tenants::Allocation;
 
-use super::{Office, PATIENCE};
+use super::{CELL_TIMEOUT, Leader};
 use crate::volume_index::VolumeIndex;
 
-impl Office {
+impl Leader {
     pub async fn rename(&self, call: &RenameVolume) -> Outcome<()> {
         if let Err(refusal) = call.check().and(self.learn_all_names().await) {
             return Ok(Err(refusal));
@@ -43,8 +43,9 @@ impl Office {
 
     async fn describe_deleted(&self, call: &UndeleteVolume) -> Result<VolumeInfo, String> {
         self.learn_all_names().await?;
-        let envoy = self.envoys.get(usize::from(call.volume.cell.0)).ok_or_else(|| call.too_late())?;
-        let deleted = envoy.call(&self.host, &ListDeleted, PATIENCE).await?;
+        let reconciler =
+            self.reconcilers.get(usize::from(call.volume.cell.0)).ok_or_else(|| call.too_late())?;
+        let deleted = reconciler.call(&self.host, &ListDeleted, CELL_TIMEOUT).await?;
         deleted
             .into_iter()
             .map(|it| it.info)

@@ -17,9 +17,9 @@ use weir_wire::control::{LEASE, LEASE_MARGIN};
 use weir_wire::disk::DiskAction;
 use weir_world::{DiskFaults, Drive, DrivesImage};
 
-use crate::chance::Chance;
 use crate::check::placement::Placement;
 use crate::guest::Workload;
+use crate::random_choices::RandomChoices;
 use crate::snapshots::SnapshotLoad;
 use crate::{Cluster, DeadLink, Machine, Snapshot, Volume};
 
@@ -52,7 +52,7 @@ pub enum Fault {
     Maintenance,
     /// Half the nodes or more vanish at once, so that repair is damped.
     MassFailure,
-    Limp,
+    SlowNode,
     StoreDown,
     StoreCutOff,
     StoreFlaky,
@@ -83,7 +83,7 @@ impl Fault {
             Drain,
             Maintenance,
             MassFailure,
-            Limp,
+            SlowNode,
             PowerLoss,
             Pause,
             ThreadStall,
@@ -110,17 +110,17 @@ impl Fault {
     };
 }
 
-enum Remedy {
-    Revive(Machine),
+enum Heal {
+    EnsureRunning(Machine),
     Resume(usize),
-    HealNetwork,
-    HealStore,
-    HealDisks(usize),
+    Network,
+    Store,
+    Disks(usize),
     ReplaceDisk(usize, String),
     ResumeDisk(usize, String),
 }
 
-pub struct Storm<'a> {
+pub struct Nemesis<'a> {
     cluster: &'a Cluster,
     volumes: &'a [Rc<Volume>],
     workloads: &'a [Workload],
@@ -132,16 +132,16 @@ pub struct Storm<'a> {
     harmed: BTreeSet<usize>,
     /// The one harmed failure domain whose disks may have been rolled back.
     rolled_back: Option<usize>,
-    limping: BTreeSet<usize>,
+    slowed: BTreeSet<usize>,
     /// The order to limp got no answer, so it may still be on its way.
-    may_limp_later: BTreeSet<usize>,
+    may_slow_later: BTreeSet<usize>,
     old_images: BTreeMap<usize, DrivesImage>,
     dead_links: Vec<DeadLink>,
     /// By when each is due.
-    remedies: Vec<(Duration, Remedy)>,
+    heals: Vec<(Duration, Heal)>,
 }
 
-impl<'a> Storm<'a> {
+impl<'a> Nemesis<'a> {
     pub fn new(
         cluster: &'a Cluster,
         volumes: &'a [Rc<Volume>],
@@ -152,7 +152,7 @@ impl<'a> Storm<'a> {
         let tolerance =
             volumes.iter().map(|volume| usize::from(volume.policy.copies()) - 1).min().unwrap_or(0);
         let rng = cluster.world.host().rng();
-        let (harmed, limping, may_limp_later, old_images, remedies) = Default::default();
+        let (harmed, slowed, may_slow_later, old_images, heals) = Default::default();
         Self {
             cluster,
             volumes,
@@ -163,33 +163,33 @@ impl<'a> Storm<'a> {
             tolerance,
             harmed,
             rolled_back: None,
-            limping,
-            may_limp_later,
+            slowed,
+            may_slow_later,
             old_images,
             dead_links: Vec::new(),
-            remedies,
+            heals,
         }
     }
 
-    pub fn rage(&mut self, strikes: u32) {
-        for _ in 0..strikes {
+    pub fn inject_faults(&mut self, count: u32) {
+        for _ in 0..count {
             let node = self.any_node();
             self.old_images.insert(node, self.cluster.image_of(node));
-            self.glance_at_placement();
+            self.check_placement_if_answered();
             let victim = self.any_machine();
-            self.stir();
+            self.start_requests();
             if let Some(&fault) = self.faults.choose(&mut self.rng) {
-                self.strike(fault, victim);
+                self.inject(fault, victim);
             }
-            let lull = self.rng.duration_up_to(Duration::from_secs(10));
-            self.pass(lull);
+            let pause = self.rng.duration_up_to(Duration::from_secs(10));
+            self.advance(pause);
         }
     }
 
     /// Ends all faults but dead links, and waits until the cluster could survive as much again.
-    pub fn calm(&mut self) {
-        tracing::info!("the storm is over");
-        self.remedies.clear();
+    pub fn heal_and_settle(&mut self) {
+        tracing::info!("the faults are over");
+        self.heals.clear();
         self.rolled_back = None;
         for node in std::mem::take(&mut self.harmed) {
             // Harm to what a node reads only as it starts must come to light now.
@@ -197,15 +197,15 @@ impl<'a> Storm<'a> {
         }
         self.cluster.heal();
         self.cluster.resume_all();
-        std::mem::take(&mut self.limping)
+        std::mem::take(&mut self.slowed)
             .into_iter()
             .for_each(|node| self.cluster.restart(Machine::Node(node)));
-        for node in std::mem::take(&mut self.may_limp_later) {
+        for node in std::mem::take(&mut self.may_slow_later) {
             // This follows the order over the same connections. No clock of the checks waits for it.
             self.cluster
                 .tell(ThrottleNode { name: Machine::Node(node).to_string(), added_latency: Duration::ZERO });
         }
-        self.with_every_version(|Self { cluster, .. }, volumes, _| {
+        self.with_volumes_and_snapshots(|Self { cluster, .. }, volumes, _| {
             cluster.expecting_answers(volumes, || cluster.settle_and_scrub())
         });
     }
@@ -213,12 +213,12 @@ impl<'a> Storm<'a> {
     /// Destroys as many nodes as may be, while all power is off. Everything must be readable without them.
     pub fn destroy_and_read_back(&mut self) {
         self.black_out();
-        self.remedies.clear();
+        self.heals.clear();
         self.cluster.heal();
         self.cluster.resume_all();
         self.harmed.iter().for_each(|&node| self.cluster.destroy(node));
         self.harmed.iter().for_each(|&node| self.cluster.forget(node));
-        self.with_every_version(|Self { cluster, rng, .. }, volumes, snapshots| {
+        self.with_volumes_and_snapshots(|Self { cluster, rng, .. }, volumes, snapshots| {
             let mut any_gateway = || rng.random_range(0..cluster.shape.gateways);
             volumes.iter().for_each(|volume| cluster.read_back(volume, any_gateway()));
             snapshots.iter().for_each(|snapshot| cluster.verify_snapshot(snapshot, any_gateway()));
@@ -228,25 +228,25 @@ impl<'a> Storm<'a> {
     /// Loses one node of a healthy cluster under load, and keeps it away until it has been rebuilt.
     pub fn lose_a_node(&mut self) {
         let node = self.any_node();
-        self.stir();
+        self.start_requests();
         tracing::info!("losing n{node} until it has been rebuilt");
         self.cluster.process(Machine::Node(node)).lose_power();
         self.cluster.settle();
         if self.rng.random() {
             self.cluster.destroy(node);
         }
-        self.calm();
+        self.heal_and_settle();
     }
 
     /// Drains one node of a healthy cluster under load. Destroying it afterwards is no harm.
     pub fn retire_a_node(&mut self) {
         let node = self.any_node();
-        self.stir();
+        self.start_requests();
         if self.cluster.drain(node) {
             self.cluster.wait_until_empty(node);
             self.cluster.destroy(node);
             self.destroy_and_read_back();
-            self.calm();
+            self.heal_and_settle();
         }
     }
 
@@ -258,7 +258,7 @@ impl<'a> Storm<'a> {
             |&other: &DeadLink| link.meets(other) || (link.is_of_controller() && other.is_of_controller());
         if self.dead_links.len() == MAX_DEAD_LINKS || self.dead_links.iter().any(clashes) {
             self.dead_links.clear();
-            self.cluster.mend_links();
+            self.cluster.restore_links();
         }
         self.dead_links.push(link);
         self.cluster.kill_link(link);
@@ -270,7 +270,7 @@ impl<'a> Storm<'a> {
     }
 
     /// Runs `check` on the volumes and their clones, and on the snapshots. None of them is deleted meanwhile.
-    fn with_every_version(&mut self, check: impl FnOnce(&mut Self, &[Rc<Volume>], &[&Snapshot])) {
+    fn with_volumes_and_snapshots(&mut self, check: impl FnOnce(&mut Self, &[Rc<Volume>], &[&Snapshot])) {
         let held = self.snapshots.map(SnapshotLoad::hold);
         let volumes = self.volumes.iter().cloned().chain(held.iter().flat_map(|held| held.clones()));
         let snapshots = held.iter().flat_map(|held| held.snapshots());
@@ -278,18 +278,18 @@ impl<'a> Storm<'a> {
     }
 
     /// Gets requests under way.
-    fn stir(&mut self) {
+    fn start_requests(&mut self) {
         self.burst();
         let head_start = self.rng.duration_up_to(Duration::from_millis(100));
-        self.pass(head_start);
+        self.advance(head_start);
     }
 
-    fn strike(&mut self, fault: Fault, victim: Machine) {
+    fn inject(&mut self, fault: Fault, victim: Machine) {
         let Cluster { world, shape, .. } = self.cluster;
         let store = &self.cluster.stores[0];
         let (name, other) = (victim.to_string(), self.any_machine().to_string());
-        tracing::info!("striking with {fault:?}");
-        let remedy = match fault {
+        tracing::info!("injecting {fault:?}");
+        let heal = match fault {
             Fault::Crash | Fault::PowerLoss | Fault::Pause => {
                 let process = self.cluster.process(victim);
                 match fault {
@@ -297,7 +297,7 @@ impl<'a> Storm<'a> {
                     Fault::PowerLoss => process.lose_power(),
                     _ => process.pause(),
                 }
-                Remedy::Revive(victim)
+                Heal::EnsureRunning(victim)
             }
             Fault::ThreadStall => {
                 let gateway =
@@ -307,19 +307,19 @@ impl<'a> Storm<'a> {
             Fault::Stop => {
                 let gateway = self.rng.random_range(0..shape.gateways);
                 self.cluster.stop_gateway(gateway);
-                Remedy::Revive(Machine::Gateway(gateway))
+                Heal::EnsureRunning(Machine::Gateway(gateway))
             }
             Fault::Isolation => {
                 shape.machines().into_iter().for_each(|other| self.cluster.partition(victim, other));
-                Remedy::HealNetwork
+                Heal::Network
             }
             Fault::Partition => {
                 world.partition(&name, &other);
-                Remedy::HealNetwork
+                Heal::Network
             }
             Fault::OneWayPartition => {
                 world.partition_one_way(&name, &other);
-                Remedy::HealNetwork
+                Heal::Network
             }
             Fault::DeadLink => return self.kill_a_link(),
             Fault::LeaseLapse => {
@@ -328,15 +328,15 @@ impl<'a> Storm<'a> {
                     .for_each(|number| self.cluster.partition(gateway, Machine::Controller(number)));
                 self.workloads.iter().for_each(Workload::migrate);
                 self.snapshots.inspect(|snapshots| snapshots.each_workload(Workload::migrate));
-                self.pass(LEASE + LEASE_MARGIN);
-                self.stir();
-                Remedy::HealNetwork
+                self.advance(LEASE + LEASE_MARGIN);
+                self.start_requests();
+                Heal::Network
             }
             Fault::ClientPartition => {
                 let gateway = self.rng.random_range(0..shape.gateways);
                 self.cluster.timeline.note_cut_off(gateway);
                 world.partition_one_way("test", &Machine::Gateway(gateway).to_string());
-                Remedy::HealNetwork
+                Heal::Network
             }
             Fault::Scrub => {
                 self.cluster.try_ask(&StartScrub);
@@ -345,15 +345,15 @@ impl<'a> Storm<'a> {
             Fault::Drain => {
                 let node = self.any_node();
                 self.cluster.try_drain(node);
-                Remedy::Resume(node)
+                Heal::Resume(node)
             }
             Fault::Maintenance => {
                 let node = self.any_node();
                 self.cluster.try_maintain(node, Duration::from_secs(self.rng.one_of([1, 8, 600])));
-                self.prescribe(Remedy::Resume(node));
-                self.stir();
+                self.schedule_heal(Heal::Resume(node));
+                self.start_requests();
                 self.cluster.process(Machine::Node(node)).lose_power();
-                Remedy::Revive(Machine::Node(node))
+                Heal::EnsureRunning(Machine::Node(node))
             }
             Fault::MassFailure => {
                 let count = self.rng.random_range(shape.nodes().div_ceil(2).max(3)..=shape.nodes());
@@ -363,19 +363,19 @@ impl<'a> Storm<'a> {
                         shape.machines().into_iter().for_each(|other| self.cluster.partition(node, other));
                     } else {
                         self.cluster.process(node).lose_power();
-                        self.prescribe(Remedy::Revive(node));
+                        self.schedule_heal(Heal::EnsureRunning(node));
                     }
                 }
-                Remedy::HealNetwork
+                Heal::Network
             }
-            Fault::Limp => {
+            Fault::SlowNode => {
                 let (node, added_latency) =
                     (self.any_node(), self.rng.duration_up_to(Duration::from_millis(500)));
                 let order = ThrottleNode { name: Machine::Node(node).to_string(), added_latency };
                 if self.cluster.try_ask(&order).is_none() {
-                    self.may_limp_later.insert(node);
+                    self.may_slow_later.insert(node);
                 }
-                self.limping.insert(node);
+                self.slowed.insert(node);
                 return;
             }
             Fault::ConnectionReset => return world.reset_connections(&name),
@@ -389,7 +389,7 @@ impl<'a> Storm<'a> {
                     }
                     _ => (faults.unknown_percent, faults.latency) = (20, Duration::from_millis(50)),
                 });
-                Remedy::HealStore
+                Heal::Store
             }
             Fault::DiskFull => {
                 let node = self.any_node();
@@ -399,7 +399,7 @@ impl<'a> Storm<'a> {
                         ..DiskFaults::default()
                     });
                 }
-                Remedy::HealDisks(node)
+                Heal::Disks(node)
             }
             Fault::DeadDisk => {
                 let node = self.expendable_node();
@@ -409,23 +409,25 @@ impl<'a> Storm<'a> {
                 } else {
                     drive.unplug()
                 }
-                Remedy::ReplaceDisk(node, path)
+                Heal::ReplaceDisk(node, path)
             }
             Fault::HungDisk => {
                 let node = self.any_node();
                 self.any_drive(node).1.hang();
-                Remedy::HealDisks(node)
+                Heal::Disks(node)
             }
             Fault::DiskDrain => {
                 let node = self.any_node();
                 let (path, _) = self.any_drive(node);
                 self.cluster.try_command_disk(node, &path, DiskAction::Drain);
-                Remedy::ResumeDisk(node, path)
+                Heal::ResumeDisk(node, path)
             }
-            Fault::FailingDisk | Fault::FlippedBits | Fault::Wipe | Fault::Rollback => self.harm(fault),
+            Fault::FailingDisk | Fault::FlippedBits | Fault::Wipe | Fault::Rollback => {
+                self.damage_disks(fault)
+            }
             Fault::Blackout => return self.black_out(),
         };
-        self.prescribe(remedy);
+        self.schedule_heal(heal);
     }
 
     fn any_drive(&mut self, node: usize) -> (String, Drive) {
@@ -442,13 +444,13 @@ impl<'a> Storm<'a> {
         self.cluster.drives_of(node, prefix)
     }
 
-    fn harm(&mut self, fault: Fault) -> Remedy {
+    fn damage_disks(&mut self, fault: Fault) -> Heal {
         let node = self.expendable_node();
         let drives = self.some_drives(node);
         match fault {
             Fault::FailingDisk if self.rng.random_bool(0.25) => {
                 drives.iter().for_each(Drive::fail);
-                return Remedy::HealDisks(node);
+                return Heal::Disks(node);
             }
             Fault::FailingDisk => {
                 let [read_failure_rate, write_failure_rate, sync_failure_rate] =
@@ -460,7 +462,7 @@ impl<'a> Storm<'a> {
                     capacity_bytes: None,
                 };
                 drives.iter().for_each(|drive| drive.set_faults(faults));
-                return Remedy::HealDisks(node);
+                return Heal::Disks(node);
             }
             Fault::FlippedBits => {
                 drives.iter().cycle().take(self.rng.one_of([1, 10, 100])).for_each(Drive::flip_random_bit)
@@ -478,7 +480,7 @@ impl<'a> Storm<'a> {
                 spared.iter().zip(images).for_each(|(drive, image)| drive.restore(&image));
             }
         }
-        Remedy::Revive(Machine::Node(node))
+        Heal::EnsureRunning(Machine::Node(node))
     }
 
     fn black_out(&mut self) {
@@ -497,46 +499,46 @@ impl<'a> Storm<'a> {
             self.cluster.destroy(node);
         }
         for machine in self.cluster.shape.machines() {
-            self.prescribe(Remedy::Revive(machine));
+            self.schedule_heal(Heal::EnsureRunning(machine));
         }
     }
 
-    fn prescribe(&mut self, remedy: Remedy) {
+    fn schedule_heal(&mut self, heal: Heal) {
         let lasts = if self.rng.random() {
             self.rng.duration_up_to(Duration::from_secs(20))
         } else {
             Duration::from_millis(self.rng.random_range(0..12_000))
         };
-        self.remedies.push((self.cluster.world.elapsed() + lasts, remedy));
-        self.remedies.sort_by_key(|&(due, _)| std::cmp::Reverse(due));
+        self.heals.push((self.cluster.world.elapsed() + lasts, heal));
+        self.heals.sort_by_key(|&(due, _)| std::cmp::Reverse(due));
     }
 
     /// Lets time pass, and applies the remedies that fall due.
-    fn pass(&mut self, duration: Duration) {
+    fn advance(&mut self, duration: Duration) {
         let Cluster { world, .. } = self.cluster;
         let store = &self.cluster.stores[0];
         let end = world.elapsed() + duration;
-        while let Some((due, remedy)) = self.remedies.pop_if(|(due, _)| *due <= end) {
+        while let Some((due, heal)) = self.heals.pop_if(|(due, _)| *due <= end) {
             world.run_for(due.saturating_sub(world.elapsed()));
-            match remedy {
-                Remedy::Revive(machine) => self.cluster.revive(machine),
-                Remedy::Resume(node) => self.cluster.try_resume(node),
-                Remedy::HealNetwork => {
+            match heal {
+                Heal::EnsureRunning(machine) => self.cluster.ensure_running(machine),
+                Heal::Resume(node) => self.cluster.try_resume(node),
+                Heal::Network => {
                     world.heal();
                     self.cluster.timeline.note_healing();
                 }
-                Remedy::HealStore => store.set_faults(|faults| *faults = Default::default()),
-                Remedy::ReplaceDisk(node, path) => self.cluster.try_replace_disk(node, &path),
-                Remedy::ResumeDisk(node, path) => {
+                Heal::Store => store.set_faults(|faults| *faults = Default::default()),
+                Heal::ReplaceDisk(node, path) => self.cluster.try_replace_disk(node, &path),
+                Heal::ResumeDisk(node, path) => {
                     self.cluster.try_command_disk(node, &path, DiskAction::Resume)
                 }
-                Remedy::HealDisks(node) => self.cluster.heal_disks(node),
+                Heal::Disks(node) => self.cluster.heal_disks(node),
             }
         }
         world.run_for(end.saturating_sub(world.elapsed()));
     }
 
-    fn glance_at_placement(&self) {
+    fn check_placement_if_answered(&self) {
         if let Some(extents) = self.cluster.try_ask(&ListExtents { after: None }) {
             Placement::of(&self.cluster.shape, &extents);
         }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rand::Rng;
 
-pub trait Chance: Rng {
+pub trait RandomChoices: Rng {
     fn one_of<T: Copy, const N: usize>(&mut self, choices: [T; N]) -> T {
         choices[self.random_range(0..N)]
     }
@@ -15,4 +15,4 @@ pub trait Chance: Rng {
     }
 }
 
-impl<R: Rng> Chance for R {}
+impl<R: Rng> RandomChoices for R {}

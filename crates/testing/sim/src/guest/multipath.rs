@@ -17,7 +17,7 @@ const BETWEEN_REQUESTS: Duration = Duration::from_millis(20);
 const BETWEEN_PATHS: Duration = Duration::from_millis(10);
 
 /// It reads and writes single blocks at random, until it is dropped. After a stall it catches up.
-pub struct Roamer {
+pub struct MultipathClient {
     vm: Rc<Vm>,
     _task: Task,
 }
@@ -25,27 +25,32 @@ pub struct Roamer {
 struct Vm {
     host: Host,
     volume: Rc<Volume>,
-    patience: Duration,
+    timeout: Duration,
     written_at: Cell<Instant>,
     next_due: Cell<Instant>,
 }
 
 impl Cluster {
-    pub fn roam(&self, volume: &Rc<Volume>, gateways: &[usize], patience: Duration) -> Roamer {
+    pub fn multipath_client(
+        &self,
+        volume: &Rc<Volume>,
+        gateways: &[usize],
+        timeout: Duration,
+    ) -> MultipathClient {
         let host = self.world.host();
         let vm = Rc::new(Vm {
             volume: volume.clone(),
-            patience,
+            timeout,
             written_at: host.now().into(),
             next_due: host.now().into(),
             host,
         });
         let paths = Vec::from(gateways).into_iter().cycle();
-        Roamer { _task: vm.host.spawn_scoped(vm.clone().run(paths)), vm }
+        MultipathClient { _task: vm.host.spawn_scoped(vm.clone().run(paths)), vm }
     }
 }
 
-impl Roamer {
+impl MultipathClient {
     /// The time since a write of its was last acknowledged.
     pub fn stalled_for(&self) -> Duration {
         self.vm.host.now() - self.vm.written_at.get()
@@ -54,12 +59,13 @@ impl Roamer {
 
 impl Vm {
     async fn run(self: Rc<Self>, paths: impl Iterator<Item = usize>) {
-        let mut lanes = [None; DEPTH];
+        let mut streams = [None; DEPTH];
         for gateway in paths {
             tracing::info!(volume = self.volume.name, gateway, "a client takes another path");
             let opening = Connection::open(&self.host, &self.volume, gateway);
-            if let Ok(Some(connection)) = self.host.timeout(self.patience, opening).await {
-                let _ = try_join_all(lanes.iter_mut().map(|lane| self.keep_asking(&connection, lane))).await;
+            if let Ok(Some(connection)) = self.host.timeout(self.timeout, opening).await {
+                let _ = try_join_all(streams.iter_mut().map(|stream| self.keep_asking(&connection, stream)))
+                    .await;
             }
             self.host.sleep(BETWEEN_PATHS).await;
         }
@@ -83,7 +89,7 @@ impl Vm {
                 true => connection.change(Change::Write, registers).left_future(),
                 false => connection.read(registers).right_future(),
             };
-            match self.host.timeout(self.patience, request).await {
+            match self.host.timeout(self.timeout, request).await {
                 Ok(Outcome::Done) if writes => self.written_at.set(self.host.now()),
                 Ok(Outcome::Done | Outcome::NoSpace) => {}
                 Ok(Outcome::Disconnected | Outcome::NotPermitted) | Err(_) => return Err(()),

@@ -40,7 +40,7 @@ fn a_shared_volume_s_write_does_not_wait_in_line_behind_forwarded_ones_whose_cli
 }
 
 #[test]
-fn abandoned_reads_of_nodes_that_are_away_do_not_use_up_a_volume_s_seats() {
+fn abandoned_reads_of_nodes_that_are_away_do_not_use_up_a_volume_s_connection_quota() {
     let cluster = Cluster::new(1, Shape::roomy(4));
     let volume = replicated(&cluster, 3, 400);
     cluster.attach(&volume, 0).write(0..1);
@@ -53,7 +53,7 @@ fn abandoned_reads_of_nodes_that_are_away_do_not_use_up_a_volume_s_seats() {
 
 /// A patient client's write is first in every line. Those behind it wait in the log's queue, or for their turn.
 #[test]
-fn abandoned_writes_behind_one_that_is_held_up_do_not_use_up_a_volume_s_seats() {
+fn abandoned_writes_behind_one_that_is_held_up_do_not_use_up_a_volume_s_connection_quota() {
     for (gateway, blocks) in [(0, 0..1), (0, 1..2), (1, 0..1), (1, 1..2)] {
         let cluster = Cluster::new(1, Shape { rebuild_after: 600 * SECOND, ..Shape::roomy(4) });
         let volume = cluster.create_volume("disk", 400, Policy::new(3, None).unwrap(), true);
@@ -72,7 +72,7 @@ fn abandoned_writes_behind_one_that_is_held_up_do_not_use_up_a_volume_s_seats() 
 
 /// Each is of another block, so they wait in the log's queue and not for their turn.
 #[test]
-fn abandoned_trims_behind_one_that_is_held_up_do_not_use_up_a_volume_s_seats() {
+fn abandoned_trims_behind_one_that_is_held_up_do_not_use_up_a_volume_s_connection_quota() {
     let cluster = Cluster::new(1, Shape { rebuild_after: 600 * SECOND, ..Shape::roomy(4) });
     let volume = cluster.create_volume("disk", 2000, Policy::new(3, None).unwrap(), true);
     let patient = cluster.attach(&volume, 0);

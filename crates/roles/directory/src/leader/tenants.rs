@@ -7,14 +7,14 @@ use weir_wire::control::VolumeInfo;
 use weir_wire::rpc::Call;
 use weir_wire::tenants::{Allocation, ListAllocations, SetQuota, SetTenant};
 
-use super::{Office, PATIENCE};
+use super::{CELL_TIMEOUT, Leader};
 
 /// Until this is dropped, nothing else is admitted against a quota.
 pub struct Admission<'a> {
-    _turn: Option<MutexGuard<'a, ()>>,
+    _guard: Option<MutexGuard<'a, ()>>,
 }
 
-impl Office {
+impl Leader {
     pub async fn set_quota(&self, call: &SetQuota) -> Outcome<()> {
         self.change(|volume_index| call.check().map(|()| volume_index.set_quota(&call.tenant, call.limits())))
             .await
@@ -28,15 +28,18 @@ impl Office {
     ) -> Result<Admission<'_>, String> {
         let with_quota =
             tenant.and_then(|tenant| Some((tenant, *self.volume_index.borrow().quotas().get(tenant)?)));
-        let Some((tenant, quota)) = with_quota else { return Ok(Admission { _turn: None }) };
-        let turn = self.admitting.lock().await;
+        let Some((tenant, quota)) = with_quota else { return Ok(Admission { _guard: None }) };
+        let guard = self.admitting.lock().await;
         // This comes first, so a volume that its cell makes meanwhile is counted twice rather than not at all.
-        let coming = self.volume_index.borrow().coming_to(tenant);
-        let answers = self.envoys.iter().map(|envoy| envoy.call(&self.host, &ListAllocations, PATIENCE));
+        let coming = self.volume_index.borrow().pending_allocation(tenant);
+        let answers = self
+            .reconcilers
+            .iter()
+            .map(|reconciler| reconciler.call(&self.host, &ListAllocations, CELL_TIMEOUT));
         let answers = try_join_all(answers).await;
         let cells = answers.map_err(|why| format!("cannot check the quota of tenant '{tenant}': {why}"))?;
         let held = cells.iter().filter_map(|cell| cell.get(tenant)).copied().fold(coming, Allocation::plus);
-        quota.admit(tenant, held, more).map(|()| Admission { _turn: Some(turn) })
+        quota.admit(tenant, held, more).map(|()| Admission { _guard: Some(guard) })
     }
 
     pub async fn grow(&self, call: &GrowVolume) -> Outcome<()> {
@@ -62,10 +65,10 @@ impl Office {
         wanted: impl FnOnce(VolumeInfo) -> (Option<String>, Allocation),
     ) -> Result<(), String> {
         let missing = || format!("there is no volume '{name}'");
-        let envoy = self.envoy(self.volume_index.borrow().cell_of(name).ok_or_else(missing)?);
-        let report = envoy.call(&self.host, &DescribeVolume { name: name.into() }, PATIENCE).await?;
+        let reconciler = self.reconciler(self.volume_index.borrow().cell_of(name).ok_or_else(missing)?);
+        let report = reconciler.call(&self.host, &DescribeVolume { name: name.into() }, CELL_TIMEOUT).await?;
         let (tenant, more) = wanted(report.ok_or_else(missing)?.info);
         let _admission = self.admit(tenant.as_deref(), more).await?;
-        envoy.call(&self.host, call, PATIENCE).await?
+        reconciler.call(&self.host, call, CELL_TIMEOUT).await?
     }
 }

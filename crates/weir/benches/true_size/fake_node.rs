@@ -30,7 +30,7 @@ const TERABYTE: u64 = 1_000_000_000_000;
 const ANSWER_LIMIT: Duration = Duration::from_millis(500);
 
 pub struct Fleet {
-    pub nodes: Vec<Arc<StandIn>>,
+    pub nodes: Vec<Arc<FakeNode>>,
     pub common: Arc<Common>,
 }
 
@@ -46,7 +46,7 @@ pub struct Common {
     slots: [Mutex<HashMap<[u8; SLOT_BYTES - BLOCK_BYTES], Bytes>>; SHARDS],
 }
 
-pub struct StandIn {
+pub struct FakeNode {
     pub profile: NodeProfile,
     /// It sends no heartbeats.
     pub is_silent: AtomicBool,
@@ -88,7 +88,7 @@ impl Fleet {
             };
             let state =
                 Mutex::new(State { spindles: vec![host.now(); size as usize / 4], ..State::default() });
-            let node = Arc::new(StandIn { profile, is_silent: false.into(), common: common.clone(), state });
+            let node = Arc::new(FakeNode { profile, is_silent: false.into(), common: common.clone(), state });
             enrolment.call(&node.heartbeat(None, Duration::ZERO)).await?;
             nodes.push(node);
             sockets.push(socket);
@@ -107,7 +107,7 @@ impl Fleet {
     }
 }
 
-impl StandIn {
+impl FakeNode {
     pub fn plant(&self, piece: PieceId, slots: u32) {
         self.state().lengths.insert(piece, slots);
     }

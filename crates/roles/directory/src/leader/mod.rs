@@ -21,17 +21,17 @@ use weir_wire::directory::{CheckClone, Room};
 use weir_wire::snapshots::{CloneSnapshot, volume_name_of};
 use weir_wire::tenants::Allocation;
 
-use crate::envoy::{Envoy, NoRoom};
+use crate::reconciler::{NoRoom, Reconciler};
 use crate::spread::spread;
 use crate::volume_index::VolumeIndex;
 
 /// How long a call waits for cells. It outlasts a failover in one.
-const PATIENCE: Duration = Duration::from_secs(6);
+const CELL_TIMEOUT: Duration = Duration::from_secs(6);
 /// A cell that takes longer to tell its room is passed over, if another has told its own.
-const ROOM_WITHIN: Duration = Duration::from_millis(700);
-const BETWEEN_SURVEYS: Duration = Duration::from_millis(100);
+const ROOM_TIMEOUT: Duration = Duration::from_millis(700);
+const BETWEEN_ROOM_QUERIES: Duration = Duration::from_millis(100);
 
-pub struct Office {
+pub struct Leader {
     pub host: Host,
     leadership: Leadership,
     volume_index: RefCell<VolumeIndex>,
@@ -39,17 +39,18 @@ pub struct Office {
     /// This is held from the check of a quota until the cell has what was admitted.
     admitting: Mutex<()>,
     /// In the order of the cells' numbers.
-    envoys: Vec<Envoy>,
+    reconcilers: Vec<Reconciler>,
 }
 
-impl Office {
-    pub fn take(
+impl Leader {
+    pub fn new(
         host: &Host,
         cells: &[Vec<String>],
         volume_index: VolumeIndex,
         leadership: Leadership,
     ) -> Rc<Self> {
-        let envoys = cells.iter().zip(0..).map(|(cell, id)| Envoy::new(host, CellId(id), cell)).collect();
+        let reconcilers =
+            cells.iter().zip(0..).map(|(cell, id)| Reconciler::new(host, CellId(id), cell)).collect();
         let (volume_index, changed) = (RefCell::new(volume_index), Signal::default());
         Rc::new(Self {
             host: host.clone(),
@@ -57,18 +58,18 @@ impl Office {
             volume_index,
             changed,
             admitting: Mutex::default(),
-            envoys,
+            reconcilers,
         })
     }
 
     /// Until the term ends.
-    pub async fn hold(&self) {
-        let envoys = join_all(self.envoys.iter().map(|envoy| envoy.serve(self)));
-        select(pin!(self.leadership.deposed()), envoys).await;
+    pub async fn run(&self) {
+        let reconcilers = join_all(self.reconcilers.iter().map(|reconciler| reconciler.serve(self)));
+        select(pin!(self.leadership.deposed()), reconcilers).await;
     }
 
-    pub async fn read<T>(&self, look: impl FnOnce(&VolumeIndex) -> T) -> Answer<T> {
-        let seen = look(&self.volume_index.borrow());
+    pub async fn read<T>(&self, query: impl FnOnce(&VolumeIndex) -> T) -> Answer<T> {
+        let seen = query(&self.volume_index.borrow());
         self.confirmed(seen).await
     }
 
@@ -91,21 +92,23 @@ impl Office {
     }
 
     /// The directory has no version of its own. Each volume list records that of a cell.
-    pub async fn follow_cells_to(&self, version: u8) -> Outcome<()> {
-        let lagging =
-            || self.envoys.iter().find(|it| !self.volume_index.borrow().has_switched_on(it.cell, version));
-        self.envoys.iter().for_each(Envoy::stir);
-        let _ = self.host.timeout(PATIENCE, self.changed.until(|| lagging().is_none())).await;
-        let excuse =
-            |envoy: &Envoy| format!("the directory has yet to find version {version} in {}", envoy.excuse());
-        self.confirmed(lagging().map(excuse).map_or(Ok(()), Err)).await
+    pub async fn wait_for_version(&self, version: u8) -> Outcome<()> {
+        let lagging_cells = || {
+            self.reconcilers.iter().find(|it| !self.volume_index.borrow().has_switched_on(it.cell, version))
+        };
+        self.reconcilers.iter().for_each(Reconciler::wake);
+        let _ = self.host.timeout(CELL_TIMEOUT, self.changed.until(|| lagging_cells().is_none())).await;
+        let reason = |reconciler: &Reconciler| {
+            format!("the directory has yet to find version {version} in {}", reconciler.describe_error())
+        };
+        self.confirmed(lagging_cells().map(reason).map_or(Ok(()), Err)).await
     }
 
     pub async fn create(&self, call: &CreateVolumes) -> Outcome<()> {
         if let Err(malformed) = call.check() {
             return Ok(Err(malformed));
         }
-        let rooms = self.survey(call.policy.copies(), call.cell).await;
+        let rooms = self.cells_with_room(call.policy.copies(), call.cell).await;
         let admission =
             self.admit(call.tenant.as_deref(), Allocation::of(call.names.len(), call.size_bytes)).await;
         let record = |volume_index: &mut VolumeIndex| {
@@ -114,14 +117,14 @@ impl Office {
                 admission.as_ref()?;
                 for (cell, room) in &mut rooms {
                     room.promised_bytes =
-                        room.promised_bytes.saturating_add(volume_index.coming_bytes(*cell));
+                        room.promised_bytes.saturating_add(volume_index.pending_bytes(*cell));
                 }
                 volume_index.create(call, &spread(rooms, call.names.len(), call.size_bytes));
             }
             Ok(())
         };
         match self.change(record).await? {
-            Ok(()) => self.see_through(&call.names, "created").await,
+            Ok(()) => self.wait_for_cells(&call.names, "created").await,
             refused => Ok(refused),
         }
     }
@@ -135,7 +138,7 @@ impl Office {
             let cell = self.volume_index.borrow().cell_of(volume_name_of(&call.snapshot));
             let cell = cell.ok_or_else(|| format!("there is no snapshot '{}'", call.snapshot))?;
             let check = CheckClone { snapshot: call.snapshot.clone() };
-            let snapshot = self.envoy(cell).call(&self.host, &check, PATIENCE).await??;
+            let snapshot = self.reconciler(cell).call(&self.host, &check, CELL_TIMEOUT).await??;
             let tenant = call.tenant.as_deref().or(snapshot.tenant.as_deref());
             let admission = self.admit(tenant, Allocation::of(call.names.len(), snapshot.size_bytes)).await?;
             Ok::<_, String>((snapshot, admission))
@@ -156,7 +159,7 @@ impl Office {
         &self,
         request: u64,
         names: &[String],
-        deed: &str,
+        verb: &str,
         too_late: String,
         record: impl FnOnce(&mut VolumeIndex) -> Result<(), String>,
     ) -> Outcome<()> {
@@ -164,7 +167,7 @@ impl Office {
             if volume_index.has_recorded(request, names)? { Ok(()) } else { record(volume_index) }
         };
         let outcome = match self.change(record).await? {
-            Ok(()) => self.see_through(names, deed).await?,
+            Ok(()) => self.wait_for_cells(names, verb).await?,
             refused => refused,
         };
         let exist = self.read(|volume_index| volume_index.has_recorded(request, names) == Ok(true)).await?;
@@ -172,25 +175,26 @@ impl Office {
     }
 
     pub async fn delete(&self, DeleteVolumes { names, force }: &DeleteVolumes) -> Outcome<()> {
-        let doomed = self.volume_index.borrow().identify(names);
+        let targets = self.volume_index.borrow().identify(names);
         let recorded = match force {
             true => self.record_forced_deletion(names).await?,
             false => self.record_deletion_if_unused(names).await?,
         };
         let outcome = match recorded {
-            Ok(()) => self.see_through(names, "deleted").await?,
+            Ok(()) => self.wait_for_cells(names, "deleted").await?,
             refused => refused,
         };
-        let spared = self.read(|volume_index| volume_index.first_remaining(&doomed)).await?;
-        let excuse = |name| Err(format!("volume '{name}' has a snapshot, so it was not deleted"));
-        Ok(outcome.and_then(|()| spared.map_or(Ok(()), excuse)))
+        let spared = self.read(|volume_index| volume_index.first_not_deleted(&targets)).await?;
+        let reason = |name| Err(format!("volume '{name}' has a snapshot, so it was not deleted"));
+        Ok(outcome.and_then(|()| spared.map_or(Ok(()), reason)))
     }
 
     /// This goes ahead while a cell is down. If a volume there turns out to have a snapshot, it is spared.
     async fn record_forced_deletion(&self, names: &[String]) -> Outcome<()> {
         let by_cell = self.volume_index.borrow().by_cell(names);
-        let checks =
-            by_cell.into_iter().map(|(cell, names)| self.envoy(cell).check_deletion(names, ROOM_WITHIN));
+        let checks = by_cell
+            .into_iter()
+            .map(|(cell, names)| self.reconciler(cell).check_deletion(names, ROOM_TIMEOUT));
         let checked: Result<(), String> = join_all(checks).await.into_iter().collect();
         self.change(|volume_index| checked.and_then(|()| volume_index.delete(names))).await
     }
@@ -204,78 +208,90 @@ impl Office {
             Err(refusal) => return self.confirmed(Err(refusal)).await,
         };
         let by_cell = self.volume_index.borrow().by_cell(names);
-        let markings =
-            by_cell.iter().map(|(&cell, names)| self.envoy(cell).mark_for_deletion(self, names, PATIENCE));
+        let markings = by_cell
+            .iter()
+            .map(|(&cell, names)| self.reconciler(cell).mark_for_deletion(self, names, CELL_TIMEOUT));
         let marked = join_all(markings).await.into_iter().collect();
         let recorded = self.change(|volume_index| volume_index.end_deletion(deletion, marked)).await;
-        by_cell.keys().for_each(|&cell| self.envoy(cell).stir());
+        by_cell.keys().for_each(|&cell| self.reconciler(cell).wake());
         recorded
     }
 
     async fn learn_all_names(&self) -> Result<(), String> {
-        let stranger =
-            || self.envoys.iter().find(|envoy| !self.volume_index.borrow().is_enrolled(envoy.cell));
-        let _ = self.host.timeout(PATIENCE, self.changed.until(|| stranger().is_none())).await;
-        stranger().map_or(Ok(()), |envoy| {
-            Err(format!("the directory has yet to learn which names are taken in {}", envoy.excuse()))
+        let unlisted = || {
+            self.reconcilers.iter().find(|reconciler| !self.volume_index.borrow().has_listed(reconciler.cell))
+        };
+        let _ = self.host.timeout(CELL_TIMEOUT, self.changed.until(|| unlisted().is_none())).await;
+        unlisted().map_or(Ok(()), |reconciler| {
+            Err(format!(
+                "the directory has yet to learn which names are taken in {}",
+                reconciler.describe_error()
+            ))
         })
     }
 
-    fn envoy(&self, cell: CellId) -> &Envoy {
-        &self.envoys[usize::from(cell.0)]
+    fn reconciler(&self, cell: CellId) -> &Reconciler {
+        &self.reconcilers[usize::from(cell.0)]
     }
 
     /// The cells that can take new volumes just now: at least one.
-    async fn survey(&self, copies: u8, only: Option<CellId>) -> Result<Vec<(CellId, Room)>, String> {
+    async fn cells_with_room(&self, copies: u8, only: Option<CellId>) -> Result<Vec<(CellId, Room)>, String> {
         let candidates = match only {
-            None => &self.envoys[..],
-            Some(cell) => slice::from_ref(self.envoys.get(usize::from(cell.0)).ok_or_else(|| {
-                format!("there is no cell {cell}: the cluster has {}, numbered from 0", self.envoys.len())
+            None => &self.reconcilers[..],
+            Some(cell) => slice::from_ref(self.reconcilers.get(usize::from(cell.0)).ok_or_else(|| {
+                format!(
+                    "there is no cell {cell}: the cluster has {}, numbered from 0",
+                    self.reconcilers.len()
+                )
             })?),
         };
         self.learn_all_names().await?;
-        let (mut rooms, mut excuses) = (Vec::new(), Vec::new());
-        let mut answers = join_all(candidates.iter().map(|envoy| envoy.room(copies, ROOM_WITHIN))).await;
+        let (mut rooms, mut reasons) = (Vec::new(), Vec::new());
+        let mut answers =
+            join_all(candidates.iter().map(|reconciler| reconciler.room(copies, ROOM_TIMEOUT))).await;
         // Standbys refuse at once, and they are all that is asked while the active controller is passed over or dead.
-        let deadline = self.host.now() + PATIENCE;
+        let deadline = self.host.now() + CELL_TIMEOUT;
         while answers.iter().all(Result::is_err)
             && answers.iter().any(|answer| matches!(answer, Err(NoRoom::Unreachable(_))))
             && self.host.now() < deadline
         {
-            self.host.sleep(BETWEEN_SURVEYS).await;
-            let ask_again = async |(envoy, answer): (&Envoy, Result<Room, NoRoom>)| {
+            self.host.sleep(BETWEEN_ROOM_QUERIES).await;
+            let ask_again = async |(reconciler, answer): (&Reconciler, Result<Room, NoRoom>)| {
                 let left = deadline - self.host.now();
-                self.host.timeout(left, envoy.room(copies, PATIENCE)).await.unwrap_or(answer)
+                self.host.timeout(left, reconciler.room(copies, CELL_TIMEOUT)).await.unwrap_or(answer)
             };
             answers = join_all(candidates.iter().zip(answers).map(ask_again)).await;
         }
-        for (envoy, answer) in candidates.iter().zip(answers) {
+        for (reconciler, answer) in candidates.iter().zip(answers) {
             match answer {
-                Ok(room) => rooms.push((envoy.cell, room)),
+                Ok(room) => rooms.push((reconciler.cell, room)),
                 Err(NoRoom::Refused(why) | NoRoom::Unreachable(why)) => {
-                    excuses.push(format!("in cell {}, {why}", envoy.cell))
+                    reasons.push(format!("in cell {}, {why}", reconciler.cell))
                 }
             }
         }
-        match excuses.first() {
-            Some(excuse) if only.is_some() => Err(excuse.clone()),
-            Some(excuse) if rooms.is_empty() => Err(format!("no cell can take a volume: {excuse}")),
+        match reasons.first() {
+            Some(reason) if only.is_some() => Err(reason.clone()),
+            Some(reason) if rooms.is_empty() => Err(format!("no cell can take a volume: {reason}")),
             _ => Ok(rooms),
         }
     }
 
     /// Waits for the cells to do what has been recorded.
-    async fn see_through(&self, names: &[String], deed: &str) -> Outcome<()> {
-        let lagging = || {
-            let cells = self.volume_index.borrow().lagging(names);
-            self.envoys.iter().filter(move |envoy| cells.contains(&envoy.cell))
+    async fn wait_for_cells(&self, names: &[String], verb: &str) -> Outcome<()> {
+        let lagging_cells = || {
+            let cells = self.volume_index.borrow().lagging_cells(names);
+            self.reconcilers.iter().filter(move |reconciler| cells.contains(&reconciler.cell))
         };
-        lagging().for_each(Envoy::stir);
-        let done = self.changed.until(|| lagging().next().is_none());
-        let _ = self.host.timeout(PATIENCE, select(pin!(done), pin!(self.leadership.deposed()))).await;
-        let excuse = |envoy: &Envoy| {
-            format!("recorded, but some will be {deed} only when their cell is back ({})", envoy.excuse())
+        lagging_cells().for_each(Reconciler::wake);
+        let done = self.changed.until(|| lagging_cells().next().is_none());
+        let _ = self.host.timeout(CELL_TIMEOUT, select(pin!(done), pin!(self.leadership.deposed()))).await;
+        let reason = |reconciler: &Reconciler| {
+            format!(
+                "recorded, but some will be {verb} only when their cell is back ({})",
+                reconciler.describe_error()
+            )
         };
-        self.confirmed(lagging().next().map(excuse).map_or(Ok(()), Err)).await
+        self.confirmed(lagging_cells().next().map(reason).map_or(Ok(()), Err)).await
     }
 }
